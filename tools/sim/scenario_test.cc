@@ -1,59 +1,16 @@
-// Exact schedules that would break a promise if the design were read carelessly. Each story also
-// ends with the history checked, the cluster healthy and the tree verified.
+// Stories of crashes, cuts, retries and moves.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/probes.h"
-#include "sim/testing.h"
+#include "sim/story.h"
 
 namespace roamtree::sim {
 namespace {
 
 using testing::ElementsAre;
 
-class Story : public testing::TestWithParam<Policy> {
- protected:
-  void SetUp() override {
-    ASSERT_EQ(cluster.init(), "");
-    ASSERT_EQ(cluster.wait_until_healthy(), "");
-  }
-
-  void TearDown() override {
-    cluster.heal();
-    expect_all_to_be_well(cluster);
-  }
-
-  // A group that does not own `key`, and is led by some other server than its home.
-  GroupId group_away_from(const std::string& key) {
-    const SimulatedServer& home = cluster.home_of(key);
-    for (const GroupId group : cluster.data_groups()) {
-      if (&cluster.leader_of(group) != &home) return group;
-    }
-    ADD_FAILURE() << "One server leads every group.";
-    return kFirstGroup;
-  }
-
-  // Returns at once. The result appears when the call ends.
-  const std::optional<Result>& begin(SimulatedClient& client, check::Call call) {
-    std::optional<Result>& result = results.emplace_back();
-    client.begin(std::move(call), [&result](const check::Call& ended) { result = ended.result; });
-    return result;
-  }
-
-  bool springs(const Trap& trap) {
-    return cluster.wait_until([&] { return trap.caught() > 0; });
-  }
-
-  Cluster cluster{{.servers = 3}};
-  SimulatedClient& alice = cluster.add_client(GetParam());
-  SimulatedClient& bob = cluster.add_client(GetParam());
-  std::deque<std::optional<Result>> results;
-};
-
 bool is_write(const Message& message) { return message.continuation().has_write(); }
-bool is_dated_write(const Message& message) {
-  return message.continuation().write().session_id().created_ms() != 0;
-}
 
 TEST_P(Story, AcknowledgedWritesSurviveAPowerCutToAll) {
   ASSERT_TRUE(alice.put("seat", "alice").ok());
@@ -244,184 +201,7 @@ TEST_P(Story, AScanWhoseFirstRowsAreOvertakenStaysInOrder) {
   EXPECT_THAT(scan->rows, ElementsAre(Row{"a", "1"}, Row{"z", "2"}));
 }
 
-TEST_P(Story, OneFastClockPurgesNoRetryRecord) {
-  const WriteOptions once{.request_id = cluster.new_request_id()};
-  ASSERT_TRUE(alice.insert("seat", "alice", once).ok());
-  cluster.set_wall_error(cluster.home_of("seat").host(), 24h);
-  ASSERT_TRUE(bob.erase("seat").ok());
-  cluster.wait(10s);
-  EXPECT_EQ(bob.insert("seat", "alice", once).outcome, Outcome::kDone);
-  EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
-}
-
-TEST_P(Story, AServerThatDiedWithAFastClockDoesNotSecondAnother) {
-  const WriteOptions once{.request_id = cluster.new_request_id()};
-  SimulatedServer& home = cluster.home_of("seat");
-  SimulatedServer& dead = cluster.servers()[&home == &cluster.servers()[0] ? 1 : 0];
-  cluster.set_wall_error(dead.host(), 24h);
-  cluster.wait(500ms);
-  dead.cut_power();
-  cluster.wait(2s);
-  cluster.set_wall_error(home.host(), 24h);
-  EXPECT_EQ(alice.insert("seat", "alice", once).outcome, Outcome::kDone);
-  cluster.set_wall_error(dead.host(), 0s);
-  dead.start();
-}
-
-TEST_P(Story, AnIdTooOldToRecogniseIsNeverRunThoughTheClocksGoBack) {
-  const WriteOptions once{.request_id = cluster.new_request_id()};
-  ASSERT_TRUE(alice.insert("seat", "alice", once).ok());
-  ASSERT_TRUE(bob.erase("seat").ok());
-  cluster.skip_ahead(11min);
-  cluster.wait(10s);
-  EXPECT_EQ(bob.insert("seat", "alice", once).outcome, Outcome::kUnknown);
-
-  cluster.skip_ahead(-11min);
-  cluster.wait(1s);
-  EXPECT_EQ(bob.insert("seat", "alice", once).outcome, Outcome::kUnknown);
-  EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
-}
-
-TEST_P(Story, AWriteThatIsLostJustAfterEveryClockHasSteppedStillEndsInAResult) {
-  ASSERT_TRUE(alice.put("seat", "alice").ok());
-  cluster.skip_ahead(11min);
-  cluster.wait(200ms);
-  ASSERT_TRUE(bob.put("other", "bob").ok());
-  Trap& lost = cluster.intercept(is_dated_write);
-  const auto& put = begin(alice, {.kind = check::Kind::kPut, .key = "seat", .value = "carol"});
-  ASSERT_TRUE(springs(lost));
-  lost.disarm();
-  ASSERT_TRUE(cluster.wait_until([&] { return put.has_value(); }));
-  EXPECT_EQ(put->outcome, Outcome::kDone);
-}
-
-TEST_P(Story, SoDoesOneWhoseClientWasToldTheTimeJustBeforeTheStep) {
-  SimulatedClient& carol = cluster.add_client(GetParam());
-  ASSERT_EQ(carol.get("seat").outcome, Outcome::kNo);
-  cluster.skip_ahead(11min);
-  cluster.wait(100ms);
-  Trap& lost = cluster.intercept(is_dated_write);
-  const auto& put = begin(carol, {.kind = check::Kind::kPut, .key = "seat", .value = "carol"});
-  ASSERT_TRUE(springs(lost));
-  lost.disarm();
-  ASSERT_TRUE(cluster.wait_until([&] { return put.has_value(); }));
-  EXPECT_EQ(put->outcome, Outcome::kDone);
-}
-
-TEST_P(Story, EveryServerCanBeReplacedInTurn) {
-  ASSERT_TRUE(alice.put("seat", "alice").ok());
-  for (size_t old = 0; old < 3; old++) {
-    cluster.add_server();
-    ASSERT_TRUE(cluster.wait_until([&] { return cluster.directory().servers_size() > 3; }));
-    cluster.wait(1s);
-    ASSERT_EQ(cluster.drain(cluster.servers()[old]), "");
-    cluster.servers()[old].cut_power();
-    EXPECT_EQ(alice.get("seat").value, "alice");
-  }
-}
-
-TEST_P(Story, AMoveIsRecordedThoughItsServerKeepsARemovedReplicaOfTheTopBranch) {
-  SimulatedServer& home = cluster.home_of("seat");
-  ASSERT_NE(&home, &cluster.leader_of(kTopGroup));
-  const GroupId target = group_away_from("seat");
-  Trap& planner = cluster.intercept([&](const Message& message) {
-    const bool replicates_top = message.packet.replication_size() > 0 &&
-                                GroupId{message.replication().group()} == kTopGroup;
-    return message.to == home.address() && (replicates_top || message.control().has_guidance());
-  });
-  cluster.add_server();
-  cluster.wait(1s);
-  SimulatedAdmin admin(cluster.world(), "drainer");
-  admin.begin(
-      {.cluster = cluster.addresses()},
-      [&](auto& task, auto done) { task.drain(home.address(), nullptr, done); }, [](auto) {});
-  ASSERT_TRUE(cluster.wait_until([&] { return !names(cluster.directory().groups(0), home.id()); }));
-  cluster.wait(1s);
-
-  Trap& record = cluster.intercept([&](const Message& message) {
-    return message.from == home.address() && message.move().has_record();
-  });
-  ASSERT_TRUE(cluster.begin_move({"s", "t"}, target));
-  EXPECT_TRUE(springs(record));
-  record.release();
-  planner.disarm();
-  admin.host().kill();
-}
-
-TEST_P(Story, NobodyWaitsForAnElectionAtAReplicaThatHasBeenRemoved) {
-  ASSERT_TRUE(alice.put("seat", "alice").ok());
-  SimulatedServer& home = cluster.home_of("seat");
-  const int group = static_cast<int>(cluster.owner_of("seat"));
-  cluster.add_server();
-  home.kill();
-  ASSERT_TRUE(cluster.wait_until(
-      [&] { return !names(cluster.directory().groups(group), home.id()); }, 2min));
-  // Without the planner's word it deletes nothing.
-  Trap& planner = cluster.intercept([&](const Message& message) {
-    return message.to == home.address() && message.control().has_guidance();
-  });
-  home.start();
-  cluster.wait(100ms);
-
-  const uint64_t retries = alice.engine().counters().retries;
-  EXPECT_EQ(alice.get("seat").value, "alice");
-  EXPECT_EQ(alice.engine().counters().retries, retries);
-  planner.disarm();
-}
-
-TEST_P(Story, AnIdleClientFindsTheClusterThroughAServerThatHadLeftIt) {
-  const auto replace = [&](std::vector<size_t> servers) {
-    for (const size_t old : servers) {
-      cluster.add_server();
-      cluster.wait(3s);
-      ASSERT_EQ(cluster.drain(cluster.servers()[old]), "");
-      cluster.servers()[old].cut_power();
-    }
-  };
-  replace({0});
-  ASSERT_TRUE(alice.put("seat", "alice").ok());
-  replace({3});
-  ASSERT_TRUE(cluster.wait_until(
-      [&] {
-        return std::ranges::none_of(cluster.directory().servers(), [&](const auto& server) {
-          return server.address() == cluster.servers()[3].address();
-        });
-      },
-      2h));
-  for (int look = 0; look < 3; look++, cluster.wait(1s)) ASSERT_TRUE(alice.get("seat").ok());
-
-  replace({1, 2, 4});
-  cluster.servers()[3].drive = {};
-  cluster.servers()[3].settings.steward.join = cluster.addresses();
-  cluster.servers()[3].start();
-  EXPECT_EQ(alice.call({.kind = check::Kind::kGet, .key = "seat"}, 60s).value, "alice");
-}
-
-TEST(Founders, InitWaitsUntilAnyOneOfThemCouldBeLost) {
-  Cluster cluster({.servers = 3});
-  Trap& answers = cluster.intercept([&](const Message& message) {
-    return message.to == cluster.servers()[2].address() &&
-           message.replication().raft().has_answer();
-  });
-  cluster.world().scheduler.after(5s, [&] { answers.disarm(); });
-  ASSERT_EQ(cluster.init(), "");
-  EXPECT_THAT(cluster.status().under_replicated, testing::IsEmpty());
-}
-
-TEST(Founders, ANewGroupIsGivenNothingUntilAnyOneOfThemCouldBeLost) {
-  Cluster cluster({.servers = 3});
-  ASSERT_EQ(cluster.init(), "");
-  const size_t groups = cluster.data_groups().size();
-  const GroupId added{cluster.directory().last_group() + 1};
-  const SimulatedServer& newcomer = cluster.add_server();
-  cluster.intercept([&](const Message& message) {
-    return message.to == newcomer.address() && message.replication().raft().has_answer();
-  });
-  cluster.leader_of(added);
-  cluster.wait(5s);
-  EXPECT_EQ(cluster.data_groups().size(), groups);
-}
-
+// Also those in the other files.
 INSTANTIATE_TEST_SUITE_P(EveryPolicy, Story, testing::ValuesIn(walk::kPolicies),
                          [](const auto& test) { return std::string(name_of(test.param)); });
 
