@@ -51,8 +51,6 @@ struct Effects {
   std::optional<Write> write;
   // Send these at once. Those that must wait for the disk are held back inside.
   std::vector<Outgoing> messages;
-  // Entries up to here may be applied, at the caller's own pace. It may be ahead of the own disk.
-  Index commit{};
   // Each of these needs a snapshot, which a replica that does not lead may be asked for too. Answer
   // every one with Raft::snapshot_ended, whatever happens; until then it is not named again.
   std::vector<PeerId> snapshots_needed;

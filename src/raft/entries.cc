@@ -1,31 +1,27 @@
 #include "raft/entries.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <algorithm>
 #include <string_view>
 
 namespace roamtree::raft {
 namespace {
 
+using google::protobuf::io::CodedInputStream;
+using google::protobuf::io::CodedOutputStream;
+
+// A packed entry is its term, its size with its kind in these low bits, and then its data.
 constexpr int kKindBits = 2;
-constexpr int kVarintBits = 7;
-constexpr uint8_t kVarintMore = 0x80;
+// Two varints.
+constexpr size_t kMaxHeaderBytes = 20;
 
-void put_varint(uint64_t value, std::string& out) {
-  for (; value >= kVarintMore; value >>= kVarintBits) {
-    out.push_back(static_cast<char>(value | kVarintMore));
-  }
-  out.push_back(static_cast<char>(value));
-}
-
-bool take_varint(std::string_view& in, uint64_t& value) {
-  value = 0;
-  for (int shift = 0; shift < 64 && !in.empty(); shift += kVarintBits) {
-    const auto byte = static_cast<uint8_t>(in.front());
-    in.remove_prefix(1);
-    value |= uint64_t{byte & (kVarintMore - 1U)} << shift;
-    if (byte < kVarintMore) return true;
-  }
-  return false;
+void put_entry(const Entry& entry, std::string& out) {
+  const uint64_t size_and_kind = entry.data.size() << kKindBits | raw(entry.kind);
+  uint8_t header[kMaxHeaderBytes];
+  uint8_t* end = CodedOutputStream::WriteVarint64ToArray(raw(entry.term), header);
+  end = CodedOutputStream::WriteVarint64ToArray(size_and_kind, end);
+  out.append(reinterpret_cast<const char*>(header), end - header).append(entry.data);
 }
 
 struct EntryView {
@@ -37,7 +33,9 @@ struct EntryView {
 std::optional<EntryView> take_entry(std::string_view& in) {
   uint64_t term;
   uint64_t size_and_kind;
-  if (!take_varint(in, term) || !take_varint(in, size_and_kind)) return std::nullopt;
+  CodedInputStream header(reinterpret_cast<const uint8_t*>(in.data()), static_cast<int>(in.size()));
+  if (!header.ReadVarint64(&term) || !header.ReadVarint64(&size_and_kind)) return std::nullopt;
+  in.remove_prefix(header.CurrentPosition());
   const uint64_t size = size_and_kind >> kKindBits;
   const auto kind = static_cast<EntryKind>(size_and_kind & ((1 << kKindBits) - 1));
   if (size > in.size() || kind > EntryKind::kMembership) return std::nullopt;
@@ -86,12 +84,7 @@ void pack(const Log& log, Index previous, Index through, pb::RaftMessage::Entrie
 
   std::string& packed = *message.mutable_packed();
   packed.reserve(log.bytes_between(previous, through));
-  for (Index index = previous + 1; index <= through; ++index) {
-    const Entry& entry = log.at(index);
-    put_varint(raw(entry.term), packed);
-    put_varint(entry.data.size() << kKindBits | raw(entry.kind), packed);
-    packed += entry.data;
-  }
+  for (Index index = previous + 1; index <= through; ++index) put_entry(log.at(index), packed);
 }
 
 Merged merge(const pb::RaftMessage::Entries& message, Term senders_term, Log& log) {

@@ -96,6 +96,7 @@ class Raft {
   Index first_index() const { return state_.log.base().index + 1; }
   Index last_index() const { return state_.log.last_index(); }
   LogPosition last_position() const { return state_.log.last(); }
+  // Entries up to here may be applied, at the caller's own pace. It may be ahead of the own disk.
   Index commit_index() const { return state_.log.commit(); }
   // Roughly the memory that the entries after `index` take.
   size_t bytes_after(Index index) const { return state_.log.bytes_between(index, last_index()); }

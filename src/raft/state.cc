@@ -79,7 +79,6 @@ Effects State::take_effects() {
     if (hard_state_changed) write.hard_state = hard_state_;
     log.hand_over(write);
   }
-  effects_.commit = log.commit();
   return std::exchange(effects_, {});
 }
 

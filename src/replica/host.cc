@@ -70,11 +70,6 @@ void Host::create(GroupId group, std::vector<PeerId> members, bool may_found) {
   place->second.set_hint({std::move(members), may_found});
 }
 
-void Host::withdraw_founding(GroupId group) {
-  const auto found = tenants_.find(group);
-  if (found != tenants_.end()) found->second.set_hint({found->second.hint().members, false});
-}
-
 void Host::Tenant::set_hint(raft::Hint hint) {
   if (replica != nullptr) return replica->set_hint(std::move(hint));
   origin.hint = std::move(hint);

@@ -47,7 +47,6 @@ class Host {
   // Creates an empty replica unless there is one. Either way, tells it whom to ask, and whether it
   // may found the group if `members` all turn out to be empty. Cheap to repeat.
   void create(GroupId group, std::vector<PeerId> members, bool may_found);
-  void withdraw_founding(GroupId group);
   // Nothing of this replica is seen by a later one of the same group. A crash may undo the call.
   void destroy(GroupId group);
 
@@ -64,10 +63,9 @@ class Host {
 
   // Not ok once the disk has failed. The host then does nothing more, and the server must stop.
   const store::Status& failure() const { return failure_; }
-  // How old, at that moment, was the oldest write to the log or read of nodes that is still
-  // running.
+  // How long the oldest unfinished write to the log, or read of nodes, had been running by then.
   Duration wait_for_disk(Instant as_of) const;
-  // How long the log's last write took, turns in between included, or zero if it has been asked.
+  // How long the log's last write took, until the loop heard of it. Zero if it has been taken.
   Duration take_sync_time() { return std::exchange(sync_time_, {}); }
   const NodeCache& cache() const { return context_.cache; }
   const store::Log& log() const { return context_.log; }

@@ -12,20 +12,17 @@
 
 #include <cstdint>
 #include <deque>
-#include <functional>
 #include <map>
 #include <vector>
 
 #include "replica/node_cache.h"
+#include "replica/trouble.h"
 #include "store/lifetime.h"
 #include "store/node_store.h"
 #include "tree/branch.h"
 #include "tree/changes.h"
 
 namespace roamtree::replica {
-
-// Told when a node store is damaged, or the disk has failed.
-using Trouble = std::function<void(const store::Status&)>;
 
 // What a pager knows of all its nodes, in memory or not. It is saved with each checkpoint.
 struct Census {

@@ -30,7 +30,7 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
       pager_(context.cache, *store_, origin.checkpoint.census, trouble_reporter()),
       snapshots_(context, group, *store_, raft_, trouble_reporter()),
       applied_(origin.checkpoint.raft.last.index) {
-  adopt(applied_, origin.checkpoint.stored_bytes);
+  note_checkpoint(applied_, origin.checkpoint.stored_bytes);
   machine_ = context_.make_machine(*this, origin.checkpoint.machine);
 }
 
@@ -187,7 +187,7 @@ void Replica::finish_installation() {
   pager_.reset(checkpoint.census);
   raft_.install_snapshot(checkpoint.raft);
   applied_ = checkpoint.raft.last.index;
-  adopt(applied_, checkpoint.stored_bytes);
+  note_checkpoint(applied_, checkpoint.stored_bytes);
   machine_ = context_.make_machine(*this, checkpoint.machine);
 }
 
@@ -208,12 +208,12 @@ void Replica::checkpoint() {
     if (!stored.ok()) return report(stored.status);
     checkpointing_ = false;
     pager_.checkpointed();
-    adopt(index, stored.value.node_bytes);
+    note_checkpoint(index, stored.value.node_bytes);
   });
 }
 
 // The store durably holds this checkpoint.
-void Replica::adopt(LogIndex checkpoint, uint64_t stored_bytes) {
+void Replica::note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes) {
   checkpointed_ = checkpoint;
   stored_bytes_ = stored_bytes;
   log_.checkpointed(checkpoint);

@@ -134,7 +134,7 @@ class Replica {
   void apply_committed();
   void prefetch();
   void poll(Instant now);
-  void adopt(LogIndex checkpoint, uint64_t stored_bytes);
+  void note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes);
   void begin_installation(Instant now);
   void finish_installation();
   LogIndex oldest_needed(Instant now) const;

@@ -1,5 +1,5 @@
-// Puts one sender's chunks in order, and into a new store beside the group's own. The Replica
-// decides whether to begin, and whether to install the result.
+// Puts one sender's chunks in order, and into a new store beside the group's own. Snapshots
+// decides whether to begin, and the Replica when to install the result.
 #pragma once
 
 #include <cstdint>
@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "replica/context.h"
-#include "replica/pager.h"
+#include "replica/trouble.h"
 #include "store/node_store.h"
 
 namespace roamtree::replica {

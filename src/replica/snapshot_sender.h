@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "replica/context.h"
-#include "replica/pager.h"
+#include "replica/trouble.h"
 #include "store/node_store.h"
 
 namespace roamtree::replica {

@@ -82,7 +82,7 @@ class TestCluster final : public Clock {
   void found(GroupId group, const std::vector<size_t>& members) {
     for (const size_t server : members) host(server).create(group, ids(members), true);
     ASSERT_TRUE(run_until([&] { return leader(group).has_value(); }));
-    for (const size_t server : members) host(server).withdraw_founding(group);
+    for (const size_t server : members) host(server).create(group, ids(members), false);
   }
 
   std::optional<size_t> leader(GroupId group) const {

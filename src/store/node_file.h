@@ -20,7 +20,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "store/copy_stream.h"
-#include "store/directory.h"
+#include "store/directory_settings.h"
 #include "store/lmdb_access.h"
 #include "store/lmdb_audit.h"
 

@@ -1,6 +1,7 @@
 // How work on the disk ends.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <utility>
 
@@ -46,5 +47,7 @@ template <typename Outcome>
 using Done = absl::AnyInvocable<void(Outcome)>;
 
 using Task = absl::AnyInvocable<void()>;
+// Runs a task on the loop's thread, and may be called from any thread until the Disk is destroyed.
+using Post = std::function<void(Task)>;
 
 }  // namespace roamtree::store

@@ -7,7 +7,8 @@
 #include <memory>
 #include <vector>
 
-#include "store/directory.h"
+#include "store/directory_settings.h"
+#include "store/disk.h"
 #include "store/file.h"
 #include "store/workers.h"
 

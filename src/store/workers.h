@@ -1,4 +1,7 @@
 // Threads that wait for the disk, so that the loop does not. Any thread may give them work.
+//
+// Asio's pool and strands would do the queueing, but it starts all its threads at once, and has no
+// way to name them or set their urgency. Most of an idle server's are never needed.
 #pragma once
 
 #include <condition_variable>
@@ -9,7 +12,6 @@
 #include <thread>
 #include <vector>
 
-#include "store/directory.h"
 #include "store/lifetime.h"
 #include "store/status.h"
 #include "store/urgency.h"

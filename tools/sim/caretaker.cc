@@ -4,13 +4,14 @@
 
 #include <algorithm>
 
+#include "placement/layout.h"
+
 namespace roamtree::sim {
 namespace {
 
 constexpr Duration kLookGap = 1s;
 // Long enough for a wait that can end by itself to have done so.
 constexpr int kLooksBeforeTrust = 3;
-constexpr size_t kReplicas = 3;
 
 }  // namespace
 
@@ -40,14 +41,14 @@ void Caretaker::write_off(SimulatedServer& server) {
 
 void Caretaker::make_room_for_leaving(const SimulatedServer& server) {
   const std::string& zone = server.settings.steward.zone;
-  size_t staying = 0;
+  int staying = 0;
   bool zone_survives = false;
   for (const SimulatedServer& other : cluster_.servers()) {
     if (&other == &server || &other == draining_ || is_gone(other)) continue;
     staying++;
     zone_survives = zone_survives || other.settings.steward.zone == zone;
   }
-  if (staying < kReplicas || !zone_survives) cluster_.add_server(zone);
+  if (staying < placement::kReplicas || !zone_survives) cluster_.add_server(zone);
 }
 
 void Caretaker::ask_for_drain() {

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "check/checker.h"
+#include "client/request_id.h"
 
 namespace roamtree::sim {
 namespace {
@@ -208,16 +209,7 @@ void Cluster::set_wall_error(Host& host, Duration error) {
   }
 }
 
-RequestId Cluster::new_request_id() {
-  // RFC 9562: 48 bits of time, the version, and random bits around the variant.
-  RequestId id;
-  for (uint8_t& byte : id.bytes) byte = static_cast<uint8_t>(world_.random.next());
-  const uint64_t time_ms = to_unix_ms(right_time());
-  for (int i = 0; i < 6; i++) id.bytes[i] = static_cast<uint8_t>(time_ms >> (40 - 8 * i));
-  id.bytes[6] = 0x70 | (id.bytes[6] & 0x0f);
-  id.bytes[8] = 0x80 | (id.bytes[8] & 0x3f);
-  return id;
-}
+RequestId Cluster::new_request_id() { return client::make_request_id(right_time(), world_.random); }
 
 std::string Cluster::check_history() const {
   const check::Verdict verdict = check::check_history(history_);

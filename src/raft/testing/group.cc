@@ -94,7 +94,7 @@ void Group::turn(Server& server) {
     server.begin_write(*effects.write, now_);
   }
   for (Outgoing& outgoing : effects.messages) send(server.id, std::move(outgoing));
-  while (server.applied < effects.commit) referee.saw_applied(server, ++server.applied);
+  while (server.applied < raft.commit_index()) referee.saw_applied(server, ++server.applied);
   for (PeerId peer : effects.snapshots_needed) {
     ++snapshots_sent;
     network_.emplace(draw_arrival(), InFlight{server.id, peer, raft.snapshot_info(server.applied)});

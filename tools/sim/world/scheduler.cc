@@ -37,7 +37,6 @@ void Scheduler::run_next() {
   const Event event = events_.top();
   events_.pop();
   now_ = event.when;
-  events_run_++;
   trace_hash_ = XXH3_64bits_withSeed(&now_, sizeof now_, trace_hash_);
   Task task = std::move(tasks_[event.slot]);
   free_slots_.push_back(event.slot);

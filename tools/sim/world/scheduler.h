@@ -37,7 +37,6 @@ class Scheduler {
   void trace(std::string_view bytes);
   // Two runs with the same hash did the same things at the same times.
   uint64_t trace_hash() const { return trace_hash_; }
-  uint64_t events_run() const { return events_run_; }
 
  private:
   struct Event {
@@ -58,7 +57,6 @@ class Scheduler {
   std::vector<Task> tasks_;
   std::vector<size_t> free_slots_;
   uint64_t events_scheduled_ = 0;
-  uint64_t events_run_ = 0;
   uint64_t trace_hash_ = 0;
 };
 
