@@ -5,29 +5,12 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/status.h"
+#include "base/table.h"
 
 namespace roamtree::admin {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Table = std::vector<std::vector<std::string>>;
-
-std::string aligned(const Table& table) {
-  std::vector<size_t> widths(table.front().size());
-  for (const auto& row : table) {
-    for (size_t column = 0; column < row.size(); column++) {
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  std::string text;
-  for (const auto& row : table) {
-    for (size_t column = 0; column + 1 < row.size(); column++) {
-      text += fmt::format("{:<{}}  ", row[column], widths[column]);
-    }
-    text += row.back() + "\n";
-  }
-  return text;
-}
 
 std::string mebibytes(uint64_t bytes) {
   return fmt::format("{:.1f}", static_cast<double>(bytes) / (1 << 20));

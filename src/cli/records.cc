@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/keys.h"
+#include "base/table.h"
 #include "cli/failure.h"
 #include "cli/row_text.h"
 #include "cli/terminal.h"
@@ -75,18 +76,12 @@ bool advance(ScanOptions& page, const std::string& last) {
 }
 
 void print_path(const std::vector<Step>& path) {
-  size_t node_width = 4;
-  size_t where_width = 5;
+  if (path.empty()) return;
+  Table table = {{"NODE", "GROUP", "WHERE", "MOVE", "WHY"}};
   for (const Step& step : path) {
-    node_width = std::max(node_width, step.node.size());
-    where_width = std::max(where_width, step.where.size());
+    table.push_back({step.node, std::to_string(step.group), step.where, step.move, step.why});
   }
-  const auto print_line = [&](auto node, auto group, auto where, auto move, auto why) {
-    print(fmt::format("{:{}}  {:>5}  {:{}}  {:8}  {}\n", node, node_width, group, where,
-                      where_width, move, why));
-  };
-  if (!path.empty()) print_line("NODE", "GROUP", "WHERE", "MOVE", "WHY");
-  for (const Step& step : path) print_line(step.node, step.group, step.where, step.move, step.why);
+  print(aligned(table));
 }
 
 }  // namespace

@@ -1,0 +1,15 @@
+// Columns of text, for people.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace roamtree {
+
+// The first row is the heading. No row is empty, nor longer than that.
+using Table = std::vector<std::vector<std::string>>;
+
+// A line for each row, with each column as wide as its longest cell.
+std::string aligned(const Table& table);
+
+}  // namespace roamtree
