@@ -23,10 +23,9 @@ Vitals Vitals::of(server::Server& server, PeerId self) {
                 .log_bytes = host.log().size_bytes(),
                 .unsynced_bytes = host.log().backlog_bytes()};
   for (const auto& [name, value] : server.counters()) vitals.counters[name] = value;
-  for (const pb::Directory::Server& listed : directory.servers()) {
-    if (server_id(listed.address()) != self) continue;
+  if (const pb::Directory::Server* listed = placement::find_server(directory, self)) {
     vitals.is_listed = true;
-    vitals.draining = listed.draining();
+    vitals.draining = listed->draining();
   }
   for (const pb::Directory::Group& listed : directory.groups()) {
     if (!placement::names(listed, self)) continue;
