@@ -1,5 +1,19 @@
 # Each folder is one library, named after it: src/tree is roamtree_tree.
 
+# Layers are added from the bottom up, so one that is not a target yet lies above. The linker alone
+# would not notice an include of its types or inline functions.
+function(require_only_lower_layers)
+  foreach(path ${ARGN})
+    file(STRINGS ${path} includes REGEX "^#include \"[a-z]+/")
+    list(TRANSFORM includes REPLACE "^#include \"([a-z]+)/.*" "\\1")
+    foreach(layer ${includes})
+      if(IS_DIRECTORY ${PROJECT_SOURCE_DIR}/src/${layer} AND NOT TARGET roamtree_${layer})
+        message(SEND_ERROR "${path} includes src/${layer}, which is a layer above its own.")
+      endif()
+    endforeach()
+  endforeach()
+endfunction()
+
 # roamtree_layer(NAME [USES library...]) builds the current folder. Files named *_test.cc become the
 # test program NAME_test, linked with TEST_USES too, and files named *_bench.cc likewise become
 # NAME_bench; main.cc is left for roamtree_program. With TEST_SHARDS, ctest runs a long test program
@@ -14,6 +28,8 @@ function(roamtree_layer name)
   list(FILTER sources EXCLUDE REGEX "(_test|_bench|/main)\\.cc$")
 
   add_library(roamtree_${name} STATIC ${sources})
+  file(GLOB headers *.h)
+  require_only_lower_layers(${sources} ${headers})
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH parent)
   target_include_directories(roamtree_${name} PUBLIC $<BUILD_INTERFACE:${parent}>)
   target_link_libraries(roamtree_${name} PUBLIC ${arg_USES})
