@@ -1,4 +1,6 @@
 import contextlib
+import itertools
+import shutil
 
 import pytest
 
@@ -9,6 +11,19 @@ from gateway import Gateway  # noqa: E402
 from harness import Cluster  # noqa: E402
 from hostile import Locked  # noqa: E402
 from switchboard import Switchboard  # noqa: E402
+
+HAS_FAILED = pytest.StashKey()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Only a test that fails keeps its files. Otherwise each run would leave over 6 GB behind."""
+    report = (yield).get_result()
+    if report.failed:
+        item.stash[HAS_FAILED] = True
+    if report.when == "teardown" and HAS_FAILED not in item.stash:
+        for fixture in {"tmp_path", "clusters_path"} & item.funcargs.keys():
+            shutil.rmtree(item.funcargs[fixture], ignore_errors=True)
 
 
 @contextlib.contextmanager
@@ -54,11 +69,18 @@ def key(request):
 
 
 @pytest.fixture
-def new_cluster(tmp_path_factory):
+def clusters_path(tmp_path_factory):
+    """Apart from tmp_path, which is the test's own."""
+    return tmp_path_factory.mktemp("clusters")
+
+
+@pytest.fixture
+def new_cluster(clusters_path):
     """new_cluster(servers, *flags) starts one that the test may do anything to."""
+    numbers = itertools.count()
     with contextlib.ExitStack() as stack:
         yield lambda servers=3, *flags: stack.enter_context(
-            running_cluster(tmp_path_factory.mktemp("cluster"), servers, flags))
+            running_cluster(clusters_path / str(next(numbers)), servers, flags))
 
 
 @pytest.fixture
