@@ -1,4 +1,4 @@
-"""Starts roamtree, etcd or Redis on this machine, for scripts/compare-peers and its test.
+"""Starts roamtree, etcd or Redis on this machine, for the scripts that measure them.
 
 Each is a context manager. Once entered it answers; `settle` waits out the aftermath of a load.
 Why each setting is as it is: journal/peers.md.
@@ -89,7 +89,7 @@ class System:
 
 
 class Roamtree(System):
-    """A server for each core unless told otherwise, and three replicas."""
+    """A server for each core unless told otherwise, and three replicas. With no cores, none is pinned."""
 
     def __init__(self, directory, cpus, base_port, flags=(), servers=None):
         super().__init__(directory, cpus, base_port, flags)
@@ -98,7 +98,7 @@ class Roamtree(System):
     def start(self):
         report = json.loads(output_of(
             "roamtree", "up", "--dir", self.directory / "cluster", "--json",
-            "--cpus", self.cpu_list, "--servers", self.servers,
+            *(["--cpus", self.cpu_list] if self.cpus else []), "--servers", self.servers,
             "--base-port", self.base_port, *self.flags))
         self.addresses = report["cluster"].split(",")
         self.pids = [server["pid"] for server in report["servers"]]
