@@ -54,3 +54,8 @@ But with 50 million keys the first group still kept 24.3 million, because its mo
 very chunks that they were meant to send away. So a load is now handed on *before* it is stored, and a
 group that is far ahead takes one chunk at a time. The same load then left 2.0 million on the fullest
 server, against a mean of 1.25, before the planner had evened anything out.
+
+## Commits
+
+624257d built the lending. a68977c cut between leaves and sent corrections back along the path, and 62d2da5 spread
+loads before they are stored. The figures were recorded in 49923ee.

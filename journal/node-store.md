@@ -94,6 +94,7 @@ were [worse](one-machine.md#what-was-changed), and the sync is now [made in step
 
 ## Commits
 
-e0d6476 built it, a015271 its tests against damage, and 417f008 mended the two faults that they found. The figures for
+e0d6476 built it, a015271 its tests against damage, and 417f008 mended the two faults that they found. a81c796
+added the audit before each commit. The figures for
 space and time were recorded in 05b5156. The comparison with RocksDB is older than the repository, and no commit holds
 its program.

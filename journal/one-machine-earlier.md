@@ -30,7 +30,8 @@ A virtual machine with 32 cores (Intel Xeon, family 6, model 207), 125 GiB, Linu
 Servers had cores 0 to 11 (12 roamtree servers, or three etcd members, or one Redis), and 20 clients the others, all at `nice -20`.
 After the search, all also asked the scheduler for a slice of 0.3 ms, to be woken sooner. The load average includes the run's own.
 The search is of commit `e72b361`, and the rest of `4d6210e`. [How the peers were set up](peers.md);
-[every run's summary](../docs/results/). Latencies are lookup / scan / write.
+every run's summary is in [the search](../docs/results/one-machine-search.jsonl), [the fixed rates](../docs/results/one-machine-rates.jsonl),
+[wide records](../docs/results/one-machine-wide.jsonl) and [large data](../docs/results/one-machine-large-data.jsonl). Latencies are lookup / scan / write.
 
 ```sh
 C="scripts/compare-peers --etcd-keys 1000000 --etcd-leader-only"
