@@ -401,3 +401,14 @@ seeds 1 to 2,000 stayed unhealthy as 233 had: 527 itself, one more with unfounde
 - **Cause:** eras are carried by terms, and a snapshot's messages have none. An old member that was still offering one
   needed only to be far enough ahead.
 - **Fix:** an offer names its sender's era, and only a replica of that era takes it.
+
+## Two slow servers split the vote again and again
+
+- **Symptom:** `Crowd.NorDoesOne...` passed on its own seed, and failed on 53 of seeds 1 to 300: with the third member dead, a
+  group was still without a leader after 1.5 s.
+- **Cause:** after a split vote both candidates paused for 60 to 180 ms, drawn at random. Their turns took about as long, so
+  their pre-votes crossed, both were granted, and both stood again.
+- **Not chosen:** yielding to a better rival's pre-vote, since a deaf one asks for ever. Also putting off the loser's own
+  time-out: it was built, and left nothing more to cure.
+- **Fix:** only the better of the two tries again early. None of the 300 seeds fails, and the test now runs on 16.
+  (`FailOver.SplitsItsVoteOnlyOnce...`)

@@ -24,8 +24,9 @@ subtraction and needs no queue. Only a rejection asks for a snapshot, so none is
 latest. That times the lease, dates rejections (those from before the last rewind are ignored), and dates
 acknowledgements (so are those from before a follower's restart).
 
-**A vote that times out stays open** while the next pre-vote runs. A candidate that sees a rival in its term tries
-again after one to three heartbeats, not a whole timeout.
+**A vote that times out stays open** while the next pre-vote runs. Of two candidates that meet in one term, the one with
+the better log, or else the higher ID, tries again after a heartbeat. At first both did, after a random pause, and
+[slow servers stayed in step](bugs-found.md#two-slow-servers-split-the-vote-again-and-again).
 
 ## The lease
 

@@ -1,6 +1,7 @@
 #include "raft/candidate.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probes.h"
 #include "raft/entries.h"
@@ -30,11 +31,12 @@ void Candidate::receive(PeerId from, const pb::RaftMessage::VoteReply& reply) {
   }
 }
 
-void Candidate::saw_rival() {
+// Chance would not part them: servers whose turns are longer than the random pauses stay in step.
+void Candidate::saw_rival(PeerId rival, LogPosition rivals_last) {
   if (!vote_ || pre_vote_ || awaits_disk_) return;
   RT_REACHED("raft: two candidates in one term");
-  const Duration heartbeat = state_.settings.heartbeat;
-  give_up_at_ = std::min(give_up_at_, state_.now + state_.random.between(heartbeat, 3 * heartbeat));
+  if (std::pair(state_.log.last(), state_.self) < std::pair(rivals_last, rival)) return;
+  give_up_at_ = std::min(give_up_at_, state_.now + state_.settings.heartbeat);
 }
 
 void Candidate::poll() {

@@ -21,8 +21,9 @@ class Candidate {
   Candidate(State& state, Reason reason);
 
   void receive(PeerId from, const pb::RaftMessage::VoteReply& reply);
-  // Another stands in the same term, so the vote may be split: do not wait long for it.
-  void saw_rival();
+  // Another stands in the same term, so the vote may be split. The one with the better log, or else
+  // the higher ID, soon tries again. The other waits out its time.
+  void saw_rival(PeerId rival, LogPosition rivals_last);
   void poll();
   Instant deadline() const { return std::min(ask_at_, give_up_at_); }
   bool has_won() const { return vote_ && has_quorum(*vote_); }

@@ -21,6 +21,13 @@ pb::RaftMessage vote_request(Term term, LogPosition last) {
   return message;
 }
 
+pb::RaftMessage order_to_stand(Term term) {
+  pb::RaftMessage message;
+  message.set_term(raw(term));
+  message.mutable_timeout_now();
+  return message;
+}
+
 TEST(FirstElection, IsWonByTheFirstMember) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     Group group(seed);
@@ -53,6 +60,20 @@ TEST(FailOver, TakesLessThanASecond) {
   std::cout << "median " << outages[outages.size() / 2] / 1ms << " ms, longest "
             << outages.back() / 1ms << " ms\n";
   EXPECT_LT(outages.back(), 1s);
+}
+
+TEST(FailOver, SplitsItsVoteOnlyOnceThoughTheTwoAreSlowAndInStep) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    Group group(seed);
+    ASSERT_TRUE(group.found({A, B, C}));
+    group.run_for(100ms);
+    const Term term = group.raft(A).term();
+    group[A].crash();
+    group.weather = {.min_delay = 100ms, .max_delay = 100ms};
+    for (PeerId heir : {B, C}) group.deliver(A, heir, order_to_stand(term));
+    ASSERT_TRUE(group.await_leader());
+    EXPECT_EQ(group.raft(group.leader()).term(), next(next(term))) << "seed " << seed;
+  }
 }
 
 TEST_F(Election, AHealthyLeaderOnARoughNetworkNeverLosesItsLease) {

@@ -126,7 +126,9 @@ void Raft::on_vote_request(PeerId from, Term term, const pb::RaftMessage::VoteRe
   if (term < state_.term()) return send_vote(from, request.nonce(), false);
   if (!request.pre_vote() && term == state_.term()) {
     if (state_.voted_for() == from) owed_vote_ = {from, request.nonce()};
-    if (auto* candidate = std::get_if<Candidate>(&role_)) candidate->saw_rival();
+    if (auto* candidate = std::get_if<Candidate>(&role_)) {
+      candidate->saw_rival(from, from_proto(request.last()));
+    }
     if (state_.voted_for() != kNobody) return;
   }
   if (!request.lease_given_up() && (is_leader() || state_.now < state_.promised_until)) {

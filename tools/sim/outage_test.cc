@@ -121,8 +121,9 @@ TEST(Outage, AHomeThatOnlyClientsCannotReachCostsThemLessThanTwoSecondsOnce) {
   }
 }
 
-// More writes at once than slow servers can make in several election time-outs.
-class Crowd : public testing::Test {
+// More writes at once than slow servers can make in several election time-outs. The parameter is
+// the seed.
+class Crowd : public testing::TestWithParam<uint64_t> {
  protected:
   static constexpr size_t kClients = 100;
   static constexpr size_t kCalls = 64 * kClients;
@@ -159,12 +160,13 @@ class Crowd : public testing::Test {
     EXPECT_EQ(done, kCalls);
   }
 
-  Cluster cluster{{.servers = 3}};
+  Cluster cluster{{.seed = GetParam(), .servers = 3}};
   size_t groups = 0;
   size_t done = 0;
 };
+INSTANTIATE_TEST_SUITE_P(, Crowd, testing::Range<uint64_t>(1, 17));
 
-TEST_F(Crowd, ThatHasWaitedOutARestartKeepsNoGroupFromItsLeader) {
+TEST_P(Crowd, ThatHasWaitedOutARestartKeepsNoGroupFromItsLeader) {
   gather({});
   for (SimulatedServer& server : cluster.servers()) server.kill();
   slow_down_servers();
@@ -174,7 +176,7 @@ TEST_F(Crowd, ThatHasWaitedOutARestartKeepsNoGroupFromItsLeader) {
   expect_leaders_to_come_and_stay();
 }
 
-TEST_F(Crowd, NorDoesOneThatIsWaitingAtTheServersForAnElection) {
+TEST_P(Crowd, NorDoesOneThatIsWaitingAtTheServersForAnElection) {
   gather({.patience = 4s});
   // With the third gone, the election cannot do without the server at which the crowd waits.
   std::deque<SimulatedServer>& servers = cluster.servers();
