@@ -412,3 +412,13 @@ seeds 1 to 2,000 stayed unhealthy as 233 had: 527 itself, one more with unfounde
   time-out: it was built, and left nothing more to cure.
 - **Fix:** only the better of the two tries again early. None of the 300 seeds fails, and the test now runs on 16.
   (`FailOver.SplitsItsVoteOnlyOnce...`)
+
+## Slivers chased each other
+
+- **Symptom:** with no load, the slices of a small index in many pieces kept moving. In the simulator, on six servers, a row of 100
+  slivers took two to four minutes and over 1,000 moves to come to rest (four seeds).
+- **Cause:** a sliver joins the branch to its left. Homes that had been elected together looked for slivers together, so each
+  arrived as its neighbour left, and a round joined only the leftmost. Cooled slices go back in the same way.
+- **Wrong guess:** that the routes were stale. Fetching them just before the move changed nothing.
+- **Not chosen:** tossing a coin for each move took 40 to 50 s and about 200 moves.
+- **Fix:** each home draws the time of its next look. The row rests within 20 s, after 99 to 115 moves. (`Slivers.*`)

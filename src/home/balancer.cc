@@ -14,7 +14,9 @@ constexpr uint64_t kSliversPerNode = 3;
 
 Instant Balancer::turn(Instant now) {
   if (now >= tidy_at_) {
-    tidy_at_ = now + seat_.context.settings.tidy_interval;
+    // If homes looked in step, each of a row of strays would arrive as its neighbour left.
+    const Duration mean = seat_.context.settings.tidy_interval;
+    tidy_at_ = now + seat_.context.random.between(mean / 2, mean * 3 / 2);
     give_back_strays();
   }
   return std::min(tidy_at_, follow_orders(now));

@@ -1,0 +1,42 @@
+// An index that has been left in many small pieces gathers itself, and then comes to rest.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "base/probes.h"
+#include "sim/testing.h"
+
+namespace roamtree::sim {
+namespace {
+
+uint64_t moves_so_far() {
+  return Probe::counts().at("balance: a sliver or a cooled slice was given back");
+}
+
+TEST(Slivers, ARowOfThemIsJoinedInAboutOneMoveEach) {
+  constexpr int kSlivers = 100;
+  const auto key = [](int number) { return fmt::format("seat {:03}", number); };
+  for (uint64_t seed = 1; seed <= 4; seed++) {
+    Cluster cluster({.seed = seed, .servers = 6});
+    found_on_a_quick_network(cluster);
+    SimulatedClient& alice = cluster.add_client();
+    const std::vector<GroupId> groups = cluster.data_groups();
+    for (int seat = 0; seat < kSlivers; seat++) {
+      ASSERT_TRUE(alice.put(key(seat), std::string(100, 'v')).ok());
+    }
+    const uint64_t before = moves_so_far();
+    for (int seat = 0; seat < kSlivers; seat++, cluster.wait(20ms)) {
+      cluster.begin_move({key(seat), key(seat + 1)}, cluster.world().random.pick(groups));
+    }
+
+    cluster.wait(30s);
+    const uint64_t moves = moves_so_far() - before;
+    EXPECT_GT(moves, kSlivers / 2) << "seed " << seed;
+    EXPECT_LT(moves, kSlivers * 2) << "seed " << seed;
+    cluster.wait(10s);
+    EXPECT_EQ(moves_so_far() - before, moves) << "seed " << seed;
+    expect_all_to_be_well(cluster);
+  }
+}
+
+}  // namespace
+}  // namespace roamtree::sim
