@@ -212,7 +212,7 @@ TEST(Rescue, AnAdoptionThatWasNeverCommittedWinsNoKeysFromAHealthyGroup) {
   ASSERT_TRUE(cluster.wait_until([&] { return offer.caught() > 0; }));
   story.leave_behind(survivor, kFirstGroup);
   offer.release();
-  cluster.intercept([&](const Message& message) {
+  Trap& repeats = cluster.intercept([&](const Message& message) {
     return is_offer(message) && GroupId{message.move().to_group()} == kFirstGroup;
   });
   cluster.wait(2s);
@@ -225,6 +225,9 @@ TEST(Rescue, AnAdoptionThatWasNeverCommittedWinsNoKeysFromAHealthyGroup) {
   story.lose_all_but(survivor, kFirstGroup);
 
   ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
+  // These pieces are slivers, and will be moved again.
+  repeats.disarm();
+  onward.disarm();
   story.expect_to_last({{"b", "new"}, {"y", "old"}});
 }
 
