@@ -368,7 +368,9 @@ came first and threw eight answers away. The first round now ends by then. (`Out
   reads at 148 ms and writes at 42 ms, and was taken out.
 - **Fix (c23045e):** once the group's time has reached a row's, the home's own clock says when a read must wait. The latest read was then 97 ms.
   (`ExpiryStory.NoReadFindsAHoldLongAfterItsTime...`)
-- **Not fixed:** a write still goes by the group's time, since one fast clock must not end a hold. The guarantees now say how long that lag can be.
+- **For writes,** the guarantees were at first only weakened: a write must go by the group's time, since one fast clock must not end a hold.
+  But it can wait. Now one whose row has ended by the home's own clock waits for the group's time to agree, for up to 250 ms. If that
+  clock is fast, the price is that wait. (`ExpiryStory.NorDoesAnyWrite...`)
 
 ## A rescue believed an adoption that was never committed
 
@@ -422,3 +424,5 @@ seeds 1 to 2,000 stayed unhealthy as 233 had: 527 itself, one more with unfounde
 - **Wrong guess:** that the routes were stale. Fetching them just before the move changed nothing.
 - **Not chosen:** tossing a coin for each move took 40 to 50 s and about 200 moves.
 - **Fix:** each home draws the time of its next look. The row rests within 20 s, after 99 to 115 moves. (`Slivers.*`)
+- **A test that it broke:** `Rescue.AnAdoptionThatWasNeverCommitted...` went on dropping every offer after its rescue, and had passed only because
+  its last reads came before a sliver's move. Its traps now end with the rescue. It still fails without its own fix.

@@ -19,6 +19,7 @@ branch is skipped, and its rows expire where they arrive. Three things take away
   the backlog. A load does the same with its own rows, so a restore revives nothing.
 - A read that meets a row 100 ms overdue waits, and that leaf goes first. Otherwise the first reads after an
   outage would see holds that ended an hour ago.
+- A write to a row that has ended by the home's own clock [waits for the group's time](bugs-found.md#starved-servers-showed-holds-too-long).
 - A lease ends just before its leaf's next expiry, so a dead holder delays none. The recall remains, for clocks
   that jump.
 
@@ -36,7 +37,7 @@ as a losing write's always did, so the largest record grew only by an expiry tim
 ## What it costs without holds
 
 No packet, byte or wake-up. Eight simulated clusters gave the same hash of every event's time and every packet's
-bytes before and after d21f887. There remain a comparison for each read and each turn, and 16 bytes in a scanned `Row`.
+bytes before and after d21f887. There remain a comparison for each operation and each turn, and 16 bytes in a scanned `Row`.
 
 ## A million in one second
 

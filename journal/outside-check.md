@@ -292,7 +292,7 @@ in turn, and just before a kill; gateways killed, stopped and paused; and one-wa
 | 5. A minority refuses | Held, for 1,193 calls |
 | 7. A hold lasts its time, never returns, and is not restarted by a retry; its time survives moves and backups | Held |
 | No read finds it from 100 ms after its time | Held: 98 ms at the latest. **Broken before `c23045e`** when starved |
-| A write finds it absent from its time, give or take a lag | Held: 14 ms, against the check's 20. **Up to 50 ms when starved**, which remains |
+| A write finds it absent from its time, give or take a lag | Held: 14 ms, against the check's 20. **Up to 50 ms when starved**, [since mended](bugs-found.md#starved-servers-showed-holds-too-long) |
 | A refused write never takes effect; a read is never unknown | Held, at the gateway too |
 | A call on one key ends by its deadline | Held to within 100 ms, but for eight calls during pauses of the recorders, and five through a gateway with TLS while all servers restarted (227 ms) |
 | Others see a pipeline's writes in order; nothing runs after `UNKNOWN`, or in line behind `REFUSED`; one key keeps its order under `all` | Held: 1,995 pipelines, 14 with an `UNKNOWN` |

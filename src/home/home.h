@@ -61,7 +61,7 @@ class Home {
   // Those that wait for a move are thousands, so they are looked at only when it has got on.
   WaitingRoom held_{seat_.context};
   Instant held_due_ = kNever;
-  Writer writer_{seat_, copies_, spreader_, waiting_};
+  Writer writer_{seat_, copies_, reaper_, spreader_, waiting_};
   Chores chores_{seat_};
 };
 

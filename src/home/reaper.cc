@@ -30,6 +30,19 @@ bool Reaper::hurry_if_overdue(const tree::Node& leaf, uint64_t expiry) {
   return true;
 }
 
+bool Reaper::is_about_to_end(const tree::Node* leaf, std::string_view key) {
+  const uint64_t earliest =
+      leaf == nullptr ? seat_.group.earliest_expiry_ms() : leaf->summary().earliest_expiry;
+  if (earliest == tree::kNoExpiry) return false;
+  const uint64_t own_ms = to_unix_ms(seat_.context.clock.wall());
+  if (!tree::has_expired(earliest, own_ms)) return false;
+  if (leaf == nullptr) return true;
+  const std::optional<tree::Row> row = leaf->find(key);
+  return row && tree::has_expired(row->expiry, own_ms) &&
+         !tree::has_expired(row->expiry, time_ms()) &&
+         own_ms - row->expiry < static_cast<uint64_t>(seat_.context.settings.expiry.most_lag / 1ms);
+}
+
 Instant Reaper::latest_lease_end(const tree::Node& leaf, Instant now) {
   const uint64_t earliest = leaf.summary().earliest_expiry;
   return earliest == tree::kNoExpiry ? kNever : when_is(earliest, now) - kForecastError;

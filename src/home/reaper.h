@@ -2,7 +2,7 @@
 //
 // A row is there until a logged command erases it. No read ever takes a clock's word that a row is
 // gone, so one that was seen gone cannot come back, whatever clocks and leaders do. Clocks decide
-// only when the command is logged, and whether a read should wait for it.
+// only when the command is logged, and whether an operation should wait.
 //
 // Inner nodes know the earliest expiry below them, so only leaves with work in them are visited,
 // and a group with no such row pays one comparison a turn. Erasing is a write like any other: the
@@ -32,6 +32,9 @@ class Reaper {
     const std::optional<tree::Row> row = leaf.find(key);
     return row && row->expiry != tree::kNoExpiry && hurry_if_overdue(leaf, row->expiry);
   }
+  // True if a write must wait because its row's time has come, but the group's time, by which the
+  // write will be judged, lags. The leaf is null if it is not in memory.
+  bool is_about_to_end(const tree::Node* leaf, std::string_view key);
   // When a lease on the leaf should end at the latest, so that it will need no recall.
   Instant latest_lease_end(const tree::Node& leaf, Instant now);
   bool is_erasing(const KeyRange& range) const;

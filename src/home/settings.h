@@ -19,6 +19,9 @@ struct ExpirySettings {
   // No read sees a row that is further overdue. Far above the interval and a commit, so that reads
   // wait only when something has held the erasure up.
   Duration grace = 100ms;
+  // A write to a row that has ended by the home's own clock waits this long at most for the group's
+  // time to agree. Five times the worst lag seen on starved machines.
+  Duration most_lag = 250ms;
 };
 
 struct Settings {

@@ -19,7 +19,12 @@ bool Writer::write(pb::Continuation& continuation, const Holding& holding, Insta
 
   // A node that is missing now loads while the entry is being replicated.
   const Position at = walk::position_of(continuation);
-  if (const tree::Node* leaf = tree::descend(seat_.replica.nodes(), holding.branch, at)) {
+  const tree::Node* leaf = tree::descend(seat_.replica.nodes(), holding.branch, at);
+  if (reaper_.is_about_to_end(leaf, continuation.key())) {
+    RT_REACHED("expiry: a write waited for the group's time to reach its row's");
+    return false;
+  }
+  if (leaf != nullptr) {
     if (is_sure_to_conflict(continuation.write(), *leaf)) {
       Ruling ruling{.status = pb::Reply::LEAF_CHANGED};
       answer(continuation, ruling);

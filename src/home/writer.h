@@ -8,6 +8,7 @@
 #include "home/copies.h"
 #include "home/load_spreader.h"
 #include "home/logged_writes.h"
+#include "home/reaper.h"
 #include "home/seat.h"
 #include "home/waiting_room.h"
 
@@ -16,8 +17,8 @@ namespace roamtree::home {
 class Writer {
  public:
   // A write that a seal overtakes in the log goes back to `waiting`.
-  Writer(Seat& seat, Copies& copies, LoadSpreader& spreader, WaitingRoom& waiting)
-      : seat_(seat), copies_(copies), spreader_(spreader), waiting_(waiting) {}
+  Writer(Seat& seat, Copies& copies, Reaper& reaper, LoadSpreader& spreader, WaitingRoom& waiting)
+      : seat_(seat), copies_(copies), reaper_(reaper), spreader_(spreader), waiting_(waiting) {}
 
   // The caller has checked that this home may serve, and that the branch is not sealed. False if
   // the write must wait.
@@ -41,6 +42,7 @@ class Writer {
 
   Seat& seat_;
   Copies& copies_;
+  Reaper& reaper_;
   LoadSpreader& spreader_;
   WaitingRoom& waiting_;
   LoggedWrites logged_;

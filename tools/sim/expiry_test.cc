@@ -161,6 +161,26 @@ TEST_F(ExpiryStory, NoReadFindsAHoldLongAfterItsTimeThoughTheGroupsTimeLags) {
   }
 }
 
+TEST_F(ExpiryStory, NorDoesAnyWriteOnceItsTimeHasCome) {
+  for (const size_t number : {0, 1}) cluster.set_wall_error(follower(number).host(), -200ms);
+  const auto outlast_a_hold = [&] {
+    hold(1s);
+    cluster.wait(bob.get("seat").expires_at.value() - cluster.right_time());
+  };
+  outlast_a_hold();
+  EXPECT_EQ(bob.put("seat", "held", {.if_value = "held", .ttl = 1s}).outcome, Outcome::kNo);
+  outlast_a_hold();
+  EXPECT_EQ(alice.insert("seat", "alice").outcome, Outcome::kDone);
+}
+
+TEST_F(ExpiryStory, AHomesFastClockKeepsNoHolderFromExtending) {
+  hold(2s);
+  cluster.set_wall_error(home->host(), 1s);
+  cluster.wait(1s);
+  EXPECT_EQ(bob.put("seat", "kept", {.if_value = "held"}).outcome, Outcome::kDone);
+  cluster.set_wall_error(home->host(), 0s);
+}
+
 // If it did, a scan of a leaf whose rows expire faster than erasures commit would wait for them
 // all.
 TEST_F(ExpiryStory, AHomesFastClockDoesNotMakeReadsWaitForWhatHasOnlyJustExpired) {
