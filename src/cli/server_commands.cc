@@ -32,6 +32,8 @@ std::vector<CLI::Option*> add_tuning_flags(CLI::App& command, ServeRequest& requ
                      "Give hot keys away when busier than this (default: 0.6; 1 never does)"),
           add_parsed(command, "--relay-above", "N", request.relay_above, between(0.0, 1e9),
                      "Ask for relays beyond so many thin packets a second (default: 15000)"),
+          add_parsed(command, "--relay-callers", "N", request.relay_callers, between(1, 512),
+                     "But only if they come from so many clients (default: 128)"),
           add_parsed(command, "--node-bytes", "N", request.node_bytes,
                      between(128, static_cast<int>(tree::kMaxNodeBytes)),
                      "The size at which a new cluster's nodes split (default: 4080)"),

@@ -70,7 +70,8 @@ bool Homes::take(pb::Continuation& continuation) {
     context_.counters.arrivals++;
     if (std::exchange(last_caller_, caller) != caller) {
       context_.counters.bundles++;
-      gauge_.note_caller(caller);
+      // Carriers, and a crowded home's patience with its load, suit only callers that use relays.
+      if (walk::policy_of(continuation) == Policy::kAdaptive) gauge_.note_caller(caller);
     }
     if (group != kTopGroup) context_.recorder.note_arrival(continuation);
     home->take(continuation);

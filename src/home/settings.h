@@ -90,8 +90,9 @@ struct Settings {
   float cool_work_per_s = 200;
   // A server that callers send this many thin packets a second asks them to use relays.
   float crowd_packets_per_s = 15'000;
-  // Fewer callers than this are no more than the relays would be.
-  size_t crowd_callers = 64;
+  // A home can bear a packet a pace from each of fewer callers than this, and then every server had
+  // better be a home. Relays lost with 100 callers, and won with 200 (journal/relays.md).
+  size_t crowd_callers = 128;
   // How long the server's thread has spent working, in all.
   std::function<Duration()> busy_time = [] { return Duration(0); };
 };
