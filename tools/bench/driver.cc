@@ -94,7 +94,7 @@ void Driver::note_turn(Instant at) {
 
 // Poisson arrivals: the gaps are exponential.
 void Driver::draw_next_due() {
-  const double mean_gap_s = settings_.workload.clients / stage_.rate;
+  const double mean_gap_s = settings_.workload.clients / stage_.rate_at(next_due_);
   next_due_ += from_seconds(-std::log(1 - random_.fraction()) * mean_gap_s);
 }
 

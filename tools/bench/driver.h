@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <cmath>
 #include <vector>
 
 #include "bench/answers.h"
@@ -23,8 +24,15 @@ struct Stage {
   uint32_t seconds;
   // The workload's schedule at `start`. It stands still until then.
   Duration elapsed;
+  // How long the warm-up takes to reach the rate.
+  Duration ramp{};
 
   Instant end() const { return start + std::chrono::seconds(seconds); }
+  double rate_at(Instant at) const {
+    constexpr double kFirstShare = 0.1;
+    if (at >= warmup_start + ramp) return rate;
+    return rate * std::lerp(kFirstShare, 1, to_seconds(at - warmup_start) / to_seconds(ramp));
+  }
 };
 
 // Totals for the progress line, in memory shared with the parent. Only the client writes them.

@@ -124,8 +124,9 @@ class Conductor {
  private:
   // Returns the seconds that it lasted.
   uint32_t measure(double rate, double warmup_seconds, uint32_t seconds) {
-    const Stage stage{rate, next_start_, next_start_ + from_seconds(warmup_seconds), seconds,
-                      elapsed_};
+    const Duration warmup = from_seconds(warmup_seconds);
+    const Duration ramp = settings_.ramp ? warmup * 2 / 3 : 0ns;
+    const Stage stage{rate, next_start_, next_start_ + warmup, seconds, elapsed_, ramp};
     crowd_.begin(stage);
     std::promise<void> cut_short;
     std::future<Costs> server_costs = std::async(std::launch::async, [&] {

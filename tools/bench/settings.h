@@ -46,6 +46,9 @@ struct Settings {
   uint32_t seconds = 65;
   uint32_t step_seconds = 4;
   double warmup_seconds = 3;
+  // Whether the rate rises through the first two thirds of a warm-up. If not it comes all at once,
+  // which tests a cold start as much as a capacity.
+  bool ramp = false;
   // Of the workload's schedule, so that short steps can try a later phase.
   uint32_t skip_seconds = 0;
   // When the warm-up begins, in seconds since 1970.
