@@ -307,6 +307,7 @@ void Engine::take_home_time(Flight& flight, const pb::Reply& reply) {
 }
 
 void Engine::answered(Flight& flight, pb::Reply& reply) {
+  if (reply.has_advice()) walker_.history().note_round_trip(heard_at_ - flight.began_at());
   const Call::Next next = flight.call->take(reply);
   if (next == Call::Next::kNothing) return;
   if (next == Call::Next::kFinish) {
@@ -434,8 +435,7 @@ void Engine::give_up(Flight& flight) {
 }
 
 void Engine::finish(Flight& flight, Outcome outcome, std::string message) {
-  // A long scan renews its deadline as it goes, and so counts for its last piece.
-  report_.note(flight.kind, outcome, clock_.now() - (flight.deadline - flight.timeout));
+  report_.note(flight.kind, outcome, clock_.now() - flight.began_at());
   leave_lane(flight);
   session_.close(flight.write);
   flight.call->count_down(contact_);

@@ -50,6 +50,8 @@ struct Flight {
 
   OpenWrite write;
 
+  // A long scan renews its deadline as it goes, so this is when its latest piece began.
+  Instant began_at() const { return deadline - timeout; }
   uint64_t on_wire() const { return serial << kAttemptBits | (attempt & kAttemptMask); }
   uint64_t attempt_of(uint64_t on_wire) const {
     return attempt - ((attempt - on_wire) & kAttemptMask);

@@ -15,6 +15,12 @@ namespace {
 constexpr size_t kReadingsKept = 1 << 15;
 // Advice is withdrawn less readily than it is given, so that no copy comes and goes.
 constexpr float kHoldersLeeway = 2;
+// Reads this close together came in one packet, or nearly.
+constexpr Duration kRunGap = 1ms;
+
+bool is_adaptive(const pb::Continuation& continuation) {
+  return walk::policy_of(continuation) == Policy::kAdaptive;
+}
 
 bool follows_repeats(const pb::Continuation& continuation) {
   return walk::policy_of(continuation) == Policy::kRepeat;
@@ -28,8 +34,8 @@ void Copies::note_write(const tree::Node& leaf, Instant now) {
 
 void Copies::note_read(const pb::Continuation& read, const tree::Node& leaf, pb::Reply& reply,
                        Instant now) {
-  const std::optional<float> writes_per_s = count_reads(leaf, 1, /*has_copy=*/false, now);
-  if (writes_per_s && walk::policy_of(read) == Policy::kAdaptive) {
+  const std::optional<float> writes_per_s = count_shipped_read(read, leaf, now);
+  if (writes_per_s && is_adaptive(read)) {
     pb::Advice& advice = *reply.mutable_advice();
     advice.mutable_low()->assign(leaf.low());
     advice.mutable_high()->assign(leaf.high());
@@ -53,7 +59,7 @@ bool Copies::check(const pb::Continuation& check, const Holding& holding, IsQuie
     const tree::Node* leaf = leaves.emplace_back(find_leaf({asked.key(), asked.before()}));
     if (leaf == nullptr) continue;
     const std::optional<float> writes_per_s =
-        count_reads(*leaf, asked.reads() + asked.leased_reads(), /*has_copy=*/true, now);
+        count_copied_reads(check, *leaf, asked.reads() + asked.leased_reads(), now);
     if (const auto first = std::ranges::find(leaves, leaf); first + 1 != leaves.end()) {
       finding.set_kind(pb::Finding::AS_EARLIER);
       finding.set_earlier(first - leaves.begin());
@@ -111,20 +117,40 @@ Duration Copies::lease(const pb::Continuation& check, const tree::Node& leaf, Is
   return seat_.leases.grant(PeerId{check.path(0)}, range, latest_end, now);
 }
 
-// Returns the leaf's writes a second, if somebody might do well to copy it.
-std::optional<float> Copies::count_reads(const tree::Node& leaf, uint32_t reads, bool has_copy,
-                                         Instant now) {
+// Returns the leaf's writes a second, if the reader might do well to copy it.
+std::optional<float> Copies::count_shipped_read(const pb::Continuation& read,
+                                                const tree::Node& leaf, Instant now) {
+  Warmth::Leaf* warm = warmth_.find(leaf.id(), now);
+  if (warm == nullptr) return std::nullopt;
+  const PeerId reader{read.path(0)};
+  const bool is_in_a_run =
+      std::exchange(warm->reader, reader) == reader && now - warm->reads.latest() < kRunGap;
+  warm->reads.add(now);
+  return advice(warm->reads.per_second(now), warm->writes.per_second(now), is_in_a_run);
+}
+
+// The same for a holder. An adaptive one knows for itself how many reads share its checks.
+std::optional<float> Copies::count_copied_reads(const pb::Continuation& check,
+                                                const tree::Node& leaf, uint32_t reads,
+                                                Instant now) {
   Warmth::Leaf* warm = warmth_.find(leaf.id(), now);
   if (warm == nullptr) return std::nullopt;
   warm->reads.add(now, static_cast<float>(reads));
-  const Settings& settings = seat_.context.settings;
-  const float reads_per_s = warm->reads.per_second(now) * (has_copy ? kHoldersLeeway : 1);
-  if (reads_per_s < settings.advice_reads_per_s) return std::nullopt;
   // A holder often asks because there has just been a write, so that one is no evidence of more.
-  const float writes = std::max(0.0F, warm->writes.recent(now) - (has_copy ? 1 : 0));
-  const float writes_per_s = writes / warm->writes.kMemory.count();
-  if (reads_per_s < settings.advice_reads_per_write * writes_per_s) return std::nullopt;
-  return writes_per_s;
+  const float writes = std::max(0.0F, warm->writes.recent(now) - 1);
+  return advice(kHoldersLeeway * warm->reads.per_second(now), writes / warm->writes.kMemory.count(),
+                is_adaptive(check));
+}
+
+// Reads that share a check gain by a copy however often the leaf is written. But not in a crowd:
+// there a check is a packet of its own, and shipped reads ride in a relay's.
+std::optional<float> Copies::advice(float reads_per_s, float writes_per_s,
+                                    bool may_share_checks) const {
+  const Settings& settings = seat_.context.settings;
+  if (reads_per_s < settings.advice_reads_per_s) return std::nullopt;
+  const bool is_seldom_written = reads_per_s >= settings.advice_reads_per_write * writes_per_s;
+  const bool sharing_pays = may_share_checks && !seat_.context.load.crowded;
+  return is_seldom_written || sharing_pays ? std::optional(writes_per_s) : std::nullopt;
 }
 
 // Whether this caller has read this version before, as far as is remembered.

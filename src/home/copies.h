@@ -36,8 +36,11 @@ class Copies {
                pb::Finding& finding);
   Duration lease(const pb::Continuation& check, const tree::Node& leaf, IsQuiet is_quiet,
                  Instant now);
-  std::optional<float> count_reads(const tree::Node& leaf, uint32_t reads, bool has_copy,
-                                   Instant now);
+  std::optional<float> count_shipped_read(const pb::Continuation& read, const tree::Node& leaf,
+                                          Instant now);
+  std::optional<float> count_copied_reads(const pb::Continuation& check, const tree::Node& leaf,
+                                          uint32_t reads, Instant now);
+  std::optional<float> advice(float reads_per_s, float writes_per_s, bool may_share_checks) const;
   bool repeats(const pb::Continuation& read, const tree::Node& leaf);
 
   Seat& seat_;

@@ -48,8 +48,8 @@ struct Settings {
   // A scan sends this much and then waits to be asked for more.
   uint32_t scan_window_bytes = 256 << 10;
 
-  // Callers are told of a leaf with this many reads, from them all, and this many for each write.
-  // No copy of another could pay.
+  // Callers are told of a leaf with this many reads, from them all, and either this many for each
+  // write or several together from one caller. No copy of another could pay.
   float advice_reads_per_s = 50;
   float advice_reads_per_write = 20;
   // What a home spends on old versions of copied leaves, to make patches from.

@@ -16,6 +16,8 @@ class Warmth {
     walk::Rate reads;
     // When a rush of writes ends, this must fall fifty-fold before copies return.
     walk::DecayingRate<100> writes;
+    // Whose the last shipped read was.
+    PeerId reader = kNobody;
   };
 
   // Null if a warmer leaf has its place.

@@ -121,6 +121,7 @@ void Checks::describe(Check& check, pb::Continuation& request) {
 }
 
 void Checks::settle(Check& check, const pb::Findings& findings, Instant now) {
+  history_.note_round_trip(now - check.sent_at);
   for (int index = 0; index < std::ssize(check.leaves); index++) {
     const pb::Finding& finding =
         index < findings.leaves_size() ? findings.leaves(index) : pb::Finding::default_instance();

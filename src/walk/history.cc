@@ -12,6 +12,9 @@ constexpr Duration kAdviceLife = 500ms;
 // a few turns' worth, so that one batch does not pass for a rate.
 constexpr float kTellingReads = 16;
 constexpr Duration kTellingTime = 10ms;
+constexpr float kRoundTripsAveraged = 16;
+// No check gathers reads for longer.
+constexpr Duration kLongestRoundTrip = 8ms;
 
 std::string_view high_of(const LeafHistory& leaf) { return leaf.range.high; }
 
@@ -55,6 +58,11 @@ const LeafHistory* History::note_read(Position at, Instant now) {
   }
   leaf->second.own_reads.add(now);
   return &leaf->second;
+}
+
+void History::note_round_trip(Duration took) {
+  const std::chrono::duration<float> sample = std::min(took, kLongestRoundTrip);
+  round_trip_s_ += (sample.count() - round_trip_s_) / kRoundTripsAveraged;
 }
 
 }  // namespace roamtree::walk

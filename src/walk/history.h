@@ -28,7 +28,12 @@ class History {
   // Counts a read. Null unless there is fresh advice about the leaf; lasts until the next call.
   const LeafHistory* note_read(Position at, Instant now);
 
+  // Of a check, or of a shipped read of a warm leaf.
+  void note_round_trip(Duration took);
+  float round_trip_s() const { return round_trip_s_; }
+
  private:
+  float round_trip_s_ = 0;
   absl::btree_map<std::string, LeafHistory> leaves_;
 };
 

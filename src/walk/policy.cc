@@ -11,14 +11,15 @@ Choice copy(const Access& access, const Thresholds& needed, std::string_view why
 }
 
 Choice choose_adaptively(const Access& access, const Thresholds& needed) {
-  const float reads = access.own_reads_per_s / (access.holds_copy ? needed.hysteresis : 1);
+  const float favour = access.holds_copy ? 1 / needed.hysteresis : 1;
+  const float reads = favour * access.own_reads_per_s;
   if (reads < needed.reads_per_s) {
     return {Move::kShip, "this caller seldom reads the leaf, or it is often written"};
   }
   if (reads >= needed.reads_per_patch * access.writes_per_s) {
     return copy(access, needed, "this caller reads the leaf more often than everybody writes it");
   }
-  if (reads >= needed.crowd_per_s) {
+  if (favour * access.reads_per_check >= needed.reads_per_check) {
     return copy(access, needed, "many of this caller's reads can share one check of the leaf");
   }
   return {Move::kShip, "keeping a copy current would cost more than these reads do"};

@@ -26,9 +26,11 @@ struct Access {
   bool is_write = false;
   // The rest are about the leaf that the operation is heading for.
   bool holds_copy = false;
-  // Both are zero unless the leaf's home finds it warm, and read far more than it is written.
+  // All are zero unless the leaf's home has advised that a copy might pay.
   float own_reads_per_s = 0;
   float writes_per_s = 0;
+  // This caller's reads of it in one round trip, which one check would answer together.
+  float reads_per_check = 0;
 };
 
 // Where one move becomes cheaper than another. See journal/fetch-or-ship.md.
@@ -39,8 +41,8 @@ struct Thresholds {
   float reads_per_patch = 2;
   // or it ends each lease, which costs two.
   float reads_per_recall = 4;
-  // From here on so many reads share each check that it pays even if the leaf has always changed.
-  float crowd_per_s = 2000;
+  // At worst the leaf has changed at every check and comes whole, which costs about three.
+  float reads_per_check = 4;
   // A copy is kept until its reads fall to this share of what it took to get it. So nothing flaps.
   float hysteresis = 0.5;
 };

@@ -17,7 +17,12 @@ TEST(Policy, TheAdaptiveOneShipsChecksOrLeasesAsWritesGrowRarer) {
 }
 
 TEST(Policy, TheAdaptiveOneChecksAnyLeafThatEnoughReadsWouldShare) {
-  EXPECT_EQ(adaptive({.own_reads_per_s = 10'000, .writes_per_s = 10'000}), Move::kFetch);
+  Access access{.own_reads_per_s = 1000, .writes_per_s = 10'000, .reads_per_check = 5};
+  EXPECT_EQ(adaptive(access), Move::kFetch);
+  access.reads_per_check = 3;
+  EXPECT_EQ(adaptive(access), Move::kShip);
+  access.holds_copy = true;
+  EXPECT_EQ(adaptive(access), Move::kFetch);
 }
 
 TEST(Policy, TheAdaptiveOneKeepsACopyThatItWouldNotFetch) {

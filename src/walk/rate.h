@@ -23,6 +23,7 @@ class DecayingRate {
     return now == updated_ ? weight_ : weight_ * std::exp((updated_ - now) / kMemory);
   }
   float per_second(Instant now) const { return recent(now) / kMemory.count(); }
+  Instant latest() const { return updated_; }
 
  private:
   float weight_ = 0;

@@ -104,6 +104,7 @@ void Walker::enter_branch(pb::Continuation& continuation) {
   if (const LeafHistory* leaf = access.is_write ? nullptr : history_.note_read(at, now)) {
     access.own_reads_per_s = leaf->own_reads_per_s(now);
     access.writes_per_s = leaf->writes_per_s;
+    access.reads_per_check = access.own_reads_per_s * history_.round_trip_s();
   }
   const Choice choice = choose(policy_of(continuation), access, settings_.thresholds);
   if (choice.move != Move::kShip) return use_leaf(continuation, copy, choice, now);

@@ -95,6 +95,7 @@ class Walker {
   // Fetches, in the background, the top leaf that covers a key.
   void refresh_routes_at(Position at);
   Relays& relays() { return relays_; }
+  History& history() { return history_; }
   Routes& routes() { return routes_; }
   const WalkerCounters& counters() const { return counters_; }
 

@@ -29,14 +29,16 @@ class Shift : public testing::Test {
     return sum;
   }
 
-  // Each client makes a call a millisecond. Returns the share of the reads that were shipped.
-  double offer(double share_of_writes, Duration length) {
+  // Each client makes so many calls a millisecond, among the first few keys. Returns the share of
+  // the reads that were shipped.
+  double offer(double share_of_writes, Duration length, size_t calls = 1, size_t keys = kKeys) {
     const uint64_t ships_before = total(&ClientCounters::ships);
     double reads = 0;
     double writes = 0;
     for (Duration passed{}; passed < length; passed += 1ms) {
-      for (SimulatedClient& client : cluster.clients()) {
-        check::Call call{.kind = check::Kind::kGet, .key = key(random.below(kKeys))};
+      for (size_t turn = 0; turn < calls * kClients; turn++) {
+        SimulatedClient& client = cluster.clients()[turn / calls];
+        check::Call call{.kind = check::Kind::kGet, .key = key(random.below(keys))};
         if (random.chance(share_of_writes)) {
           call.kind = check::Kind::kPut;
           call.value = fmt::format("{:020}", random.next());
@@ -63,6 +65,16 @@ TEST_F(Shift, IsFollowedWithinASecondAndWithoutFlapping) {
     offer(0.2, 1s);
     EXPECT_GT(offer(0.2, 1s), 0.95);
   }
+  cluster.wait(1s);
+  EXPECT_EQ(cluster.check_history(), "");
+}
+
+TEST_F(Shift, ALeafThatIsOftenWrittenIsCopiedOnlyWhileReadsShareItsChecks) {
+  constexpr size_t kKeysInALeaf = 50;
+  offer(0.2, 100ms, 12, kKeysInALeaf);
+  EXPECT_LT(offer(0.2, 100ms, 12, kKeysInALeaf), 0.05);
+  offer(0.2, 1s);
+  EXPECT_GT(offer(0.2, 200ms), 0.95);
   cluster.wait(1s);
   EXPECT_EQ(cluster.check_history(), "");
 }
