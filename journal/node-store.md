@@ -48,6 +48,9 @@ deletes and a growing map raised no false alarm. In a store of 50,000 nodes on t
 from 15 to 20 ms for 1,000 nodes, and from 49 to 58 ms for 4,000: one run of each, on the busy machine. That is on a
 background thread. What remains is a bit that flips in the moments between an audit and the end of its commit.
 
+Starting is about as quick as before. One thread opened twelve stores, of 1.8 GB in all, in 0.8 and 0.9 s from the page cache (0.7 s before), and in
+1.5 s with the cache emptied (1.4 and 1.5 s before). That was at 940cc49, on the busy machine, whose virtual disk is quick.
+
 ## Space
 
 50,000 nodes loaded in order, then 50 checkpoints of 1,000 random ones, each with a blob of 100 to

@@ -95,6 +95,8 @@ class Raft {
   const Entry& entry(Index index) const { return state_.log.at(index); }
   Index first_index() const { return state_.log.base().index + 1; }
   Index last_index() const { return state_.log.last_index(); }
+  // Also for the index before the first.
+  LogPosition position(Index index) const { return state_.log.position(index); }
   LogPosition last_position() const { return state_.log.last(); }
   // Entries up to here may be applied, at the caller's own pace. It may be ahead of the own disk.
   Index commit_index() const { return state_.log.commit(); }

@@ -156,12 +156,9 @@ void GroupLog::rewrite(const raft::Raft& raft) {
 
 void GroupLog::set_entries(raft::Index first, raft::Index end, const raft::Raft& raft) {
   if (first >= end) return;
-  const raft::Index previous = first - 1;
-  const raft::Term previous_term = previous >= raft.first_index()
-                                       ? raft.entry(previous).term
-                                       : raft.snapshot_info(previous).last.term;
-  record_.mutable_previous()->set_index(raw(previous));
-  record_.mutable_previous()->set_term(raw(previous_term));
+  const raft::LogPosition previous = raft.position(first - 1);
+  record_.mutable_previous()->set_index(raw(previous.index));
+  record_.mutable_previous()->set_term(raw(previous.term));
   for (raft::Index index = first; index < end; ++index) {
     const raft::Entry& entry = raft.entry(index);
     record_.add_terms(raw(entry.term));

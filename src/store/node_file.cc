@@ -48,8 +48,9 @@ size_t pieces_in(std::string_view record) {
 // The edits hold views of `changes` and `record`.
 lmdb::Edits edits_for(const Changes& changes, std::string_view record, size_t old_pieces) {
   lmdb::Edits edits;
-  for (const auto& [id, node] : changes.written)
+  for (const auto& [id, node] : changes.written) {
     edits.puts.emplace_back(node_key(id), node->bytes());
+  }
   for (const NodeId id : changes.freed) edits.erasures.push_back(node_key(id));
   uint32_t index = 0;
   for (; index < pieces_in(record); ++index) {

@@ -99,8 +99,9 @@ TEST_F(ExpiryStory, EveryPolicySeesTheTimeLeftAndThenNothing) {
   }
   cluster.wait(*end - cluster.right_time() + 20ms);
   EXPECT_FALSE(holds_remain());
-  for (SimulatedClient& reader : cluster.clients())
+  for (SimulatedClient& reader : cluster.clients()) {
     EXPECT_EQ(reader.get("seat").value, std::nullopt);
+  }
 }
 
 TEST_F(ExpiryStory, OneWrongClockNeitherShortensNorLengthensAHold) {

@@ -13,9 +13,7 @@ void Referee::require(bool holds, const Server& server, std::string_view otherwi
 void Referee::saw_write(const Server& server, const Write& write) {
   const Raft& raft = *server.raft;
   for (Index index = write.first; index < write.end; ++index) {
-    const Term before = index == raft.first_index() ? raft.snapshot_info(index - 1).last.term
-                                                    : raft.entry(index - 1).term;
-    const std::pair seen{before, raft.entry(index)};
+    const std::pair seen{raft.position(index - 1).term, raft.entry(index)};
     const auto known = written_.try_emplace({seen.second.term, index}, seen).first;
     require(known->second == seen, server, "wrote another entry at a known position");
   }
