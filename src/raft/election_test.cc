@@ -108,6 +108,14 @@ TEST_F(Election, ALeaderThatCanSpeakButNotHearMakesWay) {
   EXPECT_TRUE(group.run_until([&] { return group.leader() == B || group.leader() == C; }, 1500ms));
 }
 
+TEST_F(Election, AndItsFollowersNeedNotWaitOutASecondSilence) {
+  group.cut(B, A);
+  group.cut(C, A);
+  const Duration one_silence = group.settings.election_max + group.settings.heartbeat;
+  EXPECT_TRUE(
+      group.run_until([&] { return group.leader() == B || group.leader() == C; }, one_silence));
+}
+
 TEST_F(Election, APauseOfEverybodyCostsNoElection) {
   const Term term = raft(A).term();
   for (PeerId id : {A, B, C}) group[id].paused = true;

@@ -36,6 +36,7 @@ Leader::Verdict Leader::poll() {
 
   if (quorum_silence_.has_lasted(state_.now, beat_at_, state_.settings.heartbeat)) {
     RT_REACHED("raft: leader lost its quorum");
+    abdicate();
     return Verdict::kStepDown;
   }
   if (log.membership_is_committed() && !log.membership().contains(state_.self)) {
@@ -118,6 +119,15 @@ void Leader::urge_successor(bool beat) {
   if (tracker_.find(transfer_->successor)->counted_match() < state_.log.last_index()) return;
   transfer_->lease_given_up = true;
   state_.send(transfer_->successor).mutable_timeout_now();
+}
+
+// A leader that is deaf but not dumb has kept its followers loyal until now. Its lease is long
+// over, so they need not wait out another silence.
+void Leader::abdicate() {
+  RT_CHECK(state_.now >= lease_end_);
+  const auto is_voter = [&](PeerId peer) { return state_.log.membership().is_voter(peer); };
+  const auto heir = std::ranges::find_if(tracker_.all(), is_voter, &Progress::id);
+  if (heir != tracker_.all().end()) state_.send(heir->id()).mutable_timeout_now();
 }
 
 // ---- Membership ----

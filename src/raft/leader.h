@@ -52,6 +52,7 @@ class Leader {
   void renew_lease();
   void send_appends(bool beat);
   void urge_successor(bool beat);
+  void abdicate();
   bool may_change_membership() const;
   void finish_transit();
   void change_membership(const Membership& membership);
