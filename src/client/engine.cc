@@ -245,13 +245,14 @@ bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
   // A scan that is partly read from copies may be shipped twice in one attempt.
   leave_lane(*flight);
   const GroupId group{continuation.group()};
-  if (!lanes_.enter(group, {flight->serial, flight->attempt}, clock_.now())) {
+  const Instant now = clock_.now();
+  if (!lanes_.enter(group, {flight->serial, flight->attempt}, now)) {
     flight->queued = true;
     session_.close_if_unused(flight->write);
     flights_.set_timer(*flight, flight->deadline);
     return false;
   }
-  flight->sent_to = {group, server, mailroom_.connect(server)};
+  flight->sent_to = {group, server, mailroom_.connect(server), now, continuation.has_write()};
   if (!continuation.has_write()) return true;
 
   const size_t bytes = continuation.write().value().size() + continuation.write().if_value().size();
@@ -277,7 +278,10 @@ void Engine::deliver(pb::Reply& reply) {
   if (flight == nullptr || flight->attempt_of(reply.call()) < flight->first_attempt) return;
   if (flight->sent_to && reply.status() != pb::Reply::UNAVAILABLE) {
     const bool congested = reply.congested() || reply.status() == pb::Reply::OVERLOADED;
-    lanes_.answered(flight->sent_to->group, congested, clock_.now());
+    if (reply.relayed() && reply.call() == flight->on_wire() && !flight->sent_to->is_write) {
+      lanes_.note_relayed_read(heard_at_ - flight->sent_to->at, heard_at_);
+    }
+    lanes_.answered(flight->sent_to->group, congested, heard_at_);
   }
   switch (reply.status()) {
     case pb::Reply::DONE:

@@ -45,6 +45,8 @@ struct Flight {
     GroupId group;
     PeerId server;
     LinkId link;
+    Instant at;
+    bool is_write = false;
   };
   std::optional<Destination> sent_to;
 

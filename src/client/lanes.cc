@@ -1,6 +1,7 @@
 #include "client/lanes.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probes.h"
 
@@ -12,6 +13,10 @@ constexpr float kNarrowing = 0.7F;
 constexpr Duration kNarrowingPause = 20ms;
 // A group that has marked no reply for this long is away, not overloaded, and is waited for.
 constexpr Duration kCongestionMemory = 200ms;
+// Refusing empties the queues for a moment, which is no sign that the overload is over.
+constexpr Duration kBackUpMemory = 100ms;
+// Nor is anything less than this much calm.
+constexpr Duration kCalm = 1s;
 
 }  // namespace
 
@@ -22,7 +27,7 @@ bool Lanes::enter(GroupId group, Ticket ticket, Instant now) {
     return true;
   }
   RT_REACHED("client: a call queued for a full lane");
-  if (queueing_.insert(group).second) lane.queueing_since = now;
+  queueing_.insert(group);
   lane.queue.insert_or_assign(lane.queue.end(), ticket.serial, Queued{ticket, now});
   if (ticket.serial > lane.newest_serial) {
     lane.newest_serial = ticket.serial;
@@ -33,13 +38,16 @@ bool Lanes::enter(GroupId group, Ticket ticket, Instant now) {
 
 void Lanes::leave(GroupId group) { lane_of(group).out--; }
 
-void Lanes::answered(GroupId group, bool congested, Instant now) {
+void Lanes::note_relayed_read(Duration took, Instant now) {
+  quickest_ = std::min(quickest_, took);
+  (took > quickest_ + settings_.lateness ? late_at_ : prompt_at_) = now;
+}
+
+void Lanes::answered(GroupId group, bool marked, Instant now) {
   Lane& lane = lane_of(group);
-  if (!congested) {
+  if (!marked && !relay_is_behind(now)) {
     if (!lane.queue.empty()) lane.width++;
   } else if (now - lane.narrowed_at >= kNarrowingPause) {
-    // A queue that built up while the group was away has not been a surge until now.
-    if (now - lane.narrowed_at >= settings_.surge) lane.queueing_since = now;
     const float used = std::min(lane.width, static_cast<float>(lane.out));
     lane.width = std::max(settings_.least_width, used * kNarrowing);
     lane.narrowed_at = now;
@@ -47,6 +55,7 @@ void Lanes::answered(GroupId group, bool congested, Instant now) {
 }
 
 std::optional<Lanes::Ticket> Lanes::next(Instant now) {
+  update_strain(now);
   for (auto group = queueing_.begin(); group != queueing_.end();) {
     Lane& lane = lane_of(*group);
     if (lane.queue.empty()) {
@@ -54,7 +63,10 @@ std::optional<Lanes::Ticket> Lanes::next(Instant now) {
       continue;
     }
     Queued first = lane.queue.begin()->second;
-    first.ticket.hopeless = is_overloaded(lane, now) && now - first.since > settings_.overload_wait;
+    if (is_backed_up(lane, now)) {
+      backed_up_at_ = now;
+      first.ticket.hopeless = strain_ > settings_.surge;
+    }
     if (first.ticket.hopeless || lane.has_room()) {
       lane.queue.erase(lane.queue.begin());
       called_ = first.ticket.serial;
@@ -75,11 +87,22 @@ Lanes::Lane& Lanes::lane_of(GroupId group) {
   return entry->second;
 }
 
+bool Lanes::relay_is_behind(Instant now) const {
+  return late_at_ > prompt_at_ + settings_.lateness && now < late_at_ + settings_.lateness;
+}
+
 // A queue that no new call is joining will empty by itself, however large the burst was.
-bool Lanes::is_overloaded(const Lane& lane, Instant now) const {
-  return now - lane.queueing_since > settings_.surge &&
+bool Lanes::is_backed_up(const Lane& lane, Instant now) const {
+  return now - lane.queue.begin()->second.since > settings_.overload_wait &&
          now - lane.narrowed_at < kCongestionMemory &&
          now - lane.newest_came_at < kCongestionMemory;
+}
+
+void Lanes::update_strain(Instant now) {
+  const Instant before = std::exchange(strain_at_, now);
+  const Instant eased_at = std::clamp(backed_up_at_ + kBackUpMemory, before, now);
+  strain_ = std::min(strain_ + (eased_at - before), settings_.surge + kCalm);
+  strain_ = std::max(strain_ - (now - eased_at), Duration{});
 }
 
 }  // namespace roamtree::client

@@ -2,7 +2,9 @@
 //
 // An overworked home that took all it was sent would answer later than its callers wait, and their
 // retries would keep it so. Instead it marks its replies, and each caller narrows its lane, so that
-// the queue forms here, where it costs nothing and can follow a range that moves.
+// the queue forms here, where it costs nothing and can follow a range that moves. An overworked
+// relay marks nothing, so it counts the same if all the reads that go through it are late. Writes
+// tell nothing of the kind: they are late whenever disks are slow.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -19,7 +21,10 @@ namespace roamtree::client {
 struct LaneSettings {
   // A lane starts at the first width, and never gets narrower than the second.
   float first_width = 16;
-  float least_width = 8;
+  float least_width = 4;
+  // A relayed read is late if it took this much longer than the quickest: well above a busy
+  // cluster's p99, and well short of a retry.
+  Duration lateness = 60ms;
   // A surge is waited out for this long, which is time enough for its range to be spread. After
   // that it is overload, and calls that have queued for longer than `overload_wait` are refused.
   Duration surge = 3s;
@@ -42,7 +47,8 @@ class Lanes {
   bool enter(GroupId group, Ticket ticket, Instant now);
   void leave(GroupId group);
   // Before leaving: the group's home has answered.
-  void answered(GroupId group, bool congested, Instant now);
+  void answered(GroupId group, bool marked, Instant now);
+  void note_relayed_read(Duration took, Instant now);
   // The next ticket that need wait no longer. Unless it is hopeless, it may enter at once.
   std::optional<Ticket> next(Instant now);
   bool has_room_for_queued() const;
@@ -57,7 +63,6 @@ class Lanes {
     uint32_t out = 0;
     // By serial number, so that a call that is tried again does not lose its place.
     std::map<uint64_t, Queued> queue;
-    Instant queueing_since{};
     Instant narrowed_at{};
     uint64_t newest_serial = 0;
     Instant newest_came_at{};
@@ -66,13 +71,24 @@ class Lanes {
   };
 
   Lane& lane_of(GroupId group);
-  bool is_overloaded(const Lane& lane, Instant now) const;
+  bool relay_is_behind(Instant now) const;
+  bool is_backed_up(const Lane& lane, Instant now) const;
+  void update_strain(Instant now);
 
   const LaneSettings settings_;
   absl::flat_hash_map<GroupId, Lane> lanes_;
   absl::btree_set<GroupId> queueing_;
   // The call that `next` last gave, which does not go to the back of the queue.
   uint64_t called_ = 0;
+  // It grows with the time in which some lane is backed up, and shrinks with the rest. It is the
+  // whole client's, because an overloaded cluster keeps moving its queues from group to group.
+  Duration strain_{};
+  Instant strain_at_{};
+  Instant backed_up_at_{};
+  // Of relayed reads.
+  Duration quickest_ = Duration::max();
+  Instant prompt_at_{};
+  Instant late_at_{};
 };
 
 }  // namespace roamtree::client

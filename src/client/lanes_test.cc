@@ -38,10 +38,22 @@ class LanesTest : public testing::Test {
     return placed;
   }
 
+  void overload_for(Duration time) {
+    for (const Instant end = now_ + time; now_ < end; now_ += 10ms) {
+      out_ += send(20);
+      out_ = answer(out_, true);
+    }
+  }
+
+  void ease_for(Duration time) {
+    for (const Instant end = now_ + time; now_ < end; now_ += 10ms) out_ = answer(out_, false);
+  }
+
   Lanes lanes_{{.first_width = 10, .least_width = 2, .surge = 1500ms}};
   Instant now_ = Instant{} + 1h;
   uint64_t next_serial_ = 1;
   uint64_t last_called_ = 0;
+  int out_ = 0;
   int refused_ = 0;
 };
 
@@ -74,17 +86,35 @@ TEST_F(LanesTest, NarrowsOnceForEachSpellOfCongestionAndNeverCloses) {
   EXPECT_EQ(out, 2);
 }
 
-TEST_F(LanesTest, WaitsOutASurgeButRefusesLastingOverload) {
+TEST_F(LanesTest, NarrowsWhileRelayedReadsAreAllLateButNotForADistantRelay) {
   send(1000);
-  const int first = answer(10, true);
-  now_ += 1s;
-  send(1);
-  const int second = answer(first, true);
+  lanes_.note_relayed_read(150ms, now_);
+  EXPECT_EQ(answer(10, false), 20);
+  now_ += 150ms;
+  lanes_.note_relayed_read(250ms, now_);
+  EXPECT_EQ(answer(20, false), 14);
+  now_ += 150ms;
+  EXPECT_EQ(answer(14, false), 28);
+}
+
+TEST_F(LanesTest, WaitsOutASurgeButRefusesLastingOverload) {
+  overload_for(1400ms);
   EXPECT_EQ(refused_, 0);
-  now_ += 1s;
-  send(1);
-  answer(second, true);
-  EXPECT_EQ(refused_, 1001 - 10 - first - second);
+  overload_for(200ms);
+  EXPECT_GT(refused_, 1000);
+}
+
+TEST_F(LanesTest, AnOverloadThatPausesGetsNoSecondSurge) {
+  overload_for(3s);
+  ease_for(300ms);
+  refused_ = 0;
+  overload_for(100ms);
+  EXPECT_GT(refused_, 0);
+
+  ease_for(3s);
+  refused_ = 0;
+  overload_for(1400ms);
+  EXPECT_EQ(refused_, 0);
 }
 
 TEST_F(LanesTest, TheBacklogOfAnOutageGetsASurgesTimeToDrain) {
