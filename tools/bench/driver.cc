@@ -163,6 +163,9 @@ void Driver::count(const Flight& flight, const Result& result, Instant at) {
     bump(live_.errors);
     tally_.add_example("error: " + result.message);
     tally_.warmup_errors += flight.due < stage_.start;
+    if (Tick* tick = tick_at(flight.due)) {
+      tick->max_error_us = std::max<uint64_t>(tick->max_error_us, latency / 1us);
+    }
     return count_latency(flight, std::max(latency, settings_.client.timeout), true);
   }
   bump(live_.served);

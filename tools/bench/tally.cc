@@ -18,6 +18,7 @@ void merge_into(Tick& into, const Tick& from) {
   into.errors += from.errors;
   into.slow += from.slow;
   into.max_us = std::max(into.max_us, from.max_us);
+  into.max_error_us = std::max(into.max_error_us, from.max_error_us);
   into.served += from.served;
   into.in_flight += from.in_flight;
   into.ships += from.ships;

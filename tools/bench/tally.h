@@ -26,6 +26,8 @@ struct Tick {
   uint64_t errors = 0;
   uint64_t slow = 0;
   uint64_t max_us = 0;
+  // The longest that any of the errors really took to come.
+  uint64_t max_error_us = 0;
   // Answered in it, whenever they were due.
   uint64_t served = 0;
   // At its end.
@@ -67,8 +69,8 @@ struct Tally {
   std::vector<std::string> examples;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tick, offered, errors, slow, max_us, served,
-                                                in_flight, ships, fetches)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tick, offered, errors, slow, max_us, max_error_us,
+                                                served, in_flight, ships, fetches)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, windows, opening, ticks, wrong_answers, warmup_errors,
                                    rows, writes_answered, writes_done, client_costs, server_costs,
                                    examples)
