@@ -43,8 +43,9 @@ void Gauge::measure(std::span<Home* const> homes, Instant now) {
   round_seconds_ = static_cast<float>((now - std::exchange(round_began_, now)) / 1.0s);
   const Duration busy_time = context_.settings.busy_time();
   const auto busy = static_cast<float>((busy_time - std::exchange(busy_before_, busy_time)) / 1.0s);
-  const uint64_t relayed = context_.walker.counters().relayed;
-  float work = kRelayWork * static_cast<float>(relayed - std::exchange(relayed_before_, relayed));
+  const uint64_t in_all = context_.walker.counters().relayed;
+  const auto relayed = static_cast<float>(in_all - std::exchange(relayed_before_, in_all));
+  float work = kRelayWork * relayed;
   for (Home* home : homes) {
     home->heat().end_round();
     work += home->heat().work();
@@ -56,6 +57,7 @@ void Gauge::measure(std::span<Home* const> homes, Instant now) {
   const float lag_ms = std::min(1000 * std::exchange(waiting_, 0) / round_seconds_, kMostLagMs);
   load.lag_ms += (lag_ms - load.lag_ms) * std::min(round_seconds_ / kLagSeconds, 1.0F);
   load.work_per_s = (load.work_per_s + work / round_seconds_) / 2;
+  load.relayed_per_s = (load.relayed_per_s + relayed / round_seconds_) / 2;
   const uint64_t packets = context_.mailroom.traffic().packets_received;
   load.work_per_packet =
       work / static_cast<float>(1 + packets - std::exchange(packets_before_, packets));

@@ -99,7 +99,8 @@ bool Homes::is_between_homes(GroupId group) const {
 bool Homes::is_busy() const {
   const Load& load = context_.load;
   return load.busy > context_.settings.crowded_busy_limit &&
-         load.work_per_packet >= context_.settings.full_relay_packet;
+         load.work_per_packet >= context_.settings.full_relay_packet &&
+         load.relayed_per_s >= context_.guidance.least_relayed_per_s();
 }
 
 PeerId Homes::leader_of(GroupId group) { return courier_.leader_of(group); }

@@ -18,6 +18,8 @@ struct Load {
   // that count, so this shows a machine that stalls, however little it has to do.
   float lag_ms = 0;
   float work_per_s = 0;
+  // Operations that it passes on, which are part of its work.
+  float relayed_per_s = 0;
   // Agreed to lately, and perhaps not measured yet.
   float promised_per_s = 0;
 

@@ -25,6 +25,18 @@ constexpr size_t kSpares = 2;
 // so many plans running.
 constexpr float kLagFactor = 2;
 constexpr int kPlansOfLagging = 6;
+// Servers that share a network or a host stay busy however thinly their work is spread, and get
+// less done. So when all are busy they are made more by a step at a time, and only while each is
+// left the first share of what they have shown that they can do. Under the second, they are too
+// many.
+constexpr size_t kCarriersPerStep = 8;
+constexpr float kThin = 0.85F;
+constexpr float kTooThin = 0.5F;
+// The work is averaged over about this many plans, and what was shown fades over about this many.
+constexpr float kPlansAveraged = 4;
+constexpr float kPlansRemembered = 500;
+// An operation is passed on once and served once, and some are writes, which are more work.
+constexpr float kRelaying = 0.4F;
 // No surge is worth cutting into more pieces at once.
 constexpr size_t kMostNamed = 32;
 
@@ -46,8 +58,9 @@ void Carriers::plan(const pb::Directory& directory) {
     return candidate == candidates.end() || candidate->second != entry.second.group;
   });
   if (carriers_.empty()) {
-    wanted_ = std::max(candidates.size() / kServersPerFirstCarrier, kFewestAtFirst);
+    wanted_ = first_count_ = std::max(candidates.size() / kServersPerFirstCarrier, kFewestAtFirst);
     review_at_ = now + settings_.review_interval;
+    total_per_s_ = proven_per_s_ = 0;
   } else {
     resize(candidates.size());
     if (carriers_.size() == wanted_) replace_laggard(candidates, directory);
@@ -78,6 +91,7 @@ void Carriers::advise(PeerId server, pb::Guidance& guidance) {
   const size_t idle = std::ranges::count_if(
       named, [&](const auto& carrier) { return carrier.work_per_s() < idle_below_per_s_; });
   guidance.set_spare_carriers(std::min(idle, kSpares));
+  if (!carriers_.empty()) guidance.set_least_relayed_per_s(kThin * kRelaying * proven_per_s_);
 }
 
 Carriers::Candidates Carriers::find_candidates(const pb::Directory& directory) const {
@@ -96,26 +110,59 @@ Carriers::Candidates Carriers::find_candidates(const pb::Directory& directory) c
   return candidates;
 }
 
+void Carriers::measure_work() {
+  float total_per_s = 0;
+  for (const auto& [id, server] : census_.present()) total_per_s += server.work_per_s;
+  total_per_s_ += (total_per_s - total_per_s_) / kPlansAveraged;
+  proven_per_s_ -= proven_per_s_ / kPlansRemembered;
+  proven_per_s_ = std::max(proven_per_s_, total_per_s_ / static_cast<float>(carriers_.size()));
+}
+
+size_t Carriers::count_working_at(float share) const {
+  if (proven_per_s_ == 0) return kMaxServers;
+  return static_cast<size_t>(total_per_s_ / (share * proven_per_s_)) + kSpares;
+}
+
 void Carriers::resize(size_t candidates) {
-  for (auto& [id, carrier] : carriers_) {
-    carrier.saturated_plans = heard_of(id).busy > kSaturated ? carrier.saturated_plans + 1 : 0;
-    if (carrier.saturated_plans % kPlansInSurge == 0 && carrier.saturated_plans > 0) wanted_++;
-  }
+  measure_work();
   // While most have only their own cold keys, none needs to be set apart.
   const float usual_per_s = median(&Census::Server::work_per_s);
   idle_below_per_s_ = usual_per_s > settings_.least_hot_work_per_s ? kIdleShare * usual_per_s : 0;
-  if (idle_below_per_s_ > 0 && count_idle() < kSpares && carriers_.size() >= wanted_) wanted_++;
+  const float busy = median(&Census::Server::busy);
+  if (busy <= kSaturated) grow_by(count_in_need(), kTooThin);
 
-  busy_sum_ += median(&Census::Server::busy);
+  busy_sum_ += busy;
   plans_++;
   if (census_.now() >= review_at_) {
     review_at_ = census_.now() + settings_.review_interval;
-    const float mean = std::exchange(busy_sum_, 0) / static_cast<float>(std::exchange(plans_, 0));
-    if (mean > settings_.most_busy) wanted_++;
-    if (mean < settings_.least_busy) wanted_--;
-    if (mean <= settings_.most_busy) drop_needless();
+    review(std::exchange(busy_sum_, 0) / static_cast<float>(std::exchange(plans_, 0)));
   }
   wanted_ = std::max(std::min(wanted_, candidates), kFewest);
+}
+
+// A fresh one for each that stays saturated, and one if a spare has been used.
+size_t Carriers::count_in_need() {
+  size_t needed = 0;
+  for (auto& [id, carrier] : carriers_) {
+    carrier.saturated_plans = heard_of(id).busy > kSaturated ? carrier.saturated_plans + 1 : 0;
+    if (carrier.saturated_plans % kPlansInSurge == 0 && carrier.saturated_plans > 0) needed++;
+  }
+  if (idle_below_per_s_ > 0 && count_idle() < kSpares && carriers_.size() >= wanted_) needed++;
+  return needed;
+}
+
+void Carriers::review(float busy) {
+  if (busy > settings_.most_busy) {
+    grow_by(busy > kSaturated ? 1 + wanted_ / kCarriersPerStep : 1, kThin);
+  } else {
+    if (busy < settings_.least_busy) wanted_--;
+    drop_needless();
+  }
+  wanted_ = std::min(wanted_, std::max(count_working_at(kTooThin), first_count_));
+}
+
+void Carriers::grow_by(size_t count, float least_share) {
+  wanted_ = std::clamp(count_working_at(least_share), wanted_, wanted_ + count);
 }
 
 size_t Carriers::count_idle() const {

@@ -38,7 +38,13 @@ class Carriers {
   using Candidates = absl::btree_map<PeerId, GroupId>;
 
   Candidates find_candidates(const pb::Directory& directory) const;
+  void measure_work();
+  // How many there would be if each did that share of what has been proven.
+  size_t count_working_at(float share) const;
   void resize(size_t candidates);
+  size_t count_in_need();
+  void review(float busy);
+  void grow_by(size_t count, float least_share);
   size_t count_idle() const;
   void drop_needless();
   void replace_laggard(const Candidates& candidates, const pb::Directory& directory);
@@ -53,8 +59,12 @@ class Carriers {
   const Census& census_;
   absl::btree_map<PeerId, Carrier> carriers_;
   absl::btree_map<PeerId, Instant> resting_until_;
+  size_t first_count_ = 0;
   size_t wanted_ = 0;
   float idle_below_per_s_ = 0;
+  // The cluster's work, and the most that it has lately done for each carrier.
+  float total_per_s_ = 0;
+  float proven_per_s_ = 0;
   Instant crowd_until_{};
   // The carriers' median since the last review: its sum over the plans, and how many those were.
   float busy_sum_ = 0;

@@ -102,9 +102,32 @@ TEST_F(CarriersTest, TheirNumberFollowsTheLoadButNotOneBacklog) {
   set_all_busy(0.5);
   EXPECT_EQ(pass(5s).size(), at_first);
   set_all_busy(0.95);
-  EXPECT_GE(pass(2s).size(), 2 * at_first);
+  EXPECT_GE(pass(14s).size(), 2 * at_first);
   set_all_busy(0.1);
   EXPECT_EQ(pass(300s).size(), 2);
+}
+
+TEST_F(CarriersTest, BusyOnesAreAsManyAsTheWorkDoneWarrants) {
+  std::set<size_t> carrying = begin_crowd();
+  const size_t at_first = carrying.size();
+  const auto share_out = [&](float total_per_s) {
+    for (int second = 0; second < 10; second++) {
+      for (pb::Report& report : reports_) report.set_work_per_s(0);
+      // Two stay spare.
+      carrying.erase(carrying.begin(), std::next(carrying.begin(), 2));
+      const float each_per_s = total_per_s / static_cast<float>(carrying.size());
+      for (const size_t index : carrying) reports_[index].set_work_per_s(each_per_s);
+      carrying = pass(1s);
+    }
+    return carrying.size();
+  };
+  share_out(2'000'000);
+  set_all_busy(1);
+  const size_t stalled = share_out(2'000'000);
+  EXPECT_LT(stalled, at_first * 3 / 2);
+  EXPECT_GT(guidance_.least_relayed_per_s(), 10'000);
+  EXPECT_GT(share_out(3'000'000), stalled);
+  EXPECT_LT(share_out(700'000), stalled);
 }
 
 TEST_F(CarriersTest, TwoAreKeptSpareAndReplacedWhenUsed) {
