@@ -122,8 +122,10 @@ void Custodian::return_leadership(replica::Replica& replica, Charge& charge) {
   if (now - charge.handed_over_at > settings_.leader_patience * (2 << kMostDoublings)) {
     charge.recent_handovers = 0;
   }
-  // A hand-over in the middle of a surge would send all that waits here round again.
-  const int doublings = fitness_.is_saturated() ? kMostDoublings : charge.recent_handovers;
+  // A hand-over in the middle of a surge would send all that waits here round again, or else
+  // leave the group without a leader for several of the other server's long turns.
+  const bool is_surge = fitness_.is_saturated(self_) || fitness_.is_saturated(wanted);
+  const int doublings = is_surge ? kMostDoublings : charge.recent_handovers;
   if (now - charge.fit_since < settings_.leader_patience * (1 << doublings)) return;
   if (!replica.transfer_leadership(wanted)) return;
   RT_REACHED("steward: leadership was returned to the wanted leader");

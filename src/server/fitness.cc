@@ -43,7 +43,9 @@ void Fitness::tick(Instant due, Instant last_turn) {
   std::ranges::nth_element(ranked, quartile);
   delay_ = *quartile;
   slow_ticks_ = delay_ >= settings_.slow_delay ? slow_ticks_ + 1 : 0;
-  if (delay_ >= settings_.slow_delay / kContrast && ticks_ % kTicksPerWord == 0) announce();
+  const bool has_news =
+      delay_ >= settings_.slow_delay / kContrast || is_saturated(mailroom_.self());
+  if (has_news && ticks_ % kTicksPerWord == 0) announce();
 }
 
 Duration Fitness::measure_wait(Instant due, Instant last_turn, Instant now) {
@@ -60,8 +62,16 @@ Duration Fitness::measure_wait(Instant due, Instant last_turn, Instant now) {
 void Fitness::announce() {
   const auto delay_ms = static_cast<uint32_t>(std::min<Duration>(delay_, 1h) / 1ms);
   for (const PeerId fellow : fellows_of(mailroom_.self(), host_)) {
-    mailroom_.to(fellow).add_control()->mutable_slowness()->set_delay_ms(delay_ms);
+    pb::Slowness& slowness = *mailroom_.to(fellow).add_control()->mutable_slowness();
+    slowness.set_delay_ms(delay_ms);
+    slowness.set_saturated(is_saturated(mailroom_.self()));
   }
+}
+
+bool Fitness::is_saturated(PeerId server) const {
+  if (server == mailroom_.self()) return ticks_ < saturated_until_tick_;
+  const Word* word = fresh_word_from(server);
+  return word != nullptr && word->saturated;
 }
 
 bool Fitness::is_much_fitter(PeerId server) const {
@@ -73,6 +83,7 @@ void Fitness::receive(PeerId from, const pb::Slowness& slowness) {
   if (mailroom_.address_of(from).empty()) return;
   Word& word = others_[from];
   word.delay = std::chrono::milliseconds(slowness.delay_ms());
+  word.saturated = slowness.saturated();
   word.heard_at = clock_.now();
   if (word.delay >= settings_.slow_delay) word.suspect_until = word.heard_at + kSuspicion;
 }
@@ -89,10 +100,15 @@ bool Fitness::is_unfit(PeerId server) const {
 
 Duration Fitness::delay_of(PeerId server) const {
   if (server == mailroom_.self()) return delay_;
+  const Word* word = fresh_word_from(server);
+  return word != nullptr ? word->delay : Duration{};
+}
+
+const Fitness::Word* Fitness::fresh_word_from(PeerId server) const {
   const auto word = others_.find(server);
   const bool is_fresh = word != others_.end() &&
                         clock_.now() - word->second.heard_at < kWordLifeTicks * settings_.tick;
-  return is_fresh ? word->second.delay : Duration{};
+  return is_fresh ? &word->second : nullptr;
 }
 
 }  // namespace roamtree::server

@@ -25,23 +25,25 @@ class Fitness {
   void tick(Instant due, Instant last_turn);
   void receive(PeerId from, const pb::Slowness& slowness);
   Duration delay() const { return delay_; }
-  // Whether this server has lately used all of a core.
-  bool is_saturated() const { return ticks_ < saturated_until_tick_; }
+  // Whether this server, or a fellow, has lately used all of a core.
+  bool is_saturated(PeerId server) const;
   // Whether this server is slow, and that one should lead in its place.
   bool is_much_fitter(PeerId server) const;
   // Whether that server would soon hand a group back to this one.
   bool is_unfit(PeerId server) const;
 
  private:
-  // What a fellow last said of its delay.
+  // What a fellow last said of itself.
   struct Word {
     Duration delay{};
+    bool saturated = false;
     Instant heard_at{};
     Instant suspect_until{};
   };
 
   Duration measure_wait(Instant due, Instant last_turn, Instant now);
   Duration delay_of(PeerId server) const;
+  const Word* fresh_word_from(PeerId server) const;
   bool was_slow_lately(PeerId server) const;
   void announce();
 
