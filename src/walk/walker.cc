@@ -29,11 +29,6 @@ pb::Continuation stub_of(const Check& check, const Check::Read& read) {
   return continuation;
 }
 
-template <typename Message>
-std::span<const uint64_t> path_of(const Message& message) {
-  return {message.path().data(), static_cast<size_t>(message.path_size())};
-}
-
 }  // namespace
 
 Walker::Walker(const WalkerSettings& settings, const Clock& clock, Random& random,
@@ -58,7 +53,7 @@ void Walker::walk(pb::Continuation& continuation) {
 }
 
 void Walker::arrive(pb::Continuation& continuation) {
-  if (continuation.relay_to() != 0) return relay(continuation);
+  if (continuation.relay_to() != 0 && shipper_.relay(continuation)) return;
   if (resident_->take(continuation)) return;
   // Its sender took this server for the home.
   if (!continuation.fetch().top() || continuation.fetch().from_home()) {
@@ -77,7 +72,7 @@ void Walker::back_up(pb::Continuation& continuation) {
 
 void Walker::cross_top(pb::Continuation& continuation) {
   const Choice choice = choose(policy_of(continuation), {.in_top = true});
-  if (choice.move == Move::kShip) return ship(continuation, choice.why);
+  if (choice.move == Move::kShip) return shipper_.ship(continuation, choice.why);
 
   const Position at = position_of(continuation);
   const std::optional<Owner> owner = routes_.find(at);
@@ -91,10 +86,10 @@ void Walker::cross_top(pb::Continuation& continuation) {
 }
 
 void Walker::enter_branch(pb::Continuation& continuation) {
-  if (resident_ != nullptr) return ship(continuation, "this server is not the home");
+  if (resident_ != nullptr) return shipper_.ship(continuation, "this server is not the home");
   if (continuation.has_fetch() || continuation.has_check() || continuation.has_inspect() ||
       is_load(continuation)) {
-    return ship(continuation, "only the home can do this");
+    return shipper_.ship(continuation, "only the home can do this");
   }
 
   const Position at = position_of(continuation);
@@ -109,7 +104,7 @@ void Walker::enter_branch(pb::Continuation& continuation) {
   const Choice choice = choose(policy_of(continuation), access, settings_.thresholds);
   if (choice.move != Move::kShip) return use_leaf(continuation, copy, choice, now);
   if (access.holds_copy && !access.is_write) cache_.erase(kLeaves, at);
-  ship(continuation, choice.why);
+  shipper_.ship(continuation, choice.why);
 }
 
 void Walker::use_leaf(pb::Continuation& continuation, Copy* copy, Choice choice, Instant now) {
@@ -120,7 +115,7 @@ void Walker::use_leaf(pb::Continuation& continuation, Copy* copy, Choice choice,
   const tree::Node* held = copy == nullptr ? nullptr : copy->node.get();
   if (continuation.has_write()) {
     set_version(*continuation.mutable_write()->mutable_leaf(), *held);
-    return ship(continuation, "the write commits against the copy's version");
+    return shipper_.ship(continuation, "the write commits against the copy's version");
   }
   if (held != nullptr && is_leased(*copy, now)) {
     RT_REACHED("lease: a read needed no message");
@@ -134,13 +129,14 @@ void Walker::use_leaf(pb::Continuation& continuation, Copy* copy, Choice choice,
   }
   trace(continuation, mailroom_.self(), held ? pb::Step::CHECK : pb::Step::FETCH, 0, choice.why);
   if (!checks_.join(continuation, held, choice.move == Move::kLease)) {
-    ship(continuation, "enough leaves are being fetched from that home already");
+    shipper_.ship(continuation, "enough leaves are being fetched from that home already");
   }
 }
 
 // Any server hands out its copies of the top branch, so that the root's home hears from few.
 void Walker::hand_out(pb::Continuation& continuation) {
-  if (resident_ == nullptr || continuation.fetch().from_home()) return ship(continuation, "");
+  if (resident_ == nullptr || continuation.fetch().from_home())
+    return shipper_.ship(continuation, "");
   const Position at = position_of(continuation);
   const Shelf shelf{.top = true, .level = continuation.fetch().level()};
   const Copy* copy =
@@ -160,72 +156,6 @@ void Walker::read_copy(const pb::Continuation& continuation, const tree::Node& l
 void Walker::give_copy(const pb::Continuation& continuation, const tree::Node& node) {
   pb::Reply& reply = answer(continuation);
   if (!is_version(continuation.fetch().held(), node)) reply.mutable_node()->assign(node.bytes());
-}
-
-void Walker::ship(pb::Continuation& continuation, std::string_view why) {
-  PeerId server = next_server(continuation);
-  if (server == kNobody || mailroom_.is_down(server) || continuation.path_size() >= kMaxHops) {
-    return refuse(continuation, pb::Reply::UNAVAILABLE);
-  }
-  if (caller_ != nullptr) detours_.prepare(continuation, server);
-  if (const PeerId relay = relay_for(continuation); relay != kNobody && relay != server) {
-    counters_.relayed++;
-    continuation.set_relay_to(raw(std::exchange(server, relay)));
-    why = "the home is short of packets, so this goes through a relay";
-  }
-  if (continuation.path().empty() && !note_departure(continuation, server)) return;
-  if (!continuation.has_fetch() && !continuation.has_check()) counters_.ships++;
-  trace(continuation, mailroom_.self(), pb::Step::SHIP, kRootLevel, why);
-  const Duration gap = continuation.relay_to() != 0 ? relays_.gap() : 0ns;
-  mailroom_.post(server, gap, continuation);
-  continuation.Clear();
-}
-
-// A retry goes direct, in case the relay was the trouble. So does a fetch, whose reply is large.
-PeerId Walker::relay_for(const pb::Continuation& continuation) {
-  if (caller_ == nullptr || (continuation.call() & Fetches::kCallBit) != 0) return kNobody;
-  const Instant now = clock_.now();
-  if (!relays_.note_shipment(GroupId{continuation.group()}, now) || is_load(continuation) ||
-      caller_->is_retry(continuation)) {
-    return kNobody;
-  }
-  return relays_.pick(now);
-}
-
-// The caller names the home, because only the caller would notice that it has stopped answering.
-void Walker::relay(pb::Continuation& continuation) {
-  RT_REACHED("relay: a continuation was passed on");
-  const PeerId home{continuation.relay_to()};
-  continuation.clear_relay_to();
-  continuation.set_relayed(true);
-  if (home == mailroom_.self() || mailroom_.address_of(home).empty() || mailroom_.is_down(home)) {
-    return arrive(continuation);
-  }
-  counters_.relayed++;
-  mailroom_.keep_pace(relays_.pace());
-  mailroom_.post(home, relays_.gap(), continuation);
-}
-
-// For one of this process's own continuations. False if it is no longer wanted.
-bool Walker::note_departure(const pb::Continuation& continuation, PeerId server) {
-  Fetch* own = fetches_.find(continuation.call());
-  if (own == nullptr) return caller_ != nullptr && caller_->may_ship(continuation, server);
-  own->group = GroupId{continuation.group()};
-  own->server = server;
-  own->link = mailroom_.connect(server);
-  return true;
-}
-
-PeerId Walker::next_server(const pb::Continuation& continuation) {
-  const GroupId group{continuation.group()};
-  if (resident_ != nullptr) return resident_->leader_of(group);
-  if (!continuation.fetch().top()) return directory_.leader_of(group);
-  // Every client wants the root, so all the servers share that.
-  const Fetch* own = fetches_.find(continuation.call());
-  if (own == nullptr || continuation.fetch().level() == kRootLevel) {
-    return directory_.any_server(random_);
-  }
-  return directory_.server_for(own->wanted.range.low, random_);
 }
 
 // The highest node that is missing on the way down to a shelf.
@@ -314,7 +244,7 @@ void Walker::send_on(const Check& check, const Check::Read& read) {
   RT_REACHED("walk: a home could not vouch for a leaf");
   continuation.set_group(raw(owner->group));
   continuation.set_epoch(owner->epoch);
-  ship(continuation, "the home could not vouch for a copy");
+  shipper_.ship(continuation, "the home could not vouch for a copy");
 }
 
 void Walker::let_go(PeerId home, const pb::Recall& recall) {
@@ -374,51 +304,10 @@ void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
   }
 }
 
-pb::Reply& Walker::answer(const pb::Continuation& continuation) {
-  // A server whose hint was wrong must see the correction too.
-  const bool retraces =
-      continuation.relayed() || (continuation.detoured() && continuation.path_size() > 2);
-  // The reads in a relay's packet are answered at once, and earlier writes' replies go with theirs.
-  const bool can_wait = continuation.relayed() && continuation.has_write();
-  const Duration gap = can_wait ? relays_.gap() * 3 / 2 : 0ns;
-  std::span path = path_of(continuation);
-  // A scan that has been through other homes since its relay has nothing to tell them.
-  if (continuation.relayed() && !continuation.detoured() && path.size() > 2) path = path.first(2);
-  pb::Reply& reply = reply_along(path, retraces, gap);
-  reply.set_relayed(continuation.relayed());
-  reply.set_call(continuation.call());
-  if (continuation.has_trace()) *reply.mutable_trace() = continuation.trace();
-  return reply;
-}
-
-void Walker::refuse(const pb::Continuation& continuation, pb::Reply::Status status) {
-  answer(continuation).set_status(status);
-}
-
-// Straight to the caller if there is a link, and otherwise back the way that the continuation came.
-pb::Reply& Walker::reply_along(std::span<const uint64_t> path, bool retraces, Duration gap) {
-  if (path.empty() || PeerId{path[0]} == mailroom_.self()) return *own_replies_.Add();
-  if (path.size() == 1 || (!retraces && mailroom_.has_link(PeerId{path[0]}))) {
-    return mailroom_.reply_to(PeerId{path[0]}, gap);
-  }
-  RT_REACHED("walk: a reply went back the way it came");
-  // If it has been here before, the loop since then is left out.
-  const auto end = std::ranges::find(path, raw(mailroom_.self()));
-  pb::Reply& reply = mailroom_.reply_to(PeerId{end[-1]}, gap);
-  reply.mutable_path()->Add(path.begin(), end - 1);
-  return reply;
-}
-
 void Walker::receive(pb::Reply& reply) {
   if (!reply.path().empty()) {
     take_corrections(reply);
-    // The relay is the last server on the way back, and only its word on being busy counts.
-    const bool is_relay = reply.relayed() && reply.path_size() == 1 && resident_ != nullptr;
-    if (is_relay) reply.set_busy_relay(resident_->is_busy());
-    pb::Reply& onward = reply_along(path_of(reply), reply.relayed() || reply.has_leader(),
-                                    is_relay ? relays_.gap() : 0ns);
-    reply.mutable_path()->Swap(onward.mutable_path());
-    return onward.Swap(&reply);
+    return shipper_.pass_back(reply);
   }
   const tree::NodeRef node = learn(reply);
   if ((reply.call() & Fetches::kCallBit) == 0) {
@@ -456,9 +345,9 @@ tree::NodeRef Walker::learn(const pb::Reply& reply) {
     history_.advise(advice.low(), advice.high(), advice.writes_per_s(), clock_.now());
   }
   if (const GroupId group{reply.crowded_group()}; group != kTopGroup) {
-    relays_.note_crowded(group, clock_.now());
+    relays().note_crowded(group, clock_.now());
   }
-  if (reply.busy_relay()) relays_.note_busy_relay(clock_.now());
+  if (reply.busy_relay()) relays().note_busy_relay(clock_.now());
   if (reply.node().empty()) return {};
   counters_.fetches++;
   tree::NodeRef node = tree::Node::parse(reply.node());
@@ -496,8 +385,7 @@ Instant Walker::turn() {
       fetch_failed(std::move(fetch), pb::Reply::UNAVAILABLE);
     }
   }
-  for (send_checks(); !own_replies_.empty(); send_checks()) {
-    delivering_.Swap(&own_replies_);
+  for (send_checks(); shipper_.take_own_replies(delivering_); send_checks()) {
     for (pb::Reply& reply : delivering_) receive(reply);
     delivering_.Clear();
   }

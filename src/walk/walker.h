@@ -8,23 +8,18 @@
 // never two of these. That is why an attempt that was turned away can never take effect.
 #pragma once
 
-#include <google/protobuf/repeated_ptr_field.h>
-
-#include <span>
-
 #include "base/random.h"
 #include "net/mailroom.h"
 #include "walk/checks.h"
 #include "walk/continuation.h"
-#include "walk/detours.h"
 #include "walk/directory.h"
 #include "walk/fetches.h"
 #include "walk/history.h"
 #include "walk/node_cache.h"
 #include "walk/policy.h"
-#include "walk/reading.h"
-#include "walk/relays.h"
+#include "walk/roles.h"
 #include "walk/routes.h"
+#include "walk/shipper.h"
 
 namespace roamtree::walk {
 
@@ -38,32 +33,6 @@ struct WalkerSettings {
   Duration handout_life = 1s;
   Thresholds thresholds;
   CheckSettings checks;
-};
-
-// A client, as its walker sees it.
-class Caller {
- public:
-  virtual ~Caller() = default;
-  // Asked before an attempt leaves the process. False if the caller no longer wants it made.
-  virtual bool may_ship(const pb::Continuation& continuation, PeerId server) = 0;
-  virtual void deliver(pb::Reply& reply) = 0;
-  // Whether an earlier attempt of the same call has come to grief.
-  virtual bool is_retry(const pb::Continuation& /*continuation*/) { return false; }
-  // Answers a read from copies, with no reply in between. False if none holds its position.
-  virtual bool read(uint64_t call, LeafAt leaf_at, const pb::Trace* trace) = 0;
-  // Writes a read's position and operation again. False if the caller no longer wants it made.
-  virtual bool restate(uint64_t call, pb::Continuation& continuation) = 0;
-};
-
-// A server's homes, as its walker sees them.
-class Resident {
- public:
-  virtual ~Resident() = default;
-  // Takes the continuation if this server leads its group.
-  virtual bool take(pb::Continuation& continuation) = 0;
-  // Whom to send it to if not. kNobody if this server is a member and knows of no leader.
-  virtual PeerId leader_of(GroupId group) = 0;
-  virtual bool is_busy() const { return false; }
 };
 
 class Walker {
@@ -80,8 +49,10 @@ class Walker {
   void back_up(pb::Continuation& continuation);
 
   // A reply on its way to the continuation's caller, to be filled in before another is begun.
-  pb::Reply& answer(const pb::Continuation& continuation);
-  void refuse(const pb::Continuation& continuation, pb::Reply::Status status);
+  pb::Reply& answer(const pb::Continuation& continuation) { return shipper_.answer(continuation); }
+  void refuse(const pb::Continuation& continuation, pb::Reply::Status status) {
+    shipper_.refuse(continuation, status);
+  }
   // A reply from another process, for this one or to be passed on.
   void receive(pb::Reply& reply);
 
@@ -94,7 +65,7 @@ class Walker {
 
   // Fetches, in the background, the top leaf that covers a key.
   void refresh_routes_at(Position at);
-  Relays& relays() { return relays_; }
+  Relays& relays() { return shipper_.relays(); }
   History& history() { return history_; }
   Routes& routes() { return routes_; }
   const WalkerCounters& counters() const { return counters_; }
@@ -107,11 +78,6 @@ class Walker {
   void read_copy(const pb::Continuation& continuation, const tree::Node& leaf);
   void give_copy(const pb::Continuation& continuation, const tree::Node& node);
 
-  void ship(pb::Continuation& continuation, std::string_view why);
-  bool note_departure(const pb::Continuation& continuation, PeerId server);
-  void relay(pb::Continuation& continuation);
-  PeerId relay_for(const pb::Continuation& continuation);
-  PeerId next_server(const pb::Continuation& continuation);
   Wanted below_lowest_copy(Shelf from, Position at);
   void fetch(const Wanted& wanted, pb::Continuation& continuation, std::string_view why);
   uint64_t send_fetch(const Wanted& wanted, const pb::Continuation& first);
@@ -124,7 +90,6 @@ class Walker {
   void send_on(const Check& check, const Check::Read& read);
   uint64_t await(Fetch fetch, uint32_t callers_patience_ms, pb::Continuation& request);
 
-  pb::Reply& reply_along(std::span<const uint64_t> path, bool retraces, Duration gap);
   void take_corrections(const pb::Reply& reply);
   tree::NodeRef learn(const pb::Reply& reply);
   void keep(const tree::NodeRef& node);
@@ -139,16 +104,13 @@ class Walker {
 
   WalkerCounters counters_;
   Routes routes_;
-  Relays relays_{random_, directory_};
-  Detours detours_{clock_, mailroom_, directory_};
   NodeCache cache_;
   History history_;
   Checks checks_{settings_.checks, cache_, history_, counters_};
   Fetches fetches_;
+  Shipper shipper_{clock_, random_, mailroom_, directory_, caller_, resident_, fetches_, counters_};
   Instant next_sweep_{};
-  // Answers to this process's own continuations, delivered in turn() so that no call nests.
-  google::protobuf::RepeatedPtrField<pb::Reply> own_replies_;
-  google::protobuf::RepeatedPtrField<pb::Reply> delivering_;
+  Shipper::Replies delivering_;
 };
 
 }  // namespace roamtree::walk

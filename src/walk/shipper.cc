@@ -1,0 +1,143 @@
+#include "walk/shipper.h"
+
+#include "base/probes.h"
+
+namespace roamtree::walk {
+namespace {
+
+template <typename Message>
+std::span<const uint64_t> path_of(const Message& message) {
+  return {message.path().data(), static_cast<size_t>(message.path_size())};
+}
+
+}  // namespace
+
+Shipper::Shipper(const Clock& clock, Random& random, net::Mailroom& mailroom, Directory& directory,
+                 Caller* caller, Resident* resident, Fetches& fetches, WalkerCounters& counters)
+    : clock_(clock),
+      random_(random),
+      mailroom_(mailroom),
+      directory_(directory),
+      caller_(caller),
+      resident_(resident),
+      fetches_(fetches),
+      counters_(counters) {}
+
+void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
+  PeerId server = next_server(continuation);
+  if (server == kNobody || mailroom_.is_down(server) || continuation.path_size() >= kMaxHops) {
+    return refuse(continuation, pb::Reply::UNAVAILABLE);
+  }
+  if (caller_ != nullptr) detours_.prepare(continuation, server);
+  if (const PeerId relay = relay_for(continuation); relay != kNobody && relay != server) {
+    counters_.relayed++;
+    continuation.set_relay_to(raw(std::exchange(server, relay)));
+    why = "the home is short of packets, so this goes through a relay";
+  }
+  if (continuation.path().empty() && !note_departure(continuation, server)) return;
+  if (!continuation.has_fetch() && !continuation.has_check()) counters_.ships++;
+  trace(continuation, mailroom_.self(), pb::Step::SHIP, kRootLevel, why);
+  const Duration gap = continuation.relay_to() != 0 ? relays_.gap() : 0ns;
+  mailroom_.post(server, gap, continuation);
+  continuation.Clear();
+}
+
+// A retry goes direct, in case the relay was the trouble. So does a fetch, whose reply is large.
+PeerId Shipper::relay_for(const pb::Continuation& continuation) {
+  if (caller_ == nullptr || (continuation.call() & Fetches::kCallBit) != 0) return kNobody;
+  const Instant now = clock_.now();
+  if (!relays_.note_shipment(GroupId{continuation.group()}, now) || is_load(continuation) ||
+      caller_->is_retry(continuation)) {
+    return kNobody;
+  }
+  return relays_.pick(now);
+}
+
+// The caller names the home, because only the caller would notice that it has stopped answering.
+bool Shipper::relay(pb::Continuation& continuation) {
+  RT_REACHED("relay: a continuation was passed on");
+  const PeerId home{continuation.relay_to()};
+  continuation.clear_relay_to();
+  continuation.set_relayed(true);
+  if (home == mailroom_.self() || mailroom_.address_of(home).empty() || mailroom_.is_down(home)) {
+    return false;
+  }
+  counters_.relayed++;
+  mailroom_.keep_pace(relays_.pace());
+  mailroom_.post(home, relays_.gap(), continuation);
+  return true;
+}
+
+// For one of this process's own continuations. False if it is no longer wanted.
+bool Shipper::note_departure(const pb::Continuation& continuation, PeerId server) {
+  Fetch* own = fetches_.find(continuation.call());
+  if (own == nullptr) return caller_ != nullptr && caller_->may_ship(continuation, server);
+  own->group = GroupId{continuation.group()};
+  own->server = server;
+  own->link = mailroom_.connect(server);
+  return true;
+}
+
+PeerId Shipper::next_server(const pb::Continuation& continuation) {
+  const GroupId group{continuation.group()};
+  if (resident_ != nullptr) return resident_->leader_of(group);
+  if (!continuation.fetch().top()) return directory_.leader_of(group);
+  // Every client wants the root, so all the servers share that.
+  const Fetch* own = fetches_.find(continuation.call());
+  if (own == nullptr || continuation.fetch().level() == kRootLevel) {
+    return directory_.any_server(random_);
+  }
+  return directory_.server_for(own->wanted.range.low, random_);
+}
+
+pb::Reply& Shipper::answer(const pb::Continuation& continuation) {
+  // A server whose hint was wrong must see the correction too.
+  const bool retraces =
+      continuation.relayed() || (continuation.detoured() && continuation.path_size() > 2);
+  // The reads in a relay's packet are answered at once, and earlier writes' replies go with theirs.
+  const bool can_wait = continuation.relayed() && continuation.has_write();
+  const Duration gap = can_wait ? relays_.gap() * 3 / 2 : 0ns;
+  std::span path = path_of(continuation);
+  // A scan that has been through other homes since its relay has nothing to tell them.
+  if (continuation.relayed() && !continuation.detoured() && path.size() > 2) path = path.first(2);
+  pb::Reply& reply = reply_along(path, retraces, gap);
+  reply.set_relayed(continuation.relayed());
+  reply.set_call(continuation.call());
+  if (continuation.has_trace()) *reply.mutable_trace() = continuation.trace();
+  return reply;
+}
+
+void Shipper::refuse(const pb::Continuation& continuation, pb::Reply::Status status) {
+  answer(continuation).set_status(status);
+}
+
+// Straight to the caller if there is a link, and otherwise back the way that the continuation came.
+pb::Reply& Shipper::reply_along(std::span<const uint64_t> path, bool retraces, Duration gap) {
+  if (path.empty() || PeerId{path[0]} == mailroom_.self()) return *own_replies_.Add();
+  if (path.size() == 1 || (!retraces && mailroom_.has_link(PeerId{path[0]}))) {
+    return mailroom_.reply_to(PeerId{path[0]}, gap);
+  }
+  RT_REACHED("walk: a reply went back the way it came");
+  // If it has been here before, the loop since then is left out.
+  const auto end = std::ranges::find(path, raw(mailroom_.self()));
+  pb::Reply& reply = mailroom_.reply_to(PeerId{end[-1]}, gap);
+  reply.mutable_path()->Add(path.begin(), end - 1);
+  return reply;
+}
+
+void Shipper::pass_back(pb::Reply& reply) {
+  // The relay is the last server on the way back, and only its word on being busy counts.
+  const bool is_relay = reply.relayed() && reply.path_size() == 1 && resident_ != nullptr;
+  if (is_relay) reply.set_busy_relay(resident_->is_busy());
+  pb::Reply& onward = reply_along(path_of(reply), reply.relayed() || reply.has_leader(),
+                                  is_relay ? relays_.gap() : 0ns);
+  reply.mutable_path()->Swap(onward.mutable_path());
+  onward.Swap(&reply);
+}
+
+bool Shipper::take_own_replies(Replies& replies) {
+  replies.Swap(&own_replies_);
+  return !replies.empty();
+}
+
+}  // namespace roamtree::walk

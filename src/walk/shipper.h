@@ -1,0 +1,64 @@
+// Sends continuations on, straight or through a relay, and their replies back.
+//
+// Each server adds its sender to a continuation's path, so a reply can always retrace it. A
+// continuation that cannot be sent is refused: none is dropped here.
+#pragma once
+
+#include <google/protobuf/repeated_ptr_field.h>
+
+#include <span>
+
+#include "base/random.h"
+#include "net/mailroom.h"
+#include "walk/counters.h"
+#include "walk/detours.h"
+#include "walk/directory.h"
+#include "walk/fetches.h"
+#include "walk/relays.h"
+#include "walk/roles.h"
+
+namespace roamtree::walk {
+
+class Shipper {
+ public:
+  using Replies = google::protobuf::RepeatedPtrField<pb::Reply>;
+
+  Shipper(const Clock& clock, Random& random, net::Mailroom& mailroom, Directory& directory,
+          Caller* caller, Resident* resident, Fetches& fetches, WalkerCounters& counters);
+
+  // Towards the home of its group. `why` is for a trace.
+  void ship(pb::Continuation& continuation, std::string_view why);
+  // Passes it on to the home that its caller has named. False if it must go on from here instead.
+  bool relay(pb::Continuation& continuation);
+
+  pb::Reply& answer(const pb::Continuation& continuation);
+  void refuse(const pb::Continuation& continuation, pb::Reply::Status status);
+  // For a reply that has further to go.
+  void pass_back(pb::Reply& reply);
+  // Answers to this process's own continuations wait for this, so that no call nests. `replies`
+  // must be empty. False if it still is.
+  bool take_own_replies(Replies& replies);
+
+  Relays& relays() { return relays_; }
+
+ private:
+  PeerId next_server(const pb::Continuation& continuation);
+  PeerId relay_for(const pb::Continuation& continuation);
+  bool note_departure(const pb::Continuation& continuation, PeerId server);
+  pb::Reply& reply_along(std::span<const uint64_t> path, bool retraces, Duration gap);
+
+  const Clock& clock_;
+  Random& random_;
+  net::Mailroom& mailroom_;
+  Directory& directory_;
+  Caller* const caller_;
+  Resident* const resident_;
+  Fetches& fetches_;
+  WalkerCounters& counters_;
+
+  Relays relays_{random_, directory_};
+  Detours detours_{clock_, mailroom_, directory_};
+  Replies own_replies_;
+};
+
+}  // namespace roamtree::walk
