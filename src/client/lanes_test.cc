@@ -12,10 +12,14 @@ constexpr GroupId kOther{2};
 
 class LanesTest : public testing::Test {
  protected:
+  LanesTest() : LanesTest({.first_width = 10, .least_width = 2, .surge = 1500ms}) {}
+  explicit LanesTest(const LaneSettings& settings) : lanes_(settings) {}
+
   // Returns how many got a place.
   int send(int count) {
     int placed = 0;
     while (count-- > 0) placed += lanes_.enter(kBusy, {next_serial_++}, now_) ? 1 : 0;
+    served_ += placed;
     return placed;
   }
 
@@ -35,8 +39,11 @@ class LanesTest : public testing::Test {
         placed++;
       }
     }
+    served_ += placed;
     return placed;
   }
+
+  int queued() const { return static_cast<int>(next_serial_ - 1) - served_ - refused_; }
 
   void overload_for(Duration time) {
     for (const Instant end = now_ + time; now_ < end; now_ += 10ms) {
@@ -49,11 +56,12 @@ class LanesTest : public testing::Test {
     for (const Instant end = now_ + time; now_ < end; now_ += 10ms) out_ = answer(out_, false);
   }
 
-  Lanes lanes_{{.first_width = 10, .least_width = 2, .surge = 1500ms}};
+  Lanes lanes_;
   Instant now_ = Instant{} + 1h;
   uint64_t next_serial_ = 1;
   uint64_t last_called_ = 0;
   int out_ = 0;
+  int served_ = 0;
   int refused_ = 0;
 };
 
@@ -101,7 +109,42 @@ TEST_F(LanesTest, WaitsOutASurgeButRefusesLastingOverload) {
   overload_for(1400ms);
   EXPECT_EQ(refused_, 0);
   overload_for(200ms);
-  EXPECT_GT(refused_, 1000);
+  // The whole backlog goes, but for the calls of the last 20 ms, and the lane stays in use.
+  for (int look = 0; look < 200; look++) {
+    const int served = served_;
+    overload_for(10ms);
+    ASSERT_EQ(served_ - served, 2);
+    ASSERT_EQ(queued(), 3 * 20 - 2);
+  }
+}
+
+TEST_F(LanesTest, AGroupThatKeepsUpIsRefusedNothingWhileAnotherIsOverloaded) {
+  overload_for(3s);
+  for (int call = 0; call < 100; call++) lanes_.enter(kOther, {.serial = 1'000'000U + call}, now_);
+  overload_for(50ms);
+  lanes_.enter(kOther, {.serial = 2'000'000}, now_);
+  answer(0, true);
+  lanes_.answered(kOther, false, now_);
+  lanes_.leave(kOther);
+  const Lanes::Ticket ticket = lanes_.next(now_).value();
+  EXPECT_EQ(ticket.serial, 1'000'010);
+  EXPECT_FALSE(ticket.hopeless);
+}
+
+class UsualLanes : public LanesTest {
+ protected:
+  UsualLanes() : LanesTest(LaneSettings{}) {}
+};
+
+TEST_F(UsualLanes, WaitOutASurgeAgainFiveSecondsAfterALongOverload) {
+  overload_for(30s);
+  ASSERT_GT(refused_, 0);
+  ease_for(5s);
+  refused_ = 0;
+  overload_for(2900ms);
+  EXPECT_EQ(refused_, 0);
+  overload_for(200ms);
+  EXPECT_GT(refused_, 0);
 }
 
 TEST_F(LanesTest, AnOverloadThatPausesGetsNoSecondSurge) {

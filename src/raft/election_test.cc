@@ -116,6 +116,41 @@ TEST_F(Election, AndItsFollowersNeedNotWaitOutASecondSilence) {
       group.run_until([&] { return group.leader() == B || group.leader() == C; }, one_silence));
 }
 
+TEST_F(Election, AnHeirThatHasMissedEntriesCostsOnlyThatSecondSilence) {
+  PeerId heir = kNobody;
+  group.cut(B, A);
+  group.cut(C, A);
+  group.filter = [&](PeerId from, PeerId to, const pb::RaftMessage& sent) {
+    if (sent.has_timeout_now()) heir = to;
+    return from != A || to != B || sent.append().entries().packed().empty();
+  };
+  raft(A).propose("only C gets this");
+  const Duration two_silences = 2 * group.settings.election_max + group.settings.heartbeat;
+  EXPECT_TRUE(group.run_until([&] { return group.leader() == C; }, two_silences));
+  EXPECT_EQ(heir, B);
+}
+
+// The order spares its holder the pre-vote, and lets it ask for votes inside a lease.
+TEST_F(Election, AnOrderToStandThatComesAfterTheNextElectionDisturbsNobody) {
+  const Term term = raft(A).term();
+  group.isolate(B);
+  group.cut(C, A);
+  group.filter = [](PeerId, PeerId, const pb::RaftMessage& sent) {
+    return !sent.has_timeout_now();
+  };
+  ASSERT_TRUE(group.run_until([&] { return !raft(A).is_leader(); }));
+  group.heal();
+  group.isolate(B);
+  ASSERT_TRUE(group.await_leader());
+
+  const PeerId leader = group.leader();
+  group.heal();
+  group.deliver(A, B, order_to_stand(term));
+  ASSERT_EQ(raft(B).term(), next(term));
+  EXPECT_FALSE(group.run_until([&] { return group.leader() != leader; }, 2s));
+  EXPECT_EQ(raft(B).leader(), leader);
+}
+
 TEST_F(Election, APauseOfEverybodyCostsNoElection) {
   const Term term = raft(A).term();
   for (PeerId id : {A, B, C}) group[id].paused = true;
@@ -160,6 +195,19 @@ TEST_F(Lease, EndsBeforeAnotherLeaderIsElectedEvenOnASlowClock) {
     ASSERT_TRUE(tight.found({A, B, C}));
     ASSERT_EQ(tight.leader(), A);
     tight.isolate(A);
+    ASSERT_TRUE(tight.run_until([&] { return tight.leader() == B || tight.leader() == C; }));
+    EXPECT_EQ(tight.referee.violation(), "");
+  }
+}
+
+TEST_F(Lease, EndsBeforeADeafLeaderOnASlowClockNamesItsHeir) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Group tight(seed, {.election_min = 300ms, .election_max = 300ms});
+    tight[A].clock_rate = 1 - tight.settings.drift_margin;
+    ASSERT_TRUE(tight.found({A, B, C}));
+    ASSERT_EQ(tight.leader(), A);
+    tight.cut(B, A);
+    tight.cut(C, A);
     ASSERT_TRUE(tight.run_until([&] { return tight.leader() == B || tight.leader() == C; }));
     EXPECT_EQ(tight.referee.violation(), "");
   }
