@@ -426,3 +426,9 @@ seeds 1 to 2,000 stayed unhealthy as 233 had: 527 itself, one more with unfounde
 - **Fix:** each home draws the time of its next look. The row rests within 20 s, after 99 to 115 moves. (`Slivers.*`)
 - **A test that it broke:** `Rescue.AnAdoptionThatWasNeverCommitted...` went on dropping every offer after its rescue, and had passed only because
   its last reads came before a sliver's move. Its traps now end with the rescue. It still fails without its own fix.
+
+## A burst just after an overload was refused
+
+- **Symptom:** 0.2 s after all other calls had ended, a healthy cluster refused one of a few dozen lookups, started together, within 25 ms (seed 916342).
+- **Cause:** overload had become the whole client's, and is remembered for a second. For its first 200 ms a burst looked like more of it.
+- **Fix:** a call is refused only if others went on joining its queue while it waited. (`LanesTest.SoIsOneThatComesJustAfter...`)

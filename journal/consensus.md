@@ -40,6 +40,8 @@ is safe under any clocks. The corners:
 - A leader that steps down early keeps to its own lease, since its caller may have passed it on.
 - A transfer lets voters skip the wait, and the order to take over may arrive at any later time. So once it is sent
   the leader has no lease in that term. If nobody takes over it stands again, and being elected gives it a new one.
+- A leader that has heard no quorum for 550 ms sends that order too, as it steps down. Its lease is long over. The order holds for
+  one term and leads to the next, so however late it comes, it can depose nobody.
 - A process that wakes more than a heartbeat late gives the others two heartbeats before it blames them, once.
 
 ## Measured

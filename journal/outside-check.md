@@ -330,3 +330,13 @@ Judged by planting bugs, on `d6a6f24`.
 | `OutOfReach` heals under `ship`; rescue seeds 21 to 24; what a relay asks of clients (`d406662`) | Stricter, by reading: each only adds a demand. Its new test of the engine fails if an earlier attempt's refusal is ignored |
 | The simulator's tests run in parts, and not under the thread sanitizer (`dc45ac3`) | Accepted: all still run, and a simulated cluster has one thread. The seeds that ran under that sanitizer were the address sanitizer's too |
 | The tutorial ignores `up`'s progress line (`56d2d76`) | Accepted: one exact line, and no fault test |
+
+## A review of a deaf leader's heir, and of overload
+
+By somebody who wrote neither change. Each new test was seen to fail with a bug planted for it, but for the one about an heir that is behind, which only bounds a time.
+
+| Change | Verdict |
+|---|---|
+| A leader that hears no quorum names an heir (`8638140`) | Sound, by [argument](consensus.md#the-lease) and on 24,000 seeds of Raft's own chaos. Three stories were added: a slow clock, an order that comes after the next election, and an heir that is behind |
+| `WaitsOutASurgeButRefusesLastingOverload` counted "over 1,000" (`3d55a2b`) | **Looser:** it had demanded that the whole backlog go. The count is exact again, and the lane must stay in use. New tests hold that a group which keeps up is refused nothing, and that the defaults forget an overload within 5 s |
+| Overload is the whole client's (`3d55a2b`) | It [refused a burst](bugs-found.md#a-burst-just-after-an-overload-was-refused), on one of 8,000 new seeds |

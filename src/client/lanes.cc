@@ -65,7 +65,9 @@ std::optional<Lanes::Ticket> Lanes::next(Instant now) {
     Queued first = lane.queue.begin()->second;
     if (is_backed_up(lane, now)) {
       backed_up_at_ = now;
-      first.ticket.hopeless = strain_ > settings_.surge;
+      // Calls that all came at once are a burst, even just after an overload.
+      const bool keeps_coming = lane.newest_came_at - first.since > settings_.overload_wait;
+      first.ticket.hopeless = strain_ > settings_.surge && keeps_coming;
     }
     if (first.ticket.hopeless || lane.has_room()) {
       lane.queue.erase(lane.queue.begin());

@@ -178,6 +178,15 @@ TEST_F(LanesTest, ABurstThatHasEndedIsServedHoweverLongItTakes) {
   EXPECT_EQ(refused_, 0);
 }
 
+TEST_F(LanesTest, SoIsOneThatComesJustAfterAnOverload) {
+  overload_for(3s);
+  ease_for(200ms);
+  refused_ = 0;
+  out_ += send(1000);
+  for (; out_ > 0; now_ += 10ms) out_ = answer(out_, true);
+  EXPECT_EQ(refused_, 0);
+}
+
 TEST_F(LanesTest, AGroupThatIsAwayIsNotOverloaded) {
   send(1000);
   now_ += 5s;
