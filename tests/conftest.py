@@ -17,7 +17,7 @@ HAS_FAILED = pytest.StashKey()
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
-    """Only a test that fails keeps its files. Otherwise each run would leave over 6 GB behind."""
+    """Only a test that fails keeps its files. Otherwise each run would leave 9 GB behind."""
     report = (yield).get_result()
     if report.failed:
         item.stash[HAS_FAILED] = True
