@@ -16,7 +16,7 @@ std::optional<std::string> why_not_served(const Tally& tally, double p99_limit_m
 enum class Trial { kShort, kConfirming };
 enum class TrialResult { kServed, kNearlyServed, kNotServed, kAbandon };
 
-// Doubles from `first_rate`, narrows to within 5% by short trials, and confirms, stepping down
+// Strides from `first_rate`, narrows to within 5% by short trials, and confirms, stepping down
 // until a confirming trial is served. Returns that trial's rate, or zero if there is none.
 double find_capacity(double first_rate, const std::function<TrialResult(double, Trial)>& run);
 // Its second half: the first rate that a long trial serves, going down from `most`.
