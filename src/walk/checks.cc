@@ -13,6 +13,13 @@ namespace {
 constexpr size_t kMostSpareChecks = 32;
 // One that a backlog has swollen is not worth its memory.
 constexpr size_t kMostReadsInASpare = 1024;
+// Paced loops delay an answer this much with time to spare. Any more is answered by a rest of so
+// many times as long.
+constexpr Duration kHarmlessDelay = 1ms;
+constexpr int kRestPerDelay = 4;
+constexpr int kDelaysAveraged = 8;
+// The quickest round trip is forgotten by this much at each check, in case the home has moved.
+constexpr Duration kForgetting = 2us;
 
 void add_read(Check& check, size_t leaf, pb::Continuation& read, bool wants_lease) {
   check.leaves[leaf].reads++;
@@ -91,8 +98,17 @@ Instant Checks::next_due() const {
 }
 
 Instant Checks::due_at(const Pipeline& pipeline) const {
-  const bool waits = pipeline.is_awaiting_answer && settings_.use.paced_checks;
-  return waits ? pipeline.sent_at + settings_.spacing : Instant{};
+  if (!settings_.use.paced_checks) return {};
+  return pipeline.sent_at + (pipeline.is_awaiting_answer ? settings_.spacing : pipeline.gap);
+}
+
+void Checks::note_round_trip(Pipeline& pipeline, Duration took) {
+  took = std::min(took, settings_.spacing);
+  pipeline.quickest = std::min(pipeline.quickest + kForgetting, took);
+  pipeline.delay += (took - pipeline.quickest - pipeline.delay) / kDelaysAveraged;
+  const Duration rest = kRestPerDelay * std::max(pipeline.delay - kHarmlessDelay, Duration(0));
+  pipeline.gap = std::min(took + rest, settings_.spacing);
+  history_.note_round_trip(pipeline.gap);
 }
 
 void Checks::describe(Check& check, pb::Continuation& request) {
@@ -121,7 +137,7 @@ void Checks::describe(Check& check, pb::Continuation& request) {
 }
 
 void Checks::settle(Check& check, const pb::Findings& findings, Instant now) {
-  history_.note_round_trip(now - check.sent_at);
+  note_round_trip(pipelines_[check.group], now - check.sent_at);
   for (int index = 0; index < std::ssize(check.leaves); index++) {
     const pb::Finding& finding =
         index < findings.leaves_size() ? findings.leaves(index) : pb::Finding::default_instance();

@@ -3,7 +3,8 @@
 // A check proves nothing to a read that began after it left. So reads gather in open checks, one
 // for all the leaves of a group, and a check that has been sent takes no more. While one is on its
 // way the next stays open: a busy client sends a home one message a round trip, however much it
-// reads.
+// reads. If answers are coming late, the client or the home is short of time, and the next check
+// gathers for longer still.
 //
 // A finding may grant a lease. It is timed from when the check left, which is before the home began
 // to time it, and is dropped if any recall came in between, since that may have overtaken it.
@@ -92,10 +93,16 @@ class Checks {
     int without_copy = 0;
     Instant sent_at{};
     bool is_awaiting_answer = false;
+    // The shortest round trip lately, and by how much the average one exceeds it.
+    Duration quickest = 1s;
+    Duration delay{};
+    // From the last check that was answered until the next may leave.
+    Duration gap{};
   };
 
   Check& with_room(Pipeline& pipeline, const pb::Continuation& read);
   Instant due_at(const Pipeline& pipeline) const;
+  void note_round_trip(Pipeline& pipeline, Duration took);
   void describe(Check& check, pb::Continuation& request);
   tree::NodeRef vouched_for(const Check& check, size_t index, const pb::Finding& finding);
 

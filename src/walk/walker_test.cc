@@ -130,6 +130,27 @@ TEST_F(WalkerTest, OneCheckAsksAboutManyLeavesAndTheNextWaitsForItsAnswer) {
   EXPECT_THAT(turn(), SizeIs(2));
 }
 
+TEST_F(WalkerTest, ChecksGatherForLongerWhileTheirAnswersComeLate) {
+  uint64_t call = 0;
+  const auto rest_after_round_trips_of = [&](Duration round_trip) {
+    Duration rest{};
+    for (int check = 0; check < 30; check++) {
+      start(lookup(++call, "a"));
+      auto sent = turn();
+      for (rest = 0ms; sent.empty(); sent = turn()) {
+        rest += 1ms;
+        clock.elapsed += 1ms;
+      }
+      clock.elapsed += round_trip;
+      answer(sent.at(0));
+    }
+    return rest;
+  };
+  EXPECT_EQ(rest_after_round_trips_of(2ms), 0ms);
+  EXPECT_EQ(rest_after_round_trips_of(4ms), 4ms);
+  EXPECT_EQ(rest_after_round_trips_of(2500us), 0ms);
+}
+
 TEST_F(WalkerTest, ABacklogOfReadsWithNoCopyDoesNotFetchTheSameLeavesOverAndOver) {
   Walker cold({}, clock, random, mailroom, directory, this, nullptr);
   cold.routes().learn({}, {kFirstGroup, 1});
