@@ -17,6 +17,10 @@ constexpr size_t kReadingsKept = 1 << 15;
 constexpr float kHoldersLeeway = 2;
 // Reads this close together came in one packet, or nearly.
 constexpr Duration kRunGap = 1ms;
+// A hot leaf has this many times the reads that any advice needs. In a cooler one, reads that come
+// together are chance, and it may be left behind within kFleeting, as an appended range's are.
+constexpr float kHot = 20;
+constexpr Duration kFleeting = 50ms;
 
 bool is_adaptive(const pb::Continuation& continuation) {
   return walk::policy_of(continuation) == Policy::kAdaptive;
@@ -126,7 +130,9 @@ std::optional<float> Copies::count_shipped_read(const pb::Continuation& read,
   const bool is_in_a_run =
       std::exchange(warm->reader, reader) == reader && now - warm->reads.latest() < kRunGap;
   warm->reads.add(now);
-  return advice(warm->reads.per_second(now), warm->writes.per_second(now), is_in_a_run);
+  const float reads_per_s = warm->reads.per_second(now);
+  if (now - warm->first_seen < kFleeting && !is_hot(reads_per_s)) return std::nullopt;
+  return advice(reads_per_s, warm->writes.per_second(now), is_in_a_run);
 }
 
 // The same for a holder. An adaptive one knows for itself how many reads share its checks.
@@ -149,8 +155,12 @@ std::optional<float> Copies::advice(float reads_per_s, float writes_per_s,
   const Settings& settings = seat_.context.settings;
   if (reads_per_s < settings.advice_reads_per_s) return std::nullopt;
   const bool is_seldom_written = reads_per_s >= settings.advice_reads_per_write * writes_per_s;
-  const bool sharing_pays = may_share_checks && !seat_.context.load.crowded;
+  const bool sharing_pays = may_share_checks && is_hot(reads_per_s) && !seat_.context.load.crowded;
   return is_seldom_written || sharing_pays ? std::optional(writes_per_s) : std::nullopt;
+}
+
+bool Copies::is_hot(float reads_per_s) const {
+  return reads_per_s >= kHot * seat_.context.settings.advice_reads_per_s;
 }
 
 // Whether this caller has read this version before, as far as is remembered.

@@ -41,6 +41,7 @@ class Copies {
   std::optional<float> count_copied_reads(const pb::Continuation& check, const tree::Node& leaf,
                                           uint32_t reads, Instant now);
   std::optional<float> advice(float reads_per_s, float writes_per_s, bool may_share_checks) const;
+  bool is_hot(float reads_per_s) const;
   bool repeats(const pb::Continuation& read, const tree::Node& leaf);
 
   Seat& seat_;

@@ -13,6 +13,7 @@ class Warmth {
  public:
   struct Leaf {
     NodeId id = kNoNode;
+    Instant first_seen;
     walk::Rate reads;
     // When a rush of writes ends, this must fall fifty-fold before copies return.
     walk::DecayingRate<100> writes;
@@ -26,7 +27,7 @@ class Warmth {
     Leaf& leaf = leaves_[raw(id) % leaves_.size()];
     if (leaf.id == id) return &leaf;
     if (leaf.reads.recent(now) + leaf.writes.recent(now) >= kWarmAccesses) return nullptr;
-    leaf = {.id = id};
+    leaf = {.id = id, .first_seen = now};
     return &leaf;
   }
 
