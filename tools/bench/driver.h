@@ -26,10 +26,12 @@ struct Stage {
   Duration elapsed;
   // How long the warm-up takes to reach the rate.
   Duration ramp{};
+  Surge surge;
 
   Instant end() const { return start + std::chrono::seconds(seconds); }
   double rate_at(Instant at) const {
     constexpr double kFirstShare = 0.1;
+    if (surge.covers(to_seconds(at - start))) return surge.rate;
     if (at >= warmup_start + ramp) return rate;
     return rate * std::lerp(kFirstShare, 1, to_seconds(at - warmup_start) / to_seconds(ramp));
   }

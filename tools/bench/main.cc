@@ -97,6 +97,13 @@ void add_run_options(CLI::App& app, Settings& settings) {
       ->check(CLI::Range(0, 86'400));
   app.add_option("--warmup", settings.warmup_seconds, "Seconds")->check(CLI::Range(0.0, 5.0));
   app.add_flag("--ramp", settings.ramp, "Raise the rate gradually during the warm-up");
+  app.add_option_function<std::array<double, 3>>(
+         "--surge",
+         [&](const auto& given) {
+           settings.surge = {given[0], given[1], given[2]};
+         },
+         "RATE FROM SECONDS: offer another rate for part of the run")
+      ->check(CLI::Range(0.0, 1e9));
   app.add_option("--skip-seconds", settings.skip_seconds, "Begin this far into the schedule");
   app.add_option_function<std::string>(
       "--policy", [&](const std::string& name) { settings.client.policy = policy_named(name); },

@@ -126,7 +126,8 @@ class Conductor {
   uint32_t measure(double rate, double warmup_seconds, uint32_t seconds) {
     const Duration warmup = from_seconds(warmup_seconds);
     const Duration ramp = settings_.ramp ? warmup * 2 / 3 : 0ns;
-    const Stage stage{rate, next_start_, next_start_ + warmup, seconds, elapsed_, ramp};
+    const Stage stage{rate,     next_start_, next_start_ + warmup, seconds,
+                      elapsed_, ramp,        settings_.surge};
     crowd_.begin(stage);
     std::promise<void> cut_short;
     std::future<Costs> server_costs = std::async(std::launch::async, [&] {

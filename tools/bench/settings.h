@@ -27,6 +27,15 @@ struct Part {
   uint64_t end(uint64_t total) const { return Part{index + 1, of}.begin(total); }
 };
 
+// Another rate, for part of a run.
+struct Surge {
+  double rate = 0;
+  double from_s = 0;
+  double seconds = 0;
+
+  bool covers(double at_s) const { return rate > 0 && at_s >= from_s && at_s < from_s + seconds; }
+};
+
 struct Settings {
   // One of system_names(). Of the client's options, a peer heeds only the addresses and time-out.
   std::string system = "roamtree";
@@ -49,6 +58,7 @@ struct Settings {
   // Whether the rate rises through the first two thirds of a warm-up. If not it comes all at once,
   // which tests a cold start as much as a capacity.
   bool ramp = false;
+  Surge surge;
   // Of the workload's schedule, so that short steps can try a later phase.
   uint32_t skip_seconds = 0;
   // When the warm-up begins, in seconds since 1970.
