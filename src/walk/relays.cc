@@ -25,11 +25,6 @@ constexpr Duration kLagMemory = 30s;
 // fill.
 constexpr Duration kGapPerServer = 50us;
 constexpr Duration kLongestGap = 5ms;
-// A relay that serves many homes sends to each less often, so that its packets are no more in all.
-constexpr Duration kGapPerHome = 100us;
-constexpr Duration kLongestOnwardGap = 12ms;
-// In a cluster of this size no client has two operations for the same home at once, hot or cold.
-constexpr size_t kServersToRelayAll = 24;
 // The first pool is one server in this many.
 constexpr size_t kServersPerRelay = 7;
 constexpr int kMostWidenings = 3;
@@ -62,7 +57,6 @@ void Relays::note_busy_relay(Instant now) {
 // What is hot for one of a crowd is hot for the rest. A client knows within a millisecond or two,
 // and by the time that the home could say so, it would be buried in packets.
 bool Relays::note_shipment(GroupId id, Instant now) {
-  if (directory_.servers().size() >= kServersToRelayAll) return true;
   if (now >= crowd_until_) return false;
   Group& group = groups_[id];
   group.shipments.add(now);
@@ -71,16 +65,6 @@ bool Relays::note_shipment(GroupId id, Instant now) {
 
 Duration Relays::gap() const {
   return std::min(kGapPerServer * static_cast<int64_t>(directory_.servers().size()), kLongestGap);
-}
-
-Duration Relays::onward_gap(PeerId home, Instant now) {
-  if (now >= count_homes_at_) {
-    count_homes_at_ = now + kDoubtInterval;
-    last_homes_ = homes_.size();
-    homes_.clear();
-  }
-  homes_.insert(home);
-  return std::clamp(kGapPerHome * static_cast<int64_t>(last_homes_), gap(), kLongestOnwardGap);
 }
 
 PeerId Relays::pick(Instant now) {

@@ -7,7 +7,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <vector>
 
@@ -34,8 +33,6 @@ class Relays {
   bool note_shipment(GroupId group, Instant now);
   // The least time between two packets from a client to its relay, or from a relay to anybody.
   Duration gap() const;
-  // The same from a relay to this home, to which it is passing an operation on.
-  Duration onward_gap(PeerId home, Instant now);
   // For servers' turns, while there is a crowd.
   Duration pace() const { return gap() * 3 / 10; }
   // kNobody if none can be reached.
@@ -59,10 +56,6 @@ class Relays {
   const Directory& directory_;
   absl::flat_hash_map<GroupId, Group> groups_;
   Instant crowd_until_{};
-  // The homes that a relay has served in this interval, and how many in the last.
-  absl::flat_hash_set<PeerId> homes_;
-  size_t last_homes_ = 0;
-  Instant count_homes_at_{};
   std::vector<PeerId> pool_;
   absl::flat_hash_map<PeerId, Heard> heard_;
   PeerId relay_ = kNobody;

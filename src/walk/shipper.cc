@@ -64,7 +64,7 @@ bool Shipper::relay(pb::Continuation& continuation) {
   }
   counters_.relayed++;
   mailroom_.keep_pace(relays_.pace());
-  mailroom_.post(home, relays_.onward_gap(home, clock_.now()), continuation);
+  mailroom_.post(home, relays_.gap(), continuation);
   return true;
 }
 
