@@ -411,9 +411,11 @@ seeds 1 to 2,000 stayed unhealthy as 233 had: 527 itself, one more with unfounde
 - **Cause:** after a split vote both candidates paused for 60 to 180 ms, drawn at random. Their turns took about as long, so
   their pre-votes crossed, both were granted, and both stood again.
 - **Not chosen:** yielding to a better rival's pre-vote, since a deaf one asks for ever. Also putting off the loser's own
-  time-out: it was built, and left nothing more to cure.
+  time-out, which gained too little (see below) for the wait that it adds if the winner dies.
 - **Fix:** only the better of the two tries again early. None of the 300 seeds fails, and the test now runs on 16.
   (`FailOver.SplitsItsVoteOnlyOnce...`)
+- **Left:** 8 of 3,216 further seeds still miss the 1.5 s, or 4 with the loser put off. In another, which was traced, a single split came
+  late, and each step of the next round waited for a slow turn.
 
 ## Slivers chased each other
 
@@ -425,7 +427,8 @@ seeds 1 to 2,000 stayed unhealthy as 233 had: 527 itself, one more with unfounde
 - **Not chosen:** tossing a coin for each move took 40 to 50 s and about 200 moves.
 - **Fix:** each home draws the time of its next look. The row rests within 20 s, after 99 to 115 moves. (`Slivers.*`)
 - **A test that it broke:** `Rescue.AnAdoptionThatWasNeverCommitted...` went on dropping every offer after its rescue, and had passed only because
-  its last reads came before a sliver's move. Its traps now end with the rescue. It still fails without its own fix.
+  its last reads came before a sliver's move. Its traps now end with the rescue. On 2 of 18 other seeds a sliver also
+  moved while the story was being set up, so its homes now leave slivers alone. It still fails without its own fix.
 
 ## A burst just after an overload was refused
 

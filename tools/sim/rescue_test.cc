@@ -199,7 +199,10 @@ TEST(Rescue, KeysThatTheLastCopyNeverReceivedAreReportedAndCanBeWrittenAgain) {
 // The last copy led, was cut off, and logged an adoption that nobody else saw. That joins the slice
 // to all its neighbours under the slice's high epoch, also keys that have since gone elsewhere.
 TEST(Rescue, AnAdoptionThatWasNeverCommittedWinsNoKeysFromAHealthyGroup) {
-  Disaster story(6);
+  // Its pieces are slivers, which must stay where the story puts them.
+  ClusterSettings settings{.servers = 6};
+  settings.server.home.tidy_interval = 1h;
+  Disaster story(settings);
   Cluster& cluster = story.cluster;
   const GroupId healthy = story.stranger_to(kFirstGroup);
   const GroupId third = story.group_other_than({kFirstGroup, healthy});
@@ -225,7 +228,6 @@ TEST(Rescue, AnAdoptionThatWasNeverCommittedWinsNoKeysFromAHealthyGroup) {
   story.lose_all_but(survivor, kFirstGroup);
 
   ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
-  // These pieces are slivers, and will be moved again.
   repeats.disarm();
   onward.disarm();
   story.expect_to_last({{"b", "new"}, {"y", "old"}});
