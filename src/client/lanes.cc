@@ -17,6 +17,8 @@ constexpr Duration kCongestionMemory = 200ms;
 constexpr Duration kBackUpMemory = 100ms;
 // Nor is anything less than this much calm.
 constexpr Duration kCalm = 1s;
+// A path may get longer for good, so the quickest read is taken to grow by this part of the time.
+constexpr int kForgetting = 500;
 
 }  // namespace
 
@@ -39,7 +41,7 @@ bool Lanes::enter(GroupId group, Ticket ticket, Instant now) {
 void Lanes::leave(GroupId group) { lane_of(group).out--; }
 
 void Lanes::note_relayed_read(Duration took, Instant now) {
-  quickest_ = std::min(quickest_, took);
+  quickest_ = std::min(quickest_ + (now - std::max(late_at_, prompt_at_)) / kForgetting, took);
   (took > quickest_ + settings_.lateness ? late_at_ : prompt_at_) = now;
 }
 

@@ -86,7 +86,7 @@ class Lanes {
   Instant strain_at_{};
   Instant backed_up_at_{};
   // Of relayed reads.
-  Duration quickest_ = Duration::max();
+  Duration quickest_ = 1h;
   Instant prompt_at_{};
   Instant late_at_{};
 };

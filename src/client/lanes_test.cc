@@ -105,6 +105,15 @@ TEST_F(LanesTest, NarrowsWhileRelayedReadsAreAllLateButNotForADistantRelay) {
   EXPECT_EQ(answer(14, false), 28);
 }
 
+TEST_F(LanesTest, GetsUsedToARelayThatHasMovedAway) {
+  lanes_.note_relayed_read(2ms, now_);
+  for (const Instant end = now_ + 30s; now_ < end; now_ += 10ms) {
+    lanes_.note_relayed_read(100ms, now_);
+  }
+  send(1000);
+  EXPECT_EQ(answer(10, false), 20);
+}
+
 TEST_F(LanesTest, WaitsOutASurgeButRefusesLastingOverload) {
   overload_for(1400ms);
   EXPECT_EQ(refused_, 0);
