@@ -1,6 +1,7 @@
 // What the homes on one server share.
 #pragma once
 
+#include <cmath>
 #include <memory>
 
 #include "activity/recorder.h"
@@ -51,6 +52,11 @@ struct Context {
   Instant retry_until = kNever;
   // When some home may next erase expired rows that no read waits for.
   Instant reap_at{};
+
+  // The setting's share of the time that is not lost to the handicap (placement/carriers.h).
+  float crowded_busy_limit() const {
+    return std::lerp(settings.crowded_busy_limit, 1.0F, guidance.handicap());
+  }
 
   void turn_away(const pb::Continuation& continuation, pb::Reply::Status status) {
     counters.turned_away++;

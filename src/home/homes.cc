@@ -98,7 +98,7 @@ bool Homes::is_between_homes(GroupId group) const {
 
 bool Homes::is_busy() const {
   const Load& load = context_.load;
-  return load.busy > context_.settings.crowded_busy_limit &&
+  return load.busy > context_.crowded_busy_limit() &&
          load.work_per_packet >= context_.settings.full_relay_packet &&
          load.relayed_per_s >= context_.guidance.least_relayed_per_s();
 }

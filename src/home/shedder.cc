@@ -44,7 +44,7 @@ void Shedder::act(std::span<Home* const> homes, Instant now) {
 
 float Shedder::busy_limit() const {
   const Settings& settings = context_.settings;
-  return context_.load.crowded ? std::max(settings.busy_limit, settings.crowded_busy_limit)
+  return context_.load.crowded ? std::max(settings.busy_limit, context_.crowded_busy_limit())
                                : settings.busy_limit;
 }
 

@@ -35,6 +35,9 @@ constexpr float kTooThin = 0.5F;
 // The work is averaged over about this many plans, and what was shown fades over about this many.
 constexpr float kPlansAveraged = 4;
 constexpr float kPlansRemembered = 500;
+// Cold keys and replication ordinarily keep a server this busy.
+constexpr float kOrdinaryBusy = 0.25F;
+constexpr float kMostHandicap = 0.6F;
 // An operation is passed on once and served once, and some are writes, which are more work.
 constexpr float kRelaying = 0.4F;
 // No surge is worth cutting into more pieces at once.
@@ -60,7 +63,7 @@ void Carriers::plan(const pb::Directory& directory) {
   if (carriers_.empty()) {
     wanted_ = first_count_ = std::max(candidates.size() / kServersPerFirstCarrier, kFewestAtFirst);
     review_at_ = now + settings_.review_interval;
-    total_per_s_ = proven_per_s_ = 0;
+    total_per_s_ = proven_per_s_ = handicap_ = 0;
   } else {
     resize(candidates.size());
     if (carriers_.size() == wanted_) replace_laggard(candidates, directory);
@@ -91,7 +94,9 @@ void Carriers::advise(PeerId server, pb::Guidance& guidance) {
   const size_t idle = std::ranges::count_if(
       named, [&](const auto& carrier) { return carrier.work_per_s() < idle_below_per_s_; });
   guidance.set_spare_carriers(std::min(idle, kSpares));
-  if (!carriers_.empty()) guidance.set_least_relayed_per_s(kThin * kRelaying * proven_per_s_);
+  if (carriers_.empty()) return;
+  guidance.set_least_relayed_per_s(kThin * kRelaying * proven_per_s_);
+  guidance.set_handicap(handicap_);
 }
 
 Carriers::Candidates Carriers::find_candidates(const pb::Directory& directory) const {
@@ -118,6 +123,19 @@ void Carriers::measure_work() {
   proven_per_s_ = std::max(proven_per_s_, total_per_s_ / static_cast<float>(carriers_.size()));
 }
 
+// The lower quartile, because some of the others are relays.
+void Carriers::measure_handicap() {
+  std::vector<float> others;
+  for (const auto& [id, server] : census_.present()) {
+    if (!carriers_.contains(id)) others.push_back(server.busy);
+  }
+  std::ranges::sort(others);
+  const float busy = others.empty() ? 0 : others[others.size() / 4];
+  handicap_ += (std::clamp(busy - kOrdinaryBusy, 0.0F, kMostHandicap) - handicap_) / kPlansAveraged;
+}
+
+float Carriers::handicapped(float busy) const { return (busy - handicap_) / (1 - handicap_); }
+
 size_t Carriers::count_working_at(float share) const {
   if (proven_per_s_ == 0) return kMaxServers;
   return static_cast<size_t>(total_per_s_ / (share * proven_per_s_)) + kSpares;
@@ -125,10 +143,11 @@ size_t Carriers::count_working_at(float share) const {
 
 void Carriers::resize(size_t candidates) {
   measure_work();
+  measure_handicap();
   // While most have only their own cold keys, none needs to be set apart.
   const float usual_per_s = median(&Census::Server::work_per_s);
   idle_below_per_s_ = usual_per_s > settings_.least_hot_work_per_s ? kIdleShare * usual_per_s : 0;
-  const float busy = median(&Census::Server::busy);
+  const float busy = handicapped(median(&Census::Server::busy));
   if (busy <= kSaturated) grow_by(count_in_need(), kTooThin);
 
   busy_sum_ += busy;
@@ -144,7 +163,8 @@ void Carriers::resize(size_t candidates) {
 size_t Carriers::count_in_need() {
   size_t needed = 0;
   for (auto& [id, carrier] : carriers_) {
-    carrier.saturated_plans = heard_of(id).busy > kSaturated ? carrier.saturated_plans + 1 : 0;
+    const bool is_saturated = handicapped(heard_of(id).busy) > kSaturated;
+    carrier.saturated_plans = is_saturated ? carrier.saturated_plans + 1 : 0;
     if (carrier.saturated_plans % kPlansInSurge == 0 && carrier.saturated_plans > 0) needed++;
   }
   if (idle_below_per_s_ > 0 && count_idle() < kSpares && carriers_.size() >= wanted_) needed++;

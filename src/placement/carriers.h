@@ -5,6 +5,9 @@
 // and for a surge, on responsive machines that do no relaying. Everybody else hands hot slices
 // straight over (home/shedder.h). Two are kept idle, for a leaf that needs a whole server.
 //
+// Near the cluster's limit even servers with no hot keys are busy, and more carriers would only add
+// to that. So all are judged with a handicap: by the share that they use of the time that is left.
+//
 // This is soft state. A new planner starts with those who seem to be carrying already.
 #pragma once
 
@@ -39,6 +42,8 @@ class Carriers {
 
   Candidates find_candidates(const pb::Directory& directory) const;
   void measure_work();
+  void measure_handicap();
+  float handicapped(float busy) const;
   // How many there would be if each did that share of what has been proven.
   size_t count_working_at(float share) const;
   void resize(size_t candidates);
@@ -65,6 +70,7 @@ class Carriers {
   // The cluster's work, and the most that it has lately done for each carrier.
   float total_per_s_ = 0;
   float proven_per_s_ = 0;
+  float handicap_ = 0;
   Instant crowd_until_{};
   // The carriers' median since the last review: its sum over the plans, and how many those were.
   float busy_sum_ = 0;

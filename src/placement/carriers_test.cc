@@ -21,7 +21,6 @@ class CarriersTest : public testing::Test {
       pb::Report& report = reports_[index];
       report.mutable_server()->set_address(fmt::format("server{}:7400", index));
       report.mutable_server()->set_machine(fmt::format("machine{}", index / 2));
-      report.set_busy(0.5);
       report.set_lag_ms(0.5);
       report.add_groups()->set_group(index + 1);
       *directory_.add_servers() = report.server();
@@ -43,11 +42,15 @@ class CarriersTest : public testing::Test {
       carrying.clear();
       for (size_t index = 0; index < kServers; index++) {
         if (index == silent_) continue;
-        census_.hear(reports_[index], directory_, now_);
+        pb::Report& report = reports_[index];
+        const float usual = carrying_.contains(index) ? carriers_busy_ : others_busy_;
+        report.set_busy(index == saturated_ ? 1 : usual);
+        census_.hear(report, directory_, now_);
         guidance_.Clear();
         carriers_.advise(id_of(index), guidance_);
         if (guidance_.carrying_group() != 0) carrying.insert(index);
       }
+      carrying_ = carrying;
     }
     return carrying;
   }
@@ -57,16 +60,16 @@ class CarriersTest : public testing::Test {
     return pass(3s);
   }
 
-  void set_all_busy(float busy) {
-    for (pb::Report& report : reports_) report.set_busy(busy);
-  }
-
   Settings settings_;
   Instant now_{1h};
   Census census_{settings_, now_};
   Carriers carriers_{settings_.carriers, census_};
   pb::Directory directory_;
   std::vector<pb::Report> reports_;
+  std::set<size_t> carrying_;
+  float carriers_busy_ = 0.5;
+  float others_busy_ = 0.2;
+  std::optional<size_t> saturated_;
   std::optional<size_t> silent_;
   pb::Guidance guidance_;
 };
@@ -97,14 +100,24 @@ TEST_F(CarriersTest, EachHasAQuickMachineToItselfAndKeepsItsJob) {
 
 TEST_F(CarriersTest, TheirNumberFollowsTheLoadButNotOneBacklog) {
   const size_t at_first = begin_crowd().size();
-  set_all_busy(0.95);
+  carriers_busy_ = 0.95;
   pass(400ms);
-  set_all_busy(0.5);
+  carriers_busy_ = 0.5;
   EXPECT_EQ(pass(5s).size(), at_first);
-  set_all_busy(0.95);
+  carriers_busy_ = 0.95;
   EXPECT_GE(pass(14s).size(), 2 * at_first);
-  set_all_busy(0.1);
+  carriers_busy_ = 0.1;
   EXPECT_EQ(pass(300s).size(), 2);
+}
+
+TEST_F(CarriersTest, TheyAreMadeNoMoreForBeingAsBusyAsEverybody) {
+  const size_t at_first = begin_crowd().size();
+  carriers_busy_ = 0.78;
+  others_busy_ = 0.7;
+  EXPECT_LE(pass(20s).size(), at_first + 1);
+  EXPECT_NEAR(guidance_.handicap(), 0.45, 0.01);
+  others_busy_ = 0.2;
+  EXPECT_GT(pass(20s).size(), at_first + 5);
 }
 
 TEST_F(CarriersTest, BusyOnesAreAsManyAsTheWorkDoneWarrants) {
@@ -122,7 +135,7 @@ TEST_F(CarriersTest, BusyOnesAreAsManyAsTheWorkDoneWarrants) {
     return carrying.size();
   };
   share_out(2'000'000);
-  set_all_busy(1);
+  carriers_busy_ = 1;
   const size_t stalled = share_out(2'000'000);
   EXPECT_LT(stalled, at_first * 3 / 2);
   EXPECT_GT(guidance_.least_relayed_per_s(), 10'000);
@@ -145,9 +158,9 @@ TEST_F(CarriersTest, TwoAreKeptSpareAndReplacedWhenUsed) {
 TEST_F(CarriersTest, OneThatStaysSaturatedGetsAFreshOneWhichGoesAgainIfUnused) {
   for (const size_t index : begin_crowd()) reports_[index].set_work_per_s(100'000);
   const std::set<size_t> before = pass(2s);
-  reports_[*before.begin()].set_busy(1);
+  saturated_ = *before.begin();
   EXPECT_EQ(pass(1s).size(), before.size() + 1);
-  reports_[*before.begin()].set_busy(0.5);
+  saturated_.reset();
   EXPECT_EQ(pass(5s).size(), before.size());
 }
 
