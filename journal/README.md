@@ -38,9 +38,11 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [event-loop](event-loop.md) | epoll against Asio and io_uring |
 | [pacing](pacing.md) | How long to let work gather |
 | [hot-ranges](hot-ranges.md) | Cutting by load, and spreading a bulk load |
-| [overload](overload.md) | Lanes and the lobby |
+| [overload](overload.md) | Lanes, the lobby, and serving on at three times capacity |
 | [relays](relays.md) | Packets on a fleet |
 | [carriers](carriers.md) | Where a crowd's hot slices live, and what set the tail at the peak |
+| [how-many-carriers](how-many-carriers.md) | Why adding servers to busy ones made it worse, and when to stop |
+| [growth](growth.md) | Uniform traffic on a large cluster, direct and through relays |
 | [cold-servers](cold-servers.md) | Wake-ups and packets where there are no hot keys |
 | [slow-servers](slow-servers.md) | Taking groups from a slow disk or machine |
 | [one-machine](one-machine.md) | Where a write's time goes |

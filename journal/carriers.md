@@ -106,9 +106,9 @@ more carriers cure busy carriers: run 7 grew to 38 of them, and they were as bus
 
 ## What is left
 
-**Beyond capacity, this design runs away.** Each saturated carrier gets a fresh one and each busy relay widens the pool, so at 2.5M a second there were
-92 homes and 50 relays, and at 3M an opening cut the rate served to a third. Before carriers, 3M was served for 12 s with a p99 of 670 ms. Growth must stop when it
-no longer raises the work done, and calls must be refused sooner. Carriers also form for clients that do not relay, which may be why `route` and `repeat` got worse.
+**Beyond capacity, this design ran away.** Each saturated carrier got a fresh one and each busy relay widened the pool, so at 2.5M a second there were
+92 homes and 50 relays, and at 3M an opening cut the rate served to a third. [That has its own file](how-many-carriers.md). Carriers also formed for clients that
+do not relay, which made `route` and `repeat` worse until d110d86.
 
 Three spells of two to five seconds remained in those ten minutes, again with about 6% slow. At 3M a second the hottest leaf is as much as one server can do. Relays could answer its
 reads from a copy, with one version check for each gap, as the design first had it; that was not built. Relays are still

@@ -26,10 +26,38 @@ block a follower's own groups.
 The same cold start then served 1,410,000 a second, with 0.0002 retries for each operation (single runs,
 on a machine shared with other jobs).
 
-A queue that has stood for 3 s at a congested group, with calls still joining it, is overload and not a surge, and from then on a call
+Queues that have stood for 3 s at congested groups, with calls still joining them, are overload and not a surge, and from then on a call
 that has waited 20 ms is refused. That was 1.5 s at first, but on a fleet a cold start took longer to spread, and
 an outage's backlog was refused the moment that the outage ended. A group that is merely away marks nothing, and its calls wait for their deadlines. Loads are never
 refused this way.
+
+## Overload that moves
+
+On the fleet at twice its capacity, calls were not refused: they waited out their whole time-out, a million at once. One machine showed the same
+(a 32-core Xeon with other work; 100 clients, a round trip of 2 ms; single runs). There were two holes.
+
+**Each lane had its own three seconds of grace,** and an overloaded cluster keeps moving its hot slices to other groups, so the grace began again and
+again. Now the client has one measure of strain, which rises while any lane is backed up and falls while none is (3d55a2b).
+
+**An overworked relay marks nothing,** so the lanes stayed wide while the queue stood in its sockets. Now lanes also narrow while every relayed read takes 60 ms
+more than the quickest.
+
+| | Offered | Served | In flight |
+|---|---|---|---|
+| 4 servers on 4 cores, before | 1,000,000 | 855,000 | 350,000 to 1,277,000; calls waited their 4 s |
+| After | 1,500,000 | 852,000 | 40,000 to 74,000; refusals came within 0.4 s |
+| 30 servers on 6 cores, before | 750,000 | 579,000 | 400,000 to 940,000; three leaders were deposed |
+| After | 750,000 | 415,000 to 511,000 | about 33,000 |
+
+So quick refusals cost throughput where packets are the limit, because a long queue makes full packets. The rest of the cure is to
+[stop adding carriers](how-many-carriers.md). [The fleet's figures](../docs/performance.md#beyond-capacity) are with both.
+
+**Three mistakes, none of them seen in the measurements.** At first any late reply narrowed its lane. With every disk slow, writes are late
+though nothing is queued, and `SlowServer.AmongOthersAsSlow...` had its calls refused. A burst just after an overload
+[was refused](bugs-found.md#a-burst-just-after-an-overload-was-refused). And the quickest read was never forgotten, so a path that got longer would have
+narrowed the lanes for good.
+
+**What is left.** For its first three seconds an overload cannot be told from an opening, so those calls wait, for up to 3.5 s.
 
 ## The lobby
 

@@ -34,7 +34,7 @@ Such a client's retry did go to another member, which passed it on. But the repl
 lifted the suspicion, so the next call went there again. In the simulator a put and a get then took 403 ms
 together (573 ms under `fetch`). Now only a packet from the home ends a detour
 ([walk/detours.h](../src/walk/detours.h)), and they take under 100 ms (`OutOfReach.*`). The calls that meet the cut
-wait up to 1.6 s, once, since for a second the home is taken to be merely busy (`Outage.AHomeThatOnlyClients...`).
+wait under a second, once (`Outage.AHomeThatOnlyClients...`).
 
 **A wrong first version** probed every suspected home ten times a second. A server cannot refuse a probe as it can an
 operation, so an overworked one lost its leases: `Crowd.ThatHasWaitedOutARestart…` failed. The first guess, that
@@ -45,7 +45,11 @@ passing replies on was to blame, was wrong too. That test's story on seeds 1 to 
 | No detours | 23 |
 | Probes and retraces at once (6626fcd) | 5 |
 | Probes at once, retraces after a second | 3 |
-| **Neither until the home has been avoided and unheard for a second; then a probe a second** | 22 |
+| Neither until the home has been avoided and unheard for a second; then a probe a second | 22 |
+
+The table blames the probes alone, but at first both waited for that second, and a cut cost 1.6 s. On the fleet the slowest calls, after
+a machine's loss and in one spell with no known fault, took 1.2 s: that second and one attempt. **So now replies retrace after 150 ms, and only
+probes wait.** The story still passes, on 300 seeds.
 
 ## Commits
 

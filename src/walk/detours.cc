@@ -10,6 +10,8 @@ constexpr Duration kProbePause = 1s;
 // A home that is merely overworked is heard sooner. It cannot refuse probes as it can operations,
 // and a crowd's would cost it its leases.
 constexpr Duration kPatience = 1s;
+// Replies that go back the long way cost it nothing, so those wait for only one more attempt.
+constexpr Duration kShortPatience = 150ms;
 
 }  // namespace
 
@@ -19,8 +21,8 @@ void Detours::prepare(pb::Continuation& continuation, PeerId server) {
   const Instant now = clock_.now();
   Detour& detour = detours_.try_emplace(home, Detour{.began = now}).first->second;
   if (mailroom_.silence_of(home) < now - detour.began) detour.began = now;
-  if (now - detour.began < kPatience) return;
-  if (now >= detour.probe_at) {
+  if (now - detour.began < kShortPatience) return;
+  if (now - detour.began >= kPatience && now >= detour.probe_at) {
     detour.probe_at = now + kProbePause;
     mailroom_.to(home).add_control()->mutable_directory_query()->set_known_version(
         directory_.get().version());

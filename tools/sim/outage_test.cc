@@ -108,15 +108,14 @@ TEST(Outage, AHomeThatHearsOnlyClientsKeepsNoneOfThem) {
   }
 }
 
-// They wait a second for its answers first, in case it is only overworked.
-TEST(Outage, AHomeThatOnlyClientsCannotReachCostsThemLessThanTwoSecondsOnce) {
+TEST(Outage, AHomeThatOnlyClientsCannotReachCostsThemLessThanASecondOnce) {
   for (uint64_t seed = 1; seed <= kSeeds; seed++) {
     Traffic traffic(seed);
     const Host& home = traffic.cluster.home_of("seat").host();
     for (SimulatedClient& client : traffic.cluster.clients()) {
       traffic.cluster.cut_between(client.host(), home);
     }
-    EXPECT_LT(traffic.slowest_call_during(3s), 2s) << "seed " << seed;
+    EXPECT_LT(traffic.slowest_call_during(3s), 1s) << "seed " << seed;
     EXPECT_LT(traffic.slowest_call_during(3s), 100ms) << "seed " << seed;
   }
 }
