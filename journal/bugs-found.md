@@ -412,6 +412,8 @@ seeds 1 to 2,000 stayed unhealthy as 233 had: 527 itself, one more with unfounde
   their pre-votes crossed, both were granted, and both stood again.
 - **Not chosen:** yielding to a better rival's pre-vote, since a deaf one asks for ever. Also putting off the loser's own
   time-out, which gained too little (see below) for the wait that it adds if the winner dies.
+- **Also built, and not committed:** breaking the tie in the pre-vote. With the lower ID withholding its consent from an equal, 71 of
+  300 seeds failed; with a candidate that had consented standing back once as well, 2. It was several times the code.
 - **Fix:** only the better of the two tries again early. None of the 300 seeds fails, and the test now runs on 16.
   (`FailOver.SplitsItsVoteOnlyOnce...`)
 - **Left:** 8 of 3,216 further seeds still miss the 1.5 s, or 4 with the loser put off. In another, which was traced, a single split came
@@ -435,3 +437,9 @@ seeds 1 to 2,000 stayed unhealthy as 233 had: 527 itself, one more with unfounde
 - **Symptom:** 0.2 s after all other calls had ended, a healthy cluster refused one of a few dozen lookups, started together, within 25 ms (seed 916342).
 - **Cause:** overload had become the whole client's, and is remembered for a second. For its first 200 ms a burst looked like more of it.
 - **Fix:** a call is refused only if others went on joining its queue while it waited. (`LanesTest.SoIsOneThatComesJustAfter...`)
+
+## Groups were handed back to a saturated server
+
+- **Symptom:** the story of a crowd at an election lost three leaders for a tenth of a second, long after the election.
+- **Cause:** a server returns a group to its wanted leader after 2 s, unless it is saturated itself. It did not know that the other one was.
+- **Fix:** a saturated server tells its fellows (bc5b5db).

@@ -30,6 +30,6 @@ Half the fleet: 60 servers on 30 machines, 200 clients, a billion keys. One run 
 Direct. Relays took away 60 to 70% of the packets, and the servers' CPU and the p99 did not move at all, while the median doubled or tripled.
 
 **So the guess that packets limit growth was wrong,** or at least not the whole of it. The p99 is four or five times the median even at 300,000, where the machines
-are mostly idle. That points to the slowest machine of the moment, and to reading cold nodes from its disk. Hot keys can be kept off such a machine, and uniform ones
+are mostly idle. That points to the slowest machine of the moment. Hot keys can be kept off such a machine, and uniform ones
 cannot; each of 30 machines has 3% of the operations, so any one of them sets the p99. Reading from whichever replica is quickest would be the next design to try. It needs
 followers that may answer reads, which they may not today.

@@ -23,7 +23,7 @@ does fall. They were not committed. The planner passes the same yardstick to the
 
 ## Busy with what?
 
-Then on half the fleet: 60 servers on 30 machines, 200 clients, a billion keys, 2e11a01's code. One run each, in this order.
+Then on half the fleet: 60 servers on 30 machines, 200 clients, a billion keys, fb73727's code. One run each, in this order.
 
 | Offered | Served | Servers with over 1% of the lookups | p50 ms, lookup / write |
 |---|---|---|---|
@@ -41,7 +41,7 @@ So 45 homes served less than 19 had. The yardstick had only slowed the runaway, 
 | A carrier | 50,000 to 68,000 | none | 63 to 89% |
 | The busiest relay | 4,000 | 298,000 | 76% |
 
-**A server that carried nothing was as busy as one that did.** A cold key is a packet each way and often a read from the disk, and every server also follows
+**A server that carried nothing was as busy as one that did.** A cold key is a packet each way and often a miss in the cache, and every server also follows
 a dozen groups. That alone put all of them over the 65% at which carriers are added, and no number of carriers could have brought them under it.
 
 So carriers and relays are now judged with a handicap: by the share that they use of the time that such a bystander has left (212251b). It is nothing
@@ -49,5 +49,5 @@ while bystanders are under a quarter busy, as they are at the reference peak.
 
 ## Wrong guesses
 
-That the hottest leaf was what failed at 2.4M. It had been divided in two, as it should be, and its busiest half made 83,000 operations a second on a server
-that, with 19 carriers, would have done twice that. So answering its reads from copies at the relays was again not built.
+That the hottest leaf, with its 6% of all operations, was what failed from 2.4M on. In the last run no server had over 3%, and the busiest made 83,000 operations
+a second, where the busiest of 19 had averaged 185,000. So answering that leaf's reads from copies at the relays was again not built.
