@@ -432,6 +432,14 @@ seeds 1 to 2,000 stayed unhealthy as 233 had: 527 itself, one more with unfounde
   its last reads came before a sliver's move. Its traps now end with the rescue. On 2 of 18 other seeds a sliver also
   moved while the story was being set up, so its homes now leave slivers alone. It still fails without its own fix.
 
+## A write found a hold that had ended before its commit
+
+- **Symptom:** with the group's time lagging, an insert lost to a hold that had ended 40 ms before the call began. Found by
+  reading `940cc49`; `ExpiryStory.NorOneThatFollowsAHold...` was written first, and failed.
+- **Cause:** a write waits for the group's time if its *leaf* has a row that has ended. A hold that was still in the log was in no leaf.
+- **Fix:** a write that comes after such a hold's end waits until it has been applied.
+- **Left:** the same for a load's rows, and a home whose clock is slightly fast delays a late extension. The guarantees say both.
+
 ## A burst just after an overload was refused
 
 - **Symptom:** 0.2 s after all other calls had ended, a healthy cluster refused one of a few dozen lookups, started together, within 25 ms (seed 916342).

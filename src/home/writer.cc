@@ -45,6 +45,8 @@ bool Writer::may_log(const pb::Continuation& continuation, const Holding& holdin
   // An earlier attempt is about to be answered. A slow home that logged every retry would only get
   // slower.
   if (logged_.holds_attempt_at(continuation)) return false;
+  // The reaper can tell whether to wait for the group's time only once that hold is in its leaf.
+  if (logged_.has_outlasted_a_hold(continuation.key(), now)) return false;
   if (walk::is_load(continuation) && !spreader_.admits(continuation, holding)) return false;
 
   if (!seat_.leases.empty() && !seat_.leases.recall(keys_written_by(continuation), now)) {

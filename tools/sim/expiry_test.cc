@@ -174,6 +174,38 @@ TEST_F(ExpiryStory, NorDoesAnyWriteOnceItsTimeHasCome) {
   EXPECT_EQ(alice.insert("seat", "alice").outcome, Outcome::kDone);
 }
 
+TEST_F(ExpiryStory, NorOneThatFollowsAHoldWhichHasEndedBeforeItsCommit) {
+  for (const size_t number : {0, 1}) cluster.set_wall_error(follower(number).host(), -200ms);
+  for (SimulatedClient* client : {&alice, &bob}) ASSERT_TRUE(client->put("other", "v").ok());
+  Trap& entries = cluster.intercept(carries_entries);
+  bob.begin({.kind = check::Kind::kPut, .key = "seat", .value = "held", .ttl = 10ms},
+            [](const check::Call&) {});
+  cluster.wait(50ms);
+  std::optional<Outcome> outcome;
+  alice.begin({.kind = check::Kind::kInsert, .key = "seat", .value = "alice"},
+              [&](const check::Call& call) { outcome = call.result.outcome; });
+  cluster.wait(20ms);
+  entries.release();
+  ASSERT_TRUE(cluster.wait_until([&] { return outcome.has_value(); }));
+  EXPECT_EQ(outcome, Outcome::kDone);
+}
+
+TEST(Expiry, NorOneWhoseLeafIsNotInMemory) {
+  ClusterSettings settings;
+  settings.server.replica.cache_bytes = 0;
+  settings.server.replica.checkpoint_age = 200ms;
+  Cluster cluster(settings);
+  found_on_a_quick_network(cluster);
+  for (SimulatedServer& server : cluster.servers()) {
+    if (&server != &cluster.home_of("seat")) cluster.set_wall_error(server.host(), -200ms);
+  }
+  SimulatedClient& bob = cluster.add_client(Policy::kShip);
+  ASSERT_TRUE(bob.put("seat", "held", {.ttl = 10s}).ok());
+  cluster.wait(bob.get("seat").expires_at.value() - cluster.right_time());
+  EXPECT_EQ(bob.insert("seat", "bob").outcome, Outcome::kDone);
+  expect_all_to_be_well(cluster);
+}
+
 TEST_F(ExpiryStory, AHomesFastClockKeepsNoHolderFromExtending) {
   hold(2s);
   cluster.set_wall_error(home->host(), 1s);
