@@ -75,6 +75,10 @@ TEST(CapacityTest, TheSearchEndsWithinFivePercentFromEitherSide) {
 
 TEST(CapacityTest, OnlyAConfirmedRateCounts) {
   EXPECT_NEAR(search(80'000, 73'000), 71'000, 2'000);
+  const auto up_to_73k = [](double rate, Trial) {
+    return rate <= 73'000 ? TrialResult::kServed : TrialResult::kNotServed;
+  };
+  EXPECT_EQ(confirm_capacity(80'000, up_to_73k), 72'000);
   EXPECT_EQ(search(80'000, 0), 0);
   EXPECT_EQ(search(0, 80'000), 0);
   EXPECT_EQ(find_capacity(1'000, [](double, Trial) { return TrialResult::kAbandon; }), 0);

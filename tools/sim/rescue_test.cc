@@ -228,8 +228,11 @@ TEST(Rescue, AnAdoptionThatWasNeverCommittedWinsNoKeysFromAHealthyGroup) {
   story.lose_all_but(survivor, kFirstGroup);
 
   ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
+  // The rescue must end both moves by itself, with no offer getting through.
+  story.expect_to_last({{"b", "new"}, {"y", "old"}});
   repeats.disarm();
   onward.disarm();
+  ASSERT_EQ(cluster.move({"", "c"}, third), "");
   story.expect_to_last({{"b", "new"}, {"y", "old"}});
 }
 
