@@ -103,7 +103,8 @@ void add_run_options(CLI::App& app, Settings& settings) {
            settings.surge = {given[0], given[1], given[2]};
          },
          "RATE FROM SECONDS: offer another rate for part of the run")
-      ->check(CLI::Range(0.0, 1e9));
+      ->check(CLI::Range(0.0, 1e9))
+      ->excludes("--find-capacity");
   app.add_option("--skip-seconds", settings.skip_seconds, "Begin this far into the schedule");
   app.add_option_function<std::string>(
       "--policy", [&](const std::string& name) { settings.client.policy = policy_named(name); },
