@@ -340,3 +340,34 @@ By somebody who wrote neither change. Each new test was seen to fail with a bug 
 | A leader that hears no quorum names an heir (`8638140`) | Sound, by [argument](consensus.md#the-lease) and on 24,000 seeds of Raft's own chaos. Three stories were added: a slow clock, an order that comes after the next election, and an heir that is behind |
 | `WaitsOutASurgeButRefusesLastingOverload` counted "over 1,000" (`3d55a2b`) | **Looser:** it had demanded that the whole backlog go. The count is exact again, and the lane must stay in use. New tests hold that a group which keeps up is refused nothing, and that the defaults forget an overload within 5 s |
 | Overload is the whole client's (`3d55a2b`) | It [refused a burst](bugs-found.md#a-burst-just-after-an-overload-was-refused), on one of 8,000 new seeds |
+
+## A review of the changes since `d439faf`
+
+By somebody who wrote none of them. Bugs were planted on `2f58d09`; where none is named, the verdict is from reading.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `Rescue.AnAdoptionThatWasNeverCommitted...` (`01553fa`, `2f58d09`) | The first form was wrong: it dropped every later offer for good, and sound code fails it on 7 of 12 seeds. Keeping the balancer out is right. But **ending the traps with the rescue was looser:** a settlement that leaves a move to finish by itself then passed on all 12. The traps stay again through the last reads, and the slice must then still move. That bug now fails on 3 of 12, the story's own seed among them, the original bug on all, and sound code on none |
+| `OnlyAConfirmedRateCounts` allows 2,000 either way (`c627b54`) | **Looser:** it passed with a step down to 88% in place of 90%. The exact figure is demanded again |
+| `Crowd.*` on 16 seeds (`70d348b`) | Stricter: the old seed is among them. They fail without that fix, and without `bc5b5db`'s, so putting off a hand-over in a surge now has a test |
+| `CarriersTest.*` (`212251b`) | Accepted, as a change of design and no fault test. The demands are the same, but bystanders are now 20% busy and not 50%. Seven of the eight old tests fail on the new code: carriers that are half busy among bystanders as busy are now dismissed |
+| The policy's threshold for shared checks (`ea8d60e`); the time round an unreachable home (`4326b9b`) | Stricter |
+| Stories moved to other files, shared helpers, `survive_kill`, the referee, the checker's `unescape` and `successor_of` | The same calls and demands. No fault of the simulator's changed |
+| `scripts/test` runs four stages unless given `all` | Accepted: CI gives `all` |
+
+**The benchmark** judges a run as before. `--ramp` stays inside the 5 s of warm-up, and the search still narrows to 5% and confirms.
+A ramped figure says nothing of a cold start, and a result does not record the flag. `--surge` could have lowered the rate in a search and so raised its answer; it is now refused there.
+
+### Changes to the system
+
+| Change | Verdict |
+|---|---|
+| A write waits for the group's time (`940cc49`) | **It missed [a hold that was still in the log](bugs-found.md#a-write-found-a-hold-that-had-ended-before-its-commit)**, which is mended. Its wait for a leaf that is not in memory had no test, and now has. A home 200 ms fast makes an extension fail 150 ms before the end; that is now among the limits |
+| Snapshots name their era (`668f278`) | Sound: a replica is revived only with no transfer under way. Its story fails without the check |
+| A healthy group's seal stands (`d528f3e`) | Sound, also for a rescue that is run again. One story fails if the epoch always decides, and the other if the healthy group always wins |
+| The audit before a checkpoint (`a81c796`) | Sound. A false alarm could cost all three replicas at once, so it was tried on 12,000 random checkpoints, of stores of up to 16,675 nodes. It raised none |
+| Rival candidates (`70d348b`); hand-backs (`bc5b5db`) | They change only when something is tried |
+| The shipper (`0b678e6`) | A pure refactoring: 300 seeds give the same trace hash before and after |
+| Advice and the pace of checks (`ea8d60e`, `4ef7bf6`, `91e4eea`) | They choose between shipping and checking, and when a check leaves. One that has left still takes no more reads, and its lease is still timed from then |
