@@ -451,3 +451,12 @@ seeds 1 to 2,000 stayed unhealthy as 233 had: 527 itself, one more with unfounde
 - **Symptom:** the story of a crowd at an election lost three leaders for a tenth of a second, long after the election.
 - **Cause:** a server returns a group to its wanted leader after 2 s, unless it is saturated itself. It did not know that the other one was.
 - **Fix:** a saturated server tells its fellows (bc5b5db).
+
+## A hold ended early, by a dead member's clock
+
+- **Symptom:** on separate machines, one of 31,000 holds ended 55 ms early, and another client's insert won its key. The home's clock was ahead
+  and ran 10% fast, and a third member had been cut off for 0.7 s. [The check from outside](outside-check.md) found it.
+- **Cause:** a member's clock is its last reading plus the time since, by the home's monotonic clock. That made the silent member a second
+  fast clock, and so a majority. The simulator varies clocks' rates and errors, but had never met this schedule with a hold ending in it.
+- **Fix:** a reading is doubted by the margin on rates: downwards for the group's time, and upwards for the start of a hold, where a slow home had the same fault.
+  (`ExpiryStory.AFastHomeEndsNoHoldEarly...`, `NorDoesASlowOneBeginItEarly`)

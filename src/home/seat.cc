@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kTimeLife = 5ms;
 // Many heartbeats. A member that died with a wrong clock must not second another that goes wrong.
 constexpr Duration kVoiceLife = 1s;
+// Between heartbeats. Doubting such readings would lengthen every hold.
+constexpr Duration kUsualSilence = 100ms;
 // The others' clocks are known only as of their packets' departure. A home whose own is further
 // ahead of theirs than any packet is late takes its own to be wrong.
 constexpr uint64_t kMostStalenessMs = 5000;
@@ -40,7 +42,7 @@ pb::Reply& Seat::answer(const pb::Continuation& continuation, const Holding& hol
 uint64_t Seat::majority_time_ms() {
   const Instant now = context.clock.now();
   if (now < time_expires_) return time_ms_;
-  const auto times = read_clocks();
+  const auto times = read_clocks(Err::kEarly);
   const size_t majority = replica.members().size() / 2 + 1;
   time_ms_ = times.size() < majority ? 0 : times[times.size() - majority];
   time_expires_ = now + kTimeLife;
@@ -49,18 +51,29 @@ uint64_t Seat::majority_time_ms() {
 
 uint64_t Seat::ttl_start_ms() const {
   if (planted(Bug::kCountTtlFromGroupTime)) return 0;
-  const auto times = read_clocks();
+  const auto times = read_clocks(Err::kLate);
   const uint64_t own = to_unix_ms(context.clock.wall());
   const uint64_t median = times.empty() ? own : times[times.size() / 2];
   return own > median && own - median <= kMostStalenessMs ? own : median;
 }
 
-absl::InlinedVector<uint64_t, 4> Seat::read_clocks() const {
+// How far another's clock has got since its last packet is reckoned by this server's monotonic one,
+// which may be off by the margin.
+absl::InlinedVector<uint64_t, 4> Seat::read_clocks(Err side) const {
   const net::Mailroom& mailroom = context.mailroom;
   absl::InlinedVector<uint64_t, 4> times;
   for (const PeerId member : replica.members()) {
-    if (member != mailroom.self() && mailroom.silence_of(member) >= kVoiceLife) continue;
-    if (const auto time = mailroom.wall_clock_of(member)) times.push_back(to_unix_ms(*time));
+    const Duration silence = member == mailroom.self() ? 0ns : mailroom.silence_of(member);
+    const std::optional<WallTime> time = mailroom.wall_clock_of(member);
+    if (!time || silence >= kVoiceLife) continue;
+    const double margin = replica.drift_margin();
+    const auto doubt =
+        std::chrono::round<std::chrono::milliseconds>(silence * margin / (1 - margin));
+    if (side == Err::kEarly) {
+      times.push_back(to_unix_ms(*time - doubt));
+    } else {
+      times.push_back(to_unix_ms(silence < kUsualSilence ? *time : *time + doubt));
+    }
   }
   std::ranges::sort(times);
   return times;

@@ -46,8 +46,10 @@ class Seat {
   Leases leases;
 
  private:
+  enum class Err { kEarly, kLate };
+
   // Of the members that have been heard lately, in order.
-  absl::InlinedVector<uint64_t, 4> read_clocks() const;
+  absl::InlinedVector<uint64_t, 4> read_clocks(Err side) const;
 
   uint64_t time_ms_ = 0;
   Instant time_expires_{};

@@ -118,6 +118,32 @@ TEST_F(ExpiryStory, NorDoesASlowClockWhileAnotherMemberIsDown) {
   expect_no_harm_from(follower(0), -kYear);
 }
 
+// The home goes by its own monotonic clock for how far a silent member's has got.
+TEST_F(ExpiryStory, AFastHomeEndsNoHoldEarlyByAMemberThatHasJustDied) {
+  SimulatedClient& carol = cluster.add_client(Policy::kRoute);
+  cluster.set_wall_error(home->host(), kYear);
+  home->host().clock().set_rate(1.1);
+  hold(800ms);
+  const WallTime end = carol.get("seat").expires_at.value();
+  follower(1).cut_power();
+  cluster.wait(end - cluster.right_time() - 20ms);
+  EXPECT_EQ(carol.get("seat").value, "held");
+  cluster.set_wall_error(home->host(), 0s);
+}
+
+TEST_F(ExpiryStory, NorDoesASlowOneBeginItEarly) {
+  SimulatedClient& carol = cluster.add_client(Policy::kRoute);
+  ASSERT_TRUE(carol.put("seat", "free").ok());
+  cluster.set_wall_error(home->host(), -kYear);
+  home->host().clock().set_rate(0.91);
+  follower(1).cut_power();
+  cluster.wait(900ms);
+  const WallTime began = cluster.right_time();
+  ASSERT_TRUE(carol.put("seat", "held", {.ttl = 2s}).ok());
+  EXPECT_GE(carol.get("seat").expires_at.value(), began + 2s - 10ms);
+  cluster.set_wall_error(home->host(), 0s);
+}
+
 TEST_F(ExpiryStory, AKeyStaysGoneThoughTheClocksGoBackAndItsHomeDies) {
   hold(10s);
   for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 11s);
