@@ -18,7 +18,7 @@ limit of 20,000 operations a turn did not help, because a refusal costs a home m
 
 ## What was chosen
 
-A client has a *lane* to each group (`client/lanes.h`). A home whose last turn took over 6 ms marks its
+A client has a *lane* to each group (`client/lanes.h`; bd64968, which also brought the lobby). A home whose last turn took over 6 ms marks its
 replies. A marked reply narrows the lane to 70% of what is in use, and an unmarked one widens it while
 calls are queued. Lanes are by group and not by server, so that attempts lost at a dead leader do not
 block a follower's own groups.

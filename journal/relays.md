@@ -12,7 +12,7 @@ time than roamtree does.
 
 A home that many callers reach in thin packets says so in its replies, and for the next 150 ms an `adaptive`
 client ships that group's operations to its relay. The relay sends one packet to each home in a turn, and the
-replies come back through it. A retry goes direct.
+replies come back through it. A retry goes direct. That is a5e324b.
 
 **A relay only forwards.** The design had it walk, with its own cache. But a relay keeps no timers, so it
 would never notice that a home had died; the caller names the home instead.
