@@ -371,3 +371,4 @@ A ramped figure says nothing of a cold start, and a result does not record the f
 | Rival candidates (`70d348b`); hand-backs (`bc5b5db`) | They change only when something is tried |
 | The shipper (`0b678e6`) | A pure refactoring: 300 seeds give the same trace hash before and after |
 | Advice and the pace of checks (`ea8d60e`, `4ef7bf6`, `91e4eea`) | They choose between shipping and checking, and when a check leaves. One that has left still takes no more reads, and its lease is still timed from then |
+| A silent member's clock is doubted (`0f057fa`) | Sound: each doubt can only lengthen a hold. Both its stories fail with no margin. With it and the mend above, 1,500 new seeds pass |
