@@ -4,7 +4,7 @@ Made on commit `01bb082`, from the documents and `--help` alone, with a recorder
 share no code with the project's. **No wrong answer and no lost write was found.** One history was too
 hard for `roamtree-check`, and some faults cost far more time than the documents suggest: see
 [what was found](#what-was-found), and [its causes](bugs-found.md#by-the-check-from-outside). The check was [repeated on `c9fa9a2`](#the-second-check), with leases, relays and cuts by load,
-and [on `94d4928`](#the-third-check), with expiry, the gateway, TLS, clean stops and backups.
+[on `94d4928`](#the-third-check), with expiry, the gateway, TLS, clean stops and backups, and [a fourth time](#the-fourth-check), with all of that but TLS on separate machines.
 
 ## How
 
@@ -372,3 +372,77 @@ A ramped figure says nothing of a cold start, and a result does not record the f
 | The shipper (`0b678e6`) | A pure refactoring: 300 seeds give the same trace hash before and after |
 | Advice and the pace of checks (`ea8d60e`, `4ef7bf6`, `91e4eea`) | They choose between shipping and checking, and when a check leaves. One that has left still takes no more reads, and its lease is still timed from then |
 | A silent member's clock is doubted (`0f057fa`) | Sound: each doubt can only lengthen a hold. Both its stories fail with no margin. With it and the mend above, 1,500 new seeds pass |
+
+## The fourth check
+
+Made without a hand in the code, with the third check's recorders and both checkers. **No stale read, lost write or repeated
+write was found. Promise 7 was broken once, by 55 ms, and that is mended.** The check now allows a hold no lag at all, where the
+third allowed 20 ms, and [its runs](#the-runs) failed on that and on smaller points.
+
+### How
+
+- **Separate machines.** Nine servers of 2 cores in three zones, 1 to 3 ms apart, and one machine of 8 cores that recorded and never failed. Twelve
+  recorders used the library or one of two gateways, beside `onsale` at 20,000 a second on 3 million keys, and backups ran throughout.
+  The 29 faults were power cuts to one machine, to a zone and to all; kills and pauses of a zone; cuts of every shape, also one way; a rolling restart; slow, wiped and
+  old disks; lost, doubled and reordered packets; a machine destroyed and replaced; and one zone's clocks out by an hour or 400 days, or 10% fast or slow.
+  Clocks that should be right are allowed an error of 3 ms.
+- **Beyond the bounds,** on the same cluster afterwards: rates 20% apart, and two zones 612 s ahead. There a hold may be out by the jump, and all else must hold.
+- **One machine.** The third check's rig, seed and 43 faults. All share one clock, so only a millisecond's rounding is allowed.
+
+**The check can fail.** It rejected each of 32 doctored records, and passed three controls.
+
+### The runs
+
+Every run is here, but for one rehearsal of the scripts on loopback addresses, which passed.
+
+| Commit | Where | Recorded calls | Through a gateway | Leased reads; relayed; hot moves; expiries | Verdict |
+|---|---|---|---|---|---|
+| `2f58d09` | Separate machines | 1,401,295 | 470,266 | 49,579; 6.3M; 177; 31,209 | **Failed:** 1 and 5 below |
+| `2f58d09` | Beyond the bounds | 142,783 | 46,206 | 2,913; 3.1M; 214; 2,251 | Passed |
+| `2f58d09` | One machine, saturated by other work | 2,244,295 | 356,769 | 742,877; 4.1M; 270; 18,238 | **Failed:** 2 and 3 |
+| `0f057fa` | Separate machines | 1,367,867 | 443,887 | 60,744; 5.1M; 103; 27,424 | **Failed:** 4 and 5 |
+| `0f057fa` | Beyond the bounds | 185,916 | 56,939 | 11,086; 3.0M; 113; 2,804 | Passed |
+| `0f057fa` | One machine, 20 quiet cores | 2,742,060 | 459,249 | 781,613; 4.2M; 214; 20,505 | **Failed:** 2 |
+
+The benchmark's own histories passed both checkers in every run. Beyond the bounds, the counts of relays and moves include some of the earlier phase's.
+
+1. **A hold ended 55 ms early,** and another insert won its key. Both checkers objected. [Mended](bugs-found.md#a-hold-ended-early-by-a-dead-members-clock)
+   in `0f057fa`; under the same faults, none has since.
+2. **Writes found a hold after its time,** when it had ended before its own commit: 15 calls, by 1 to 8 ms. `a7a9270`
+   [mended that](bugs-found.md#a-write-found-a-hold-that-had-ended-before-its-commit) for puts and inserts, and made loads a limit of the promise. On `0f057fa`
+   three writes did so, by 2 to 4 ms, each behind a load. The guarantees allow that; the check does not, and was not loosened.
+3. **A rolling restart refused 105,586 of the benchmark's 720,168 operations as overloaded,** and two recorded calls. Other work had saturated the cores:
+   55 to 74% of calls were slow before any restart. The rig takes up to nine cores, and with room the same restart had no error. So the
+   surroundings were the cause, and a refusal is a right answer. But the errors began with the first restart: "no operation fails" holds only of a cluster with time to spare.
+4. **With right clocks, two holds were dated 10 ms later than their calls had ended.** Both came as a zone woke from a pause of 0.2 s. By reading, `0f057fa`
+   is the cause: a home that has heard neither follower for 100 ms adds a ninth of that silence to both readings, so to their median, and so up to 111 ms to a hold.
+5. **With one zone's clocks wrong, holds were dated 4 to 5 ms too soon:** one in the first run, and ten in the second. The guarantees allow the delay of a packet there, and the
+   other clocks were found out by up to 11 ms, against the 3 allowed for both. The record cannot tell those causes from a third.
+
+The check made one mistake itself. It set a clock's time before its rate, which left one 10.7 ms slow. The order was swapped, and
+somebody who had not made that change accepted it: no fault or limit changes, and clocks that were set right again were then within 1 ms when next asked, seconds later.
+
+### The promises
+
+| Promise | How it was checked | On `0f057fa` |
+|---|---|---|
+| 1. An acknowledged write survives | Every key is read at the end, as part of its history | Held |
+| 2. One key is linearizable, under every policy, lease, relay and move, and at the gateway | An order is found for each key's calls, and replayed against a model and real time | Held |
+| 3. A retry takes effect at most once, with the first result | Another process repeats IDs, up to 40 s later | Held: 82,234 repeated answers matched |
+| 4. A scan is ordered, distinct, complete and true; so is a backup | Each row, and each absence, is a read of that key | Held |
+| 5. A minority refuses | Recorders are stranded with one member of each group | Held, for 853 calls |
+| 6. An old or empty disk catches up first | Disks are wiped and rolled back, also while the only other copy is down | Held |
+| 7. A hold never returns, is not restarted, and does not end early | Expiry is a step of the model; every sight of a hold has the same time | Held, but see 4 and 5 |
+| No read finds it from 100 ms after its time | Each call's start against that time | Held: 97.5 ms at the latest |
+| No write finds it from its time on | The same | Held, but see 2 |
+| One wrong clock changes no answer, and delays a hold by at most 5 s; two apply nothing twice | The clock faults | Held: 344 ms |
+| A refused write never takes effect; an unknown one at most once | Part of the model | Held |
+| A call on one key ends by its deadline | Each call's length | Within 100 ms, but for 4 calls while recorders were paused, and 72 on separate machines (up to 2.7 s), where a recorder also waits for a gateway that is cut off |
+| A pipeline keeps its order, and stops after `UNKNOWN`; a cursor outlives its connection | A second connection watches | Held: 3,930 pipelines, 443 scans |
+| SIGTERM exits with 0; no operation fails in a rolling restart | Exit codes; all calls with time to wait | Held, but see 3 |
+| A restore keeps expiry times, and revives nothing | A backup of the restored cluster is compared | Held |
+| A silent server is replaced; no group shares a zone; `verify` holds | `status` every second, and `verify` at the end | Held |
+
+**Not checked this time:** TLS and roles; damaged, torn, failing or full disks; `rescue`, `drain`, `--trust-disk` and safe to stop; the pace of copies; the bounds on
+keys, values, links and connections; IDs that are misused; a client's wrong clock; and the figures for speed and for spreading a hot range. These machines' power
+cuts keep direct writes, so they could not have shown a missing sync of the log.
