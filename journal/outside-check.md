@@ -417,7 +417,7 @@ The benchmark's own histories passed both checkers in every run. Beyond the boun
 4. **With right clocks, two holds were dated 10 ms later than their calls had ended.** Both came as a zone woke from a pause of 0.2 s. By reading, `0f057fa`
    is the cause: a home that has heard neither follower for 100 ms adds a ninth of that silence to both readings, so to their median, and so up to 111 ms to a hold.
 5. **With one zone's clocks wrong, holds were dated 4 to 5 ms too soon:** one in the first run, and ten in the second. The guarantees allow the delay of a packet there, and the
-   other clocks were found out by up to 11 ms, against the 3 allowed for both. The record cannot tell those causes from a third.
+   other clocks were found out by up to 5 ms, against the 3 allowed for both. The record cannot tell those causes from a third.
 
 The check made one mistake itself. It set a clock's time before its rate, which left one 10.7 ms slow. The order was swapped, and
 somebody who had not made that change accepted it: no fault or limit changes, and clocks that were set right again were then within 1 ms when next asked, seconds later.
