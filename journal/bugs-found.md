@@ -460,3 +460,14 @@ seeds 1 to 2,000 stayed unhealthy as 233 had: 527 itself, one more with unfounde
   fast clock, and so a majority. The simulator varies clocks' rates and errors, but had never met this schedule with a hold ending in it.
 - **Fix:** a reading is doubted by the margin on rates: downwards for the group's time, and upwards for the start of a hold, where a slow home had the same fault.
   (`ExpiryStory.AFastHomeEndsNoHoldEarly...`, `NorDoesASlowOneBeginItEarly`)
+
+## Three more holds, off by milliseconds
+
+The same check, repeated on that fix.
+
+- **Too long by 10 ms, with right clocks.** The fix's own doing: after a pause both others were silent, and both readings were doubted upwards.
+  A write with a time to live now waits until a majority has spoken lately, without which it could not commit anyway. (`AHoldTakenWhileTheOthers...`)
+- **Too short by 4 to 5 ms, with the home's clock wrong.** It was dated by the others' clocks, which are known a packet late. Such a hold is given 20 ms more.
+  (`NorDoLatePackets...`)
+- **Found by a write 2 to 4 ms after its end.** It had come in a load that was still in the log. That limit had been documented, and is now gone.
+  (`NorOneThatFollowsALoad...`)

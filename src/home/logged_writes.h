@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "proto/walk.pb.h"
 #include "replica/state_machine.h"
+#include "tree/rows.h"
 
 namespace roamtree::home {
 
@@ -35,8 +36,13 @@ class LoggedWrites {
     return holds != holds_.end() && now >= holds->second.first_end;
   }
 
-  void add(Entry entry) {
-    if (is_hold(entry)) note_hold(entry);
+  // `wall` is the time at which it was logged, which only a load needs.
+  void add(Entry entry, WallTime wall) {
+    for_each_hold(entry, wall, [&](std::string_view key, Duration least_life) {
+      Holds& holds = holds_[std::string(key)];
+      holds.count++;
+      holds.first_end = std::min(holds.first_end, entry.at + least_life);
+    });
     entries_.push_back(std::move(entry));
     requests_.insert(request_of(entries_.back().continuation));
   }
@@ -46,7 +52,12 @@ class LoggedWrites {
   void take(replica::LogIndex index, Use use) {
     if (entries_.empty() || entries_.front().index != index) return;
     requests_.erase(request_of(entries_.front().continuation));
-    if (is_hold(entries_.front())) forget_hold(entries_.front());
+    if (!holds_.empty()) {
+      for_each_hold(entries_.front(), {}, [&](std::string_view key, Duration) {
+        const auto holds = holds_.find(std::string(key));
+        if (--holds->second.count == 0) holds_.erase(holds);
+      });
+    }
     use(entries_.front());
     entries_.pop_front();
   }
@@ -61,19 +72,22 @@ class LoggedWrites {
     Instant first_end = kNever;
   };
 
-  static bool is_hold(const Entry& entry) { return entry.continuation.write().ttl_ms() != 0; }
-
-  void note_hold(const Entry& entry) {
-    Holds& holds = holds_[entry.continuation.key()];
-    holds.count++;
-    // It counts from the start of the millisecond in which it was logged.
-    const std::chrono::milliseconds least_life(entry.continuation.write().ttl_ms() - 1);
-    holds.first_end = std::min<Instant>(holds.first_end, entry.at + least_life);
-  }
-
-  void forget_hold(const Entry& entry) {
-    const auto holds = holds_.find(entry.continuation.key());
-    if (--holds->second.count == 0) holds_.erase(holds);
+  // A life counts from the start of the millisecond in which it was logged.
+  template <typename Use>
+  static void for_each_hold(const Entry& entry, WallTime wall, Use use) {
+    constexpr uint64_t kForeverMs = 3'600'000;
+    const auto least_life = [&](uint64_t ms) {
+      return std::chrono::milliseconds(std::min(ms, kForeverMs)) - 1ms;
+    };
+    const pb::Write& write = entry.continuation.write();
+    if (write.kind() != pb::Write::LOAD) {
+      if (write.ttl_ms() != 0) use(entry.continuation.key(), least_life(write.ttl_ms()));
+      return;
+    }
+    for (tree::RowReader reader(write.value()); const auto row = reader.next();) {
+      if (row->expiry == tree::kNoExpiry) continue;
+      use(row->key, least_life(row->expiry - std::min(row->expiry, to_unix_ms(wall))));
+    }
   }
 
   static Request request_of(const pb::Continuation& continuation) {

@@ -16,6 +16,8 @@ constexpr Duration kUsualSilence = 100ms;
 // The others' clocks are known only as of their packets' departure. A home whose own is further
 // ahead of theirs than any packet is late takes its own to be wrong.
 constexpr uint64_t kMostStalenessMs = 5000;
+// A hold that must be dated by the others' clocks alone is given this much more.
+constexpr uint64_t kUsualStalenessMs = 20;
 
 }  // namespace
 
@@ -54,7 +56,17 @@ uint64_t Seat::ttl_start_ms() const {
   const auto times = read_clocks(Err::kLate);
   const uint64_t own = to_unix_ms(context.clock.wall());
   const uint64_t median = times.empty() ? own : times[times.size() / 2];
-  return own > median && own - median <= kMostStalenessMs ? own : median;
+  if (own >= median && own - median <= kMostStalenessMs) return own;
+  const bool is_own_wrong = own > median || median - own > kUsualStalenessMs;
+  return is_own_wrong ? median + kUsualStalenessMs : median;
+}
+
+bool Seat::knows_the_time() const {
+  const net::Mailroom& mailroom = context.mailroom;
+  const size_t heard = std::ranges::count_if(replica.members(), [&](PeerId member) {
+    return member == mailroom.self() || mailroom.silence_of(member) < kUsualSilence;
+  });
+  return heard > replica.members().size() / 2;
 }
 
 // How far another's clock has got since its last packet is reckoned by this server's monotonic one,

@@ -37,6 +37,8 @@ class Seat {
   // What a time to live counts from. The majority's time errs by being early, and this by being
   // late, so that no row expires too soon.
   uint64_t ttl_start_ms() const;
+  // False after a pause or a cut, until enough members have spoken that a write could commit.
+  bool knows_the_time() const;
 
   Context& context;
   replica::Replica& replica;

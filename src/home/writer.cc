@@ -47,6 +47,7 @@ bool Writer::may_log(const pb::Continuation& continuation, const Holding& holdin
   if (logged_.holds_attempt_at(continuation)) return false;
   // The reaper can tell whether to wait for the group's time only once that hold is in its leaf.
   if (logged_.has_outlasted_a_hold(continuation.key(), now)) return false;
+  if (continuation.write().ttl_ms() != 0 && !seat_.knows_the_time()) return false;
   if (walk::is_load(continuation) && !spreader_.admits(continuation, holding)) return false;
 
   if (!seat_.leases.empty() && !seat_.leases.recall(keys_written_by(continuation), now)) {
@@ -76,7 +77,8 @@ void Writer::log(pb::Continuation& continuation, Instant now) {
   seat_.leases.note_write(now);
   if (continuation.write().has_leaf()) contention_.logged(continuation);
   if (walk::is_load(continuation)) spreader_.logged(continuation);
-  logged_.add({*index, std::move(continuation), now});
+  const WallTime wall = walk::is_load(continuation) ? seat_.context.clock.wall() : WallTime{};
+  logged_.add({*index, std::move(continuation), now}, wall);
 }
 
 void Writer::applied(replica::LogIndex index, Ruling& ruling) {

@@ -78,6 +78,22 @@ class ExpiryStory : public testing::Test {
     EXPECT_FALSE(holds_remain());
   }
 
+  // The group's time lags, and a short hold has ended while it is still in the log.
+  void expect_to_win_after(const std::function<check::Call(WallTime)>& short_hold) {
+    for (const size_t number : {0, 1}) cluster.set_wall_error(follower(number).host(), -200ms);
+    for (SimulatedClient* client : {&alice, &bob}) ASSERT_TRUE(client->put("other", "v").ok());
+    Trap& entries = cluster.intercept(carries_entries);
+    bob.begin(short_hold(cluster.right_time()), [](const check::Call&) {});
+    cluster.wait(50ms);
+    std::optional<Outcome> outcome;
+    alice.begin({.kind = check::Kind::kInsert, .key = "seat", .value = "alice"},
+                [&](const check::Call& call) { outcome = call.result.outcome; });
+    cluster.wait(20ms);
+    entries.release();
+    ASSERT_TRUE(cluster.wait_until([&] { return outcome.has_value(); }));
+    EXPECT_EQ(outcome, Outcome::kDone);
+  }
+
   Cluster cluster{generous()};
   SimulatedClient& alice = cluster.add_client();
   SimulatedClient& bob = cluster.add_client(Policy::kShip);
@@ -140,8 +156,32 @@ TEST_F(ExpiryStory, NorDoesASlowOneBeginItEarly) {
   cluster.wait(900ms);
   const WallTime began = cluster.right_time();
   ASSERT_TRUE(carol.put("seat", "held", {.ttl = 2s}).ok());
-  EXPECT_GE(carol.get("seat").expires_at.value(), began + 2s - 10ms);
+  EXPECT_GE(carol.get("seat").expires_at.value(), began + 2s);
   cluster.set_wall_error(home->host(), 0s);
+}
+
+TEST_F(ExpiryStory, NorDoLatePacketsWhileTheHomesClockIsWrong) {
+  cluster.set_wall_error(home->host(), -kYear);
+  for (const size_t number : {0, 1}) cluster.set_wall_error(follower(number).host(), -15ms);
+  cluster.wait(200ms);
+  const WallTime began = cluster.right_time();
+  hold(2s);
+  EXPECT_GE(bob.get("seat").expires_at.value(), began + 2s);
+  cluster.set_wall_error(home->host(), 0s);
+}
+
+TEST_F(ExpiryStory, AHoldTakenWhileTheOthersArePausedIsNoLongerForIt) {
+  SimulatedClient& carol = cluster.add_client(Policy::kRoute);
+  ASSERT_TRUE(carol.put("seat", "free").ok());
+  for (const size_t number : {0, 1}) follower(number).host().pause();
+  cluster.wait(180ms);
+  std::optional<WallTime> ended;
+  carol.begin({.kind = check::Kind::kPut, .key = "seat", .value = "held", .ttl = 2s},
+              [&](const check::Call&) { ended = cluster.right_time(); });
+  cluster.wait(3ms);
+  for (const size_t number : {0, 1}) follower(number).host().resume();
+  ASSERT_TRUE(cluster.wait_until([&] { return ended.has_value(); }));
+  EXPECT_LE(carol.get("seat").expires_at.value(), *ended + 2s);
 }
 
 TEST_F(ExpiryStory, AKeyStaysGoneThoughTheClocksGoBackAndItsHomeDies) {
@@ -201,19 +241,16 @@ TEST_F(ExpiryStory, NorDoesAnyWriteOnceItsTimeHasCome) {
 }
 
 TEST_F(ExpiryStory, NorOneThatFollowsAHoldWhichHasEndedBeforeItsCommit) {
-  for (const size_t number : {0, 1}) cluster.set_wall_error(follower(number).host(), -200ms);
-  for (SimulatedClient* client : {&alice, &bob}) ASSERT_TRUE(client->put("other", "v").ok());
-  Trap& entries = cluster.intercept(carries_entries);
-  bob.begin({.kind = check::Kind::kPut, .key = "seat", .value = "held", .ttl = 10ms},
-            [](const check::Call&) {});
-  cluster.wait(50ms);
-  std::optional<Outcome> outcome;
-  alice.begin({.kind = check::Kind::kInsert, .key = "seat", .value = "alice"},
-              [&](const check::Call& call) { outcome = call.result.outcome; });
-  cluster.wait(20ms);
-  entries.release();
-  ASSERT_TRUE(cluster.wait_until([&] { return outcome.has_value(); }));
-  EXPECT_EQ(outcome, Outcome::kDone);
+  expect_to_win_after([](WallTime) {
+    return check::Call{.kind = check::Kind::kPut, .key = "seat", .value = "held", .ttl = 10ms};
+  });
+}
+
+TEST_F(ExpiryStory, NorOneThatFollowsALoadOfSuchAHold) {
+  expect_to_win_after([](WallTime now) {
+    const std::vector<Row> rows{{"row", "held", now + 10ms}, {"seat", "held", now + 10ms}};
+    return check::Call{.kind = check::Kind::kLoad, .ttl = 10ms, .rows = rows};
+  });
 }
 
 TEST(Expiry, NorOneWhoseLeafIsNotInMemory) {
