@@ -4,7 +4,7 @@ Made on commit `01bb082`, from the documents and `--help` alone, with a recorder
 share no code with the project's. **No wrong answer and no lost write was found.** One history was too
 hard for `roamtree-check`, and some faults cost far more time than the documents suggest: see
 [what was found](#what-was-found), and [its causes](bugs-found.md#by-the-check-from-outside). The check was [repeated on `c9fa9a2`](#the-second-check), with leases, relays and cuts by load,
-[on `94d4928`](#the-third-check), with expiry, the gateway, TLS, clean stops and backups, and [a fourth time](#the-fourth-check), with all of that but TLS on separate machines.
+[on `94d4928`](#the-third-check), with expiry, the gateway, TLS, clean stops and backups, and [a fourth time](#the-fourth-check), with all of that on one machine, and all but TLS on separate ones.
 
 ## How
 
@@ -377,7 +377,8 @@ A ramped figure says nothing of a cold start, and a result does not record the f
 
 Made without a hand in the code, with the third check's recorders and both checkers. **No stale read, lost write or repeated
 write was found. Promise 7 was broken once, by 55 ms, and that is mended.** The check now allows a hold no lag at all, where the
-third allowed 20 ms, and [its runs](#the-runs) failed on that and on smaller points.
+third allowed 20 ms, and [its runs](#the-runs) failed on that and on smaller points. On `27c5176`, which mends those, no promise was broken,
+though the checker gave up on two keys of one run until it was let search for longer.
 
 ### How
 
@@ -403,6 +404,9 @@ Every run is here, but for one rehearsal of the scripts on loopback addresses, w
 | `0f057fa` | Separate machines | 1,367,867 | 443,887 | 60,744; 5.1M; 103; 27,424 | **Failed:** 4 and 5 |
 | `0f057fa` | Beyond the bounds | 185,916 | 56,939 | 11,086; 3.0M; 113; 2,804 | Passed |
 | `0f057fa` | One machine, 20 quiet cores | 2,742,060 | 459,249 | 781,613; 4.2M; 214; 20,505 | **Failed:** 2 |
+| `27c5176` | Separate machines | 1,444,456 | 454,612 | 63,110; 5.3M; 246; 27,957 | Passed |
+| `27c5176` | Beyond the bounds | 186,597 | 57,473 | 11,701; 3.0M; 174; 2,683 | **Failed as undecided,** then found sound: 6 |
+| `27c5176` | One machine, 20 quiet cores, with TLS | 2,726,301 | 453,582 | 781,351; 4.2M; 213; 20,776 | Passed |
 
 The benchmark's own histories passed both checkers in every run. Beyond the bounds, the counts of relays and moves include some of the earlier phase's.
 
@@ -418,31 +422,48 @@ The benchmark's own histories passed both checkers in every run. Beyond the boun
    is the cause: a home that has heard neither follower for 100 ms adds a ninth of that silence to both readings, so to their median, and so up to 111 ms to a hold.
 5. **With one zone's clocks wrong, holds were dated 4 to 5 ms too soon:** one in the first run, and ten in the second. The guarantees allow the delay of a packet there, and the
    other clocks were found out by up to 5 ms, against the 3 allowed for both. The record cannot tell those causes from a third.
+6. **The checker gave up on two of 3,195 keys,** which counts as a failure. Each had over 125 writes of unknown outcome, from after two zones' clocks had jumped; and there
+   a hold may end at any moment. The run was not repeated. On the same record, a copy of the checker with 150 times the room to search found an order for both,
+   and replayed it against the model and real time. Nothing else in that run was objected to.
+
+`27c5176` [mends 2, 4 and 5](bugs-found.md#three-more-holds-off-by-milliseconds), and none of them came again under the same faults, limits and seed.
 
 The check made one mistake itself. It set a clock's time before its rate, which left one 10.7 ms slow. The order was swapped, and
 somebody who had not made that change accepted it: no fault or limit changes, and clocks that were set right again were then within 1 ms when next asked, seconds later.
 
 ### The promises
 
-| Promise | How it was checked | On `0f057fa` |
+| Promise | How it was checked | On `27c5176` |
 |---|---|---|
 | 1. An acknowledged write survives | Every key is read at the end, as part of its history | Held |
 | 2. One key is linearizable, under every policy, lease, relay and move, and at the gateway | An order is found for each key's calls, and replayed against a model and real time | Held |
-| 3. A retry takes effect at most once, with the first result | Another process repeats IDs, up to 40 s later | Held: 82,234 repeated answers matched |
+| 3. A retry takes effect at most once, with the first result | Another process repeats IDs, up to 40 s later | Held: 82,369 repeated answers matched |
 | 4. A scan is ordered, distinct, complete and true; so is a backup | Each row, and each absence, is a read of that key | Held |
-| 5. A minority refuses | Recorders are stranded with one member of each group | Held, for 853 calls |
+| 5. A minority refuses | Recorders are stranded with one member of each group | Held, for 803 calls |
 | 6. An old or empty disk catches up first | Disks are wiped and rolled back, also while the only other copy is down | Held |
-| 7. A hold never returns, is not restarted, and does not end early | Expiry is a step of the model; every sight of a hold has the same time | Held, but see 4 and 5 |
-| No read finds it from 100 ms after its time | Each call's start against that time | Held: 97.5 ms at the latest |
-| No write finds it from its time on | The same | Held, but see 2 |
-| One wrong clock changes no answer, and delays a hold by at most 5 s; two apply nothing twice | The clock faults | Held: 344 ms |
+| 7. A hold never returns, is not restarted, and does not end early | Expiry is a step of the model; every sight of a hold has the same time | Held |
+| No read finds it from 100 ms after its time | Each call's start against that time | Held: 98.2 ms at the latest |
+| No write finds it from its time on | The same | Held: never on one machine, and by 3.1 ms on separate ones, where clocks and rounding are allowed 4 |
+| One wrong clock changes no answer, and delays a hold by at most 5 s; two apply nothing twice | The clock faults | Held: 204 ms |
 | A refused write never takes effect; an unknown one at most once | Part of the model | Held |
-| A call on one key ends by its deadline | Each call's length | Within 100 ms, but for 4 calls while recorders were paused, and 72 on separate machines (up to 2.7 s), where a recorder also waits for a gateway that is cut off |
-| A pipeline keeps its order, and stops after `UNKNOWN`; a cursor outlives its connection | A second connection watches | Held: 3,930 pipelines, 443 scans |
+| A call on one key ends by its deadline | Each call's length | Within 100 ms, but for 4 calls while recorders were paused, and 80 on separate machines (up to 2.8 s), where a recorder also waits for a gateway that is cut off |
+| A pipeline keeps its order, and stops after `UNKNOWN`; a cursor outlives its connection | A second connection watches | Held: 3,745 pipelines, 435 scans |
 | SIGTERM exits with 0; no operation fails in a rolling restart | Exit codes; all calls with time to wait | Held, but see 3 |
 | A restore keeps expiry times, and revives nothing | A backup of the restored cluster is compared | Held |
 | A silent server is replaced; no group shares a zone; `verify` holds | `status` every second, and `verify` at the end | Held |
+| With TLS, a stranger gets nothing, and a role no more than its due | Writes with no certificate, a foreign one and a read-only one; `status` with a read-write one; the gateway without its password, and without TLS | Held: all were refused |
 
-**Not checked this time:** TLS and roles; damaged, torn, failing or full disks; `rescue`, `drain`, `--trust-disk` and safe to stop; the pace of copies; the bounds on
+**Not checked this time:** TLS on separate machines; damaged, torn, failing or full disks; `rescue`, `drain`, `--trust-disk` and safe to stop; the pace of copies; the bounds on
 keys, values, links and connections; IDs that are misused; a client's wrong clock; and the figures for speed and for spreading a hot range. These machines' power
 cuts keep direct writes, so they could not have shown a missing sync of the log.
+
+### A review of the last changes
+
+By somebody who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| The three mends (`27c5176`) | Sound. With all three undone, their three new stories fail, and so does the one that was tightened |
+| Their words in the guarantees | **Promised too much:** that a home over 20 ms slow ends a hold early only by what a packet's delay exceeds 20 ms. A home measures its error against readings that are a packet old, so it must be slow by 20 ms *and* that delay. In the simulator, with the others' clocks set back 15 ms to stand for the delay, homes 25 to 34 ms slow dated a hold 15 to 16 ms too soon, and one 40 ms slow did not. The first bound, the delay itself, holds |
+| `OnlyAConfirmedRateCounts` (`2630a68`) | Accepted: it demands the exact figure again, and fails with a step down to 88% |
+| `Rescue.AnAdoptionThatWasNeverCommitted...` (`2630a68`) | Accepted, by reading: the first form's demands are made with the traps still set, and then a move and the same demands again. Only the balancer is kept out |
