@@ -125,15 +125,33 @@ a second to 4.4; we did not separate the causes.
 **Searches were at the mercy of one hiccup.** One found 6,000 a second for `fetch` and the next 18,000, and one for `static` took nine minutes, mostly in
 runs that had already failed. Now a near miss is tried again, and a failed trial ends early.
 
-## Tried, and not yet adopted
+## Copying a leaf that is often written
 
-- **Advice for a crowd.** The rule that copies for any caller with 2,000 reads a second never fires when a fifth are writes,
-  since the home gives no advice then. We had homes advise on any leaf with 10,000 reads a second, and callers copy from 400. In `shift`'s
-  writing phase at 1.5 million a second (busy, twice), p99 was then 28 and 34 ms with a fifth shipped, like `repeat`'s 33 and 33; callers that kept the old threshold
-  had 1,573 and 1,753, and errors. `paper80` did not change. `onsale` at 800,000 passed once and collapsed once, as `repeat` did just after it, so
-  this needs a quiet machine. It is fc8f798, and was taken out again in the next commit.
-- **The root's home going by its copies.** Visits to the root fell from 0.5% and more to under 0.001% for `route` on `browse`, and to 0.004% on `onsale` (busy, twice each).
-  It is cfc03d5.
+On `shift`, `adaptive` had 0.40 of `repeat`'s capacity. With a fifth of writes, homes advised against copies, but at such rates many of a client's reads
+share each check, and a whole leaf costs only about three shipped reads.
+
+| | |
+|---|---|
+| Advise on any leaf with 10,000 reads a second, and copy from 400 a second (fc8f798) | p99 in the writing phase at 1.5 million a second fell from 1,600 ms to about 30 (busy, twice). But 400 is right only for a round trip of 5 ms, and the advice went to every reader of a hot leaf |
+| **Advise a caller whose reads of a leaf arrive together, and let it count its reads in one round trip** (ea8d60e) | Needs no rate that depends on the network. Homes behind relays do not, since there a check is a packet of its own |
+
+How many reads must share a check? The worst p99 in ms of single quiet runs of 4 s, in which the writes begin after the first:
+
+| Thousands a second | `route` | `static` | `repeat` | From 4 reads | From 2 | From 1 |
+|---|---|---|---|---|---|---|
+| 1,200 | 623 at 1,300 | 95 | 105 | 78 | 160 | 236 |
+| 1,600 | | 92 | 377 | 114 | 117 | 287 |
+| 2,000 | | 369 | 1,835, and errors | 492 | 221 | 348 |
+
+That is mostly the noise of spreading the range as the writes begin. [On `onsale`](fair-rivals.md) 4 did best, so 4 it is.
+
+**Advice cost `append` a tenth of its clients' time.** A leaf just behind the edge is read and no longer written, so its home advised on it, for the few
+milliseconds until nobody wanted it. A leaf must now have been warm for 50 ms, unless it is hot (91e4eea). Bytes received for an operation fell
+from 207 to `route`'s 188, and client µs from 17.8 against `route`'s 16.0 to the same as `route`'s (busy).
+
+## Smaller things
+
+- **The root's home goes by its copies** (cfc03d5). Visits to the root fell from 0.5% and more to under 0.001% for `route` on `browse`, and to 0.004% on `onsale` (busy, twice each).
 - **Packing ascending keys in mid-branch** was not built. Every replica must split alike, so a new rule needs a flag in the group's charter.
 
 ## What went wrong

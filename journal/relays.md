@@ -29,7 +29,7 @@ On 50 machines (60 servers, 200 clients, 1.5M operations a second, 2.5 ms pace),
 | Direct | 0.84 | 13.6 / 118 ms | 24.6 / 130 ms | 71 |
 | Through relays | 0.50 | 18.2 / 38 ms | 28.9 / 52 ms | 0 |
 
-They cost the median two hops, and save the tail. With fewer than 64 callers they are not used.
+They cost the median two hops, and save the tail. With fewer than 128 callers they are not used, since [with 100 they lost](fair-rivals.md).
 
 ## Six runs at the peak
 
