@@ -57,6 +57,10 @@ though nothing is queued, and `SlowServer.AmongOthersAsSlow...` had its calls re
 [was refused](bugs-found.md#a-burst-just-after-an-overload-was-refused). And the quickest read was never forgotten, so a path that got longer would have
 narrowed the lanes for good.
 
+**A fourth, which the peak showed.** In ten minutes at 27c5176, one opening in nineteen left 6% of the calls slow, which is the hottest leaf's share. Their backlog had
+fallen from 160,000 to 25,000 when the three seconds ran out, and 8,257 calls were refused that were about to be served. Now a client whose
+queues are down by a third from their longest waits three times as long. In a true overload they only grow.
+
 **What is left.** For its first three seconds an overload cannot be told from an opening, so those calls wait, for up to 3.5 s.
 
 ## The lobby

@@ -17,6 +17,8 @@ constexpr Duration kCongestionMemory = 200ms;
 constexpr Duration kBackUpMemory = 100ms;
 // Nor is anything less than this much calm.
 constexpr Duration kCalm = 1s;
+// A surge whose backlog is down by a third is being served, and gets this many times as long.
+constexpr int kLenience = 3;
 // A path may get longer for good, so the quickest read is taken to grow by this part of the time.
 constexpr int kForgetting = 500;
 
@@ -105,7 +107,12 @@ bool Lanes::is_backed_up(const Lane& lane, Instant now) const {
 void Lanes::update_strain(Instant now) {
   const Instant before = std::exchange(strain_at_, now);
   const Instant eased_at = std::clamp(backed_up_at_ + kBackUpMemory, before, now);
-  strain_ = std::min(strain_ + (eased_at - before), settings_.surge + kCalm);
+  size_t queued = 0;
+  for (const GroupId group : queueing_) queued += lane_of(group).queue.size();
+  most_queued_ = strain_ == 0ns ? queued : std::max(most_queued_, queued);
+  const bool is_gaining = strain_ <= settings_.surge && queued * 3 < most_queued_ * 2;
+  const Duration strained = (eased_at - before) / (is_gaining ? kLenience : 1);
+  strain_ = std::min(strain_ + strained, settings_.surge + kCalm);
   strain_ = std::max(strain_ - (now - eased_at), Duration{});
 }
 

@@ -85,6 +85,8 @@ class Lanes {
   Duration strain_{};
   Instant strain_at_{};
   Instant backed_up_at_{};
+  // Since the strain began.
+  size_t most_queued_ = 0;
   // Of relayed reads.
   Duration quickest_ = 1h;
   Instant prompt_at_{};

@@ -169,6 +169,21 @@ TEST_F(LanesTest, AnOverloadThatPausesGetsNoSecondSurge) {
   EXPECT_EQ(refused_, 0);
 }
 
+TEST_F(LanesTest, ASurgeThatIsBeingGainedOnGetsLongerButNotForEver) {
+  const auto trickle_for = [&](Duration time) {
+    for (const Instant end = now_ + time; now_ < end; now_ += 10ms) {
+      out_ += send(2);
+      out_ = answer(out_, true);
+    }
+  };
+  overload_for(500ms);
+  while (queued() > 400) out_ = answer(out_, true);
+  trickle_for(2s);
+  EXPECT_EQ(refused_, 0);
+  trickle_for(1500ms);
+  EXPECT_GT(refused_, 0);
+}
+
 TEST_F(LanesTest, TheBacklogOfAnOutageGetsASurgesTimeToDrain) {
   send(1000);
   now_ += 5s;
