@@ -69,6 +69,8 @@ clients still cannot do 5,200.** What is left is making the call, copying its ro
 [that profile is flat](fetch-or-ship.md#the-cost-of-a-read-from-a-copy). The ratio therefore says how the cores were divided. With the same 12 servers on
 4 cores and the clients on 28, `route` failed at 700 with 240,000 errors, and `adaptive` served 5,000 with no error and a p99 of 69.
 
+Those are runs of 3 s. Over 65 s, on another such machine, the two served 1,500 and 3,040.
+
 The second design was worth having, but 10 ms always would be a poor price for an idle client. So a client rests between checks for four times as long as their
 answers have lately been delayed, beyond the first millisecond (4ef7bf6). That delay shows both a busy home and a client that waits for its core. On 14 cores of a busy Xeon,
 p99 at 3,400, 3,500 and 3,700 fell from 147, 156 and 365 to 60, 21 and 77. At 600 the median stayed at 5 ms.
