@@ -79,6 +79,15 @@ a leader with a live lease does. But it forgot at a restart that the replica had
 (`HardState::established`), and such a replica cannot be trusted by the operator either. The two seeds take another
 course since the fix, so `AHalfFilledReplicaDoesNotPassForTheMemberThatOnceStoodThere` is what holds it.
 
+## The same hole, once more
+
+Seed 50040931, one of 100,000, **lost committed entries**, and with them a slice's keys. A group went from {A, B, C} to {A, B, D} while B was cut off, and C deleted its
+replica. D was then drained, so the directory named C again, with D as leaving. A came back with an old disk and D was down. A and B knew only the first membership, C was
+empty, and the three revived it.
+
+C's referrals should have stopped that, but they were the *wanted* members alone. A member that is leaving may hold the only good log, so they now include it
+(`AnEmptyReplicaRefersOthersToAMemberThatIsLeavingToo`). The price is that, with no leader, an empty replica also waits for a leaver that is dead.
+
 ## Limits
 
 - A lone voter has nobody to ask.

@@ -78,6 +78,10 @@ void Custodian::create_replicas() {
     std::vector<PeerId> members = placement::members_of(group);
     if (charge.members != members) charge.fit_since = kNever;
     charge.members = members;
+    // An empty replica refers others to these, and one that is leaving may hold the only good log.
+    if (group.founded()) {
+      for (const uint64_t leaver : group.leaving()) members.push_back(PeerId{leaver});
+    }
     if (std::ranges::count(members, self_) == 0) members.push_back(self_);
     host_.create(id, std::move(members), !group.founded());
   }

@@ -95,6 +95,37 @@ TEST_P(Story, AnIdleClientFindsTheClusterThroughAServerThatHadLeftIt) {
   EXPECT_EQ(alice.call({.kind = check::Kind::kGet, .key = "seat"}, 60s).value, "alice");
 }
 
+// The others may have been rolled back to before that member came, and so not think to ask it.
+TEST_P(Story, AnEmptyReplicaRefersOthersToAMemberThatIsLeavingToo) {
+  SimulatedServer& newcomer = cluster.add_server();
+  std::vector<uint64_t> referrals;
+  pb::Directory::Group moving;
+  Trap& log = cluster.intercept([&](const Message& message) {
+    const pb::ReplicaMessage& sent = message.replication();
+    if (message.from == newcomer.address() && sent.raft().has_answer() &&
+        sent.group() == moving.id()) {
+      referrals.assign(sent.raft().answer().referrals().begin(),
+                       sent.raft().answer().referrals().end());
+    }
+    return message.to == newcomer.address() &&
+           (sent.raft().has_append() || sent.raft().has_answer());
+  });
+  ASSERT_TRUE(cluster.wait_until([&] {
+    for (const pb::Directory::Group& group : cluster.directory().groups()) {
+      if (group.id() != 0 && group.founded() && !group.leaving().empty()) moving = group;
+    }
+    return moving.id() != 0;
+  }));
+  cluster.wait(500ms);
+  const auto stays = std::ranges::find_if(
+      moving.members(), [&](uint64_t member) { return PeerId{member} != newcomer.id(); });
+  cluster.server(PeerId{*stays}).cut_power();
+  cluster.server(PeerId{*stays}).start();
+  cluster.wait(2s);
+  EXPECT_THAT(referrals, testing::Contains(moving.leaving(0)));
+  log.disarm();
+}
+
 TEST(Founders, InitWaitsUntilAnyOneOfThemCouldBeLost) {
   Cluster cluster({.servers = 3});
   Trap& answers = cluster.intercept([&](const Message& message) {
