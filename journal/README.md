@@ -47,6 +47,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [cold-servers](cold-servers.md) | Wake-ups and packets where there are no hot keys |
 | [slow-servers](slow-servers.md) | Taking groups from a slow disk or machine |
 | [one-machine](one-machine.md) | Where a write's time goes |
+| [fleet-earlier](fleet-earlier.md) | Runs on the fleet that later ones replaced |
 | [one-machine-earlier](one-machine-earlier.md) | Runs that later ones replaced |
 | [hot-path](hot-path.md) | The CPU that an operation costs |
 | [peers](peers.md) | etcd and Redis, side by side |

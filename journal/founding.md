@@ -25,6 +25,9 @@ servers yet to come. But most of the caller's list must answer, or the two sides
 that they share restarts between their two questions, both go ahead. Each server still joins only one
 cluster, and a group that lacks a member never starts, so `init` fails to finish and says whom it waits for.
 
+The simulator meets a form of this about once in 100,000 seeds (50047784, at cdb8163): the power fails just after the founder's write, it stays down, and a second
+`init` founds a cluster without it. The founder, which holds no keys, then stops on its return and asks for an empty directory. That is not mended, and the simulator counts it as a failure.
+
 **Found by racing four inits under many seeds.** A roll that began before the other servers had greeted anybody kept its first answers,
 and refused for want of machines that had long since arrived; now it asks again while it is short. And a caller that had waited
 on a rival took the rival's new cluster for a foreign one; now it spends two seconds asking for that cluster's directory. Merely
