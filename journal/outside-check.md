@@ -378,7 +378,8 @@ A ramped figure says nothing of a cold start, and a result does not record the f
 Made without a hand in the code, with the third check's recorders and both checkers. **No stale read, lost write or repeated
 write was found. Promise 7 was broken once, by 55 ms, and that is mended.** The check now allows a hold no lag at all, where the
 third allowed 20 ms, and [its runs](#the-runs) failed on that and on smaller points. On `27c5176`, which mends those, no promise was broken,
-though the checker gave up on two keys of one run until it was let search for longer.
+though the checker gave up on two keys of one run until it was let search for longer. Nor was any on `54235dd`, which adds one change to the client
+(`cdb8163`) and was run on separate machines only. A later fix to the server, `da069b4`, is in none of these runs.
 
 ### How
 
@@ -407,6 +408,8 @@ Every run is here, but for one rehearsal of the scripts on loopback addresses, w
 | `27c5176` | Separate machines | 1,444,456 | 454,612 | 63,110; 5.3M; 246; 27,957 | Passed |
 | `27c5176` | Beyond the bounds | 186,597 | 57,473 | 11,701; 3.0M; 174; 2,683 | **Failed as undecided,** then found sound: 6 |
 | `27c5176` | One machine, 20 quiet cores, with TLS | 2,726,301 | 453,582 | 781,351; 4.2M; 213; 20,776 | Passed |
+| `54235dd` | Separate machines | 1,457,352 | 456,935 | 43,221; 5.6M; 235; 29,336 | Passed |
+| `54235dd` | Beyond the bounds | 167,335 | 50,642 | 9,499; 3.4M; 203; 2,401 | Passed |
 
 The benchmark's own histories passed both checkers in every run. Beyond the bounds, the counts of relays and moves include some of the earlier phase's.
 
@@ -427,6 +430,10 @@ The benchmark's own histories passed both checkers in every run. Beyond the boun
    and replayed it against the model and real time. Nothing else in that run was objected to.
 
 `27c5176` [mends 2, 4 and 5](bugs-found.md#three-more-holds-off-by-milliseconds), and none of them came again under the same faults, limits and seed.
+
+On `54235dd` the checker decided every key within its first bounds. Within the clocks' bounds, and with right clocks, no read found a hold later than 92.4 ms after its time, and
+no write after it at all; wrong ones delayed a hold by up to 443 ms. 93 calls in the two runs ended over 100 ms past their deadlines (up to 2.8 s), all at the two recorders whose gateway
+is on a machine that fails. One backup of eight ran into the outage of all three zones, said that it had failed, and left no file.
 
 The check made one mistake itself. It set a clock's time before its rate, which left one 10.7 ms slow. The order was swapped, and
 somebody who had not made that change accepted it: no fault or limit changes, and clocks that were set right again were then within 1 ms when next asked, seconds later.
@@ -467,3 +474,5 @@ By somebody who wrote none of them.
 | Their words in the guarantees | **Promised too much:** that a home over 20 ms slow ends a hold early only by what a packet's delay exceeds 20 ms. A home measures its error against readings that are a packet old, so it must be slow by 20 ms *and* that delay. In the simulator, with the others' clocks set back 15 ms to stand for the delay, homes 25 to 34 ms slow dated a hold 15 to 16 ms too soon, and one 40 ms slow did not. The first bound, the delay itself, holds |
 | `OnlyAConfirmedRateCounts` (`2630a68`) | Accepted: it demands the exact figure again, and fails with a step down to 88% |
 | `Rescue.AnAdoptionThatWasNeverCommitted...` (`2630a68`) | Accepted, by reading: the first form's demands are made with the traps still set, and then a move and the same demands again. Only the balancer is kept out |
+| The checker with more room to search (6 above) | Accepted as just as strict. Two numbers differ: 30 million states for 200,000, and 30 s for 2. An order is still replayed against the model and real time, and giving up still fails. It rejected each of 12 doctored histories, and passed two controls |
+| A longer wait for a surge whose backlog is shrinking (`cdb8163`) | Sound, by reading: it only puts off a refusal. But a queue that stays a third below its longest, shrinking or not, is now waited for up to 9 s, and not 3. The runs above do not show whether that case arose |
