@@ -61,7 +61,8 @@ narrowed the lanes for good.
 fallen from 160,000 to 25,000 when the three seconds ran out, and 8,257 calls were refused that were about to be served. Now a client whose
 queues are down by a third from their longest waits three times as long. In a true overload they only grow.
 
-**What is left.** For its first three seconds an overload cannot be told from an opening, so those calls wait, for up to 3.5 s.
+**What is left.** For its first three seconds an overload cannot be told from an opening, so those calls wait, for up to 3.5 s. One that settles a third below its
+first backlog is waited on for nine. And a slow spell followed at once by a fault adds up to an overload: that cost 16,448 refusals on the fleet.
 
 ## The lobby
 

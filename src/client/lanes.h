@@ -25,8 +25,9 @@ struct LaneSettings {
   // A relayed read is late if it took this much longer than the quickest: well above a busy
   // cluster's p99, and well short of a retry.
   Duration lateness = 60ms;
-  // A surge is waited out for this long, which is time enough for its range to be spread. After
-  // that it is overload, and calls that have queued for longer than `overload_wait` are refused.
+  // A surge is waited out for this long, which is time enough for its range to be spread, or for
+  // longer if its backlog has shrunk. After that it is overload, and calls that have queued for
+  // longer than `overload_wait` are refused.
   Duration surge = 3s;
   Duration overload_wait = 20ms;
 };
