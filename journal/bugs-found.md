@@ -471,3 +471,10 @@ The same check, repeated on that fix.
   (`NorDoLatePackets...`)
 - **Found by a write 2 to 4 ms after its end.** It had come in a load that was still in the log. That limit had been documented, and is now gone.
   (`NorOneThatFollowsALoad...`)
+
+## Not mended: a duplicated packet and a jump of the clocks
+
+- **Symptom:** seed 61075390, at da069b4, ran a conditional put twice. Its caller was told *no*, and shown its own value.
+- **Cause:** the simulator delivered one packet twice within a link, which TCP cannot do. One copy was logged, and the other was turned away, so the client took the attempt
+  for void. Then all clocks jumped by three times the retention, which purged the record, and the client gave the write a new date, as it may when no attempt is in doubt.
+- **What would mend it:** links that number their packets and drop a repeat, so that the system does not lean on TCP for that. The seed still fails.
