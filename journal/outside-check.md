@@ -379,7 +379,7 @@ Made without a hand in the code, with the third check's recorders and both check
 write was found. Promise 7 was broken once, by 55 ms, and that is mended.** The check now allows a hold no lag at all, where the
 third allowed 20 ms, and [its runs](#the-runs) failed on that and on smaller points. On `27c5176`, which mends those, no promise was broken,
 though the checker gave up on two keys of one run until it was let search for longer. Nor was any on `54235dd`, which adds one change to the client
-(`cdb8163`) and was run on separate machines only. A later fix to the server, `da069b4`, is in none of these runs.
+(`cdb8163`) and was run on separate machines only. Nor on `77413ef`, which adds a fix to the server (`da069b4`), and was also run on separate machines only.
 
 ### How
 
@@ -410,6 +410,8 @@ Every run is here, but for one rehearsal of the scripts on loopback addresses, w
 | `27c5176` | One machine, 20 quiet cores, with TLS | 2,726,301 | 453,582 | 781,351; 4.2M; 213; 20,776 | Passed |
 | `54235dd` | Separate machines | 1,457,352 | 456,935 | 43,221; 5.6M; 235; 29,336 | Passed |
 | `54235dd` | Beyond the bounds | 167,335 | 50,642 | 9,499; 3.4M; 203; 2,401 | Passed |
+| `77413ef` | Separate machines | 1,015,013 | 352,302 | 60,226; 5.2M; 149; 24,739 | Passed |
+| `77413ef` | Beyond the bounds | 147,860 | 46,811 | 7,899; 3.1M; 138; 2,186 | Passed |
 
 The benchmark's own histories passed both checkers in every run. Beyond the bounds, the counts of relays and moves include some of the earlier phase's.
 
@@ -434,6 +436,11 @@ The benchmark's own histories passed both checkers in every run. Beyond the boun
 On `54235dd` the checker decided every key within its first bounds. Within the clocks' bounds, and with right clocks, no read found a hold later than 92.4 ms after its time, and
 no write after it at all; wrong ones delayed a hold by up to 443 ms. 93 calls in the two runs ended over 100 ms past their deadlines (up to 2.8 s), all at the two recorders whose gateway
 is on a machine that fails. One backup of eight ran into the outage of all three zones, said that it had failed, and left no file.
+
+On `77413ef` too, every key was decided within the first bounds. With right clocks, no read found a hold later than 93.6 ms after its time, and no write after it; wrong ones
+delayed a hold by up to 299 ms. 95 calls in the two runs ended over 100 ms past their deadlines (up to 2.8 s). All six backups succeeded. Within the bounds, the recorders made 30% fewer
+calls than on `54235dd`, and backups took 28 to 53 s, against 25 to 39; the cause was not looked for. No fault here drains a server, so these runs show that `da069b4` broke
+no promise under them, and not that it closes its hole.
 
 The check made one mistake itself. It set a clock's time before its rate, which left one 10.7 ms slow. The order was swapped, and
 somebody who had not made that change accepted it: no fault or limit changes, and clocks that were set right again were then within 1 ms when next asked, seconds later.
@@ -476,3 +483,4 @@ By somebody who wrote none of them.
 | `Rescue.AnAdoptionThatWasNeverCommitted...` (`2630a68`) | Accepted, by reading: the first form's demands are made with the traps still set, and then a move and the same demands again. Only the balancer is kept out |
 | The checker with more room to search (6 above) | Accepted as just as strict. Two numbers differ: 30 million states for 200,000, and 30 s for 2. An order is still replayed against the model and real time, and giving up still fails. It rejected each of 12 doctored histories, and passed two controls |
 | A longer wait for a surge whose backlog is shrinking (`cdb8163`) | Sound, by reading: it only puts off a refusal. But a queue that stays a third below its longest, shrinking or not, is now waited for up to 9 s, and not 3. The runs above do not show whether that case arose |
+| An empty replica refers others to leaving members too (`da069b4`) | Closes [that hole](old-disks.md#the-same-hole-once-more), by reading, and seed 50040931 passes. The directory drops a leaver only once a leader with that same directory has settled on the wanted voters, so the referrals cover every voter as of that directory. **It adds one way to stall, also by reading:** a group has no leader, one replica is empty, another has restarted, and a dead server is still listed as leaving although it no longer votes. Only a leader's report clears that list, so the group waits until the leaver returns, or the restarted server is given `--trust-disk`. The limits of promise 6 do not name this case. Also, `Replica::steer` would put a recovering replica's referrals back to the wanted members alone; that is harmless only because the custodian calls it for leaders and nobody else |
