@@ -67,13 +67,9 @@ bool Replica::transfer_leadership(PeerId to) {
 }
 
 void Replica::steer(std::span<const PeerId> wanted) {
-  if (leads()) {
-    return take_step_towards(wanted, raft_, context_.clock.now(),
-                             [this](PeerId heir) { return transfer_leadership(heir); });
-  }
-  if (raft_.role() == raft::Role::kRecovering && !wanted.empty()) {
-    set_hint({{wanted.begin(), wanted.end()}, hint_.may_found});
-  }
+  if (!leads()) return;
+  take_step_towards(wanted, raft_, context_.clock.now(),
+                    [this](PeerId heir) { return transfer_leadership(heir); });
 }
 
 bool Replica::revive(Era era, std::string command) {

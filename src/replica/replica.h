@@ -87,7 +87,7 @@ class Replica {
   // machine is prepared: ask again soon.
   bool transfer_leadership(PeerId to);
   // A leader takes the next step towards these voters, if one is safe now: call it until they are
-  // reached. A recovering replica learns whom to ask.
+  // reached.
   void steer(std::span<const PeerId> wanted);
   // As Raft::revive. The other members discard their replicas when they hear of it.
   bool revive(Era era, std::string command);
