@@ -472,9 +472,12 @@ The same check, repeated on that fix.
 - **Found by a write 2 to 4 ms after its end.** It had come in a load that was still in the log. That limit had been documented, and is now gone.
   (`NorOneThatFollowsALoad...`)
 
-## Not mended: a duplicated packet and a jump of the clocks
+## A duplicated packet and a jump of the clocks
 
 - **Symptom:** seed 61075390, at da069b4, ran a conditional put twice. Its caller was told *no*, and shown its own value.
 - **Cause:** the simulator delivered one packet twice within a link, which TCP cannot do. One copy was logged, and the other was turned away, so the client took the attempt
   for void. Then all clocks jumped by three times the retention, which purged the record, and the client gave the write a new date, as it may when no attempt is in doubt.
-- **What would mend it:** links that number their packets and drop a repeat, so that the system does not lean on TCP for that. The seed still fails.
+- **Why it hid:** the simulator knew that the client leaned on TCP here, and recorded *refused* as *unknown* for any write that it had duplicated. That excused the common symptom, and left only
+  this rare one. Without the excuse, 3 of 3,000 seeds failed (62001254, 62001938 and 62002019).
+- **Fix:** each link numbers its packets, and the mailroom drops the continuations of one that has come before. Only those: all other mail bears repeating, and the simulator should go on
+  proving it. The excuse is gone, and all 3,000 pass. The numbers change every run's timing, so the seed no longer tells its story, and `Story.AWriteThatWasRefusedIsNotRunWhenItsPacketsComeAgain` does.

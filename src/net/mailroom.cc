@@ -144,13 +144,13 @@ Instant Mailroom::flush() {
 
 void Mailroom::send(Peer& peer) {
   if (const LinkId link = link_to(peer); link != kNoLink) {
-    serialize(peer, peer.packet);
+    serialize(peer, link, peer.packet);
     if (outgoing_.size() + peer.encoded.size() <= kMaxPacketBytes) {
       outgoing_ += peer.encoded;
       transmit(link);
     } else if (peer.packet.MergeFromString(peer.encoded)) {
       for (pb::Packet& part : divide(peer.packet)) {
-        serialize(peer, part);
+        serialize(peer, link, part);
         transmit(link);
       }
     }
@@ -165,7 +165,8 @@ void Mailroom::Peer::clear_mail() {
   if (encoded.capacity() > kKeptBytes) encoded.shrink_to_fit();
 }
 
-void Mailroom::serialize(const Peer& peer, pb::Packet& packet) {
+void Mailroom::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
+  packet.set_number(++links_[link].packets_sent);
   packet.set_cluster(cluster_);
   packet.set_sender(raw(self_));
   packet.set_leaving(leaving_);
@@ -201,10 +202,14 @@ pb::Packet* Mailroom::open(LinkId from, std::string_view bytes) {
   }
   traffic_.packets_received++;
   traffic_.bytes_received += bytes.size();
-  if (is_restricted) links_[from].aliases.apply(*badge, incoming_);
+  Ends& ends = links_[from];
+  if (is_restricted) ends.aliases.apply(*badge, incoming_);
+  if (incoming_.number() != 0 && !ends.repeats.is_new(incoming_.number())) {
+    incoming_.clear_continuations();
+  }
 
   Peer& peer = peer_for(PeerId{incoming_.sender()});
-  if (Ends& ends = links_[from]; ends.heard != peer.id) {
+  if (ends.heard != peer.id) {
     if (ends.heard != kNobody) detach(ends.heard, from);
     ends.heard = peer.id;
     if (ends.dialled != peer.id) peer.accepted = from;
@@ -245,7 +250,8 @@ bool Mailroom::is_permitted(LinkId from, const Badge& badge, std::string_view by
 PeerId Mailroom::link_closed(LinkId link) {
   const auto entry = links_.extract(link);
   if (entry.empty()) return kNobody;
-  const auto [dialled, heard, aliases] = entry.mapped();
+  const PeerId dialled = entry.mapped().dialled;
+  const PeerId heard = entry.mapped().heard;
   detach(dialled, link);
   detach(heard, link);
   const PeerId peer = heard != kNobody ? heard : dialled;

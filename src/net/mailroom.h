@@ -3,6 +3,9 @@
 // Logic adds messages to `to(peer)` as it goes, and the process calls flush at the end of its turn.
 // A server is dialled when there is first something for it; a client can be reached only over a
 // link that it opened. Mail for a peer that cannot be reached is dropped.
+//
+// A continuation arrives at most once, even if a link repeats its packet: one copy could be turned
+// away, and its caller told so, while the other took effect. All other mail bears repeating.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,6 +19,7 @@
 #include "base/ids.h"
 #include "base/network.h"
 #include "net/aliases.h"
+#include "net/repeats.h"
 #include "proto/packet.pb.h"
 
 namespace roamtree::net {
@@ -110,6 +114,8 @@ class Mailroom {
     PeerId dialled = kNobody;
     PeerId heard = kNobody;
     Aliases aliases;
+    uint64_t packets_sent = 0;
+    Repeats repeats;
   };
 
   bool is_permitted(LinkId from, const Badge& badge, std::string_view bytes);
@@ -123,7 +129,7 @@ class Mailroom {
   bool parse(std::string_view bytes);
   void send(Peer& peer);
   // Into outgoing_, and from there.
-  void serialize(const Peer& peer, pb::Packet& packet);
+  void serialize(const Peer& peer, LinkId link, pb::Packet& packet);
   void transmit(LinkId link);
 
   Network& network_;

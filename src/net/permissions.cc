@@ -23,7 +23,7 @@ using enum Role;
 // Whatever is not here is for servers alone. Their rows are listed all the same, so that a test can
 // insist that somebody has thought about each new field.
 constexpr Permission kPermissions[] = {
-    {kReadOnly, "Packet", "cluster sender continuations recalls control calls"},
+    {kReadOnly, "Packet", "cluster sender number continuations recalls control calls"},
     {kServer, "Packet", "wall_ms pace_us lag_us leaving replies replication moves"},
 
     {kReadOnly, "ControlMessage", "directory_query"},

@@ -36,7 +36,6 @@ Cluster::Cluster(ClusterSettings settings)
       world_(settings_.seed),
       interceptor_(world_.fabric),
       admin_(world_, "operator") {
-  world_.fabric.on_duplicate([this](const Parcel& parcel) { note_duplicate(parcel); });
   for (size_t i = 0; i < settings_.servers; i++) {
     add_server(settings_.zones == 0 ? "" : fmt::format("zone{}", i % settings_.zones));
   }
@@ -214,18 +213,6 @@ RequestId Cluster::new_request_id() { return client::make_request_id(right_time(
 std::string Cluster::check_history() const {
   const check::Verdict verdict = check::check_history(history_);
   return verdict.ok() ? "" : describe(verdict.violations.front(), history_);
-}
-
-void Cluster::note_duplicate(const Parcel& parcel) {
-  pb::Packet packet;
-  RT_CHECK(packet.ParseFromString(parcel.bytes));
-  for (const pb::Continuation& continuation : packet.continuations()) {
-    if (!continuation.has_write()) continue;
-    const PeerId caller{continuation.path().empty() ? packet.sender() : continuation.path(0)};
-    for (SimulatedClient& client : clients_) {
-      if (client.engine().id() == caller) client.note_duplicate(continuation);
-    }
-  }
 }
 
 }  // namespace roamtree::sim

@@ -109,7 +109,6 @@ class Cluster {
 
  private:
   admin::AdminResult administer(SimulatedAdmin::Request request);
-  void note_duplicate(const Parcel& parcel);
 
   const ClusterSettings settings_;
   World world_;

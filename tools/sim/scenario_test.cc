@@ -104,6 +104,31 @@ TEST_P(Story, AFirstAttemptThatArrivesAfterItsRecordIsReclaimedAndItsKeyHasMoved
   EXPECT_EQ(bob.get("seat").value, "new");
 }
 
+TEST_P(Story, AWriteThatWasRefusedIsNotRunWhenItsPacketsComeAgain) {
+  ASSERT_TRUE(alice.put("seat", "old").ok());
+  ASSERT_EQ(alice.get("seat").value, "old");
+  auto& servers = cluster.servers();
+  for (size_t index = 0; index < servers.size(); index++) {
+    cluster.cut_between(servers[index].host(), servers[(index + 1) % servers.size()].host());
+  }
+  cluster.wait(1s);
+  Fabric& fabric = cluster.world().fabric;
+  std::vector<Parcel> sent;
+  fabric.set_filter([&](const Parcel& parcel) {
+    if (parcel.from == &alice.host()) sent.push_back(parcel);
+    return true;
+  });
+  const Outcome outcome = alice.put("seat", "refused").outcome;
+  fabric.set_filter(nullptr);
+  ASSERT_EQ(outcome, Outcome::kRefused);
+
+  cluster.heal();
+  ASSERT_EQ(cluster.wait_until_healthy(), "");
+  for (const Parcel& parcel : sent) fabric.deliver(parcel);
+  cluster.wait(1s);
+  EXPECT_EQ(bob.get("seat").value, "old");
+}
+
 TEST_P(Story, AWriteToASealedBranchFollowsItThoughTheSourcesHomeDies) {
   ASSERT_TRUE(alice.put("seat", "before").ok());
   SimulatedServer& source = cluster.home_of("seat");

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "base/check.h"
 
 namespace roamtree::sim {
@@ -15,23 +13,6 @@ using check::Kind;
 
 // Far beyond any deadline: a call that takes this long has been forgotten.
 constexpr Duration kLongestCall = 10min;
-
-bool may_belong_to(const pb::Continuation& attempt, const Call& call) {
-  const pb::Write& write = attempt.write();
-  const auto is = [&](Kind kind) {
-    return call.kind == kind && call.key == attempt.key() && call.value == write.value();
-  };
-  switch (write.kind()) {
-    case pb::Write::PUT:
-      return is(Kind::kPut);
-    case pb::Write::INSERT:
-      return is(Kind::kInsert);
-    case pb::Write::DELETE:
-      return is(Kind::kDelete);
-    default:
-      return std::ranges::count(call.rows, attempt.key(), &Row::key) > 0;
-  }
-}
 
 }  // namespace
 
@@ -64,9 +45,6 @@ void SimulatedClient::begin(Call call, Done done, Timeout timeout) {
 
   auto returned = [this, index, done = std::move(done)](Result result) {
     if (in_flight_.erase(index) == 0) return;
-    if (duplicated_.erase(index) != 0 && result.outcome == Outcome::kRefused) {
-      result.outcome = Outcome::kUnknown;
-    }
     Call& finished = history_.calls[index];
     finished.end = scheduler_.now();
     finished.result = std::move(result);
@@ -99,12 +77,6 @@ void SimulatedClient::submit(const Call& call, Timeout timeout, client::Engine::
       return engine_->load(call.rows, timeout, std::move(done));
     case Kind::kScan:
       return engine_->scan(call.scan, std::move(done));
-  }
-}
-
-void SimulatedClient::note_duplicate(const pb::Continuation& write) {
-  for (const size_t index : in_flight_) {
-    if (may_belong_to(write, history_.calls[index])) duplicated_.insert(index);
   }
 }
 

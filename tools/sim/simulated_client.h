@@ -38,10 +38,6 @@ class SimulatedClient {
   Explanation explain_get(std::string key);
   Result call(check::Call call, Timeout timeout = {});
 
-  // The network has duplicated this write. TCP never would, and the library counts on that when it
-  // says "refused", so for a call of this client's that it may belong to, that becomes "unknown".
-  void note_duplicate(const pb::Continuation& write);
-
   // Read at each restart.
   client::EngineSettings settings;
 
@@ -57,7 +53,6 @@ class SimulatedClient {
   Random random_;
   // Indexes into the history.
   std::set<size_t> in_flight_;
-  std::set<size_t> duplicated_;
   std::optional<client::Engine> engine_;
 };
 

@@ -104,10 +104,7 @@ void Fabric::transmit(LinkId link, End& end, std::string packet) {
     });
   };
   Parcel parcel{end.host, end.remote, end.far_end, std::move(packet)};
-  if (strikes(conditions_.duplication, "packet duplicated")) {
-    if (duplicate_observer_) duplicate_observer_(parcel);
-    launch(parcel, true);
-  }
+  if (strikes(conditions_.duplication, "packet duplicated")) launch(parcel, true);
   launch(std::move(parcel), strikes(conditions_.reordering, "packet reordered"));
 }
 

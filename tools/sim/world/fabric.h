@@ -68,10 +68,6 @@ class Fabric {
   // withheld, and can be handed over later with `deliver`.
   void set_filter(std::function<bool(Parcel&)> filter) { filter_ = std::move(filter); }
   void deliver(Parcel parcel);
-  // `observer` hears of a duplicate before either copy arrives.
-  void on_duplicate(std::function<void(const Parcel&)> observer) {
-    duplicate_observer_ = std::move(observer);
-  }
 
   // How often each kind of mishap has struck.
   const std::map<std::string, uint64_t>& mishaps() const { return mishaps_; }
@@ -125,7 +121,6 @@ class Fabric {
   // Only looked up, so the order of the pointers does not matter.
   std::map<std::pair<const Host*, const Host*>, int> cuts_;
   std::function<bool(Parcel&)> filter_;
-  std::function<void(const Parcel&)> duplicate_observer_;
   std::map<std::string, uint64_t> mishaps_;
 };
 
