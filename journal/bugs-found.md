@@ -472,6 +472,12 @@ The same check, repeated on that fix.
 - **Found by a write 2 to 4 ms after its end.** It had come in a load that was still in the log. That limit had been documented, and is now gone.
   (`NorOneThatFollowsALoad...`)
 
+## An interrupted `init` founded two clusters
+
+- **Symptom:** in seed 50047784 the founder came back from a power cut, found the others in another cluster, and stopped.
+- **Cause:** nothing on the others' disks said that a founding had begun, so they took part in a second without it.
+- **Fix:** [each stores the founders' addresses first](founding.md#an-init-that-is-repeated-after-a-crash), and a later `init` waits for all of those. (`InterruptedInit.*`)
+
 ## A duplicated packet and a jump of the clocks
 
 - **Symptom:** seed 61075390, at da069b4, ran a conditional put twice. Its caller was told *no*, and shown its own value.

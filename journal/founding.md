@@ -10,28 +10,46 @@ no consensus yet to settle which one wins.
 |---|---|
 | The first `--join` address founds | Lists differ between servers, and that server may be the one that is down |
 | Servers promise themselves to a founder, then it commits | A promise must be durable or expire. A durable one needs a way to be released after a founder's crash; an expiring one is no safer than what follows |
-| **A roll call** | No state but who has been heard from lately |
+| **A roll call** | No state but who has been heard from lately, and [one list](#an-init-that-is-repeated-after-a-crash) |
 
 The server that is asked calls every server that it knows of. Each answers whether it is free, and names
 those that it has heard from, who must then answer too. A roll's caller counts as heard from. So if two rolls
 share a server, the later to reach it learns of the other's caller and must ask that too; and a caller either keeps
-silent (it has the lower ID) or gives up its own roll before it answers. Founding is then one local write: the cluster
+silent (it has the lower ID) or gives up its own roll before it answers. The cluster
 exists once the caller's identity is on disk, and spreads from there like any later directory.
 
 An address that is only in somebody's `--join` list may be left out after two seconds' silence, so a list may name
 servers yet to come. But most of the caller's list must answer, or the two sides of a partition could each found a cluster.
 
-**The limit.** The lists of those heard from are in memory. If two callers know nothing of each other, and every server
-that they share restarts between their two questions, both go ahead. Each server still joins only one
-cluster, and a group that lacks a member never starts, so `init` fails to finish and says whom it waits for.
-
-The simulator meets a form of this about once in 100,000 seeds (50047784, at cdb8163): the power fails just after the founder's write, it stays down, and a second
-`init` founds a cluster without it. The founder, which holds no keys, then stops on its return and asks for an empty directory. That is not mended, and the simulator counts it as a failure.
-
 **Found by racing four inits under many seeds.** A roll that began before the other servers had greeted anybody kept its first answers,
 and refused for want of machines that had long since arrived; now it asks again while it is short. And a caller that had waited
 on a rival took the rival's new cluster for a foreign one; now it spends two seconds asking for that cluster's directory. Merely
 waiting for gossip to bring it failed 10 runs of 1,100 with 2% of packets lost.
+
+## An init that is repeated after a crash
+
+At first that was all, and who had been heard from was only in memory. Seed 50047784, one of 100,000, cut the power just after the
+founder's write. The founder stayed down, the other five came back knowing nothing, and the same `init`, moving on to its next address, founded a second
+cluster. The founder stopped on its return and asked for an empty directory. A story showed worse: three of seven had joined
+the first cluster, and the other four founded another.
+
+| Option | Why not, or why |
+|---|---|
+| A server whose cluster never started joins the other by itself | It cannot know that: its disk may be an old copy. And servers that join by themselves, across clusters, are one bug away from discarding data |
+| Every `--join` address must answer | A list could no longer name servers yet to come, and a founder need not be on it |
+| Agree on the first directory with Paxos, so that anybody can finish a founding | Ballots and a second kind of identity, to finish a cluster whose groups then wait for the same missing server |
+| **Each server stores the founders' addresses before the caller founds** | One more round and one small write, once |
+
+Once all have answered, the caller tells each who they are, and founds only when each has that on its disk. Answers name the stored
+founders, and all of those must answer any later roll. So a roll that shares one server with a founding asks everybody who could hold its cluster, and either finds it
+or knows that it is nowhere. The list only grows, and binds nobody to a caller, so unlike a promise it needs no release. No server ever leaves a cluster, and nothing is deleted.
+The caller's address alone would not do: its disk may be lost after the cluster has spread to others that are down.
+
+**The price.** If a server dies in that moment, `init` waits for it, and says so. If it is gone for good, an empty server at its address will do.
+**The limit.** Two sets of servers that share none, by `--join` or by greeting, are two clusters, as they should be.
+
+`InterruptedInit.*` are the stories; the two that wait fail without the stored list. So does `NoRunOfInitsAndPowerCutsMakesTwoClusters`,
+which passed 3,000 seeds with it.
 
 ## The directory spreads without group 0
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "placement/layout.h"
@@ -28,6 +29,19 @@ pb::Verdict waiting_for(const std::string& address) {
                  fmt::format("{} does not answer; start it, or check the address.", address));
 }
 
+pb::Verdict waiting_for_founder(const std::string& address) {
+  return verdict(pb::Verdict::PENDING,
+                 fmt::format("{} was in an earlier attempt and may hold its cluster, but does "
+                             "not answer; start it, with an empty directory if its own is lost.",
+                             address));
+}
+
+pb::Verdict waiting_for_disk(const std::string& address) {
+  return verdict(
+      pb::Verdict::PENDING,
+      fmt::format("{} has stopped, or is slow to write to its disk; see its log.", address));
+}
+
 std::string taken_by_a_cluster(const std::string& address) {
   return fmt::format(
       "{} already belongs to a cluster; --join that one, or give the server an empty directory.",
@@ -37,29 +51,42 @@ std::string taken_by_a_cluster(const std::string& address) {
 }  // namespace
 
 Founding::Founding(const StewardSettings& settings, const Clock& clock, Random& random,
-                   net::Mailroom& mailroom, const walk::Directory& directory, Gossip& gossip)
+                   net::Mailroom& mailroom, const walk::Directory& directory, Identity& identity,
+                   Gossip& gossip)
     : settings_(settings),
       clock_(clock),
       random_(random),
       mailroom_(mailroom),
       directory_(directory),
+      identity_(identity),
       gossip_(gossip) {}
+
+void Founding::add_callees(const auto& addresses, Reason reason) {
+  for (const std::string& address : addresses) {
+    if (address.empty() || address == settings_.address) continue;
+    if (roll_->callees.size() >= placement::kMaxServers) return;
+    Callee& callee = roll_->callees[address];
+    callee.reason = std::max(callee.reason, reason);
+  }
+}
 
 pb::Verdict Founding::request(const pb::InitRequest& request) {
   if (directory_.known()) return verdict(pb::Verdict::DONE);
-  if (!gossip_.is_free()) {
+  if (identity_.is_claimed()) {
     return verdict(pb::Verdict::PENDING, taken_by_a_cluster(settings_.address));
   }
   if (!roll_) {
     roll_ = Roll{.nonce = random_.next(), .began = clock_.now()};
     roll_->free[settings_.address] = settings_.self();
-    for (const std::string& address : gossip_.join()) add_callee(address, false);
-    for (const std::string& address : request.servers()) add_callee(address, false);
+    add_callees(gossip_.join(), Reason::kListed);
+    add_callees(request.servers(), Reason::kListed);
+    add_callees(identity_.founders(), Reason::kEarlierFounder);
   }
   pb::Verdict standing = judge();
   if (standing.kind() == pb::Verdict::REFUSED) roll_.reset();
-  if (standing.kind() == pb::Verdict::DONE) standing.set_kind(pb::Verdict::PENDING);
-  return standing;
+  if (standing.kind() != pb::Verdict::DONE) return standing;
+  const std::vector<std::string> slow = yet_to_store();
+  return slow.empty() ? verdict(pb::Verdict::PENDING) : waiting_for_disk(slow.front());
 }
 
 void Founding::receive(PeerId from, const pb::RollCall& call) {
@@ -73,10 +100,12 @@ void Founding::receive(PeerId from, const pb::RollCall& call) {
   answer.set_nonce(call.nonce());
   answer.set_dialled(call.dialled());
   *answer.mutable_server() = settings_.self();
-  answer.set_in_a_cluster(!gossip_.is_free());
+  answer.set_in_a_cluster(identity_.is_claimed());
   if (answer.in_a_cluster()) return;
   for (const auto& [address, when] : gossip_.heard()) answer.add_heard(address);
   for (const std::string& address : gossip_.join()) answer.add_join(address);
+  for (const std::string& address : identity_.founders()) answer.add_founders(address);
+  identity_.add_founders({call.founders().begin(), call.founders().end()});
 }
 
 void Founding::receive(PeerId from, const pb::RollAnswer& answer) {
@@ -91,34 +120,49 @@ void Founding::receive(PeerId from, const pb::RollAnswer& answer) {
   }
   callee->second.answered = true;
   roll_->free[answer.server().address()] = answer.server();
-  for (const std::string& address : answer.heard()) add_callee(address, true);
-  for (const std::string& address : answer.join()) add_callee(address, false);
+  callee->second.founders_stored = std::ranges::count_if(
+      answer.founders(), [&](const std::string& address) { return roll_->free.contains(address); });
+  add_callees(answer.join(), Reason::kListed);
+  add_callees(answer.heard(), Reason::kHeardFrom);
+  add_callees(answer.founders(), Reason::kEarlierFounder);
 }
 
 void Founding::tick() {
   if (!roll_) return;
-  if (!gossip_.is_free() || clock_.now() - roll_->began > settings_.join_patience * kRollLife) {
+  if (identity_.is_claimed() || clock_.now() - roll_->began > settings_.join_patience * kRollLife) {
     roll_.reset();
     return;
   }
-  for (const auto& [address, when] : gossip_.heard()) add_callee(address, true);
-  if (judge().kind() == pb::Verdict::DONE) return found();
+  add_callees(std::views::keys(gossip_.heard()), Reason::kHeardFrom);
+  if (judge().kind() == pb::Verdict::DONE) {
+    const std::vector<std::string> slow = yet_to_store();
+    if (slow.empty()) return found();
+    for (const std::string& address : slow) call(address, /*with_founders=*/true);
+    return;
+  }
   // Those that have answered may since have heard from the servers that are lacking.
   const bool too_few = count_machines() < placement::kReplicas;
   for (const auto& [address, callee] : roll_->callees) {
-    if (callee.answered && !too_few) continue;
-    pb::RollCall& call =
-        *mailroom_.to(mailroom_.introduce(address)).add_control()->mutable_roll_call();
-    call.set_nonce(roll_->nonce);
-    call.set_caller(settings_.address);
-    call.set_dialled(address);
+    if (!callee.answered || too_few) call(address, /*with_founders=*/false);
   }
 }
 
-void Founding::add_callee(const std::string& address, bool required) {
-  if (address.empty() || address == settings_.address) return;
-  if (roll_->callees.size() >= placement::kMaxServers) return;
-  roll_->callees[address].required |= required;
+void Founding::call(const std::string& address, bool with_founders) {
+  pb::RollCall& call =
+      *mailroom_.to(mailroom_.introduce(address)).add_control()->mutable_roll_call();
+  call.set_nonce(roll_->nonce);
+  call.set_caller(settings_.address);
+  call.set_dialled(address);
+  if (!with_founders) return;
+  for (const auto& [founder, server] : roll_->free) call.add_founders(founder);
+}
+
+std::vector<std::string> Founding::yet_to_store() const {
+  std::vector<std::string> slow;
+  for (const auto& [address, callee] : roll_->callees) {
+    if (callee.answered && callee.founders_stored < roll_->free.size()) slow.push_back(address);
+  }
+  return slow;
 }
 
 int Founding::count_machines() const {
@@ -143,7 +187,9 @@ pb::Verdict Founding::judge() const {
   const bool enough = machines >= placement::kReplicas &&
                       static_cast<size_t>(silent) * 2 < std::max<size_t>(settings_.join.size(), 1);
   for (const auto& [address, callee] : roll_->callees) {
-    if (!callee.answered && (callee.required || patient || !enough)) return waiting_for(address);
+    if (callee.answered) continue;
+    if (callee.reason == Reason::kEarlierFounder) return waiting_for_founder(address);
+    if (callee.reason == Reason::kHeardFrom || patient || !enough) return waiting_for(address);
   }
   if (machines < placement::kReplicas) {
     return verdict(patient ? pb::Verdict::PENDING : pb::Verdict::REFUSED,

@@ -3,21 +3,28 @@
 //
 // Each answer names the servers that its sender has heard from, callers of other rolls included,
 // and those must answer too. So of two rolls that share a server, one must ask the other's caller,
-// and a caller does not answer without giving up its own. See journal/founding.md.
+// and a caller does not answer without giving up its own.
+//
+// The caller may die before its cluster has spread, and the others may restart. So it founds only
+// once each of them has the founders' addresses on its disk, and a later roll needs an answer from
+// all of those. See journal/founding.md.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "server/gossip.h"
+#include "server/identity.h"
 
 namespace roamtree::server {
 
 class Founding {
  public:
   Founding(const StewardSettings& settings, const Clock& clock, Random& random,
-           net::Mailroom& mailroom, const walk::Directory& directory, Gossip& gossip);
+           net::Mailroom& mailroom, const walk::Directory& directory, Identity& identity,
+           Gossip& gossip);
 
   // Begins a roll call unless one is under way, and says how things stand.
   pb::Verdict request(const pb::InitRequest& request);
@@ -26,10 +33,14 @@ class Founding {
   void tick();
 
  private:
+  // Why an address is called, from the weakest reason to the strongest. Only the first may be left
+  // out for its silence.
+  enum class Reason : uint8_t { kListed, kHeardFrom, kEarlierFounder };
   struct Callee {
-    // Known to be a running server, and not just an address in somebody's list.
-    bool required = false;
+    Reason reason = Reason::kListed;
     bool answered = false;
+    // How many of the roll's free servers it has on its disk.
+    size_t founders_stored = 0;
   };
   struct Roll {
     uint64_t nonce = 0;
@@ -42,9 +53,12 @@ class Founding {
     Instant taken_at = kNever;
   };
 
-  void add_callee(const std::string& address, bool required);
+  void add_callees(const auto& addresses, Reason reason);
+  void call(const std::string& address, bool with_founders);
+  // Those that have answered, but do not have all the founders on their disks.
+  std::vector<std::string> yet_to_store() const;
   int count_machines() const;
-  // Done if the cluster may be founded now.
+  // Done if the roll is complete: all that had to answer have, and are free.
   pb::Verdict judge() const;
   void found();
 
@@ -53,6 +67,7 @@ class Founding {
   Random& random_;
   net::Mailroom& mailroom_;
   const walk::Directory& directory_;
+  Identity& identity_;
   Gossip& gossip_;
   std::optional<Roll> roll_;
 };

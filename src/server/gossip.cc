@@ -21,13 +21,13 @@ constexpr int kHeardLife = 10;
 }  // namespace
 
 Gossip::Gossip(const StewardSettings& settings, const Clock& clock, Random& random,
-               store::Disk& disk, net::Mailroom& mailroom, walk::Directory& directory)
+               Identity& identity, net::Mailroom& mailroom, walk::Directory& directory)
     : settings_(settings),
       clock_(clock),
       random_(random),
       mailroom_(mailroom),
       directory_(directory),
-      identity_(disk, settings.address) {
+      identity_(identity) {
   for (const std::string& address : settings.join) {
     if (address != settings.address && std::ranges::count(join_, address) == 0) {
       join_.push_back(address);
@@ -117,7 +117,8 @@ void Gossip::catch_up(PeerId server, uint64_t version) {
 }
 
 void Gossip::note_heard(const std::string& address) {
-  if (is_free() && (heard_.size() < placement::kMaxServers || heard_.contains(address))) {
+  if (identity_.is_claimed()) return;
+  if (heard_.size() < placement::kMaxServers || heard_.contains(address)) {
     heard_[address] = clock_.now();
   }
 }

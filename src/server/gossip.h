@@ -20,8 +20,8 @@ namespace roamtree::server {
 
 class Gossip {
  public:
-  // Reads the server's identity, which blocks.
-  Gossip(const StewardSettings& settings, const Clock& clock, Random& random, store::Disk& disk,
+  // Loads the identity, which blocks.
+  Gossip(const StewardSettings& settings, const Clock& clock, Random& random, Identity& identity,
          net::Mailroom& mailroom, walk::Directory& directory);
 
   void receive(PeerId from, const pb::Hello& hello);
@@ -35,10 +35,6 @@ class Gossip {
   // Asks `server` for its directory if that version is newer.
   void catch_up(PeerId server, uint64_t version);
 
-  // Whether a restart would find the directory that is in use.
-  bool directory_is_stored() const { return !identity_.is_saving(); }
-  // Whether the server could still take part in a founding.
-  bool is_free() const { return !identity_.is_claimed(); }
   // The --join addresses, but for this server's own.
   const std::vector<std::string>& join() const { return join_; }
   // While the server is free: the others that it has lately heard from.
@@ -61,7 +57,7 @@ class Gossip {
   Random& random_;
   net::Mailroom& mailroom_;
   walk::Directory& directory_;
-  Identity identity_;
+  Identity& identity_;
 
   std::vector<std::string> join_;
   size_t next_join_ = 0;

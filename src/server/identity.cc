@@ -5,11 +5,17 @@
 
 #include "base/probes.h"
 #include "placement/layout.h"
+#include "placement/settings.h"
 
 namespace roamtree::server {
 namespace {
 
 constexpr uint32_t kFormat = 1;
+
+bool is_well_formed(const pb::Identity& identity) {
+  return identity.has_directory() ? placement::is_well_formed(identity.directory())
+                                  : !identity.founders().empty();
+}
 
 }  // namespace
 
@@ -28,7 +34,7 @@ std::optional<pb::Directory> Identity::load() {
   } else if (parsed && identity.format() > kFormat) {
     fatal_error_ = {store::Status::kFatal,
                     "This data directory was written by a newer roamtree; run that version on it."};
-  } else if (!parsed || !placement::is_well_formed(identity.directory())) {
+  } else if (!parsed || !is_well_formed(identity)) {
     RT_REACHED("steward: a server's identity was damaged");
     spdlog::warn("The record of this server's cluster is damaged; asking the other servers.");
   } else if (identity.address() != address_) {
@@ -38,18 +44,34 @@ std::optional<pb::Directory> Identity::load() {
             "This data directory belongs to the server at {0}; use --listen {0}, or an empty "
             "directory.",
             identity.address())};
-  } else {
+  } else if (identity.has_directory()) {
     return std::move(*identity.mutable_directory());
+  } else {
+    founders_ = {identity.founders().begin(), identity.founders().end()};
+    claimed_ = !disk_.list_stores().empty();
   }
   return std::nullopt;
 }
 
 void Identity::save(const pb::Directory& directory, std::function<void()> saved) {
   pb::Identity identity;
-  identity.set_format(kFormat);
-  identity.set_address(address_);
   *identity.mutable_directory() = directory;
   claimed_ = true;
+  write(std::move(identity), std::move(saved));
+}
+
+void Identity::add_founders(std::set<std::string> founders) {
+  founders.insert(founders_.begin(), founders_.end());
+  if (claimed_ || writing_ || founders == founders_) return;
+  if (founders.size() > placement::kMaxServers) return;
+  pb::Identity identity;
+  identity.mutable_founders()->Assign(founders.begin(), founders.end());
+  write(std::move(identity), [this, founders = std::move(founders)] { founders_ = founders; });
+}
+
+void Identity::write(pb::Identity identity, std::function<void()> saved) {
+  identity.set_format(kFormat);
+  identity.set_address(address_);
   waiting_ = Write{identity.SerializeAsString(), std::move(saved)};
   write_next();
 }
@@ -57,8 +79,8 @@ void Identity::save(const pb::Directory& directory, std::function<void()> saved)
 void Identity::write_next() {
   if (writing_ || !waiting_) return;
   writing_ = true;
-  Write write = *std::exchange(waiting_, std::nullopt);
-  auto written = [this, saved = std::move(write.saved)](const store::Status& status) {
+  Write next = *std::exchange(waiting_, std::nullopt);
+  auto written = [this, saved = std::move(next.saved)](const store::Status& status) {
     if (!status.ok()) {
       fatal_error_ = status;
       return;
@@ -67,7 +89,7 @@ void Identity::write_next() {
     if (saved) saved();
     write_next();
   };
-  disk_.save_identity(std::move(write.bytes), lifetime_.guard(std::move(written)));
+  disk_.save_identity(std::move(next.bytes), lifetime_.guard(std::move(written)));
 }
 
 }  // namespace roamtree::server

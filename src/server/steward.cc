@@ -12,8 +12,9 @@ Steward::Steward(const StewardSettings& settings, const Clock& clock, Random& ra
       mailroom_(mailroom),
       host_(host),
       directory_(directory),
-      gossip_(settings_, clock, random, disk, mailroom, directory),
-      founding_(settings_, clock, random, mailroom, directory, gossip_),
+      identity_(disk, settings.address),
+      gossip_(settings_, clock, random, identity_, mailroom, directory),
+      founding_(settings_, clock, random, mailroom, directory, identity_, gossip_),
       departure_(settings_, clock, mailroom, host),
       fitness_(settings_, clock, mailroom, host),
       custodian_(settings_, clock, host, directory, departure_, fitness_),
@@ -85,7 +86,7 @@ void Steward::tick(Instant due) {
   fitness_.tick(due, last_turn_);
   planner_.tick();
   reporter_.tick();
-  custodian_.tick(reporter_.directory_is_current() && gossip_.directory_is_stored());
+  custodian_.tick(reporter_.directory_is_current() && !identity_.is_saving());
 }
 
 pb::ServerStatus Steward::status(const pb::StatusQuery& query) const {

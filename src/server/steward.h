@@ -15,6 +15,7 @@
 #include "server/fitness.h"
 #include "server/founding.h"
 #include "server/gossip.h"
+#include "server/identity.h"
 #include "server/planner_seat.h"
 #include "server/reporter.h"
 #include "server/steward_settings.h"
@@ -52,6 +53,7 @@ class Steward {
   net::Mailroom& mailroom_;
   replica::Host& host_;
   const walk::Directory& directory_;
+  Identity identity_;
   Gossip gossip_;
   Founding founding_;
   Departure departure_;

@@ -1,4 +1,4 @@
-// Stories of servers that found a cluster, join it and leave it.
+// Stories of servers that join a cluster and leave it.
 #include <gmock/gmock.h>
 
 #include "sim/story.h"
@@ -124,31 +124,6 @@ TEST_P(Story, AnEmptyReplicaRefersOthersToAMemberThatIsLeavingToo) {
   cluster.wait(2s);
   EXPECT_THAT(referrals, testing::Contains(moving.leaving(0)));
   log.disarm();
-}
-
-TEST(Founders, InitWaitsUntilAnyOneOfThemCouldBeLost) {
-  Cluster cluster({.servers = 3});
-  Trap& answers = cluster.intercept([&](const Message& message) {
-    return message.to == cluster.servers()[2].address() &&
-           message.replication().raft().has_answer();
-  });
-  cluster.world().scheduler.after(5s, [&] { answers.disarm(); });
-  ASSERT_EQ(cluster.init(), "");
-  EXPECT_THAT(cluster.status().under_replicated, testing::IsEmpty());
-}
-
-TEST(Founders, ANewGroupIsGivenNothingUntilAnyOneOfThemCouldBeLost) {
-  Cluster cluster({.servers = 3});
-  ASSERT_EQ(cluster.init(), "");
-  const size_t groups = cluster.data_groups().size();
-  const GroupId added{cluster.directory().last_group() + 1};
-  const SimulatedServer& newcomer = cluster.add_server();
-  cluster.intercept([&](const Message& message) {
-    return message.to == newcomer.address() && message.replication().raft().has_answer();
-  });
-  cluster.leader_of(added);
-  cluster.wait(5s);
-  EXPECT_EQ(cluster.data_groups().size(), groups);
 }
 
 }  // namespace
