@@ -4,6 +4,7 @@ Packets are written and read in the text form of Protocol Buffers, which protoc 
 """
 
 import ctypes
+import io
 import random
 import re
 import socket
@@ -15,6 +16,8 @@ from harness import PATIENCE_S, ROOT, roamtree
 
 ROLES = ["read-only", "read-write", "operator", "server"]
 GREETING = b"roamtree" + struct.pack("<II", 2, 0)
+# The wire types of Protocol Buffers. The remaining one begins with its size.
+VARINT, FIXED_BYTES = 0, {1: 8, 5: 4}
 XXH3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
 XXH3.argtypes, XXH3.restype = (ctypes.c_char_p, ctypes.c_size_t), ctypes.c_uint64
 
@@ -43,6 +46,25 @@ def frame(packet):
 def field(name, text):
     """The first number of that name."""
     return int(re.search(rf"\b{name}: (\d+)", text)[1])
+
+
+def encoded_field(number, packet):
+    """The first field of that number, with its tag. For when there is no time to run protoc."""
+    stream = io.BytesIO(packet)
+
+    def varint():
+        byte = stream.read(1)[0]
+        return byte if byte < 128 else byte - 128 + 128 * varint()
+
+    while True:
+        start = stream.tell()
+        found, wire_type = divmod(varint(), 8)
+        if wire_type == VARINT:
+            varint()
+        else:
+            stream.read(FIXED_BYTES.get(wire_type) or varint())
+        if found == number:
+            return packet[start:stream.tell()]
 
 
 def tls_context(credentials, side=ssl.PROTOCOL_TLS_CLIENT):

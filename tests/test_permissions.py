@@ -6,10 +6,12 @@ import time
 
 import pytest
 from harness import POLICIES, wait_until
-from hostile import (ROLES, HungUp, Link, Locked, decode, field, frame, protoc, server_id,
-                     tls_context)
+from hostile import (ROLES, HungUp, Link, Locked, decode, encoded_field, field, frame, protoc,
+                     server_id, tls_context)
 
 YEAR_MS = 365 * 24 * 3600 * 1000
+# Of a Packet.
+RECALLS_FIELD = 12
 
 
 def write(key, value, session=None, sequence=1, acknowledged=0, kind="PUT", created_ms=None):
@@ -191,9 +193,7 @@ def test_a_client_cannot_give_up_anothers_lease(new_cluster):
         writer.write(put)
         if holder.socket not in select.select([holder.socket, writer.socket], [], [])[0]:
             return None
-        # After the envelope come the recall's tag and its size.
-        recall = holder.read_packet()[len(envelope):]
-        other.write(frame(envelope + recall[:2 + recall[1]]))
+        other.write(frame(envelope + encoded_field(RECALLS_FIELD, holder.read_packet())))
         reply = writer.read_packet()
         waited_us = (time.monotonic() - asked) * 1e6
         return "status" not in decode(reply) and waited_us < field("lease_us", decode(grant))
