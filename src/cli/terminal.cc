@@ -6,14 +6,12 @@
 #include <cstdio>
 #include <system_error>
 
-#include "base/clock.h"
 #include "cli/failure.h"
 
 namespace roamtree::cli {
 namespace {
 
 constexpr Duration kRedrawPeriod = 200ms;
-constexpr Duration kLogPeriod = 2s;
 constexpr std::string_view kEraseLine = "\r\x1b[K";
 
 Failure output_failure() {
@@ -31,8 +29,10 @@ void flush_output() {
   if (std::fflush(stdout) != 0) throw output_failure();
 }
 
-ProgressLine::ProgressLine()
-    : on_terminal_(isatty(STDERR_FILENO) == 1), shown_at_(std::chrono::steady_clock::now()) {}
+ProgressLine::ProgressLine(Duration log_period)
+    : on_terminal_(isatty(STDERR_FILENO) == 1),
+      period_(on_terminal_ ? kRedrawPeriod : log_period),
+      shown_at_(std::chrono::steady_clock::now()) {}
 
 ProgressLine::~ProgressLine() {
   if (on_terminal_) std::fwrite(kEraseLine.data(), 1, kEraseLine.size(), stderr);
@@ -40,7 +40,7 @@ ProgressLine::~ProgressLine() {
 
 void ProgressLine::show(std::string_view line) {
   const auto now = std::chrono::steady_clock::now();
-  if (now - shown_at_ < (on_terminal_ ? kRedrawPeriod : kLogPeriod)) return;
+  if (now - shown_at_ < period_) return;
   shown_at_ = now;
   fmt::print(stderr, "{}{}{}", on_terminal_ ? kEraseLine : "", line, on_terminal_ ? "" : "\n");
 }

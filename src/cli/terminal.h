@@ -4,6 +4,8 @@
 #include <chrono>
 #include <string_view>
 
+#include "base/clock.h"
+
 namespace roamtree::cli {
 
 // These throw a Failure if the output cannot be written, so that a cut-off dump never looks whole.
@@ -13,17 +15,18 @@ void flush_output();
 // Often enough for the eye, and spares most rows a look at the clock.
 inline constexpr size_t kRowsPerProgress = 1024;
 
-// A line that is rewritten in place on a terminal and gone at the end. Elsewhere it is logged now
-// and then. A quick command shows nothing.
+// A line that is rewritten in place on a terminal and gone at the end. Elsewhere it is logged at
+// most once a `log_period`. A quick command shows nothing.
 class ProgressLine {
  public:
-  ProgressLine();
+  explicit ProgressLine(Duration log_period = 2s);
   ~ProgressLine();
 
   void show(std::string_view line);
 
  private:
   const bool on_terminal_;
+  const Duration period_;
   std::chrono::steady_clock::time_point shown_at_;
 };
 

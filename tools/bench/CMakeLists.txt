@@ -1,6 +1,5 @@
-roamtree_layer(bench USES roamtree_check roamtree_admin)
+roamtree_layer(bench USES roamtree_check roamtree_cli)
 roamtree_program(roamtree-bench bench)
-target_link_libraries(roamtree-bench CLI11::CLI11)
 
 # The drivers for etcd and Redis, if their libraries are here: see [peers] in scripts/packages.txt.
 pkg_check_modules(peer_libraries QUIET IMPORTED_TARGET hiredis libnghttp2)

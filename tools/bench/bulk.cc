@@ -8,8 +8,8 @@
 
 #include "bench/answers.h"
 #include "bench/commands.h"
-#include "bench/progress.h"
 #include "bench/target.h"
+#include "cli/terminal.h"
 
 namespace roamtree::bench {
 namespace {
@@ -117,7 +117,7 @@ void Job::run(std::string_view verb, Stream stream) {
   std::vector<std::future<void>> streams;
   for (uint32_t i = 0; i < settings_.streams; ++i) streams.push_back(start(stream, i));
   {
-    ProgressLine line;
+    cli::ProgressLine line(/*log_period=*/0s);
     Instant next_line = began + 1s;
     uint64_t before = 0;
     for (std::future<void>& running : streams) {

@@ -1,12 +1,12 @@
 // roamtree-bench: loads an index, and measures a cluster. See docs/benchmarking.md.
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
 #include "bench/commands.h"
 #include "bench/target.h"
+#include "cli/flag_values.h"
 
 namespace roamtree::bench {
 namespace {
@@ -25,19 +25,6 @@ Part parse_part(const std::string& text) {
               part.index < part.of && text.find('-') == text.npos,
           "--part takes I/OF with I counted from zero, such as 0/4.");
   return part;
-}
-
-std::vector<int> parse_cpus(const std::vector<std::string>& ranges) {
-  std::vector<int> cpus;
-  for (const std::string& range : ranges) {
-    int first = -1;
-    int last = -1;
-    if (std::sscanf(range.c_str(), "%5d-%5d", &first, &last) == 1) last = first;
-    require(0 <= first && first <= last && last < CPU_SETSIZE,
-            "--cpus takes numbers and ranges, such as 0,2,12-31.");
-    for (int cpu = first; cpu <= last; ++cpu) cpus.push_back(cpu);
-  }
-  return cpus;
 }
 
 Policy policy_named(const std::string& name) {
@@ -121,10 +108,9 @@ void add_run_options(CLI::App& app, Settings& settings) {
       "When all parts begin their warm-up, in seconds since 1970");
   app.add_option("--batch-ms", settings.batch_ms, "A client sends at most this often")
       ->check(CLI::Range(0.0, 10.0));
-  app.add_option_function<std::vector<std::string>>(
-         "--cpus", [&](const auto& ranges) { settings.cpus = parse_cpus(ranges); },
-         "Pin the clients to these, such as 12-31")
-      ->delimiter(',');
+  app.add_option_function<std::string>(
+      "--cpus", [&](const std::string& list) { settings.cpus = cli::parse_cpus("--cpus", list); },
+      "Pin the clients to these, such as 12-31");
   app.add_option("--server-pids", settings.server_pids,
                  "Count these processes' CPU as the servers'")
       ->delimiter(',');
@@ -206,6 +192,6 @@ int main(int argc, char** argv) {
     return roamtree::bench::dispatch(argc, argv);
   } catch (const roamtree::bench::Failure& failure) {
     fmt::print(stderr, "{}\n", failure.what());
-    return static_cast<int>(failure.outcome);
+    return failure.exit_code;
   }
 }

@@ -8,11 +8,11 @@
 #include "bench/capacity.h"
 #include "bench/commands.h"
 #include "bench/crowd.h"
-#include "bench/progress.h"
 #include "bench/server_costs.h"
 #include "bench/summary.h"
 #include "bench/target.h"
 #include "bench/umpire.h"
+#include "cli/terminal.h"
 
 namespace roamtree::bench {
 namespace {
@@ -56,7 +56,7 @@ void require_loaded(const Settings& settings) {
 
 // Returns for how many seconds the stage was measured.
 uint32_t watch(Crowd& crowd, const Stage& stage, const Settings& settings) {
-  ProgressLine line;
+  cli::ProgressLine line(/*log_period=*/0s);
   const auto total = [&](auto field) { return crowd.live_total(field); };
   const uint64_t earlier_errors = total(&LiveCounts::errors);
   Umpire umpire(stage.seconds, crowd.live());

@@ -2,20 +2,16 @@
 #pragma once
 
 #include <optional>
-#include <stdexcept>
 #include <string>
 #include <vector>
 
 #include "bench/workload.h"
+#include "cli/failure.h"
 #include "roamtree/client.h"
 
 namespace roamtree::bench {
 
-// Ends a command with one sentence, and the outcome as its exit code.
-struct Failure : std::runtime_error {
-  Failure(Outcome why, const std::string& sentence) : std::runtime_error(sentence), outcome(why) {}
-  Outcome outcome;
-};
+using cli::Failure;
 
 // One of several equal shares of a job, numbered from zero.
 struct Part {
