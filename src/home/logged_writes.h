@@ -1,8 +1,8 @@
 // The writes that a home has logged and not yet applied: in the log's order, and by request.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include <algorithm>
 #include <deque>
@@ -39,9 +39,11 @@ class LoggedWrites {
   // `wall` is the time at which it was logged, which only a load needs.
   void add(Entry entry, WallTime wall) {
     for_each_hold(entry, wall, [&](std::string_view key, Duration least_life) {
-      Holds& holds = holds_[std::string(key)];
+      KeyHolds& of_key = *holds_.try_emplace(std::string(key)).first;
+      Holds& holds = of_key.second;
       holds.count++;
       holds.first_end = std::min(holds.first_end, entry.at + least_life);
+      holds_in_order_.push_back({entry.index, &of_key});
     });
     entries_.push_back(std::move(entry));
     requests_.insert(request_of(entries_.back().continuation));
@@ -52,12 +54,7 @@ class LoggedWrites {
   void take(replica::LogIndex index, Use use) {
     if (entries_.empty() || entries_.front().index != index) return;
     requests_.erase(request_of(entries_.front().continuation));
-    if (!holds_.empty()) {
-      for_each_hold(entries_.front(), {}, [&](std::string_view key, Duration) {
-        const auto holds = holds_.find(std::string(key));
-        if (--holds->second.count == 0) holds_.erase(holds);
-      });
-    }
+    forget_holds_at(index);
     use(entries_.front());
     entries_.pop_front();
   }
@@ -71,6 +68,19 @@ class LoggedWrites {
     size_t count = 0;
     Instant first_end = kNever;
   };
+  using KeyHolds = std::pair<const std::string, Holds>;
+  struct Hold {
+    replica::LogIndex index;
+    KeyHolds* of_key;
+  };
+
+  void forget_holds_at(replica::LogIndex index) {
+    while (!holds_in_order_.empty() && holds_in_order_.front().index == index) {
+      auto& [key, holds] = *holds_in_order_.front().of_key;
+      holds_in_order_.pop_front();
+      if (--holds.count == 0) holds_.erase(key);
+    }
+  }
 
   // A life counts from the start of the millisecond in which it was logged.
   template <typename Use>
@@ -98,7 +108,9 @@ class LoggedWrites {
 
   std::deque<Entry> entries_;
   absl::flat_hash_set<Request> requests_;
-  absl::flat_hash_map<std::string, Holds> holds_;
+  absl::node_hash_map<std::string, Holds> holds_;
+  // These point into `holds_`, whose elements never move.
+  std::deque<Hold> holds_in_order_;
 };
 
 }  // namespace roamtree::home
