@@ -7,12 +7,12 @@
 #include <charconv>
 
 #include "base/check.h"
+#include "base/uuid.h"
 #include "net/system_clock.h"
 
 namespace roamtree {
 namespace {
 
-constexpr size_t kTimeBytes = 6;
 constexpr size_t kVersionByte = 6;
 constexpr size_t kVariantByte = 8;
 constexpr uint8_t kVersion = 0x70;
@@ -25,8 +25,7 @@ bool follows_hyphen(size_t byte) { return byte == 4 || byte == 6 || byte == 8 ||
 
 // Makes a UUID of random bytes.
 RequestId stamped(RequestId id, WallTime created) {
-  const uint64_t ms = to_unix_ms(created);
-  for (size_t i = 0; i < kTimeBytes; i++) id.bytes[i] = ms >> (8 * (kTimeBytes - 1 - i));
+  set_uuid_time_ms(id.bytes, to_unix_ms(created));
   id.bytes[kVersionByte] = (id.bytes[kVersionByte] & ~kVersionMask) | kVersion;
   id.bytes[kVariantByte] = (id.bytes[kVariantByte] & ~kVariantMask) | kVariant;
   return id;
@@ -40,11 +39,7 @@ RequestId client::make_request_id(WallTime created, Random& random) {
   return stamped(id, created);
 }
 
-WallTime client::created_at(const RequestId& id) {
-  uint64_t ms = 0;
-  for (size_t i = 0; i < kTimeBytes; i++) ms = ms << 8 | id.bytes[i];
-  return from_unix_ms(ms);
-}
+WallTime client::created_at(const RequestId& id) { return from_unix_ms(uuid_time_ms(id.bytes)); }
 
 RequestId RequestId::generate() {
   RequestId id;

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/era.h"
 #include "base/probes.h"
+#include "base/uuid.h"
 #include "home/ledger.h"
 #include "home/perform.h"
 #include "home/slice.h"
@@ -24,8 +25,7 @@ constexpr size_t kMostSessionBytesInSlice = 4 << 20;
 constexpr uint64_t kForgottenVersions = uint64_t{1} << 40;
 
 uint64_t created_ms(const pb::Write& write) {
-  return write.has_session_id() ? write.session_id().created_ms()
-                                : ledger::created_ms(write.caller_id());
+  return write.has_session_id() ? write.session_id().created_ms() : uuid_time_ms(write.caller_id());
 }
 
 void rule(Ruling& ruling, pb::WriteResult result) {

@@ -7,7 +7,6 @@
 namespace roamtree::home::ledger {
 namespace {
 
-constexpr size_t kTimeBytes = 6;
 constexpr size_t kFingerprintBytes = sizeof(uint64_t);
 
 // A zero byte becomes 0 1, so that 0 0 can end the key and the order of keys is kept.
@@ -34,12 +33,6 @@ std::string fingerprint(const pb::Write& write) {
 }
 
 }  // namespace
-
-uint64_t created_ms(std::string_view caller_id) {
-  uint64_t time = 0;
-  for (const unsigned char byte : caller_id.substr(0, kTimeBytes)) time = time << 8 | byte;
-  return time;
-}
 
 std::string row_key(std::string_view key, std::string_view caller_id) {
   return escaped(key).append(2, '\0').append(caller_id);

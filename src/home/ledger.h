@@ -14,9 +14,6 @@
 
 namespace roamtree::home::ledger {
 
-// The time in a UUIDv7.
-uint64_t created_ms(std::string_view caller_id);
-
 std::string row_key(std::string_view key, std::string_view caller_id);
 // The key whose write a ledger row records.
 std::string written_key(std::string_view row_key);

@@ -45,8 +45,7 @@ uint64_t Seat::majority_time_ms() {
   const Instant now = context.clock.now();
   if (now < time_expires_) return time_ms_;
   const auto times = read_clocks(Err::kEarly);
-  const size_t majority = replica.members().size() / 2 + 1;
-  time_ms_ = times.size() < majority ? 0 : times[times.size() - majority];
+  time_ms_ = times.size() < majority() ? 0 : times[times.size() - majority()];
   time_expires_ = now + kTimeLife;
   return time_ms_;
 }
@@ -66,7 +65,7 @@ bool Seat::knows_the_time() const {
   const size_t heard = std::ranges::count_if(replica.members(), [&](PeerId member) {
     return member == mailroom.self() || mailroom.silence_of(member) < kUsualSilence;
   });
-  return heard > replica.members().size() / 2;
+  return heard >= majority();
 }
 
 // How far another's clock has got since its last packet is reckoned by this server's monotonic one,

@@ -50,6 +50,7 @@ class Seat {
  private:
   enum class Err { kEarly, kLate };
 
+  size_t majority() const { return replica.members().size() / 2 + 1; }
   // Of the members that have been heard lately, in order.
   absl::InlinedVector<uint64_t, 4> read_clocks(Err side) const;
 
