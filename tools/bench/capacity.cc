@@ -43,7 +43,11 @@ std::optional<std::string> why_late(const Tally& tally, size_t category, double 
 
 std::optional<std::string> why_not_served(const Tally& tally, double p99_limit_ms) {
   if (tally.wrong_answers > 0) return fmt::format("{} wrong answers", tally.wrong_answers);
-  if (const uint64_t errors = tally.total(&Tick::errors)) return fmt::format("{} errors", errors);
+  if (const uint64_t errors = tally.total(&Tick::errors)) {
+    // A search keeps nothing else of the steps that it has left behind.
+    return fmt::format("{} errors{}", errors,
+                       tally.examples.empty() ? "" : " (" + tally.examples.front() + ")");
+  }
   if (tally.total(&Tick::served) == 0) return "nothing was answered";
   for (size_t category = 0; category < kCategoryNames.size(); ++category) {
     if (auto why = why_late(tally, category, p99_limit_ms)) return why;
