@@ -51,23 +51,34 @@ void Balancer::give_slice() {
   const Holdings& holdings = seat_.group.holdings();
   const std::string from = std::exchange(order_.resume_at, std::nullopt).value_or("");
   const Holding* holding = from.empty() ? nullptr : holdings.find(Position{from});
-  if (holding == nullptr || holding->branch.range.low != from) {
+  if (holding == nullptr || holding->branch.range.low != from || is_near_tail(*holding)) {
     holding = nullptr;
     for (const auto& [low, other] : holdings.all()) {
-      if (mover_.is_leaving(Position{low})) continue;
+      if (mover_.is_leaving(Position{low}) || is_near_tail(other)) continue;
       if (holding == nullptr || other.branch.summary.pages > holding->branch.summary.pages) {
         holding = &other;
       }
     }
   }
   if (holding == nullptr) return;
-  const std::string& low = holding->branch.range.low;
+  const std::optional<KeyRange> slice = first_slice_of(*holding);
+  if (slice && mover_.begin(*slice, order_.target)) RT_REACHED("balance: an order was followed");
+}
+
+// Nothing if a node is missing.
+std::optional<KeyRange> Balancer::first_slice_of(const Holding& holding) const {
+  const std::string& low = holding.branch.range.low;
   const uint64_t pages = std::min(order_.pages_left, seat_.context.settings.slice_pages);
   const auto high =
-      tree::key_pages_away(seat_.replica.nodes(), holding->branch, Position{low}, pages);
-  if (high && mover_.begin({low, *high}, order_.target)) {
-    RT_REACHED("balance: an order was followed");
-  }
+      tree::key_pages_away(seat_.replica.nodes(), holding.branch, Position{low}, pages);
+  return high ? std::optional(KeyRange{low, *high}) : std::nullopt;
+}
+
+// Slices are given faster than rows are appended, so they would catch up with a tail.
+bool Balancer::is_near_tail(const Holding& holding) const {
+  if (!seat_.heat.has_tail_in(holding.branch.range)) return false;
+  const std::optional<KeyRange> slice = first_slice_of(holding);
+  return slice && seat_.heat.has_tail_in(*slice);
 }
 
 // A branch that has had no reason to stand alone at two looks running joins the one to its left.

@@ -27,6 +27,8 @@ class Balancer {
 
   Instant follow_orders(Instant now);
   void give_slice();
+  std::optional<KeyRange> first_slice_of(const Holding& holding) const;
+  bool is_near_tail(const Holding& holding) const;
   void give_back_strays();
   float work_per_s_within(const KeyRange& range) const;
   bool is_stray(const Holding& holding) const;

@@ -31,6 +31,7 @@ void Heat::end_round() {
   std::ranges::sort(gathering_.keys);
   stride_ = 1 + static_cast<uint32_t>(gathering_.work / kSamplesPerRound);
   before_last_ = std::exchange(last_, std::exchange(gathering_, {}));
+  tail_.follow(before_last_.keys, last_.keys);
 }
 
 std::optional<HotSpot> Heat::hottest(float most, const Cuts& cuts) const {
@@ -58,6 +59,7 @@ std::vector<HotSpot> Heat::hot_spots(float least, float most, const Cuts& cuts) 
 
 // The key's leaf, and as many after it as can be moved with it and keep the work within `most`.
 std::optional<HotSpot> Heat::spot_from(const std::string& key, float most, const Cuts& cuts) const {
+  if (tail_.contains(key)) return std::nullopt;
   std::optional<KeyRange> range = cuts.reach(key);
   if (!range) return std::nullopt;
   const std::vector<std::string>& keys = last_.keys;
@@ -68,6 +70,7 @@ std::optional<HotSpot> Heat::spot_from(const std::string& key, float most, const
       range->high = high;
     }
   }
+  if (has_tail_in(*range)) return std::nullopt;
   // A surge may have begun in the middle of the earlier round.
   const float work =
       std::min(last_.work_within(*range), kMostGrowth * before_last_.work_within(*range));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/keys.h"
+#include "home/tail.h"
 
 namespace roamtree::home {
 
@@ -44,8 +45,10 @@ class Heat {
   bool is_steady() const { return last_.work <= kMostGrowth * before_last_.work; }
   float work_within(const KeyRange& range) const { return last_.work_within(range); }
 
-  // A hot spot must have been hot for two rounds, which keys that are only being appended never
-  // are. The one with the most work, up to `most`.
+  bool has_tail_in(const KeyRange& range) const { return tail_.overlaps(range); }
+
+  // A hot spot has been hot for two rounds, and is no part of a tail. The one with the most work,
+  // up to `most`.
   std::optional<HotSpot> hottest(float most, const Cuts& cuts) const;
   // All those with `least`, the hottest first. None has over `most`, unless it is a single leaf.
   std::vector<HotSpot> hot_spots(float least, float most, const Cuts& cuts) const;
@@ -67,6 +70,7 @@ class Heat {
   Round gathering_;
   Round last_;
   Round before_last_;
+  Tail tail_;
   // One key is sampled for this much work.
   uint32_t stride_ = 1;
   uint32_t credit_ = 0;

@@ -61,6 +61,35 @@ TEST_F(HeatTest, KeysThatAreBeingAppendedAreNeverHotTwice) {
   EXPECT_FALSE(hottest(5000));
 }
 
+TEST_F(HeatTest, ATailIsLeftAloneThoughItsRoundsOverlap) {
+  uint64_t edge = 3'000'000;
+  for (int round = 0; round < 30; round++) {
+    // Among other traffic, and up to two rounds late.
+    run_round([&] {
+      if (random_.chance(0.3)) return 800'000 + random_.below(500);
+      return edge++ / 10 - random_.below(1400);
+    });
+    if (round < 3) continue;
+    const std::vector<HotSpot> spots = heat_.hot_spots(/*least=*/150, /*most=*/5000, *this);
+    ASSERT_EQ(spots.size(), 1) << round;
+    EXPECT_EQ(spots[0].range.low, key_of(800'000));
+  }
+  EXPECT_TRUE(heat_.has_tail_in({key_of(edge / 10 - 10'000), key_of(edge / 10 - 9'000)}));
+  EXPECT_FALSE(heat_.has_tail_in({"", key_of(edge / 10 - 17'000)}));
+
+  // Once it has stopped, it is a hot range like any other.
+  for (int round = 0; round < 20; round++)
+    run_round([&] { return edge / 10 - random_.below(1400); });
+  EXPECT_FALSE(heat_.has_tail_in({}));
+}
+
+TEST_F(HeatTest, RangesThatTurnHotInTurnAreNoTail) {
+  for (int round = 0; round < 200; round++) {
+    run_round([&] { return round / 2 * 5000 + random_.below(4000); });
+    ASSERT_FALSE(heat_.has_tail_in({})) << round;
+  }
+}
+
 TEST_F(HeatTest, OneHotKeyCannotBeDivided) {
   for (int round = 0; round < 3; round++) run_round([] { return 123'456; });
   EXPECT_FALSE(hottest(5000));
