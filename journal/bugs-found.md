@@ -472,6 +472,12 @@ The same check, repeated on that fix.
 - **Found by a write 2 to 4 ms after its end.** It had come in a load that was still in the log. That limit had been documented, and is now gone.
   (`NorOneThatFollowsALoad...`)
 
+## An old membership was revived
+
+- **Symptom:** seed 50040931 lost committed entries, and a slice's keys with them.
+- **Cause:** an empty replica did not refer the others to a member that was leaving, and had the only good log.
+- **Fix:** [it does now](old-disks.md#the-same-hole-once-more) (da069b4), at the price of a wait. (`Leaver.*`)
+
 ## An interrupted `init` founded two clusters
 
 - **Symptom:** in seed 50047784 the founder came back from a power cut, found the others in another cluster, and stopped.

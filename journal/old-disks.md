@@ -86,7 +86,16 @@ replica. D was then drained, so the directory named C again, with D as leaving. 
 empty, and the three revived it.
 
 C's referrals should have stopped that, but they were the *wanted* members alone. A member that is leaving may hold the only good log, so they now include it
-(`AnEmptyReplicaRefersOthersToAMemberThatIsLeavingToo`). The price is that, with no leader, an empty replica also waits for a leaver that is dead.
+(`AnEmptyReplicaRefersOthersToAMemberThatIsLeavingToo`). `Leaver.AnOldDiskALaggard...` tells the whole story: with the fix taken out, a read
+returns the value from before an acknowledged write, and goes on doing so once D is back.
+
+**The price** is that, with no leader, an empty replica also waits for a leaver that is dead, and so does a restarted member that it refers there.
+Only a leader's report takes the leaver off the list, so that does not end by itself (`Leaver.OneThatIsDead...`). It takes a death and a lost disk
+together, and a restart besides. Writing the story showed that `status` misled twice: it said to check the network, and to vouch for the empty disk.
+Now it names the leaver, and the servers on which `--trust-disk` counts.
+
+The wait stays. In that story the logs show that the leaver was removed, so it is tempting to skip it. But those logs may be old, and the server may have been
+added again since, and be leaving a second time with the only good log. That is the first story, and from inside the two look the same.
 
 ## Limits
 

@@ -23,6 +23,37 @@ std::string groups_in_words(const std::vector<GroupId>& groups) {
   return (groups.size() == 1 ? "group " : "groups ") + in_words(numbers);
 }
 
+using Addresses = std::vector<std::string>;
+
+// A replica that does not vote yet.
+struct Wait {
+  std::string server;
+  // Those that it must hear from, and that are down.
+  Addresses down;
+  bool refilling = false;
+
+  auto operator<=>(const Wait&) const = default;
+};
+
+std::string in_words(const Wait& wait, const std::vector<GroupId>& groups) {
+  if (wait.down.empty()) {
+    return fmt::format("{} is catching up in {}, and does not vote there yet.", wait.server,
+                       groups_in_words(groups));
+  }
+  const std::string way_out =
+      wait.refilling
+          ? fmt::format("--trust-disk does not help on {}, whose copy is empty or incomplete.",
+                        wait.server)
+          : fmt::format(
+                "If that cannot be done, and you are sure that the disk of {0} is the one "
+                "it last ran with, restart {0} with --trust-disk.",
+                wait.server);
+  return fmt::format(
+      "{0} has restarted, and waits for {2} before it votes in {1}: its disk might be an old copy, "
+      "and lack writes that only {2} can give back. Start {2}. {3}",
+      wait.server, groups_in_words(groups), in_words(wait.down), way_out);
+}
+
 class Summary {
  public:
   Summary(const pb::Directory& directory, const std::map<PeerId, pb::ServerStatus>& answers);
@@ -30,7 +61,6 @@ class Summary {
 
  private:
   using Replicas = std::map<PeerId, const pb::ReplicaReport*>;
-  using Addresses = std::vector<std::string>;
 
   void add_server(const pb::Directory::Server& listed, const pb::ServerStatus* answer);
   void add_group(const pb::Directory::Group& listed);
@@ -43,11 +73,12 @@ class Summary {
   ClusterStatus status_;
   std::map<PeerId, size_t> places_;
   std::map<GroupId, Replicas> replicas_;
-  // By the server that has restarted, and those that it waits for and are down.
-  std::map<std::pair<std::string, Addresses>, std::vector<GroupId>> recovering_;
+  std::map<Wait, std::vector<GroupId>> recovering_;
   // By the members that are down.
   std::map<Addresses, std::vector<GroupId>> leaderless_;
   std::map<Addresses, std::vector<GroupId>> unfounded_;
+  // No leader, though the members are up: by the leavers that are down, and waited for.
+  std::map<Addresses, std::vector<GroupId>> held_up_;
   std::vector<GroupId> changing_;
 };
 
@@ -154,11 +185,20 @@ void Summary::find_waits(const pb::Directory::Group& listed, bool led) {
   };
   if (!listed.leaving().empty()) changing_.push_back(id);
   if (!listed.founded()) return unfounded_[those_down(listed.members())].push_back(id);
-  if (!led) leaderless_[those_down(listed.members())].push_back(id);
+  std::set<uint64_t> awaited_leavers;
   for (const auto& [server, replica] : replicas_[id]) {
     if (!replica->recovering()) continue;
-    recovering_[{address_of(raw(server)), those_down(replica->waiting_for())}].push_back(id);
+    const Addresses down = those_down(replica->waiting_for());
+    recovering_[{address_of(raw(server)), down, !down.empty() && replica->refilling()}].push_back(
+        id);
+    for (const uint64_t awaited : replica->waiting_for()) {
+      if (std::ranges::count(listed.leaving(), awaited) != 0) awaited_leavers.insert(awaited);
+    }
   }
+  if (led) return;
+  const Addresses members = those_down(listed.members());
+  const Addresses leavers = those_down(awaited_leavers);
+  (members.empty() && !leavers.empty() ? held_up_[leavers] : leaderless_[members]).push_back(id);
 }
 
 void Summary::write_notes() {
@@ -178,16 +218,13 @@ void Summary::write_notes() {
                "`roamtree rescue --help`.",
          groups_in_words(groups), in_words(down));
   }
-  for (const auto& [wait, groups] : recovering_) {
-    const auto& [server, down] = wait;
-    note(down.empty()
-             ? "{0} is catching up in {1}, and does not vote there yet."
-             : "{0} has restarted, and waits for {2} before it votes in {1}: its disk might "
-               "be an old copy, and lack writes that only {2} can give back. Start {2}. "
-               "If that cannot be done, and you are sure that the disk of {0} is the one "
-               "it last ran with, restart {0} with --trust-disk.",
-         server, groups_in_words(groups), in_words(down));
+  for (const auto& [down, groups] : held_up_) {
+    note(
+        "No leader, so no reads or writes, in {}. The members are up, but wait for {}, which was "
+        "leaving and may have writes that they lack.",
+        groups_in_words(groups), in_words(down));
   }
+  for (const auto& [wait, groups] : recovering_) note("{}", in_words(wait, groups));
   if (std::ranges::any_of(status_.groups, &ClusterStatus::Group::frozen)) {
     note("A rescue is not finished. Unless `roamtree rescue` is still running, run it again.");
   }

@@ -135,6 +135,8 @@ class Raft {
   const Membership& membership() const { return state_.log.membership(); }
   // Those whose silence keeps this replica recovering. Empty if it only has to catch up.
   std::vector<PeerId> waiting_for() const;
+  // Whether `trust_disk` would count for this replica: see HardState::established.
+  bool is_established() const { return state_.is_established(); }
 
  private:
   struct Recovering {

@@ -53,6 +53,7 @@ Status Replica::status() const {
           .applied = applied_,
           .members = raft_.members(context_.clock.now()),
           .waiting_for = raft_.waiting_for(),
+          .established = raft_.is_established(),
           .stored_bytes = stored_bytes_};
 }
 

@@ -38,6 +38,8 @@ struct Status {
   std::vector<raft::MemberStatus> members;
   // On a recovering replica: those whose silence keeps it so.
   std::vector<PeerId> waiting_for;
+  // It has caught up once, and is not known to have lost anything since.
+  bool established = false;
   // As of the last checkpoint.
   uint64_t stored_bytes = 0;
 };
