@@ -27,7 +27,7 @@ TEST(Caretaker, VouchesForNobodyInAGroupThatLostAMemberBeforeItWasFounded) {
   Trap& founding = cluster.intercept(
       [&](const Message& message) { return message.replication().group() > last_founded; });
   const SimulatedServer& newcomer = cluster.add_server();
-  ASSERT_TRUE(cluster.wait_until([&] { return founding.caught() > 0; }));
+  ASSERT_TRUE(cluster.wait_for(founding));
 
   const auto members = cluster.directory().groups().rbegin()->members();
   SimulatedServer& lost =

@@ -26,11 +26,6 @@ std::string problem_in(const admin::AdminResult& result) {
 
 }  // namespace
 
-bool names(const pb::Directory::Group& group, PeerId server) {
-  return std::ranges::count(group.members(), raw(server)) != 0 ||
-         std::ranges::count(group.leaving(), raw(server)) != 0;
-}
-
 Cluster::Cluster(ClusterSettings settings)
     : settings_(std::move(settings)),
       world_(settings_.seed),
@@ -139,6 +134,13 @@ const pb::Directory& Cluster::directory() {
     if (held.version() > directory_.version()) directory_ = held;
   }
   return directory_;
+}
+
+const pb::Directory::Group& Cluster::listing_of(GroupId group) {
+  const auto& groups = directory().groups();
+  const auto found = std::ranges::find(groups, raw(group), &pb::Directory::Group::id);
+  RT_CHECK(found != groups.end());
+  return *found;
 }
 
 std::vector<GroupId> Cluster::data_groups() {

@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "check/history.h"
+#include "placement/layout.h"
 #include "sim/interceptor.h"
 #include "sim/simulated_admin.h"
 #include "sim/simulated_client.h"
@@ -38,8 +39,7 @@ struct ClusterSettings {
   client::EngineSettings client;
 };
 
-// Whether the server is one of the group's members, or is still leaving it.
-bool names(const pb::Directory::Group& group, PeerId server);
+using placement::names;
 
 class Cluster {
  public:
@@ -51,6 +51,12 @@ class Cluster {
   void wait(Duration length) { world_.scheduler.run_for(length); }
   bool wait_until(absl::FunctionRef<bool()> done, Duration limit = 30s) {
     return world_.scheduler.run_until(done, limit);
+  }
+  bool wait_for(const Trap& trap) {
+    return wait_until([&] { return trap.caught() > 0; });
+  }
+  bool wait_for(const std::optional<Result>& result) {
+    return wait_until([&] { return result.has_value(); });
   }
 
   // The machines.
@@ -83,6 +89,8 @@ class Cluster {
   // The tree.
   // The newest that any server has held when this was called.
   const pb::Directory& directory();
+  // The group's entry in it, which lasts until time passes.
+  const pb::Directory::Group& listing_of(GroupId group);
   // Those that can hold records.
   std::vector<GroupId> data_groups();
   // Both wait until there is one.

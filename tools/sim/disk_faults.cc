@@ -108,8 +108,7 @@ bool forget_on_half_a_majority(Nemesis& nemesis) {
   SimulatedServer* c = nemesis.running_server();
   if (nemesis.casualty() != nullptr || a == b || b == c || c == a) return false;
   const Duration length = 2 * nemesis.model.raft().election_max + nemesis.draw_length() / 4;
-  nemesis.cut_for(length, {&c->host()}, nemesis.hosts_but({&c->host()}));
-  nemesis.cut_for(length, nemesis.hosts_but({&c->host()}), {&c->host()});
+  nemesis.isolate_for(length, {&c->host()});
   nemesis.after(length, [&nemesis, a, b, backup = b->drive] {
     if (nemesis.stopped() || !a->running() || !b->running() || !nemesis.claim_casualty(*b)) return;
     nemesis.crash(*a);

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "sim/cluster.h"
+#include "sim/testing.h"
 #include "tree/rows.h"
 
 namespace roamtree::sim {
@@ -12,8 +12,7 @@ namespace {
 class Excess : public testing::Test {
  protected:
   void SetUp() override {
-    ASSERT_EQ(cluster.init(), "");
-    ASSERT_EQ(cluster.wait_until_healthy(), "");
+    found(cluster);
     ASSERT_TRUE(alice.put("seat", large).ok());
   }
 
@@ -81,16 +80,14 @@ TEST_P(SlowHome, DoesNotLogEveryRetryOfTheWritesThatItIsBehindWith) {
   const uint64_t before = applied();
 
   // The home's entries commit late, though its clients reach it at once.
-  Trap& replication = cluster.intercept(
-      [](const Message& message) { return !message.packet.replication().empty(); });
-  bool done = false;
+  Trap& replication = cluster.intercept(is_replication);
   check::Call put{.kind = check::Kind::kPut, .key = "seat", .value = "alice"};
   if (GetParam()) put.request_id = cluster.new_request_id().to_string();
-  alice.begin(put, [&](const check::Call& call) { done = call.result.ok(); });
+  const auto& result = alice.begin(put);
   cluster.wait(150ms);
-  replication.disarm();
   replication.release();
-  ASSERT_TRUE(cluster.wait_until([&] { return done; }));
+  ASSERT_TRUE(cluster.wait_for(result));
+  ASSERT_TRUE(result->ok());
   cluster.wait(1s);
   EXPECT_LE(applied() - before, 2);
 }

@@ -9,28 +9,21 @@ namespace {
 
 constexpr Duration kYear = 24h * 365;
 
-bool is_recall(const Message& message) { return message.packet.recalls_size() > 0; }
 bool carries_entries(const Message& message) {
   return !message.replication().raft().append().entries().packed().empty();
 }
 
-// Leases are granted to whoever has read a leaf once, and a backlog lasts long enough to be met.
-ClusterSettings generous() {
-  ClusterSettings settings;
-  settings.server.home.node_bytes = 200;
-  settings.server.home.advice_reads_per_s = 0;
-  settings.server.home.advice_reads_per_write = 0;
+// A backlog lasts long enough to be met.
+ClusterSettings with_slow_erasures() {
+  ClusterSettings settings = generous_with_leases();
   settings.server.home.expiry.time_per_leaf = 5ms;
-  settings.client.walker.thresholds = {
-      .reads_per_s = 0.01, .reads_per_patch = 0, .reads_per_recall = 0};
   return settings;
 }
 
 class ExpiryStory : public testing::Test {
  protected:
   void SetUp() override {
-    ASSERT_EQ(cluster.init(), "");
-    ASSERT_EQ(cluster.wait_until_healthy(), "");
+    found(cluster);
     cluster.wait(1s);
     home = &cluster.home_of("seat");
   }
@@ -83,18 +76,17 @@ class ExpiryStory : public testing::Test {
     for (const size_t number : {0, 1}) cluster.set_wall_error(follower(number).host(), -200ms);
     for (SimulatedClient* client : {&alice, &bob}) ASSERT_TRUE(client->put("other", "v").ok());
     Trap& entries = cluster.intercept(carries_entries);
-    bob.begin(short_hold(cluster.right_time()), [](const check::Call&) {});
+    bob.begin(short_hold(cluster.right_time()));
     cluster.wait(50ms);
-    std::optional<Outcome> outcome;
-    alice.begin({.kind = check::Kind::kInsert, .key = "seat", .value = "alice"},
-                [&](const check::Call& call) { outcome = call.result.outcome; });
+    const auto& insert =
+        alice.begin({.kind = check::Kind::kInsert, .key = "seat", .value = "alice"});
     cluster.wait(20ms);
     entries.release();
-    ASSERT_TRUE(cluster.wait_until([&] { return outcome.has_value(); }));
-    EXPECT_EQ(outcome, Outcome::kDone);
+    ASSERT_TRUE(cluster.wait_for(insert));
+    EXPECT_EQ(insert->outcome, Outcome::kDone);
   }
 
-  Cluster cluster{generous()};
+  Cluster cluster{with_slow_erasures()};
   SimulatedClient& alice = cluster.add_client();
   SimulatedClient& bob = cluster.add_client(Policy::kShip);
   SimulatedServer* home = nullptr;
@@ -285,10 +277,9 @@ TEST_F(ExpiryStory, AHomesFastClockDoesNotMakeReadsWaitForWhatHasOnlyJustExpired
   cluster.set_wall_error(home->host(), 1s);
   Trap& erasure = cluster.intercept(carries_entries);
   cluster.wait(end - cluster.right_time() + 12ms);
-  bool answered = false;
-  bob.begin({.kind = check::Kind::kScan}, [&](const check::Call&) { answered = true; });
+  const auto& scan = bob.begin({.kind = check::Kind::kScan});
   cluster.wait(10ms);
-  EXPECT_TRUE(answered);
+  EXPECT_TRUE(scan.has_value());
   erasure.release();
   cluster.set_wall_error(home->host(), 0s);
 }
@@ -318,7 +309,7 @@ TEST_F(ExpiryStory, NoLeaseIsGrantedOverAnErasure) {
   hold(10s);
   Trap& erasure = cluster.intercept(carries_entries);
   for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 10s);
-  ASSERT_TRUE(cluster.wait_until([&] { return erasure.caught() > 0; }));
+  ASSERT_TRUE(cluster.wait_for(erasure));
   for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 0s);
   cluster.wait(80ms);
   EXPECT_FALSE(alice_gets_a_lease());
@@ -329,8 +320,7 @@ TEST_F(ExpiryStory, NoLeaseIsGrantedOverAnErasure) {
 
 TEST_F(ExpiryStory, AHoldThatEndsInTheMiddleOfAMoveIsErasedWhereItArrives) {
   hold(200ms);
-  const std::vector<GroupId> groups = cluster.data_groups();
-  const GroupId target = groups[groups[0] == cluster.owner_of("seat") ? 1 : 0];
+  const GroupId target = group_other_than({cluster.owner_of("seat")}, cluster);
   Trap& offers = cluster.intercept(is_offer);
   ASSERT_TRUE(cluster.begin_move({"s", "t"}, target));
   cluster.wait(1s);

@@ -3,36 +3,28 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "sim/cluster.h"
+#include "sim/testing.h"
 
 namespace roamtree::sim {
 namespace {
 
-bool is_recall(const Message& message) { return message.packet.recalls_size() > 0; }
-bool is_replication(const Message& message) { return message.packet.replication_size() > 0; }
 bool is_grant(const Message& message) {
   const pb::Findings& findings = message.reply().findings();
   return findings.leaves_size() > 0 && findings.leaves(0).lease_us() > 0;
 }
 
-// Leases are as long as the home's own allows, and are granted to whoever has read a leaf once.
-ClusterSettings generous() {
-  ClusterSettings settings;
-  settings.server.home.node_bytes = 200;
-  settings.server.home.advice_reads_per_s = 0;
-  settings.server.home.advice_reads_per_write = 0;
+// Leases are as long as the home's own allows.
+ClusterSettings with_long_leases() {
+  ClusterSettings settings = generous_with_leases();
   settings.server.home.leases.length = 1h;
   settings.client.patience = 2s;
-  settings.client.walker.thresholds = {
-      .reads_per_s = 0.01, .reads_per_patch = 0, .reads_per_recall = 0};
   return settings;
 }
 
 class LeaseStory : public testing::Test {
  protected:
   void SetUp() override {
-    ASSERT_EQ(cluster.init(), "");
-    ASSERT_EQ(cluster.wait_until_healthy(), "");
+    found(cluster);
     std::vector<Row> rows = {{"seat", "old"}};
     for (int i = 0; i < 30; i++) rows.push_back({fmt::format("aisle {}", i), "in another leaf"});
     ASSERT_TRUE(bob.load(rows).ok());
@@ -62,40 +54,23 @@ class LeaseStory : public testing::Test {
     EXPECT_EQ(alice.get("seat").value, "new");
   }
 
-  void begin(SimulatedClient& client, check::Call call) {
-    in_flight++;
-    client.begin(std::move(call), [this](const check::Call&) { in_flight--; });
-  }
-  bool all_return() {
-    return cluster.wait_until([&] { return in_flight == 0; });
-  }
-  bool springs(const Trap& trap) {
-    return cluster.wait_until([&] { return trap.caught() > 0; });
-  }
-
   // While `write` is in the home's log, Alice asks for a lease.
   void ask_over(check::Call write) {
     Trap& replication = cluster.intercept(is_replication);
-    begin(bob, std::move(write));
+    const auto& written = bob.begin(std::move(write));
     cluster.wait(20ms);
     EXPECT_FALSE(alice_gets_a_lease());
     replication.release();
-    ASSERT_TRUE(all_return());
+    ASSERT_TRUE(cluster.wait_for(written));
     EXPECT_EQ(alice.get("seat").value, "new");
   }
 
-  GroupId another_group() {
-    const std::vector<GroupId> groups = cluster.data_groups();
-    return groups[groups[0] == source ? 1 : 0];
-  }
-
-  Cluster cluster{generous()};
+  Cluster cluster{with_long_leases()};
   // She reads from a copy whenever she may.
   SimulatedClient& alice = cluster.add_client(Policy::kStatic);
   SimulatedClient& bob = cluster.add_client(Policy::kRoute);
   SimulatedServer* home = nullptr;
   GroupId source{};
-  int in_flight = 0;
 };
 
 TEST_F(LeaseStory, AWriteWaitsOnlyUntilTheHolderLetsGo) {
@@ -138,21 +113,21 @@ TEST_F(LeaseStory, ALeaseEndsBeforeTheNextHomeBegins) {
 TEST_F(LeaseStory, AGrantThatWasLongOnItsWayHasRunOut) {
   Trap& grant = cluster.intercept(is_grant);
   cluster.intercept(is_recall);
-  begin(alice, {.kind = check::Kind::kGet, .key = "seat"});
-  ASSERT_TRUE(springs(grant));
+  const auto& read = alice.begin({.kind = check::Kind::kGet, .key = "seat"});
+  ASSERT_TRUE(cluster.wait_for(grant));
   ASSERT_TRUE(bob.put("seat", "new").ok());
   grant.release();
-  ASSERT_TRUE(all_return());
+  ASSERT_TRUE(cluster.wait_for(read));
   EXPECT_EQ(alice.get("seat").value, "new");
 }
 
 TEST_F(LeaseStory, AGrantThatItsRecallOvertookIsDropped) {
   Trap& grant = cluster.intercept(is_grant);
-  begin(alice, {.kind = check::Kind::kGet, .key = "seat"});
-  ASSERT_TRUE(springs(grant));
+  const auto& read = alice.begin({.kind = check::Kind::kGet, .key = "seat"});
+  ASSERT_TRUE(cluster.wait_for(grant));
   ASSERT_TRUE(bob.put("seat", "new").ok());
   grant.release();
-  ASSERT_TRUE(all_return());
+  ASSERT_TRUE(cluster.wait_for(read));
   EXPECT_EQ(alice.get("seat").value, "new");
 }
 
@@ -171,14 +146,14 @@ TEST_F(LeaseStory, ALoadThatBeginsInAnotherLeafRecallsIt) {
 }
 
 TEST_F(LeaseStory, ASealWaitsForTheLeasesOnAnyPartOfItsLeaves) {
-  const GroupId target = another_group();
+  const GroupId target = group_other_than({source}, cluster);
   ASSERT_TRUE(alice_gets_a_lease());
   ASSERT_EQ(cluster.move({"seat", "t"}, target), "");
   expect_alice_to_see_a_write();
 }
 
 TEST_F(LeaseStory, NoneIsGrantedOverALoggedSeal) {
-  const GroupId target = another_group();
+  const GroupId target = group_other_than({source}, cluster);
   Trap& replication = cluster.intercept(is_replication);
   ASSERT_TRUE(cluster.begin_move({"seat", "t"}, target));
   cluster.wait(20ms);

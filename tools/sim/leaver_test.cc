@@ -2,7 +2,6 @@
 // as leaving. The members cannot tell whether it holds the only good log, so they wait for it.
 #include <gmock/gmock.h>
 
-#include "placement/layout.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -31,7 +30,7 @@ class Leaver : public testing::Test {
 
   void TearDown() override { expect_all_to_be_well(cluster); }
 
-  const pb::Directory::Group& listed() { return cluster.directory().groups(raw(kFirstGroup)); }
+  const pb::Directory::Group& listed() { return cluster.listing_of(kFirstGroup); }
 
   Trap& withhold_the_log_from(const SimulatedServer& server) {
     return cluster.intercept([&server](const Message& message) {
@@ -91,7 +90,7 @@ TEST_F(Leaver, OneThatIsDeadIsWaitedForUntilTheOperatorVouchesForADisk) {
              !std::ranges::count(led.voters(), raw(replaced->id()));
     });
   });
-  ASSERT_TRUE(cluster.wait_until([&] { return reports.caught() > 0; }));
+  ASSERT_TRUE(cluster.wait_for(reports));
   ASSERT_TRUE(alice.put("seat", "alice").ok());
   replaced->cut_power();
   SimulatedServer& restarted = cluster.leader_of(kFirstGroup);

@@ -33,14 +33,14 @@ TEST_P(Story, AMoveIsRecordedThoughItsServerKeepsARemovedReplicaOfTheTopBranch) 
   admin.begin(
       {.cluster = cluster.addresses()},
       [&](auto& task, auto done) { task.drain(home.address(), nullptr, done); }, [](auto) {});
-  ASSERT_TRUE(cluster.wait_until([&] { return !names(cluster.directory().groups(0), home.id()); }));
+  ASSERT_TRUE(cluster.wait_until([&] { return !names(cluster.listing_of(kTopGroup), home.id()); }));
   cluster.wait(1s);
 
   Trap& record = cluster.intercept([&](const Message& message) {
     return message.from == home.address() && message.move().has_record();
   });
   ASSERT_TRUE(cluster.begin_move({"s", "t"}, target));
-  EXPECT_TRUE(springs(record));
+  EXPECT_TRUE(cluster.wait_for(record));
   record.release();
   planner.disarm();
   admin.host().kill();
@@ -49,11 +49,11 @@ TEST_P(Story, AMoveIsRecordedThoughItsServerKeepsARemovedReplicaOfTheTopBranch) 
 TEST_P(Story, NobodyWaitsForAnElectionAtAReplicaThatHasBeenRemoved) {
   ASSERT_TRUE(alice.put("seat", "alice").ok());
   SimulatedServer& home = cluster.home_of("seat");
-  const int group = static_cast<int>(cluster.owner_of("seat"));
+  const GroupId group = cluster.owner_of("seat");
   cluster.add_server();
   home.kill();
-  ASSERT_TRUE(cluster.wait_until(
-      [&] { return !names(cluster.directory().groups(group), home.id()); }, 2min));
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return !names(cluster.listing_of(group), home.id()); }, 2min));
   // Without the planner's word it deletes nothing.
   Trap& planner = cluster.intercept([&](const Message& message) {
     return message.to == home.address() && message.control().has_guidance();

@@ -121,6 +121,11 @@ void Nemesis::cut_for(Duration length, const std::vector<Host*>& from,
   }
 }
 
+void Nemesis::isolate_for(Duration length, const std::vector<Host*>& side) {
+  cut_for(length, side, hosts_but(side));
+  cut_for(length, hosts_but(side), side);
+}
+
 std::vector<Host*> Nemesis::hosts_but(const std::vector<Host*>& these) {
   std::vector<Host*> others = cluster.hosts();
   std::erase_if(others, [&](Host* host) { return std::ranges::count(these, host) != 0; });

@@ -38,6 +38,8 @@ class Nemesis {
   void later(Task task) { after(draw_length(), std::move(task)); }
 
   void cut_for(Duration length, const std::vector<Host*>& from, const std::vector<Host*>& to);
+  // Both ways, from all the other hosts.
+  void isolate_for(Duration length, const std::vector<Host*>& side);
   std::vector<Host*> hosts_but(const std::vector<Host*>& these);
 
   // One at random, or null.

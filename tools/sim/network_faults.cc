@@ -16,9 +16,7 @@ bool storm(Nemesis& nemesis) {
 bool partition(Nemesis& nemesis) {
   std::vector<Host*> side = nemesis.cluster.hosts();
   std::erase_if(side, [&](Host* /*host*/) { return nemesis.random.chance(0.6); });
-  const Duration length = nemesis.draw_length();
-  nemesis.cut_for(length, side, nemesis.hosts_but(side));
-  nemesis.cut_for(length, nemesis.hosts_but(side), side);
+  nemesis.isolate_for(nemesis.draw_length(), side);
   return !side.empty();
 }
 
@@ -50,10 +48,8 @@ bool strand_client_with_server(Nemesis& nemesis) {
   SimulatedServer* server = nemesis.running_server();
   if (server == nullptr) return false;
   SimulatedClient& client = nemesis.random.pick(nemesis.cluster.clients());
-  const std::vector<Host*> side = {&server->host(), &client.host()};
   const Duration length = nemesis.draw_length();
-  nemesis.cut_for(length, side, nemesis.hosts_but(side));
-  nemesis.cut_for(length, nemesis.hosts_but(side), side);
+  nemesis.isolate_for(length, {&server->host(), &client.host()});
 
   const auto lease =
       std::chrono::ceil<Duration>(nemesis.model.raft().lease / nemesis.model.slowest_clock());

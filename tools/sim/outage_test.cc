@@ -128,8 +128,7 @@ class Crowd : public testing::TestWithParam<uint64_t> {
   static constexpr size_t kCalls = 64 * kClients;
 
   void SetUp() override {
-    ASSERT_EQ(cluster.init(), "");
-    ASSERT_EQ(cluster.wait_until_healthy(), "");
+    found(cluster);
     groups = groups_led(cluster);
   }
 

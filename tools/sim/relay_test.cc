@@ -1,7 +1,7 @@
 // Who counts as a crowd, for which a home asks for relays and the planner names carriers.
 #include <gtest/gtest.h>
 
-#include "sim/cluster.h"
+#include "sim/testing.h"
 
 namespace roamtree::sim {
 namespace {
@@ -14,14 +14,12 @@ bool makes_a_crowd(Policy policy, size_t clients) {
   settings.server.home.crowd_callers = kCrowd;
   settings.server.home.crowd_packets_per_s = 100;
   Cluster cluster(settings);
-  EXPECT_EQ(cluster.init(), "");
-  EXPECT_EQ(cluster.wait_until_healthy(), "");
+  found(cluster);
   for (size_t i = 0; i < clients; i++) cluster.add_client(policy);
   SimulatedServer& home = cluster.home_of("seat");
   for (Duration passed{}; passed < 1s; passed += 10ms) {
     for (SimulatedClient& client : cluster.clients()) {
-      client.begin({.kind = check::Kind::kPut, .key = "seat", .value = "v"},
-                   [](const check::Call&) {});
+      client.begin({.kind = check::Kind::kPut, .key = "seat", .value = "v"});
     }
     cluster.wait(10ms);
     if (home.process().load().crowded) return true;

@@ -24,10 +24,7 @@ class Disaster {
  public:
   explicit Disaster(size_t servers, uint64_t seed = 1)
       : Disaster({.seed = seed, .servers = servers}) {}
-  explicit Disaster(const ClusterSettings& settings) : cluster(settings) {
-    EXPECT_EQ(cluster.init(), "");
-    EXPECT_EQ(cluster.wait_until_healthy(), "");
-  }
+  explicit Disaster(const ClusterSettings& settings) : cluster(settings) { found(cluster); }
 
   // The survivor hears no more of this group's log.
   void leave_behind(const SimulatedServer& survivor, GroupId group) {
@@ -38,15 +35,11 @@ class Disaster {
   }
 
   SimulatedServer& last_member_of(GroupId group) {
-    const auto& groups = cluster.directory().groups();
-    return cluster.server(
-        PeerId{std::ranges::find(groups, raw(group), &pb::Directory::Group::id)->members(2)});
+    return cluster.server(PeerId{cluster.listing_of(group).members(2)});
   }
 
   void lose_all_but(const SimulatedServer& survivor, GroupId group) {
-    const auto& groups = cluster.directory().groups();
-    for (const uint64_t id :
-         std::ranges::find(groups, raw(group), &pb::Directory::Group::id)->members()) {
+    for (const uint64_t id : cluster.listing_of(group).members()) {
       if (PeerId{id} == survivor.id()) continue;
       lost.push_back(&cluster.server(PeerId{id}));
       lost.back()->cut_power();
@@ -81,20 +74,12 @@ class Disaster {
 
   // One that shares no server with `group`.
   GroupId stranger_to(GroupId group) {
-    const pb::Directory directory = cluster.directory();
-    const auto& own = *std::ranges::find(directory.groups(), raw(group), &pb::Directory::Group::id);
-    return GroupId{std::ranges::find_if(directory.groups(), [&](const auto& other) {
-                     return GroupId{other.id()} != kTopGroup &&
-                            std::ranges::none_of(own.members(), [&](uint64_t id) {
-                              return names(other, PeerId{id});
-                            });
-                   })->id()};
-  }
-
-  GroupId group_other_than(std::initializer_list<GroupId> taken) {
-    const std::vector<GroupId> groups = cluster.data_groups();
-    return *std::ranges::find_if(
-        groups, [&](GroupId group) { return std::ranges::count(taken, group) == 0; });
+    const pb::Directory::Group own = cluster.listing_of(group);
+    const auto is_stranger = [&](const pb::Directory::Group& other) {
+      const auto is_shared = [&](uint64_t member) { return names(other, PeerId{member}); };
+      return GroupId{other.id()} != kTopGroup && std::ranges::none_of(own.members(), is_shared);
+    };
+    return GroupId{std::ranges::find_if(cluster.directory().groups(), is_stranger)->id()};
   }
 
   void move_and_finish(const KeyRange& range, GroupId target) {
@@ -205,14 +190,14 @@ TEST(Rescue, AnAdoptionThatWasNeverCommittedWinsNoKeysFromAHealthyGroup) {
   Disaster story(settings);
   Cluster& cluster = story.cluster;
   const GroupId healthy = story.stranger_to(kFirstGroup);
-  const GroupId third = story.group_other_than({kFirstGroup, healthy});
+  const GroupId third = group_other_than({kFirstGroup, healthy}, cluster);
   for (const char* key : {"b", "y"}) ASSERT_TRUE(story.alice.put(key, "old").ok());
   for (const GroupId owner : {healthy, third, healthy}) story.move_and_finish({"x", ""}, owner);
 
   SimulatedServer& survivor = cluster.leader_of(kFirstGroup);
   Trap& offer = cluster.intercept(is_offer);
   ASSERT_TRUE(cluster.begin_move({"x", ""}, kFirstGroup));
-  ASSERT_TRUE(cluster.wait_until([&] { return offer.caught() > 0; }));
+  ASSERT_TRUE(cluster.wait_for(offer));
   story.leave_behind(survivor, kFirstGroup);
   offer.release();
   Trap& repeats = cluster.intercept([&](const Message& message) {
@@ -224,7 +209,7 @@ TEST(Rescue, AnAdoptionThatWasNeverCommittedWinsNoKeysFromAHealthyGroup) {
   ASSERT_TRUE(story.alice.put("b", "new").ok());
   Trap& onward = cluster.intercept(is_offer);
   ASSERT_TRUE(cluster.begin_move({"", "c"}, third));
-  ASSERT_TRUE(cluster.wait_until([&] { return onward.caught() > 0; }));
+  ASSERT_TRUE(cluster.wait_for(onward));
   story.lose_all_but(survivor, kFirstGroup);
 
   ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
@@ -245,7 +230,7 @@ TEST(Rescue, OneThatWasCommittedWinsThemFromItsSource) {
   ASSERT_TRUE(story.alice.put("n", "old").ok());
   Trap& routes = cluster.intercept([](const Message& sent) { return sent.move().has_record(); });
   ASSERT_TRUE(cluster.begin_move({"m", "p"}, target));
-  ASSERT_TRUE(cluster.wait_until([&] { return routes.caught() > 0; }));
+  ASSERT_TRUE(cluster.wait_for(routes));
   ASSERT_TRUE(story.alice.put("n", "new").ok());
   cluster.wait(1s);
   story.lose_all_but(survivor, target);
@@ -314,7 +299,7 @@ TEST(Rescue, ALostServersSnapshotIsRefusedByAReplicaOfTheNewEra) {
   receiver.kill();
   receiver.drive.stores.erase(kFirstGroup);
   receiver.start();
-  ASSERT_TRUE(cluster.wait_until([&] { return offers.caught() > 0; }));
+  ASSERT_TRUE(cluster.wait_for(offers));
   receiver.kill();
   Trap& rest = cluster.intercept([&](const Message& message) {
     const pb::ReplicaMessage& sent = message.replication();

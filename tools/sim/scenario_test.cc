@@ -27,12 +27,12 @@ TEST_P(Story, AnInsertWhoseAnswerDiedWithItsHomeStillWins) {
     written = written || is_write(message);
     return written && message.packet.replies_size() > 0 && message.to == alice.host().address();
   });
-  const auto& hold = begin(alice, {.kind = check::Kind::kInsert, .key = "seat", .value = "alice"});
-  ASSERT_TRUE(springs(answer));
+  const auto& hold = alice.begin({.kind = check::Kind::kInsert, .key = "seat", .value = "alice"});
+  ASSERT_TRUE(cluster.wait_for(answer));
   home.cut_power();
   answer.disarm();
 
-  ASSERT_TRUE(cluster.wait_until([&] { return hold.has_value(); }));
+  ASSERT_TRUE(cluster.wait_for(hold));
   EXPECT_EQ(hold->outcome, Outcome::kDone);
   home.start();
 }
@@ -53,10 +53,10 @@ TEST_P(Story, AHomeThatSleptThroughItsDepositionServesNothingStale) {
   ASSERT_TRUE(bob.put("seat", "bob").ok());
 
   cluster.isolate({&home, &alice.host()});
-  const auto& read = begin(alice, {.kind = check::Kind::kGet, .key = "seat"});
+  const auto& read = alice.begin({.kind = check::Kind::kGet, .key = "seat"});
   cluster.wait(5ms);
   home.resume();
-  ASSERT_TRUE(cluster.wait_until([&] { return read.has_value(); }));
+  ASSERT_TRUE(cluster.wait_for(read));
   EXPECT_EQ(read->outcome, Outcome::kRefused);
 }
 
@@ -92,10 +92,10 @@ TEST_P(Story, ARetryRecordMovesWithItsKey) {
 
 TEST_P(Story, AFirstAttemptThatArrivesAfterItsRecordIsReclaimedAndItsKeyHasMovedIsNotRun) {
   Trap& first_attempt = cluster.intercept(is_write);
-  const auto& put = begin(alice, {.kind = check::Kind::kPut, .key = "seat", .value = "old"});
-  ASSERT_TRUE(springs(first_attempt));
+  const auto& put = alice.begin({.kind = check::Kind::kPut, .key = "seat", .value = "old"});
+  ASSERT_TRUE(cluster.wait_for(first_attempt));
   first_attempt.disarm();
-  ASSERT_TRUE(cluster.wait_until([&] { return put.has_value(); }));
+  ASSERT_TRUE(cluster.wait_for(put));
   ASSERT_TRUE(alice.put("seat", "new").ok());
   ASSERT_EQ(cluster.move({"s", "t"}, group_away_from("seat")), "");
 
@@ -135,14 +135,14 @@ TEST_P(Story, AWriteToASealedBranchFollowsItThoughTheSourcesHomeDies) {
   const GroupId target = group_away_from("seat");
   Trap& offers = cluster.intercept(is_offer);
   ASSERT_TRUE(cluster.begin_move({"s", "t"}, target));
-  ASSERT_TRUE(springs(offers));
+  ASSERT_TRUE(cluster.wait_for(offers));
 
-  const auto& put = begin(alice, {.kind = check::Kind::kPut, .key = "seat", .value = "after"});
+  const auto& put = alice.begin({.kind = check::Kind::kPut, .key = "seat", .value = "after"});
   cluster.wait(50ms);
   EXPECT_FALSE(put.has_value());
   source.kill();
   offers.disarm();
-  ASSERT_TRUE(cluster.wait_until([&] { return put.has_value(); }));
+  ASSERT_TRUE(cluster.wait_for(put));
   EXPECT_EQ(cluster.owner_of("seat"), target);
   EXPECT_EQ(bob.get("seat").value, "after");
   source.start();
@@ -154,14 +154,14 @@ TEST_P(Story, ASealedHomeDoesNotSayUnchanged) {
   const GroupId target = group_away_from("seat");
   Trap& outcomes = cluster.intercept([](const Message& sent) { return sent.move().has_outcome(); });
   ASSERT_TRUE(cluster.begin_move({"", ""}, target));
-  ASSERT_TRUE(springs(outcomes));
+  ASSERT_TRUE(cluster.wait_for(outcomes));
 
   // The target serves already, but the source, whose leaf is just as Alice read it, has not heard.
-  const auto& read = begin(alice, {.kind = check::Kind::kGet, .key = "seat"});
+  const auto& read = alice.begin({.kind = check::Kind::kGet, .key = "seat"});
   cluster.wait(1s);
   EXPECT_FALSE(read.has_value());
   outcomes.release();
-  ASSERT_TRUE(cluster.wait_until([&] { return read.has_value(); }));
+  ASSERT_TRUE(cluster.wait_for(read));
   EXPECT_EQ(read->value, "old");
 }
 
@@ -171,7 +171,7 @@ TEST_P(Story, AnOfferThatArrivesAfterItsBranchHasMovedOnRevivesNothing) {
   const GroupId target = group_away_from("seat");
   Trap& first_offer = cluster.intercept(is_offer);
   ASSERT_TRUE(cluster.begin_move({"s", "t"}, target));
-  ASSERT_TRUE(springs(first_offer));
+  ASSERT_TRUE(cluster.wait_for(first_offer));
   first_offer.disarm();
   ASSERT_EQ(cluster.move({"s", "t"}, target), "");
   ASSERT_EQ(bob.get("seat").value, "old");
@@ -216,13 +216,13 @@ TEST_P(Story, AScanWhoseFirstRowsAreOvertakenStaysInOrder) {
   Trap& first_rows = cluster.intercept([](const Message& message) {
     return message.reply().has_chunk() || !message.reply().node().empty();
   });
-  const auto& scan = begin(bob, {.kind = check::Kind::kScan});
-  ASSERT_TRUE(springs(first_rows));
+  const auto& scan = bob.begin({.kind = check::Kind::kScan});
+  ASSERT_TRUE(cluster.wait_for(first_rows));
   first_rows.disarm();
   cluster.wait(50ms);
   first_rows.release();
 
-  ASSERT_TRUE(cluster.wait_until([&] { return scan.has_value(); }));
+  ASSERT_TRUE(cluster.wait_for(scan));
   EXPECT_THAT(scan->rows, ElementsAre(Row{"a", "1"}, Row{"z", "2"}));
 }
 

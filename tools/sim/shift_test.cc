@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "sim/cluster.h"
+#include "sim/testing.h"
 
 namespace roamtree::sim {
 namespace {
@@ -13,8 +13,7 @@ constexpr size_t kKeys = 600;
 class Shift : public testing::Test {
  protected:
   void SetUp() override {
-    ASSERT_EQ(cluster.init(), "");
-    ASSERT_EQ(cluster.wait_until_healthy(), "");
+    found(cluster);
     for (size_t i = 0; i < kClients; i++) cluster.add_client(Policy::kAdaptive);
     std::vector<Row> rows;
     for (size_t i = 0; i < kKeys; i++) rows.push_back({key(i), std::string(20, '.')});
@@ -44,7 +43,7 @@ class Shift : public testing::Test {
           call.value = fmt::format("{:020}", random.next());
         }
         (call.kind == check::Kind::kPut ? writes : reads)++;
-        client.begin(std::move(call), [](const check::Call&) {});
+        client.begin(std::move(call));
       }
       cluster.wait(1ms);
     }

@@ -57,6 +57,12 @@ void SimulatedClient::begin(Call call, Done done, Timeout timeout) {
   });
 }
 
+const std::optional<Result>& SimulatedClient::begin(Call call) {
+  std::optional<Result>& result = results_.emplace_back();
+  begin(std::move(call), [&result](const Call& ended) { result = ended.result; });
+  return result;
+}
+
 void SimulatedClient::submit(const Call& call, Timeout timeout, client::Engine::Callback done) {
   const WriteOptions options{.if_value = call.if_value,
                              .request_id = RequestId::parse(call.request_id),

@@ -1,6 +1,7 @@
 // A production client Engine on a simulated machine. Every call goes into a history, in true time.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <set>
@@ -27,6 +28,8 @@ class SimulatedClient {
   void restart();
   // Makes the call that `call` describes, and fills in its times and its result.
   void begin(check::Call call, Done done, Timeout timeout = {});
+  // The same. The result appears when the call ends, and lasts as long as this client.
+  const std::optional<Result>& begin(check::Call call);
 
   // As in Client. Each runs the world until it has its result.
   Result get(std::string key);
@@ -53,6 +56,7 @@ class SimulatedClient {
   Random random_;
   // Indexes into the history.
   std::set<size_t> in_flight_;
+  std::deque<std::optional<Result>> results_;
   std::optional<client::Engine> engine_;
 };
 

@@ -4,19 +4,13 @@
 
 #include <gtest/gtest.h>
 
-#include <deque>
-#include <optional>
-
 #include "sim/testing.h"
 
 namespace roamtree::sim {
 
 class Story : public testing::TestWithParam<Policy> {
  protected:
-  void SetUp() override {
-    ASSERT_EQ(cluster.init(), "");
-    ASSERT_EQ(cluster.wait_until_healthy(), "");
-  }
+  void SetUp() override { found(cluster); }
 
   void TearDown() override {
     cluster.heal();
@@ -33,21 +27,9 @@ class Story : public testing::TestWithParam<Policy> {
     return kFirstGroup;
   }
 
-  // Returns at once. The result appears when the call ends.
-  const std::optional<Result>& begin(SimulatedClient& client, check::Call call) {
-    std::optional<Result>& result = results.emplace_back();
-    client.begin(std::move(call), [&result](const check::Call& ended) { result = ended.result; });
-    return result;
-  }
-
-  bool springs(const Trap& trap) {
-    return cluster.wait_until([&] { return trap.caught() > 0; });
-  }
-
   Cluster cluster{{.servers = 3}};
   SimulatedClient& alice = cluster.add_client(GetParam());
   SimulatedClient& bob = cluster.add_client(GetParam());
-  std::deque<std::optional<Result>> results;
 };
 
 }  // namespace roamtree::sim

@@ -36,8 +36,7 @@ class Appends : public testing::Test {
       for (int call = 0; call < 4; call++) {
         alice.begin({.kind = check::Kind::kPut,
                      .key = fmt::format("{:09}", time_us - random.below(100'000)),
-                     .value = fmt::format("{:0200}", random.next())},
-                    [](const check::Call&) {});
+                     .value = fmt::format("{:0200}", random.next())});
       }
       cluster.wait(1ms);
     }

@@ -11,11 +11,29 @@
 namespace roamtree::sim {
 
 inline bool is_offer(const Message& message) { return message.move().has_offer(); }
+inline bool is_recall(const Message& message) { return message.packet.recalls_size() > 0; }
+inline bool is_replication(const Message& message) { return message.packet.replication_size() > 0; }
 
-// Founds the cluster, on a network whose round trip is then about 2 ms.
+// Leaves are small, and a lease is granted to whoever has read one once.
+inline ClusterSettings generous_with_leases() {
+  ClusterSettings settings;
+  settings.server.home.node_bytes = 200;
+  settings.server.home.advice_reads_per_s = 0;
+  settings.server.home.advice_reads_per_write = 0;
+  settings.client.walker.thresholds = {
+      .reads_per_s = 0.01, .reads_per_patch = 0, .reads_per_recall = 0};
+  return settings;
+}
+
+// How a story begins.
+inline void found(Cluster& cluster) {
+  ASSERT_EQ(cluster.init(), "");
+  ASSERT_EQ(cluster.wait_until_healthy(), "");
+}
+
+// The same, on a network whose round trip is then about 2 ms.
 inline void found_on_a_quick_network(Cluster& cluster) {
-  EXPECT_EQ(cluster.init(), "");
-  EXPECT_EQ(cluster.wait_until_healthy(), "");
+  found(cluster);
   cluster.world().fabric.conditions().least_delay = 900us;
   cluster.world().fabric.conditions().most_delay = 1100us;
 }
@@ -38,6 +56,13 @@ inline Duration slowest_of(const std::vector<check::Call>& calls, Cluster& clust
   }
   EXPECT_TRUE(cluster.wait_until([&] { return open == 0; }));
   return slowest;
+}
+
+// Some group that holds records, other than these.
+inline GroupId group_other_than(std::initializer_list<GroupId> taken, Cluster& cluster) {
+  const std::vector<GroupId> groups = cluster.data_groups();
+  return *std::ranges::find_if(
+      groups, [&](GroupId group) { return std::ranges::count(taken, group) == 0; });
 }
 
 // How a story ends.

@@ -54,10 +54,10 @@ TEST_P(Story, AWriteThatIsLostJustAfterEveryClockHasSteppedStillEndsInAResult) {
   cluster.wait(200ms);
   ASSERT_TRUE(bob.put("other", "bob").ok());
   Trap& lost = cluster.intercept(is_dated_write);
-  const auto& put = begin(alice, {.kind = check::Kind::kPut, .key = "seat", .value = "carol"});
-  ASSERT_TRUE(springs(lost));
+  const auto& put = alice.begin({.kind = check::Kind::kPut, .key = "seat", .value = "carol"});
+  ASSERT_TRUE(cluster.wait_for(lost));
   lost.disarm();
-  ASSERT_TRUE(cluster.wait_until([&] { return put.has_value(); }));
+  ASSERT_TRUE(cluster.wait_for(put));
   EXPECT_EQ(put->outcome, Outcome::kDone);
 }
 
@@ -67,10 +67,10 @@ TEST_P(Story, SoDoesOneWhoseClientWasToldTheTimeJustBeforeTheStep) {
   cluster.skip_ahead(11min);
   cluster.wait(100ms);
   Trap& lost = cluster.intercept(is_dated_write);
-  const auto& put = begin(carol, {.kind = check::Kind::kPut, .key = "seat", .value = "carol"});
-  ASSERT_TRUE(springs(lost));
+  const auto& put = carol.begin({.kind = check::Kind::kPut, .key = "seat", .value = "carol"});
+  ASSERT_TRUE(cluster.wait_for(lost));
   lost.disarm();
-  ASSERT_TRUE(cluster.wait_until([&] { return put.has_value(); }));
+  ASSERT_TRUE(cluster.wait_for(put));
   EXPECT_EQ(put->outcome, Outcome::kDone);
 }
 
