@@ -1,12 +1,15 @@
 """Runs the real programs for the tests in this folder. Set ROAMTREE_BUILD to test another build."""
 
 import collections
+import concurrent.futures
+import contextlib
 import json
 import os
 import random
 import signal
 import socket
 import subprocess
+import threading
 import time
 import uuid
 from pathlib import Path
@@ -14,6 +17,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 BUILD = Path(os.environ.get("ROAMTREE_BUILD", ROOT / "build"))
 ROAMTREE = BUILD / "bin" / "roamtree"
+BENCH = BUILD / "bin" / "roamtree-bench"
 
 DONE, NO, BAD_INPUT, REFUSED, UNKNOWN, DISK_FAILED = range(6)
 POLICIES = ["adaptive", "fetch", "ship", "route", "static", "repeat"]
@@ -21,6 +25,7 @@ MAX_KEY_BYTES = 1024
 MAX_VALUE_BYTES = 16384
 # Only so that a hang ends. Nothing should come near it, even on a loaded machine.
 PATIENCE_S = 120
+PATIENTLY = ("--timeout", PATIENCE_S)
 
 
 def roamtree(*arguments, expect=DONE, stdin="", cluster=None, credentials=None):
@@ -46,6 +51,30 @@ def wait_until(condition):
     while not condition():
         assert time.monotonic() < deadline, "waited in vain"
         time.sleep(0.02)
+
+
+@contextlib.contextmanager
+def in_background(jobs):
+    """Runs each job(stop) on a thread, and yields their futures. At the end, none may have failed."""
+    stop = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor(len(jobs)) as pool:
+        futures = [pool.submit(job, stop) for job in jobs]
+        try:
+            yield futures
+        finally:
+            stop.set()
+    for future in futures:
+        future.result()
+
+
+def save_history(calls, path):
+    """See docs/formats/history.md."""
+    path.write_text("".join(json.dumps(call) + "\n" for call in calls))
+    return path
+
+
+def assert_promises_kept(history_path):
+    subprocess.run([BUILD / "bin" / "roamtree-check", history_path], check=True)
 
 
 # A port stays free until its server starts, so tests that run side by side claim it by a name.

@@ -15,7 +15,8 @@ import threading
 import time
 
 from fleet import shimmed
-from harness import BUILD, DONE, NO, PATIENCE_S, ROAMTREE, request_id, wait_until
+from harness import (BENCH, DONE, NO, PATIENCE_S, ROAMTREE, assert_promises_kept, request_id,
+                     save_history, wait_until)
 
 OUTCOMES = ["done", "no", "bad_input", "refused", "unknown"]
 # Operations a second. Two cores keep up with it.
@@ -26,8 +27,7 @@ INDEX = ["--workload", "onsale", "--records", "wide", "--keys", "100000"]
 
 
 def bench(fleet, command, *flags):
-    return [BUILD / "bin" / "roamtree-bench", command, "--cluster", fleet.addresses, *INDEX,
-            *map(str, flags)]
+    return [BENCH, command, "--cluster", fleet.addresses, *INDEX, *map(str, flags)]
 
 
 class Caller:
@@ -144,10 +144,9 @@ class Load:
         assert self.report["wrong_answers"] == 0, self.report["examples"]
 
         # Apart, because the benchmark's history says that keys may start with a value.
-        callers_history = self.fleet.directory / "callers.jsonl"
-        callers_history.write_text("".join(json.dumps(call) + "\n" for call in self.calls))
-        for history in (self.bench_history, callers_history):
-            subprocess.run([BUILD / "bin" / "roamtree-check", history], check=True)
+        callers_history = save_history(self.calls, self.fleet.directory / "callers.jsonl")
+        assert_promises_kept(self.bench_history)
+        assert_promises_kept(callers_history)
 
 
 @contextlib.contextmanager

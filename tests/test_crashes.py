@@ -1,12 +1,10 @@
 """Killing servers loses no acknowledged write, and a write retried across the kill applies once."""
 
-import concurrent.futures
 import contextlib
 import re
-import threading
 
 import pytest
-from harness import DONE, NO, REFUSED, UNKNOWN, request_id, wait_until
+from harness import DONE, NO, REFUSED, UNKNOWN, in_background, request_id, wait_until
 
 
 class Buyer:
@@ -34,21 +32,13 @@ class Buyer:
 @contextlib.contextmanager
 def buying(buyers):
     """Yields a function that waits until every buyer has made some more progress."""
-    stop = threading.Event()
-    with concurrent.futures.ThreadPoolExecutor(len(buyers)) as pool:
-        futures = [pool.submit(buyer.buy_until, stop) for buyer in buyers]
-
+    with in_background([buyer.buy_until for buyer in buyers]) as futures:
         def await_progress():
             goals = [len(buyer.holds) + 10 for buyer in buyers]
             wait_until(lambda: any(future.done() for future in futures) or
                        all(len(buyer.holds) >= goal for buyer, goal in zip(buyers, goals)))
 
-        try:
-            yield await_progress
-        finally:
-            stop.set()
-        for future in futures:
-            future.result()
+        yield await_progress
 
 
 @pytest.mark.parametrize("rounds", [[(0,), (1,), (2,)], [(0, 1, 2)] * 2], ids=["each", "all"])

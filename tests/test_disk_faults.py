@@ -8,11 +8,10 @@ import struct
 import subprocess
 
 import pytest
-from harness import DISK_FAILED, PATIENCE_S, REFUSED, UNKNOWN, wait_until
+from harness import DISK_FAILED, PATIENTLY, REFUSED, UNKNOWN, wait_until
 from load import under_load
 
 PAGE = 4096
-PATIENTLY = ("--timeout", PATIENCE_S)
 
 Block = collections.namedtuple("Block", "position batch released file offset")
 

@@ -1,14 +1,13 @@
 """Holds that expire, through the command."""
 
-import concurrent.futures
+import functools
 import itertools
-import json
 import subprocess
-import threading
 import time
 
 import pytest
-from harness import BAD_INPUT, BUILD, DONE, NO, PATIENCE_S, assert_one_sentence, request_id, wait_until
+from harness import (BAD_INPUT, BENCH, NO, PATIENCE_S, assert_one_sentence, assert_promises_kept,
+                     in_background, request_id, save_history, wait_until)
 from load import Caller, under_load
 
 HOUR_S = 3600
@@ -65,7 +64,7 @@ def test_holds_end_while_the_cluster_is_down(new_cluster):
 def test_many_holds_go_without_being_read(new_cluster):
     cluster = new_cluster()
     cluster("put", "permanent", "v")
-    subprocess.run([BUILD / "bin" / "roamtree-bench", "hold", "--cluster", cluster.addresses,
+    subprocess.run([BENCH, "hold", "--cluster", cluster.addresses,
                     "--holds", "100000", "--until", str(int(time.time()) + 2)], check=True)
     wait_until(lambda: cluster.status()["keys"] == 1)
     assert not any(group["next_expiry_ms"] for group in cluster.status()["groups"])
@@ -86,7 +85,6 @@ def contend_for_seats(caller, stop):
 def test_holds_under_load_while_homes_fail(new_fleet):
     fleet = new_fleet()
     calls = []
-    stop = threading.Event()
 
     def await_expiries():
         """Nobody deletes, so each insert that wins follows an expiry."""
@@ -95,27 +93,20 @@ def test_holds_under_load_while_homes_fail(new_fleet):
         goal = count() + 5
         wait_until(lambda: count() >= goal)
 
-    with under_load(fleet), concurrent.futures.ThreadPoolExecutor() as pool:
-        futures = [pool.submit(contend_for_seats, Caller(fleet, calls), stop) for _ in range(2)]
-        try:
-            await_expiries()
-            home = fleet.home_of("a-hold")
-            home.pause()
-            await_expiries()
-            home.resume()
-            fleet.await_health()
-            home = fleet.home_of("a-hold")
-            home.set_dials(wall_error_s=365 * 24 * HOUR_S)
-            await_expiries()
-            home.kill()
-            await_expiries()
-            home.set_dials()
-            home.start()
-        finally:
-            stop.set()
-        for future in futures:
-            future.result()
+    contenders = [functools.partial(contend_for_seats, Caller(fleet, calls)) for _ in range(2)]
+    with under_load(fleet), in_background(contenders):
+        await_expiries()
+        home = fleet.home_of("a-hold")
+        home.pause()
+        await_expiries()
+        home.resume()
+        fleet.await_health()
+        home = fleet.home_of("a-hold")
+        home.set_dials(wall_error_s=365 * 24 * HOUR_S)
+        await_expiries()
+        home.kill()
+        await_expiries()
+        home.set_dials()
+        home.start()
 
-    history = fleet.directory / "holds.jsonl"
-    history.write_text("".join(json.dumps(call) + "\n" for call in calls))
-    assert subprocess.run([BUILD / "bin" / "roamtree-check", history]).returncode == DONE
+    assert_promises_kept(save_history(calls, fleet.directory / "holds.jsonl"))

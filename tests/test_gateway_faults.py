@@ -1,17 +1,14 @@
 """Through the gateway, too, a fault may cost time but never a right answer."""
 
 import collections
-import concurrent.futures
 import itertools
-import json
 import random
-import subprocess
-import threading
 import time
 
 import pytest
 from gateway import Error
-from harness import BUILD, PATIENCE_S, request_id, wait_until
+from harness import (PATIENCE_S, assert_promises_kept, in_background, request_id, save_history,
+                     wait_until)
 
 # Few enough that clients meet on them.
 SEATS = [f"seat{number:02}" for number in range(60)]
@@ -107,7 +104,7 @@ class Buyer:
 def test_kills_under_load_through_the_gateway(new_cluster, new_gateway, tmp_path):
     cluster = new_cluster(3, "--node-bytes", 256)
     gateways = [new_gateway(cluster, "--timeout", 1.5) for _ in range(2)]
-    history, stop = [], threading.Event()
+    history = []
     buyers = [Buyer(gateway, number, overlap, history) for number, (gateway, overlap)
               in enumerate(itertools.product(gateways, ["none", "reads", "all"]))]
 
@@ -119,32 +116,25 @@ def test_kills_under_load_through_the_gateway(new_cluster, new_gateway, tmp_path
     def errors():
         return {call["outcome"] for call in history[-200:] if "end" in call} - {"done", "no"}
 
-    with concurrent.futures.ThreadPoolExecutor(len(buyers)) as pool:
-        futures = [pool.submit(buyer.buy_until, stop) for buyer in buyers]
-        try:
-            for victim in range(3):
-                await_progress()
-                cluster.kill(victim)
-                await_progress()
-                cluster.up()
-            cluster.kill(0, 1, 2)
-            wait_until(lambda: "refused" in errors())
+    with in_background([buyer.buy_until for buyer in buyers]) as futures:
+        for victim in range(3):
+            await_progress()
+            cluster.kill(victim)
+            await_progress()
             cluster.up()
-            await_progress()
-            gateways[0].kill()
-            gateways[0].start()
-            await_progress()
-        finally:
-            stop.set()
-    for future in futures:
-        future.result()
+        cluster.kill(0, 1, 2)
+        wait_until(lambda: "refused" in errors())
+        cluster.up()
+        await_progress()
+        gateways[0].kill()
+        gateways[0].start()
+        await_progress()
 
     last = (["RT.RANGE", "", "", 1000], {"op": "scan", "final": True},
             lambda rows: {"outcome": "done", "rows": rows})
     buyers[0].exchange(new_gateway(cluster, "--timeout", PATIENCE_S).wire(), [last])
     print(collections.Counter(call["outcome"] for call in history))
-    (tmp_path / "history").write_text("".join(json.dumps(call) + "\n" for call in history))
-    subprocess.run([BUILD / "bin" / "roamtree-check", tmp_path / "history"], check=True)
+    assert_promises_kept(save_history(history, tmp_path / "history"))
 
 
 def test_an_unknown_write_is_the_last_that_its_connection_runs(new_cluster, new_gateway):

@@ -4,7 +4,7 @@ import datetime
 import time
 
 import pytest
-from harness import DONE, NO, PATIENCE_S, REFUSED, UNKNOWN, request_id
+from harness import DONE, NO, PATIENCE_S, PATIENTLY, REFUSED, UNKNOWN, request_id
 from load import Caller, under_load
 from switchboard import OUTSIDE
 
@@ -90,21 +90,20 @@ def test_two_servers_lose_sight_of_each_other(new_fleet):
 @pytest.mark.parametrize("error_s", [YEAR_S, -YEAR_S], ids=["fast", "slow"])
 def test_a_wrong_wall_clock(new_fleet, error_s):
     fleet = new_fleet()
-    patiently = ("--timeout", PATIENCE_S)
     with under_load(fleet) as load:
-        hold = ("insert", "a-seat", "alice", "--request-id", request_id(), *patiently)
+        hold = ("insert", "a-seat", "alice", "--request-id", request_id(), *PATIENTLY)
         fleet(*hold)
-        fleet("delete", "a-seat", *patiently)
+        fleet("delete", "a-seat", *PATIENTLY)
 
         def assert_time_is_unharmed():
             # Homes look for records to purge every two seconds.
             time.sleep(3)
             load.await_progress()
             fleet(*hold)
-            fleet("get", "a-seat", *patiently, expect=NO)
-            fleet("put", "a-new", "bob", "--request-id", request_id(), *patiently)
+            fleet("get", "a-seat", *PATIENTLY, expect=NO)
+            fleet("put", "a-new", "bob", "--request-id", request_id(), *PATIENTLY)
             fleet("put", "a-old", "eve", "--request-id", request_id(age_s=3600), expect=UNKNOWN)
-            fleet("get", "a-old", *patiently, expect=NO)
+            fleet("get", "a-old", *PATIENTLY, expect=NO)
             # A client on that machine has the wrong time too.
             neighbour = Caller(fleet, load.calls, SHIM_DIALS=home.dials)
             assert neighbour.call("put", "a", f"by-{neighbour.number}", timeout_s=PATIENCE_S) == DONE

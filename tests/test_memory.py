@@ -5,7 +5,7 @@ import re
 import subprocess
 from pathlib import Path
 
-from harness import BUILD
+from harness import BENCH
 
 MEMORY_MIB = 192
 
@@ -19,8 +19,8 @@ def test_a_load_larger_than_memory(new_fleet):
     fleet = new_fleet(3, {"--memory-mib": MEMORY_MIB})
     most = 0
     # 230 MiB on each server. The flag must win over the variable.
-    with subprocess.Popen([BUILD / "bin" / "roamtree-bench", "load", "--cluster", fleet.addresses,
-                           "--keys", "8000000", "--timeout", "60"],
+    with subprocess.Popen([BENCH, "load", "--cluster", fleet.addresses, "--keys", "8000000",
+                           "--timeout", "60"],
                           env={**os.environ, "ROAMTREE_CLUSTER": "127.0.0.1:1"}) as load:
         while load.returncode is None:
             try:

@@ -102,8 +102,8 @@ def test_a_client_cannot_write_the_top_branch(new_cluster):
     locked = Locked(new_cluster(3, "--tls"))
     groups = locked.cluster.status()["groups"]
     top = groups[0]["leader"]
-    route = (f'moves {{ sender {{ group: 1 }} to_group: 0 '
-             f'record {{ low: "x" high: "y" group: 1 epoch: 1000 }} }}')
+    route = ('moves { sender { group: 1 } to_group: 0 '
+             'record { low: "x" high: "y" group: 1 epoch: 1000 } }')
 
     def top_branch():
         reply = locked.link("read-only", top).call("fetch { top: true from_home: true level: 0 }")
