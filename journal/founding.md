@@ -49,7 +49,7 @@ The caller's address alone would not do: its disk may be lost after the cluster 
 **The limit.** Two sets of servers that share none, by `--join` or by greeting, are two clusters, as they should be.
 
 `InterruptedInit.*` are the stories; the two that wait fail without the stored list. So does `NoRunOfInitsAndPowerCutsMakesTwoClusters`,
-which passed 3,000 seeds with it.
+which passed 3,000 seeds with it, and on real processes `test_init_waits_for_a_founder_that_died_in_an_earlier_one`.
 
 ## The directory spreads without group 0
 
@@ -72,5 +72,5 @@ One reused address in a longer list does not stop it, and nothing stops it later
 
 ## Commits
 
-6d10629 built it, and a7106c7 its tests. ca0083c and 608a540 mended what the races found. The other options were not
+6d10629 built it, and a7106c7 its tests. ca0083c and 608a540 mended what the races found, and 5ed2531 added the stored founders. The other options were not
 built, and so not measured.

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from harness import (BAD_INPUT, DONE, PATIENCE_S, REFUSED, ROAMTREE, assert_one_sentence,
-                     free_ports, lines, process_state, roamtree)
+                     free_ports, lines, process_state, roamtree, wait_until)
 
 
 def test_up_restarts_only_those_that_are_down(new_cluster):
@@ -101,3 +101,31 @@ def test_a_server_is_added_and_another_drained(new_cluster):
     # Had it still held replicas, losing it and another would leave groups without a majority.
     cluster.kill(0, 1)
     assert cluster("dump").stdout == rows
+
+
+def test_init_waits_for_a_founder_that_died_in_an_earlier_one(new_fleet):
+    def interrupt_init(fleet):
+        founder, *others = fleet.servers
+        for server in fleet.servers:
+            server.start()
+        wait_until(lambda: all("Serving" in server.log() for server in fleet.servers))
+        # It stops at the write that would found the cluster. The others cannot know if that landed.
+        obstacle = founder.disk / "identity.draft"
+        obstacle.mkdir()
+
+        def init_stops_the_founder():
+            roamtree("init", "--timeout", 1, cluster=founder.address, expect=REFUSED)
+            return founder.process.poll() is not None
+
+        wait_until(init_stops_the_founder)
+        founder.await_exit()
+        obstacle.rmdir()
+        fleet.kill(*others)
+        for server in others:
+            server.start()
+
+        wait_until(lambda: f"{founder} was in an earlier attempt" in
+                   fleet("init", "--timeout", 5, expect=REFUSED).stderr)
+        fleet.kill(*others)
+
+    assert len(new_fleet(4, prepare=interrupt_init).await_health()["servers"]) == 4
