@@ -8,9 +8,7 @@ import socket
 import ssl
 import subprocess
 import time
-import urllib.error
 import urllib.parse
-import urllib.request
 from pathlib import Path
 
 import pytest
@@ -18,19 +16,9 @@ import pytest
 from harness import (BAD_INPUT, PATIENCE_S, ROOT, assert_one_sentence, free_ports, roamtree,
                      wait_until)
 from load import bench
+from web import get
 
 EXAMPLES = ROOT / "examples" / "prometheus"
-
-
-def get(url, context=None, **request):
-    """The status and the body."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
-                                         urllib.request.HTTPSHandler(context=context))
-    try:
-        with opener.open(urllib.request.Request(url, **request), timeout=PATIENCE_S) as response:
-            return response.status, response.read().decode()
-    except urllib.error.HTTPError as error:
-        return error.code, error.read().decode()
 
 
 def page_of(server):

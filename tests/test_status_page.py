@@ -12,7 +12,7 @@ from selenium.webdriver.chrome.service import Service
 
 from harness import escape, wait_until
 from load import RATE, bench
-from test_monitoring import get
+from web import get
 
 
 class Page:
