@@ -40,10 +40,9 @@ void Copies::note_read(const pb::Continuation& read, const tree::Node& leaf, pb:
                        Instant now) {
   const std::optional<float> writes_per_s = count_shipped_read(read, leaf, now);
   if (writes_per_s && is_adaptive(read)) {
-    pb::Advice& advice = *reply.mutable_advice();
-    advice.mutable_low()->assign(leaf.low());
-    advice.mutable_high()->assign(leaf.high());
-    advice.set_writes_per_s(*writes_per_s);
+    walk::advise(leaf, *writes_per_s, *reply.mutable_advice());
+  } else if (read.relayed() && is_worth_sharing(leaf, now)) {
+    walk::advise(leaf, 0, *reply.mutable_hot_leaf());
   } else if (follows_repeats(read) && repeats(read, leaf)) {
     RT_REACHED("home: a repeated read was sent a copy");
     reply.mutable_node()->assign(leaf.bytes());
@@ -161,6 +160,12 @@ std::optional<float> Copies::advice(float reads_per_s, float writes_per_s,
 
 bool Copies::is_hot(float reads_per_s) const {
   return reads_per_s >= kHot * seat_.context.settings.advice_reads_per_s;
+}
+
+bool Copies::is_worth_sharing(const tree::Node& leaf, Instant now) {
+  const Warmth::Leaf* warm = warmth_.find(leaf.id(), now);
+  return warm != nullptr &&
+         warm->reads.per_second(now) >= seat_.context.settings.shared_reads_per_s;
 }
 
 // Whether this caller has read this version before, as far as is remembered.

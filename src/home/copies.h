@@ -42,6 +42,7 @@ class Copies {
                                           uint32_t reads, Instant now);
   std::optional<float> advice(float reads_per_s, float writes_per_s, bool may_share_checks) const;
   bool is_hot(float reads_per_s) const;
+  bool is_worth_sharing(const tree::Node& leaf, Instant now);
   bool repeats(const pb::Continuation& read, const tree::Node& leaf);
 
   Seat& seat_;

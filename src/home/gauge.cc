@@ -43,7 +43,8 @@ void Gauge::measure(std::span<Home* const> homes, Instant now) {
   round_seconds_ = static_cast<float>((now - std::exchange(round_began_, now)) / 1.0s);
   const Duration busy_time = context_.settings.busy_time();
   const auto busy = static_cast<float>((busy_time - std::exchange(busy_before_, busy_time)) / 1.0s);
-  const uint64_t in_all = context_.walker.counters().relayed;
+  const uint64_t in_all =
+      context_.walker.counters().relayed + context_.walker.counters().shared_reads;
   const auto relayed = static_cast<float>(in_all - std::exchange(relayed_before_, in_all));
   float work = kRelayWork * relayed;
   for (Home* home : homes) {

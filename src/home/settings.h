@@ -52,6 +52,8 @@ struct Settings {
   // write or several together from one caller. No copy of another could pay.
   float advice_reads_per_s = 50;
   float advice_reads_per_write = 20;
+  // Relays are told of a leaf with this many, which is about three for each of their packets.
+  float shared_reads_per_s = 9000;
   // What a home spends on old versions of copied leaves, to make patches from.
   size_t old_version_bytes = 4 << 20;
   LeaseSettings leases;

@@ -73,6 +73,8 @@ constexpr auto kCounters = std::to_array<Renaming>({
     {"turned_away", "roamtree_turned_away_total", "Attempts that a home gave up on or refused."},
     {"shipped_on", "roamtree_shipped_on_total", "Continuations passed on towards their home."},
     {"relayed", "roamtree_relayed_total", "Continuations for which this server was the relay."},
+    {"shared_reads", "roamtree_shared_reads_total",
+     "Reads that it answered, as their relay, from a checked copy."},
     {"stale_routes", "roamtree_stale_routes_total", "Continuations that came to the wrong group."},
 });
 

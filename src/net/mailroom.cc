@@ -293,6 +293,11 @@ Duration Mailroom::silence_of(PeerId peer) const {
   return found == nullptr || !found->packet_at ? Duration::max() : clock_.now() - *found->packet_at;
 }
 
+Instant Mailroom::last_sent_to(PeerId peer) const {
+  const Peer* found = find(peer);
+  return found == nullptr ? Instant{} : found->sent_at;
+}
+
 size_t Mailroom::backlog(PeerId peer) const {
   return has_link(peer) ? network_.backlog(open_link_to(*find(peer))) : 0;
 }

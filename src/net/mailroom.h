@@ -80,6 +80,7 @@ class Mailroom {
   bool is_down(PeerId server) const;
   // How long ago a peer's last packet came.
   Duration silence_of(PeerId peer) const;
+  Instant last_sent_to(PeerId peer) const;
   size_t backlog(PeerId peer) const;
   // What a server's wall clock says now, going by its last packet. Empty if that was long ago.
   std::optional<WallTime> wall_clock_of(PeerId server) const;

@@ -152,6 +152,7 @@ std::vector<std::pair<std::string, double>> Server::counters() {
       {"moves", homes.moves},
       {"shipped_on", walker.ships},
       {"relayed", walker.relayed},
+      {"shared_reads", walker.shared_reads},
       {"stale_routes", walker.back_ups},
   };
 }

@@ -15,6 +15,8 @@ struct WalkerCounters {
   uint64_t back_ups = 0;
   // Continuations that a client sent through a relay, or that a server relayed.
   uint64_t relayed = 0;
+  // Reads that a relay answered from a copy.
+  uint64_t shared_reads = 0;
 };
 
 }  // namespace roamtree::walk

@@ -19,6 +19,12 @@ void look_up(const tree::Node& leaf, std::string_view key, pb::Reply& reply) {
   }
 }
 
+void advise(const tree::Node& leaf, float writes_per_s, pb::Advice& advice) {
+  advice.mutable_low()->assign(leaf.low());
+  advice.mutable_high()->assign(leaf.high());
+  advice.set_writes_per_s(writes_per_s);
+}
+
 Sweep::Sweep(pb::Continuation& continuation, pb::Chunk& chunk)
     : continuation_(continuation), chunk_(chunk), rows_(*chunk.mutable_rows()) {
   *(continuation.before() ? chunk.mutable_high() : chunk.mutable_low()) = continuation.key();

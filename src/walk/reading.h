@@ -13,6 +13,7 @@ namespace roamtree::walk {
 using LeafAt = absl::FunctionRef<const tree::Node*(Position)>;
 
 void look_up(const tree::Node& leaf, std::string_view key, pb::Reply& reply);
+void advise(const tree::Node& leaf, float writes_per_s, pb::Advice& advice);
 
 // One chunk of a scan, gathered from neighbouring leaves.
 class Sweep {

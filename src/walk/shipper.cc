@@ -59,13 +59,16 @@ bool Shipper::relay(pb::Continuation& continuation) {
   const PeerId home{continuation.relay_to()};
   continuation.clear_relay_to();
   continuation.set_relayed(true);
-  if (home == mailroom_.self() || mailroom_.address_of(home).empty() || mailroom_.is_down(home)) {
-    return false;
-  }
+  if (!can_relay_to(home)) return false;
   counters_.relayed++;
   mailroom_.keep_pace(relays_.pace());
   mailroom_.post(home, relays_.gap(), continuation);
   return true;
+}
+
+bool Shipper::can_relay_to(PeerId home) const {
+  return home != mailroom_.self() && !mailroom_.address_of(home).empty() &&
+         !mailroom_.is_down(home);
 }
 
 // For one of this process's own continuations. False if it is no longer wanted.

@@ -30,6 +30,7 @@ class Shipper {
   void ship(pb::Continuation& continuation, std::string_view why);
   // Passes it on to the home that its caller has named. False if it must go on from here instead.
   bool relay(pb::Continuation& continuation);
+  bool can_relay_to(PeerId home) const;
 
   pb::Reply& answer(const pb::Continuation& continuation);
   void refuse(const pb::Continuation& continuation, pb::Reply::Status status);

@@ -53,7 +53,10 @@ void Walker::walk(pb::Continuation& continuation) {
 }
 
 void Walker::arrive(pb::Continuation& continuation) {
-  if (continuation.relay_to() != 0 && shipper_.relay(continuation)) return;
+  if (continuation.relay_to() != 0 &&
+      (shared_reads_.take(continuation) || shipper_.relay(continuation))) {
+    return;
+  }
   if (resident_->take(continuation)) return;
   // Its sender took this server for the home.
   if (!continuation.fetch().top() || continuation.fetch().from_home()) {
@@ -307,8 +310,13 @@ void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
 void Walker::receive(pb::Reply& reply) {
   if (!reply.path().empty()) {
     take_corrections(reply);
+    if (reply.has_hot_leaf() && reply.path_size() == 1) {
+      shared_reads_.note_hot(reply.hot_leaf());
+      reply.clear_hot_leaf();
+    }
     return shipper_.pass_back(reply);
   }
+  if (shared_reads_.receive(reply)) return take_corrections(reply);
   const tree::NodeRef node = learn(reply);
   if ((reply.call() & Fetches::kCallBit) == 0) {
     if (caller_ != nullptr) caller_->deliver(reply);
@@ -390,7 +398,8 @@ Instant Walker::turn() {
     delivering_.Clear();
   }
   fetches_.end_turn();
-  return std::min(checks_.next_due(), fetches_.empty() ? kNever : next_sweep_);
+  return std::min(
+      {checks_.next_due(), shared_reads_.turn(now), fetches_.empty() ? kNever : next_sweep_});
 }
 
 }  // namespace roamtree::walk

@@ -19,6 +19,7 @@
 #include "walk/policy.h"
 #include "walk/roles.h"
 #include "walk/routes.h"
+#include "walk/shared_reads.h"
 #include "walk/shipper.h"
 
 namespace roamtree::walk {
@@ -33,6 +34,7 @@ struct WalkerSettings {
   Duration handout_life = 1s;
   Thresholds thresholds;
   CheckSettings checks;
+  SharedReadSettings shared_reads;
 };
 
 class Walker {
@@ -109,6 +111,8 @@ class Walker {
   Checks checks_{settings_.checks, cache_, history_, counters_};
   Fetches fetches_;
   Shipper shipper_{clock_, random_, mailroom_, directory_, caller_, resident_, fetches_, counters_};
+  SharedReads shared_reads_{
+      settings_.shared_reads, clock_, random_, mailroom_, shipper_, counters_};
   Instant next_sweep_{};
   Shipper::Replies delivering_;
 };

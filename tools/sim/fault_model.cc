@@ -118,6 +118,7 @@ walk::WalkerSettings draw_walker(Dice& dice) {
   walker.max_routes = dice.count(4, 1000);
   walker.max_waiting = dice.count(16, 10'000);
   walker.handout_life = dice.time(10ms, 3s);
+  walker.shared_reads.least_reads = dice.count(1, 2);
   return walker;
 }
 
@@ -217,6 +218,7 @@ void draw_load(Dice& dice, home::Settings& home) {
   home.full_home_packet = 0;
   home.full_relay_packet = 0;
   home.crowd_callers = 1;
+  home.shared_reads_per_s = static_cast<float>(dice.number(1, 30));
   home.least_hot_work_per_s = 0;
   home.cool_work_per_s = static_cast<float>(dice.number(1, 200));
   home.crowd_packets_per_s = static_cast<float>(dice.number(1, 200));
