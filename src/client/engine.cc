@@ -268,8 +268,8 @@ bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
   return true;
 }
 
-bool Engine::is_retry(const pb::Continuation& continuation) {
-  const Flight* flight = flights_.find_on_wire(continuation.call());
+bool Engine::is_retry(uint64_t call) {
+  const Flight* flight = flights_.find_on_wire(call);
   return flight == nullptr || flight->silences > 0 || (flight->refusals > 0 && !flight->overloaded);
 }
 

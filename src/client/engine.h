@@ -81,7 +81,7 @@ class Engine final : public Process, private walk::Caller {
   void take_home_time(Flight& flight, const pb::Reply& reply);
   bool may_ship(const pb::Continuation& continuation, PeerId server) override;
   void deliver(pb::Reply& reply) override;
-  bool is_retry(const pb::Continuation& continuation) override;
+  bool is_retry(uint64_t call) override;
   bool read(uint64_t call, walk::LeafAt leaf_at, const pb::Trace* trace) override;
   bool restate(uint64_t call, pb::Continuation& continuation) override;
   void answered(Flight& flight, pb::Reply& reply);

@@ -148,7 +148,7 @@ std::optional<float> Copies::count_copied_reads(const pb::Continuation& check,
 }
 
 // Reads that share a check gain by a copy however often the leaf is written. But not in a crowd:
-// there a check is a packet of its own, and shipped reads ride in a relay's.
+// there each caller has few to share, and the relays share theirs.
 std::optional<float> Copies::advice(float reads_per_s, float writes_per_s,
                                     bool may_share_checks) const {
   const Settings& settings = seat_.context.settings;

@@ -15,7 +15,7 @@ class Caller {
   virtual bool may_ship(const pb::Continuation& continuation, PeerId server) = 0;
   virtual void deliver(pb::Reply& reply) = 0;
   // Whether an earlier attempt of the same call has come to grief.
-  virtual bool is_retry(const pb::Continuation& /*continuation*/) { return false; }
+  virtual bool is_retry(uint64_t /*call*/) { return false; }
   // Answers a read from copies, with no reply in between. False if none holds its position.
   virtual bool read(uint64_t call, LeafAt leaf_at, const pb::Trace* trace) = 0;
   // Writes a read's position and operation again. False if the caller no longer wants it made.

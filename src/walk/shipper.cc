@@ -1,5 +1,7 @@
 #include "walk/shipper.h"
 
+#include <algorithm>
+
 #include "base/probes.h"
 
 namespace roamtree::walk {
@@ -42,15 +44,21 @@ void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
   continuation.Clear();
 }
 
-// A retry goes direct, in case the relay was the trouble. So does a fetch, whose reply is large.
 PeerId Shipper::relay_for(const pb::Continuation& continuation) {
-  if (caller_ == nullptr || (continuation.call() & Fetches::kCallBit) != 0) return kNobody;
+  if (caller_ == nullptr || continuation.has_fetch()) return kNobody;
   const Instant now = clock_.now();
-  if (!relays_.note_shipment(GroupId{continuation.group()}, now) || is_load(continuation) ||
-      caller_->is_retry(continuation)) {
-    return kNobody;
-  }
-  return relays_.pick(now);
+  const bool is_wanted = relays_.note_shipment(GroupId{continuation.group()}, now);
+  return is_wanted && !must_go_direct(continuation) ? relays_.pick(now) : kNobody;
+}
+
+// A retry does, in case the relay was the trouble; a load, which fills its packet already; and a
+// request for a lease, which can be recalled only over a link.
+bool Shipper::must_go_direct(const pb::Continuation& continuation) const {
+  if (!continuation.has_check())
+    return is_load(continuation) || caller_->is_retry(continuation.call());
+  const auto is_retry = [&](const Check::Read& read) { return caller_->is_retry(read.call); };
+  return std::ranges::any_of(continuation.check().leaves(), &pb::Check::Leaf::wants_lease) ||
+         std::ranges::any_of(fetches_.find(continuation.call())->check->reads, is_retry);
 }
 
 // The caller names the home, because only the caller would notice that it has stopped answering.
