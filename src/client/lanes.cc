@@ -1,7 +1,6 @@
 #include "client/lanes.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "base/probes.h"
 
@@ -13,12 +12,6 @@ constexpr float kNarrowing = 0.7F;
 constexpr Duration kNarrowingPause = 20ms;
 // A group that has marked no reply for this long is away, not overloaded, and is waited for.
 constexpr Duration kCongestionMemory = 200ms;
-// Refusing empties the queues for a moment, which is no sign that the overload is over.
-constexpr Duration kBackUpMemory = 100ms;
-// Nor is anything less than this much calm.
-constexpr Duration kCalm = 1s;
-// A surge whose backlog is down by a third is being served, and gets this many times as long.
-constexpr int kLenience = 3;
 // A path may get longer for good, so the quickest read is taken to grow by this part of the time.
 constexpr int kForgetting = 500;
 
@@ -26,13 +19,17 @@ constexpr int kForgetting = 500;
 
 bool Lanes::enter(GroupId group, Ticket ticket, Instant now) {
   Lane& lane = lane_of(group);
-  if (lane.has_room() && (lane.queue.empty() || ticket.serial == called_)) {
+  const bool has_place = lane.has_room() && (lane.queue.empty() || ticket.serial == called_);
+  if (ticket.serial != called_) strain_.note_call(!has_place);
+  if (has_place) {
     lane.out++;
     return true;
   }
   RT_REACHED("client: a call queued for a full lane");
   queueing_.insert(group);
+  const size_t before = lane.queue.size();
   lane.queue.insert_or_assign(lane.queue.end(), ticket.serial, Queued{ticket, now});
+  queued_ += lane.queue.size() - before;
   if (ticket.serial > lane.newest_serial) {
     lane.newest_serial = ticket.serial;
     lane.newest_came_at = now;
@@ -59,7 +56,7 @@ void Lanes::answered(GroupId group, bool marked, Instant now) {
 }
 
 std::optional<Lanes::Ticket> Lanes::next(Instant now) {
-  update_strain(now);
+  strain_.update(queued_, now);
   for (auto group = queueing_.begin(); group != queueing_.end();) {
     Lane& lane = lane_of(*group);
     if (lane.queue.empty()) {
@@ -68,13 +65,14 @@ std::optional<Lanes::Ticket> Lanes::next(Instant now) {
     }
     Queued first = lane.queue.begin()->second;
     if (is_backed_up(lane, now)) {
-      backed_up_at_ = now;
+      strain_.note_backed_up(now);
       // Calls that all came at once are a burst, even just after an overload.
       const bool keeps_coming = lane.newest_came_at - first.since > settings_.overload_wait;
-      first.ticket.hopeless = strain_ > settings_.surge && keeps_coming;
+      first.ticket.hopeless = strain_.is_overload() && keeps_coming;
     }
     if (first.ticket.hopeless || lane.has_room()) {
       lane.queue.erase(lane.queue.begin());
+      queued_--;
       called_ = first.ticket.serial;
       return first.ticket;
     }
@@ -102,18 +100,6 @@ bool Lanes::is_backed_up(const Lane& lane, Instant now) const {
   return now - lane.queue.begin()->second.since > settings_.overload_wait &&
          now - lane.narrowed_at < kCongestionMemory &&
          now - lane.newest_came_at < kCongestionMemory;
-}
-
-void Lanes::update_strain(Instant now) {
-  const Instant before = std::exchange(strain_at_, now);
-  const Instant eased_at = std::clamp(backed_up_at_ + kBackUpMemory, before, now);
-  size_t queued = 0;
-  for (const GroupId group : queueing_) queued += lane_of(group).queue.size();
-  most_queued_ = strain_ == 0ns ? queued : std::max(most_queued_, queued);
-  const bool is_gaining = strain_ <= settings_.surge && queued * 3 < most_queued_ * 2;
-  const Duration strained = (eased_at - before) / (is_gaining ? kLenience : 1);
-  strain_ = std::min(strain_ + strained, settings_.surge + kCalm);
-  strain_ = std::max(strain_ - (now - eased_at), Duration{});
 }
 
 }  // namespace roamtree::client

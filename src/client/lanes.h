@@ -15,6 +15,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "client/strain.h"
 
 namespace roamtree::client {
 
@@ -25,9 +26,9 @@ struct LaneSettings {
   // A relayed read is late if it took this much longer than the quickest: well above a busy
   // cluster's p99, and well short of a retry.
   Duration lateness = 60ms;
-  // A surge is waited out for this long, which is time enough for its range to be spread, or for
-  // longer if its backlog has shrunk. After that it is overload, and calls that have queued for
-  // longer than `overload_wait` are refused.
+  // A surge is waited out for at least this long (client/strain.h), which is time enough for its
+  // range to be spread. After that it is overload, and calls that have queued for longer than
+  // `overload_wait` are refused.
   Duration surge = 3s;
   Duration overload_wait = 20ms;
 };
@@ -74,20 +75,14 @@ class Lanes {
   Lane& lane_of(GroupId group);
   bool relay_is_behind(Instant now) const;
   bool is_backed_up(const Lane& lane, Instant now) const;
-  void update_strain(Instant now);
 
   const LaneSettings settings_;
   absl::flat_hash_map<GroupId, Lane> lanes_;
   absl::btree_set<GroupId> queueing_;
   // The call that `next` last gave, which does not go to the back of the queue.
   uint64_t called_ = 0;
-  // It grows with the time in which some lane is backed up, and shrinks with the rest. It is the
-  // whole client's, because an overloaded cluster keeps moving its queues from group to group.
-  Duration strain_{};
-  Instant strain_at_{};
-  Instant backed_up_at_{};
-  // Since the strain began.
-  size_t most_queued_ = 0;
+  size_t queued_ = 0;
+  Strain strain_{settings_.surge};
   // Of relayed reads.
   Duration quickest_ = 1h;
   Instant prompt_at_{};

@@ -184,6 +184,42 @@ TEST_F(LanesTest, ASurgeThatIsBeingGainedOnGetsLongerButNotForEver) {
   EXPECT_GT(refused_, 0);
 }
 
+class MostlyFlowing : public LanesTest {
+ protected:
+  // One call in twenty is for a group that cannot keep up.
+  void struggle_for(Duration time) {
+    for (const Instant end = now_ + time; now_ < end; now_ += 10ms) {
+      for (int call = 0; call < 95; call++) {
+        lanes_.enter(kOther, {.serial = 1'000'000}, now_);
+        lanes_.leave(kOther);
+      }
+      out_ += send(5);
+      out_ = answer(out_, true);
+    }
+  }
+};
+
+TEST_F(MostlyFlowing, OneHomesTroubleIsWaitedForLongerButNotForEver) {
+  struggle_for(4s);
+  EXPECT_EQ(refused_, 0);
+  struggle_for(1s);
+  EXPECT_GT(refused_, 0);
+}
+
+TEST_F(MostlyFlowing, OneHomesTroubleTakesNoTimeFromASurge) {
+  struggle_for(2s);
+  overload_for(1400ms);
+  EXPECT_EQ(refused_, 0);
+}
+
+TEST_F(MostlyFlowing, RefusalsEndSoonAfterAnOverloadThoughOneHomeStillLags) {
+  overload_for(30s);
+  struggle_for(1200ms);
+  refused_ = 0;
+  struggle_for(3s);
+  EXPECT_EQ(refused_, 0);
+}
+
 TEST_F(LanesTest, TheBacklogOfAnOutageGetsASurgesTimeToDrain) {
   send(1000);
   now_ += 5s;
