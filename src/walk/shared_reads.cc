@@ -169,7 +169,10 @@ void SharedReads::answer(pb::Continuation& read, const tree::Node* leaf,
     } else {
       Sweep(read, *reply_.mutable_chunk()).cross(*leaf);
     }
-    if (const pb::Finding& finding = from_home.findings().leaves(0); finding.has_writes_per_s()) {
+    // A home that has only just met a leaf knows of no writes to it, and would set all callers
+    // copying.
+    const pb::Finding& finding = from_home.findings().leaves(0);
+    if (finding.has_writes_per_s() && finding.kind() == pb::Finding::UNCHANGED) {
       advise(*leaf, finding.writes_per_s(), *reply_.mutable_advice());
     }
   }
