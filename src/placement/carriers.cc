@@ -175,7 +175,8 @@ void Carriers::review(float busy) {
   if (busy > settings_.most_busy) {
     grow_by(busy > kSaturated ? 1 + wanted_ / kCarriersPerStep : 1, kThin);
   } else {
-    if (busy < settings_.least_busy) wanted_--;
+    // Fewer than at first would save little, and give each a share whose least stall is over 1%.
+    if (busy < settings_.least_busy && wanted_ > first_count_) wanted_--;
     drop_needless();
   }
   wanted_ = std::min(wanted_, std::max(count_working_at(kTooThin), first_count_));

@@ -107,7 +107,7 @@ TEST_F(CarriersTest, TheirNumberFollowsTheLoadButNotOneBacklog) {
   carriers_busy_ = 0.95;
   EXPECT_GE(pass(14s).size(), 2 * at_first);
   carriers_busy_ = 0.1;
-  EXPECT_EQ(pass(300s).size(), 2);
+  EXPECT_EQ(pass(300s).size(), at_first);
 }
 
 TEST_F(CarriersTest, TheyAreMadeNoMoreForBeingAsBusyAsEverybody) {
