@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/probes.h"
 
@@ -19,7 +20,7 @@ constexpr float kHotShipments = 2.5F;
 // over a third more, and this much more again. One that it has not heard from lately is taken to
 // have none.
 constexpr Duration kLookInterval = 1s;
-constexpr Duration kLagWorthLeaving = 100us;
+constexpr Duration kLagWorthLeaving = 500us;
 constexpr Duration kLagMemory = 30s;
 // The larger the cluster, the more peers a relay has, and the longer it lets each one's packet
 // fill.
@@ -33,7 +34,12 @@ constexpr int kMostWidenings = 3;
 constexpr int kDoubtsInSurge = 5;
 constexpr Duration kDoubtInterval = 100ms;
 constexpr double kLeavingChance = 0.1;
-// About this often a client chooses again, from a narrower pool.
+// A relay that was answering has stalled when so many operations, over so many gaps and at least so
+// long, have brought nothing back.
+constexpr int kUnansweredInStall = 16;
+constexpr int kGapsInStall = 4;
+constexpr Duration kShortestStall = 15ms;
+// About this often a client chooses again, from a narrower pool. That evens out the relays' shares.
 constexpr Duration kChoiceLife = 20s;
 
 }  // namespace
@@ -73,16 +79,29 @@ PeerId Relays::pick(Instant now) {
     choose(now);
   } else if (relay_ != kNobody && !directory_.seems_present(relay_)) {
     choose(now);
+  } else if (has_stalled(now)) {
+    std::erase(pool_, relay_);
+    move_to(better_of_two(now));
   } else if (now >= next_look_) {
     look_for_quicker(now);
   }
+  if (unanswered_++ == 0) unanswered_since_ = now;
   return relay_;
+}
+
+// Leaving costs nothing, so it need not wait until calls are retried. Their replies still come.
+bool Relays::has_stalled(Instant now) const {
+  return has_answered_ && pool_.size() > 1 && unanswered_ >= kUnansweredInStall &&
+         now - unanswered_since_ >= std::max(kGapsInStall * gap(), kShortestStall);
 }
 
 void Relays::note_lag(PeerId server, Duration lag, Instant now) {
   if (const auto found = heard_.find(server); found != heard_.end()) {
     found->second = {lag, now};
   }
+  if (server != relay_) return;
+  has_answered_ = true;
+  unanswered_ = 0;
 }
 
 // Machines differ, and so does what else they do. One slow relay would set everybody's p99.
@@ -90,12 +109,30 @@ void Relays::look_for_quicker(Instant now) {
   next_look_ = now + random_.between(0ns, 2 * kLookInterval);
   if (relay_ == kNobody) return;
   const PeerId other = random_.pick(pool_);
-  const Heard& heard = heard_.at(other);
-  const Duration lag = now - heard.heard_at < kLagMemory ? heard.lag : 0ns;
-  if (lag * 4 / 3 + kLagWorthLeaving < heard_.at(relay_).lag && directory_.seems_present(other)) {
+  if (is_much_quicker(other, relay_, now) && directory_.seems_present(other)) {
     RT_REACHED("relay: a client left one that lagged");
-    relay_ = other;
+    move_to(other);
   }
+}
+
+bool Relays::is_much_quicker(PeerId server, PeerId than, Instant now) const {
+  const auto lag_of = [&](PeerId id) {
+    const Heard& heard = heard_.at(id);
+    return now - heard.heard_at < kLagMemory ? heard.lag : 0ns;
+  };
+  return lag_of(server) * 4 / 3 + kLagWorthLeaving < lag_of(than);
+}
+
+PeerId Relays::better_of_two(Instant now) {
+  const PeerId first = random_.pick(pool_);
+  const PeerId second = random_.pick(pool_);
+  return is_much_quicker(second, first, now) ? second : first;
+}
+
+void Relays::move_to(PeerId relay) {
+  if (std::exchange(relay_, relay) == relay) return;
+  has_answered_ = false;
+  unanswered_ = 0;
 }
 
 // Servers' IDs are hashes, so the lowest are a random few on which everybody agrees. Two on one
@@ -118,9 +155,9 @@ void Relays::choose(Instant now) {
   pool_ = relay_pool(directory_.get(), widenings_);
   std::erase_if(pool_, [&](PeerId server) { return !directory_.seems_present(server); });
   for (const PeerId server : pool_) heard_.try_emplace(server);
-  if (widenings_ > 0 || std::ranges::count(pool_, relay_) == 0) {
-    relay_ = pool_.empty() ? kNobody : random_.pick(pool_);
-  }
+  const PeerId next = pool_.empty() ? kNobody : better_of_two(now);
+  const bool may_stay = widenings_ == 0 && std::ranges::count(pool_, relay_) > 0;
+  if (!may_stay || !is_much_quicker(relay_, next, now)) move_to(next);
   chosen_until_ =
       now + (pool_.empty() ? kDoubtInterval : random_.between(kChoiceLife / 2, kChoiceLife));
 }

@@ -35,7 +35,7 @@ class Relays {
   Duration gap() const;
   // For servers' turns, while there is a crowd.
   Duration pace() const { return gap() * 3 / 10; }
-  // kNobody if none can be reached.
+  // For one operation. kNobody if none can be reached.
   PeerId pick(Instant now);
 
  private:
@@ -50,7 +50,11 @@ class Relays {
   };
 
   void choose(Instant now);
+  bool has_stalled(Instant now) const;
   void look_for_quicker(Instant now);
+  bool is_much_quicker(PeerId server, PeerId than, Instant now) const;
+  PeerId better_of_two(Instant now);
+  void move_to(PeerId relay);
 
   Random& random_;
   const Directory& directory_;
@@ -59,6 +63,10 @@ class Relays {
   std::vector<PeerId> pool_;
   absl::flat_hash_map<PeerId, Heard> heard_;
   PeerId relay_ = kNobody;
+  // Whether it has been heard since it was chosen, and the operations sent to it since it last was.
+  bool has_answered_ = false;
+  int unanswered_ = 0;
+  Instant unanswered_since_{};
   Instant next_look_{};
   Instant chosen_until_{};
   Instant next_doubt_{};

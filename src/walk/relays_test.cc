@@ -66,27 +66,41 @@ TEST_F(RelaysTest, OneOfACrowdRelaysWhatTurnsHotBeforeItsHomeCanAsk) {
   EXPECT_EQ(relayed_to_other(1ms, /*in_crowd=*/false), 0);
 }
 
-TEST_F(RelaysTest, AClientKeepsItsRelayUntilThatLags) {
+TEST_F(RelaysTest, AClientLeavesARelayThatLagsAndDoesNotComeBack) {
   const PeerId first = relays.pick(now);
-  Duration own_lag = 550us;
+  Duration own_lag = 900us;
   const auto hear = [&] {
     for (const PeerId relay : pool) relays.note_lag(relay, relay == first ? own_lag : 500us, now);
   };
   hear();
-  EXPECT_EQ(picks(60s, hear), std::set{first});
+  EXPECT_EQ(picks(9s, hear), std::set{first});
   own_lag = 2ms;
-  EXPECT_EQ(picks(60s, hear).size(), 2);
-  EXPECT_NE(relays.pick(now), first);
+  picks(5s, hear);
+  const std::set<PeerId> later = picks(1000s, hear);
+  EXPECT_FALSE(later.contains(first));
+  EXPECT_GT(later.size(), pool.size() * 3 / 4);
+}
+
+TEST_F(RelaysTest, AClientLeavesARelayThatStallsAndWaitsForTheNext) {
+  const auto send_for = [&](Duration time) {
+    for (const Instant end = now + time; now < end; now += 500us) relays.pick(now);
+    return relays.pick(now);
+  };
+  const PeerId first = send_for(100ms);
+  relays.note_lag(first, 0ms, now);
+  EXPECT_EQ(send_for(15ms), first);
+  const PeerId second = send_for(10ms);
+  EXPECT_NE(second, first);
+  EXPECT_EQ(send_for(100ms), second);
 }
 
 TEST_F(RelaysTest, OnlyARelayThatStaysBusyWidensThePool) {
   const auto hear_busy = [&] { relays.note_busy_relay(now); };
-  const PeerId first = relays.pick(now);
+  const auto is_outside = [&](PeerId relay) { return std::ranges::count(pool, relay) == 0; };
   for (int surge = 0; surge < 50; surge++) {
-    EXPECT_EQ(picks(400ms, hear_busy), std::set{first});
+    EXPECT_FALSE(std::ranges::any_of(picks(400ms, hear_busy), is_outside));
     now += 1s;
   }
-  const auto is_outside = [&](PeerId relay) { return std::ranges::count(pool, relay) == 0; };
   EXPECT_TRUE(std::ranges::any_of(picks(10s, hear_busy), is_outside));
 }
 
