@@ -12,6 +12,8 @@ namespace {
 
 constexpr GroupId kCrowded{1};
 constexpr GroupId kOther{2};
+// A client keeps a relay that gives it no trouble for at least this long.
+constexpr Duration kShortestChoice = 10s;
 
 class RelaysTest : public ::testing::Test {
  protected:
@@ -42,7 +44,9 @@ class RelaysTest : public ::testing::Test {
   std::set<PeerId> picks(Duration time, Hear hear) {
     std::set<PeerId> picked;
     for (const Instant end = now + time; now < end; now += 10ms) {
-      picked.insert(relays.pick(now));
+      const PeerId relay = relays.pick(now);
+      picked.insert(relay);
+      if (std::exchange(last_picked, relay) != relay) choices++;
       hear();
     }
     return picked;
@@ -56,6 +60,9 @@ class RelaysTest : public ::testing::Test {
   Relays relays{random, directory};
   std::vector<PeerId> pool;
   Instant now{1h};
+  PeerId last_picked = kNobody;
+  // How often `picks` has seen a new one.
+  int choices = 0;
 };
 
 TEST_F(RelaysTest, OneOfACrowdRelaysWhatTurnsHotBeforeItsHomeCanAsk) {
@@ -76,7 +83,9 @@ TEST_F(RelaysTest, AClientLeavesARelayThatLagsAndDoesNotComeBack) {
   EXPECT_EQ(picks(9s, hear), std::set{first});
   own_lag = 2ms;
   picks(5s, hear);
+  choices = 0;
   const std::set<PeerId> later = picks(1000s, hear);
+  EXPECT_LE(choices, 1000s / kShortestChoice);
   EXPECT_FALSE(later.contains(first));
   EXPECT_GT(later.size(), pool.size() * 3 / 4);
 }
@@ -101,6 +110,7 @@ TEST_F(RelaysTest, OnlyARelayThatStaysBusyWidensThePool) {
     EXPECT_FALSE(std::ranges::any_of(picks(400ms, hear_busy), is_outside));
     now += 1s;
   }
+  EXPECT_LE(choices, 1 + 50 * 1400ms / kShortestChoice);
   EXPECT_TRUE(std::ranges::any_of(picks(10s, hear_busy), is_outside));
 }
 
