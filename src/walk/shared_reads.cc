@@ -1,6 +1,7 @@
 #include "walk/shared_reads.h"
 
 #include <algorithm>
+#include <span>
 
 #include "base/probes.h"
 #include "walk/intervals.h"
@@ -8,12 +9,14 @@
 namespace roamtree::walk {
 namespace {
 
-// A leaf that has had no check for this long has cooled.
+// A leaf that has not been checked for this long has cooled.
 constexpr Duration kLeafLife = 1s;
 // By then every caller has tried again.
 constexpr Duration kPatience = 1s;
 // So many rows may be erased between one check and the next.
 constexpr size_t kSpareRows = 4;
+// Two keys and a few numbers. With it, a bound on the reads held is a bound on memory.
+constexpr size_t kLargestReadBytes = 3 * kMaxKeyBytes;
 // Above any number that the walker's own fetches will reach, with room to count.
 constexpr uint64_t kFirstCall = Fetches::kCallBit | Fetches::kCallBit >> 1;
 
@@ -31,6 +34,34 @@ bool ends_in(const tree::Node& leaf, const pb::Continuation& read, size_t spare_
   const size_t behind = leaf.lower_bound(read.key());
   const size_t ahead = read.before() ? behind : leaf.count() - behind;
   return scan.limit() != 0 && scan.limit() <= ahead - std::min(ahead, spare_rows);
+}
+
+bool goes_the_same_way(const pb::Continuation& one, const pb::Continuation& other) {
+  return one.relay_to() == other.relay_to() && one.group() == other.group();
+}
+
+// It gets as far as any of the reads would have, so that no caller can spoil it for the rest.
+pb::Continuation check_for(std::span<const pb::Continuation> reads, const tree::Node* held) {
+  const pb::Continuation& first = reads.front();
+  pb::Continuation check;
+  check.set_key(first.key());
+  check.set_before(first.before());
+  check.set_group(first.group());
+  check.set_epoch(first.epoch());
+  check.set_policy(raw(Policy::kAdaptive));
+  for (const pb::Continuation& read : reads) {
+    check.set_epoch(std::min(check.epoch(), read.epoch()));
+    check.set_patience_ms(std::max(check.patience_ms(), read.patience_ms()));
+  }
+  pb::Check::Leaf& asked = *check.mutable_check()->add_leaves();
+  asked.set_key(first.key());
+  asked.set_before(first.before());
+  asked.set_reads(reads.size());
+  if (held != nullptr) {
+    asked.set_held_id(raw(held->id()));
+    asked.set_held_version(held->version());
+  }
+  return check;
 }
 
 }  // namespace
@@ -60,11 +91,12 @@ bool SharedReads::take(pb::Continuation& read) {
   if (found == leaves_.end()) return false;
   Leaf& leaf = found->second;
   if (leaf.copy && !ends_in(*leaf.copy, read, kSpareRows)) return false;
+  if (read.ByteSizeLong() > kLargestReadBytes) return false;
   if (leaf.gathered.empty()) {
     const PeerId home{read.relay_to()};
     if (!shipper_.can_relay_to(home)) return false;
     leaf.due_at = mailroom_.last_sent_to(home) + shipper_.relays().gap();
-  } else if (read.relay_to() != leaf.gathered[0].relay_to()) {
+  } else if (!goes_the_same_way(read, leaf.gathered[0])) {
     return false;
   }
   leaf.gathered.push_back(std::move(read));
@@ -73,6 +105,7 @@ bool SharedReads::take(pb::Continuation& read) {
 }
 
 Instant SharedReads::turn(Instant now) {
+  bytes_this_turn_ = 0;
   while (!sent_.empty() && now >= sent_.begin()->second.give_up_at) {
     held_ -= sent_.begin()->second.reads.size();
     sent_.erase(sent_.begin());
@@ -95,26 +128,10 @@ void SharedReads::send(Leaf& leaf, Instant now) {
     for (pb::Continuation& read : leaf.gathered) pass_on(read);
     return leaf.gathered.clear();
   }
-  const pb::Continuation& first = leaf.gathered[0];
-  pb::Continuation check;
+  pb::Continuation check = check_for(leaf.gathered, leaf.copy.get());
   check.set_call(next_call_++);
-  check.set_key(first.key());
-  check.set_before(first.before());
-  check.set_group(first.group());
-  check.set_epoch(first.epoch());
-  check.set_policy(first.policy());
-  check.set_patience_ms(first.patience_ms());
-  pb::Check::Leaf& asked = *check.mutable_check()->add_leaves();
-  asked.set_key(first.key());
-  asked.set_before(first.before());
-  asked.set_reads(leaf.gathered.size());
-  if (leaf.copy) {
-    asked.set_held_id(raw(leaf.copy->id()));
-    asked.set_held_version(leaf.copy->version());
-  }
-  mailroom_.post(PeerId{first.relay_to()}, 0ns, check);
+  mailroom_.post(PeerId{leaf.gathered[0].relay_to()}, 0ns, check);
   counters_.version_checks++;
-  leaf.forget_at = now + kLeafLife;
   sent_[check.call()] = {std::exchange(leaf.gathered, {}), leaf.copy, now + kPatience};
 }
 
@@ -142,7 +159,8 @@ void SharedReads::update(const tree::NodeRef& copy) {
   if (found == leaves_.end() || !is_below(found->first, copy->high())) return;
   Leaf& leaf = found->second;
   leaf.copy = copy;
-  if (found->first != copy->low() || leaf.high != copy->high()) leaf.forget_at = Instant{};
+  const bool has_same_fences = found->first == copy->low() && leaf.high == copy->high();
+  leaf.forget_at = has_same_fences ? clock_.now() + kLeafLife : Instant{};
 }
 
 // As the home would have, with all that it had to tell the caller.
@@ -152,6 +170,7 @@ void SharedReads::answer(pb::Continuation& read, const tree::Node* leaf,
     RT_REACHED("relay: a read went beyond the leaf that was checked for it");
     return pass_on(read);
   }
+  if (leaf != nullptr && bytes_this_turn_ >= settings_.max_bytes_per_turn) return pass_on(read);
   reply_.Clear();
   reply_.set_call(read.call());
   reply_.add_path(read.path(0));
@@ -169,6 +188,7 @@ void SharedReads::answer(pb::Continuation& read, const tree::Node* leaf,
     } else {
       Sweep(read, *reply_.mutable_chunk()).cross(*leaf);
     }
+    bytes_this_turn_ += reply_.value().size() + reply_.chunk().rows().size();
     // A home that has only just met a leaf knows of no writes to it, and would set all callers
     // copying.
     const pb::Finding& finding = from_home.findings().leaves(0);

@@ -22,6 +22,8 @@ struct SharedReadSettings {
   size_t least_reads = 3;
   size_t max_leaves = 64;
   size_t max_held = 20'000;
+  // Of rows in answers. Reads beyond that go to the home, which has a limit of its own.
+  size_t max_bytes_per_turn = 8 << 20;
 };
 
 class SharedReads {
@@ -45,7 +47,7 @@ class SharedReads {
     // As last seen, if ever: a hint to which scans will end in it.
     tree::NodeRef copy;
     Instant forget_at;
-    // All for one home, whose next packet is due then.
+    // All for one group and home, whose next packet is due then.
     Reads gathered;
     Instant due_at = kNever;
   };
@@ -72,6 +74,7 @@ class SharedReads {
   // It starts anywhere, so that no answer to an earlier life of this server is taken for a new one.
   uint64_t next_call_;
   size_t held_ = 0;
+  size_t bytes_this_turn_ = 0;
   pb::Reply reply_;
 };
 
