@@ -493,3 +493,14 @@ The same check, repeated on that fix.
   this rare one. Without the excuse, 3 of 3,000 seeds failed (62001254, 62001938 and 62002019).
 - **Fix:** each link numbers its packets, and the mailroom drops the continuations of one that has come before. Only those: all other mail bears repeating, and the simulator should go on
   proving it. The excuse is gone, and all 3,000 pass. The numbers change every run's timing, so the seed no longer tells its story, and `Story.AWriteThatWasRefusedIsNotRunWhenItsPacketsComeAgain` does.
+
+## A review of the relays' shared reads
+
+No wrong answer was found. These were, by reading, and each has a test in `SharedReadsTest`.
+
+- **One caller could spoil a check for the rest.** It took its group, epoch, patience and policy from its first read. Now only reads for one group share it, with the lowest epoch and the longest patience.
+- **Reads were counted, but not their bytes,** whether held or answered. A home answers 8 MiB in a turn, and a relay would have answered 20,000 reads of any size.
+- **Half of a split leaf was never shared again** while reads kept coming: each check that left renewed the entry with the old fences.
+
+A relay that answers with no check fails 29 of the first 400 seeds. One that lets a read join a check that has already left passes the first 1,000,
+so `RelayedCrowd.*` reads densely enough to catch that.

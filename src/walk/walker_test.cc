@@ -59,6 +59,7 @@ class WalkerTest : public ::testing::Test, protected Caller {
   }
 
   std::map<uint64_t, pb::Reply::Status> outcomes;
+  uint64_t retried_call = 0;
   ManualClock clock;
   Random random{1};
   ScriptedNetwork network;
@@ -71,6 +72,7 @@ class WalkerTest : public ::testing::Test, protected Caller {
     return true;
   }
   void deliver(pb::Reply& reply) override { outcomes[reply.call()] = reply.status(); }
+  bool is_retry(uint64_t call) override { return call == retried_call; }
   bool read(uint64_t call, LeafAt leaf_at, const pb::Trace* /*trace*/) override {
     const std::string& key = keys_.at(call);
     const tree::Node* leaf = leaf_at(Position{key});
@@ -110,6 +112,23 @@ TEST_F(WalkerTest, ACheckThatHasLeftProvesNothingToALaterRead) {
   answer(second.at(0), leaf_of({}, {"m"}, 2));
   turn();
   EXPECT_EQ(outcomes.at(2), pb::Reply::NO);
+}
+
+TEST_F(WalkerTest, ACrowdsCheckGoesThroughTheRelayUnlessOneOfItsReadsIsARetry) {
+  const bool is_a_the_relay = relay_pool(directory.get()).at(0) == server_id("a:1");
+  const PeerId home = server_id(is_a_the_relay ? "b:1" : "a:1");
+  directory.note_leader(kFirstGroup, home, 1);
+  walker.relays().note_crowded(kFirstGroup, clock.now());
+  start(lookup(1, "a"));
+  const auto first = turn();
+  EXPECT_EQ(first.at(0).continuation.relay_to(), raw(home));
+  answer(first.at(0));
+
+  retried_call = 3;
+  start(lookup(2, "a"));
+  start(lookup(3, "a"));
+  const auto second = turn();
+  EXPECT_EQ(server_id(network.address_of(second.at(0).link)), home);
 }
 
 TEST_F(WalkerTest, OneCheckAsksAboutManyLeavesAndTheNextWaitsForItsAnswer) {

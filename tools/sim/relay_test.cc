@@ -1,7 +1,9 @@
-// Who counts as a crowd, for which a home asks for relays and the planner names carriers.
+// Who counts as a crowd, for which a home asks for relays and the planner names carriers; and what
+// becomes of a crowd's reads when its relay or their home hangs.
 #include <gtest/gtest.h>
 
 #include "sim/testing.h"
+#include "walk/relays.h"
 
 namespace roamtree::sim {
 namespace {
@@ -37,6 +39,93 @@ TEST(Relays, AreNotCountedOnForCallersThatUseNone) {
   EXPECT_FALSE(makes_a_crowd(Policy::kRoute, 2 * kCrowd));
   EXPECT_FALSE(makes_a_crowd(Policy::kRepeat, 2 * kCrowd));
 }
+
+// The parameter says who holds the copies: the clients, whose checks are relayed, or the relay.
+class RelayedCrowd : public ::testing::TestWithParam<bool> {
+ protected:
+  static ClusterSettings settings() {
+    ClusterSettings settings = generous_with_leases();
+    settings.servers = 5;
+    settings.server.home.crowd_callers = 1;
+    settings.server.home.crowd_packets_per_s = 20;
+    settings.server.home.shared_reads_per_s = 1;
+    settings.server.walker.shared_reads.least_reads = 1;
+    settings.client.options.mechanisms.leases = false;
+    if (!GetParam()) settings.server.home.advice_reads_per_s = 1e9;
+    return settings;
+  }
+
+  void SetUp() override {
+    found(cluster);
+    relay = &cluster.server(walk::relay_pool(cluster.directory()).at(0));
+    for (const GroupId group : cluster.data_groups()) {
+      if (&cluster.home_of("seat") != relay) break;
+      if (&cluster.leader_of(group) == relay) continue;
+      ASSERT_EQ(cluster.move({}, group), "");
+    }
+    ASSERT_TRUE(cluster.add_client(Policy::kRoute).put("seat", "0").ok());
+    for (size_t i = 0; i < kCrowd; i++) cluster.add_client();
+    // So that a write can be acknowledged while the answer to an earlier check is on its way.
+    cluster.world().fabric.conditions().least_delay = 100us;
+    cluster.world().fabric.conditions().most_delay = 5ms;
+  }
+
+  // One client writes, and the rest take turns to read. Returns the longest that a read took.
+  Duration read_for(Duration length) {
+    Duration slowest{};
+    size_t open = 0;
+    const auto done = [&](const check::Call& call) {
+      EXPECT_TRUE(call.result.ok()) << call.result.message;
+      if (call.kind == check::Kind::kGet) slowest = std::max(slowest, call.end - call.start);
+      open--;
+    };
+    for (const Instant end = cluster.now() + length; cluster.now() < end; cluster.wait(1ms)) {
+      const size_t client = steps_++ % (kCrowd + 1);
+      const auto kind = client == 0 ? check::Kind::kPut : check::Kind::kGet;
+      const std::string value = client == 0 ? std::to_string(steps_) : "";
+      open++;
+      cluster.clients()[client].begin({.kind = kind, .key = "seat", .value = value}, done);
+    }
+    EXPECT_TRUE(cluster.wait_until([&] { return open == 0; }));
+    return slowest;
+  }
+
+  void expect_reads_to_outlast_a_pause_of(SimulatedServer& server, Duration longest) {
+    read_for(1500ms);
+    cluster.intercept([&](const Message& message) {
+      const pb::Continuation& sent = message.continuation();
+      const bool is_from_relay = server_id(message.from) == relay->id();
+      if (is_from_relay && sent.has_check() && sent.relayed() == GetParam()) checks_++;
+      return false;
+    });
+    read_for(500ms);
+    EXPECT_GT(checks_, 50);
+    server.host().pause();
+    EXPECT_LT(read_for(1500ms), longest);
+    EXPECT_LT(read_for(200ms), 100ms);
+    server.host().resume();
+    read_for(500ms);
+    expect_all_to_be_well(cluster);
+  }
+
+  Cluster cluster{settings()};
+  SimulatedServer* relay = nullptr;
+
+ private:
+  size_t steps_ = 0;
+  // That the relay has sent, of the kind that the parameter asks for.
+  size_t checks_ = 0;
+};
+
+TEST_P(RelayedCrowd, LeavesARelayThatHangs) { expect_reads_to_outlast_a_pause_of(*relay, 500ms); }
+
+TEST_P(RelayedCrowd, FindsOutThatTheHomeBehindItsRelayHangs) {
+  expect_reads_to_outlast_a_pause_of(cluster.home_of("seat"), 1s);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RelayedCrowd, ::testing::Bool(), [](const auto& run) {
+  return run.param ? "WithItsOwnCopies" : "WithTheRelaysCopy";
+});
 
 }  // namespace
 }  // namespace roamtree::sim
