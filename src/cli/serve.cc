@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
-#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <array>
@@ -13,6 +12,7 @@
 
 #include "cli/certs.h"
 #include "cli/failure.h"
+#include "cli/heap.h"
 #include "monitor/monitor.h"
 #include "net/event_loop.h"
 #include "net/exposure.h"
@@ -127,9 +127,7 @@ void serve(const ServeRequest& request) {
   }
   net::allow_many_descriptors();
   const net::LoopSettings looping = loop_settings(request);
-  if (request.memory_mib && *request.memory_mib < server::kLeastMemoryForHugePages >> 20) {
-    prctl(PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL);
-  }
+  suit_heap_to(size_t{request.memory_mib.value_or(server::kUsualMemoryBytes >> 20)} << 20);
   monitor::Monitor monitor({.listen = request.http,
                             .credentials = request.credentials,
                             .links_tls = looping.links.tls,

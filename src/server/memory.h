@@ -14,8 +14,6 @@ namespace roamtree::server {
 // The settings' defaults add up to this.
 inline constexpr size_t kUsualMemoryBytes = size_t{1} << 30;
 inline constexpr size_t kLeastMemoryBytes = 192 << 20;
-// A heap of huge pages is faster, but wastes about 70 MiB.
-inline constexpr size_t kLeastMemoryForHugePages = 512 << 20;
 
 // With less than the usual, every bound shrinks in proportion. More all goes to cached nodes.
 void fit_in_memory(size_t bytes, ServerSettings& settings);
