@@ -15,6 +15,10 @@ constexpr float kOutsize = 1.8F;
 constexpr float kLeastShare = 0.08F;
 // Servers whose work differs by less than this factor count as even.
 constexpr float kEvenness = 1.25F;
+// Only a difference of this factor is worth dividing a leaf, since the pieces stay apart for as
+// long as they are warm. Servers that were all saturated went on cutting until some were single
+// rows.
+constexpr float kWorthDividing = 2;
 
 class CutsAnywhere final : public Cuts {
  public:
@@ -115,12 +119,14 @@ void Shedder::shed(std::span<Home* const> homes) {
     const float room_per_s =
         std::max(level_per_s - taker.work_per_s(), (own_per_s - taker.work_per_s()) / 4);
     const float most_per_s = std::min(own_per_s - level_per_s, room_per_s);
-    own_per_s -= lend(homes, GroupId{taker.group()}, most_per_s, own_per_s);
+    own_per_s -= lend(homes, taker, most_per_s, own_per_s);
   }
 }
 
-float Shedder::lend(std::span<Home* const> homes, GroupId target, float most_per_s,
-                    float own_per_s) {
+float Shedder::lend(std::span<Home* const> homes, const pb::Guidance::IdleGroup& taker,
+                    float most_per_s, float own_per_s) {
+  const GroupId target{taker.group()};
+  const bool may_divide = kWorthDividing * taker.work_per_s() < own_per_s;
   const float least = kLeastShare * context_.load.work_per_s * gauge_.round_seconds();
   const float most = most_per_s * gauge_.round_seconds();
   if (most < least) return 0;
@@ -131,7 +137,7 @@ float Shedder::lend(std::span<Home* const> homes, GroupId target, float most_per
     if (home->heat().work() <= best.work || mover.is_moving_to(target)) continue;
     auto spot = home->heat().hottest(most, mover);
     // Scans that cross a cut cost two homes, so a leaf is divided only if there is no other way.
-    if ((!spot || spot->work <= least) && gauge_.is_stuck()) {
+    if ((!spot || spot->work <= least) && may_divide && gauge_.is_stuck()) {
       spot = home->heat().hottest(most, CutsAnywhere(mover));
       if (spot && spot->work > best.work) gauge_.note_relief();
     }
