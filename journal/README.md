@@ -39,6 +39,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [event-loop](event-loop.md) | epoll against Asio and io_uring |
 | [pacing](pacing.md) | How long to let work gather |
 | [hot-ranges](hot-ranges.md) | Cutting by load, and spreading a bulk load |
+| [tail](tail.md) | Why keys that are being appended are left where they are |
 | [overload](overload.md) | Lanes, the lobby, and serving on at three times capacity |
 | [relays](relays.md) | Packets on a fleet |
 | [carriers](carriers.md) | Where a crowd's hot slices live, and what set the tail at the peak |

@@ -27,8 +27,8 @@ source is, counting what it has just promised to others.
 
 **Heat is a sample of keys, not a counter on each leaf.** 256 keys a round, sorted, answer "which
 range of at most one slice has the most work, up to this much" directly, and cost one addition for each
-operation. A range must be hot in two rounds running. That one rule also leaves appends alone, since
-no appended key is hot twice.
+operation. A range must be hot in two rounds running. We thought that this would also leave appends alone, but
+[it took a rule of its own](tail.md).
 
 ## What went wrong
 
