@@ -25,7 +25,7 @@ no call then takes 20 ms. It returns within 6 s of the disk's mending.
 
 ## What remains
 
-A leader behind a slow *network* is not noticed. Nor is a machine that stalls for less than a quarter of the time. One that is quick only while it leads nothing gets its groups back, at intervals that double up to 32 s.
+A machine that stalls for less than a quarter of the time is not noticed. One that is quick only while it leads nothing gets its groups back, at intervals that double up to 32 s.
 
 ## Commits
 

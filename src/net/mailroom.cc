@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kRedialPause = 50ms;
 // Replicas of one group hear each other far more often than this.
 constexpr Duration kClockReadingLife = 10s;
+// Longer than a heartbeat. An older reading is not echoed: clocks that drift would blur it.
+constexpr Duration kEchoLife = 100ms;
 // What a peer may keep between turns, so that ordinary mail costs no allocation.
 constexpr size_t kKeptBytes = 16 << 10;
 // A message that is parsed into again keeps its fields' memory, so it is replaced now and then.
@@ -170,7 +172,14 @@ void Mailroom::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
   packet.set_cluster(cluster_);
   packet.set_sender(raw(self_));
   packet.set_leaving(leaving_);
-  if (!address_.empty() && !peer.address.empty()) packet.set_wall_ms(to_unix_ms(clock_.wall()));
+  if (!address_.empty() && !peer.address.empty()) {
+    const Instant now = clock_.now();
+    packet.set_wall_ms(to_unix_ms(clock_.wall()));
+    packet.set_nearest_ms(nearest_ / 1ms);
+    if (peer.wall_when_heard && now - peer.heard_at <= kEchoLife) {
+      packet.set_echoed_wall_ms(to_unix_ms(*peer.wall_clock_at(now)));
+    }
+  }
   if (!address_.empty() && peer.address.empty()) {
     packet.set_pace_us(network_.wanted_pace() / 1us);
     packet.set_lag_us(lag_ / 1us);
@@ -216,13 +225,20 @@ pb::Packet* Mailroom::open(LinkId from, std::string_view bytes) {
   }
   if (!address_.empty() && !peer.address.empty()) network_.favour(from);
   peer.packet_at = clock_.now();
-  if (incoming_.wall_ms() != 0 && !peer.address.empty()) {
-    peer.heard_at = *peer.packet_at;
-    peer.wall_when_heard = from_unix_ms(incoming_.wall_ms());
-  }
+  if (incoming_.wall_ms() != 0 && !peer.address.empty()) read_stamps(peer);
   // A newer link from this peer may have come and gone.
   if (peer.dialled == kNoLink && peer.accepted == kNoLink) peer.accepted = from;
   return &incoming_;
+}
+
+void Mailroom::read_stamps(Peer& server) {
+  server.heard_at = *server.packet_at;
+  server.wall_when_heard = from_unix_ms(incoming_.wall_ms());
+  if (incoming_.echoed_wall_ms() == 0) return;
+  const uint64_t now_ms = to_unix_ms(clock_.wall());
+  const uint64_t age_ms = now_ms - std::min(now_ms, incoming_.echoed_wall_ms());
+  server.distance = {std::min<uint64_t>(age_ms, kClockReadingLife / 1ms) * 1ms,
+                     incoming_.nearest_ms() * 1ms};
 }
 
 bool Mailroom::parse(std::string_view bytes) {
@@ -306,6 +322,11 @@ std::optional<WallTime> Mailroom::wall_clock_of(PeerId server) const {
   if (server == self_) return clock_.wall();
   const Peer* peer = find(server);
   return peer != nullptr ? peer->wall_clock_at(clock_.now()) : std::nullopt;
+}
+
+std::optional<Distance> Mailroom::distance_of(PeerId server) const {
+  const Peer* peer = find(server);
+  return peer != nullptr ? peer->distance : std::nullopt;
 }
 
 std::optional<WallTime> Mailroom::Peer::wall_clock_at(Instant now) const {

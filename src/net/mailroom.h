@@ -31,6 +31,13 @@ struct Traffic {
   uint64_t bytes_received = 0;
 };
 
+// How far away another server is, as of its last packet.
+struct Distance {
+  Duration round_trip{};
+  // Its own shortest, to any of its fellows.
+  Duration its_nearest{};
+};
+
 class Mailroom {
  public:
   // `address` is what this server advertises; a client has none.
@@ -65,6 +72,8 @@ class Mailroom {
   Instant flush();
   // Told to clients in every packet: how long an arrival waits for the turn that is under way.
   void set_lag(Duration lag) { lag_ = lag; }
+  // Told to servers in every packet.
+  void set_nearest(Duration round_trip) { nearest_ = round_trip; }
   void keep_pace(Duration pace) { network_.keep_pace(pace); }
 
   // Parses a packet and notes where its sender can be reached. The result lasts until the next
@@ -84,6 +93,7 @@ class Mailroom {
   size_t backlog(PeerId peer) const;
   // What a server's wall clock says now, going by its last packet. Empty if that was long ago.
   std::optional<WallTime> wall_clock_of(PeerId server) const;
+  std::optional<Distance> distance_of(PeerId server) const;
   // The median of this server's clock and those it hears.
   WallTime median_wall_clock() const;
   std::string last_refusal() const { return network_.last_refusal(); }
@@ -102,6 +112,7 @@ class Mailroom {
     std::optional<Instant> packet_at;
     Instant heard_at{};
     std::optional<WallTime> wall_when_heard;
+    std::optional<Distance> distance;
     Instant sent_at{};
     // kNever while it is owed nothing.
     Instant due_at = kNever;
@@ -127,6 +138,7 @@ class Mailroom {
   LinkId link_to(Peer& peer);
   Peer& owe(PeerId id, Duration gap);
   void finish_reply();
+  void read_stamps(Peer& server);
   bool parse(std::string_view bytes);
   void send(Peer& peer);
   // Into outgoing_, and from there.
@@ -140,6 +152,7 @@ class Mailroom {
   uint64_t cluster_ = 0;
   bool leaving_ = false;
   Duration lag_{};
+  Duration nearest_{};
   absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;
   absl::flat_hash_map<LinkId, Ends> links_;
   std::vector<PeerId> owed_;

@@ -24,7 +24,8 @@ using enum Role;
 // insist that somebody has thought about each new field.
 constexpr Permission kPermissions[] = {
     {kReadOnly, "Packet", "cluster sender number continuations recalls control calls"},
-    {kServer, "Packet", "wall_ms pace_us lag_us leaving replies replication moves"},
+    {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us lag_us leaving"},
+    {kServer, "Packet", "replies replication moves"},
 
     {kReadOnly, "ControlMessage", "directory_query"},
     {kOperator, "ControlMessage", "init_request drain_request status_query audit_query rescue"},

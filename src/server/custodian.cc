@@ -105,7 +105,7 @@ bool Custodian::stand_aside(replica::Replica& replica, Charge& charge) {
     if (!replica.transfer_leadership(heir)) continue;
     RT_REACHED("steward: a slow server handed a group over");
     spdlog::warn(
-        "Handing group {} over, since this server often waits {} ms for its disk or a "
+        "Handing group {} over, since this server often waits {} ms for its disk, its network or a "
         "core; check its machine.",
         raw(replica.group()), fitness_.delay() / 1ms);
     charge.may_stand_aside_at = now + settings_.leader_patience;

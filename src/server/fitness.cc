@@ -22,6 +22,8 @@ constexpr Duration kSuspicion = 1min;
 // A process that has had this share of a core is late because it is busy.
 constexpr double kBusyShare = 0.5;
 constexpr double kSaturatedShare = 0.9;
+// Any less may be a matter of paced turns, and of clocks that count in milliseconds.
+constexpr Duration kPlainRemoteness = 8ms;
 // Bridges the lulls in a surge.
 constexpr size_t kSaturatedTicks = 10;
 
@@ -37,18 +39,39 @@ Fitness::Fitness(const StewardSettings& settings, const Clock& clock, net::Mailr
 
 void Fitness::tick(Instant due, Instant last_turn) {
   const Instant now = clock_.now();
-  waits_[ticks_++ % waits_.size()] = measure_wait(due, last_turn, now);
-  auto ranked = waits_;
-  auto* const quartile = ranked.begin() + ranked.size() * 3 / 4;
-  std::ranges::nth_element(ranked, quartile);
-  delay_ = *quartile;
+  const size_t sample = ticks_++ % waits_.size();
+  remotenesses_[sample] = measure_remoteness();
+  waits_[sample] = measure_wait(due, last_turn, now, remotenesses_[sample]);
+  remoteness_ = upper_quartile(remotenesses_);
+  delay_ = upper_quartile(waits_);
   slow_ticks_ = delay_ >= settings_.slow_delay ? slow_ticks_ + 1 : 0;
   const bool has_news =
       delay_ >= settings_.slow_delay / kContrast || is_saturated(mailroom_.self());
   if (has_news && ticks_ % kTicksPerWord == 0) announce();
 }
 
-Duration Fitness::measure_wait(Instant due, Instant last_turn, Instant now) {
+Duration Fitness::upper_quartile(Samples samples) {
+  auto* const quartile = samples.begin() + samples.size() * 3 / 4;
+  std::ranges::nth_element(samples, quartile);
+  return *quartile;
+}
+
+// By the nearest of each, so that neither one slow fellow nor a cluster spread far apart counts.
+Duration Fitness::measure_remoteness() {
+  std::optional<net::Distance> least;
+  for (const PeerId fellow : fellows_of(mailroom_.self(), host_)) {
+    const std::optional<net::Distance> distance = mailroom_.distance_of(fellow);
+    if (!distance || mailroom_.silence_of(fellow) > kWordLifeTicks * settings_.tick) continue;
+    least = {std::min(distance->round_trip, least.value_or(*distance).round_trip),
+             std::min(distance->its_nearest, least.value_or(*distance).its_nearest)};
+  }
+  if (!least) return {};
+  mailroom_.set_nearest(least->round_trip);
+  const Duration excess = least->round_trip - least->its_nearest;
+  return excess > kPlainRemoteness ? excess : 0ns;
+}
+
+Duration Fitness::measure_wait(Instant due, Instant last_turn, Instant now, Duration remoteness) {
   const double cpu_seconds = settings_.cpu_seconds();
   const double used = cpu_seconds - std::exchange(cpu_seconds_, cpu_seconds);
   const double passed = (now - std::exchange(ticked_at_, now)) / 1.0s;
@@ -56,7 +79,7 @@ Duration Fitness::measure_wait(Instant due, Instant last_turn, Instant now) {
   const Duration sync_time = host_.take_sync_time();
   // Whatever has happened since the last turn may be the doing of this one.
   if (used >= kBusyShare * passed) return host_.wait_for_disk(last_turn);
-  return std::max({host_.wait_for_disk(now), sync_time, now - due});
+  return std::max({host_.wait_for_disk(now), sync_time, now - due, remoteness});
 }
 
 void Fitness::announce() {

@@ -1,10 +1,10 @@
-// Finds out whether a server's disk or machine is much slower than its fellows'.
+// Finds out whether a server's disk, machine or network is much slower than its fellows'.
 //
 // At each tick a server notes how long it is being kept waiting: by its log, by a read of nodes,
-// or for a core. Its own work does not count, since overload would follow the groups wherever they
-// went. A server that often waits tells its fellow members. If it waits far longer than one of
-// them its Custodian hands over, and it is not handed a group until it is well
-// (journal/slow-servers.md).
+// for a core, or by a network that takes longer to reach anybody than its fellows' do. Its own work
+// does not count, since overload would follow the groups wherever they went. A server that often
+// waits tells its fellow members. If it waits far longer than one of them its Custodian hands over,
+// and it is not handed a group until it is well (journal/slow-servers.md).
 #pragma once
 
 #include <array>
@@ -25,6 +25,8 @@ class Fitness {
   void tick(Instant due, Instant last_turn);
   void receive(PeerId from, const pb::Slowness& slowness);
   Duration delay() const { return delay_; }
+  // How much further this server is from its fellows than they are from each other, if plainly so.
+  Duration remoteness() const { return remoteness_; }
   // Whether this server, or a fellow, has lately used all of a core.
   bool is_saturated(PeerId server) const;
   // Whether this server is slow, and that one should lead in its place.
@@ -41,7 +43,12 @@ class Fitness {
     Instant suspect_until{};
   };
 
-  Duration measure_wait(Instant due, Instant last_turn, Instant now);
+  // Two seconds' worth, so that one stall is not taken for a slow machine.
+  using Samples = std::array<Duration, 40>;
+
+  static Duration upper_quartile(Samples samples);
+  Duration measure_remoteness();
+  Duration measure_wait(Instant due, Instant last_turn, Instant now, Duration remoteness);
   Duration delay_of(PeerId server) const;
   const Word* fresh_word_from(PeerId server) const;
   bool was_slow_lately(PeerId server) const;
@@ -52,11 +59,12 @@ class Fitness {
   net::Mailroom& mailroom_;
   replica::Host& host_;
 
-  // Two seconds' worth, so that one stall is not taken for a slow machine.
-  std::array<Duration, 40> waits_{};
+  Samples waits_{};
+  Samples remotenesses_{};
   size_t ticks_ = 0;
   // The wait that a quarter of those reach.
   Duration delay_{};
+  Duration remoteness_{};
   size_t slow_ticks_ = 0;
   size_t saturated_until_tick_ = 0;
   Instant ticked_at_;

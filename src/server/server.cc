@@ -100,8 +100,11 @@ Instant Server::turn() {
   if (fatal_error()) return kNever;
   operations_this_turn_ = 0;
   replicas_.apply();
-  steward_.set_load(homes_.load());
-  mailroom_.set_lag(std::chrono::round<Duration>(homes_.load().lag_ms * 1.0ms));
+  // Those who choose relays and carriers go by lag, and a slow network makes callers wait as well.
+  home::Load load = homes_.load();
+  load.lag_ms += static_cast<float>(steward_.remoteness() / 1.0ms);
+  steward_.set_load(load);
+  mailroom_.set_lag(std::chrono::round<Duration>(load.lag_ms * 1.0ms));
   Instant wake = steward_.turn();
   wake = std::min(wake, homes_.turn());
   wake = std::min(wake, replicas_.flush());

@@ -33,6 +33,7 @@ class Steward {
   void receive(PeerId from, const pb::ControlMessage& message);
   // May propose, so it belongs between the host's `apply` and `flush`.
   // Returns when it next has something to do, and costs one comparison until then.
+  Duration remoteness() const { return fitness_.remoteness(); }
   Instant turn();
 
   // The planner's latest advice; empty while there is no planner.

@@ -1,4 +1,4 @@
-// One slow disk or machine, with the timers that production uses.
+// One slow disk, machine or network, with the timers that production uses.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -34,6 +34,16 @@ class SlowServer : public testing::TestWithParam<uint64_t> {
     return slowest_of({{.kind = kind, .key = "seat", .value = "taken"}}, cluster, length);
   }
 
+  // Everything that such a server sends takes 30 ms longer.
+  void slow_down(std::function<bool(const Host&)> is_slow) {
+    World& world = cluster.world();
+    world.fabric.set_filter([&world, is_slow = std::move(is_slow)](const Parcel& parcel) {
+      if (!is_slow(*parcel.from)) return true;
+      world.scheduler.after(30ms, [&world, parcel] { world.fabric.deliver(parcel); });
+      return false;
+    });
+  }
+
   void expect_home_to_move(check::Kind kind) {
     slowest_call_during(2s, kind);
     EXPECT_NE(&cluster.home_of("seat"), home);
@@ -66,6 +76,29 @@ TEST_P(SlowServer, ThatSeldomGetsACoreLeadsNothing) {
   home->host().set_pace(80ms);
   expect_home_to_move(check::Kind::kPut);
   EXPECT_LT(slowest_call_during(10s), 2 * kUsualLatency);
+}
+
+TEST_P(SlowServer, BehindASlowNetworkLeadsNothingUntilThatIsMended) {
+  slow_down([this](const Host& host) { return &host == &home->host(); });
+  expect_home_to_move(check::Kind::kPut);
+  EXPECT_LT(slowest_call_during(10s), 2 * kUsualLatency);
+
+  cluster.world().fabric.set_filter(nullptr);
+  slowest_call_during(6s);
+  EXPECT_EQ(&cluster.home_of("seat"), home);
+}
+
+TEST_P(SlowServer, IsNoneOfThemIfAllAreFarApart) {
+  const GroupId group = cluster.owner_of("seat");
+  const raft::Term term = home->process().replicas().find(group)->term();
+  slow_down([](const Host& /*host*/) { return true; });
+  slowest_call_during(10s);
+  EXPECT_EQ(home->process().replicas().find(group)->term(), term);
+
+  // So nobody is under suspicion, and each would do as an heir.
+  home->set_disk_behaviour({.min_latency = 100ms, .max_latency = 200ms});
+  slowest_call_during(3s);
+  EXPECT_NE(&cluster.home_of("seat"), home);
 }
 
 TEST_P(SlowServer, AmongOthersAsSlowKeepsItsGroups) {
