@@ -90,6 +90,14 @@ TEST_F(RelaysTest, AClientLeavesARelayThatLagsAndDoesNotComeBack) {
   EXPECT_GT(later.size(), pool.size() * 3 / 4);
 }
 
+TEST_F(RelaysTest, AClientDoesNotWaitForItsNextChoiceToLeaveARelayThatLags) {
+  const PeerId first = relays.pick(now);
+  picks(kShortestChoice - 1s, [&] {
+    for (const PeerId relay : pool) relays.note_lag(relay, relay == first ? 2ms : 500us, now);
+  });
+  EXPECT_NE(relays.pick(now), first);
+}
+
 TEST_F(RelaysTest, AClientLeavesARelayThatStallsAndWaitsForTheNext) {
   const auto send_for = [&](Duration time) {
     for (const Instant end = now + time; now < end; now += 500us) relays.pick(now);
