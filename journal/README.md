@@ -44,9 +44,11 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [relays](relays.md) | Packets on a fleet |
 | [carriers](carriers.md) | Where a crowd's hot slices live, and what set the tail at the peak |
 | [how-many-carriers](how-many-carriers.md) | Why adding servers to busy ones made it worse, and when to stop |
+| [shared-reads](shared-reads.md) | The hottest row, which no move can divide |
+| [stalls](stalls.md) | What spoiled single seconds: uneven shares, stalled relays and fresh pages |
 | [growth](growth.md) | Uniform traffic on a large cluster, direct and through relays |
 | [cold-servers](cold-servers.md) | Wake-ups and packets where there are no hot keys |
-| [slow-servers](slow-servers.md) | Taking groups from a slow disk or machine |
+| [slow-servers](slow-servers.md) | Taking groups from a slow disk, machine or network |
 | [one-machine](one-machine.md) | Where a write's time goes |
 | [fleet-earlier](fleet-earlier.md) | Runs on the fleet that later ones replaced |
 | [one-machine-earlier](one-machine-earlier.md) | Runs that later ones replaced |

@@ -111,5 +111,5 @@ more carriers cure busy carriers: run 7 grew to 38 of them, and they were as bus
 do not relay, which made `route` and `repeat` worse until d110d86.
 
 Three spells of two to five seconds remained in those ten minutes, again with about 6% slow. At 3M a second the hottest leaf is as much as one server can do. Relays could answer its
-reads from a copy, with one version check for each gap, as the design first had it; that was not built. Relays are still
-picked by ID, so a slow machine keeps a few clients. A machine whose network stalls while its loop does not shows no lag.
+reads from a copy, with one version check for each gap, as the design first had it; [now they do](shared-reads.md). The spells
+[have their own file](stalls.md) too.

@@ -50,4 +50,4 @@ while bystanders are under a quarter busy, as they are at the reference peak.
 ## Wrong guesses
 
 That the hottest leaf, with its 6% of all operations, was what failed from 2.4M on. In the last run no server had over 3%, and the busiest made 83,000 operations
-a second, where the busiest of 19 had averaged 185,000. So answering that leaf's reads from copies at the relays was again not built.
+a second, where the busiest of 19 had averaged 185,000. So answering that leaf's reads from copies at the relays was again not built. With the carriers held in check it was the limit after all, and [it was built](shared-reads.md).

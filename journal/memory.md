@@ -27,7 +27,7 @@ A busy 32-core virtual machine, single runs, on the way to 9864d36:
 | 1,024 | Bounds as they were | 61 | 612 | 620 |
 | 128 | Too little, so the least is 192 | 9 | **133** | 124 |
 
-Huge pages cost 70 MiB, so they are off below 512. LMDB's source also shows that each store keeps the buffers of its largest commit until it is closed, which
+Huge pages cost 70 MiB, so they are off below 512. From 1,024 up, [freed pages are kept](stalls.md#pages), which costs about as much again. LMDB's source also shows that each store keeps the buffers of its largest commit until it is closed, which
 no bound covered, so a store is now opened afresh after a large one. These runs do not show a gain from that.
 
 ## Outside the figure

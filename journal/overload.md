@@ -61,8 +61,12 @@ narrowed the lanes for good.
 fallen from 160,000 to 25,000 when the three seconds ran out, and 8,257 calls were refused that were about to be served. Now a client whose
 queues are down by a third from their longest waits three times as long. In a true overload they only grow.
 
+**A fifth.** A slow spell at one home, followed at once by a fault, added up to an overload, and 16,448 calls were refused on the fleet. After a true overload, too, any one queue kept the refusals going, for 8 s.
+Both were a twentieth of the traffic being judged like all of it. [Strain](../src/client/strain.h) is now counted apart for *wide* trouble, when a fifth of the calls queue, and for narrow, which gets nine seconds (ce81b8b).
+On 25 machines, a pause and a one-way cut then cost no refusal, and the last came under 3 s after a surge. A lane's own grace, the first design, could not be brought back, since the slices still move.
+
 **What is left.** For its first three seconds an overload cannot be told from an opening, so those calls wait, for up to 3.5 s. One that settles a third below its
-first backlog is waited on for nine. And a slow spell followed at once by a fault adds up to an overload: that cost 16,448 refusals on the fleet.
+first backlog, or that is narrow, is waited on for nine.
 
 ## The lobby
 

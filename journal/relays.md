@@ -15,7 +15,7 @@ client ships that group's operations to its relay. The relay sends one packet to
 replies come back through it. A retry goes direct. That is a5e324b.
 
 **A relay only forwards.** The design had it walk, with its own cache. But a relay keeps no timers, so it
-would never notice that a home had died; the caller names the home instead.
+would never notice that a home had died; the caller names the home instead. (It has since learned to [answer the hottest reads](shared-reads.md), still without timers.)
 
 **Relays are not appointed.** Every client picks among the same fifth of the servers, by their IDs, one to a
 machine, and looks wider only while its own says that it is busy. So there is nothing to fail over.

@@ -1,4 +1,4 @@
-# One slow disk or machine
+# One slow disk, machine or network
 
 **The problem.** Raft commits on two followers' syncs, so a leader's slow log costs a write little. But its reads of
 cold nodes wait for that disk, its checkpoints fall behind until writes are refused, and on a starved machine everything waits. Nothing took a group from such a leader.
@@ -22,6 +22,20 @@ no call then takes 20 ms. It returns within 6 s of the disk's mending.
 - **A slow server handed a group to the member that was being drained,** which handed it back, for ever (seeds 104, 283 and 408). Heirs must be wanted members.
 - **The story of a crowd after a restart had passed by luck**: it failed for 16 of 30 seeds, with spares off too, when a group was returned to its wanted leader in the middle of the surge.
   A server that is using all its core now puts that off, for up to 32 s.
+
+## A slow network
+
+With 30 ms added to all that one of 15 machines sent, the writes' p99 stayed at 82 to 97 ms: its turns were short and its disk was quick, so nothing noticed.
+
+| Option, by argument | |
+|---|---|
+| A leader times its quorum | Once it leads nothing it measures nothing, and gets its groups back |
+| Pings between fellows | Packets for every idle server |
+| The kernel's round trip for each socket | Not in the simulator, and delayed acknowledgements blur it |
+| **Echo the clock stamp that servers' packets already carry** (692de39) | Eight bytes or so, and followers measure too |
+
+A server takes its shortest round trip to any fellow, less the shortest that any of them reports. So one slow fellow does not count, nor a cluster whose members are all far apart. Beyond 8 ms that is a wait like the others. It is also added
+to the lag by which relays and carriers are chosen. [The fleet's figures](../docs/performance.md#faults) are with it.
 
 ## What remains
 
