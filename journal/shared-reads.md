@@ -12,7 +12,7 @@ queued for seconds while the rest were served. That share was the clue. It had b
 | Divide the leaf | Already done after a second of saturation. But a scan of the row then visits several homes, and the scans' p99 passes the writes' |
 | Each client copies the leaf | At 1.5M a client reads it 180 times a second, and everybody writes it 18,000 times. Each read would need its own check, and bring a new copy. Not built |
 | Followers answer reads | Three servers, not one, but each read still costs a packet's share there and a word with the leader. Not built |
-| **A relay answers from a copy, with one check for each packet** (9ae10f4) | The relay holds these reads for up to 5 ms anyway. About 20 of them become one check, and nothing waits any longer |
+| **A relay answers from a copy, with one check for each packet** (9ae10f4) | The relay holds these reads for up to 5 ms anyway. Up to 20 of them become one check, and nothing waits any longer |
 
 A home names a leaf to the relays once it has 9,000 reads a second. That is three for each relay's packet, at any size of cluster, since the relays and their gap
 grow together. The copy comes whole, not as a patch: the row changes entirely between two checks, and 4 KB is less than ten scans' replies. A scan that might run past the
@@ -30,7 +30,7 @@ The fleet, on 9ae10f4's code with logging and a switch for this. One run each, i
 | 3M | no | 14 | 22 / 30 | **909 / 1,065** | 2.5 s | 6 |
 
 Relays answered 16% of all operations at 1.5M, and 22% at 3M. The hottest leaf's home was left with about 74,000 a second of its 180,000, half of them writes.
-**Below that home's limit it gains nothing:** switched on and off every few seconds at 1.5M, the median second's p99 was 27 / 36 against 27 / 38, and the servers' CPU was no lower.
+**Below that home's limit it gains nothing:** at 2M the p99 was the same, and the servers spent 16.6 µs on an operation against 16.0.
 What remained at 3M was [stalls](stalls.md).
 
 ## Checks go through relays too
