@@ -1,6 +1,6 @@
 """A relay on real processes. One link stands for a crowd, which a small machine could not run."""
 
-from harness import wait_until
+from harness import POLICIES, wait_until
 from hostile import server_id
 
 # Enough, in one packet, to make any leaf hot.
@@ -12,8 +12,10 @@ def test_a_relay_answers_a_hot_leafs_reads_itself_and_never_with_an_old_value(lo
     home, group = locked.home_of(key)
     relay = next(address for address in locked.addresses if address != home)
     link = locked.link("read-only", relay)
-    read = f'key: "{key}" group: {group} relay_to: {server_id(home)} patience_ms: 60000'
-    burst = link.encode(f"continuations {{ call: 1 {read} }}" * BURST)
+    # An adaptive caller would be told to copy so seldom written a leaf for itself.
+    policy = POLICIES.index("route")
+    read = f'key: "{key}" policy: {policy} group: {group} relay_to: {server_id(home)}'
+    burst = link.encode(f"continuations {{ call: 1 patience_ms: 60000 {read} }}" * BURST)
 
     def shared_reads():
         servers = locked.cluster.status()["servers"]
