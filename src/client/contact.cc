@@ -45,6 +45,7 @@ void Contact::receive(pb::DirectoryAnswer& answer) {
   }
   time_when_answered_ = from_unix_ms(answer.time_ms());
   answered_at_ = clock_.now();
+  if (std::chrono::abs(time_when_answered_ - clock_.wall()) < kClockTolerance) home_ahead_by_ = {};
   time_in_doubt_ = false;
   unanswered_ = 0;
   wanted_ = !directory_.known();

@@ -63,7 +63,7 @@ class Contact {
   Instant asked_at_{};
   WallTime time_when_answered_{};
   Instant answered_at_{};
-  // How far a home was ahead of this wall clock, when one last told its time.
+  // How far a home was ahead of this wall clock, when one told its time in the present dispute.
   WallTime::duration home_ahead_by_{};
 };
 
