@@ -504,3 +504,16 @@ No wrong answer was found. These were, by reading, and each has a test in `Share
 
 A relay that answers with no check fails 29 of the first 400 seeds. One that lets a read join a check that has already left passes the first 1,000,
 so `RelayedCrowd.*` reads densely enough to catch that.
+
+## An old word on the time
+
+- **Symptom:** seed 80088132, one of 100,000 at 692de39. A healthy cluster left a write *unknown*. No answer was wrong.
+- **Cause:** just after all clocks had jumped 17 s, a home still gave the old time, and the client remembered that difference as confirmed. Three seconds later a server with old readings gave the
+  same difference, and was believed. The write was dated too early to run, and its first attempt was lost with a link, so its date could not change.
+- **Fix:** a home's word lasts only until the clocks agree again. `ContactTest` has the sequence.
+
+## A stale route to a dead home
+
+- **Symptom:** on the fleet, for eight seconds after a machine was lost, a few calls took 1.2 s. The aim is one.
+- **Cause:** their keys had moved. The old home passed them on to the new group's dead leader, of whose death only its fellows hear. Only a key's home corrects a route, and the client looked for itself only at its sixth attempt.
+- **Fix:** it looks after any silence. `Outage.SoDoesThatOfAHomeWhichTheCallerDoesNotYetKnowOf` took 1.6 to 3.2 s, and now under one. That this was the fleet's cause is inferred from the 1.2 s, which is six attempts.

@@ -14,8 +14,9 @@ constexpr int kBriskSilences = 5;
 constexpr int kMostDoublings = 2;
 // A chunk of a load is thousands of rows, and may queue behind many others.
 constexpr int kLoadPatience = 5;
-// A call that has failed so often looks again at which group owns its key.
-constexpr int kFailuresPerRouteCheck = 6;
+// A call that has gone unanswered, or been turned away so often, looks again at which group owns
+// its key.
+constexpr int kRefusalsPerRouteCheck = 6;
 // A cluster that is merely busy says something more often than this.
 constexpr Duration kDeadSilence = 1s;
 // It would take hundreds of thousands of writes this small to fill a link.
@@ -232,8 +233,9 @@ void Engine::attempt(Flight& flight) {
   continuation_.set_patience_ms(std::chrono::ceil<std::chrono::milliseconds>(patience).count());
   flights_.set_timer(flight, now + patience);
   // Only the key's home corrects a route, and a wrong route may never lead there.
-  if ((flight.refusals + flight.silences + 1) % kFailuresPerRouteCheck == 0 && !flight.overloaded &&
-      settings_.options.policy != Policy::kShip) {
+  const bool doubts_route =
+      flight.silences > 0 || (flight.refusals + 1) % kRefusalsPerRouteCheck == 0;
+  if (doubts_route && !flight.overloaded && settings_.options.policy != Policy::kShip) {
     walker_.refresh_routes_at(walk::position_of(continuation_));
   }
   walker_.walk(continuation_);

@@ -95,6 +95,26 @@ TEST(Outage, TheSilentLossOfAHomeCostsLessThanASecond) {
   }
 }
 
+// The old home passes the call on, and does not hear from the new one's group that its leader is
+// gone.
+TEST(Outage, SoDoesThatOfAHomeWhichTheCallerDoesNotYetKnowOf) {
+  for (uint64_t seed = 1; seed <= kSeeds; seed++) {
+    Cluster cluster({.seed = seed, .servers = 9});
+    found_on_a_quick_network(cluster);
+    ASSERT_TRUE(cluster.add_client(Policy::kRoute).put("seat", "taken").ok());
+    const PeerId old_home = cluster.home_of("seat").id();
+    const std::vector<GroupId> groups = cluster.data_groups();
+    const GroupId stranger = *std::ranges::find_if(groups, [&](GroupId group) {
+      return std::ranges::count(cluster.listing_of(group).members(), raw(old_home)) == 0;
+    });
+    ASSERT_EQ(cluster.move({"s", "t"}, stranger), "");
+    cluster.isolate({&cluster.home_of("seat").host()});
+    const Instant start = cluster.now();
+    EXPECT_TRUE(cluster.clients()[0].get("seat").ok());
+    EXPECT_LT(cluster.now() - start, 1s) << "seed " << seed;
+  }
+}
+
 // Its heartbeats hold off an election until it steps down, and meanwhile its followers pass calls
 // on to it in vain. Clients then suspect them both, while it goes on answering.
 TEST(Outage, AHomeThatHearsOnlyClientsKeepsNoneOfThem) {
