@@ -16,7 +16,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
 | [expiry](expiry.md) | Holds that end: who erases them, by which clock, and how fast |
 | [fetch-or-ship](fetch-or-ship.md) | The policies, checks, patches and leases |
-| [fair-rivals](fair-rivals.md) | How our placement had weakened the other policies, and why two aims are out of reach |
+| [fair-rivals](fair-rivals.md) | How our placement had weakened the other policies, why some aims are out of reach, and what outlasts an overload |
 | [security](security.md) | TLS, roles, and clients that pose as others |
 
 | Replication and storage | |

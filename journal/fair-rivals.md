@@ -49,7 +49,20 @@ parse and write each operation twice more. And a hot leaf is written about 25 ti
 the price of the three shipped reads that it replaces.
 
 The choice pays on this workload only where packets are the limit, as with 400 clients on [separate machines](../docs/performance.md).
-Relays answering from copies of their own were not built: that would move the reads' work between servers, and not lessen it.
+Relays answering from copies of their own were not built for this: with a hundred clients that would move the reads' work between servers, and not lessen it.
+
+### More clients
+
+From here on, **shared** is 20 cores of a Xeon whose other 12 ran builds and tests, with 2 million keys, and the cores are given as servers' + clients'. Single runs, just before 1a8bc06:
+
+| Clients | Cores | `route` | `adaptive` | Packets an operation |
+|---|---|---|---|---|
+| 200 | 12 + 8 | 837 | 1,101 | 0.54 and 0.07 |
+| 400 | 12 + 8 | 637 | 955 | 0.69 and 0.13 |
+| 400 | 6 + 14 | p99 of 67 at 300, and 79 at 450 | 56 and **397** | 0.85 and 0.34 |
+
+The first two are short searches. Relays win them by sparing the clients' cores as well as the servers'. They lose the third, where a relay has half a core.
+[The confirmations](../docs/policies.md#confirmed-for-65-s), on 20 million keys, came to only 249 and 311. The clients' profile was flat, and we do not know why they were so much slower.
 
 ## `browse`: why not 3 times `route`
 
@@ -74,3 +87,47 @@ Those are runs of 3 s. Over 65 s, on another such machine, the two served 1,500 
 The second design was worth having, but 10 ms always would be a poor price for an idle client. So a client rests between checks for four times as long as their
 answers have lately been delayed, beyond the first millisecond (4ef7bf6). That delay shows both a busy home and a client that waits for its core. On 14 cores of a busy Xeon,
 p99 at 3,400, 3,500 and 3,700 fell from 147, 156 and 365 to 60, 21 and 77. At 600 the median stayed at 5 ms.
+
+**A cheaper read was tried again,** on throw-away builds of 1a8bc06 (shared). Making a scan's rows is 13% of a client's time, reading the clock 5%, and the benchmark's drawing and checking 13%. Drawing from a
+table instead of bisecting, and two ways of making rows with fewer calls, all came within the noise: 4.5 to 5.8 µs and 4.8 to 5.2, against 4.5 to 5.9. None was kept.
+
+**Nor does another division of the cores give an honest 3.** On 4 + 16 (d89ed91, 20 million keys), short searches gave `adaptive` 2,229, and `route` 94 with a best step of 376. But a server that waits for
+its core takes itself for busy, and spreads the range until packets fill all four: `route` did that at only 200. That is a lamed rival again. On 6 + 14, `route` served 1,200 and `adaptive` failed 2,500.
+A fair test needs twelve cores for the servers and forty or more for the clients.
+
+## Does a cluster stay bad after an overload?
+
+One search of `route` on `browse` failed at 1,500 and then at every rate down to 600, and it kept only the number of its errors. It now keeps their words (033a37a). The search has not failed so again on a quiet machine.
+Five surges far beyond capacity, of 5 to 7 s (shared, 6 + 14), were each over within 4 s of their end. But two things do outlast an overload.
+
+**The workload hardens.** `browse` and `shift` begin with 2,000 keys held and toggle them, so half are soon gone and a scan crosses more leaves. We take that for the reason why, with no move at all, the scans carried on to another home rose from 35 to 40% in 15 s.
+
+**Saturated servers went on dividing leaves,** once a second, for any taker with a fifth less work. The pieces stay apart while they are warm, and some came down to a single row. Each costs a scan another trip.
+`repeat` in `shift`'s phase of writes, on one cluster for each row (shared, 6 + 14, throw-away builds just before d89ed91). The worst p99, and in brackets the share of operations that were carried on:
+
+| A leaf is divided for a taker with | 500 | 1,200 | 1,200 again | 500 again |
+|---|---|---|---|---|
+| A fifth less work | 33 (5.7%) | 47 | 56 | 38 (10.4%) |
+| **Under half** (d89ed91) | 43 (3.4%) | 1,585 errors | 32 | 20 (4.5%) |
+| Under a third | 47 (2.4%) | 139 | 270 | 24 (2.4%) |
+| Never | 71 (2.4%) | 121,000 errors | 128,000 errors | 34 (2.5%) |
+
+So dividing is needed, and must stop. The rule that was kept took longer to cope with the first 1,200, and then stayed put. These are single runs, and three of `route` on `browse` at 1,700 did not agree: it had 17,000 errors
+under the old rule, 1,550,000 with a factor of 2.5, and 620,000 with no dividing. The old rule may be why `repeat` on `shift` fell from 900 to 360 in one quiet search. It does not explain errors at 600.
+**Pieces are still not joined again until they cool.** Two more searches slid a long way, with no error, and were not examined: `adaptive` on `uniform` from 576 to 317 (quiet), and on `append` from 210 to 116 (shared).
+
+## `shift`: copying lost to `route`
+
+A leaf that is often written is copied once four of a caller's reads share a check, which [paid](fetch-or-ship.md#copying-a-leaf-that-is-often-written) where the servers were the limit.
+On 12 + 8 the clients are, and `adaptive` had 0.51 of `route`'s capacity. In the phase of writes at 1,100, twice each (shared, d89ed91):
+
+| | Shipped | Server µs | Scans' p50 | Scans' p99 |
+|---|---|---|---|---|
+| `route` | all | 8.2, 7.9 | 9, 8 | 41, 35 |
+| `adaptive` | 33%, 36% | 6.9, 7.0 | 19, 14 | 59, 58 |
+
+A client that waits for its core sees long round trips, so more of its reads share a check, so it copies more. But a checked read waits for up to two round trips, and a scan for that at each home.
+The rule should count only the delay that is the home's, which its packets tell. That was not built.
+
+The same dependence is why the first change to shipping is slow to settle: round trips shorten as the range is spread. At 700, the share shipped was 46, 60 and 64% in the first three tenths of a second, and 79% in the end.
+At 1,100 it stood near 30% for 1.7 s, and then rose to 43%.

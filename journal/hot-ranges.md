@@ -35,7 +35,7 @@ operation. A range must be hot in two rounds running. We thought that this would
 **Cuts fell inside the hottest rows.** A cut at a sampled key is most likely exactly where the traffic
 is densest, and then scans cross it. Homes served 0.524 scan chunks for each operation against 0.4 scans,
 and 13% of all operations were shipped on. With cuts only at leaves' fences that fell to 0.404 to 0.42.
-A single leaf is divided only when its server has been saturated for a second ([carriers.md](carriers.md)).
+A single leaf is divided only when its server has been saturated for a second ([carriers.md](carriers.md)), and the taker has [under half its work](fair-rivals.md#does-a-cluster-stay-bad-after-an-overload).
 
 **Servers never learned routes.** Corrections went straight to the caller, so a server that carried a
 scan on with a stale route did so for ever: 1.15% of operations backed up, in steady state. A corrected
