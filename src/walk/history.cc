@@ -61,7 +61,10 @@ const LeafHistory* History::note_read(Position at, Instant now) {
 }
 
 void History::note_round_trip(Duration took) {
-  const std::chrono::duration<float> sample = std::min(took, kLongestRoundTrip);
+  // Any further delay is this caller's own, which copying would not shorten.
+  quickest_ = std::min(quickest_ + 1us, took);
+  const std::chrono::duration<float> sample =
+      std::min({took, quickest_ + pace_, kLongestRoundTrip});
   round_trip_s_ += (sample.count() - round_trip_s_) / kRoundTripsAveraged;
 }
 
