@@ -122,7 +122,6 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   const Duration asked =
       std::min<Duration>(std::chrono::microseconds(packet->pace_us()), kLongestPace);
   pace_ += (asked - pace_) / kPacesAveraged;
-  walker_.history().note_pace(pace_);
   for (pb::Reply& reply : *packet->mutable_replies()) walker_.receive(reply);
   for (const pb::Recall& recall : packet->recalls()) {
     walker_.let_go(PeerId{packet->sender()}, recall);

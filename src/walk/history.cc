@@ -61,10 +61,7 @@ const LeafHistory* History::note_read(Position at, Instant now) {
 }
 
 void History::note_round_trip(Duration took) {
-  // Any further delay is this caller's own, which copying would not shorten.
-  quickest_ = std::min(quickest_ + 1us, took);
-  const std::chrono::duration<float> sample =
-      std::min({took, quickest_ + pace_, kLongestRoundTrip});
+  const std::chrono::duration<float> sample = std::min(took, kLongestRoundTrip);
   round_trip_s_ += (sample.count() - round_trip_s_) / kRoundTripsAveraged;
 }
 

@@ -30,14 +30,10 @@ class History {
 
   // Of a check, or of a shipped read of a warm leaf.
   void note_round_trip(Duration took);
-  // Servers ask for a pace only when they are short of time.
-  void note_pace(Duration pace) { pace_ = pace; }
   float round_trip_s() const { return round_trip_s_; }
 
  private:
   float round_trip_s_ = 0;
-  Duration quickest_ = 1s;
-  Duration pace_{};
   absl::btree_map<std::string, LeafHistory> leaves_;
 };
 
