@@ -127,7 +127,14 @@ On 12 + 8 the clients are, and `adaptive` had 0.51 of `route`'s capacity. In the
 | `adaptive` | 33%, 36% | 6.9, 7.0 | 19, 14 | 59, 58 |
 
 A client that waits for its core sees long round trips, so more of its reads share a check, so it copies more. But a checked read waits for up to two round trips, and a scan for that at each home.
-The rule should count only the delay that is the home's, which its packets tell. That was not built.
+So a rule was built that counts only the quickest round trip and the pace that servers ask for (7891d77, removed in c1fea01). `shift` for 22 s on the shared machine, in turn; the scans' and writes' p99 in ms:
+
+| Cores for servers + clients, and rate | The whole round trip | Only the servers' part | `route` |
+|---|---|---|---|
+| 12 + 8, at 900 | 35 / 41, 38 / 49, 33 / 38 | 38 / 54, 19 / 24, 31 / 34 | 22 / 33 |
+| 6 + 14, at 700 | 41 / 124, 87 / 557 | 30 / 60, 154 / 512 with 4,890 errors | |
+
+It was better in three pairs of five, by less than the runs differ, so it was not kept. These runs also put the loss in doubt: the old rule met every limit at 900 in one of three, with a p99 under 50 in all, where its one search had ended at 0.51 of `route`.
 
 The same dependence is why the first change to shipping is slow to settle: round trips shorten as the range is spread. At 700, the share shipped was 46, 60 and 64% in the first three tenths of a second, and 79% in the end.
 At 1,100 it stood near 30% for 1.7 s, and then rose to 43%.
