@@ -5,6 +5,7 @@ share no code with the project's. **No wrong answer and no lost write was found.
 hard for `roamtree-check`, and some faults cost far more time than the documents suggest: see
 [what was found](#what-was-found), and [its causes](bugs-found.md#by-the-check-from-outside). The check was [repeated on `c9fa9a2`](#the-second-check), with leases, relays and cuts by load,
 [on `94d4928`](#the-third-check), with expiry, the gateway, TLS, clean stops and backups, and [a fourth time](#the-fourth-check), with all of that on one machine, and all but TLS on separate ones.
+[The fifth](#the-fifth-check), on `5560605`, adds reads that relays answer, drains, damaged stores and a slow network.
 
 ## How
 
@@ -484,3 +485,70 @@ By somebody who wrote none of them.
 | The checker with more room to search (6 above) | Accepted as just as strict. Two numbers differ: 30 million states for 200,000, and 30 s for 2. An order is still replayed against the model and real time, and giving up still fails. It rejected each of 12 doctored histories, and passed two controls |
 | A longer wait for a surge whose backlog is shrinking (`cdb8163`) | Sound, by reading: it only puts off a refusal. But a queue that stays a third below its longest, shrinking or not, is now waited for up to 9 s, and not 3. The runs above do not show whether that case arose |
 | An empty replica refers others to leaving members too (`da069b4`) | Closes [that hole](old-disks.md#the-same-hole-once-more), by reading, and seed 50040931 passes. The directory drops a leaver only once a leader with that same directory has settled on the wanted voters, so the referrals cover every voter as of that directory. **It adds one way to stall, also by reading:** a group has no leader, one replica is empty, another has restarted, and a dead server is still listed as leaving although it no longer votes. Only a leader's report clears that list, so the group waits until the leaver returns, or the restarted server is given `--trust-disk`. The limits of promise 6 do not name this case. Also, `Replica::steer` would put a recovering replica's referrals back to the wanted members alone; that is harmless only because the custodian calls it for leaders and nobody else |
+
+## The fifth check
+
+Made on `5560605`, without a hand in the code. **No stale read, lost write, repeated write, or early or late hold was found.** The checker gave up on two keys of one run until it was
+let search for longer. One sentence of the guarantees [was untrue of the `ship` policy](#a-review-of-three-changes-to-tests), and on a saturated machine some calls passed their deadlines, and far more were refused than on `77413ef`.
+
+### How
+
+The fourth check's three runs were repeated with the same faults, limits and seed. Two with **a crowd** were added, each on a new cluster of the same nine machines.
+
+- One more machine, never failed, ran 32 adaptive clients that read one leaf 28,000 times a second and wrote it over 3,000 times. Relays then answered about 29,000 reads a second from a checked
+  copy, by `shared_reads` in `status --json`. Six recorders, two of them through gateways, had their keys and holds in that leaf. Nine others, and `onsale` at 20,000 a second, ran as before.
+- Eight counters in that leaf only ever rose. The crowd held each lookup and scan of them against the highest number that had been acknowledged or seen before it began.
+- The first run had 21 faults. The home's packets were delayed by 30 ms for 10 s. The home and the relays were cut off, alone, together and one way; paused 40 times running for 8 to 38 ms, and for up to 1.5 s; and killed.
+  A relay lost its power, and packets were lost, doubled and reordered. The home was restarted with four damaged stores, and then the home was drained.
+- For half a minute of that run, which took in all the short pauses, relays answered under 500 reads a second; the cause was not looked for. So a second run repeated the pauses at the full rate, and the damage, and drained a relay.
+
+**The check can fail.** A relay was made to add reads to a check that had already left. With no fault, on one machine, that went unnoticed in 310,262 reads. With the short pauses, added
+for that reason, the crowd found four stale reads, `roamtree-check` objected to a recorded scan, and the other checker found no order for three keys.
+
+### The runs
+
+| Where | Recorded calls | Through a gateway | The crowd's checked reads | Reads that relays answered | Leased reads; relayed; hot moves; expiries | Verdict |
+|---|---|---|---|---|---|---|
+| Separate machines, a crowd | 1,068,669 | 309,981 | 4,097,044 | 3,681,981 | 18,957; 4.4M; 1; 23,910 | Passed |
+| The same, second run | 397,324 | 124,759 | 1,455,964 | 1,781,922 | 6,121; 1.7M; 0; 8,907 | Passed |
+| Separate machines | 1,276,213 | 408,788 | | 62 | 24,022; 4.8M; 279; 27,217 | Passed |
+| Beyond the bounds | 155,958 | 48,256 | | | 12,618; 2.7M; 239; 2,256 | **Failed as undecided,** then found sound: 1 |
+| One machine, 12 shared cores, with TLS | 2,483,710 | 400,910 | | Not counted | 774,113; 4.6M; 303; 19,880 | Passed, but see 2 |
+
+Before these came four rehearsals on loopback addresses, on `692de39`. Two had the planted bug. One failed by the check's own mistake: it wanted a drained and stopped server to be up. The fourth passed.
+
+1. **The checker gave up on two of 2,902 keys,** after two zones' clocks had jumped, as it once did on `27c5176`. The run was not repeated. On the same record, the copy with more room to search found an order for both.
+   That copy also judged the crowd's leaf, as was settled beforehand.
+2. **On one machine, 279,360 of `onsale`'s operations ended in errors,** where the two earlier runs on 20 quiet cores had none. Those that it quoted were refusals as overloaded, and the cores were 80 to 94% busy.
+   A refusal is a right answer, and the rolling restart had none. **The cause is open, and may be a new cost.** `77413ef` was run once on the same 12 cores, about as busy, as far as the pause of all servers, and its record
+   was not judged. It had 6,623 errors by then, against about 190,000. Its servers handed over no group for being slow. On `5560605` they did so 44 times, in the same minute as the errors began and went on, and since `692de39` a slow network counts too.
+   One run each, on cores open to other work, cannot tell whether the hand-overs caused the overload or followed it.
+
+### The promises
+
+The documents' promises are [those of the fourth check](#the-promises), with a new limit to 6, and the word that a repeated `init` founds no second cluster.
+
+| Promise | On `5560605` |
+|---|---|
+| 1, 2, 4 and 6; a refused write never takes effect | Held, also for reads that relays answered |
+| 3. A retry gets the first result | Held: 117,098 repeated answers matched |
+| 5. A minority refuses | Held, for 840 calls |
+| 7. Holds | Held. With right clocks no read found one later than 98.1 ms after its time, and no write after it; wrong ones, within the bounds, delayed one by up to 184 ms |
+| A call on one key ends by its deadline | Within 100 ms on separate machines, but for 116 calls (up to 2.7 s) at the recorders whose gateway is on a machine that fails. On one machine, 45 were later: 38 by up to 451 ms as all nine servers restarted on the recorders' cores, five while recorders were paused, and two by up to 149 ms |
+| A damaged store serves nothing bad, is logged, and is rebuilt | Held: eight of eight |
+| `drain` returns once the server holds nothing | Held twice, within 5 s |
+| Pipelines and cursors | Held: 5,062 pipelines, 703 scans |
+| Clean stops, rolling restarts, backups, restores, repair, zones, `verify`, and TLS's roles | Held. All eleven backups succeeded |
+
+The home behind the slow network began to hand its four groups over after 1.2 s. So did each relay under the short pauses.
+
+**Not checked this time:** an interrupted `init`, and the wait for a dead leaver; a crowd with TLS or with wrong clocks; TLS on separate machines; torn, damaged or failing logs, and full disks; `rescue`, `--trust-disk`
+and safe to stop; a drain during another fault; the pace of copies; the bounds on keys, values, links and connections; IDs that are misused; a client's wrong clock; and the figures for speed.
+
+### A review of three changes to tests
+
+| Change | Verdict |
+|---|---|
+| `relays_test.cc` (`9e3cd38`, `d2eaa79`) | **Weaker in one point.** A client that never looks for a quicker relay failed the old tests, and passed the new: its periodic choice happened to take it away in time. `a0dcc3b` adds a test that it fails. Seven other mutants were caught. That a client no longer keeps one relay for a minute is by design |
+| Shared helpers (`207ff01`, `d9f942f`) | Accepted: the same limits, workloads, seeds and demands, by reading. Twenty seeds give the same trace hashes before and after `207ff01`, and sixty more the same report |
+| The `Leaver` story's client, which was `ship` until its put was refused (`d01cccc`) | Reproduced: the laggard leads group 0, and the put is refused after 10 s and never takes effect. **None of the seven promises is broken, but the guarantees' word that other groups keep serving without a leader in group 0 was untrue for `ship`,** which sends every call through that leader. In the simulator its calls fail for as long as there is none, or that server is cut off from the key's home; the other five policies answer within 33 ms. `b3349f5` states that limit. The story is accepted with `adaptive`: it fails without the referrals to leavers |
