@@ -24,6 +24,8 @@ constexpr double kBusyShare = 0.5;
 constexpr double kSaturatedShare = 0.9;
 // Any less may be a matter of paced turns, and of clocks that count in milliseconds.
 constexpr Duration kPlainRemoteness = 8ms;
+// Packets wait for such a loop, and their long round trips are its own doing.
+constexpr float kBusyEnoughToQueue = 0.75F;
 // Bridges the lulls in a surge.
 constexpr size_t kSaturatedTicks = 10;
 
@@ -37,10 +39,11 @@ Fitness::Fitness(const StewardSettings& settings, const Clock& clock, net::Mailr
       host_(host),
       ticked_at_(clock.now()) {}
 
-void Fitness::tick(Instant due, Instant last_turn) {
+void Fitness::tick(Instant due, Instant last_turn, float busy) {
   const Instant now = clock_.now();
   const size_t sample = ticks_++ % waits_.size();
-  remotenesses_[sample] = measure_remoteness();
+  const Duration remoteness = measure_remoteness();
+  remotenesses_[sample] = busy < kBusyEnoughToQueue ? remoteness : 0ns;
   waits_[sample] = measure_wait(due, last_turn, now, remotenesses_[sample]);
   remoteness_ = upper_quartile(remotenesses_);
   delay_ = upper_quartile(waits_);

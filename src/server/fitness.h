@@ -21,8 +21,8 @@ class Fitness {
   Fitness(const StewardSettings& settings, const Clock& clock, net::Mailroom& mailroom,
           replica::Host& host);
 
-  // `due` is when the tick should have come.
-  void tick(Instant due, Instant last_turn);
+  // `due` is when the tick should have come, and `busy` the share of its time that the loop works.
+  void tick(Instant due, Instant last_turn, float busy);
   void receive(PeerId from, const pb::Slowness& slowness);
   Duration delay() const { return delay_; }
   // How much further this server is from its fellows than they are from each other, if plainly so.

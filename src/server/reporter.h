@@ -21,6 +21,7 @@ class Reporter {
   void receive(PeerId from, const pb::NotPlanner& refusal);
 
   void set_load(const home::Load& load) { load_ = load; }
+  const home::Load& load() const { return load_; }
   // Empty once the planner has left several reports unanswered.
   const pb::Guidance& guidance() const { return guidance_; }
   // Whether the planner has lately said that there is no newer directory than this server's.

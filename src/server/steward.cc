@@ -83,7 +83,7 @@ void Steward::tick(Instant due) {
   gossip_.tick(reporter_.directory_is_current());
   founding_.tick();
   if (!directory_.known()) return;
-  fitness_.tick(due, last_turn_);
+  fitness_.tick(due, last_turn_, reporter_.load().busy);
   planner_.tick();
   reporter_.tick();
   custodian_.tick(reporter_.directory_is_current() && !identity_.is_saving());

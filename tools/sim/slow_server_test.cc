@@ -14,12 +14,13 @@ constexpr Duration kUsualLatency = 10ms;
 // Three servers that read every node from their disks, and a client that never stops.
 class SlowServer : public testing::TestWithParam<uint64_t> {
  protected:
-  static ClusterSettings settings() {
+  ClusterSettings settings() {
     ClusterSettings settings{.seed = GetParam(), .servers = 3};
     settings.server.replica.cache_bytes = 0;
     settings.server.replica.checkpoint_age = 200ms;
     // Or the cache would make room for a lookup that has given up, and the disk be read no more.
     settings.client.patience = 1s;
+    settings.server.home.busy_time = [this] { return overworked ? busy_time += 1s : busy_time; };
     return settings;
   }
 
@@ -49,6 +50,8 @@ class SlowServer : public testing::TestWithParam<uint64_t> {
     EXPECT_NE(&cluster.home_of("seat"), home);
   }
 
+  bool overworked = false;
+  Duration busy_time{};
   Cluster cluster{settings()};
   SimulatedServer* home = nullptr;
 };
@@ -85,6 +88,13 @@ TEST_P(SlowServer, BehindASlowNetworkLeadsNothingUntilThatIsMended) {
 
   cluster.world().fabric.set_filter(nullptr);
   slowest_call_during(6s);
+  EXPECT_EQ(&cluster.home_of("seat"), home);
+}
+
+TEST_P(SlowServer, ThatIsOverworkedDoesNotBlameItsNetwork) {
+  overworked = true;
+  slow_down([this](const Host& host) { return &host == &home->host(); });
+  slowest_call_during(5s);
   EXPECT_EQ(&cluster.home_of("seat"), home);
 }
 
