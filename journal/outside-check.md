@@ -5,7 +5,7 @@ share no code with the project's. **No wrong answer and no lost write was found.
 hard for `roamtree-check`, and some faults cost far more time than the documents suggest: see
 [what was found](#what-was-found), and [its causes](bugs-found.md#by-the-check-from-outside). The check was [repeated on `c9fa9a2`](#the-second-check), with leases, relays and cuts by load,
 [on `94d4928`](#the-third-check), with expiry, the gateway, TLS, clean stops and backups, and [a fourth time](#the-fourth-check), with all of that on one machine, and all but TLS on separate ones.
-[The fifth](#the-fifth-check), on `5560605`, adds reads that relays answer, drains, damaged stores and a slow network.
+[The fifth](#the-fifth-check), on `5560605`, adds reads that relays answer, drains, damaged stores and a slow network; three of its runs were [repeated on `2ddf333`](#repeated-after-the-last-fix).
 
 ## How
 
@@ -552,3 +552,20 @@ and safe to stop; a drain during another fault; the pace of copies; the bounds o
 | `relays_test.cc` (`9e3cd38`, `d2eaa79`) | **Weaker in one point.** A client that never looks for a quicker relay failed the old tests, and passed the new: its periodic choice happened to take it away in time. `a0dcc3b` adds a test that it fails. Seven other mutants were caught. That a client no longer keeps one relay for a minute is by design |
 | Shared helpers (`207ff01`, `d9f942f`) | Accepted: the same limits, workloads, seeds and demands, by reading. Twenty seeds give the same trace hashes before and after `207ff01`, and sixty more the same report |
 | The `Leaver` story's client, which was `ship` until its put was refused (`d01cccc`) | Reproduced: the laggard leads group 0, and the put is refused after 10 s and never takes effect. **None of the seven promises is broken, but the guarantees' word that other groups keep serving without a leader in group 0 was untrue for `ship`,** which sends every call through that leader. In the simulator its calls fail for as long as there is none, or that server is cut off from the key's home; the other five policies answer within 33 ms. `b3349f5` states that limit. The story is accepted with `adaptive`: it fails without the referrals to leavers |
+
+### Repeated after the last fix
+
+Since `2ddf333`, a server that is over 75% busy does not blame its network. The three runs without a crowd were made on it once each, with the same faults, limits and seed. **All three passed, and no key was left undecided.**
+
+| Where | Recorded calls | `onsale`'s errors | The same on `5560605` | Verdict |
+|---|---|---|---|---|
+| Separate machines | 1,204,671 | 138 | 345 | Passed |
+| Beyond the bounds | 135,365 | 9,853 | 8,998 | Passed |
+| One machine, 12 shared cores, with TLS | 2,542,998 | 0 | 279,360 | Passed |
+
+On one machine no group was handed over for slowness, against 44 times before; on separate machines, whose faults include slow disks, it was 21 times on both commits. That fits the fix, but does not prove it the cause:
+it is one run, and the cores were less busy under `onsale` (about 70 to 87%, against 80 to 94%), which may be a result of the fix or of less other work. Calls over 100 ms past their deadlines were 98 (up to 2.8 s) at the recorders
+whose gateway is on a machine that fails, and three on one machine while recorders were paused. **The two runs with a crowd were not repeated,** so drains, damaged stores and a home behind a slow network were last checked from outside on `5560605`.
+
+The tests of `a0dcc3b` and `2ddf333` are as strict as before. The first commit only adds a test, which fails if a client never looks for a quicker relay. The second's fixture gives the old tests
+the same busy time as before, none, and its new test fails on all five seeds without the fix.
