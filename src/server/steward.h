@@ -33,9 +33,9 @@ class Steward {
   void receive(PeerId from, const pb::ControlMessage& message);
   // May propose, so it belongs between the host's `apply` and `flush`.
   // Returns when it next has something to do, and costs one comparison until then.
-  Duration remoteness() const { return fitness_.remoteness(); }
   Instant turn();
 
+  Duration remoteness() const { return fitness_.remoteness(); }
   // The planner's latest advice; empty while there is no planner.
   const pb::Guidance& guidance() const { return reporter_.guidance(); }
   void set_load(const home::Load& load) { reporter_.set_load(load); }
