@@ -67,6 +67,7 @@ class Summary {
   void find_best_copy(ClusterStatus::Group& group);
   void find_waits(const pb::Directory::Group& listed, bool led);
   void write_notes();
+  Addresses awaited_for_upgrade() const;
   std::string address_of(uint64_t server) const;
   bool is_up(uint64_t server) const;
 
@@ -86,6 +87,7 @@ Summary::Summary(const pb::Directory& directory,
                  const std::map<PeerId, pb::ServerStatus>& answers) {
   status_.cluster = directory.cluster();
   status_.directory_version = directory.version();
+  status_.feature_level = directory.feature_level();
   for (const pb::Directory::Server& listed : directory.servers()) {
     const auto answer = answers.find(server_id(listed.address()));
     add_server(listed, answer == answers.end() ? nullptr : &answer->second);
@@ -104,6 +106,7 @@ void Summary::add_server(const pb::Directory::Server& listed, const pb::ServerSt
                                                          .up = answer != nullptr,
                                                          .draining = listed.draining(),
                                                          .safe_to_stop = true});
+  server.feature_level = (answer != nullptr ? answer->server() : listed).feature_level();
   if (answer == nullptr) return;
   server.page = answer->page();
   server.activity = answer->activity();
@@ -137,6 +140,7 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   group.keys = group.id == kTopGroup ? 0 : report.rows();
   group.bytes = report.pages() * tree::kPageBytes;
   group.branches = report.branches();
+  group.feature_level = report.feature_level();
   group.next_expiry_ms = report.next_expiry_ms();
   status_.keys += group.keys;
 
@@ -228,10 +232,23 @@ void Summary::write_notes() {
   if (std::ranges::any_of(status_.groups, &ClusterStatus::Group::frozen)) {
     note("A rescue is not finished. Unless `roamtree rescue` is still running, run it again.");
   }
+  if (const Addresses awaited = awaited_for_upgrade(); !awaited.empty()) {
+    note("The cluster stays at feature level {} until {} can offer a higher one.",
+         status_.feature_level, in_words(awaited));
+  }
   if (!changing_.empty()) note("A replica is being moved in {}.", groups_in_words(changing_));
   if (!status_.groups.empty() && status_.groups.front().leader.empty()) {
     note("Repairs, drains and balancing wait until group 0 has a leader.");
   }
+}
+
+// Empty unless some other server offers a higher level than the cluster has.
+Addresses Summary::awaited_for_upgrade() const {
+  Addresses awaited;
+  for (const ClusterStatus::Server& server : status_.servers) {
+    if (server.feature_level <= status_.feature_level) awaited.push_back(server.address);
+  }
+  return awaited.size() < status_.servers.size() ? awaited : Addresses{};
 }
 
 std::string Summary::address_of(uint64_t server) const {

@@ -19,6 +19,8 @@ struct ClusterStatus {
     std::string zone;
     bool up = false;
     bool draining = false;
+    // The newest that it offers.
+    uint32_t feature_level = 0;
     // Every group that it is in would carry on without it.
     bool safe_to_stop = false;
     // Over all its replicas.
@@ -38,6 +40,7 @@ struct ClusterStatus {
   struct Group {
     GroupId id{};
     bool founded = false;
+    uint32_t feature_level = 0;
     // Addresses. No leader is "".
     std::string leader;
     std::vector<std::string> members;
@@ -61,6 +64,8 @@ struct ClusterStatus {
 
   uint64_t cluster = 0;
   uint64_t directory_version = 0;
+  // See base/features.h.
+  uint32_t feature_level = 0;
   // The latest that any server has entered.
   Era era{};
   uint64_t keys = 0;

@@ -64,6 +64,7 @@ Table group_table(const ClusterStatus& status) {
 std::string ClusterStatus::to_json() const {
   Json json = {{"cluster_id", fmt::format("{:016x}", cluster)},
                {"directory_version", directory_version},
+               {"feature_level", feature_level},
                {"serving", serving()},
                {"healthy", healthy()},
                {"keys", keys},
@@ -78,6 +79,7 @@ std::string ClusterStatus::to_json() const {
                                {"state", state_of(server)},
                                {"up", server.up},
                                {"draining", server.draining},
+                               {"feature_level", server.feature_level},
                                {"safe_to_stop", server.safe_to_stop},
                                {"keys", server.keys},
                                {"bytes", server.bytes},
@@ -90,6 +92,7 @@ std::string ClusterStatus::to_json() const {
   for (const Group& group : groups) {
     json["groups"].push_back({{"id", group.id},
                               {"founded", group.founded},
+                              {"feature_level", group.feature_level},
                               {"leader", group.leader.empty() ? Json() : Json(group.leader)},
                               {"members", group.members},
                               {"leaving", group.leaving},

@@ -37,6 +37,7 @@ struct ServeRequest {
   std::optional<uint32_t> cache_mib;
   std::optional<Duration> repair_after;
   std::optional<Duration> stop_wait;
+  std::optional<uint32_t> feature_level;
 };
 
 // Returns after SIGTERM, once the server has handed its work over, and at once after SIGINT or a

@@ -1,6 +1,7 @@
 // The commands that run servers and gateways, and make their credentials.
 #include <memory>
 
+#include "base/features.h"
 #include "cli/certs.h"
 #include "cli/commands.h"
 #include "cli/gateway.h"
@@ -42,6 +43,9 @@ std::vector<CLI::Option*> add_tuning_flags(CLI::App& command, ServeRequest& requ
                      "A server's memory, apart from the kernel's page cache (default: 1024)"),
           add_parsed(command, "--cache-mib", "N", request.cache_mib, between(1, 1 << 20),
                      "Override the part of that which holds cached nodes, for experiments"),
+          add_parsed(command, "--feature-level", "N", request.feature_level,
+                     between(0, static_cast<int>(kNewestFeatureLevel)),
+                     "Offer no higher level, so that an upgrade can still be rolled back"),
           add_parsed(command, "--repair-after", "SECONDS", request.repair_after, parse_seconds,
                      "How long a server may be away before it is replaced (default: 30)")};
 }

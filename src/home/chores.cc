@@ -20,7 +20,10 @@ Instant Chores::turn(Instant now) {
 
 std::optional<pb::Command> Chores::next() {
   pb::Command command;
-  if (!seat_.group.has_begun()) {
+  const uint32_t cluster_level = seat_.context.directory.get().feature_level();
+  if (raw(seat_.group.level()) < cluster_level) {
+    command.set_feature_level(cluster_level);
+  } else if (!seat_.group.has_begun()) {
     command.mutable_begin()->set_node_bytes(seat_.context.settings.node_bytes);
     command.mutable_begin()->set_retention_ms(seat_.context.settings.retention / 1ms);
   } else if (seat_.group.has_old_records(seat_.majority_time_ms())) {

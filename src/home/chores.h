@@ -1,4 +1,5 @@
-// What a home logs on its own account: a new group's charter, and the purging of old retry records.
+// What a home logs on its own account: a rise in the feature level, a new group's charter, and the
+// purging of old retry records.
 #pragma once
 
 #include "home/seat.h"

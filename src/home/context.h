@@ -38,6 +38,7 @@ struct Context {
   net::Mailroom& mailroom;
   walk::Walker& walker;
   Courier& courier;
+  const walk::Directory& directory;
   // The planner's latest advice.
   const pb::Guidance& guidance;
   Counters counters;

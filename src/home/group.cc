@@ -40,6 +40,7 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   if (bytes.empty()) return;
   pb::SavedGroup saved;
   RT_CHECK(saved.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+  level_ = FeatureLevel{saved.feature_level()};
   charter_ = saved.charter();
   time_ms_ = saved.time_ms();
   counters_ = {saved.next_node(), saved.next_version()};
@@ -54,6 +55,7 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
 
 std::string Group::save() const {
   pb::SavedGroup saved;
+  saved.set_feature_level(raw(level_));
   *saved.mutable_charter() = charter_;
   saved.set_time_ms(time_ms_);
   saved.set_next_node(counters_.next_node);
@@ -65,6 +67,12 @@ std::string Group::save() const {
   *saved.mutable_directory() = directory_;
   if (rescue_.era() != 0) *saved.mutable_rescue() = rescue_;
   return saved.SerializeAsString();
+}
+
+// A body that this program does not know parses as none.
+bool Group::knows(const pb::Command& command) {
+  return command.body_case() != pb::Command::BODY_NOT_SET &&
+         command.feature_level() <= raw(kNewestFeatureLevel);
 }
 
 std::optional<Effect> Group::apply(const pb::Command& command) {
@@ -127,6 +135,9 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, Ruling& ruling) {
       if (directory_.version() == 0 || command.directory().version() == directory_.version() + 1) {
         directory_ = command.directory();
       }
+      return true;
+    case pb::Command::kFeatureLevel:
+      level_ = std::max(level_, FeatureLevel{command.feature_level()});
       return true;
     case pb::Command::kAudit:
     case pb::Command::BODY_NOT_SET:

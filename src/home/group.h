@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "base/features.h"
 #include "home/holdings.h"
 #include "home/sessions.h"
 #include "proto/group.pb.h"
@@ -34,12 +35,15 @@ class Group {
   Group(GroupId id, tree::NodeSource& nodes, std::string_view saved);
   std::string save() const;
 
+  // False for a command from a newer program, which must not be applied or skipped.
+  static bool knows(const pb::Command& command);
   // The caller commits the changes. Empty, with nothing changed, if a node is not in memory.
   std::optional<Effect> apply(const pb::Command& command);
   // Begins to load the nodes that a write will need.
   void prefetch(std::string_view key, const pb::Write& write) const;
 
   GroupId id() const { return id_; }
+  FeatureLevel level() const { return level_; }
   // Until its first home has logged a charter, a group holds nothing.
   bool has_begun() const { return charter_.node_bytes() != 0; }
   const Holdings& holdings() const { return holdings_; }
@@ -83,6 +87,7 @@ class Group {
 
   const GroupId id_;
   tree::NodeSource& nodes_;
+  FeatureLevel level_ = kFirstFeatureLevel;
   pb::Charter charter_;
   uint64_t time_ms_ = 0;
   tree::Counters counters_;

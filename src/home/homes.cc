@@ -14,7 +14,7 @@ Homes::Homes(const Settings& settings, const walk::WalkerSettings& walker_settin
     : replicas_(replicas),
       walker_(walker_settings, clock, random, mailroom, directory, nullptr, this),
       courier_(mailroom, directory, replicas),
-      context_{settings, clock, random, mailroom, walker_, courier_, guidance} {}
+      context_{settings, clock, random, mailroom, walker_, courier_, directory, guidance} {}
 
 void Homes::receive(pb::MoveMessage& message) {
   courier_.received(message);

@@ -17,6 +17,13 @@ std::unique_ptr<replica::StateMachine> Member::make(replica::Replica& replica,
 
 bool Member::apply(replica::LogIndex index, replica::Term term, std::string_view command) {
   parse(command);
+  if (!Group::knows(command_)) {
+    replica_.report(
+        {store::Status::kFatal,
+         fmt::format("Entry {} of group {} needs a newer roamtree; upgrade this server.",
+                     raw(index), raw(group_.id()))});
+    return false;
+  }
   std::optional<Effect> effect = group_.apply(command_);
   if (!effect) return false;
   replica_.nodes().commit(std::move(effect->changes));

@@ -31,6 +31,7 @@ class Member final : public replica::StateMachine {
   void prefetch(std::string_view command) override;
   bool prepare_to_hand_over() override { return !home_ || home_->prepare_to_hand_over(); }
   std::string save() const override { return group_.save(); }
+  FeatureLevel feature_level() const override { return group_.level(); }
 
   const Group& group() const { return group_; }
   const Audit& last_audit() const { return last_audit_; }

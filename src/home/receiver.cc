@@ -63,7 +63,8 @@ void Receiver::consider(const pb::Leader& asker, pb::Slice& slice) {
     return;
   }
   if (number > newest) {
-    if (!is_well_formed(slice)) return;
+    // The source will offer it again, and by then this group's level will have risen too.
+    if (!is_well_formed(slice) || slice.feature_level() > raw(seat_.group.level())) return;
     pb::Command command;
     command.mutable_adopt()->set_source(raw(source));
     command.mutable_adopt()->mutable_slice()->Swap(&slice);

@@ -24,7 +24,9 @@ constexpr uint64_t kUsualStalenessMs = 20;
 std::optional<replica::LogIndex> Seat::propose(pb::Command& command) {
   if (!is_held()) return std::nullopt;
   command.set_time_ms(majority_time_ms());
-  return replica.propose(command.SerializeAsString());
+  using enum raft::EntryKind;
+  return replica.propose(command.SerializeAsString(),
+                         command.has_feature_level() ? kUpgrade : kCommand);
 }
 
 pb::Reply& Seat::answer(const pb::Continuation& continuation, const Holding& holding) {

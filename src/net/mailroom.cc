@@ -175,6 +175,7 @@ void Mailroom::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
   if (!address_.empty() && !peer.address.empty()) {
     const Instant now = clock_.now();
     packet.set_wall_ms(to_unix_ms(clock_.wall()));
+    packet.set_feature_level(raw(kNewestFeatureLevel));
     packet.set_nearest_ms(nearest_ / 1ms);
     if (peer.wall_when_heard && now - peer.heard_at <= kEchoLife) {
       packet.set_echoed_wall_ms(to_unix_ms(*peer.wall_clock_at(now)));
@@ -209,6 +210,7 @@ pb::Packet* Mailroom::open(LinkId from, std::string_view bytes) {
     link_closed(from);
     return nullptr;
   }
+  if (is_from_outdated_server()) return nullptr;
   traffic_.packets_received++;
   traffic_.bytes_received += bytes.size();
   Ends& ends = links_[from];
@@ -229,6 +231,17 @@ pb::Packet* Mailroom::open(LinkId from, std::string_view bytes) {
   // A newer link from this peer may have come and gone.
   if (peer.dialled == kNoLink && peer.accepted == kNoLink) peer.accepted = from;
   return &incoming_;
+}
+
+// Only servers stamp their packets with the time.
+bool Mailroom::is_from_outdated_server() const {
+  if (incoming_.wall_ms() == 0 || incoming_.feature_level() >= raw(least_level_)) return false;
+  if (may_warn()) {
+    const std::string& address = address_of(PeerId{incoming_.sender()});
+    spdlog::warn("Ignoring {}, whose roamtree is too old for feature level {}; upgrade it.",
+                 address.empty() ? "a new server" : address, raw(least_level_));
+  }
+  return true;
 }
 
 void Mailroom::read_stamps(Peer& server) {

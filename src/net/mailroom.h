@@ -10,12 +10,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/features.h"
 #include "base/ids.h"
 #include "base/network.h"
 #include "net/aliases.h"
@@ -47,6 +49,8 @@ class Mailroom {
   // From now on, packets from any other cluster are turned away, all but their greetings.
   void set_cluster(uint64_t cluster) { cluster_ = cluster; }
   uint64_t cluster() const { return cluster_; }
+  // From now on, so are those from servers whose programs do not know this level.
+  void require_feature_level(FeatureLevel level) { least_level_ = std::max(least_level_, level); }
   // From now on, every packet says that this server is about to stop.
   void set_leaving() { leaving_ = true; }
 
@@ -131,6 +135,7 @@ class Mailroom {
   };
 
   bool is_permitted(LinkId from, const Badge& badge, std::string_view bytes);
+  bool is_from_outdated_server() const;
   void detach(PeerId id, LinkId link);
   Peer& peer_for(PeerId id);
   const Peer* find(PeerId id) const;
@@ -150,6 +155,7 @@ class Mailroom {
   const PeerId self_;
   const std::string address_;
   uint64_t cluster_ = 0;
+  FeatureLevel least_level_ = kFirstFeatureLevel;
   bool leaving_ = false;
   Duration lag_{};
   Duration nearest_{};

@@ -25,7 +25,7 @@ using enum Role;
 constexpr Permission kPermissions[] = {
     {kReadOnly, "Packet", "cluster sender number continuations recalls control calls"},
     {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us lag_us leaving"},
-    {kServer, "Packet", "replies replication moves"},
+    {kServer, "Packet", "replies replication moves feature_level"},
 
     {kReadOnly, "ControlMessage", "directory_query"},
     {kOperator, "ControlMessage", "init_request drain_request status_query audit_query rescue"},
@@ -67,8 +67,8 @@ constexpr Permission kPermissions[] = {
     {kOperator, "AuditQuery", "group nonce"},
     {kOperator, "Rescue", "group era revive freeze settle"},
     {kOperator, "Rescue.Revive", "directory"},
-    {kOperator, "Directory", "cluster version servers groups last_group"},
-    {kOperator, "Directory.Server", "address machine zone draining"},
+    {kOperator, "Directory", "cluster version servers groups last_group feature_level"},
+    {kOperator, "Directory.Server", "address machine zone draining feature_level"},
     {kOperator, "Directory.Group", "id members leaving founded"},
     {kOperator, "Settlement", "given_up emptied routes"},
     {kOperator, "Route", "low high group epoch"},

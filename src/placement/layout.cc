@@ -102,6 +102,8 @@ pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server>
   directory.set_version(1);
   directory.mutable_servers()->Assign(servers.begin(), servers.end());
   RT_CHECK(count_machines(directory) >= kReplicas);
+  directory.set_feature_level(
+      std::ranges::min(servers, {}, &pb::Directory::Server::feature_level).feature_level());
 
   Layout layout(directory, groups_per_server, anybody);
   layout.grow();

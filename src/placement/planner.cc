@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/features.h"
 #include "base/probes.h"
 
 namespace roamtree::placement {
@@ -111,6 +112,7 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
   mark_draining(next);
   // Until then, a server may seem absent only because its report is on the way.
   if (census_.is_complete()) {
+    raise_feature_level(next);
     const std::set<PeerId> lost = find_lost(next);
     forget(next, lost);
     Layout layout(next, settings_.groups_per_server,
@@ -156,6 +158,20 @@ void Planner::admit_servers(pb::Directory& next) const {
     }
     server->set_machine(present.self.machine());
     server->set_zone(present.self.zone());
+    server->set_feature_level(present.self.feature_level());
+  }
+}
+
+// A server that is away may come back with an older program, so it holds the level back for as long
+// as it is in any group.
+void Planner::raise_feature_level(pb::Directory& next) const {
+  uint32_t offered = raw(kNewestFeatureLevel);
+  for (const auto& [id, present] : census_.present()) {
+    offered = std::min(offered, present.self.feature_level());
+  }
+  if (offered > next.feature_level() &&
+      std::ranges::all_of(holders(next), [&](PeerId id) { return census_.is_present(id); })) {
+    next.set_feature_level(offered);
   }
 }
 

@@ -38,6 +38,7 @@ class Planner {
   // The steps of a plan, in order.
   void record_progress(pb::Directory& next) const;
   void admit_servers(pb::Directory& next) const;
+  void raise_feature_level(pb::Directory& next) const;
   void mark_draining(pb::Directory& next);
   std::set<PeerId> find_lost(const pb::Directory& next) const;
   void forget(pb::Directory& next, const std::set<PeerId>& lost) const;

@@ -38,7 +38,7 @@ std::optional<EntryView> take_entry(std::string_view& in) {
   in.remove_prefix(header.CurrentPosition());
   const uint64_t size = size_and_kind >> kKindBits;
   const auto kind = static_cast<EntryKind>(size_and_kind & ((1 << kKindBits) - 1));
-  if (size > in.size() || kind > EntryKind::kMembership) return std::nullopt;
+  if (size > in.size()) return std::nullopt;
   const EntryView entry{Term{term}, kind, in.substr(0, size)};
   in.remove_prefix(size);
   return entry;

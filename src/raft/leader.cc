@@ -59,14 +59,14 @@ Instant Leader::deadline() const {
   return std::min(beat_at_, hedge_.deadline());
 }
 
-std::optional<Index> Leader::propose(std::string command) {
+std::optional<Index> Leader::propose(std::string command, EntryKind kind) {
   Log& log = state_.log;
   const Settings& settings = state_.settings;
   if (transfer_ || log.unsynced_bytes() >= settings.max_unsynced_bytes ||
       log.bytes_between(log.commit(), log.last_index()) >= settings.max_uncommitted_bytes) {
     return std::nullopt;
   }
-  return log.append({state_.term(), EntryKind::kCommand, std::move(command)});
+  return log.append({state_.term(), kind, std::move(command)});
 }
 
 void Leader::advance_commit() {

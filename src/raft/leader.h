@@ -28,7 +28,7 @@ class Leader {
   Instant deadline() const;
 
   // raft.h describes the rest.
-  std::optional<Index> propose(std::string command);
+  std::optional<Index> propose(std::string command, EntryKind kind);
   Instant lease_end() const { return transfer_ ? Instant{} : lease_end_; }
   bool may_serve_reads(Instant now, Index applied) const;
   bool transfer_to(PeerId successor);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/probes.h"
 #include "raft/entries.h"
 
@@ -301,10 +302,11 @@ void Raft::snapshot_ended(PeerId peer, Instant now) {
 
 // ---- Leading ----
 
-std::optional<Index> Raft::propose(std::string command) {
+std::optional<Index> Raft::propose(std::string command, EntryKind kind) {
+  RT_CHECK(is_command(kind));
   if (!leading()) return std::nullopt;
   wake();
-  return leading()->propose(std::move(command));
+  return leading()->propose(std::move(command), kind);
 }
 
 Instant Raft::lease_end() const { return leading() ? leading()->lease_end() : Instant{}; }

@@ -64,7 +64,7 @@ class Raft {
 
   // The command took effect if the entry committed at that index has the present term. Refused
   // during a transfer, and when too much is waiting.
-  std::optional<Index> propose(std::string command);
+  std::optional<Index> propose(std::string command, EntryKind kind = EntryKind::kCommand);
   // No other replica can lead before this instant. In the past if there is no lease.
   Instant lease_end() const;
   // Whether the lease is live, and the caller has applied an entry of this term.

@@ -38,7 +38,14 @@ enum class EntryKind : uint8_t {
   kNoOp = 1,
   // Holds a pb::Membership.
   kMembership = 2,
+  // A command that raises the feature level. Programs of the first level skip commands that they do
+  // not know, but refuse this kind, so their logs cannot get past it.
+  kUpgrade = 3,
 };
+
+constexpr bool is_command(EntryKind kind) {
+  return kind == EntryKind::kCommand || kind == EntryKind::kUpgrade;
+}
 
 struct Entry {
   Term term{};

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/features.h"
 #include "raft/effects.h"
 #include "replica/pager.h"
 #include "store/node_store.h"
@@ -13,7 +14,7 @@ namespace roamtree::replica {
 struct Checkpoint {
   // kDamaged if the blob makes no sense, and kFatal if its format is newer.
   static store::Result<Checkpoint> parse(const store::Checkpoint& stored);
-  std::string blob() const;
+  std::string blob(FeatureLevel level = kFirstFeatureLevel) const;
 
   raft::SnapshotInfo raft;
   Census census;

@@ -9,6 +9,8 @@ namespace roamtree::replica {
 namespace {
 
 constexpr uint32_t kFormat = 1;
+// Of a record that holds an entry of the kind kUpgrade, and is otherwise the same.
+constexpr uint32_t kUpgradeFormat = 2;
 // A burst should not leave every group holding buffers of its size.
 constexpr size_t kMaxKeptBufferBytes = 1 << 20;
 
@@ -18,7 +20,7 @@ std::optional<std::vector<raft::Entry>> entries_of(const pb::LogRecord& record) 
   std::vector<raft::Entry> entries;
   std::string_view data = record.data();
   for (int i = 0; i < count; ++i) {
-    if (record.kinds(i) > raw(raft::EntryKind::kMembership)) return std::nullopt;
+    if (record.kinds(i) > raw(raft::EntryKind::kUpgrade)) return std::nullopt;
     if (record.sizes(i) > data.size()) return std::nullopt;
     entries.push_back({raft::Term{record.terms(i)}, static_cast<raft::EntryKind>(record.kinds(i)),
                        std::string(data.substr(0, record.sizes(i)))});
@@ -48,11 +50,11 @@ std::optional<store::LogPosition> EntryPlaces::oldest() const {
 store::Status ReplayedLog::add(store::LogPosition position, std::string_view bytes) {
   pb::LogRecord record;
   const bool parsed = record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
-  if (parsed && record.format() > kFormat) {
+  if (parsed && record.format() > kUpgradeFormat) {
     return {store::Status::kFatal, "The log was written by a newer roamtree; upgrade this server."};
   }
   auto added = entries_of(record);
-  if (!parsed || record.format() != kFormat || !added) {
+  if (!parsed || record.format() < kFormat || !added) {
     restart_after({});
     return {store::Status::kDamaged, "A record in the log makes no sense."};
   }
@@ -163,6 +165,7 @@ void GroupLog::set_entries(raft::Index first, raft::Index end, const raft::Raft&
     const raft::Entry& entry = raft.entry(index);
     record_.add_terms(raw(entry.term));
     record_.add_kinds(raw(entry.kind));
+    if (entry.kind == raft::EntryKind::kUpgrade) record_.set_format(kUpgradeFormat);
     record_.add_sizes(static_cast<uint32_t>(entry.data.size()));
     record_.mutable_data()->append(entry.data);
   }
@@ -170,7 +173,7 @@ void GroupLog::set_entries(raft::Index first, raft::Index end, const raft::Raft&
 }
 
 void GroupLog::append() {
-  record_.set_format(kFormat);
+  record_.set_format(std::max(record_.format(), kFormat));
   record_.set_term(raw(hard_state_.term));
   record_.set_voted_for(raw(hard_state_.voted_for));
   record_.set_established(hard_state_.established);

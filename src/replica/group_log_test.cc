@@ -85,7 +85,7 @@ TEST_F(ReplayTest, RefusesNonsenseAndNewerFormats) {
   EXPECT_EQ(log.add({}, "nonsense").code, store::Status::kDamaged);
   common.add_sizes(1);
   EXPECT_EQ(add(0, 0, {1}).code, store::Status::kDamaged);
-  common.set_format(2);
+  common.set_format(3);
   EXPECT_EQ(add(0, 0, {1}).code, store::Status::kFatal);
 }
 

@@ -57,10 +57,10 @@ Status Replica::status() const {
           .stored_bytes = stored_bytes_};
 }
 
-std::optional<LogIndex> Replica::propose(std::string command) {
+std::optional<LogIndex> Replica::propose(std::string command, raft::EntryKind kind) {
   const size_t unapplied = raft_.bytes_after(applied_) - raft_.bytes_after(raft_.commit_index());
   if (brakes_.accepting || unapplied > context_.settings.max_unapplied_bytes) return std::nullopt;
-  return raft_.propose(std::move(command));
+  return raft_.propose(std::move(command), kind);
 }
 
 bool Replica::transfer_leadership(PeerId to) {
@@ -114,7 +114,7 @@ void Replica::apply_committed() {
   stalled_at_.reset();
   for (size_t bytes = 0; applied_ < last && bytes < settings.apply_bytes_per_turn; ++applied_) {
     const raft::Entry& entry = raft_.entry(applied_ + 1);
-    if (entry.kind != raft::EntryKind::kCommand) continue;
+    if (!raft::is_command(entry.kind)) continue;
     bytes += entry.data.size();
     if (!machine_->apply(applied_ + 1, entry.term, entry.data)) {
       RT_REACHED("replica: an entry waited for a node");
@@ -198,8 +198,8 @@ bool Replica::can_checkpoint() const {
 
 void Replica::checkpoint() {
   store::Changes changes = pager_.freeze();
-  changes.blob =
-      Checkpoint{raft_.snapshot_info(applied_), pager_.census(), machine_->save()}.blob();
+  changes.blob = Checkpoint{raft_.snapshot_info(applied_), pager_.census(), machine_->save()}.blob(
+      machine_->feature_level());
   checkpointing_ = true;
   store_->checkpoint(std::move(changes), [this, index = applied_](const auto& stored) {
     if (!stored.ok()) return report(stored.status);

@@ -82,7 +82,8 @@ class Replica {
 
   // The command took effect if the entry applied at that index has the present term. A refusal
   // while `takes_proposals` is overload.
-  std::optional<LogIndex> propose(std::string command);
+  std::optional<LogIndex> propose(std::string command,
+                                  raft::EntryKind kind = raft::EntryKind::kCommand);
   bool takes_proposals() const { return leads() && !is_transferring(); }
   bool is_transferring() const { return raft_.is_transferring(); }
   // Gives up the lease at once. Refused unless `to` is a live, recovered voter, and until the
@@ -93,6 +94,9 @@ class Replica {
   void steer(std::span<const PeerId> wanted);
   // As Raft::revive. The other members discard their replicas when they hear of it.
   bool revive(Era era, std::string command);
+
+  // For a machine that cannot go on: kDamaged has the replica rebuilt, and kFatal stops the server.
+  void report(const store::Status& status);
 
   // ---- For the Host ----
 
@@ -130,7 +134,6 @@ class Replica {
 
  private:
   Trouble trouble_reporter();
-  void report(const store::Status& status);
   bool can_report_syncs() const;
   bool can_apply() const;
   void apply_committed();

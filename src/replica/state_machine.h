@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/features.h"
 #include "raft/types.h"
 
 namespace roamtree::replica {
@@ -32,6 +33,8 @@ class StateMachine {
   virtual bool prepare_to_hand_over() { return true; }
   // All state outside the nodes.
   virtual std::string save() const = 0;
+  // A program must know this level to read that state.
+  virtual FeatureLevel feature_level() const { return kFirstFeatureLevel; }
 };
 
 // `saved` is empty for a new replica, whose machine may commit its first nodes. A machine is

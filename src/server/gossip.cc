@@ -95,7 +95,10 @@ void Gossip::tick(bool directory_is_current) {
 }
 
 void Gossip::adopt(const pb::Directory& directory) {
-  if (!directory_.known()) {
+  if (directory.feature_level() > raw(kNewestFeatureLevel)) {
+    fatal_error_ = {store::Status::kFatal,
+                    "This cluster uses features of a newer roamtree; upgrade this server."};
+  } else if (!directory_.known()) {
     if (std::exchange(joining_, true)) return;
     identity_.save(directory, [this, directory] {
       spdlog::info("Joined cluster {:016x}.", directory.cluster());
@@ -103,6 +106,10 @@ void Gossip::adopt(const pb::Directory& directory) {
     });
   } else if (directory.cluster() == mailroom_.cluster() &&
              directory.version() > directory_.get().version()) {
+    if (directory.feature_level() > directory_.get().feature_level()) {
+      // The disk must turn older programs away before anything of the new level is written on it.
+      return identity_.save(directory, [this, directory] { use(directory); });
+    }
     identity_.save(directory);
     use(directory);
   }
@@ -129,6 +136,7 @@ const store::Status& Gossip::fatal_error() const {
 
 void Gossip::use(const pb::Directory& directory) {
   mailroom_.set_cluster(directory.cluster());
+  mailroom_.require_feature_level(FeatureLevel{directory.feature_level()});
   directory_.update(directory);
   for (const std::string& address : neighbours()) greet(address);
 }

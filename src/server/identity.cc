@@ -10,8 +10,6 @@
 namespace roamtree::server {
 namespace {
 
-constexpr uint32_t kFormat = 1;
-
 bool is_well_formed(const pb::Identity& identity) {
   return identity.has_directory() ? placement::is_well_formed(identity.directory())
                                   : !identity.founders().empty();
@@ -31,7 +29,7 @@ std::optional<pb::Directory> Identity::load() {
   const bool parsed = loaded.ok() && loaded.value && identity.ParseFromString(*loaded.value);
   if (loaded.status.code == store::Status::kFatal) {
     fatal_error_ = loaded.status;
-  } else if (parsed && identity.format() > kFormat) {
+  } else if (parsed && identity.format() > format_for(kNewestFeatureLevel)) {
     fatal_error_ = {store::Status::kFatal,
                     "This data directory was written by a newer roamtree; run that version on it."};
   } else if (!parsed || !is_well_formed(identity)) {
@@ -45,6 +43,7 @@ std::optional<pb::Directory> Identity::load() {
             "directory.",
             identity.address())};
   } else if (identity.has_directory()) {
+    format_ = identity.format();
     return std::move(*identity.mutable_directory());
   } else {
     founders_ = {identity.founders().begin(), identity.founders().end()};
@@ -57,6 +56,7 @@ void Identity::save(const pb::Directory& directory, std::function<void()> saved)
   pb::Identity identity;
   *identity.mutable_directory() = directory;
   claimed_ = true;
+  format_ = std::max(format_, format_for(FeatureLevel{directory.feature_level()}));
   write(std::move(identity), std::move(saved));
 }
 
@@ -70,7 +70,7 @@ void Identity::add_founders(std::set<std::string> founders) {
 }
 
 void Identity::write(pb::Identity identity, std::function<void()> saved) {
-  identity.set_format(kFormat);
+  identity.set_format(format_);
   identity.set_address(address_);
   waiting_ = Write{identity.SerializeAsString(), std::move(saved)};
   write_next();

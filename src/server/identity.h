@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "base/features.h"
 #include "proto/cluster.pb.h"
 #include "store/disk.h"
 #include "store/lifetime.h"
@@ -44,6 +45,8 @@ class Identity {
 
   store::Disk& disk_;
   const std::string address_;
+  // Rises with the cluster's feature level, so that older programs refuse the disk.
+  uint32_t format_ = format_for(kFirstFeatureLevel);
   bool claimed_ = false;
   std::set<std::string> founders_;
   bool writing_ = false;

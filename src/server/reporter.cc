@@ -17,6 +17,7 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   report.set_group(raw(replica.group()));
   report.set_term(raw(status.term));
   report.set_serving(replica.can_serve());
+  report.set_feature_level(raw(group.level()));
   report.set_pages(group.pages());
   report.set_rows(group.rows());
   report.set_branches(group.branch_count());

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/features.h"
 #include "placement/settings.h"
 #include "proto/cluster.pb.h"
 
@@ -20,6 +21,8 @@ struct StewardSettings {
   std::string zone;
   // Where to look for the cluster. May include this server.
   std::vector<std::string> join;
+  // What this server offers. While it is held back, the cluster can return to an older program.
+  FeatureLevel feature_level = kNewestFeatureLevel;
 
   // How often the steward looks over its replicas and repeats unanswered questions.
   Duration tick = 50ms;
@@ -45,6 +48,7 @@ struct StewardSettings {
     server.set_address(address);
     server.set_machine(machine.empty() ? address.substr(0, address.rfind(':')) : machine);
     server.set_zone(zone);
+    server.set_feature_level(raw(feature_level));
     return server;
   }
 };

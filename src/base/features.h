@@ -1,0 +1,37 @@
+// Feature levels, which let a cluster be upgraded one server at a time.
+//
+// A change that an older program would apply differently, or misread, belongs to a level, and is
+// not used below it. A level is raised in three steps, and never falls:
+//
+//  1. Every server tells the planner the newest level that it offers.
+//  2. Once all offer a level, the planner writes it in the directory. A server that hears of this
+//     first marks its disk, so that an older program refuses the disk, and from then on ignores
+//     servers whose programs are older.
+//  3. Each home then logs the level in its group, so that all replicas change what they apply at
+//     the same entry.
+//
+// So what replicas apply depends on the group's level, and all else on the directory's. Until step
+// 2 a server may go back to the older program. A replica that meets a level or a command that it
+// does not know stops its server, and never skips the entry.
+#pragma once
+
+#include <cstdint>
+
+namespace roamtree {
+
+enum class FeatureLevel : uint32_t {};
+
+// Programs of this level know nothing of levels.
+inline constexpr FeatureLevel kFirstFeatureLevel{0};
+// The newest that this program knows.
+inline constexpr FeatureLevel kNewestFeatureLevel{1};
+
+// The number of a format that programs below `level` must refuse. They refuse any above their own.
+constexpr uint32_t format_for(FeatureLevel level) { return 1 + static_cast<uint32_t>(level); }
+
+// The features, each with the level that it belongs to.
+
+// A group bounds its retry records in bytes, and each record names the request that made it.
+inline constexpr FeatureLevel kBoundedRetryRecords{1};
+
+}  // namespace roamtree

@@ -1,0 +1,94 @@
+// How a cluster's feature level rises. Real older programs take part in tests/test_upgrade.py.
+#include "base/features.h"
+#include "home/member.h"
+#include "sim/testing.h"
+
+namespace roamtree::sim {
+namespace {
+
+class FeatureLevelStory : public testing::Test {
+ protected:
+  void SetUp() override { found(cluster); }
+
+  static ClusterSettings held_back() {
+    ClusterSettings settings{.servers = 4};
+    settings.server.steward.feature_level = kFirstFeatureLevel;
+    return settings;
+  }
+
+  void restart(SimulatedServer& server, FeatureLevel offered) {
+    server.kill();
+    server.settings.steward.feature_level = offered;
+    server.start();
+    ASSERT_EQ(cluster.wait_until_healthy(), "");
+  }
+
+  void expect_level_after_a_while(FeatureLevel level) {
+    cluster.wait(8s);
+    const admin::ClusterStatus status = cluster.status();
+    EXPECT_EQ(status.feature_level, raw(level));
+    for (const auto& group : status.groups) EXPECT_EQ(group.feature_level, raw(level));
+  }
+
+  Cluster cluster{held_back()};
+  SimulatedClient& alice = cluster.add_client();
+};
+
+TEST(FeatureLevel, ANewClusterHasTheNewest) {
+  Cluster cluster({});
+  found(cluster);
+  for (const auto& group : cluster.status().groups) {
+    EXPECT_EQ(group.feature_level, raw(kNewestFeatureLevel));
+  }
+}
+
+TEST_F(FeatureLevelStory, ItRisesOnlyOnceEveryServerOffersItAndNeverFalls) {
+  ASSERT_TRUE(alice.put("seat", "alice").ok());
+  for (size_t i = 0; i < 3; i++) restart(cluster.servers()[i], kNewestFeatureLevel);
+  expect_level_after_a_while(kFirstFeatureLevel);
+  EXPECT_NE(cluster.status().to_text().find("until server3:1 can offer"), std::string::npos);
+
+  restart(cluster.servers()[3], kNewestFeatureLevel);
+  expect_level_after_a_while(kNewestFeatureLevel);
+  for (SimulatedServer& server : cluster.servers()) restart(server, kFirstFeatureLevel);
+  expect_level_after_a_while(kNewestFeatureLevel);
+  EXPECT_EQ(alice.get("seat").value, "alice");
+  expect_all_to_be_well(cluster);
+}
+
+TEST_F(FeatureLevelStory, AMemberThatIsAwayHoldsItBack) {
+  for (size_t i = 0; i < 3; i++) restart(cluster.servers()[i], kNewestFeatureLevel);
+  cluster.servers()[3].kill();
+  expect_level_after_a_while(kFirstFeatureLevel);
+}
+
+// A replica must stop at such an entry, rather than go on without it. Each leader stops as it
+// commits the entry, so the last replica may never hear that it was committed.
+void expect_servers_to_stop_at(const std::string& command) {
+  Cluster cluster({});
+  found(cluster);
+  std::vector<std::string> last_words;
+  for (SimulatedServer& server : cluster.servers()) {
+    server.on_exit = [&](const std::string& sentence) { last_words.push_back(sentence); };
+  }
+  ASSERT_TRUE(
+      cluster.leader_of(kFirstGroup).process().replicas().find(kFirstGroup)->propose(command));
+  ASSERT_TRUE(cluster.wait_until([&] { return last_words.size() >= 2; }));
+  for (const std::string& sentence : last_words) {
+    EXPECT_TRUE(sentence.ends_with("of group 1 needs a newer roamtree; upgrade this server."));
+  }
+}
+
+TEST(FeatureLevel, AnUnknownCommandStopsItsReplicas) {
+  // Field 1000, which holds an empty message.
+  expect_servers_to_stop_at(std::string("\xc2\x3e\x00", 3));
+}
+
+TEST(FeatureLevel, AnUnknownLevelStopsItsReplicas) {
+  pb::Command command;
+  command.set_feature_level(raw(kNewestFeatureLevel) + 1);
+  expect_servers_to_stop_at(command.SerializeAsString());
+}
+
+}  // namespace
+}  // namespace roamtree::sim
