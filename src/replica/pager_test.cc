@@ -33,6 +33,7 @@ class ManualStore final : public store::NodeStore {
     return nullptr;
   }
   std::unique_ptr<store::CopyWriter> write_copy() override { return nullptr; }
+  std::unique_ptr<store::Spool> make_spool() override { return nullptr; }
 
   void answer_oldest() {
     answers.front()();

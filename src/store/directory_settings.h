@@ -4,8 +4,6 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/clock.h"
-
 namespace roamtree::store {
 
 struct DirectorySettings {
@@ -15,8 +13,6 @@ struct DirectorySettings {
   size_t write_threads = 2;
   // Address space for each store. It grows when it must.
   uint64_t first_map_bytes = 256 << 20;
-  // Long enough to send a large group at a pace that spares traffic.
-  Duration max_copy_age = 5min;
 };
 
 }  // namespace roamtree::store

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -87,6 +88,7 @@ TEST(Directory, ReadsAnIdentityInTheFirstFormat) {
 TEST(Directory, LeavesNoDraftsBehind) {
   RealTestDisk rig;
   std::ofstream(rig.path / "nodes/5.draft") << "half a store";
+  std::ofstream(rig.path / "nodes/7.scratch") << "an old node";
   rig.restart();
   std::unique_ptr<NodeStore> store;
   rig.open(store);
@@ -117,17 +119,53 @@ TEST(Directory, AFullDiskAcknowledgesNothingAndLosesNothing) {
   EXPECT_EQ(rig.open(store).value, before);
 }
 
-TEST(Directory, AStalledCopyDoesNotPinSpaceForEver) {
-  RealTestDisk rig({.max_copy_age = 0s});
+// All that this process has open in a directory, named or not.
+uint64_t bytes_open_in(const std::filesystem::path& directory) {
+  std::map<std::filesystem::path, uint64_t> files;
+  for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code closed;
+    const std::filesystem::path file = read_symlink(descriptor, closed);
+    struct stat about {};
+    if (file.parent_path() != directory || ::stat(descriptor.path().c_str(), &about) != 0) continue;
+    files[file] = about.st_blocks * 512;
+  }
+  uint64_t bytes = 0;
+  for (const auto& [file, size] : files) bytes += size;
+  return bytes;
+}
+
+TEST(Directory, AStalledCopyKeepsEachNodeOnceAndStillFinishes) {
+  RealTestDisk rig;
   std::unique_ptr<NodeStore> store;
   rig.open(store);
+  const Checkpoint copied = rig.checkpoint(*store, all_nodes(100, 1)).value;
   std::unique_ptr<CopyReader> reader;
   rig.begin_copy(*store, reader);
-  for (uint64_t version = 1; version <= 30; ++version) {
+  for (uint64_t version = 2; version <= 30; ++version) {
     rig.checkpoint(*store, all_nodes(100, version));
   }
   EXPECT_LT(file_size(rig.path / "nodes/1.lmdb"), 4 * 100 * tree::kPageBytes);
-  EXPECT_EQ(rig.read_chunks(*reader).status.code, Status::kAbandoned);
+  EXPECT_LT(bytes_open_in(rig.path / "nodes"), 5 * 100 * tree::kPageBytes);
+  EXPECT_EQ(rig.install(*store, rig.read_chunks(*reader).value).value, copied);
+}
+
+TEST(Directory, ASpoolGivesBackWhatHasBeenReadAndAFullOneCostsOnlyItsCopy) {
+  RealTestDisk rig;
+  std::unique_ptr<NodeStore> store;
+  rig.open(store);
+  const std::unique_ptr<Spool> spool = store->make_spool();
+  const auto push = [&] {
+    return rig.await<Status>([&](auto done) { spool->push(std::string(100'000, 'e'), done); });
+  };
+  for (int i = 0; i < 30; ++i) {
+    ASSERT_TRUE(push().ok());
+    rig.await<Result<std::string>>([&](auto done) { spool->pop(done); });
+  }
+  EXPECT_LT(bytes_open_in(rig.path / "nodes"), 100'000);
+
+  const FileSizeLimit limit(1 << 20);
+  EXPECT_EQ(push().code, Status::kAbandoned);
+  EXPECT_TRUE(rig.checkpoint(*store, all_nodes(1, 1)).ok());
 }
 
 TEST(Directory, AFullNodeTakesOnePage) {

@@ -176,6 +176,55 @@ TEST_P(AnyDisk, ACopyIsOfOneCheckpointWhileOthersFollow) {
   EXPECT_EQ(restart(), later);
 }
 
+// The store grows meanwhile, so that the real one's map has to move.
+TEST_P(AnyDisk, CopiesOutlastAnyCheckpointsThatRaceThem) {
+  Random random(3);
+  const auto random_changes = [&](uint64_t version) {
+    const auto any_id = [&] { return NodeId{1 + random.below(200 + 40 * version)}; };
+    Changes changes{.blob = std::to_string(version)};
+    for (int i = 0; i < 60; ++i) {
+      const NodeId id = any_id();
+      changes.written.emplace_back(id, make_node(raw(id), version));
+      if (i % 4 == 0) changes.freed.push_back(any_id());
+    }
+    return changes;
+  };
+  struct Copy {
+    std::unique_ptr<CopyReader> reader;
+    Checkpoint checkpoint;
+    std::vector<std::string> chunks;
+    bool ended = false;
+  };
+  std::vector<Copy> copies;
+  for (uint64_t version = 1; version <= 60; ++version) {
+    bool written = false;
+    store->checkpoint(random_changes(version), [&](const auto& done) {
+      EXPECT_TRUE(done.ok());
+      written = true;
+    });
+    if (version % 10 == 5) {
+      Copy& copy = copies.emplace_back();
+      copy.checkpoint = rig->begin_copy(*store, copy.reader).value;
+    }
+    for (Copy& copy : copies) {
+      if (copy.ended) continue;
+      auto chunk = rig->await<Result<Chunk>>([&](auto done) { copy.reader->next(15'000, done); });
+      ASSERT_EQ(chunk.status.sentence, "");
+      copy.chunks.push_back(chunk.value.bytes);
+      copy.ended = chunk.value.last;
+    }
+    while (!written) rig->step();
+  }
+  std::unique_ptr<NodeStore> other;
+  rig->open(other, kOtherGroup);
+  for (Copy& copy : copies) {
+    if (!copy.ended) {
+      std::ranges::move(rig->read_chunks(*copy.reader).value, std::back_inserter(copy.chunks));
+    }
+    EXPECT_EQ(rig->install(*other, copy.chunks).value, copy.checkpoint);
+  }
+}
+
 TEST_P(AnyDisk, ASpoiledCopyLeavesTheOldStoreAsItWas) {
   const Checkpoint before = rig->checkpoint(*store, first_nodes(3, 1, "old")).value;
   const std::vector<std::string> good = chunks_of_a_copy();
@@ -194,6 +243,17 @@ TEST_P(AnyDisk, ASpoiledCopyLeavesTheOldStoreAsItWas) {
   EXPECT_EQ(version_of(1), 1);
   EXPECT_EQ(restart(), before);
   EXPECT_EQ(rig->install(*store, good).value.blob, long_blob());
+}
+
+TEST_P(AnyDisk, ASpoolIsFirstInFirstOut) {
+  const std::unique_ptr<Spool> spool = store->make_spool();
+  const auto record = [](size_t number) { return std::string(number * 700, 'a' + number % 26); };
+  for (size_t pushed = 0, popped = 0; popped < 30; ++popped) {
+    spool->push(record(pushed++), [](const Status&) {});
+    ASSERT_TRUE(rig->await<Status>([&](auto done) { spool->push(record(pushed++), done); }).ok());
+    ASSERT_EQ(rig->await<Result<std::string>>([&](auto done) { spool->pop(done); }).value,
+              record(popped));
+  }
 }
 
 TEST_P(AnyDisk, ADestroyedStoreComesBackEmptyAndItsCallbacksNever) {

@@ -25,7 +25,7 @@ namespace {
 constexpr unsigned kFlags = MDB_NOSUBDIR | MDB_NOTLS | MDB_NORDAHEAD;
 // LMDB's own default, which holds 126 readers.
 constexpr size_t kLockFileBytes = 8192;
-// Growing ends the copies in progress, and address space is free, so it is done in big steps.
+// Growing holds up all reads, and address space is free, so it is done in big steps.
 constexpr uint64_t kMapGrowth = 4;
 // No key or value of ours is longer, so a damaged length allocates no more.
 constexpr size_t kMaxEntryBytes = tree::kMaxNodeBytes;

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "store/bytes.h"
+#include "store/node_file_copy.h"
 
 namespace roamtree::store {
 namespace {
@@ -70,8 +71,6 @@ std::string join_record(const std::map<std::string, std::string>& pieces) {
   }
   return record;
 }
-
-Instant now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
@@ -153,11 +152,13 @@ tree::NodeRef NodeFile::read_at_once(NodeId id) {
 }
 
 Result<Checkpoint> NodeFile::commit(const Changes& changes) {
+  for (const auto& held : copies_) {
+    if (const std::shared_ptr<Copy> copy = held.lock()) copy->preserve(changes);
+  }
   Staged staged = stage(changes);
   {
     const std::lock_guard lock(mutex_);
     if (!failure_.ok()) return failure_;
-    abandon_copies_due_by(now());
     staged_ = std::move(staged);
   }
   if (Status status = write(changes); !status.ok()) return fail(status);
@@ -222,17 +223,15 @@ int NodeFile::make(const lmdb::Edits& edits) {
 int NodeFile::grow_map() {
   const std::lock_guard lock(mutex_);
   const std::lock_guard unmapped(map_mutex_);
-  abandon_copies_due_by(kNever);
   const int error = lmdb_.grow_map();
   if (error != 0) failure_ = lmdb_status(error, "map", path_);
   return error;
 }
 
-// A copy in progress is worth more than the memory.
 void NodeFile::free_buffers() {
   const std::unique_ptr<Lmdb> twin = lmdb_.open_twin(path_);
+  if (twin == nullptr) return;
   const std::lock_guard lock(mutex_);
-  if (twin == nullptr || open_copies_ > 0) return;
   const std::lock_guard unmapped(map_mutex_);
   lmdb_.trade_places(*twin);
 }
@@ -245,21 +244,19 @@ void NodeFile::find_pages(Fingerprints& fingerprints) {
 }
 
 Result<std::shared_ptr<NodeFile::Copy>> NodeFile::begin_copy() {
+  NodeId highest = kNoNode;
+  for (const auto& [id, fingerprint] : fingerprints_) highest = std::max(highest, id);
   const std::lock_guard lock(mutex_);
   if (!failure_.ok()) return failure_;
-  auto copy = std::make_shared<Copy>(shared_from_this(), now() + settings_.max_copy_age);
+  auto copy = std::make_shared<Copy>(shared_from_this(), highest);
   std::erase_if(copies_, [](const auto& held) { return held.expired(); });
   copies_.push_back(copy);
   return copy;
 }
 
-void NodeFile::abandon_copies_due_by(Instant time) {
-  for (const auto& held : copies_) {
-    const std::shared_ptr<Copy> copy = held.lock();
-    if (copy == nullptr || copy->deadline_ > time) continue;
-    const std::lock_guard lock(copy->mutex_);
-    copy->transaction_.reset();
-  }
+NodeId NodeFile::first_node_after(NodeId id, Transaction& transaction, std::string& bytes) {
+  std::string key;
+  return transaction.seek(key_after(id), key, bytes) ? node_of(key) : kNoNode;
 }
 
 bool NodeFile::sees_staged(const Transaction& transaction) const {
@@ -283,42 +280,6 @@ Status NodeFile::fail(Status status) {
 
 Status NodeFile::damaged(std::string_view why) const {
   return {Status::kDamaged, fmt::format("{} is damaged: {}.", path_.string(), why)};
-}
-
-// Made with the file's mutex held.
-NodeFile::Copy::Copy(std::shared_ptr<NodeFile> file, Instant deadline)
-    : file_(std::move(file)),
-      deadline_(deadline),
-      transaction_(std::in_place, file_->lmdb_, Transaction::kRead),
-      checkpoint_(file_->sees_staged(*transaction_) ? file_->staged_->checkpoint
-                                                    : file_->checkpoint_),
-      encoder_(checkpoint_) {
-  file_->open_copies_++;
-}
-
-NodeFile::Copy::~Copy() {
-  transaction_.reset();
-  file_->open_copies_--;
-}
-
-Result<Chunk> NodeFile::Copy::next(size_t bytes) {
-  Result<Chunk> chunk = read_chunk(bytes);
-  if (chunk.status.code != Status::kDamaged) return chunk;
-  return file_->fail(file_->damaged("its nodes do not add up"));
-}
-
-Result<Chunk> NodeFile::Copy::read_chunk(size_t bytes) {
-  const std::lock_guard lock(mutex_);
-  if (now() >= deadline_) transaction_.reset();
-  if (!transaction_) {
-    return Status{Status::kAbandoned,
-                  fmt::format("A copy of {} was overtaken.", file_->path_.string())};
-  }
-  // An error ends the nodes early, and then they do not add up.
-  std::string key;
-  return encoder_.next(bytes, [&](NodeId after, std::string& node) -> Result<NodeId> {
-    return transaction_->seek(key_after(after), key, node) ? node_of(key) : kNoNode;
-  });
 }
 
 }  // namespace roamtree::store

@@ -9,7 +9,6 @@
 // failure is final: every later call repeats it.
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -28,26 +27,8 @@ namespace roamtree::store {
 
 class NodeFile : public std::enable_shared_from_this<NodeFile> {
  public:
-  // One checkpoint, held still while it is read out.
-  class Copy {
-   public:
-    Copy(std::shared_ptr<NodeFile> file, Instant deadline);
-    ~Copy();
-    const Checkpoint& checkpoint() const { return checkpoint_; }
-    Result<Chunk> next(size_t bytes);
-
-   private:
-    friend class NodeFile;
-    Result<Chunk> read_chunk(size_t bytes);
-
-    const std::shared_ptr<NodeFile> file_;
-    const Instant deadline_;
-    std::mutex mutex_;
-    // Empty once it has been abandoned.
-    std::optional<Transaction> transaction_;
-    const Checkpoint checkpoint_;
-    CopyEncoder encoder_;
-  };
+  // In store/node_file_copy.h.
+  class Copy;
 
   // `path` is the name by which sentences know the file.
   NodeFile(Path path, const DirectorySettings& settings)
@@ -62,6 +43,7 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   // Never blocks. As in NodeStore.
   tree::NodeRef read_at_once(NodeId id);
   Result<Checkpoint> commit(const Changes& changes);
+  // Only between commits, on the thread that makes them.
   Result<std::shared_ptr<Copy>> begin_copy();
 
  private:
@@ -78,6 +60,9 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
     Fingerprints changed;
   };
 
+  // kNoNode if there is none.
+  static NodeId first_node_after(NodeId id, Transaction& transaction, std::string& bytes);
+
   Staged stage(const Changes& changes) const;
   Status write(const Changes& changes);
   int make(const lmdb::Edits& edits);
@@ -90,13 +75,14 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   // These need `mutex_`.
   bool sees_staged(const Transaction& transaction) const;
   Fingerprint expected(const Transaction& transaction, NodeId id) const;
-  void abandon_copies_due_by(Instant time);
 
   const Path path_;
   const DirectorySettings settings_;
   Lmdb lmdb_;
   // The committer's own. Zero until a new file's first commit.
   size_t record_pieces_ = 0;
+  // The committer's own too.
+  std::vector<std::weak_ptr<Copy>> copies_;
 
   // Never held across a sync. Only the committing thread changes the three members after
   // `failure_`, so it reads them without.
@@ -105,9 +91,6 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   Checkpoint checkpoint_;
   Fingerprints fingerprints_;
   std::optional<Staged> staged_;
-  std::vector<std::weak_ptr<Copy>> copies_;
-  // Unlike those, this counts one whose transaction is still being ended.
-  std::atomic<size_t> open_copies_ = 0;
 
   // Shared by reads, and taken alone to move the map. Always taken with `mutex_` held, so a stream
   // of reads cannot keep the committer out.

@@ -5,7 +5,7 @@
 //
 // Every call is made on the loop's thread and returns at once. Destroying an object, which is
 // allowed inside a callback, cancels its callbacks; writes already asked for may still happen.
-// Destroy a store's readers and writer before the store, or together with it.
+// Destroy a store's readers, writer and spools before the store, or together with it.
 #pragma once
 
 #include <cstddef>
@@ -46,8 +46,8 @@ struct Chunk {
   bool last = false;
 };
 
-// Streams one checkpoint while later ones are written. One call at a time. It pins the space of
-// what those replace, so past a fixed age it answers kAbandoned.
+// Streams one checkpoint while later ones are written, however long that takes. One call at a time.
+// It keeps the unsent nodes that those replace, and answers kAbandoned if the disk has no room.
 class CopyReader {
  public:
   virtual ~CopyReader() = default;
@@ -66,6 +66,16 @@ class CopyWriter {
   // After the last chunk: checks the whole, and durably puts it in the old store's place, after any
   // checkpoint asked for earlier. Reads that overlap this may see either store.
   virtual void install(Done<Result<Checkpoint>> done) = 0;
+};
+
+// A queue on the disk, for what arrives with a copy and must wait for its installation. It does not
+// outlive the process. Calls may overlap, and take effect in order. Fails only with kAbandoned.
+class Spool {
+ public:
+  virtual ~Spool() = default;
+  virtual void push(std::string record, Done<Status> done) = 0;
+  // Removes the oldest record. The caller has seen the `push` of one succeed.
+  virtual void pop(Done<Result<std::string>> done) = 0;
 };
 
 class NodeStore {
@@ -88,6 +98,7 @@ class NodeStore {
   virtual std::unique_ptr<CopyReader> read_copy(Done<Result<Checkpoint>> done) = 0;
   // One at a time.
   virtual std::unique_ptr<CopyWriter> write_copy() = 0;
+  virtual std::unique_ptr<Spool> make_spool() = 0;
 };
 
 }  // namespace roamtree::store

@@ -14,7 +14,7 @@ struct Status {
     kOk,
     // What is stored is not what was written. Discard it, and rebuild it from peers.
     kDamaged,
-    // A copy of a node store cannot go on: it took too long, or a chunk was bad. Begin another.
+    // A copy of a node store cannot go on: it has no room, or a chunk was bad. Begin another.
     kAbandoned,
     // The disk refused a write or a sync, or holds a newer format. The server must stop: after a
     // failed sync nobody knows what the disk holds, and a retry would only seem to succeed.

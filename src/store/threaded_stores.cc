@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <deque>
 #include <mutex>
 #include <string>
 
@@ -10,6 +11,8 @@
 
 #include "base/check.h"
 #include "store/node_file.h"
+#include "store/node_file_copy.h"
+#include "store/scratch_file.h"
 
 namespace roamtree::store {
 namespace {
@@ -84,7 +87,8 @@ class ThreadedStores::Slot {
 
 class ThreadedStores::Reader final : public CopyReader {
  public:
-  Reader(ThreadedStores& stores, std::shared_ptr<Slot> slot, Done<Result<Checkpoint>> done)
+  Reader(ThreadedStores& stores, GroupId group, std::shared_ptr<Slot> slot,
+         Done<Result<Checkpoint>> done)
       : stores_(stores) {
     auto begin = [slot = std::move(slot), copy = copy_]() -> Result<Checkpoint> {
       auto [status, begun] = slot->file()->begin_copy();
@@ -92,7 +96,7 @@ class ThreadedStores::Reader final : public CopyReader {
       *copy = std::move(begun);
       return (*copy)->checkpoint();
     };
-    run(std::move(begin), std::move(done));
+    stores_.writers_.run_in_order(raw(group), errand(std::move(begin), std::move(done)));
   }
 
   ~Reader() override {
@@ -101,13 +105,13 @@ class ThreadedStores::Reader final : public CopyReader {
 
   void next(size_t bytes, Done<Result<Chunk>> done) override {
     RT_CHECK(*copy_ != nullptr);
-    run([copy = *copy_, bytes] { return copy->next(bytes); }, std::move(done));
+    auto work = [copy = *copy_, bytes] { return copy->next(bytes); };
+    stores_.readers_.run(errand(std::move(work), std::move(done)));
   }
 
  private:
-  void run(auto work, auto done) {
-    stores_.readers_.run(
-        stores_.courier_.errand(std::move(work), lifetime_.guard(std::move(done))));
+  Task errand(auto work, auto done) {
+    return stores_.courier_.errand(std::move(work), lifetime_.guard(std::move(done)));
   }
 
   ThreadedStores& stores_;
@@ -170,6 +174,51 @@ class ThreadedStores::Writer final : public CopyWriter {
   Lifetime lifetime_;
 };
 
+// It never syncs, so it runs on the readers' threads, where no checkpoint holds it up.
+class ThreadedStores::FileSpool final : public Spool {
+ public:
+  FileSpool(ThreadedStores& stores, GroupId group)
+      : stores_(stores), group_(group), queue_(std::make_shared<Queue>(stores.directory_)) {}
+
+  ~FileSpool() override {
+    run([closing = std::move(queue_)] {});
+  }
+
+  void push(std::string record, Done<Status> done) override {
+    auto work = [queue = queue_, record = std::move(record)] {
+      const auto [status, place] = queue->file.append(record);
+      if (status.ok()) queue->places.push_back(place);
+      return status;
+    };
+    run(stores_.courier_.errand(std::move(work), lifetime_.guard(std::move(done))));
+  }
+
+  void pop(Done<Result<std::string>> done) override {
+    auto work = [queue = queue_] {
+      RT_CHECK(!queue->places.empty());
+      Result<std::string> record = queue->file.read(queue->places.front());
+      queue->file.release_through(queue->places.front());
+      queue->places.pop_front();
+      return record;
+    };
+    run(stores_.courier_.errand(std::move(work), lifetime_.guard(std::move(done))));
+  }
+
+ private:
+  struct Queue {
+    explicit Queue(const Path& directory) : file(directory) {}
+    ScratchFile file;
+    std::deque<ScratchFile::Place> places;
+  };
+
+  void run(Task task) { stores_.readers_.run_in_order(raw(group_), std::move(task)); }
+
+  ThreadedStores& stores_;
+  const GroupId group_;
+  std::shared_ptr<Queue> queue_;
+  Lifetime lifetime_;
+};
+
 class ThreadedStores::Store final : public NodeStore {
  public:
   Store(ThreadedStores& stores, GroupId group, Done<Result<Checkpoint>> done)
@@ -194,11 +243,15 @@ class ThreadedStores::Store final : public NodeStore {
   }
 
   std::unique_ptr<CopyReader> read_copy(Done<Result<Checkpoint>> done) override {
-    return std::make_unique<Reader>(stores_, slot_, std::move(done));
+    return std::make_unique<Reader>(stores_, group_, slot_, std::move(done));
   }
 
   std::unique_ptr<CopyWriter> write_copy() override {
     return std::make_unique<Writer>(stores_, group_, slot_);
+  }
+
+  std::unique_ptr<Spool> make_spool() override {
+    return std::make_unique<FileSpool>(stores_, group_);
   }
 
  private:
@@ -222,9 +275,11 @@ ThreadedStores::ThreadedStores(Path directory, const Courier& courier,
       writers_("store-write", settings.write_threads, Urgency::kBackground) {}
 
 Status ThreadedStores::remove_drafts() const {
-  for (const uint32_t group : numbered_files(directory_, kDraftSuffix)) {
-    Status status = remove_file(path_of(directory_, group, kDraftSuffix));
-    if (!status.ok()) return status;
+  for (const std::string_view suffix : {kDraftSuffix, kScratchSuffix}) {
+    for (const uint32_t number : numbered_files(directory_, suffix)) {
+      Status status = remove_file(path_of(directory_, number, suffix));
+      if (!status.ok()) return status;
+    }
   }
   return {};
 }

@@ -31,6 +31,7 @@ class ThreadedStores {
   class Store;
   class Reader;
   class Writer;
+  class FileSpool;
 
   const Path directory_;
   const Courier& courier_;

@@ -17,6 +17,8 @@ class Device {
   // Operations in one lane run one after another. Each group's store has a lane.
   using Lane = uint64_t;
   static constexpr Lane kIdentityLane = ~Lane{0};
+  // Plus the group.
+  static constexpr Lane kSpoolLanes = Lane{1} << 32;
 
   Device(Drive& contents, Schedule schedule, Random& chance, DiskBehaviour initial)
       : drive(contents), random(chance), behaviour(initial), schedule_(std::move(schedule)) {}

@@ -29,7 +29,7 @@ struct DiskBehaviour {
   Duration max_stall = 200ms;
   // That a node can be read at once, as if from the page cache.
   double cached_chance = 0;
-  // For each chunk read: that its copy has grown too old, and is abandoned.
+  // For each chunk read or spooled: that its copy finds no room on the disk, and is abandoned.
   double copy_expiry_chance = 0;
   // Whatever needs new space fails with kFatal.
   bool full = false;

@@ -1,5 +1,7 @@
 #include "store/simulated/simulated_store.h"
 
+#include <deque>
+
 #include <fmt/format.h>
 
 #include "base/check.h"
@@ -11,6 +13,8 @@ namespace {
 Status damaged(GroupId group) {
   return {Status::kDamaged, fmt::format("The node store of group {} is damaged.", raw(group))};
 }
+
+Status no_room() { return {Status::kAbandoned, "The disk has no room for a copy."}; }
 
 void apply(Drive::Store& store, Changes changes) {
   const auto erase = [&](NodeId id) {
@@ -40,18 +44,18 @@ class Reader final : public CopyReader {
  public:
   Reader(Device& device, GroupId group, Done<Result<Checkpoint>> done)
       : device_(device), group_(group) {
-    device_.run(step(std::move(done), [this]() -> Result<Checkpoint> {
-      frozen_ = contents(device_.drive, group_);
-      encoder_.emplace(frozen_.checkpoint);
-      return frozen_.checkpoint;
-    }));
+    device_.run_in_order(raw(group), step(std::move(done), [this]() -> Result<Checkpoint> {
+                           frozen_ = contents(device_.drive, group_);
+                           encoder_.emplace(frozen_.checkpoint);
+                           return frozen_.checkpoint;
+                         }));
   }
 
   void next(size_t bytes, Done<Result<Chunk>> done) override {
     RT_CHECK(encoder_);
     device_.run(step(std::move(done), [this, bytes]() -> Result<Chunk> {
       abandoned_ |= device_.random.chance(device_.behaviour.copy_expiry_chance);
-      if (abandoned_) return Status{Status::kAbandoned, "A copy of a node store took too long."};
+      if (abandoned_) return no_room();
       return encoder_->next(bytes, [&](NodeId after, std::string& node) -> Result<NodeId> {
         const auto found = frozen_.nodes.upper_bound(after);
         if (found == frozen_.nodes.end()) return kNoNode;
@@ -117,6 +121,39 @@ class Writer final : public CopyWriter {
   Lifetime lifetime_;
 };
 
+class MemorySpool final : public Spool {
+ public:
+  MemorySpool(Device& device, GroupId group) : device_(device), group_(group) {}
+
+  void push(std::string record, Done<Status> done) override {
+    const DiskBehaviour& behaviour = device_.behaviour;
+    if (behaviour.full || device_.random.chance(behaviour.copy_expiry_chance)) {
+      return finish<Status>(std::move(done), no_room());
+    }
+    records_.push_back(std::move(record));
+    finish<Status>(std::move(done), {});
+  }
+
+  void pop(Done<Result<std::string>> done) override {
+    RT_CHECK(!records_.empty());
+    finish<Result<std::string>>(std::move(done), std::move(records_.front()));
+    records_.pop_front();
+  }
+
+ private:
+  template <typename Outcome>
+  void finish(Done<Outcome> done, Outcome outcome) {
+    Task task = report<Outcome>(lifetime_.guard(std::move(done)), std::move(outcome));
+    device_.run_in_order(Device::kSpoolLanes + raw(group_),
+                         [task = std::move(task)]() mutable { return std::move(task); });
+  }
+
+  Device& device_;
+  GroupId group_;
+  std::deque<std::string> records_;
+  Lifetime lifetime_;
+};
+
 class Store final : public NodeStore {
  public:
   Store(Device& device, GroupId group, Done<Result<Checkpoint>> done)
@@ -175,6 +212,10 @@ class Store final : public NodeStore {
 
   std::unique_ptr<CopyWriter> write_copy() override {
     return std::make_unique<Writer>(device_, group_);
+  }
+
+  std::unique_ptr<Spool> make_spool() override {
+    return std::make_unique<MemorySpool>(device_, group_);
   }
 
  private:
