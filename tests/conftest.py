@@ -8,7 +8,7 @@ pytest.register_assert_rewrite("harness", "fleet", "load", "gateway")
 
 from fleet import Fleet  # noqa: E402
 from gateway import Gateway  # noqa: E402
-from harness import Cluster  # noqa: E402
+from harness import ROAMTREE, Cluster  # noqa: E402
 from hostile import Locked  # noqa: E402
 from switchboard import Switchboard  # noqa: E402
 
@@ -87,9 +87,10 @@ def new_cluster(clusters_path):
 def new_fleet(tmp_path):
     """Founds one, of so many servers or of one for each dictionary of flags in a list."""
     with contextlib.ExitStack() as stack:
-        def found(servers=3, flags=None, switched=False, prepare=lambda fleet: None):
+        def found(servers=3, flags=None, switched=False, prepare=lambda fleet: None,
+                  program=ROAMTREE):
             board = stack.enter_context(contextlib.closing(Switchboard())) if switched else None
-            fleet = Fleet(tmp_path, flags or {}, board)
+            fleet = Fleet(tmp_path, flags or {}, board, program)
             stack.callback(fleet.stop)
             for own_flags in [{}] * servers if isinstance(servers, int) else servers:
                 fleet.add(own_flags)

@@ -33,6 +33,7 @@ class Server:
         self.dials.write_bytes(bytes(8 * len(DIALS)))
         self.flags = {"--listen": f"127.0.0.1:{port}", "--advertise": self.address,
                       "--machine": f"m{number}", **flags}
+        self.program = fleet.program
         self.process = None
 
     def __repr__(self):
@@ -43,7 +44,7 @@ class Server:
         with self.log_file.open("ab") as log:
             self.log_start = log.tell()
             self.process = subprocess.Popen(
-                [ROAMTREE, "serve", "--dir", self.disk, "--join", self.fleet.addresses, *flags,
+                [self.program, "serve", "--dir", self.disk, "--join", self.fleet.addresses, *flags,
                  *extra_flags], stdout=log, stderr=log,
                 env=shimmed(SHIM_SOURCE=self.source, SHIM_DIALS=self.dials))
 
@@ -97,7 +98,8 @@ class Fleet:
 
     MOST_SERVERS = 8
 
-    def __init__(self, directory, flags, switchboard=None):
+    def __init__(self, directory, flags, switchboard=None, program=ROAMTREE):
+        self.program = program
         self.directory = directory
         self.flags = flags
         self.switchboard = switchboard
@@ -106,7 +108,8 @@ class Fleet:
         self.credentials = None
 
     def __call__(self, *arguments, **options):
-        return roamtree(*arguments, cluster=self.addresses, credentials=self.credentials, **options)
+        return roamtree(*arguments, cluster=self.addresses, credentials=self.credentials,
+                        **{"program": self.program, **options})
 
     @property
     def addresses(self):

@@ -28,11 +28,12 @@ PATIENCE_S = 120
 PATIENTLY = ("--timeout", PATIENCE_S)
 
 
-def roamtree(*arguments, expect=DONE, stdin="", cluster=None, credentials=None):
+def roamtree(*arguments, expect=DONE, stdin="", cluster=None, credentials=None,
+             program=ROAMTREE):
     """Runs the command, and checks its exit code unless `expect` is None."""
     environment = {**os.environ, "ROAMTREE_CLUSTER": cluster or "",
                    "ROAMTREE_CREDENTIALS": str(credentials or "")}
-    result = subprocess.run([ROAMTREE, *map(str, arguments)], input=stdin, env=environment,
+    result = subprocess.run([program, *map(str, arguments)], input=stdin, env=environment,
                             capture_output=True, text=True, timeout=PATIENCE_S)
     assert expect in (None, result.returncode), f"exit code {result.returncode}: {result.stderr}"
     return result

@@ -6,6 +6,7 @@ are retried from new processes, and a place on the wrong side of a partition.
 
 import concurrent.futures
 import contextlib
+import functools
 import itertools
 import json
 import os
@@ -26,8 +27,8 @@ CALLERS_KEYS = ["a", "a2", "a3"]
 INDEX = ["--workload", "onsale", "--records", "wide", "--keys", "100000"]
 
 
-def bench(fleet, command, *flags):
-    return [BENCH, command, "--cluster", fleet.addresses, *INDEX, *map(str, flags)]
+def bench(fleet, command, *flags, program=BENCH):
+    return [program, command, "--cluster", fleet.addresses, *INDEX, *map(str, flags)]
 
 
 class Caller:
@@ -35,7 +36,8 @@ class Caller:
 
     numbers = itertools.count()
 
-    def __init__(self, fleet, history, **shim_variables):
+    def __init__(self, fleet, history, program=ROAMTREE, **shim_variables):
+        self.program = program
         self.fleet = fleet
         self.history = history
         self.environment = shimmed(**shim_variables)
@@ -56,7 +58,7 @@ class Caller:
         if "ttl_ms" in fields:
             words += ["--ttl", str(fields["ttl_ms"] / 1000)]
         start = time.monotonic_ns()
-        result = subprocess.run([ROAMTREE, *words], env=self.environment, capture_output=True,
+        result = subprocess.run([self.program, *words], env=self.environment, capture_output=True,
                                 text=True, timeout=PATIENCE_S + timeout_s)
         assert result.returncode in range(len(OUTCOMES)), result.stderr
         assert OUTCOMES[result.returncode] != "bad_input", result.stderr
@@ -84,22 +86,34 @@ class Caller:
                 self.call(*writes[-1])
 
 
+def contend_for_seats(caller, stop):
+    for number in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
+        op = caller.random.choice(["get", "get", "insert", "insert", "put"])
+        key = caller.random.choice(["a-hold", "a-hold2"])
+        if op == "get":
+            caller.call(op, key)
+        else:
+            caller.call(op, key, f"{caller.number}-{number}", ttl_ms=caller.random.randint(20, 300))
+
+
 class Load:
-    def __init__(self, fleet):
+    def __init__(self, fleet, bench_program=BENCH, callers_programs=(ROAMTREE, ROAMTREE)):
         self.fleet = fleet
+        self.command = functools.partial(bench, fleet, program=bench_program)
         self.calls = []
-        self.callers = [Caller(fleet, self.calls) for _ in range(2)]
+        self.callers = [Caller(fleet, self.calls, program) for program in callers_programs]
         self.bench_history = fleet.directory / "bench.jsonl"
         self.bench_history.touch()
         self.stop_file = fleet.directory / "stop"
         self.stop = threading.Event()
 
     def start(self, cleanup):
-        subprocess.run(bench(self.fleet, "load", "--timeout", PATIENCE_S), check=True)
+        subprocess.run(self.command("load", "--timeout", PATIENCE_S), check=True)
         self.bench = cleanup.enter_context(subprocess.Popen(
-            bench(self.fleet, "run", "--clients", 2, "--rate", RATE, "--seconds", 900, "--warmup",
-                  0, "--timeout", 3, "--sample", 0.25, "--history", self.bench_history,
-                  "--stop-file", self.stop_file, "--json"), stdout=subprocess.PIPE, text=True))
+            self.command("run", "--clients", 2, "--rate", RATE, "--seconds", 900, "--warmup", 0,
+                         "--timeout", 3, "--sample", 0.25, "--history", self.bench_history,
+                         "--stop-file", self.stop_file, "--json"),
+            stdout=subprocess.PIPE, text=True))
         cleanup.callback(self.bench.kill)
         pool = cleanup.enter_context(concurrent.futures.ThreadPoolExecutor())
         cleanup.callback(self.stop.set)
@@ -150,9 +164,9 @@ class Load:
 
 
 @contextlib.contextmanager
-def under_load(fleet):
+def under_load(fleet, **programs):
     """At the end the fleet must heal, serve again, pass the checker and verify."""
-    load = Load(fleet)
+    load = Load(fleet, **programs)
     with contextlib.ExitStack() as cleanup:
         load.start(cleanup)
         yield load

@@ -1,14 +1,13 @@
 """Holds that expire, through the command."""
 
 import functools
-import itertools
 import subprocess
 import time
 
 import pytest
 from harness import (BAD_INPUT, BENCH, NO, PATIENCE_S, assert_one_sentence, assert_promises_kept,
                      in_background, request_id, save_history, wait_until)
-from load import Caller, under_load
+from load import Caller, contend_for_seats, under_load
 
 HOUR_S = 3600
 
@@ -69,16 +68,6 @@ def test_many_holds_go_without_being_read(new_cluster):
     wait_until(lambda: cluster.status()["keys"] == 1)
     assert not any(group["next_expiry_ms"] for group in cluster.status()["groups"])
     cluster("verify")
-
-
-def contend_for_seats(caller, stop):
-    for number in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
-        op = caller.random.choice(["get", "get", "insert", "insert", "put"])
-        key = caller.random.choice(["a-hold", "a-hold2"])
-        if op == "get":
-            caller.call(op, key)
-        else:
-            caller.call(op, key, f"{caller.number}-{number}", ttl_ms=caller.random.randint(20, 300))
 
 
 @pytest.mark.sanitized

@@ -1,0 +1,187 @@
+"""Upgrades a cluster from the last program of feature level 0, one server at a time, under load.
+
+`scripts/test processes` builds that program from the git history. See src/base/features.h for what
+a feature level is.
+"""
+
+import functools
+import itertools
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from harness import (BAD_INPUT, BENCH, DONE, NO, PATIENCE_S, PATIENTLY, ROAMTREE, ROOT,
+                     assert_promises_kept, in_background, lines, request_id, save_history,
+                     wait_until)
+from load import Caller, contend_for_seats, under_load
+
+OLD_BIN = Path(os.environ.get("ROAMTREE_OLD_BIN", ROOT / "build" / "old" / "bin"))
+OLD, NEW = OLD_BIN / "roamtree", ROAMTREE
+OLD_BENCH = OLD_BIN / "roamtree-bench"
+HOUR_S = 3600
+
+pytestmark = pytest.mark.skipif(
+    not OLD.exists(), reason=f"{OLD} is missing; `scripts/test processes` builds it")
+
+
+class Upgrade:
+    """Changes servers' programs, and after each change shows that every kind of work goes on.
+
+    Besides the usual load, an old and a new client contend for holds, and bulk loads into one range
+    keep branches moving.
+    """
+
+    def __init__(self, fleet):
+        self.fleet = fleet
+        self.calls = []
+        self.clients = [Caller(fleet, self.calls, program) for program in (OLD, NEW)]
+        self.answered_writes = []
+        self.loaded = []
+
+    def jobs(self):
+        return [self.load_in_bulk, *(
+            functools.partial(contend_for_seats, Caller(self.fleet, self.calls, program))
+            for program in (OLD, NEW))]
+
+    def load_in_bulk(self, stop):
+        for batch, program in enumerate(itertools.cycle([OLD, NEW])):
+            rows = lines((b"a-bulk/%05d/%03d" % (batch, row), b"v" * 1000) for row in range(200))
+            self.fleet("load", "-", *PATIENTLY, stdin=rows, program=program)
+            self.loaded.append(rows)
+            if stop.wait(0.2):
+                return
+
+    def switch(self, server, program, load):
+        if server.process:
+            server.stop()
+        server.program = program
+        server.start()
+        self.fleet.await_health()
+        assert "damaged" not in server.log(), server.log()
+        self.await_work(load)
+
+    def await_work(self, load):
+        expiries, moves = self.count_expiries(), self.count_moves()
+        self.retry_earlier_writes()
+        load.await_progress()
+        wait_until(lambda: self.count_expiries() >= expiries + 2 and self.count_moves() > moves)
+
+    def count_expiries(self):
+        """Nobody deletes a hold, so each insert that wins follows an expiry."""
+        return sum("ttl_ms" in call and call["op"] == "insert" and call["outcome"] == "done"
+                   for call in self.calls)
+
+    def count_moves(self):
+        status = self.fleet.await_status(lambda status: True)
+        return sum(server["counters"].get("moves", 0) for server in status["servers"])
+
+    def retry_earlier_writes(self):
+        """Each client wins a key and loses it again, and repeats all that either has done so far.
+
+        A retry that ran again would bring its key back, or get another answer.
+        """
+        for client in self.clients:
+            key = f"a-bulk/{len(self.loaded):05}/retried {len(self.answered_writes)}"
+            for op, value, outcome in [("insert", "first", DONE), ("insert", "second", NO),
+                                       ("delete", None, DONE)]:
+                write = (op, key, value, request_id())
+                assert client.call(*write, timeout_s=PATIENCE_S) == outcome
+                if op == "insert":
+                    self.answered_writes.append((write, outcome))
+        for write, outcome in self.answered_writes:
+            client = self.clients[0].random.choice(self.clients)
+            assert client.call(*write, timeout_s=PATIENCE_S) == outcome
+
+    def finish(self):
+        assert_promises_kept(save_history(self.calls, self.fleet.directory / "upgrade.jsonl"))
+        for program in (OLD, NEW):
+            found = self.fleet("dump", "--from", "a-bulk/", "--to", "a-bulk0", *PATIENTLY,
+                               program=program).stdout
+            assert found.splitlines() == "".join(self.loaded).splitlines()
+
+
+def levels(status):
+    return {status["feature_level"], *(group["feature_level"] for group in status["groups"])}
+
+
+def await_newest_level(fleet):
+    status = fleet.await_health()
+    newest = max(server["feature_level"] for server in status["servers"])
+    assert newest > 0
+    fleet.await_status(lambda status: levels(status) == {newest})
+
+
+def contents_of(disk):
+    return {path: path.read_bytes() for path in disk.rglob("*") if path.is_file()}
+
+
+@pytest.fixture
+def fleet(new_fleet):
+    """Four old servers, so that some groups are all new while others are still mixed."""
+    fleet = new_fleet(4, {"--stop-wait": PATIENCE_S, "--memory-mib": 192}, program=OLD)
+    fleet.program = NEW
+    return fleet
+
+
+# The benchmark's clients keep their sessions and copies throughout. In one run the server that goes
+# back holds files that both programs have written, and in the other only the new program's.
+@pytest.mark.parametrize("bench, is_rebuilt", [(OLD_BENCH, False), (BENCH, True)],
+                         ids=["old-library", "new-library"])
+def test_an_upgrade_with_a_roll_back(fleet, bench, is_rebuilt):
+    first, second, third, last = fleet.servers
+    upgrade = Upgrade(fleet)
+    fleet("put", "a-long-hold", "alice", "--ttl", HOUR_S, *PATIENTLY, program=OLD)
+
+    with under_load(fleet, bench_program=bench, callers_programs=(OLD, NEW)) as load:
+        with in_background(upgrade.jobs()):
+            upgrade.await_work(load)
+            if is_rebuilt:
+                first.stop()
+                shutil.rmtree(first.disk)
+            for server in (first, second, third):
+                upgrade.switch(server, NEW, load)
+            upgrade.switch(first, OLD, load)
+            upgrade.switch(first, NEW, load)
+            assert levels(fleet.await_health()) == {0}
+
+            upgrade.switch(last, NEW, load)
+            await_newest_level(fleet)
+            upgrade.await_work(load)
+    upgrade.finish()
+    assert HOUR_S / 2 < float(fleet("ttl", "a-long-hold", *PATIENTLY).stdout) < HOUR_S
+
+
+def test_the_old_program_is_shut_out_afterwards(fleet):
+    for server in fleet.servers:
+        server.stop()
+        server.program = NEW
+        server.start()
+        fleet.await_health()
+    await_newest_level(fleet)
+    outdated, *others = fleet.servers
+
+    with under_load(fleet, bench_program=OLD_BENCH, callers_programs=(OLD, NEW)) as load:
+        outdated.stop()
+        before = contents_of(outdated.disk)
+        outdated.program = OLD
+        outdated.start()
+        assert outdated.await_exit() == BAD_INPUT
+        assert "newer roamtree" in outdated.log() and "damaged" not in outdated.log()
+        assert contents_of(outdated.disk) == before
+
+        # With an empty disk it starts, and clients reach it. No group may count on it.
+        shutil.rmtree(outdated.disk)
+        outdated.start()
+        wait_until(lambda: any(f"Ignoring {outdated}" in server.log() for server in others))
+        for _ in range(3):
+            load.await_progress()
+        status = fleet.await_status(lambda status: status["serving"])
+        for group in status["groups"]:
+            assert group["leader"] != outdated.address
+            assert outdated.address not in group["members"] or group["healthy_replicas"] < 3
+
+        outdated.kill()
+        outdated.program = NEW
+        outdated.start()
+    await_newest_level(fleet)
