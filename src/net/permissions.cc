@@ -29,6 +29,8 @@ constexpr Permission kPermissions[] = {
 
     {kReadOnly, "ControlMessage", "directory_query"},
     {kOperator, "ControlMessage", "init_request drain_request status_query audit_query rescue"},
+    {kOperator, "ControlMessage", "salvage_request"},
+    {kServer, "ControlMessage", "salvage_answer"},
     {kServer, "ControlMessage", "hello directory_answer roll_call roll_answer report guidance"},
     {kServer, "ControlMessage", "not_planner verdict server_status audit_answer"},
     {kServer, "ControlMessage", "leaving spared slowness rescue_answer"},
@@ -70,6 +72,9 @@ constexpr Permission kPermissions[] = {
     {kOperator, "Directory", "cluster version servers groups last_group feature_level"},
     {kOperator, "Directory.Server", "address machine zone draining feature_level"},
     {kOperator, "Directory.Group", "id members leaving founded"},
+    {kOperator, "SalvageRequest", "group slot era withdraw examine read fill install"},
+    {kOperator, "SalvageRequest.Install", "lost blank directory_version"},
+    {kOperator, "SalvagedRows", "range rows"},
     {kOperator, "Settlement", "given_up emptied routes"},
     {kOperator, "Route", "low high group epoch"},
 };

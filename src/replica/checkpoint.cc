@@ -1,9 +1,20 @@
 #include "replica/checkpoint.h"
 
+#include <fmt/format.h>
+
 #include "proto/replica.pb.h"
 #include "raft/entries.h"
 
 namespace roamtree::replica {
+namespace {
+
+std::optional<GroupId> group_of(const pb::CheckpointBlob& blob) {
+  if (blob.has_group()) return GroupId{blob.group()};
+  if (blob.newest_node() == 0) return std::nullopt;
+  return static_cast<GroupId>(blob.newest_node() >> tree::Counters::kSerialBits);
+}
+
+}  // namespace
 
 store::Result<Checkpoint> Checkpoint::parse(const store::Checkpoint& stored) {
   if (stored == store::Checkpoint{}) return Checkpoint{};
@@ -20,7 +31,19 @@ store::Result<Checkpoint> Checkpoint::parse(const store::Checkpoint& stored) {
   return Checkpoint{.raft = {raft::from_proto(blob.last()), *membership},
                     .census = {stored.node_count, NodeId{blob.newest_node()}, blob.digest()},
                     .machine = std::move(*blob.mutable_machine()),
+                    .cluster = blob.cluster(),
+                    .group = group_of(blob),
                     .stored_bytes = stored.node_bytes};
+}
+
+store::Status Checkpoint::check_owner(uint64_t own_cluster, GroupId own_group) const {
+  std::string owner;
+  if (group && group != own_group) owner = fmt::format("group {}", raw(*group));
+  if (cluster != 0 && cluster != own_cluster) owner = fmt::format("cluster {:016x}", cluster);
+  if (owner.empty()) return {};
+  return {store::Status::kDamaged,
+          fmt::format("The node store of group {} is damaged: it belongs to {}.", raw(own_group),
+                      owner)};
 }
 
 std::string Checkpoint::blob(FeatureLevel level) const {
@@ -31,6 +54,8 @@ std::string Checkpoint::blob(FeatureLevel level) const {
   blob.set_newest_node(raw(census.newest));
   blob.set_digest(census.digest);
   blob.set_machine(machine);
+  blob.set_cluster(cluster);
+  if (group) blob.set_group(raw(*group));
   return blob.SerializeAsString();
 }
 

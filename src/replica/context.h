@@ -4,6 +4,7 @@
 #include "base/clock.h"
 #include "base/random.h"
 #include "net/mailroom.h"
+#include "replica/group_log.h"
 #include "replica/node_cache.h"
 #include "replica/settings.h"
 #include "replica/state_machine.h"
@@ -18,6 +19,7 @@ struct Context {
     message.set_group(raw(group));
     return message;
   }
+  LogOwner log_owner() const { return {mailroom.cluster(), mailroom.self()}; }
 
   const Settings settings;
   const Clock& clock;

@@ -58,6 +58,10 @@ store::Status ReplayedLog::add(store::LogPosition position, std::string_view byt
     restart_after({});
     return {store::Status::kDamaged, "A record in the log makes no sense."};
   }
+  if (record.cluster() != 0) {
+    if (owner.cluster != 0 && owner.cluster != record.cluster()) restart_after({});
+    owner = {record.cluster(), PeerId{record.server()}};
+  }
   hard_state = {raft::Term{record.term()}, PeerId{record.voted_for()}, record.established()};
   checkpointed = raft::Index{record.checkpointed()};
   if (record.reset()) restart_after({});
@@ -72,6 +76,15 @@ store::Status ReplayedLog::add(store::LogPosition position, std::string_view byt
   places.add(previous.index + 1, previous.index + 1 + added->size(), position);
   std::ranges::move(*added, std::back_inserter(entries));
   return {};
+}
+
+bool ReplayedLog::disown_unless(const LogOwner& own) {
+  if (owner.cluster == 0 || (owner.cluster == own.cluster && owner.server == own.server)) {
+    return false;
+  }
+  if (owner.cluster != own.cluster) *this = {};
+  hard_state.established = false;
+  return true;
 }
 
 raft::Saved ReplayedLog::take_after(const raft::SnapshotInfo& checkpoint) {
@@ -111,15 +124,18 @@ void ReplayedLog::drop_through(raft::Index index) {
   places.forget_through(index);
 }
 
-store::LogPosition GroupLog::forget(store::Log& log, GroupId group) {
+store::LogPosition GroupLog::forget(store::Log& log, const LogOwner& owner, GroupId group) {
   pb::LogRecord record;
   record.set_format(kFormat);
   record.set_reset(true);
+  record.set_cluster(owner.cluster);
+  record.set_server(raw(owner.server));
   return log.append(group, record.SerializeAsString());
 }
 
-GroupLog::GroupLog(store::Log& log, GroupId group, ReplayedLog replayed)
+GroupLog::GroupLog(store::Log& log, const LogOwner& owner, GroupId group, ReplayedLog replayed)
     : log_(log),
+      owner_(owner),
       group_(group),
       hard_state_(replayed.hard_state),
       checkpointed_(replayed.checkpointed),
@@ -178,6 +194,8 @@ void GroupLog::append() {
   record_.set_voted_for(raw(hard_state_.voted_for));
   record_.set_established(hard_state_.established);
   record_.set_checkpointed(raw(checkpointed_));
+  record_.set_cluster(owner_.cluster);
+  record_.set_server(raw(owner_.server));
   record_.SerializeToString(&bytes_);
   latest_ = log_.append(group_, bytes_);
   record_.Clear();

@@ -31,15 +31,26 @@ class EntryPlaces {
   raft::Index end_{};
 };
 
+// Every record names the cluster and the server that wrote it.
+struct LogOwner {
+  uint64_t cluster = 0;
+  PeerId server = kNobody;
+};
+
 // What a replay of the shared log has said about one group so far.
 struct ReplayedLog {
   // kFatal for a newer format. A record that makes no sense loses the entries before it.
   store::Status add(store::LogPosition position, std::string_view bytes);
+  // Forgets everything if it is another cluster's log. Another server's entries are as good as this
+  // one's, but its votes are not, so they count as an old disk's. Returns whether it was either.
+  bool disown_unless(const LogOwner& own);
   // Keeps only entries that carry on from the checkpoint, and hands them over.
   raft::Saved take_after(const raft::SnapshotInfo& checkpoint);
 
   // Not `established` if anything that this replica once held is known to be missing.
   raft::HardState hard_state;
+  // Empty if every record is from a program that wrote no names.
+  LogOwner owner;
   // What the node store held when the last record was written.
   raft::Index checkpointed{};
   raft::LogPosition before_entries;
@@ -55,10 +66,10 @@ struct ReplayedLog {
 class GroupLog {
  public:
   // Makes all earlier records of the group void.
-  static store::LogPosition forget(store::Log& log, GroupId group);
+  static store::LogPosition forget(store::Log& log, const LogOwner& owner, GroupId group);
 
   // Carries on from a replay, after its `take_after`.
-  GroupLog(store::Log& log, GroupId group, ReplayedLog replayed);
+  GroupLog(store::Log& log, const LogOwner& owner, GroupId group, ReplayedLog replayed);
 
   void write(const raft::Write& write, const raft::Raft& raft);
 
@@ -85,6 +96,7 @@ class GroupLog {
   void append();
 
   store::Log& log_;
+  const LogOwner owner_;
   const GroupId group_;
   raft::HardState hard_state_;
   raft::Index checkpointed_;

@@ -66,7 +66,8 @@ bool Host::has_started() const {
 void Host::create(GroupId group, std::vector<PeerId> members, bool may_found) {
   if (!failure_.ok()) return;
   const auto [place, is_new] = tenants_.try_emplace(group);
-  if (is_new) place->second.forgotten_at = GroupLog::forget(context_.log, group);
+  if (is_new)
+    place->second.forgotten_at = GroupLog::forget(context_.log, context_.log_owner(), group);
   place->second.set_hint({std::move(members), may_found});
 }
 
@@ -113,12 +114,20 @@ void Host::apply() {
 }
 
 void Host::go_on_opening(GroupId group, Tenant& tenant) {
+  if (tenant.opened) fail_if_fatal(tenant.opened->status);
   if (tenant.forgotten_at && context_.log.is_durable(*tenant.forgotten_at)) {
     tenant.forgotten_at.reset();
     return open_store(group, tenant);
   }
-  if (!tenant.opened) return;
-  if (!tenant.opened->ok()) return rebuild(group, tenant, tenant.opened->status);
+  // A server whose identity is damaged cannot tell whose its files are until its peers have said.
+  const uint64_t cluster = context_.mailroom.cluster();
+  if (!tenant.opened || cluster == 0) return;
+  if (tenant.origin.log.disown_unless(context_.log_owner())) {
+    spdlog::warn("The log of group {} is damaged: another server wrote it.", raw(group));
+  }
+  store::Status& status = tenant.opened->status;
+  if (status.ok()) status = tenant.opened->value.check_owner(cluster, group);
+  if (!status.ok()) return rebuild(group, tenant, status);
 
   tenant.origin.checkpoint = std::move(tenant.opened->value);
   tenant.opened.reset();

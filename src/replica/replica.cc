@@ -26,11 +26,11 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
              .hint = origin.hint,
              .trust_disk = context.settings.trust_disk},
             context.settings.raft, context.random, context.clock.now()),
-      log_(context.log, group, std::move(origin.log)),
+      log_(context.log, context.log_owner(), group, std::move(origin.log)),
       pager_(context.cache, *store_, origin.checkpoint.census, trouble_reporter()),
       snapshots_(context, group, *store_, raft_, trouble_reporter()),
       applied_(origin.checkpoint.raft.last.index) {
-  note_checkpoint(applied_, origin.checkpoint.stored_bytes);
+  note_checkpoint(applied_, origin.checkpoint.stored_bytes, origin.checkpoint.cluster != 0);
   machine_ = context_.make_machine(*this, origin.checkpoint.machine);
 }
 
@@ -173,6 +173,8 @@ void Replica::finish_installation() {
     return pager_.resume();
   }
   if (!installed.ok()) return report(installed.status);
+  const store::Status ownership = checkpoint.check_owner(context_.mailroom.cluster(), group_);
+  if (!ownership.ok()) return report(ownership);
   if (checkpoint.raft.last.index <= applied_) {
     return report({store::Status::kDamaged, "A snapshot was older than its sender said."});
   }
@@ -184,7 +186,7 @@ void Replica::finish_installation() {
   pager_.reset(checkpoint.census);
   raft_.install_snapshot(checkpoint.raft);
   applied_ = checkpoint.raft.last.index;
-  note_checkpoint(applied_, checkpoint.stored_bytes);
+  note_checkpoint(applied_, checkpoint.stored_bytes, checkpoint.cluster != 0);
   machine_ = context_.make_machine(*this, checkpoint.machine);
 }
 
@@ -193,30 +195,37 @@ size_t Replica::uncheckpointed_bytes() const {
 }
 
 bool Replica::can_checkpoint() const {
-  return applied_ > checkpointed_ && !checkpointing_ && !snapshots_.is_installing();
+  return (applied_ > checkpointed_ || lacks_name_) && !checkpointing_ &&
+         !snapshots_.is_installing();
 }
 
 void Replica::checkpoint() {
   store::Changes changes = pager_.freeze();
-  changes.blob = Checkpoint{raft_.snapshot_info(applied_), pager_.census(), machine_->save()}.blob(
-      machine_->feature_level());
+  const Checkpoint checkpoint{.raft = raft_.snapshot_info(applied_),
+                              .census = pager_.census(),
+                              .machine = machine_->save(),
+                              .cluster = context_.mailroom.cluster(),
+                              .group = group_};
+  changes.blob = checkpoint.blob(machine_->feature_level());
   checkpointing_ = true;
   store_->checkpoint(std::move(changes), [this, index = applied_](const auto& stored) {
     if (!stored.ok()) return report(stored.status);
     checkpointing_ = false;
     pager_.checkpointed();
-    note_checkpoint(index, stored.value.node_bytes);
+    note_checkpoint(index, stored.value.node_bytes, /*named=*/true);
   });
 }
 
 // The store durably holds this checkpoint.
-void Replica::note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes) {
+void Replica::note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool named) {
   checkpointed_ = checkpoint;
   stored_bytes_ = stored_bytes;
   log_.checkpointed(checkpoint);
   // Drawn, so that groups which began together do not go on checkpointing together.
   const Duration age = context_.settings.checkpoint_age;
   checkpoint_due_ = context_.clock.now() + context_.random.between(age / 2, age);
+  lacks_name_ = !named && checkpoint != LogIndex{};
+  if (lacks_name_) checkpoint_due_ = context_.clock.now();
 }
 
 size_t Replica::compact(size_t allowance, Instant now) {

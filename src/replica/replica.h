@@ -139,7 +139,7 @@ class Replica {
   void apply_committed();
   void prefetch();
   void poll(Instant now);
-  void note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes);
+  void note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool named);
   void begin_installation(Instant now);
   void finish_installation();
   LogIndex oldest_needed(Instant now) const;
@@ -164,6 +164,8 @@ class Replica {
 
   LogIndex checkpointed_{};
   uint64_t stored_bytes_ = 0;
+  // The store is from a program that wrote no names in it, so a checkpoint is due at once.
+  bool lacks_name_ = false;
   bool checkpointing_ = false;
   Instant checkpoint_due_{};
 

@@ -153,6 +153,7 @@ class TestCluster final : public Clock {
                [&owner](Replica& replica, std::string_view saved) {
                  return std::make_unique<CellMachine>(replica, saved, owner.model(replica.group()));
                }) {
+      mailroom.set_cluster(1);
       for (size_t other = 0; other < owner.size(); ++other) mailroom.introduce(address(other));
     }
 

@@ -65,6 +65,27 @@ bool roll_back_disk(Nemesis& nemesis) {
   return true;
 }
 
+// Somebody has put another group's node store, or another server's log, in place of the right one.
+bool misplace_file(Nemesis& nemesis) {
+  SimulatedServer* server = nemesis.claim_casualty();
+  if (server == nullptr) return false;
+  nemesis.crash(*server);
+  store::Drive donor = nemesis.random.pick(nemesis.cluster.servers()).drive;
+  donor.cut_power(nemesis.random);
+  const auto any_store = [&](store::Drive& drive) -> store::Drive::Store& {
+    const auto place = static_cast<ptrdiff_t>(nemesis.random.below(drive.stores.size()));
+    return std::next(drive.stores.begin(), place)->second;
+  };
+  if (nemesis.random.chance(0.3) || donor.stores.empty() || server->drive.stores.empty()) {
+    server->drive.log = donor.log;
+  } else {
+    const store::Drive::Store& misplaced = any_store(donor);
+    any_store(server->drive) = misplaced;
+  }
+  nemesis.restart_later(*server);
+  return true;
+}
+
 void rot(store::Drive& drive, Random& random) {
   if (random.chance(0.2)) drive.rot_identity();
   for (uint64_t spots = 1 + random.below(3); spots > 0; spots--) {
@@ -130,6 +151,7 @@ Faults disk_faults() {
           {"disk fails syncs", failing_syncs},
           {"disk wiped", wipe_disk},
           {"disk rolled back", roll_back_disk},
+          {"disk holds a misplaced file", misplace_file},
           {"disk rots", rot_disk},
           {"disk rots while in use", rot_disk_in_use},
           {"disk rolled back while the other copy is down", forget_on_half_a_majority}};
