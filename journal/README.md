@@ -23,6 +23,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 |---|---|
 | [consensus](consensus.md) | Raft, leases and membership |
 | [old-disks](old-disks.md) | Why every restart asks both other members |
+| [demotion](demotion.md) | Why a dead member loses its vote within seconds, and what that costs |
 | [shared-log](shared-log.md) | One log a server |
 | [node-store](node-store.md) | LMDB, and surviving a damaged file |
 | [checkpoints](checkpoints.md) | Paging, snapshots, and staying out of the log's way |

@@ -18,7 +18,7 @@ None of these was measured; they differ in what they get wrong.
   no leader and never will be.
 - **Ask only when the disk looks wrong.** An old disk does not look wrong.
 - **Always ask, and copy from anybody.** Chosen. The price is that with one member dead, another's restart waits for
-  it, or for `--trust-disk`. `Raft::waiting_for` names it.
+  it, or for `--trust-disk`. `Raft::waiting_for` names it. [Demotion](demotion.md) later cut that to the first seconds after the death.
 
 ## The rule
 

@@ -12,6 +12,8 @@ from harness import DISK_FAILED, PATIENTLY, REFUSED, UNKNOWN, wait_until
 from load import under_load
 
 PAGE = 4096
+# For a second fault that must come before the first one's victim is demoted, however slow the test.
+NO_DEMOTION = {"--demote-after": 3600}
 
 Block = collections.namedtuple("Block", "position batch released file offset")
 
@@ -129,7 +131,7 @@ def test_a_write_waits_for_its_only_copy(new_fleet, disk):
 
 
 def test_trusting_a_disk_ends_the_wait(new_fleet):
-    fleet = new_fleet()
+    fleet = new_fleet(flags=NO_DEMOTION)
     a, b, _ = fleet.servers
     with under_load(fleet) as load:
         a.kill()
@@ -158,7 +160,7 @@ def test_a_torn_log(new_fleet):
 
 
 def test_a_damaged_log(new_fleet):
-    fleet = new_fleet()
+    fleet = new_fleet(flags=NO_DEMOTION)
     a, b, _ = fleet.servers
     with under_load(fleet) as load:
         a.kill()

@@ -65,7 +65,7 @@ class Summary {
   void add_server(const pb::Directory::Server& listed, const pb::ServerStatus* answer);
   void add_group(const pb::Directory::Group& listed);
   void find_best_copy(ClusterStatus::Group& group);
-  void find_waits(const pb::Directory::Group& listed, bool led);
+  void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best);
   void write_notes();
   Addresses awaited_for_upgrade() const;
   std::string address_of(uint64_t server) const;
@@ -80,6 +80,9 @@ class Summary {
   std::map<Addresses, std::vector<GroupId>> unfounded_;
   // No leader, though the members are up: by the leavers that are down, and waited for.
   std::map<Addresses, std::vector<GroupId>> held_up_;
+  // No leader, and one of only two voters is down: by that one.
+  std::map<std::string, std::vector<GroupId>> one_of_two_down_;
+  std::map<std::string, std::vector<GroupId>> demoted_;
   std::vector<GroupId> changing_;
 };
 
@@ -126,10 +129,11 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   for (const uint64_t member : listed.members()) group.members.push_back(address_of(member));
   for (const uint64_t member : listed.leaving()) group.leaving.push_back(address_of(member));
 
-  // The leader knows best; failing one, the replica with the latest term.
+  // The leader knows best; failing one, the replica with the best log.
   const Replicas& replicas = replicas_[group.id];
   const auto best = std::ranges::max_element(replicas, {}, [](const auto& replica) {
-    return std::pair(replica.second->serving(), replica.second->term());
+    const pb::ReplicaReport& its = *replica.second;
+    return std::tuple(its.serving(), its.last_term(), its.last_index());
   });
   const pb::ReplicaReport& report =
       best == replicas.end() ? pb::ReplicaReport::default_instance() : *best->second;
@@ -163,7 +167,7 @@ void Summary::add_group(const pb::Directory::Group& listed) {
       report.serving() || healthy.size() > static_cast<size_t>(report.voters_size() / 2);
   group.frozen = report.rescue().frozen();
   find_best_copy(group);
-  find_waits(listed, report.serving());
+  find_waits(listed, report);
 }
 
 void Summary::find_best_copy(ClusterStatus::Group& group) {
@@ -177,7 +181,7 @@ void Summary::find_best_copy(ClusterStatus::Group& group) {
   }
 }
 
-void Summary::find_waits(const pb::Directory::Group& listed, bool led) {
+void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best) {
   const GroupId id{listed.id()};
   const auto those_down = [&](const auto& servers) {
     Addresses down;
@@ -189,9 +193,10 @@ void Summary::find_waits(const pb::Directory::Group& listed, bool led) {
   };
   if (!listed.leaving().empty()) changing_.push_back(id);
   if (!listed.founded()) return unfounded_[those_down(listed.members())].push_back(id);
+  for (const uint64_t member : best.demoted()) demoted_[address_of(member)].push_back(id);
   std::set<uint64_t> awaited_leavers;
   for (const auto& [server, replica] : replicas_[id]) {
-    if (!replica->recovering()) continue;
+    if (!replica->recovering() || std::ranges::count(best.demoted(), raw(server)) != 0) continue;
     const Addresses down = those_down(replica->waiting_for());
     recovering_[{address_of(raw(server)), down, !down.empty() && replica->refilling()}].push_back(
         id);
@@ -199,7 +204,11 @@ void Summary::find_waits(const pb::Directory::Group& listed, bool led) {
       if (std::ranges::count(listed.leaving(), awaited) != 0) awaited_leavers.insert(awaited);
     }
   }
-  if (led) return;
+  if (best.serving()) return;
+  if (const Addresses voters = those_down(best.voters());
+      best.voters_size() == 2 && voters.size() == 1) {
+    return one_of_two_down_[voters.front()].push_back(id);
+  }
   const Addresses members = those_down(listed.members());
   const Addresses leavers = those_down(awaited_leavers);
   (members.empty() && !leavers.empty() ? held_up_[leavers] : leaderless_[members]).push_back(id);
@@ -227,6 +236,17 @@ void Summary::write_notes() {
         "No leader, so no reads or writes, in {}. The members are up, but wait for {}, which was "
         "leaving and may have writes that they lack.",
         groups_in_words(groups), in_words(down));
+  }
+  for (const auto& [down, groups] : one_of_two_down_) {
+    note(
+        "No leader, so no reads or writes, in {0}, for want of {1}, one of only two voters there. "
+        "If it is gone for good, start a server with an empty disk at its address, which loses "
+        "nothing; or see `roamtree rescue --help`.",
+        groups_in_words(groups), down);
+  }
+  for (const auto& [server, groups] : demoted_) {
+    note("{} was silent, and has no vote in {} until it has caught up.", server,
+         groups_in_words(groups));
   }
   for (const auto& [wait, groups] : recovering_) note("{}", in_words(wait, groups));
   if (std::ranges::any_of(status_.groups, &ClusterStatus::Group::frozen)) {

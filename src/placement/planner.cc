@@ -228,12 +228,14 @@ void Planner::replace_members(pb::Directory& next, Layout& layout, const std::se
   };
   // Repairs come first, and may overtake a move whose target has been lost.
   replace_where([&](const auto& /*group*/, PeerId member) { return lost.contains(member); });
-  // Only a rescue leaves a group short of voters, and the operator has given up the absent ones.
+  // A rescue leaves a group short of voters, and the operator has given up the absent ones. One
+  // that has been demoted since is waited for as usual.
   replace_where([&](const auto& group, PeerId member) {
     const Census::Group* led = census_.led(GroupId{group.id()});
     return led != nullptr && led->report.has_rescue() && led->report.voters_size() < kReplicas &&
            !census_.is_present(member) &&
-           std::ranges::count(led->report.voters(), raw(member)) == 0;
+           std::ranges::count(led->report.voters(), raw(member)) == 0 &&
+           std::ranges::count(led->report.demoted(), raw(member)) == 0;
   });
   replace_where([&](const auto& group, PeerId member) {
     return group.leaving().empty() &&

@@ -22,6 +22,7 @@ Settings draw_settings(uint64_t seed) {
     settings.max_append_bytes = 1 + random.below(200);
     settings.max_in_flight_bytes = 500 + random.below(3000);
   }
+  if (random.chance(0.7)) settings.demote_after = random.between(100ms, 1s);
   return settings;
 }
 
@@ -169,9 +170,7 @@ class Chaos {
       raft.add_learner(id);
       raft.promote(id, leader.clock(group_.now()));
     }
-    const Membership& membership = raft.membership();
-    // A lone voter has nobody to tell it that its disk is old.
-    if (membership.voters.size() > 2 || membership.is_learner(leaving_)) raft.remove(leaving_);
+    raft.remove(leaving_);
     if (leaving_ != kNobody && leader.serves_reads(group_.now()) && raft.membership_is_settled() &&
         !raft.membership().contains(leaving_)) {
       strike_off(std::exchange(leaving_, kNobody));

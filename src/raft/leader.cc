@@ -49,6 +49,10 @@ Leader::Verdict Leader::poll() {
   if (log.membership().in_transit() != kNobody && may_change_membership()) finish_transit();
 
   const bool beat = state_.now >= beat_at_;
+  if (beat) {
+    promote_demoted_learner();
+    demote_silent_voter();
+  }
   send_appends(beat);
   if (transfer_) urge_successor(beat);
   return Verdict::kCarryOn;
@@ -155,6 +159,7 @@ bool Leader::promote(PeerId learner) {
   Membership membership = state_.log.membership();
   if (!membership_is_settled() || std::erase(membership.learners, learner) == 0) return false;
   if (!status_of(*tracker_.find(learner), state_.now).up_to_date) return false;
+  std::erase(membership.demoted, learner);
   membership.joining = learner;
   change_membership(membership);
   return true;
@@ -163,14 +168,49 @@ bool Leader::promote(PeerId learner) {
 bool Leader::remove(PeerId member) {
   Membership membership = state_.log.membership();
   if (!membership_is_settled() || !membership.contains(member)) return false;
+  if (membership.is_voter(member)) return begin_removal(member, membership);
   std::erase(membership.learners, member);
-  if (std::erase(membership.voters, member) > 0) {
-    membership.leaving = member;
-    // The change could never be committed, nor undone.
-    const size_t able = std::ranges::count_if(
-        membership.voters, [&](PeerId voter) { return tracker_.is_able(voter); });
-    if (able < membership.quorum()) return false;
+  std::erase(membership.demoted, member);
+  change_membership(membership);
+  return true;
+}
+
+void Leader::promote_demoted_learner() {
+  for (const PeerId learner : state_.log.membership().demoted) {
+    if (!promote(learner)) continue;
+    RT_REACHED("raft: a demoted member caught up, and was promoted");
+    return;
   }
+}
+
+void Leader::demote_silent_voter() {
+  Log& log = state_.log;
+  const auto silent = std::ranges::find_if(tracker_.all(), [&](const Progress& other) {
+    return other.is_silent() && log.membership().is_voter(other.id());
+  });
+  if (silent == tracker_.all().end() || log.membership().voters.size() <= kFewestVoters) {
+    trial_entry_.reset();
+    return;
+  }
+  if (!membership_is_settled()) return;
+  // The demotion binds as soon as it is in this log. If another voter answered but had a hung disk,
+  // or a long copy to finish, the group would be stuck even once the silent one was back.
+  if (!trial_entry_) trial_entry_ = log.append({state_.term(), EntryKind::kNoOp});
+  if (log.commit() < *trial_entry_) return;
+  trial_entry_.reset();
+
+  Membership membership = log.membership();
+  membership.demoted.push_back(silent->id());
+  if (begin_removal(silent->id(), membership)) RT_REACHED("raft: a silent voter was demoted");
+}
+
+bool Leader::begin_removal(PeerId voter, Membership membership) {
+  std::erase(membership.voters, voter);
+  membership.leaving = voter;
+  // Without a live quorum the change could never be committed, nor undone.
+  const size_t able = std::ranges::count_if(
+      membership.voters, [&](PeerId remaining) { return tracker_.is_able(remaining); });
+  if (membership.voters.size() < kFewestVoters || able < membership.quorum()) return false;
   change_membership(membership);
   return true;
 }
@@ -178,6 +218,7 @@ bool Leader::remove(PeerId member) {
 void Leader::finish_transit() {
   Membership membership = state_.log.membership();
   if (membership.joining != kNobody) membership.voters.push_back(membership.joining);
+  if (membership.is_demoted(membership.leaving)) membership.learners.push_back(membership.leaving);
   membership.joining = membership.leaving = kNobody;
   change_membership(membership);
 }

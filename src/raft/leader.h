@@ -1,4 +1,9 @@
 // One term's leadership: commitment, the lease, changes of membership, and handing over.
+//
+// The caller decides who the members are. The leader makes two changes by itself: it demotes a
+// silent voter to a learner, and promotes it again as soon as it is up to date. Meanwhile every
+// commit is on the disks of the voters that remain, so one that restarts need not wait for the
+// silent member (journal/demotion.md).
 #pragma once
 
 #include <optional>
@@ -54,6 +59,9 @@ class Leader {
   void urge_successor(bool beat);
   void abdicate();
   bool may_change_membership() const;
+  void promote_demoted_learner();
+  void demote_silent_voter();
+  bool begin_removal(PeerId voter, Membership membership);
   void finish_transit();
   void change_membership(const Membership& membership);
   MemberStatus status_of(const Progress& other, Instant now) const;
@@ -71,6 +79,9 @@ class Leader {
   Instant lease_end_{};
   Silence quorum_silence_;
   std::optional<Transfer> transfer_;
+  // An entry appended since a voter fell silent. Its commit shows that the others can do without
+  // it.
+  std::optional<Index> trial_entry_;
 
   // Under load nobody holds the very last entry, so "up to date" looks back a little.
   Index commit_at_last_beat_;

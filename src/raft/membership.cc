@@ -12,6 +12,15 @@ bool Membership::is_learner(PeerId peer) const {
   return std::ranges::find(learners, peer) != learners.end();
 }
 
+bool Membership::is_demoted(PeerId peer) const {
+  return std::ranges::find(demoted, peer) != demoted.end();
+}
+
+// The next change can only concern a learner, or put one in transit, and that takes both voters.
+bool Membership::is_in_every_quorum(PeerId peer) const {
+  return is_voter(peer) && voters.size() == kFewestVoters && in_transit() == kNobody;
+}
+
 bool Membership::contains(PeerId peer) const {
   return is_voter(peer) || is_learner(peer) || (peer != kNobody && peer == in_transit());
 }
@@ -29,6 +38,7 @@ pb::Membership to_proto(const Membership& membership) {
   for (PeerId learner : membership.learners) message.add_learners(raw(learner));
   message.set_joining(raw(membership.joining));
   message.set_leaving(raw(membership.leaving));
+  for (PeerId peer : membership.demoted) message.add_demoted(raw(peer));
   return message;
 }
 
@@ -44,6 +54,13 @@ std::optional<Membership> from_proto(const pb::Membership& message) {
   std::ranges::sort(all);
   if (all.size() > kMaxMembers || all.front() == kNobody) return std::nullopt;
   if (std::ranges::adjacent_find(all) != all.end()) return std::nullopt;
+
+  for (uint64_t number : message.demoted()) {
+    const PeerId peer{number};
+    const bool has_no_vote = membership.is_learner(peer) || peer == membership.leaving;
+    if (peer == kNobody || !has_no_vote || membership.is_demoted(peer)) return std::nullopt;
+    membership.demoted.push_back(peer);
+  }
   return membership;
 }
 

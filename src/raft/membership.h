@@ -16,19 +16,28 @@ namespace roamtree::raft {
 // Keeps every per-member structure small, whatever a message claims.
 inline constexpr size_t kMaxMembers = 16;
 
-// Nobody appears twice, and at most one server is in transit.
+// No removal leaves fewer. A lone voter's writes are on one disk, and it has nobody to recover
+// from.
+inline constexpr size_t kFewestVoters = 2;
+
+// Nobody has two roles, and at most one server is in transit.
 struct Membership {
   // The first is quickest to stand for election after a start.
   std::vector<PeerId> voters;
   std::vector<PeerId> learners;
   // Was a learner, and will be a voter in the next membership.
   PeerId joining = kNobody;
-  // Was a voter, and will be gone from the next membership.
+  // Was a voter, and will be gone from the next membership, or a learner there if it is demoted.
   PeerId leaving = kNobody;
+  // Those of the learners and the leaver that lost their vote by silence, and are owed it back.
+  std::vector<PeerId> demoted;
 
   bool is_voter(PeerId peer) const;
   bool is_learner(PeerId peer) const;
+  bool is_demoted(PeerId peer) const;
   bool contains(PeerId peer) const;
+  // Whether nothing can be committed without this voter, nor any later membership take effect.
+  bool is_in_every_quorum(PeerId peer) const;
   // Whoever is joining or leaving, or kNobody.
   PeerId in_transit() const { return joining != kNobody ? joining : leaving; }
   std::vector<PeerId> everybody() const;

@@ -28,6 +28,7 @@ void Progress::receive(const pb::RaftMessage::AppendReply& reply, Instant stamp)
   recovering_ = reply.recovering() && (recovering_ || !incarnation_);
   incarnation_ = reply.incarnation();
   heard_at_ = state_->now;
+  unanswered_beats_ = 0;
   if (!reply.recovering()) backed_at_ = std::max(backed_at_, echoed);
 
   match_ = std::max(match_, synced);
@@ -78,6 +79,7 @@ void Progress::send(Instant stamp, bool beat) {
   const Log& log = state_->log;
   const Settings& settings = state_->settings;
   if (beat) {
+    unanswered_beats_++;
     due_through_ = log.last_index();
     in_lull_ = true;
   }
@@ -100,6 +102,10 @@ void Progress::send(Instant stamp, bool beat) {
 
 bool Progress::is_live(Instant now) const {
   return now < heard_at_ + state_->settings.election_max;
+}
+
+bool Progress::is_silent() const {
+  return unanswered_beats_ * state_->settings.heartbeat > state_->settings.demote_after;
 }
 
 }  // namespace roamtree::raft

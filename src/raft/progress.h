@@ -33,6 +33,8 @@ class Progress {
   PeerId id() const { return id_; }
   Index match() const { return match_; }
   bool is_live(Instant now) const;
+  // Counted in heartbeats, so that a pause of the leader's own is not held against the member.
+  bool is_silent() const;
   bool is_recovering() const { return recovering_; }
   // What it adds to a quorum.
   Index counted_match() const { return recovering_ ? Index{0} : match_; }
@@ -59,6 +61,7 @@ class Progress {
 
   Instant backed_at_ = Instant::min();
   Instant heard_at_ = Instant::min();
+  int64_t unanswered_beats_ = 0;
   Instant sent_at_ = Instant::min();
   // The end of the log at the last beat.
   Index due_through_{};

@@ -188,6 +188,7 @@ void Raft::on_question(PeerId from, const pb::RaftMessage::Question& question) {
   *answer.mutable_last() = to_proto(state_.log.last());
   *answer.mutable_membership() = to_proto(membership());
   answer.set_leads(state_.now < lease_end());
+  answer.set_in_every_quorum(!recovering() && membership().is_in_every_quorum(state_.self));
   if (const Recovering* role = recovering()) {
     for (PeerId peer : role->recovery.referrals()) answer.add_referrals(raw(peer));
   }

@@ -10,6 +10,7 @@
 // No start trusts its disk. A replica begins by recovering: it asks the other voters how far they
 // have got, and neither votes nor counts until its own disk is as good as the best of theirs. So
 // committed entries survive any crashes, and one disk at a time that goes back or is wiped.
+// So that a dead voter does not hold up another's recovery, the leader soon demotes it (leader.h).
 // journal/consensus.md and journal/old-disks.md give the arguments.
 #pragma once
 
@@ -79,8 +80,8 @@ class Raft {
   bool add_learner(PeerId peer);
   // Refused unless the learner is up to date.
   bool promote(PeerId learner, Instant now);
-  // Refused if no live quorum would be left. A leader that removes itself steps down afterwards. To
-  // transfer first saves an election timeout.
+  // Refused if no live quorum would be left, or only one voter. A leader that removes itself steps
+  // down afterwards. To transfer first saves an election timeout.
   bool remove(PeerId member);
   // This replica leads, has committed an entry of its term, and has no change under way. Only then,
   // and under a live lease, may a server that `membership` leaves out be told to delete its

@@ -302,14 +302,21 @@ TEST_F(Members, TheLeaderRemovesItself) {
 }
 
 TEST_F(Members, ALeaderDeposedWhileRemovingItselfComesBackToFinish) {
-  ASSERT_TRUE(remove(C));
+  ASSERT_TRUE(add_learner(D) && promote(D));
+  group[D].crash();
   group.isolate(A);
   ASSERT_TRUE(raft(A).remove(A));
   group.run_for(2s);
-  // B needs A's vote and cannot have it, because A has the longer log.
+  // B and C need A's vote and cannot have it, because A has the longer log.
   group.heal();
-  EXPECT_TRUE(group.run_until([&] { return group.leader() == B; }));
-  EXPECT_THAT(raft(B).membership().voters, ElementsAre(B));
+  ASSERT_TRUE(group.run_until([&] { return group.leader() == B || group.leader() == C; }));
+  EXPECT_THAT(raft(B).membership().voters, ElementsAre(B, C, D));
+}
+
+TEST_F(Members, NoRemovalLeavesALoneVoter) {
+  ASSERT_TRUE(remove(C));
+  EXPECT_FALSE(raft(A).remove(A));
+  EXPECT_FALSE(raft(A).remove(B));
 }
 
 }  // namespace

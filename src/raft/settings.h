@@ -21,6 +21,9 @@ struct Settings {
   Duration election_max = 550ms;
   // Writes pause during a transfer, so it gets no longer than a fail-over would take.
   Duration transfer_timeout = 400ms;
+  // A voter that leaves heartbeats unanswered for this long becomes a learner. A new leader counts
+  // afresh, so twice this and an election must fit in the 5 s that docs/guarantees.md promises.
+  Duration demote_after = 2s;
 
   // A voter that the quorum does not need is sent its entries with the heartbeats, or once they
   // take this much: about 16 small writes, which makes a packet and a sync cheap for each.

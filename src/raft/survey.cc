@@ -42,7 +42,10 @@ void Survey::receive(PeerId from, const pb::RaftMessage::Answer& message) {
   if (message.nonce() != nonce_ || message.referrals().size() > int{kMaxMembers}) return;
   if (answers_.size() >= kMaxAnswers && !answers_.contains(from)) return;
 
-  Answer answer{.from = from, .last = from_proto(message.last()), .leads = message.leads()};
+  Answer answer{.from = from,
+                .last = from_proto(message.last()),
+                .leads = message.leads(),
+                .in_every_quorum = message.in_every_quorum()};
   if (answer.last.term > state_->term()) return;
   if (answer.is_empty()) {
     answer.last = {};
@@ -67,6 +70,12 @@ bool Survey::found_leader() const {
   return std::ranges::any_of(answers_, [](const auto& pair) { return pair.second.leads; });
 }
 
+// Whether somebody has answered who cannot have missed a change of membership.
+bool Survey::membership_is_vouched_for() const {
+  return std::ranges::any_of(
+      answers_, [](const auto& pair) { return pair.second.leads || pair.second.in_every_quorum; });
+}
+
 std::vector<PeerId> Survey::missing(const std::vector<PeerId>& referrals) const {
   const Membership membership = best().membership;
   if (membership.voters.empty()) return silent_among(referrals);
@@ -81,8 +90,8 @@ std::vector<PeerId> Survey::missing(const std::vector<PeerId>& referrals) const 
     add_all(short_of_majority(voters_and(membership.leaving, membership)), silent);
   }
   // A new replica may stand where a member was deleted long ago. It cannot say that this membership
-  // is obsolete, as that member could have, but it knows who can. A leader settles the matter too.
-  if (!found_leader()) {
+  // is obsolete, as that member could have, but it knows who can.
+  if (!membership_is_vouched_for()) {
     add_all(silent_among(referrals), silent);
     add_all(silent_among(referrals_of(deciding)), silent);
   }

@@ -21,6 +21,7 @@ class Survey {
     LogPosition last;
     Membership membership;
     bool leads = false;
+    bool in_every_quorum = false;
     std::vector<PeerId> referrals;
 
     bool is_empty() const { return last.index == Index{0}; }
@@ -43,6 +44,7 @@ class Survey {
   bool all_agree_to_found(const std::vector<PeerId>& founders) const;
 
  private:
+  bool membership_is_vouched_for() const;
   std::vector<PeerId> referrals_of(const std::vector<PeerId>& peers) const;
   std::vector<PeerId> silent_among(std::vector<PeerId> peers) const;
   std::vector<PeerId> short_of_majority(const std::vector<PeerId>& peers) const;

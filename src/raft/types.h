@@ -34,7 +34,7 @@ struct LogPosition {
 enum class EntryKind : uint8_t {
   // The state machine's. It skips the other kinds.
   kCommand = 0,
-  // Opens a leader's term.
+  // Opens a leader's term, or tries whether the group can commit.
   kNoOp = 1,
   // Holds a pb::Membership.
   kMembership = 2,

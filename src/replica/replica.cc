@@ -46,7 +46,8 @@ Status Replica::status() const {
   return {.role = raft_.role(),
           .term = raft_.term(),
           .leader = raft_.leader(),
-          .membership = raft_.snapshot_info(raft_.commit_index()).membership,
+          .membership =
+              leads() ? raft_.snapshot_info(raft_.commit_index()).membership : raft_.membership(),
           .settled = raft_.membership_is_settled(),
           .last = raft_.last_position(),
           .committed = raft_.commit_index(),

@@ -27,7 +27,7 @@ struct Status {
   raft::Role role = raft::Role::kRecovering;
   Term term{};
   PeerId leader = kNobody;
-  // The latest that is known to be committed.
+  // On a leader, the latest that is committed. Elsewhere the latest, by which it would stand.
   raft::Membership membership;
   // This replica leads and no change is under way, so whoever `membership` leaves out may go.
   bool settled = false;

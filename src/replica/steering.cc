@@ -13,8 +13,11 @@ bool contains(std::span<const PeerId> peers, PeerId peer) {
 
 bool change_a_learner(std::span<const PeerId> wanted, raft::Raft& raft, Instant now) {
   const raft::Membership& membership = raft.membership();
+  const bool lacks_voters = membership.voters.size() < wanted.size();
   for (const PeerId learner : membership.learners) {
-    if (!contains(wanted, learner)) return raft.remove(learner);
+    // One that was demoted may yet come back before its replacement has a copy.
+    const bool is_needed = lacks_voters && membership.is_demoted(learner);
+    if (!contains(wanted, learner) && !is_needed) return raft.remove(learner);
   }
   for (const PeerId peer : wanted) {
     if (!membership.contains(peer)) return raft.add_learner(peer);

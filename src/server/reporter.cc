@@ -23,6 +23,7 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   report.set_branches(group.branch_count());
   report.set_next_expiry_ms(group.earliest_expiry_ms());
   for (const PeerId voter : status.membership.voters) report.add_voters(raw(voter));
+  for (const PeerId member : status.membership.demoted) report.add_demoted(raw(member));
   report.set_settled(status.settled && status.membership.learners.empty());
   for (const raft::MemberStatus& member : status.members) {
     if (member.up_to_date) report.add_in_step(raw(member.id));

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kLookGap = 1s;
 // Long enough for a wait that can end by itself to have done so.
-constexpr int kLooksBeforeTrust = 3;
+constexpr int kLooksBeforeActing = 3;
 
 }  // namespace
 
@@ -67,10 +67,14 @@ void Caretaker::ask_for_drain() {
 }
 
 void Caretaker::look_for_hopeless_waits() {
+  if (!gone_.empty()) {
+    const pb::Directory directory = cluster_.directory();
+    for (const pb::Directory::Group& group : directory.groups()) review(group);
+  }
   for (SimulatedServer& server : cluster_.servers()) {
     int& looks = waits_[server.id()];
     looks = waits_for_lost_member(server) ? looks + 1 : 0;
-    if (looks < kLooksBeforeTrust) continue;
+    if (looks < kLooksBeforeActing) continue;
     spdlog::info("The operator trusts the disk of {}", server.address());
     looks = 0;
     disks_trusted_++;
@@ -80,13 +84,48 @@ void Caretaker::look_for_hopeless_waits() {
   cluster_.world().scheduler.after(kLookGap, [this] { look_for_hopeless_waits(); });
 }
 
+void Caretaker::review(const pb::Directory::Group& group) {
+  const GroupId id{group.id()};
+  replica::Status best;
+  for (SimulatedServer& server : cluster_.servers()) {
+    if (const auto status = server.status_of(id); status && status->last > best.last)
+      best = *status;
+    if (server.serves(id)) {
+      best = *server.status_of(id);
+      break;
+    }
+  }
+  for (const raft::MemberStatus& member : best.members) {
+    if (gone_.contains(member.id) && !member.live && best.settled &&
+        best.membership.is_demoted(member.id)) {
+      demoted_.emplace(id, member.id);
+    }
+  }
+  const std::vector<PeerId>& voters = best.membership.voters;
+  const auto lost = std::ranges::find_if(
+      voters, [&](PeerId voter) { return gone_.contains(voter) && names(group, voter); });
+  int& looks = halved_[id];
+  looks = voters.size() == raft::kFewestVoters && lost != voters.end() ? looks + 1 : 0;
+  if (looks >= kLooksBeforeActing) reuse_address_of(cluster_.server(*lost));
+}
+
+void Caretaker::reuse_address_of(SimulatedServer& lost) {
+  spdlog::info("The operator starts an empty server at {}", lost.address());
+  addresses_reused_++;
+  gone_.erase(lost.id());
+  std::erase_if(demoted_, [&](const auto& entry) { return entry.second == lost.id(); });
+  lost.drive = {};
+  restart(lost);
+}
+
 // Other waits must end unaided: of an empty replica, which has nothing to vouch for, of a group
-// that was never founded, and for a server that the directory has already taken out of the group.
+// that was never founded, and for a server that the group has demoted or the directory taken out.
 bool Caretaker::waits_for_lost_member(SimulatedServer& server) {
   if (gone_.empty()) return false;
   for (const pb::Directory::Group& group : cluster_.directory().groups()) {
     if (!group.founded()) continue;
     for (const PeerId awaited : server.waiting_for(GroupId{group.id()})) {
+      if (demoted_.contains({GroupId{group.id()}, awaited})) continue;
       if (gone_.contains(awaited) && names(group, awaited)) return true;
     }
   }

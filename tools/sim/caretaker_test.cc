@@ -40,5 +40,29 @@ TEST(Caretaker, VouchesForNobodyInAGroupThatLostAMemberBeforeItWasFounded) {
   expect_all_to_be_well(cluster);
 }
 
+TEST(Caretaker, VouchesForNobodyWhoWaitsOnlyUntilALiveMemberIsBack) {
+  Cluster cluster({.servers = 3});
+  found_on_a_quick_network(cluster);
+  Caretaker caretaker(cluster);
+  SimulatedServer& restored = cluster.servers()[0];
+  SimulatedServer& down = cluster.servers()[1];
+  SimulatedServer& lost = cluster.servers()[2];
+  const store::Drive backup = restored.drive;
+  lost.cut_power();
+  caretaker.write_off(lost);
+  cluster.wait(5s);
+
+  // By its old disk the lost server still votes, and only the other member knows better.
+  down.kill();
+  restored.cut_power();
+  restored.drive = backup;
+  restored.start();
+  cluster.wait(10s);
+  EXPECT_EQ(caretaker.disks_trusted(), 0);
+  down.start();
+  cluster.wait(5min);
+  expect_all_to_be_well(cluster);
+}
+
 }  // namespace
 }  // namespace roamtree::sim

@@ -143,6 +143,27 @@ bool forget_on_half_a_majority(Nemesis& nemesis) {
   return true;
 }
 
+// C is down for long enough to be demoted, and B then returns without the writes made meanwhile. B
+// recovers from A alone.
+bool forget_while_another_is_demoted(Nemesis& nemesis) {
+  SimulatedServer* b = nemesis.running_server();
+  SimulatedServer* c = nemesis.running_server();
+  if (nemesis.casualty() != nullptr || b == c) return false;
+  const raft::Settings& raft = nemesis.model.raft();
+  const Duration length = raft.demote_after + nemesis.random.between(0s, 2 * raft.election_max);
+  nemesis.crash(*c);
+  nemesis.after(length + 4 * raft.election_max + nemesis.draw_length(),
+                [&nemesis, c] { nemesis.caretaker.restart(*c); });
+  nemesis.after(length, [&nemesis, b, backup = b->drive] {
+    if (nemesis.stopped() || !b->running() || !nemesis.claim_casualty(*b)) return;
+    nemesis.crash(*b);
+    b->drive = nemesis.random.chance(0.5) ? backup : store::Drive{};
+    b->drive.cut_power(nemesis.random);
+    nemesis.caretaker.restart(*b);
+  });
+  return true;
+}
+
 }  // namespace
 
 Faults disk_faults() {
@@ -154,7 +175,8 @@ Faults disk_faults() {
           {"disk holds a misplaced file", misplace_file},
           {"disk rots", rot_disk},
           {"disk rots while in use", rot_disk_in_use},
-          {"disk rolled back while the other copy is down", forget_on_half_a_majority}};
+          {"disk rolled back while the other copy is down", forget_on_half_a_majority},
+          {"disk lost while another member is demoted", forget_while_another_is_demoted}};
 }
 
 }  // namespace roamtree::sim

@@ -50,6 +50,7 @@ raft::Settings draw_raft(Dice& dice) {
   raft.election_min = Dice::scaled(raft.lease, dice.number(1, 1.3));
   raft.election_max = Dice::scaled(raft.election_min, dice.number(1.3, 2));
   raft.transfer_timeout = dice.time(100ms, 600ms);
+  raft.demote_after = Dice::scaled(raft.heartbeat, dice.number(2, 60));
   raft.max_append_bytes = dice.count(100, 512 * kKiB);
   raft.max_in_flight_bytes = raft.max_append_bytes * dice.count(2, 16);
   raft.max_uncommitted_bytes = dice.count(64 * kKiB, 16 * kMiB);

@@ -35,6 +35,12 @@ std::vector<PeerId> SimulatedServer::waiting_for(GroupId group) {
   return replica->status().waiting_for;
 }
 
+std::optional<replica::Status> SimulatedServer::status_of(GroupId group) {
+  const replica::Replica* replica = find(group);
+  if (replica == nullptr) return std::nullopt;
+  return replica->status();
+}
+
 bool SimulatedServer::has_holds() {
   const auto leads_holds = [](const replica::Replica* replica) {
     return replica->leads() && home::group_of(*replica).earliest_expiry_ms() != tree::kNoExpiry;

@@ -22,11 +22,12 @@ class SimulatedServer final : private Process {
   // Only while it runs.
   server::Server& process() { return *server_; }
 
-  // What its replica of a group says of itself. False or empty if there is none, and the last also
-  // if the replica is empty.
+  // What its replica of a group says of itself. False or empty if there is none. An empty replica
+  // waits for nobody.
   bool serves(GroupId group);
   bool has_caught_up(GroupId group);
   std::vector<PeerId> waiting_for(GroupId group);
+  std::optional<replica::Status> status_of(GroupId group);
   // Whether a group that it leads has a row that will expire.
   bool has_holds();
 

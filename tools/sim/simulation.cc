@@ -202,6 +202,7 @@ class Simulation {
                   .probes = Probe::counts()};
     report.faults.insert(world.fabric.mishaps().begin(), world.fabric.mishaps().end());
     report.faults["restart with --trust-disk"] = caretaker_.disks_trusted();
+    report.faults["empty server at a lost one's address"] = caretaker_.addresses_reused();
     for (const Call& call : cluster_.history().calls) {
       report.calls[kOutcomeNames.at(static_cast<size_t>(call.result.outcome))]++;
     }

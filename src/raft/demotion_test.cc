@@ -1,0 +1,134 @@
+// A voter that falls silent becomes a learner, so that the other two can recover from each other.
+#include "raft/testing/story.h"
+
+namespace roamtree::raft::testing {
+namespace {
+
+class Demotion : public Story {
+ protected:
+  void await_demotion_of(PeerId silent) {
+    group.run_for(5s);
+    ASSERT_NE(group.leader(), kNobody);
+    ASSERT_THAT(raft(group.leader()).membership().learners, ElementsAre(silent));
+  }
+  // Late enough that no leader is left to answer its questions.
+  void restart_slowly(PeerId id, Saved disk) {
+    group[id].crash();
+    group.run_for(1s);
+    group.restart_with(id, std::move(disk));
+  }
+  void expect_write_survives() {
+    ASSERT_TRUE(group.await_leader());
+    ASSERT_TRUE(group.commit("later"));
+    EXPECT_THAT(history(), ElementsAre("precious", "later"));
+  }
+};
+
+TEST_F(Demotion, EachOfTheOtherTwoRecoversWithAnyDisk) {
+  const std::map<PeerId, Saved> yesterday{{A, group[A].disk}, {B, group[B].disk}};
+  group[C].crash();
+  ASSERT_TRUE(group.commit("precious"));
+  await_demotion_of(C);
+  for (PeerId id : {A, B}) {
+    for (const Saved& disk : {Saved(group[id].disk), yesterday.at(id), Saved{}}) {
+      restart_slowly(id, disk);
+      ASSERT_TRUE(catches_up(id));
+    }
+  }
+  expect_write_survives();
+}
+
+TEST_F(Demotion, BothRecoverFromAPowerCut) {
+  group[A].crash();
+  ASSERT_TRUE(group.await_leader() && group.commit("precious"));
+  await_demotion_of(A);
+  for (PeerId id : {B, C}) group.restart_with(id, group[id].disk);
+  expect_write_survives();
+}
+
+TEST_F(Demotion, NeverLeavesFewerThanTwoVoters) {
+  group[C].crash();
+  await_demotion_of(C);
+  group[B].crash();
+  group.run_for(10s);
+  EXPECT_THAT(raft(A).membership().voters, ElementsAre(A, B));
+}
+
+TEST_F(Demotion, EndsWithinThreeBeatsOfTheMembersReturn) {
+  group.isolate(C);
+  await_demotion_of(C);
+  ASSERT_TRUE(group.commit("precious"));
+  group.heal();
+  group.run_for(3 * group.settings.heartbeat);
+  EXPECT_EQ(raft(A).membership(), (Membership{.voters = {A, B, C}}));
+  group[A].crash();
+  expect_write_survives();
+}
+
+TEST_F(Demotion, IsFinishedAndUndoneByTheNextLeader) {
+  group.isolate(C);
+  ASSERT_TRUE(group.run_until([&] { return raft(B).membership().leaving == C; }));
+  group.cut(B, A);
+  group.run_for(1s);
+  group.heal();
+  group.isolate(C);
+  await_demotion_of(C);
+  if (group.leader() == A) {
+    ASSERT_TRUE(hand_over(B));
+  }
+  group.heal();
+  EXPECT_TRUE(group.run_until([&] { return raft(B).membership().is_voter(C); }));
+}
+
+TEST_F(Demotion, WaitsWhileAnotherVotersDiskIsHung) {
+  group[B].sync_time = 1h;
+  group.isolate(C);
+  group.run_for(5s);
+  group.heal();
+  EXPECT_TRUE(group.commit("on A and C"));
+}
+
+TEST_F(Demotion, ALeadersOwnPauseDemotesNobody) {
+  const Index before = raft(A).last_index();
+  for (PeerId id : {A, B, C}) group[id].paused = true;
+  group.run_for(10s);
+  for (PeerId id : {A, B}) group[id].paused = false;
+  group.run_for(1s);
+  EXPECT_EQ(raft(A).last_index(), before);
+}
+
+TEST_F(Demotion, AnOldDiskAndTheDemotedMemberAreNoMajority) {
+  const Saved yesterday = group[B].disk;
+  group.isolate(C);
+  await_demotion_of(C);
+  ASSERT_TRUE(group.commit("precious"));
+  group[A].crash();
+  group.restart_with(B, yesterday);
+  group.heal();
+  EXPECT_FALSE(group.await_leader());
+  EXPECT_THAT(raft(B).waiting_for(), ElementsAre(A));
+  group.start(A);
+  expect_write_survives();
+}
+
+TEST_F(Demotion, AnOldDiskThatShowsTwoVotersDoesNotVouchForThem) {
+  group.isolate(C);
+  await_demotion_of(C);
+  const Saved last_week = group[A].disk;
+  group.heal();
+  ASSERT_TRUE(group.run_until([&] { return raft(A).membership().is_voter(C); }));
+  ASSERT_TRUE(remove(B));
+  ASSERT_TRUE(group.commit("precious"));
+
+  // B has deleted its replica, and is wanted again. With A's old disk it looks like last week's B.
+  group.isolate(C);
+  group.restart_with(A, last_week);
+  group.restart_with(B, Saved{});
+  EXPECT_FALSE(group.await_leader());
+  EXPECT_THAT(raft(B).waiting_for(), ElementsAre(C));
+  group.heal();
+  expect_write_survives();
+}
+
+}  // namespace
+}  // namespace roamtree::raft::testing
