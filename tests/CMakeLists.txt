@@ -3,3 +3,8 @@
 add_library(shim MODULE shim.cc)
 target_compile_options(shim PRIVATE -fno-sanitize=all)
 target_link_options(shim PRIVATE -fno-sanitize=all)
+
+add_executable(forking_client forking_client.cc)
+target_link_libraries(forking_client roamtree_client)
+# The script that runs the tests names only the shim.
+add_dependencies(shim forking_client)

@@ -10,6 +10,10 @@
 //
 // A Client is safe to share between threads, with thousands of calls in flight. Callbacks run one
 // at a time on the client's thread; they may start asynchronous calls, and must not block.
+//
+// After fork(), parent and child may both go on using a Client: the child's connects afresh. Calls
+// that were in flight end only in the parent. A child that is forked inside a callback must not
+// return from it.
 #pragma once
 
 #include <array>
@@ -223,8 +227,8 @@ class Client {
   ClientCounters counters() const;
 
  private:
-  class Runner;
-  std::unique_ptr<Runner> runner_;
+  class Impl;
+  std::unique_ptr<Impl> impl_;
 };
 
 }  // namespace roamtree

@@ -1,6 +1,9 @@
 // The public face of the library: an Engine on an event loop, reached by posting tasks to it.
 #include "roamtree/client.h"
 
+#include <pthread.h>
+
+#include <atomic>
 #include <future>
 #include <thread>
 #include <utility>
@@ -17,6 +20,7 @@ namespace {
 
 struct Setup {
   explicit Setup(ClientOptions options) : engine{.options = std::move(options)} {
+    engine.entropy = [] { return Random::from_entropy().next(); };
     if (engine.options.credentials.empty()) return;
     auto loaded = net::TlsContext::load(engine.options.credentials);
     if (auto* problem = std::get_if<std::string>(&loaded)) {
@@ -33,9 +37,16 @@ struct Setup {
   net::LoopSettings loop;
 };
 
-}  // namespace
+// How many forks lie between this process and the first of its ancestors to make a client.
+uint64_t count_forks() {
+  static std::atomic<uint64_t> forks = 0;
+  static const int watching = pthread_atfork(nullptr, nullptr, [] { forks++; });
+  RT_CHECK(watching == 0);
+  return forks.load(std::memory_order_relaxed);
+}
 
-class Client::Runner {
+// An engine and its loop, which belong to the process that made them.
+class Runner {
  public:
   explicit Runner(Setup setup)
       : own_thread_(setup.engine.options.own_thread),
@@ -57,6 +68,8 @@ class Client::Runner {
     loop_.stop();
     thread_.join();
   }
+
+  bool is_inherited() const { return forks_ != count_forks(); }
 
   // Calls a method of the engine, on the engine's thread.
   template <typename Method, typename... Arguments>
@@ -113,6 +126,7 @@ class Client::Runner {
     while (loop_.run_posted() > 0 || engine_.calls_in_flight() > 0) engine_.abandon_calls();
   }
 
+  const uint64_t forks_ = count_forks();
   const bool own_thread_;
   net::EventLoop loop_;
   Random random_ = Random::from_entropy();
@@ -121,70 +135,96 @@ class Client::Runner {
   std::thread thread_;
 };
 
-Client::Client(ClientOptions options)
-    : runner_(std::make_unique<Runner>(Setup(std::move(options)))) {}
+}  // namespace
+
+// Gives each process a runner of its own, when it first uses a client that it has inherited.
+//
+// An inherited runner is never touched, not even to destroy it. Its thread does not exist here, its
+// locks may be held, and its sockets and its session are still its maker's.
+class Client::Impl {
+ public:
+  explicit Impl(ClientOptions options) : setup_(std::move(options)), runner_(new Runner(setup_)) {}
+  ~Impl() {
+    if (Runner* runner = runner_; !runner->is_inherited()) delete runner;
+  }
+
+  Runner& runner() {
+    Runner* runner = runner_;
+    if (!runner->is_inherited()) return *runner;
+    // Without a lock, which a fork could catch held. If threads race here, the first wins.
+    auto own = std::make_unique<Runner>(setup_);
+    return runner_.compare_exchange_strong(runner, own.get()) ? *own.release() : *runner;
+  }
+
+ private:
+  const Setup setup_;
+  std::atomic<Runner*> runner_;
+};
+
+Client::Client(ClientOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}
 Client::~Client() = default;
 Client::Client(Client&&) noexcept = default;
 Client& Client::operator=(Client&&) noexcept = default;
 
 Result Client::get(std::string key, ReadOptions options) {
-  return runner_->await(&Engine::get, std::move(key), options);
+  return impl_->runner().await(&Engine::get, std::move(key), options);
 }
 
 Result Client::insert(std::string key, std::string value, WriteOptions options) {
-  return runner_->await(&Engine::insert, std::move(key), std::move(value), std::move(options));
+  return impl_->runner().await(&Engine::insert, std::move(key), std::move(value),
+                               std::move(options));
 }
 
 Result Client::put(std::string key, std::string value, WriteOptions options) {
-  return runner_->await(&Engine::put, std::move(key), std::move(value), std::move(options));
+  return impl_->runner().await(&Engine::put, std::move(key), std::move(value), std::move(options));
 }
 
 Result Client::erase(std::string key, WriteOptions options) {
-  return runner_->await(&Engine::erase, std::move(key), std::move(options));
+  return impl_->runner().await(&Engine::erase, std::move(key), std::move(options));
 }
 
 Result Client::scan(ScanOptions options) {
-  return runner_->await(&Engine::scan, std::move(options));
+  return impl_->runner().await(&Engine::scan, std::move(options));
 }
 
 Result Client::load(std::vector<Row> rows, Timeout timeout) {
-  return runner_->await(&Engine::load, std::move(rows), timeout);
+  return impl_->runner().await(&Engine::load, std::move(rows), timeout);
 }
 
 Explanation Client::explain_get(std::string key, ReadOptions options) {
-  return runner_->await<Explanation>(&Engine::explain_get, std::move(key), options);
+  return impl_->runner().await<Explanation>(&Engine::explain_get, std::move(key), options);
 }
 
 void Client::get(std::string key, ReadOptions options, Callback done) {
-  runner_->post(&Engine::get, std::move(key), options, std::move(done));
+  impl_->runner().post(&Engine::get, std::move(key), options, std::move(done));
 }
 
 void Client::insert(std::string key, std::string value, WriteOptions options, Callback done) {
-  runner_->post(&Engine::insert, std::move(key), std::move(value), std::move(options),
-                std::move(done));
+  impl_->runner().post(&Engine::insert, std::move(key), std::move(value), std::move(options),
+                       std::move(done));
 }
 
 void Client::put(std::string key, std::string value, WriteOptions options, Callback done) {
-  runner_->post(&Engine::put, std::move(key), std::move(value), std::move(options),
-                std::move(done));
+  impl_->runner().post(&Engine::put, std::move(key), std::move(value), std::move(options),
+                       std::move(done));
 }
 
 void Client::erase(std::string key, WriteOptions options, Callback done) {
-  runner_->post(&Engine::erase, std::move(key), std::move(options), std::move(done));
+  impl_->runner().post(&Engine::erase, std::move(key), std::move(options), std::move(done));
 }
 
 void Client::scan(ScanOptions options, Callback done) {
-  runner_->post(&Engine::scan, std::move(options), std::move(done));
+  impl_->runner().post(&Engine::scan, std::move(options), std::move(done));
 }
 
 void Client::load(std::vector<Row> rows, Timeout timeout, Callback done) {
-  runner_->post(&Engine::load, std::move(rows), timeout, std::move(done));
+  impl_->runner().post(&Engine::load, std::move(rows), timeout, std::move(done));
 }
 
 void Client::run_until(std::chrono::steady_clock::time_point deadline) {
-  runner_->run_for_caller(deadline);
+  impl_->runner().run_for_caller(deadline);
 }
 
-ClientCounters Client::counters() const { return runner_->counters(); }
+ClientCounters Client::counters() const { return impl_->runner().counters(); }
 
 }  // namespace roamtree

@@ -46,7 +46,7 @@ Engine::Engine(EngineSettings settings, Network& network, const Clock& clock, Ra
       directory_(mailroom_),
       contact_(settings_.options.cluster, clock, random, mailroom_, directory_),
       walker_(walker_settings(settings_), clock, random, mailroom_, directory_, this, nullptr),
-      session_(random.next(), contact_) {}
+      sessions_(random, contact_) {}
 
 Engine::~Engine() = default;
 
@@ -148,6 +148,8 @@ void Engine::link_closed(LinkId link, bool ever_connected) {
 
 Instant Engine::turn() {
   const Instant now = clock_.now();
+  const WallTime wall = clock_.wall();
+  if (sleep_detector_.has_slept(now, wall)) take_new_identity();
   while (Flight* flight = flights_.due(now)) timer_fired(*flight);
   // A turn that comes a little early for the pace is better than the next, a whole turn late.
   const Instant start_at = started_at_ + pace_ * 3 / 4;
@@ -167,7 +169,16 @@ Instant Engine::turn() {
   report_.send_if_due(mailroom_, now);
   wake = std::min(wake, mailroom_.flush());
   large_bytes_this_turn_ = 0;
-  return std::min(wake, flights_.next_due());
+  wake = std::min(wake, flights_.next_due());
+  sleep_detector_.note_turn(now, wall, flights_.size() > 0 ? std::max(wake, now) : now);
+  return wake;
+}
+
+void Engine::take_new_identity() {
+  RT_REACHED("client: a new identity was drawn after a sleep");
+  random_ = Random(random_.next() ^ settings_.entropy());
+  mailroom_.set_self(PeerId{random_.nonzero()});
+  sessions_.skip_numbers();
 }
 
 void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
@@ -195,7 +206,7 @@ void Engine::launch(Flight& flight) {
 }
 
 void Engine::begin_request(Flight& flight) {
-  session_.close(flight.write);
+  sessions_.close(flight.write);
   flight.silences = 0;
   flight.refusals = 0;
   flight.first_attempt = flight.attempt + 1;
@@ -220,15 +231,19 @@ void Engine::attempt(Flight& flight) {
   }
   continuation_.set_call(flight.on_wire());
   continuation_.set_policy(raw(settings_.options.policy));
+  const Instant now = clock_.now();
+  const auto destination = [&] {
+    const std::optional<walk::Owner> owner = walker_.routes().find(Position{continuation_.key()});
+    return owner ? std::optional(owner->group) : std::nullopt;
+  };
   if (continuation_.has_write() && !continuation_.write().has_caller_id() &&
-      !session_.identify(flight.write, *continuation_.mutable_write())) {
+      !sessions_.identify(flight.write, destination, now, *continuation_.mutable_write())) {
     return back_off(flight);
   }
 
   Duration patience =
       settings_.patience * (1 << std::clamp(flight.silences - kBriskSilences, 0, kMostDoublings));
   if (walk::is_load(continuation_)) patience *= kLoadPatience;
-  const Instant now = clock_.now();
   patience = std::clamp(flight.deadline - now, Duration(0), patience);
   continuation_.set_patience_ms(std::chrono::ceil<std::chrono::milliseconds>(patience).count());
   flights_.set_timer(flight, now + patience);
@@ -250,7 +265,7 @@ bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
   const Instant now = clock_.now();
   if (!lanes_.enter(group, {flight->serial, flight->attempt}, now)) {
     flight->queued = true;
-    session_.close_if_unused(flight->write);
+    sessions_.release_if_unused(flight->write);
     flights_.set_timer(*flight, flight->deadline);
     return false;
   }
@@ -266,7 +281,7 @@ bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
     }
     large_bytes_this_turn_ += bytes;
   }
-  flight->write.note_sent({flight->attempt, flight->sent_to->link});
+  flight->write.note_sent(group, {flight->attempt, flight->sent_to->link});
   return true;
 }
 
@@ -296,6 +311,9 @@ void Engine::deliver(pb::Reply& reply) {
       return finish(*flight, Outcome::kBadInput,
                     "That request ID was used for a different write to this key; use a new one.");
     case pb::Reply::ID_TOO_OLD:
+      if (reply.acknowledged() && reply.call() == flight->on_wire() && flight->write.session) {
+        flight->write.session->is_shared = true;
+      }
       if (flight->write.is_undated()) return take_home_time(*flight, reply);
       // The library's own ID gets a new date once every attempt has been turned away.
       if (flight->has_own_id()) return turned_away(*flight, reply);
@@ -307,7 +325,7 @@ void Engine::deliver(pb::Reply& reply) {
 }
 
 void Engine::take_home_time(Flight& flight, const pb::Reply& reply) {
-  session_.take_home_time(flight.write, reply);
+  sessions_.take_home_time(flight.write, reply);
   if (is_too_late(flight, clock_.now())) return back_off(flight);
   attempt(flight);
 }
@@ -403,6 +421,7 @@ void Engine::back_off(Flight& flight) {
                                     settings_.max_backoff);
   const Instant again = clock_.now() + random_.between(longest / 2, longest);
   leave_lane(flight);
+  sessions_.release_if_unused(flight.write);
   flight.backing_off = true;
   flights_.set_timer(flight, is_too_late(flight, again) ? flight.deadline : again);
 }
@@ -443,7 +462,7 @@ void Engine::give_up(Flight& flight) {
 void Engine::finish(Flight& flight, Outcome outcome, std::string message) {
   report_.note(flight.kind, outcome, clock_.now() - flight.began_at());
   leave_lane(flight);
-  session_.close(flight.write);
+  sessions_.close(flight.write);
   flight.call->count_down(contact_);
   flights_.remove(flight)->finish(outcome, std::move(message));
 }

@@ -16,6 +16,7 @@
 #include "client/flights.h"
 #include "client/lanes.h"
 #include "client/session.h"
+#include "client/sleep_detector.h"
 #include "net/mailroom.h"
 #include "roamtree/client.h"
 #include "walk/walker.h"
@@ -38,6 +39,8 @@ struct EngineSettings {
   size_t load_chunk_bytes = 128 << 10;
   // Large writes wait while this much has yet to leave, so that no link's backlog overflows.
   size_t max_unsent_bytes = 8 << 20;
+  // Differs between the copies of a process, unlike the next number from a Random.
+  std::function<uint64_t()> entropy = [] { return uint64_t{0}; };
   LaneSettings lanes;
   walk::WalkerSettings walker;
 };
@@ -74,6 +77,7 @@ class Engine final : public Process, private walk::Caller {
   void write(pb::Write::Kind kind, std::string key, std::string value, WriteOptions options,
              Callback done);
   void start(std::unique_ptr<Call> call, Timeout timeout);
+  void take_new_identity();
   void launch_waiting();
   void launch(Flight& flight);
   void begin_request(Flight& flight);
@@ -103,7 +107,8 @@ class Engine final : public Process, private walk::Caller {
   walk::Walker walker_;
   Lanes lanes_{settings_.lanes};
   Flights flights_{settings_.patience / 2};
-  Session session_;
+  Sessions sessions_;
+  SleepDetector sleep_detector_;
   CallReport report_;
 
   // Calls whose present request has had no attempt yet.

@@ -197,6 +197,22 @@ TEST_F(EngineTest, AnIdIsAcknowledgedOnlyOnceAllBeforeItHaveEnded) {
   EXPECT_EQ(id_of(put()).acknowledged(), id_of(third).sequence());
 }
 
+TEST_F(EngineTest, AWriteThatIsOnlyEverTurnedAwayHoldsBackNoAcknowledgement) {
+  engine.put("k", "v", {}, keep());
+  const Sent first = next_attempt();
+  answer(first, pb::Reply::OVERLOADED);
+  EXPECT_GT(id_of(next_attempt()).acknowledged(), id_of(first).sequence());
+}
+
+TEST_F(EngineTest, ASessionThatACopyOfThisProcessHasAcknowledgedIsLeftToIt) {
+  engine.put("k", "v", {}, keep());
+  const Sent first = next_attempt();
+  pb::Reply reply;
+  reply.set_acknowledged(true);
+  answer(first, pb::Reply::ID_TOO_OLD, reply);
+  EXPECT_NE(id_of(next_attempt()).session(), id_of(first).session());
+}
+
 TEST_F(EngineTest, AnIdFromAWrongClockIsDatedAfreshUnlessItMayHaveRun) {
   engine.put("k", "v", {}, keep());
   answer(next_attempt(), pb::Reply::ID_TOO_OLD);

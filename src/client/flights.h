@@ -58,7 +58,7 @@ struct Flight {
   uint64_t attempt_of(uint64_t on_wire) const {
     return attempt - ((attempt - on_wire) & kAttemptMask);
   }
-  bool has_own_id() const { return write.sequence != 0 || call->wants_request_id(); }
+  bool has_own_id() const { return write.uses_session || call->wants_request_id(); }
   // The library's ID may have been dated by a wrong clock. No attempt has used it to any effect.
   bool may_be_redated() const { return has_own_id() && write.in_doubt.empty(); }
 };

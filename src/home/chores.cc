@@ -26,6 +26,8 @@ std::optional<pb::Command> Chores::next() {
   } else if (!seat_.group.has_begun()) {
     command.mutable_begin()->set_node_bytes(seat_.context.settings.node_bytes);
     command.mutable_begin()->set_retention_ms(seat_.context.settings.retention / 1ms);
+    command.mutable_begin()->set_session_bytes(seat_.context.settings.session_bytes);
+    command.mutable_begin()->set_ledger_bytes(seat_.context.settings.ledger_bytes);
   } else if (seat_.group.has_old_records(seat_.majority_time_ms())) {
     command.mutable_purge();
   } else {

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/era.h"
 #include "base/probes.h"
+#include "base/serialize.h"
 #include "base/uuid.h"
 #include "home/ledger.h"
 #include "home/perform.h"
@@ -20,7 +21,8 @@ constexpr uint64_t kMostFutureMs = 10 * 60 * 1000;
 // Bounds the time that one entry takes to apply.
 constexpr size_t kLedgerRowsPerPurge = 2000;
 // A slice that did not fit in a packet could be neither adopted nor refused, and would stay sealed.
-constexpr size_t kMostSessionBytesInSlice = 4 << 20;
+// So its sessions may take this fraction of their bound at most, which is usually 4 MiB.
+constexpr size_t kSlicesPerSessionBound = 8;
 // More than a group can have used in the part of its log that a rescue forgets.
 constexpr uint64_t kForgottenVersions = uint64_t{1} << 40;
 
@@ -66,7 +68,7 @@ std::string Group::save() const {
   save_branch(ledger_, *saved.mutable_ledger());
   *saved.mutable_directory() = directory_;
   if (rescue_.era() != 0) *saved.mutable_rescue() = rescue_;
-  return saved.SerializeAsString();
+  return serialize(saved);
 }
 
 // A body that this program does not know parses as none.
@@ -174,6 +176,14 @@ bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit, Ruling&
     ruling.status = pb::Reply::LEAF_CHANGED;
     return true;
   }
+  const bool is_bounded = level_ >= kBoundedRetryRecords;
+  if (is_bounded && !has_room_to_record(key, write, *leaf)) {
+    RT_REACHED("home: a write was refused for want of room for its record");
+    // This may make the room for its next attempt.
+    if (write.has_session_id()) sessions_.acknowledge(write.session_id());
+    ruling.status = pb::Reply::OVERLOADED;
+    return true;
+  }
 
   tree::Branch& branch = scratch_branch_;
   branch = holding->branch;
@@ -189,7 +199,8 @@ bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit, Ruling&
     }
     ledger_ = std::move(ledger);
   } else {
-    sessions_.record(write.session_id(), key, *result);
+    sessions_.record(write.session_id(),
+                     is_bounded ? fingerprint(key, write) : Sessions::kAnyRequest, key, *result);
   }
   const bool moves_expiry =
       branch.summary.earliest_expiry != holding->branch.summary.earliest_expiry;
@@ -214,14 +225,14 @@ Group::Screening Group::screen(std::string_view key, const pb::Write& write, Rul
       }
       return Screening::kRuledOn;
     }
-  } else if (const std::optional<pb::WriteResult> result = sessions_.find(write.session_id())) {
+  } else if (const std::optional<pb::WriteResult> result = sessions_.find(key, write)) {
     RT_REACHED("home: the library's ID was retried");
     rule(ruling, *result);
     return Screening::kRuledOn;
   }
 
-  if (created_ms(write) <= horizon_ms(time_ms_) ||
-      (write.has_session_id() && sessions_.is_acknowledged(write.session_id()))) {
+  ruling.acknowledged = write.has_session_id() && sessions_.is_acknowledged(write.session_id());
+  if (created_ms(write) <= horizon_ms(time_ms_) || ruling.acknowledged) {
     RT_REACHED("home: an ID was too old to run");
     ruling.status = pb::Reply::ID_TOO_OLD;
     return Screening::kRuledOn;
@@ -233,10 +244,42 @@ Group::Screening Group::screen(std::string_view key, const pb::Write& write, Rul
   return Screening::kNew;
 }
 
+bool Group::has_room_to_record(std::string_view key, const pb::Write& write,
+                               const tree::Node& leaf) const {
+  const uint64_t needed =
+      write.has_caller_id() ? 0 : sessions_.bytes_needed(write.session_id(), key);
+  const auto fits = [&](uint64_t value_bytes) {
+    return write.has_caller_id() ? has_room_in_ledger(ledger_usage(), value_bytes)
+                                 : has_room_for_session(session_usage(), needed + value_bytes);
+  };
+  // Nearly always, and then the leaf need not be searched.
+  if (fits(kMaxValueBytes)) return true;
+  // A result holds at most the value that the key has now.
+  const std::optional<tree::Row> row = leaf.find(key);
+  return fits(row ? row->value.size() : 0);
+}
+
+// One slice may take the group past its bounds, but then no other follows it.
+bool Group::has_room_for_records_of(const pb::Slice& slice) const {
+  return (slice.sessions().empty() || session_usage().free() > 0) &&
+         (slice.ledger_rows().empty() || ledger_usage().free() > 0);
+}
+
+Usage Group::session_usage() const {
+  const uint64_t limit = charter_.session_bytes();
+  return {sessions_.bytes(), limit != 0 ? limit : kUsualSessionBytes};
+}
+
+Usage Group::ledger_usage() const {
+  const uint64_t limit = charter_.ledger_bytes();
+  return {ledger_.summary.pages * tree::kPageBytes, limit != 0 ? limit : kUsualLedgerBytes};
+}
+
 // Does nothing unless the target could take the slice. The holdings see to the size of its rows.
 bool Group::seal(const pb::Command::Seal& seal, tree::Edit& edit) {
   const KeyRange range{seal.low(), seal.high()};
-  if (!is_movable(range) || sessions_.export_bytes(range) > kMostSessionBytesInSlice) return true;
+  const uint64_t most_bytes = session_usage().limit / kSlicesPerSessionBound;
+  if (!is_movable(range) || sessions_.export_bytes(range) > most_bytes) return true;
   const KeyRange rows = ledger::rows_for(range);
   const std::optional<std::string> furthest =
       tree::key_pages_away(edit, ledger_, Position{rows.low}, seal.max_pages());
@@ -253,6 +296,11 @@ bool Group::adopt(GroupId source, const pb::Slice& slice, tree::Edit& edit) {
   const KeyRange range{slice.low(), slice.high()};
   if (holdings_.overlaps(range)) {
     RT_REACHED("home: a branch came back before it was dropped, and was refused");
+    holdings_.note_received(source, outcome);
+    return true;
+  }
+  if (level_ >= kBoundedRetryRecords && !has_room_for_records_of(slice)) {
+    RT_REACHED("home: a branch was refused for want of room for its retry records");
     holdings_.note_received(source, outcome);
     return true;
   }

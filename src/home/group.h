@@ -10,6 +10,7 @@
 
 #include "base/features.h"
 #include "home/holdings.h"
+#include "home/retry_records.h"
 #include "home/sessions.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
@@ -22,6 +23,8 @@ struct Ruling {
   bool owned = true;
   pb::Reply::Status status = pb::Reply::DONE;
   pb::WriteResult result;
+  // As in Reply.
+  bool acknowledged = false;
 };
 
 struct Effect {
@@ -49,6 +52,8 @@ class Group {
   const Holdings& holdings() const { return holdings_; }
   const Sessions& sessions() const { return sessions_; }
   const tree::Branch& ledger() const { return ledger_; }
+  Usage session_usage() const;
+  Usage ledger_usage() const;
   // Only advances, and is never behind the time of a group that a key came from.
   uint64_t time_ms() const { return time_ms_; }
   // Never longer than that of a group that a key came from.
@@ -83,6 +88,9 @@ class Group {
 
   enum class Screening { kNew, kRuledOn, kNodeMissing };
   Screening screen(std::string_view key, const pb::Write& write, Ruling& ruling) const;
+  bool has_room_to_record(std::string_view key, const pb::Write& write,
+                          const tree::Node& leaf) const;
+  bool has_room_for_records_of(const pb::Slice& slice) const;
   uint64_t horizon_ms(uint64_t now_ms) const;
 
   const GroupId id_;

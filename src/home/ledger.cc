@@ -1,7 +1,7 @@
 #include "home/ledger.h"
 
-#include <xxhash.h>
-
+#include "base/serialize.h"
+#include "home/retry_records.h"
 #include "home/surgery.h"
 
 namespace roamtree::home::ledger {
@@ -19,16 +19,9 @@ std::string escaped(std::string_view key) {
   return bytes;
 }
 
-// Of what was asked, and not of how: a retry may come under another policy.
-std::string fingerprint(const pb::Write& write) {
-  uint64_t hash = write.ttl_ms() << 5 | uint64_t{write.return_previous()} << 4 |
-                  uint64_t{write.if_present()} << 3 |
-                  uint64_t{static_cast<uint32_t>(write.kind())} << 1 |
-                  uint64_t{write.has_if_value()};
-  hash = XXH3_64bits_withSeed(write.value().data(), write.value().size(), hash);
-  hash = XXH3_64bits_withSeed(write.if_value().data(), write.if_value().size(), hash);
+std::string fingerprint_bytes(const pb::Write& write) {
   std::string bytes(kFingerprintBytes, '\0');
-  tree::put_fixed(bytes.data(), hash);
+  tree::put_fixed(bytes.data(), fingerprint(write));
   return bytes;
 }
 
@@ -51,11 +44,11 @@ std::string written_key(std::string_view row_key) {
 KeyRange rows_for(const KeyRange& keys) { return {escaped(keys.low), escaped(keys.high)}; }
 
 std::string row_value(const pb::Write& write, const pb::WriteResult& result) {
-  return fingerprint(write) + result.SerializeAsString();
+  return fingerprint_bytes(write) + serialize(result);
 }
 
 bool read_result(std::string_view row_value, const pb::Write& write, pb::WriteResult& result) {
-  if (!row_value.starts_with(fingerprint(write))) return false;
+  if (!row_value.starts_with(fingerprint_bytes(write))) return false;
   row_value.remove_prefix(kFingerprintBytes);
   return result.ParseFromArray(row_value.data(), static_cast<int>(row_value.size()));
 }

@@ -1,4 +1,4 @@
-// The results of writes made under callers' own request IDs.
+// The results of writes made under callers' own request IDs (see retry_records.h).
 //
 // Nobody acknowledges those, so each is kept for the whole retention time, and there may be more
 // than fit in memory. They are rows of a second tree, the ledger, which sorts them by the key that

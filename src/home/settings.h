@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "home/leases.h"
+#include "home/retry_records.h"
 
 namespace roamtree::home {
 
@@ -25,9 +26,11 @@ struct ExpirySettings {
 };
 
 struct Settings {
-  // These two are fixed for a group by its first home. A node of this size fills one LMDB page.
+  // These four are fixed for a group by its first home. A node of this size fills one LMDB page.
   uint32_t node_bytes = 4080;
   Duration retention = 10min;
+  uint64_t session_bytes = kUsualSessionBytes;
+  uint64_t ledger_bytes = kUsualLedgerBytes;
 
   // An operation waits for a lease, a move or the disk for half its caller's patience, or this.
   Duration max_wait = 1s;

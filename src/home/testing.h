@@ -44,13 +44,22 @@ class ForgetfulNodes : public tree::MemoryNodes {
 // restarting from what it saved. Every command must leave the two the same.
 class TestGroup {
  public:
-  explicit TestGroup(GroupId id, uint64_t seed = 1, uint64_t retention_ms = kRetentionMs)
+  explicit TestGroup(GroupId id, uint64_t seed = 1, uint64_t retention_ms = kRetentionMs,
+                     FeatureLevel level = kNewestFeatureLevel)
       : random_(seed),
         steady_(id, nodes_, ""),
         shaky_(std::make_unique<Group>(id, forgetful_, "")) {
+    raise_to(level);
     pb::Command begin;
     begin.mutable_begin()->set_node_bytes(256);
     begin.mutable_begin()->set_retention_ms(retention_ms);
+    apply(begin);
+  }
+  TestGroup(GroupId id, const pb::Charter& charter)
+      : random_(1), steady_(id, nodes_, ""), shaky_(std::make_unique<Group>(id, forgetful_, "")) {
+    raise_to(kNewestFeatureLevel);
+    pb::Command begin;
+    *begin.mutable_begin() = charter;
     apply(begin);
   }
 
@@ -64,6 +73,7 @@ class TestGroup {
     const Effect other = apply_shakily(command);
     EXPECT_EQ(bytes_of(other), bytes_of(effect));
     EXPECT_EQ(shaky_->save(), steady_.save());
+    EXPECT_EQ(shaky_->sessions().bytes(), steady_.sessions().bytes());
     EXPECT_EQ(nodes_.size(), steady_.node_count());
     return effect.ruling;
   }
@@ -73,6 +83,12 @@ class TestGroup {
     command.mutable_write()->set_key(key);
     *command.mutable_write()->mutable_write() = write;
     return apply(command);
+  }
+
+  void raise_to(FeatureLevel level) {
+    pb::Command command;
+    command.set_feature_level(raw(level));
+    apply(command);
   }
 
   void purge() {

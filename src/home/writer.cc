@@ -25,7 +25,7 @@ bool Writer::write(pb::Continuation& continuation, const Holding& holding, Insta
     return false;
   }
   if (leaf != nullptr) {
-    if (is_sure_to_conflict(continuation.write(), *leaf)) {
+    if (is_sure_to_conflict(continuation, *leaf)) {
       Ruling ruling{.status = pb::Reply::LEAF_CHANGED};
       answer(continuation, ruling);
       return true;
@@ -59,9 +59,11 @@ bool Writer::may_log(const pb::Continuation& continuation, const Holding& holdin
 
 // Then it is not worth logging. A conflict is no result, so the caller will try again, and meet any
 // record then.
-bool Writer::is_sure_to_conflict(const pb::Write& write, const tree::Node& leaf) const {
+bool Writer::is_sure_to_conflict(const pb::Continuation& continuation,
+                                 const tree::Node& leaf) const {
+  const pb::Write& write = continuation.write();
   return write.has_leaf() && !walk::is_version(write.leaf(), leaf) && write.has_session_id() &&
-         !seat_.group.sessions().find(write.session_id());
+         !seat_.group.sessions().find(continuation.key(), write);
 }
 
 void Writer::log(pb::Continuation& continuation, Instant now) {
@@ -103,6 +105,7 @@ void Writer::answer(const pb::Continuation& continuation, Ruling& ruling) {
   pb::Reply& reply = seat_.answer(continuation, holding);
   reply.set_status(ruling.status);
   if (ruling.status == pb::Reply::ID_TOO_OLD) reply.set_time_ms(seat_.group.time_ms());
+  reply.set_acknowledged(ruling.acknowledged);
   if (ruling.result.has_value()) reply.mutable_value()->swap(*ruling.result.mutable_value());
   reply.set_expiry_ms(ruling.result.expiry_ms());
   if (ruling.status != pb::Reply::LEAF_CHANGED) return;

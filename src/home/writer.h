@@ -35,7 +35,7 @@ class Writer {
 
  private:
   bool may_log(const pb::Continuation& continuation, const Holding& holding, Instant now);
-  bool is_sure_to_conflict(const pb::Write& write, const tree::Node& leaf) const;
+  bool is_sure_to_conflict(const pb::Continuation& continuation, const tree::Node& leaf) const;
   void log(pb::Continuation& continuation, Instant now);
   void conclude(LoggedWrites::Entry& logged, Ruling& ruling);
   void answer(const pb::Continuation& continuation, Ruling& ruling);

@@ -46,6 +46,8 @@ class Mailroom {
   Mailroom(Network& network, const Clock& clock, PeerId self, std::string address = "");
 
   PeerId self() const { return self_; }
+  // For a client. It keeps its links, but mail for its former ID no longer reaches it.
+  void set_self(PeerId self) { self_ = self; }
   // From now on, packets from any other cluster are turned away, all but their greetings.
   void set_cluster(uint64_t cluster) { cluster_ = cluster; }
   uint64_t cluster() const { return cluster_; }
@@ -152,7 +154,7 @@ class Mailroom {
 
   Network& network_;
   const Clock& clock_;
-  const PeerId self_;
+  PeerId self_;
   const std::string address_;
   uint64_t cluster_ = 0;
   FeatureLevel least_level_ = kFirstFeatureLevel;

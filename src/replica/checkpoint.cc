@@ -25,7 +25,8 @@ store::Result<Checkpoint> Checkpoint::parse(const store::Checkpoint& stored) {
                          "A checkpoint was written by a newer roamtree; upgrade this server."};
   }
   const auto membership = raft::from_proto(blob.membership());
-  if (!parsed || blob.format() == 0 || !membership) {
+  // A machine with no saved state would take itself for a new group's.
+  if (!parsed || blob.format() == 0 || !membership || blob.machine().empty()) {
     return store::Status{store::Status::kDamaged, "A checkpoint's description makes no sense."};
   }
   return Checkpoint{.raft = {raft::from_proto(blob.last()), *membership},

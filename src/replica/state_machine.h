@@ -31,7 +31,7 @@ class StateMachine {
   // A leader's machine may have passed its lease on to others. It takes that back, and returns
   // whether it has; until then it is asked again.
   virtual bool prepare_to_hand_over() { return true; }
-  // All state outside the nodes.
+  // All state outside the nodes. Never empty.
   virtual std::string save() const = 0;
   // A program must know this level to read that state.
   virtual FeatureLevel feature_level() const { return kFirstFeatureLevel; }

@@ -86,6 +86,8 @@ home::Settings draw_home(Dice& dice) {
   home::Settings home;
   if (dice.chance(0.85)) home.node_bytes = dice.count(160, 1000);
   if (dice.chance(0.7)) home.retention = dice.time(4s, 30s);
+  if (dice.chance(0.3)) home.session_bytes = dice.count(80 * kKiB, 256 * kKiB);
+  if (dice.chance(0.3)) home.ledger_bytes = dice.count(64 * kKiB, kMiB);
   home.max_wait = dice.time(10ms, 300ms);
   home.max_waiting = dice.count(4, 1000);
   home.scan_window_bytes = dice.count(100, 64 * kKiB);

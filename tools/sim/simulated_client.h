@@ -26,6 +26,11 @@ class SimulatedClient {
 
   // Starts a new process in place of the old, whose calls never return.
   void restart();
+  // Clients that restart with one seed are copies of each other.
+  void restart_with_seed(uint64_t seed) {
+    random_ = Random(seed);
+    restart();
+  }
   // Makes the call that `call` describes, and fills in its times and its result.
   void begin(check::Call call, Done done, Timeout timeout = {});
   // The same. The result appears when the call ends, and lasts as long as this client.

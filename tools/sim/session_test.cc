@@ -1,0 +1,87 @@
+// What a client's sessions cost the servers, and what becomes of a client that is copied.
+#include "home/member.h"
+#include "sim/story.h"
+
+namespace roamtree::sim {
+namespace {
+
+const home::Group& state_of(GroupId group, Cluster& cluster) {
+  return home::group_of(*cluster.leader_of(group).process().replicas().find(group));
+}
+
+// The group that owns the keys from "s" on hears nothing that is written to them.
+class StuckWriteStory : public testing::Test {
+ protected:
+  void SetUp() override {
+    found(cluster);
+    ASSERT_TRUE(alice.put("large", std::string(kMaxValueBytes, 'x')).ok());
+    healthy = cluster.owner_of("large");
+    ASSERT_EQ(cluster.move({"s", ""}, group_other_than({healthy}, cluster)), "");
+    ASSERT_TRUE(alice.put("stuck", "").ok());
+    cluster.intercept([](const Message& message) {
+      return std::ranges::any_of(message.packet.continuations(), [](const auto& continuation) {
+        return continuation.has_write() && continuation.key() >= "s";
+      });
+    });
+  }
+
+  void begin_stuck_write() {
+    alice.begin(
+        {.kind = check::Kind::kPut, .key = "stuck", .value = "v"}, [](const auto&) {}, 1h);
+  }
+
+  Cluster cluster{{.server = {.home = {.session_bytes = 4 << 20, .tidy_interval = 1h}}}};
+  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+  GroupId healthy{};
+};
+
+TEST_F(StuckWriteStory, OtherGroupsSoonStopKeepingItsClientsResults) {
+  for (int round = 0; round < 200; round++) {
+    if (round % 10 == 0) begin_stuck_write();
+    cluster.wait(50ms);
+    ASSERT_EQ(alice.insert("large", "").outcome, Outcome::kNo);
+  }
+  EXPECT_LT(state_of(healthy, cluster).sessions().bytes(), 25 * kMaxValueBytes);
+}
+
+TEST_F(StuckWriteStory, AFloodBehindItIsSlowedAndAnswered) {
+  begin_stuck_write();
+  cluster.wait(10ms);
+  int lost = 0;
+  for (int call = 0; call < 600; call++) {
+    alice.begin({.kind = check::Kind::kInsert, .key = "large", .value = ""},
+                [&](const check::Call& ended) { lost += ended.result.outcome == Outcome::kNo; });
+  }
+  while (lost < 600 && cluster.now() < Instant{} + 60s) {
+    cluster.wait(5ms);
+    ASSERT_LT(state_of(healthy, cluster).sessions().bytes(), 2 << 20);
+  }
+  EXPECT_EQ(lost, 600);
+}
+
+// Two clients that begin with the same random numbers are two copies of one.
+TEST(CopiedClient, EachCopyGetsItsOwnAnswersAndMakesItsOwnWrites) {
+  Cluster cluster({});
+  found(cluster);
+  std::vector<SimulatedClient*> copies;
+  for (const uint64_t entropy : {1, 2}) {
+    SimulatedClient& copy = cluster.add_client({.entropy = [entropy] { return entropy; }});
+    copy.restart_with_seed(7);
+    copies.push_back(&copy);
+  }
+  ASSERT_EQ(copies[0]->engine().id(), copies[1]->engine().id());
+  cluster.wait(2s);
+
+  for (int round = 0; round < 50; round++) {
+    const check::Call insert{
+        .kind = check::Kind::kInsert, .key = "seat" + std::to_string(round), .value = "mine"};
+    const std::optional<Result>& first = copies[0]->begin(insert);
+    const std::optional<Result>& second = copies[1]->begin(insert);
+    ASSERT_TRUE(cluster.wait_for(first) && cluster.wait_for(second));
+    EXPECT_EQ(std::minmax(first->outcome, second->outcome),
+              std::minmax(Outcome::kDone, Outcome::kNo));
+  }
+}
+
+}  // namespace
+}  // namespace roamtree::sim
