@@ -13,6 +13,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [tree-and-branches](tree-and-branches.md) | Two tiers, addressing by key, and why a move carries rows |
 | [node-format](node-format.md) | What a node looks like, and how full leaves get |
 | [retries](retries.md) | Request IDs, and "refused" against "unknown" |
+| [retry-bounds](retry-bounds.md) | Bounding the results that a group keeps, and whom to refuse |
+| [copied-clients](copied-clients.md) | Clients that are forked, or cloned with their machine |
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
 | [expiry](expiry.md) | Holds that end: who erases them, by which clock, and how fast |
 | [fetch-or-ship](fetch-or-ship.md) | The policies, checks, patches and leases |
@@ -32,6 +34,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [placement](placement.md) | Where replicas and data go; repair |
 | [status-page](status-page.md) | Seeing the cluster, at no cost while nobody looks |
 | [lost-majority](lost-majority.md) | Reviving a group from its last copy |
+| [feature-levels](feature-levels.md) | Upgrading one server at a time, when replicas must change what they apply |
 | [running](running.md) | Settings, a clean stop, and the way around a home |
 
 | Speed | |
