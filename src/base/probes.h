@@ -44,6 +44,7 @@ enum class Bug {
   kSkipNewSiblingInScan,
   kIgnoreLeaseEnd,
   kVoteWithOldDisk,
+  kHeedSupersededProcess,
   kExpireByOwnClock,
   kCountTtlFromGroupTime,
 };

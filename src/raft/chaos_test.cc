@@ -14,7 +14,10 @@ namespace {
 constexpr uint64_t kUsualSeeds = 300;
 constexpr Duration kStormLength = 20s;
 
-Settings draw_settings(uint64_t seed) {
+// Whether machines are also replaced at their addresses, and wake again.
+enum class Twins { kNo, kYes };
+
+Settings draw_settings(uint64_t seed, Twins twins) {
   Random random(seed);
   Settings settings;
   if (random.chance(0.5)) {
@@ -23,12 +26,18 @@ Settings draw_settings(uint64_t seed) {
     settings.max_in_flight_bytes = 500 + random.below(3000);
   }
   if (random.chance(0.7)) settings.demote_after = random.between(100ms, 1s);
+  if (twins == Twins::kYes) {
+    settings.superseded_pause = random.between(0ms, settings.superseded_pause);
+    // One fewer than there are servers.
+    if (random.chance(0.2)) settings.max_generations = 5;
+  }
   return settings;
 }
 
 class Chaos {
  public:
-  explicit Chaos(uint64_t seed) : group_(seed, draw_settings(seed)) {}
+  explicit Chaos(uint64_t seed, Twins twins = Twins::kNo)
+      : group_(seed, draw_settings(seed, twins)), twins_(twins) {}
 
   // What went wrong, or "".
   std::string run() {
@@ -41,6 +50,7 @@ class Chaos {
     const Duration longest_gap = random_.chance(0.5) ? 600ms : 150ms;
     for (const Instant end = group_.now() + kStormLength; group_.now() < end;) {
       disturb();
+      if (twins_ == Twins::kYes && random_.chance(0.3)) disturb_twins();
       work_for(random_.between(0ms, random_.chance(0.3) ? 10ms : longest_gap));
       if (!group_.referee.violation().empty()) return group_.referee.violation();
     }
@@ -60,8 +70,11 @@ class Chaos {
         if (random_.chance(0.2)) server.raft->propose(std::to_string(++commands_));
         follow_directory(server);
       }
+      if (awake_twin_ != kNobody && group_.twin(awake_twin_).raft && random_.chance(0.2)) {
+        group_.twin(awake_twin_).raft->propose(std::to_string(++commands_));
+      }
       group_.run_for(random_.between(1ms, 8ms));
-      if (amnesiac_ != kNobody && is_recovered(amnesiac_)) amnesiac_ = kNobody;
+      if (amnesiac_ != kNobody && has_made_up_for_old_disk(amnesiac_)) amnesiac_ = kNobody;
     }
   }
 
@@ -110,6 +123,51 @@ class Chaos {
     }
   }
 
+  void disturb_twins() {
+    const PeerId id = awake_twin_ != kNobody ? awake_twin_ : draw_server();
+    if (!group_.has_twin(id) || (awake_twin_ == kNobody && random_.chance(0.3))) return replace(id);
+    if (awake_twin_ != kNobody && random_.chance(0.3)) return silence_twin();
+    // A twin's disk is an old one, and takes its turn with the others.
+    if (amnesiac_ != kNobody && amnesiac_ != id) return;
+    amnesiac_ = awake_twin_ = id;
+    Server& twin = group_.twin(id);
+    twin.paused = false;
+    if (!twin.raft || random_.chance(0.2)) {
+      twin.crash(random_.below(4));
+      twin.start(group_.now());
+    }
+    for (PeerId peer : servers_) {
+      const auto reach = static_cast<Reach>(random_.below(3));
+      group_.route(peer, id, reach);
+      // The worst case, in which each of the two machines has its own side of a partition.
+      for (PeerId other : servers_) {
+        if (reach == Reach::kTwin && other != id && random_.chance(0.5))
+          group_.separate(peer, other);
+      }
+    }
+  }
+
+  // With an empty disk, an old image, or a clone of the disk as it is.
+  void replace(PeerId id) {
+    if (amnesiac_ != kNobody || !is_listed(id)) return;
+    amnesiac_ = id;
+    const bool is_frozen = random_.chance(0.5);
+    group_.replace(id, random_.chance(0.5) ? group_[id].disk : draw_old_disk(id));
+    group_.twin(id).paused = is_frozen;
+  }
+
+  void silence_twin() {
+    if (awake_twin_ == kNobody) return;
+    group_.route_all(std::exchange(awake_twin_, kNobody), Reach::kReplacement);
+  }
+
+  bool has_made_up_for_old_disk(PeerId id) {
+    if (id == awake_twin_ || !is_recovered(id)) return false;
+    // If its twin has taken the address since, its own disk is the old one.
+    return !group_.has_twin(id) ||
+           group_.raft(id).generation() >= group_.twin(id).disk.hard_state.generations.of(id);
+  }
+
   PeerId draw_server() {
     if (group_.leader() != kNobody && random_.chance(0.3)) return group_.leader();
     return random_.chance(0.9) ? random_.pick(directory_) : random_.pick(servers_);
@@ -134,9 +192,13 @@ class Chaos {
     if (amnesiac_ != kNobody || !is_listed(server.id)) return;
     amnesiac_ = server.id;
     server.crash();
-    const std::vector<Saved>& old = old_disks_[server.id];
-    server.disk = old.empty() || random_.chance(0.3) ? Saved{} : random_.pick(old);
+    server.disk = draw_old_disk(server.id);
     revive(server);
+  }
+
+  Saved draw_old_disk(PeerId id) {
+    const std::vector<Saved>& old = old_disks_[id];
+    return old.empty() || random_.chance(0.3) ? Saved{} : random_.pick(old);
   }
 
   void change_weather() {
@@ -182,14 +244,16 @@ class Chaos {
     if (id != amnesiac_ && random_.chance(0.5)) return;
     group_[id].crash();
     group_[id].disk = {};
-    if (id == amnesiac_) amnesiac_ = kNobody;
+    if (id == amnesiac_ && id != awake_twin_) amnesiac_ = kNobody;
   }
 
   bool recovers() {
     group_.heal();
     group_.weather = {};
+    silence_twin();
     for (const Instant end = group_.now() + 15s; group_.now() < end;) {
       for (PeerId id : servers_) {
+        if (twins_ == Twins::kYes && needs_operator(id)) group_[id].crash();
         group_[id].sync_time = 1ms;
         revive(group_[id]);
       }
@@ -197,6 +261,14 @@ class Chaos {
       if (leaving_ == kNobody && group_.commit("last") && all_voters_catch_up()) return true;
     }
     return false;
+  }
+
+  // It is superseded, and a member that it waits for is waiting too.
+  bool needs_operator(PeerId id) {
+    if (!group_[id].raft || !group_.raft(id).is_superseded()) return false;
+    return std::ranges::any_of(group_.raft(id).waiting_for(), [&](PeerId other) {
+      return group_[other].raft && !group_.raft(other).waiting_for().empty();
+    });
   }
 
   bool all_voters_catch_up() {
@@ -215,11 +287,13 @@ class Chaos {
   }
 
   Group group_;
+  const Twins twins_;
   Random& random_ = group_.random;
   const std::vector<PeerId> servers_{A, B, C, D, E, PeerId{6}};
   std::vector<PeerId> directory_{A, B, C};
   PeerId leaving_ = kNobody;
   PeerId amnesiac_ = kNobody;
+  PeerId awake_twin_ = kNobody;
   std::map<PeerId, std::vector<Saved>> old_disks_;
   uint64_t commands_ = 0;
 };
@@ -235,10 +309,12 @@ TEST(Chaos, BreaksNothingAndIsRecoveredFrom) {
   size_t commits = 0;
   size_t elections = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
-    Chaos chaos(seed);
-    EXPECT_EQ(chaos.run(), "") << "seed " << seed;
-    commits += chaos.referee().committed_commands().size();
-    elections += chaos.referee().elections();
+    for (const Twins twins : {Twins::kNo, Twins::kYes}) {
+      Chaos chaos(seed, twins);
+      EXPECT_EQ(chaos.run(), "") << "seed " << seed << (twins == Twins::kYes ? ", with twins" : "");
+      commits += chaos.referee().committed_commands().size();
+      elections += chaos.referee().elections();
+    }
   }
   std::cout << count << " seeds: " << commits << " commands, " << elections << " leaders\n";
 
@@ -252,12 +328,12 @@ TEST(Chaos, SeedsThatOnceFailed) {
 
 #ifdef ROAMTREE_PLANTED_BUGS
 TEST(Chaos, CatchesPlantedBugs) {
-  for (Bug bug :
-       {Bug::kAcknowledgeBeforeReplication, Bug::kIgnoreLeaseEnd, Bug::kVoteWithOldDisk}) {
+  for (Bug bug : {Bug::kAcknowledgeBeforeReplication, Bug::kIgnoreLeaseEnd, Bug::kVoteWithOldDisk,
+                  Bug::kHeedSupersededProcess}) {
     planted_bug = bug;
     uint64_t caught = 0;
     for (uint64_t seed = 0; seed < kUsualSeeds; ++seed) {
-      Chaos chaos(seed);
+      Chaos chaos(seed, bug == Bug::kHeedSupersededProcess ? Twins::kYes : Twins::kNo);
       chaos.run();
       caught += chaos.referee().violation().empty() ? 0 : 1;
     }

@@ -60,7 +60,8 @@ TEST_F(Demotion, EndsWithinThreeBeatsOfTheMembersReturn) {
   ASSERT_TRUE(group.commit("precious"));
   group.heal();
   group.run_for(3 * group.settings.heartbeat);
-  EXPECT_EQ(raft(A).membership(), (Membership{.voters = {A, B, C}}));
+  const Membership& membership = raft(A).membership();
+  EXPECT_EQ(membership, (Membership{.voters = {A, B, C}, .generations = membership.generations}));
   group[A].crash();
   expect_write_survives();
 }

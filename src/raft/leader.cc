@@ -31,6 +31,7 @@ void Leader::receive(PeerId from, const pb::RaftMessage::Question& question) {
 Leader::Verdict Leader::poll() {
   const Log& log = state_.log;
   stamp_ = std::max(state_.now, stamp_ + 1ns);
+  for (Progress& other : tracker_.all()) other.forget_if_superseded(stamp_);
   advance_commit();
   renew_lease();
 
@@ -223,7 +224,8 @@ void Leader::finish_transit() {
   change_membership(membership);
 }
 
-void Leader::change_membership(const Membership& membership) {
+void Leader::change_membership(Membership membership) {
+  membership.generations = state_.generations();
   tracker_.track(membership, stamp_);
   state_.log.append(
       {state_.term(), EntryKind::kMembership, to_proto(membership).SerializeAsString()});

@@ -63,7 +63,7 @@ class Leader {
   void demote_silent_voter();
   bool begin_removal(PeerId voter, Membership membership);
   void finish_transit();
-  void change_membership(const Membership& membership);
+  void change_membership(Membership membership);
   MemberStatus status_of(const Progress& other, Instant now) const;
 
   State& state_;

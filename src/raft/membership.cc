@@ -39,6 +39,10 @@ pb::Membership to_proto(const Membership& membership) {
   message.set_joining(raw(membership.joining));
   message.set_leaving(raw(membership.leaving));
   for (PeerId peer : membership.demoted) message.add_demoted(raw(peer));
+  // The founding entry has none, and must be the same bytes from a program of any level.
+  if (!membership.generations.empty()) {
+    *message.mutable_generations() = to_proto(membership.generations);
+  }
   return message;
 }
 
@@ -49,6 +53,9 @@ std::optional<Membership> from_proto(const pb::Membership& message) {
   Membership membership{.joining = PeerId{message.joining()}, .leaving = PeerId{message.leaving()}};
   for (uint64_t voter : message.voters()) membership.voters.push_back(PeerId{voter});
   for (uint64_t learner : message.learners()) membership.learners.push_back(PeerId{learner});
+  std::optional<Generations> generations = from_proto(message.generations());
+  if (!generations) return std::nullopt;
+  membership.generations = std::move(*generations);
 
   std::vector<PeerId> all = membership.everybody();
   std::ranges::sort(all);

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "proto/raft.pb.h"
+#include "raft/generations.h"
 
 namespace roamtree::raft {
 
@@ -31,6 +32,9 @@ struct Membership {
   PeerId leaving = kNobody;
   // Those of the learners and the leaver that lost their vote by silence, and are owed it back.
   std::vector<PeerId> demoted;
+  // What the leader knew when it made this change. So a new voter, whom no earlier start had to
+  // ask, cannot learn of its promotion without learning which processes are superseded.
+  Generations generations;
 
   bool is_voter(PeerId peer) const;
   bool is_learner(PeerId peer) const;

@@ -12,6 +12,7 @@ Progress::Progress(State& state, PeerId id, Instant stamp)
       id_(id),
       next_(state.log.last_index() + 1),
       window_from_(state.log.last_index()),
+      generation_(state.generations().of(id)),
       forgotten_at_(stamp),
       rewound_at_(stamp) {}
 
@@ -39,12 +40,23 @@ void Progress::receive(const pb::RaftMessage::AppendReply& reply, Instant stamp)
 
 void Progress::meet(uint64_t incarnation, Instant stamp) {
   if (incarnation_ == incarnation) return;
+  forget(stamp);
+  incarnation_ = incarnation;
+}
+
+void Progress::forget_if_superseded(Instant stamp) {
+  if (generation_ != state_->generations().of(id_)) forget(stamp);
+}
+
+void Progress::forget(Instant stamp) {
   if (match_ > Index{0}) {
     RT_REACHED("raft: leader forgot an earlier incarnation's acknowledgements");
   }
-  incarnation_ = incarnation;
+  generation_ = state_->generations().of(id_);
+  incarnation_.reset();
   recovering_ = true;
   match_ = Index{0};
+  backed_at_ = Instant::min();
   forgotten_at_ = stamp;
   probe_due_ = true;
 }

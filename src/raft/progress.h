@@ -23,6 +23,8 @@ class Progress {
   // Unless this is the incarnation already known, forgets all that the member has acknowledged,
   // and all that is still on its way.
   void meet(uint64_t incarnation, Instant stamp);
+  // The same if a later process has started at its address, which the leader may hear from others.
+  void forget_if_superseded(Instant stamp);
 
   // A spare's entries may wait for the next beat (raft/hedge.h).
   void set_spare(bool spare) { spare_ = spare; }
@@ -42,6 +44,7 @@ class Progress {
   Instant backed_at() const { return backed_at_; }
 
  private:
+  void forget(Instant stamp);
   bool entries_may_wait() const;
   void rewind(LogPosition theirs, Instant stamp);
 
@@ -53,6 +56,7 @@ class Progress {
   // The entries in (window_from_, next_) are in flight.
   Index window_from_;
 
+  Generation generation_;
   std::optional<uint64_t> incarnation_;
   bool recovering_ = false;
   // Replies to appends up to these stamps are ignored: altogether, or as far as they reject.

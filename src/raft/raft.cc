@@ -11,6 +11,8 @@ namespace {
 
 // No era has this many elections. Believing it would bring the terms near the next.
 constexpr uint64_t kMaxTermsInEra = uint64_t{1} << 31;
+// Questions are repeated, so those that pile up behind a stalled disk can be dropped.
+constexpr size_t kMaxOwedAnswers = 4 * kMaxMembers;
 
 bool is_credible(uint64_t term) { return term - first_of(era_of(term)) < kMaxTermsInEra; }
 
@@ -18,13 +20,16 @@ bool is_credible(uint64_t term) { return term - first_of(era_of(term)) < kMaxTer
 
 Raft::Raft(Start start, const Settings& settings, Random& random, Instant now)
     : state_(start.self, std::move(start.saved), settings, random, now),
+      hint_(std::move(start.hint)),
       role_(std::in_place_type<Follower>, state_),
       deadline_(now) {
   if ((start.trust_disk || planted(Bug::kVoteWithOldDisk)) && state_.is_established()) {
+    // It has fenced nobody off, so it goes on as the process that last ran on this disk.
+    if (generation() == kNoGeneration) state_.begin_generation();
     finish_recovery(Follower(state_));
   } else {
-    role_.emplace<Recovering>(
-        Recovering{Recovery(state_, std::move(start.hint)), Follower(state_)});
+    state_.begin_generation();
+    begin_recovery();
   }
 }
 
@@ -57,6 +62,20 @@ void Raft::become_candidate(Candidate::Reason reason) {
   role_.emplace<Candidate>(state_, reason);
 }
 
+void Raft::begin_recovery() {
+  state_.incarnation = state_.random.next();
+  role_.emplace<Recovering>(Recovering{Recovery(state_, hint_), Follower(state_)});
+}
+
+void Raft::step_aside_if_superseded() {
+  if (recovering() || !state_.is_superseded()) return;
+  RT_REACHED("raft: a replica learnt that it was superseded");
+  owed_vote_.reset();
+  become_follower();
+  state_.set_established(false);
+  begin_recovery();
+}
+
 void Raft::finish_recovery(Follower follower) {
   const std::vector<PeerId>& voters = membership().voters;
   const Instant may_vote_at = std::max(state_.now, state_.promised_until);
@@ -77,6 +96,7 @@ void Raft::receive(PeerId from, const pb::RaftMessage& message, Instant now) {
   if (from == kNobody || from == state_.self) return;
   if (!is_credible(message.term()) || is_outdated_by(message)) return;
   advance_to(now);
+  if (!admit(from, message)) return;
 
   switch (message.body_case()) {
     case pb::RaftMessage::kAppend:
@@ -98,7 +118,8 @@ void Raft::receive(PeerId from, const pb::RaftMessage& message, Instant now) {
     case pb::RaftMessage::kAnswer:
       if (!recovering()) return;
       observe_term(term);
-      return recovering()->recovery.receive(from, message.answer());
+      return recovering()->recovery.receive(from, Generation{message.generation()},
+                                            message.answer());
     case pb::RaftMessage::kCopyRequest:
       return on_copy_request(from, message.copy_request());
     case pb::RaftMessage::kCopy:
@@ -108,6 +129,28 @@ void Raft::receive(PeerId from, const pb::RaftMessage& message, Instant now) {
     case pb::RaftMessage::BODY_NOT_SET:
       return;
   }
+}
+
+bool Raft::admit(PeerId from, const pb::RaftMessage& message) {
+  const Generation generation{message.generation()};
+  if (!is_credible(generation)) return false;
+  if (message.has_generations()) {
+    const std::optional<Generations> theirs = from_proto(message.generations());
+    if (!theirs) return false;
+    state_.learn(*theirs);
+  }
+  state_.learn(from, generation);
+  step_aside_if_superseded();
+  if (!state_.is_superseded(from, generation)) return true;
+
+  RT_REACHED("raft: ignored a superseded process");
+  // Either reply carries the generations, and so tells the sender.
+  if (message.has_question()) {
+    owe_answer(from, message.question().nonce());
+  } else if (message.body_case() != pb::RaftMessage::BODY_NOT_SET) {
+    state_.send(from);
+  }
+  return false;
 }
 
 void Raft::on_append(PeerId from, Term term, const pb::RaftMessage::Append& append) {
@@ -181,15 +224,32 @@ void Raft::send_owed_vote() {
 
 void Raft::on_question(PeerId from, const pb::RaftMessage::Question& question) {
   if (leading()) leading()->receive(from, question);
-  if (recovering() && recovering()->recovery.is_adrift()) return;
-  pb::RaftMessage::Answer& answer = *state_.send(from).mutable_answer();
-  answer.set_nonce(question.nonce());
+  owe_answer(from, question.nonce());
+}
+
+void Raft::owe_answer(PeerId to, uint64_t nonce) {
+  if (owed_answers_.size() < kMaxOwedAnswers) owed_answers_.insert({to, nonce});
+}
+
+// The asker counts on its predecessors being ignored from now on, also after a power cut here.
+void Raft::send_owed_answers() {
+  if (owed_answers_.empty() || !state_.vote_is_durable()) return;
+  if (!recovering() || recovering()->recovery.may_answer()) {
+    for (const auto& [asker, nonce] : owed_answers_) send_answer(asker, nonce);
+  }
+  owed_answers_.clear();
+}
+
+void Raft::send_answer(PeerId to, uint64_t nonce) {
+  pb::RaftMessage::Answer& answer = *state_.send(to).mutable_answer();
+  answer.set_nonce(nonce);
   // Not just the synced part: a leader may have committed entries that its own disk lacks.
   *answer.mutable_last() = to_proto(state_.log.last());
   *answer.mutable_membership() = to_proto(membership());
   answer.set_leads(state_.now < lease_end());
   answer.set_in_every_quorum(!recovering() && membership().is_in_every_quorum(state_.self));
   if (const Recovering* role = recovering()) {
+    answer.set_recovering(true);
     for (PeerId peer : role->recovery.referrals()) answer.add_referrals(raw(peer));
   }
 }
@@ -219,7 +279,10 @@ void Raft::on_copy(const pb::RaftMessage::Copy& copy) {
 
 Effects Raft::poll(Instant now) {
   advance_to(now);
+  state_.learn(membership().generations);
+  step_aside_if_superseded();
   send_owed_vote();
+  send_owed_answers();
   std::optional<Instant> deadline;
   while (!deadline) deadline = std::visit([this](auto& role) { return run(role); }, role_);
   deadline_ = *deadline;
@@ -227,7 +290,13 @@ Effects Raft::poll(Instant now) {
 }
 
 std::optional<Instant> Raft::run(Recovering& role) {
+  if (!state_.generation_is_durable()) return kNever;
   role.recovery.poll(role.follower->hears_leader());
+  if (role.recovery.must_start_over()) {
+    state_.begin_generation();
+    begin_recovery();
+    return std::nullopt;
+  }
   if (role.recovery.is_done()) {
     finish_recovery(*role.follower);
     return std::nullopt;
@@ -278,8 +347,7 @@ void Raft::synced(WriteId id, Instant now) {
 }
 
 void Raft::set_hint(Hint hint) {
-  if (!recovering()) return;
-  recovering()->recovery.set_hint(std::move(hint));
+  hint_ = std::move(hint);
   wake();
 }
 
@@ -351,6 +419,7 @@ bool Raft::revive(Era later, std::string command, Instant now) {
   if (later <= era() || state_.log.empty()) return false;
   if (is_leader() || state_.now < state_.promised_until) return false;
   owed_vote_.reset();
+  state_.begin_generation();
   state_.enter_term(Term{first_of(later)});
   state_.set_established(true);
   const pb::Membership alone = to_proto(Membership{.voters = {state_.self}});

@@ -11,10 +11,12 @@
 // have got, and neither votes nor counts until its own disk is as good as the best of theirs. So
 // committed entries survive any crashes, and one disk at a time that goes back or is wiped.
 // So that a dead voter does not hold up another's recovery, the leader soon demotes it (leader.h).
-// journal/consensus.md and journal/old-disks.md give the arguments.
+// Asking also fences off every earlier process at its address, in case one is still running.
+// journal/consensus.md, journal/old-disks.md and journal/twins.md give the arguments.
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -138,6 +140,10 @@ class Raft {
   std::vector<PeerId> waiting_for() const;
   // Whether `trust_disk` would count for this replica: see HardState::established.
   bool is_established() const { return state_.is_established(); }
+  Generation generation() const { return state_.generation(); }
+  // It had recovered, and has since heard of a later process at its address. It is recovering, and
+  // waits for every member that is silent or is recovering too.
+  bool is_superseded() const { return recovering() && recovering()->recovery.stands_by(); }
 
  private:
   struct Recovering {
@@ -148,6 +154,11 @@ class Raft {
   struct OwedVote {
     PeerId candidate;
     uint64_t nonce;
+  };
+  struct OwedAnswer {
+    PeerId asker;
+    uint64_t nonce;
+    auto operator<=>(const OwedAnswer&) const = default;
   };
 
   void advance_to(Instant now);
@@ -160,12 +171,19 @@ class Raft {
   void observe_term(Term term);
   void become_follower();
   void become_candidate(Candidate::Reason reason);
+  void begin_recovery();
   void finish_recovery(Follower follower);
+  void step_aside_if_superseded();
 
+  // Notes the generations that a message tells of. Returns whether to act on the rest of it.
+  bool admit(PeerId from, const pb::RaftMessage& message);
   void on_append(PeerId from, Term term, const pb::RaftMessage::Append& append);
   void on_vote_request(PeerId from, Term term, const pb::RaftMessage::VoteRequest& request);
   void on_vote_reply(PeerId from, Term term, const pb::RaftMessage::VoteReply& reply);
   void on_question(PeerId from, const pb::RaftMessage::Question& question);
+  void owe_answer(PeerId to, uint64_t nonce);
+  void send_owed_answers();
+  void send_answer(PeerId to, uint64_t nonce);
   void on_copy_request(PeerId from, const pb::RaftMessage::CopyRequest& request);
   void on_copy(const pb::RaftMessage::Copy& copy);
   void send_vote(PeerId to, uint64_t nonce, bool granted);
@@ -178,9 +196,12 @@ class Raft {
   std::optional<Instant> run(Leader& leader);
 
   State state_;
+  Hint hint_;
   std::variant<Follower, Recovering, Candidate, Leader> role_;
   // Granted, and waiting for the disk.
   std::optional<OwedVote> owed_vote_;
+  // Waiting for the askers' generations to reach the disk.
+  std::set<OwedAnswer> owed_answers_;
   Instant deadline_;
 };
 

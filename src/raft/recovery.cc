@@ -13,19 +13,24 @@ constexpr Term kFoundingTerm{1};
 
 }  // namespace
 
-Recovery::Recovery(State& state, Hint hint)
+Recovery::Recovery(State& state, const Hint& hint)
     : state_(state),
-      hint_(std::move(hint)),
+      hint_(hint),
+      stands_by_(state.is_superseded()),
       survey_(state),
       survey_began_(state.now),
-      repeat_at_(state.now),
+      repeat_at_(state.now + (stands_by_ ? state.settings.superseded_pause : 0s)),
       copy_again_at_(state.now) {}
 
-void Recovery::receive(PeerId from, const pb::RaftMessage::Answer& answer) {
-  survey_.receive(from, answer);
+void Recovery::receive(PeerId from, Generation generation, const pb::RaftMessage::Answer& answer) {
+  if (stands_by_ && answer.recovering()) return;
+  survey_.receive(from, generation, answer);
 }
 
 void Recovery::poll(bool hears_leader) {
+  survey_.forget_superseded();
+  if (stands_by_) return stand_by();
+  if (state_.is_superseded()) return;
   if (hint_.may_found && survey_.all_agree_to_found(hint_.members)) found_group();
   while (!survey_concluded_ && has_heard_enough()) conclude_survey();
   if (has_caught_up()) return state_.set_established(true);
@@ -42,6 +47,17 @@ void Recovery::poll(bool hears_leader) {
   } else if (source_ != kNobody && state_.now >= copy_again_at_ && state_.log.last() < *target_) {
     request_copy(state_.log.last());
   }
+}
+
+void Recovery::stand_by() {
+  if (state_.now < repeat_at_) return;
+  repeat_at_ = state_.next_beat();
+  survey_.repeat();
+  survey_.ask(hint_.members);
+}
+
+bool Recovery::must_start_over() const {
+  return stands_by_ ? has_heard_enough() : state_.is_superseded();
 }
 
 bool Recovery::has_heard_enough() const {
@@ -65,6 +81,8 @@ void Recovery::conclude_survey() {
   const Survey::Answer best = survey_.best();
   // Every answer has raised the term to its own. An earlier incarnation may have voted in that one.
   if (!target_ && state_.voted_for() == kNobody) state_.vote_for(state_.self);
+  // An earlier process that is still running may have held or backed a lease until it was fenced.
+  if (!target_) state_.promise_until(state_.now + state_.settings.lease);
   target_ = std::min(best.last, target_.value_or(best.last));
 
   // A stranger waits until it is added, and a leader that answered is about to send its log anyway.

@@ -80,13 +80,17 @@ TEST_F(OldDisk, ARecoveringReplicaCountsTowardsNoQuorumAndNoLease) {
 }
 
 TEST_F(OldDisk, ABestLogThatWasNeverSyncedIsNotWaitedForForever) {
-  group[A].sync_time = 1h;
-  group.filter = [](PeerId, PeerId, const pb::RaftMessage& message) {
-    return !message.has_append() && !message.has_copy();
+  bool answers_arrive = false;
+  group.filter = [&](PeerId, PeerId, const pb::RaftMessage& message) {
+    return message.has_answer() ? answers_arrive : !message.has_append() && !message.has_copy();
   };
-  raft(A).propose("only in A's memory");
+  // A answers only once B's generation is on its disk, so that disk hangs afterwards.
   group.restart_with(B, group[B].disk);
-  group.run_for(50ms);
+  group.run_for(10ms);
+  group[A].sync_time = 1h;
+  raft(A).propose("only in A's memory");
+  answers_arrive = true;
+  group.run_for(group.settings.heartbeat + 50ms);
   ASSERT_TRUE(is_recovering(B));
   ASSERT_THAT(raft(B).waiting_for(), IsEmpty());
 

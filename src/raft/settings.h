@@ -4,6 +4,7 @@
 #include <cstddef>
 
 #include "base/clock.h"
+#include "raft/generations.h"
 
 namespace roamtree::raft {
 
@@ -24,6 +25,11 @@ struct Settings {
   // A voter that leaves heartbeats unanswered for this long becomes a learner. A new leader counts
   // afresh, so twice this and an election must fit in the 5 s that docs/guarantees.md promises.
   Duration demote_after = 2s;
+  // How long a superseded replica leaves its address to the other process. If both stay reachable
+  // they take turns, so this must leave time to elect a leader and serve.
+  Duration superseded_pause = 2s;
+  // So many addresses' generations are remembered. It must cover every server that holds a replica.
+  size_t max_generations = kMaxGenerations;
 
   // A voter that the quorum does not need is sent its entries with the heartbeats, or once they
   // take this much: about 16 small writes, which makes a packet and a sync cheap for each.

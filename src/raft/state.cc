@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probes.h"
+
 namespace roamtree::raft {
 
 State::State(PeerId id, Saved saved, const Settings& chosen, Random& chance, Instant start)
@@ -14,9 +16,11 @@ State::State(PeerId id, Saved saved, const Settings& chosen, Random& chance, Ins
       // Whatever the last incarnation promised has been forgotten.
       promised_until(start + chosen.lease),
       incarnation(chance.next()),
-      hard_state_(saved.hard_state) {
+      hard_state_(std::move(saved.hard_state)),
+      generation_(generations().of(self)) {
   RT_CHECK(self != kNobody);
   RT_CHECK(settings.heartbeat > 0s && settings.election_min <= settings.election_max);
+  RT_CHECK(settings.max_generations <= kMaxGenerations);
   // A snapshot can reach the disk before the term that it was received in.
   if (log.last().term > term()) enter_term(log.last().term);
   if (log.empty()) set_established(false);
@@ -41,6 +45,31 @@ void State::set_established(bool established) {
   hard_state_write_ = next_write();
 }
 
+void State::begin_generation() {
+  generation_ = generations().draw_next(random);
+  learn(self, generation_);
+  generation_write_ = next_write();
+  hard_state_write_ = next_write();
+}
+
+void State::learn(PeerId peer, Generation generation) {
+  if (hard_state_.generations.raise(peer, generation)) save_generations();
+}
+
+void State::learn(const Generations& others) {
+  if (hard_state_.generations.merge(others)) save_generations();
+}
+
+void State::save_generations() {
+  hard_state_.generations.trim(settings.max_generations);
+  hard_state_write_ = next_write();
+}
+
+bool State::is_superseded(PeerId peer, Generation generation) const {
+  if (planted(Bug::kHeedSupersededProcess)) return false;
+  return generation != kNoGeneration && generation < generations().of(peer);
+}
+
 Duration State::draw_election_timeout() {
   return random.between(settings.election_min, settings.election_max);
 }
@@ -53,6 +82,7 @@ pb::RaftMessage& State::send(PeerId to) {
   Outgoing& outgoing = effects_.messages.emplace_back();
   outgoing.to = to;
   outgoing.message.set_term(raw(term()));
+  outgoing.message.set_generation(raw(generation_));
   return outgoing.message;
 }
 
@@ -71,7 +101,19 @@ void State::snapshot_ended(PeerId peer) {
   }
 }
 
+// Appends and their replies are nearly all of the traffic. They need the table only while the
+// voters change: a learner's start asks just a majority, who must tell the leader that promotes it.
+void State::attach_generations() {
+  const bool voters_change = log.membership().in_transit() != kNobody;
+  for (auto& [to, message] : effects_.messages) {
+    if (!voters_change && (message.has_append() || message.has_append_reply())) continue;
+    *message.mutable_generations() = to_proto(generations());
+  }
+}
+
 Effects State::take_effects() {
+  if (!generation_is_durable()) effects_.messages.clear();
+  attach_generations();
   const bool hard_state_changed = hard_state_write_ > last_write_;
   if (hard_state_changed || log.has_unwritten()) {
     last_write_ = next_write();

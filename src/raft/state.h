@@ -32,7 +32,19 @@ class State {
   void vote_for(PeerId candidate);
   bool is_established() const { return hard_state_.established; }
   void set_established(bool established);
+  // And with it the rest of the hard state.
   bool vote_is_durable() const { return hard_state_write_ <= last_synced_; }
+
+  // This process's own, and the latest that it knows of at each address (raft/generations.h).
+  Generation generation() const { return generation_; }
+  const Generations& generations() const { return hard_state_.generations; }
+  // Nothing is sent until the new one is on the disk, so the next start will draw a later one.
+  void begin_generation();
+  bool generation_is_durable() const { return generation_write_ <= last_synced_; }
+  void learn(PeerId peer, Generation generation);
+  void learn(const Generations& others);
+  bool is_superseded(PeerId peer, Generation generation) const;
+  bool is_superseded() const { return is_superseded(self, generation_); }
 
   void promise_until(Instant end) { promised_until = std::max(promised_until, end); }
   Duration draw_election_timeout();
@@ -56,8 +68,12 @@ class State {
   };
 
   WriteId next_write() const { return WriteId{raw(last_write_) + 1}; }
+  void save_generations();
+  void attach_generations();
 
   HardState hard_state_;
+  Generation generation_;
+  WriteId generation_write_{};
   // The write that holds, or will hold, the present hard state.
   WriteId hard_state_write_{};
   WriteId last_write_{};

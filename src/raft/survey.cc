@@ -38,12 +38,13 @@ void Survey::ask(const std::vector<PeerId>& hinted) {
   }
 }
 
-void Survey::receive(PeerId from, const pb::RaftMessage::Answer& message) {
+void Survey::receive(PeerId from, Generation generation, const pb::RaftMessage::Answer& message) {
   if (message.nonce() != nonce_ || message.referrals().size() > int{kMaxMembers}) return;
   if (answers_.size() >= kMaxAnswers && !answers_.contains(from)) return;
 
   Answer answer{.from = from,
                 .last = from_proto(message.last()),
+                .generation = generation,
                 .leads = message.leads(),
                 .in_every_quorum = message.in_every_quorum()};
   if (answer.last.term > state_->term()) return;
@@ -56,6 +57,12 @@ void Survey::receive(PeerId from, const pb::RaftMessage::Answer& message) {
   }
   for (uint64_t peer : message.referrals()) answer.referrals.push_back(PeerId{peer});
   answers_[from] = std::move(answer);
+}
+
+void Survey::forget_superseded() {
+  std::erase_if(answers_, [&](const auto& pair) {
+    return state_->is_superseded(pair.first, pair.second.generation);
+  });
 }
 
 Survey::Answer Survey::best() const {

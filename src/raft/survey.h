@@ -20,6 +20,7 @@ class Survey {
     PeerId from = kNobody;
     LogPosition last;
     Membership membership;
+    Generation generation = kNoGeneration;
     bool leads = false;
     bool in_every_quorum = false;
     std::vector<PeerId> referrals;
@@ -33,7 +34,10 @@ class Survey {
   void ask(const std::vector<PeerId>& hinted);
   // Lets `ask` ask everybody again, also those who answered: they may know of a newer membership.
   void repeat() { asked_.clear(); }
-  void receive(PeerId from, const pb::RaftMessage::Answer& message);
+  void receive(PeerId from, Generation generation, const pb::RaftMessage::Answer& message);
+  // An answer counts only while no later process is known at its sender's address. That one may
+  // hold entries that the earlier lacks, and may not have heard of this replica's generation.
+  void forget_superseded();
 
   // The replica's own log, unless somebody has a better one.
   Answer best() const;

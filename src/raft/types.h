@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "raft/generations.h"
 
 namespace roamtree::raft {
 
@@ -55,13 +56,15 @@ struct Entry {
   bool operator==(const Entry&) const = default;
 };
 
-// The paper's currentTerm and votedFor, and one fact more.
+// The paper's currentTerm and votedFor, and two facts more.
 struct HardState {
   Term term{};
   PeerId voted_for = kNobody;
-  // False from when a replica is empty until it first recovers. Its log is then only some prefix of
-  // the group's history, and may name members, even this server, that were removed long ago.
+  // False from when a replica is empty or superseded until it has recovered. Its log is then only
+  // some prefix of the group's history, and may name members, even this server, that were removed
+  // long ago.
   bool established = false;
+  Generations generations;
 
   bool operator==(const HardState&) const = default;
 };

@@ -1,6 +1,7 @@
 #include "replica/group_log.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probes.h"
 #include "raft/entries.h"
@@ -54,7 +55,8 @@ store::Status ReplayedLog::add(store::LogPosition position, std::string_view byt
     return {store::Status::kFatal, "The log was written by a newer roamtree; upgrade this server."};
   }
   auto added = entries_of(record);
-  if (!parsed || record.format() < kFormat || !added) {
+  auto generations = raft::from_proto(record.generations());
+  if (!parsed || record.format() < kFormat || !added || !generations) {
     restart_after({});
     return {store::Status::kDamaged, "A record in the log makes no sense."};
   }
@@ -62,7 +64,10 @@ store::Status ReplayedLog::add(store::LogPosition position, std::string_view byt
     if (owner.cluster != 0 && owner.cluster != record.cluster()) restart_after({});
     owner = {record.cluster(), PeerId{record.server()}};
   }
-  hard_state = {raft::Term{record.term()}, PeerId{record.voted_for()}, record.established()};
+  hard_state.term = raft::Term{record.term()};
+  hard_state.voted_for = PeerId{record.voted_for()};
+  hard_state.established = record.established();
+  if (record.has_generations()) hard_state.generations = std::move(*generations);
   checkpointed = raft::Index{record.checkpointed()};
   if (record.reset()) restart_after({});
   // Keeps a replay's memory to what the server held when it ran.
@@ -95,7 +100,8 @@ raft::Saved ReplayedLog::take_after(const raft::SnapshotInfo& checkpoint) {
   if (!holds(checkpoint.last)) restart_after(checkpoint.last);
   // Entries are applied once a majority has them, so a checkpoint can outrun the own log.
   if (hard_state.term < checkpoint.last.term) {
-    hard_state = {checkpoint.last.term, kNobody, hard_state.established};
+    hard_state.term = checkpoint.last.term;
+    hard_state.voted_for = kNobody;
   }
   checkpointed = checkpoint.last.index;
   drop_through(checkpointed);
@@ -130,6 +136,7 @@ store::LogPosition GroupLog::forget(store::Log& log, const LogOwner& owner, Grou
   record.set_reset(true);
   record.set_cluster(owner.cluster);
   record.set_server(raw(owner.server));
+  record.mutable_generations();
   return log.append(group, record.SerializeAsString());
 }
 
@@ -137,7 +144,7 @@ GroupLog::GroupLog(store::Log& log, const LogOwner& owner, GroupId group, Replay
     : log_(log),
       owner_(owner),
       group_(group),
-      hard_state_(replayed.hard_state),
+      hard_state_(std::move(replayed.hard_state)),
       checkpointed_(replayed.checkpointed),
       places_(std::move(replayed.places)) {
   // Remembers any damage that this start has found.
@@ -145,7 +152,10 @@ GroupLog::GroupLog(store::Log& log, const LogOwner& owner, GroupId group, Replay
 }
 
 void GroupLog::write(const raft::Write& write, const raft::Raft& raft) {
-  if (write.hard_state) hard_state_ = *write.hard_state;
+  if (write.hard_state) {
+    hard_state_ = *write.hard_state;
+    restate_generations_ = true;
+  }
   if (write.reset) places_.clear();
   record_.set_reset(write.reset);
   set_entries(write.first, write.end, raft);
@@ -164,9 +174,16 @@ raft::WriteId GroupLog::take_synced_writes() {
 void GroupLog::checkpointed(raft::Index index) {
   checkpointed_ = index;
   places_.forget_through(index);
+  // Or else their record would hold on to the part of the log that this checkpoint frees.
+  restate_generations_ = true;
+}
+
+store::LogPosition GroupLog::pin() const {
+  return std::min(places_.oldest().value_or(latest_), generations_at_);
 }
 
 void GroupLog::rewrite(const raft::Raft& raft) {
+  restate_generations_ = true;
   places_.clear();
   set_entries(checkpointed_ + 1, raft.last_index() + 1, raft);
   append();
@@ -196,6 +213,10 @@ void GroupLog::append() {
   record_.set_checkpointed(raw(checkpointed_));
   record_.set_cluster(owner_.cluster);
   record_.set_server(raw(owner_.server));
+  if (std::exchange(restate_generations_, false)) {
+    *record_.mutable_generations() = raft::to_proto(hard_state_.generations);
+    generations_at_ = log_.end();
+  }
   record_.SerializeToString(&bytes_);
   latest_ = log_.append(group_, bytes_);
   record_.Clear();

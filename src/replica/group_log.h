@@ -82,7 +82,7 @@ class GroupLog {
   // A durable checkpoint holds everything up to `index`.
   void checkpointed(raft::Index index);
   // The oldest record that will be needed once all that has been appended is durable.
-  store::LogPosition pin() const { return places_.oldest().value_or(latest_); }
+  store::LogPosition pin() const;
   // Moves the pin to the end of the log, by writing again what no checkpoint can take over.
   void rewrite(const raft::Raft& raft);
 
@@ -102,6 +102,9 @@ class GroupLog {
   raft::Index checkpointed_;
   EntryPlaces places_;
   store::LogPosition latest_{};
+  // The last record that stated the generations, and whether the next one must.
+  store::LogPosition generations_at_{};
+  bool restate_generations_ = true;
   std::deque<Unsynced> unsynced_;
   // Kept for their buffers.
   pb::LogRecord record_;

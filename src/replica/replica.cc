@@ -55,6 +55,7 @@ Status Replica::status() const {
           .members = raft_.members(context_.clock.now()),
           .waiting_for = raft_.waiting_for(),
           .established = raft_.is_established(),
+          .superseded = raft_.is_superseded(),
           .stored_bytes = stored_bytes_};
 }
 
@@ -147,11 +148,21 @@ void Replica::flush(Instant now) {
 void Replica::poll(Instant now) {
   if (now < raft_.deadline()) return;
   raft::Effects effects = raft_.poll(now);
+  warn_if_superseded();
   if (effects.write) log_.write(*effects.write, raft_);
   for (raft::Outgoing& outgoing : effects.messages) {
     context_.message_to(outgoing.to, group_).mutable_raft()->Swap(&outgoing.message);
   }
   for (const PeerId peer : effects.snapshots_needed) snapshots_.send(peer, checkpointed_, now);
+}
+
+void Replica::warn_if_superseded() {
+  const bool was_superseded = std::exchange(was_superseded_, raft_.is_superseded());
+  if (was_superseded || !was_superseded_) return;
+  spdlog::warn(
+      "Another process has taken this server's place in group {}, so this one must catch up again "
+      "before it votes or answers. If two machines have the address {}, stop one of them.",
+      raw(group_), context_.mailroom.address_of(context_.mailroom.self()));
 }
 
 Instant Replica::deadline(Instant now) const {

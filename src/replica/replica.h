@@ -40,6 +40,8 @@ struct Status {
   std::vector<PeerId> waiting_for;
   // It has caught up once, and is not known to have lost anything since.
   bool established = false;
+  // As Raft::is_superseded.
+  bool superseded = false;
   // As of the last checkpoint.
   uint64_t stored_bytes = 0;
 };
@@ -139,6 +141,7 @@ class Replica {
   void apply_committed();
   void prefetch();
   void poll(Instant now);
+  void warn_if_superseded();
   void note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool named);
   void begin_installation(Instant now);
   void finish_installation();
@@ -161,6 +164,7 @@ class Replica {
   // Pager::loads_completed when the next entry last found a node missing.
   std::optional<uint64_t> stalled_at_;
   Brakes brakes_;
+  bool was_superseded_ = false;
 
   LogIndex checkpointed_{};
   uint64_t stored_bytes_ = 0;

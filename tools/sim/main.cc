@@ -51,6 +51,7 @@ void add_flags(CLI::App& app, Options& options) {
       {"skip-new-sibling-in-scan", Bug::kSkipNewSiblingInScan},
       {"ignore-lease-end", Bug::kIgnoreLeaseEnd},
       {"vote-with-old-disk", Bug::kVoteWithOldDisk},
+      {"heed-superseded-process", Bug::kHeedSupersededProcess},
       {"expire-by-own-clock", Bug::kExpireByOwnClock},
       {"count-ttl-from-group-time", Bug::kCountTtlFromGroupTime}};
   app.add_option_function<std::string>(

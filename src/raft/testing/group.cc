@@ -29,6 +29,27 @@ void Group::restart_with(PeerId id, Saved disk) {
   start(id);
 }
 
+void Group::replace(PeerId id, Saved disk) {
+  if (has_twin(id)) former_twins_.insert(twins_.extract(id))->second.crash();
+  const Server& old = twins_.insert(servers_.extract(id)).position->second;
+  route_all(id, Reach::kReplacement);
+  (*this)[id].hint = old.hint;
+  (*this)[id].clock_rate = old.clock_rate;
+  restart_with(id, std::move(disk));
+}
+
+void Group::route_all(PeerId address, Reach reach) {
+  for (const auto& [peer, server] : servers_) route(peer, address, reach);
+}
+
+bool Group::talks_to(const Server& machine, PeerId peer) const {
+  const auto twin = twins_.find(machine.id);
+  if (twin == twins_.end()) return true;
+  const auto found = routes_.find({peer, machine.id});
+  const Reach reach = found == routes_.end() ? Reach::kReplacement : found->second;
+  return reach != (&machine == &twin->second ? Reach::kReplacement : Reach::kTwin);
+}
+
 void Group::separate(PeerId one, PeerId other) {
   cut(one, other);
   cut(other, one);
@@ -70,16 +91,18 @@ void Group::step() {
   now_ += 1ms;
   while (!network_.empty() && network_.begin()->first <= now_) {
     auto in_flight = network_.extract(network_.begin());
-    if ((*this)[in_flight.mapped().to].paused) {
+    if (receiver_of(in_flight.mapped()).paused) {
       in_flight.key() = now_ + 10ms;
       network_.insert(std::move(in_flight));
     } else {
       arrive(in_flight.mapped());
     }
   }
-  for (auto& [id, server] : servers_) {
-    if (server.raft && !server.paused) turn(server);
-    referee.inspect(server, now_);
+  for (auto* machines : {&servers_, &twins_}) {
+    for (auto& [id, server] : *machines) {
+      if (server.raft && !server.paused) turn(server);
+      referee.inspect(server, now_);
+    }
   }
 }
 
@@ -93,35 +116,45 @@ void Group::turn(Server& server) {
     referee.saw_write(server, *effects.write);
     server.begin_write(*effects.write, now_);
   }
-  for (Outgoing& outgoing : effects.messages) send(server.id, std::move(outgoing));
+  for (Outgoing& outgoing : effects.messages) send(server, std::move(outgoing));
   while (server.applied < raft.commit_index()) referee.saw_applied(server, ++server.applied);
   for (PeerId peer : effects.snapshots_needed) {
     ++snapshots_sent;
-    network_.emplace(draw_arrival(), InFlight{server.id, peer, raft.snapshot_info(server.applied)});
+    launch({server.id, peer, raft.snapshot_info(server.applied)});
   }
 }
 
-void Group::send(PeerId from, Outgoing outgoing) {
+void Group::send(const Server& sender, Outgoing outgoing) {
+  const PeerId from = sender.id;
+  if (!talks_to(sender, outgoing.to)) return;
   if (filter && !filter(from, outgoing.to, outgoing.message)) return;
   if (cuts_.contains({from, outgoing.to}) || random.chance(weather.loss)) return;
-  if (random.chance(weather.duplication)) {
-    network_.emplace(draw_arrival(), InFlight{from, outgoing.to, outgoing.message});
+  if (random.chance(weather.duplication)) launch({from, outgoing.to, outgoing.message});
+  launch({from, outgoing.to, std::move(outgoing.message)});
+}
+
+void Group::launch(InFlight in_flight) {
+  if (has_twin(in_flight.to) && talks_to(twin(in_flight.to), in_flight.from)) {
+    network_.emplace(draw_arrival(), in_flight)->second.twin = &twin(in_flight.to);
   }
-  network_.emplace(draw_arrival(), InFlight{from, outgoing.to, std::move(outgoing.message)});
+  network_.emplace(draw_arrival(), std::move(in_flight));
+}
+
+Server& Group::receiver_of(const InFlight& in_flight) {
+  return in_flight.twin != nullptr ? *in_flight.twin : (*this)[in_flight.to];
 }
 
 void Group::arrive(const InFlight& in_flight) {
-  const auto& [from, to, content] = in_flight;
-  Server& receiver = (*this)[to];
+  const auto& [from, to, content, for_twin] = in_flight;
+  Server& receiver = receiver_of(in_flight);
+  const bool is_heard = receiver.raft && talks_to(receiver, from);
   if (const auto* message = std::get_if<pb::RaftMessage>(&content)) {
-    if (receiver.raft) deliver(from, to, *message);
+    if (is_heard) receiver.raft->receive(from, *message, receiver.clock(now_));
     return;
   }
-  if (receiver.raft && !cuts_.contains({from, to})) {
-    receiver.install(std::get<SnapshotInfo>(content));
-  }
-  if (Server& sender = (*this)[from]; sender.raft) {
-    sender.raft->snapshot_ended(to, sender.clock(now_));
+  if (is_heard && !cuts_.contains({from, to})) receiver.install(std::get<SnapshotInfo>(content));
+  for (Server* sender : {&(*this)[from], has_twin(from) ? &twin(from) : nullptr}) {
+    if (sender != nullptr && sender->raft) sender->raft->snapshot_ended(to, sender->clock(now_));
   }
 }
 

@@ -22,6 +22,9 @@ struct Weather {
   Duration straggler_delay = 0ms;
 };
 
+// Which of two machines at one address another server talks to.
+enum class Reach { kReplacement, kTwin, kBoth };
+
 class Group {
  public:
   // Sees each message as it is sent, and returns whether it may go.
@@ -48,6 +51,14 @@ class Group {
   void start(PeerId id, bool trust_disk = false) { (*this)[id].start(now_, trust_disk); }
   void restart_with(PeerId id, Saved disk);
 
+  // Starts another machine at this address. The old one becomes its *twin*, in place of any earlier
+  // twin. It goes on as it was, but talks to nobody until `route` says so.
+  void replace(PeerId id, Saved disk);
+  bool has_twin(PeerId id) const { return twins_.contains(id); }
+  Server& twin(PeerId id) { return twins_.at(id); }
+  void route(PeerId peer, PeerId address, Reach reach) { routes_[{peer, address}] = reach; }
+  void route_all(PeerId address, Reach reach);
+
   // Loses what `from` sends to `to`.
   void cut(PeerId from, PeerId to) { cuts_.insert({from, to}); }
   void separate(PeerId one, PeerId other);
@@ -68,16 +79,25 @@ class Group {
     PeerId from;
     PeerId to;
     std::variant<pb::RaftMessage, SnapshotInfo> content;
+    // Null for whichever is the latest machine at that address when it arrives.
+    Server* twin = nullptr;
   };
 
   void step();
   void turn(Server& server);
-  void send(PeerId from, Outgoing outgoing);
+  bool talks_to(const Server& machine, PeerId peer) const;
+  void send(const Server& sender, Outgoing outgoing);
+  void launch(InFlight in_flight);
+  Server& receiver_of(const InFlight& in_flight);
   void arrive(const InFlight& in_flight);
   Instant draw_arrival();
 
   Instant now_{1h};
   std::map<PeerId, Server> servers_;
+  std::map<PeerId, Server> twins_;
+  // Kept, so that the referee never sees another machine in their memory.
+  std::multimap<PeerId, Server> former_twins_;
+  std::map<std::pair<PeerId, PeerId>, Reach> routes_;
   std::multimap<Instant, InFlight> network_;
   std::set<std::pair<PeerId, PeerId>> cuts_;
 };

@@ -28,8 +28,8 @@ void Referee::saw_applied(const Server& server, Index index) {
 void Referee::inspect(const Server& server, Instant now) {
   if (!server.raft || !server.raft->is_leader()) return;
   const Raft& raft = *server.raft;
-  const auto [leader, is_new] = leaders_.try_emplace(raft.term(), server.id);
-  require(leader->second == server.id, server, "is the term's second leader");
+  const auto [leader, is_new] = leaders_.try_emplace(raft.term(), &server);
+  require(leader->second == &server, server, "is the term's second leader");
   if (is_new) saw_elected(server, now);
 
   const Instant end = server.true_time(raft.lease_end());

@@ -40,7 +40,8 @@ class Referee {
   std::string violation_;
   std::map<LogPosition, std::pair<Term, Entry>> written_;
   std::vector<Committed> committed_;
-  std::map<Term, PeerId> leaders_;
+  // Not by ID, which two machines may share.
+  std::map<Term, const Server*> leaders_;
   // As its holder last claimed, in true time. It stands even if the holder crashes or steps down.
   Lease lease_;
 };

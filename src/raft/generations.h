@@ -1,0 +1,63 @@
+// Tells apart the processes that have run at one address.
+//
+// A PeerId names an address, and a machine that was given up for dead and replaced there may wake.
+// So every start of a replica takes a new *generation*, and names it in every message. Each replica
+// keeps this table of the latest generation at each address, on its disk, and ignores a sender that
+// is *superseded*: one whose generation is lower than the table's. These are the crash vectors of
+// Michael, Ports, Sharma and Szekeres (DISC 2017); journal/twins.md has the argument.
+//
+// The table is bounded, and yet `of` never falls for any address: forgetting an entry raises a
+// floor under all that are not listed. A replica that is still running below the floor has to
+// recover once more, which costs time and nothing else.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/ids.h"
+#include "base/random.h"
+#include "proto/raft.pb.h"
+
+namespace roamtree::raft {
+
+enum class Generation : uint64_t {};
+// What a program of feature level 0 sends. It is never superseded, so that an upgrade can be rolled
+// back; raising the cluster's level shuts such programs out.
+inline constexpr Generation kNoGeneration{0};
+
+// Keeps a table under 2 KiB, whatever a message claims.
+inline constexpr size_t kMaxGenerations = 64;
+
+// No group has this many starts. Believing it would leave no room above.
+constexpr bool is_credible(Generation generation) { return raw(generation) < uint64_t{1} << 63; }
+
+class Generations {
+ public:
+  Generation of(PeerId peer) const;
+  bool empty() const { return *this == Generations{}; }
+  // Above all that this table has ever held. The step is random, so that two clones of one disk do
+  // not draw the same.
+  Generation draw_next(Random& random) const;
+
+  // Each returns whether that was news.
+  bool raise(PeerId peer, Generation generation);
+  bool merge(const Generations& other);
+  // Forgets the earliest entries beyond this many.
+  void trim(size_t most);
+
+  bool operator==(const Generations&) const = default;
+
+  friend pb::Generations to_proto(const Generations& generations);
+  friend std::optional<Generations> from_proto(const pb::Generations& message);
+
+ private:
+  // None is below the floor.
+  std::map<PeerId, Generation> latest_;
+  Generation floor_ = kNoGeneration;
+};
+
+pb::Generations to_proto(const Generations& generations);
+// Empty if it is malformed, or a generation is not credible.
+std::optional<Generations> from_proto(const pb::Generations& message);
+
+}  // namespace roamtree::raft

@@ -1,0 +1,240 @@
+// A machine is replaced at its address, and the old one, its twin, is still running or starts
+// again.
+#include "raft/testing/story.h"
+
+namespace roamtree::raft::testing {
+namespace {
+
+class Twin : public Story {
+ protected:
+  // The old machine is frozen, as a virtual one may be, so it still has its role when it wakes.
+  void replace(PeerId id, Saved disk = {}) {
+    group[id].paused = true;
+    group.replace(id, std::move(disk));
+    ASSERT_TRUE(catches_up(id));
+    // The replacement votes for nobody until then.
+    group.run_for(group.settings.lease);
+  }
+  void write_without(PeerId absent) {
+    group.isolate(absent);
+    ASSERT_TRUE(
+        group.run_until([&] { return group.leader() != kNobody && group.leader() != absent; }));
+    ASSERT_TRUE(group.commit("precious"));
+  }
+  // These talk to the twin and to each other, and to nobody else.
+  void wake_twin_beside(PeerId id, const std::vector<PeerId>& side) {
+    group.heal();
+    group.twin(id).paused = false;
+    for (PeerId inside : side) {
+      group.route(inside, id, Reach::kTwin);
+      for (PeerId outside : {A, B, C, D, E}) {
+        if (outside != id && std::ranges::count(side, outside) == 0)
+          group.separate(inside, outside);
+      }
+    }
+  }
+  void restart_twin(PeerId id) {
+    group.twin(id).crash();
+    group.twin(id).start(group.now());
+  }
+  void expect_no_leader_on_the_side_of(PeerId twin, PeerId other) {
+    const auto either_serves = [&] {
+      return group.twin(twin).serves_reads(group.now()) || group[other].serves_reads(group.now());
+    };
+    EXPECT_FALSE(group.run_until(either_serves, 10s));
+  }
+  void expect_write_survives(PeerId id, Reach reach = Reach::kReplacement) {
+    group.heal();
+    group.route_all(id, reach);
+    ASSERT_TRUE(group.run_until([&] { return group.commit("later"); }, 10s));
+    EXPECT_EQ(history().front(), "precious");
+  }
+};
+
+TEST_F(Twin, ThatFollowedDoesNotVote) {
+  replace(B);
+  write_without(C);
+  wake_twin_beside(B, {C});
+  expect_no_leader_on_the_side_of(B, C);
+  EXPECT_TRUE(group.twin(B).raft->is_superseded());
+  expect_write_survives(B);
+}
+
+TEST_F(Twin, ThatLedCommitsNothingMore) {
+  replace(A);
+  write_without(C);
+  wake_twin_beside(A, {C});
+  ASSERT_TRUE(group.twin(A).raft->propose("stale"));
+  expect_no_leader_on_the_side_of(A, C);
+  expect_write_survives(A);
+}
+
+TEST_F(Twin, IsFencedOffByACloneOfItsOwnDisk) {
+  replace(B, group[B].disk);
+  write_without(C);
+  wake_twin_beside(B, {C});
+  expect_no_leader_on_the_side_of(B, C);
+  expect_write_survives(B);
+}
+
+TEST_F(Twin, ThatRestartsMustAskEverybodyLikeAnyOldDisk) {
+  replace(B);
+  write_without(C);
+  wake_twin_beside(B, {C});
+  restart_twin(B);
+  expect_no_leader_on_the_side_of(B, C);
+  EXPECT_THAT(group.twin(B).raft->waiting_for(), ElementsAre(A));
+  expect_write_survives(B);
+  EXPECT_TRUE(catches_up(B));
+}
+
+TEST_F(Twin, ThatGetsItsAddressBackRejoinsWithNoOperator) {
+  replace(B);
+  write_without(C);
+  group.heal();
+  group[B].crash();
+  group.twin(B).paused = false;
+  group.route_all(B, Reach::kTwin);
+  const Raft& twin = *group.twin(B).raft;
+  ASSERT_TRUE(group.run_until([&] { return twin.is_superseded(); }));
+  ASSERT_TRUE(group.run_until([&] { return twin.role() == Role::kFollower; }));
+  group.isolate(C);
+  EXPECT_TRUE(group.commit("on the twin's word"));
+}
+
+TEST_F(Twin, ThatHoldsALeaseIsWaitedOut) {
+  // The twin leads on with C's backing, for longer than the replacement waits after its start.
+  group.replace(A, Saved{});
+  group.route(C, A, Reach::kTwin);
+  group.separate(B, C);
+  group.run_for(2s);
+  ASSERT_TRUE(group.twin(A).serves_reads(group.now()));
+
+  // B has long been a candidate. It must not be elected the moment that the replacement is ready.
+  group.route(C, A, Reach::kReplacement);
+  EXPECT_TRUE(group.await_leader());
+}
+
+TEST_F(Twin, StaysFencedOffThroughAPowerCutToTheOthers) {
+  // If A and C answered before their disks had the new generation, this would lose it.
+  group[A].sync_time = group[C].sync_time = 100ms;
+  group[B].paused = true;
+  group.replace(B, group[B].disk);
+  ASSERT_TRUE(group.run_until([&] { return !is_recovering(B); }));
+  for (PeerId id : {A, C}) group.restart_with(id, group[id].disk);
+  wake_twin_beside(B, {A, C});
+  EXPECT_TRUE(group.run_until([&] { return group.twin(B).raft->is_superseded(); }));
+}
+
+TEST_F(Twin, StaysFencedOffWhenTheOthersLoseTheirDisksInTurn) {
+  const Saved last_week = group[C].disk;
+  replace(B);
+  group.restart_with(C, last_week);
+  ASSERT_TRUE(catches_up(C));
+  group.restart_with(A, Saved{});
+  ASSERT_TRUE(catches_up(A));
+  write_without(C);
+  wake_twin_beside(B, {C});
+  expect_no_leader_on_the_side_of(B, C);
+  expect_write_survives(B);
+}
+
+TEST_F(Twin, DoesNotAnswerForAReplacementThatHasTheOnlyCopy) {
+  replace(B);
+  write_without(C);
+  group.restart_with(A, Saved{});
+  wake_twin_beside(B, {A, C});
+  expect_no_leader_on_the_side_of(B, A);
+  EXPECT_THAT(raft(A).waiting_for(), ElementsAre(B));
+  EXPECT_THAT(group.twin(B).raft->waiting_for(), ElementsAre(A));
+  expect_write_survives(B);
+}
+
+TEST_F(Twin, IsKnownToAVoterThatJoinedWithoutAskingAnybodySince) {
+  ASSERT_TRUE(add_learner(D) && catches_up(D));
+  group.isolate(D);
+  replace(B);
+  group.heal();
+  // From here on D hears nothing but appends, and none while its promotion is in transit.
+  group.filter = [&](PeerId, PeerId to, const pb::RaftMessage& message) {
+    return to != D || !message.has_generations();
+  };
+  ASSERT_TRUE(promote(D) && remove(C) && catches_up(D));
+  group.filter = nullptr;
+  write_without(D);
+  wake_twin_beside(B, {D});
+  expect_no_leader_on_the_side_of(B, D);
+  expect_write_survives(B);
+}
+
+TEST_F(Twin, OfALearnerIsNotPromotedInItsPlace) {
+  ASSERT_TRUE(add_learner(D) && catches_up(D));
+  // B and C are a majority, so the replacement recovers without the leader's knowing.
+  group.replace(D, group[D].disk);
+  group.route(A, D, Reach::kTwin);
+  ASSERT_TRUE(group.run_until([&] { return !is_recovering(D); }));
+  ASSERT_FALSE(group.twin(D).raft->is_superseded());
+
+  ASSERT_TRUE(promote(D));
+  EXPECT_TRUE(group.run_until([&] { return group.twin(D).raft->is_superseded(); }, 100ms));
+}
+
+TEST_F(Twin, AndItsReplacementTakeTurnsIfBothAreReachable) {
+  replace(B);
+  group.twin(B).paused = false;
+  group.route_all(B, Reach::kBoth);
+  group[C].crash();
+  group.start(C);
+  ASSERT_TRUE(group.run_until([&] { return !is_recovering(C); }));
+  for (int i = 0; i < 100; ++i) {
+    ASSERT_TRUE(group.commit("served meanwhile"));
+    group.run_for(100ms);
+  }
+  EXPECT_NE(raft(B).is_superseded(), group.twin(B).raft->is_superseded());
+}
+
+TEST_F(Twin, GainsNothingByTheOperatorsTrust) {
+  replace(B);
+  write_without(C);
+  wake_twin_beside(B, {C});
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    group.twin(B).crash();
+    group.twin(B).start(group.now(), /*trust_disk=*/true);
+    expect_no_leader_on_the_side_of(B, C);
+  }
+  expect_write_survives(B);
+}
+
+// A server may be rolled back to a program of feature level 0, which knows of no generations.
+TEST_F(Twin, AMessageWithNoGenerationIsHeeded) {
+  pb::RaftMessage message;
+  message.set_term(raw(next(raft(A).term())));
+  message.mutable_append();
+  message.set_generation(raw(raft(B).generation()) - 1);
+  group.deliver(B, C, message);
+  EXPECT_EQ(raft(C).leader(), A);
+  message.clear_generation();
+  group.deliver(B, C, message);
+  EXPECT_EQ(raft(C).leader(), B);
+}
+
+TEST(Generations, NeverFallThoughTheTableIsTrimmedAndMerged) {
+  Random random(1);
+  std::vector<Generations> tables(3);
+  for (int step = 0; step < 2000; ++step) {
+    Generations& table = random.pick(tables);
+    const Generations before = table;
+    const Generations other = *from_proto(to_proto(random.pick(tables)));
+    table.merge(other);
+    const PeerId starter{1 + random.below(8)};
+    ASSERT_TRUE(table.raise(starter, table.draw_next(random)));
+    table.trim(4);
+    ASSERT_LE(to_proto(table).peers_size(), 4);
+    for (uint64_t peer = 1; peer <= 8; ++peer) {
+      ASSERT_GE(table.of(PeerId{peer}), std::max(before.of(PeerId{peer}), other.of(PeerId{peer})));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace roamtree::raft::testing
