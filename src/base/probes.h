@@ -35,11 +35,18 @@ inline Probe probe_named{Name::text()};
     ::roamtree::probe_named<Name>.hit();         \
   } while (false)
 
+// The value of `condition`. The probe counts the times that it is true.
+#define RT_REACHED_IF(name, condition) ((condition) && ([] { RT_REACHED(name); }(), true))
+
 enum class Bug {
   kNone,
   kAcknowledgeBeforeReplication,
   kSkipSync,
   kSkipVersionCheck,
+  kJoinSentFetch,
+  kJoinSentCheck,
+  kJoinSentRelayCheck,
+  kVouchForSealedLeaf,
   kDropRetryRecordsInMove,
   kSkipNewSiblingInScan,
   kIgnoreLeaseEnd,

@@ -83,7 +83,8 @@ bool Copies::check(const pb::Continuation& check, const Holding& holding, IsQuie
 // Null if it is not in memory, or not this home's to vouch for.
 const tree::Node* Copies::find_leaf(Position at) {
   const Holding* holding = seat_.group.holdings().find(at);
-  if (holding == nullptr || holding->sealed_for) return nullptr;
+  if (holding == nullptr) return nullptr;
+  if (holding->sealed_for && !planted(Bug::kVouchForSealedLeaf)) return nullptr;
   const tree::Node* leaf = tree::descend(seat_.replica.nodes(), holding->branch, at);
   return leaf == nullptr || reaper_.holds_back(*leaf) ? nullptr : leaf;
 }

@@ -1,5 +1,7 @@
 #include "walk/fetches.h"
 
+#include "base/probes.h"
+
 namespace roamtree::walk {
 
 Fetch* Fetches::find_shared(const Wanted& wanted) {
@@ -59,6 +61,7 @@ std::vector<uint64_t> Fetches::overdue(Instant now) const {
 }
 
 Fetches::Index& Fetches::index_for(Shelf shelf) {
+  if (planted(Bug::kJoinSentFetch)) return hints_in_flight_;
   return !shelf.top && shelf.level == 0 ? leaves_this_turn_ : hints_in_flight_;
 }
 
