@@ -7,6 +7,7 @@
 #include <set>
 
 #include "admin/task.h"
+#include "base/bound.h"
 #include "base/keys.h"
 #include "client/engine.h"
 
@@ -14,7 +15,7 @@ namespace roamtree::admin {
 namespace {
 
 // An audit reads a whole group on three servers.
-constexpr size_t kAuditsAtOnce = 4;
+const Bound kAuditsAtOnce{"audits at once", 4, /*least=*/1};
 
 class VerifyTask final : public AdminTask {
  public:
@@ -102,7 +103,7 @@ void VerifyTask::inspected(const std::string& from, const pb::Inspection& inspec
 
 void VerifyTask::begin_audits() {
   for (const auto& [group, replicas] : replicas_) {
-    if (audits_.size() == kAuditsAtOnce) return;
+    if (kAuditsAtOnce.is_reached_by(audits_.size())) return;
     if (audited_.contains(group) || audits_.contains(group)) continue;
     audits_[group].patience = context_.settings.answer_patience;
     ask_replicas(group, audits_[group]);

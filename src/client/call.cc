@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/bound.h"
 #include "base/keys.h"
 #include "client/expiry.h"
 #include "tree/rows.h"
@@ -11,6 +12,9 @@
 
 namespace roamtree::client {
 namespace {
+
+// Those that a scan keeps while it waits for an earlier one.
+const Bound kMostEarlyChunks{"a scan's early chunks", 64, /*least=*/0};
 
 std::string key_objection(std::string_view key) {
   if (is_key(key)) return "";
@@ -153,7 +157,7 @@ class ScanCall final : public ResultCall {
     if (start_of(reply.chunk()) != cursor_) {
       early_.push_back(std::move(*reply.mutable_chunk()));
       // The oldest are the likeliest to be from attempts that have been overtaken.
-      if (early_.size() > kMostEarlyChunks) early_.erase(early_.begin());
+      if (kMostEarlyChunks.is_exceeded_by(early_.size())) early_.erase(early_.begin());
       return Next::kNothing;
     }
     Next next = append(reply.chunk());
@@ -192,7 +196,6 @@ class ScanCall final : public ResultCall {
   }
 
  private:
-  static constexpr size_t kMostEarlyChunks = 64;
   // Room for a short scan's rows is made at once.
   static constexpr size_t kMostRowsToReserve = 256;
 

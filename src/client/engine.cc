@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bound.h"
 #include "base/probes.h"
 #include "client/request_id.h"
 
@@ -23,7 +24,7 @@ constexpr Duration kDeadSilence = 1s;
 constexpr size_t kSmallWriteBytes = 256;
 // A read under a lease ends at once, and its callback may start another. Meanwhile nothing is sent
 // and no recall is heard, so a turn follows only so many.
-constexpr int kMostRoundsPerTurn = 64;
+const Bound kMostRoundsPerTurn{"rounds in a client's turn", 64, /*least=*/1};
 
 // The pace that servers ask for is averaged over about this many packets, and bounded.
 constexpr int kPacesAveraged = 32;
@@ -156,12 +157,12 @@ Instant Engine::turn() {
   const bool starts = now >= start_at && !starting_.empty();
   if (starts) started_at_ = now;
   Instant wake = kNever;
-  int rounds = 0;
+  size_t rounds = 0;
   do {
     call_from_queues();
     if (starts) launch_waiting();
     wake = walker_.turn();
-  } while (starts && !starting_.empty() && ++rounds < kMostRoundsPerTurn);
+  } while (starts && !starting_.empty() && !kMostRoundsPerTurn.is_reached_by(++rounds));
 
   if (!starting_.empty()) wake = std::min(wake, start_at);
   wake = std::min(wake, contact_.turn());
@@ -275,6 +276,7 @@ bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
   const size_t bytes = continuation.write().value().size() + continuation.write().if_value().size();
   if (bytes > kSmallWriteBytes) {
     if (large_bytes_this_turn_ + mailroom_.backlog(server) > settings_.max_unsent_bytes) {
+      RT_REACHED("bound: a client's unsent bytes");
       flight->overloaded = true;
       back_off(*flight);
       return false;

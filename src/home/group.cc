@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/bound.h"
 #include "base/check.h"
 #include "base/era.h"
 #include "base/probes.h"
@@ -19,7 +20,7 @@ namespace {
 // An ID dated further ahead would have to be remembered for too long.
 constexpr uint64_t kMostFutureMs = 10 * 60 * 1000;
 // Bounds the time that one entry takes to apply.
-constexpr size_t kLedgerRowsPerPurge = 2000;
+const Bound kLedgerRowsPerPurge{"retry records in a purge", 2000, /*least=*/1};
 // A slice that did not fit in a packet could be neither adopted nor refused, and would stay sealed.
 // So its sessions may take this fraction of their bound at most, which is usually 4 MiB.
 constexpr size_t kSlicesPerSessionBound = 8;
@@ -347,7 +348,9 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
 
 bool Group::purge(tree::Edit& edit) {
   tree::Branch ledger = ledger_;
-  if (!edit.erase_expired(ledger, time_ms_, kLedgerRowsPerPurge)) return false;
+  const auto erased = edit.erase_expired(ledger, time_ms_, kLedgerRowsPerPurge.value());
+  if (!erased) return false;
+  kLedgerRowsPerPurge.note_use(*erased);
   RT_REACHED("home: old retry records were purged");
   ledger_ = std::move(ledger);
   sessions_.forget_silent_since(horizon_ms(time_ms_));

@@ -92,7 +92,10 @@ bool Holdings::seal(tree::Edit& edit, const pb::Command::Seal& seal) {
   const std::optional<std::string> furthest =
       tree::key_pages_away(edit, holding->branch, Position{range.low}, seal.max_pages());
   if (!furthest) return false;
-  if (lower_high(range.high, *furthest) != range.high) return true;
+  if (lower_high(range.high, *furthest) != range.high) {
+    RT_REACHED("bound: a slice's growth before its seal");
+    return true;
+  }
 
   const std::optional<Pieces> pieces = cut_out(edit, holding->branch, range);
   if (!pieces) return false;

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "base/bound.h"
 #include "base/probes.h"
 
 namespace roamtree::home {
 namespace {
 
 // A home with more on its hands grants no lease, rather than look through them all.
-constexpr size_t kMostPendingInQuiet = 64;
+const Bound kMostPendingInQuiet{"pending operations beside a new lease", 64, /*least=*/0};
 
 void note_work(const pb::Continuation& continuation, Heat& heat) {
   if (continuation.has_check()) {
@@ -54,6 +55,7 @@ bool Home::run(pb::Continuation& continuation) {
   if (holding->sealed_for) return false;
   if (!continuation.has_write() &&
       seat_.context.bytes_read_this_turn >= seat_.context.settings.max_read_bytes_per_turn) {
+    RT_REACHED("bound: bytes read in a turn");
     seat_.context.turn_away(continuation, pb::Reply::OVERLOADED);
     return true;
   }
@@ -78,7 +80,7 @@ bool Home::run(pb::Continuation& continuation) {
 
 // Whether no write, move or expiry is under way in a range, so that it may be leased.
 bool Home::is_quiet(const KeyRange& range) const {
-  return writer_.logged_count() + waiting_.size() <= kMostPendingInQuiet &&
+  return !kMostPendingInQuiet.is_exceeded_by(writer_.logged_count() + waiting_.size()) &&
          !writer_.is_any_pending(range) && !mover_.is_any_leaving(range) &&
          !reaper_.is_erasing(range);
 }

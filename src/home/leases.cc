@@ -16,7 +16,8 @@ constexpr auto high_of = [](const auto& range) { return std::string_view(range.h
 }  // namespace
 
 bool Leases::may_grant(Instant now) const {
-  return now >= closed_until_ && count_ + banned_until_.size() < settings_.max_leases &&
+  const size_t held = count_ + banned_until_.size();
+  return now >= closed_until_ && !RT_REACHED_IF("bound: leases", held >= settings_.max_leases) &&
          writes_.per_second(now) <= settings_.max_writes_per_s;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bound.h"
 #include "base/probes.h"
 #include "tree/rows.h"
 
@@ -14,7 +15,7 @@ constexpr uint64_t kLongestStreakBytes = 16 << 20;
 // A group this far above the mean takes only one chunk at a time. That matters when hundreds of
 // loads begin at once in an empty index, which is one leaf.
 constexpr uint64_t kMostStreaksAhead = 2;
-constexpr size_t kTriesRemembered = 32;
+const Bound kTriesRemembered{"loads that a home remembers trying to hand on", 32, /*least=*/1};
 
 bool fills_a_gap(const pb::Continuation& chunk, const tree::Node& leaf) {
   const size_t next = leaf.lower_bound(chunk.key());
@@ -63,7 +64,7 @@ bool LoadSpreader::hand_on(const pb::Continuation& chunk, const Holding& holding
   const tree::Node* leaf =
       tree::descend(seat_.replica.nodes(), holding.branch, Position{chunk.key()});
   if (leaf == nullptr) return false;
-  if (tried_.size() == kTriesRemembered) tried_.pop_front();
+  if (kTriesRemembered.is_reached_by(tried_.size())) tried_.pop_front();
   tried_.push_back(chunk.key());
   if (!fills_a_gap(chunk, *leaf) ||
       !mover_.begin({chunk.key(), std::string(leaf->high())}, GroupId{*target})) {

@@ -10,8 +10,6 @@ namespace {
 
 // How many times a question is repeated before an unsealed move is given up.
 constexpr int kPatience = 3;
-// A slice may grow by this factor between being measured and being sealed.
-constexpr uint64_t kMostGrowth = 4;
 
 pb::Handover::Reason reason_for(const Purpose& purpose) {
   if (!purpose.lent) return pb::Handover::BALANCE;
@@ -202,7 +200,7 @@ void Mover::seal(GroupId target, Move& move) {
   seal.set_low(move.range.low);
   seal.set_high(move.range.high);
   seal.set_lent(move.purpose.lent);
-  seal.set_max_pages(kMostGrowth * seat_.context.settings.slice_pages);
+  seal.set_max_pages(seat_.context.settings.max_slice_growth * seat_.context.settings.slice_pages);
   if (const auto index = seat_.propose(command)) {
     move.enter(Stage::kSealing);
     move.logged_at = index;

@@ -19,6 +19,7 @@ void Patches::remember(const tree::Node& leaf) {
   version->second.node = tree::NodeRef(&leaf);
   oldest_first_.push_back(version->first);
   for (bytes_ += cost_of(leaf); bytes_ > capacity_bytes_; oldest_first_.pop_front()) {
+    RT_REACHED("bound: old versions kept for patches");
     bytes_ -= cost_of(*versions_.extract(oldest_first_.front()).mapped().node);
   }
 }

@@ -1,5 +1,6 @@
 #include "home/reader.h"
 
+#include "base/bound.h"
 #include "base/probes.h"
 #include "home/top.h"
 #include "tree/inspect.h"
@@ -9,12 +10,12 @@ namespace roamtree::home {
 namespace {
 
 // A scan that has been through this many processes pauses, so that its replies' way back is short.
-constexpr int kLongestScanPath = 6;
+const Bound kLongestScanPath{"processes in a scan's path", 6, /*least=*/1};
 // What a scan's window is charged for entering another branch. If that is on the same server the
 // calls nest, and this bounds how deep.
 constexpr uint32_t kBranchBytes = 4096;
 // A long scan that misses a leaf asks for this many, which it will soon need.
-constexpr size_t kLeavesReadAhead = 32;
+const Bound kLeavesReadAhead{"leaves read ahead", 32, /*least=*/1};
 constexpr uint64_t kShortScanRows = 256;
 
 }  // namespace
@@ -82,14 +83,17 @@ bool Reader::scan(pb::Continuation& continuation, const Holding& holding, Instan
     const bool goes_on = sweep.cross(*leaf);
     seat_.context.bytes_read_this_turn += reply.chunk().rows().size() - bytes_before;
     if (!goes_on) return true;
-    if (continuation.scan().sent_bytes() >= seat_.context.settings.scan_window_bytes) return true;
+    if (continuation.scan().sent_bytes() >= seat_.context.settings.scan_window_bytes) {
+      RT_REACHED("bound: a scan's window");
+      return true;
+    }
   }
   if (holding.branch.range.contains(walk::position_of(continuation))) {
     reply.mutable_chunk()->set_continues(true);
     read_ahead(continuation, holding);
     return false;
   }
-  if (continuation.path_size() >= kLongestScanPath) return true;
+  if (kLongestScanPath.is_reached_by(continuation.path_size())) return true;
   reply.mutable_chunk()->set_continues(true);
   continuation.mutable_scan()->set_sent_bytes(continuation.scan().sent_bytes() + kBranchBytes);
   walk::return_to_top(continuation);
@@ -147,8 +151,8 @@ void Reader::read_ahead(const pb::Continuation& continuation, const Holding& hol
   const tree::Node* parent = tree::descend(seat_.replica.nodes(), holding.branch, at, 1);
   if (parent == nullptr || parent->is_leaf()) return;
   const size_t next = parent->child_index(at);
-  const size_t first = at.before ? next - std::min(next, kLeavesReadAhead) : next;
-  const size_t end = at.before ? next : std::min(parent->count(), next + kLeavesReadAhead);
+  const size_t first = at.before ? next - kLeavesReadAhead.clamp(next) : next;
+  const size_t end = at.before ? next : next + kLeavesReadAhead.clamp(parent->count() - next);
   for (size_t index = first; index < end; index++) {
     seat_.replica.nodes().get(parent->child_id(index));
   }

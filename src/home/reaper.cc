@@ -85,7 +85,9 @@ void Reaper::sweep(std::vector<KeyRange>& leaves, Instant now) {
                               leaves);
   }
   const auto found = static_cast<int64_t>(leaves.size() - awaited);
-  cursor_ = leaves.size() == limit ? leaves.back().high : "";
+  cursor_ = RT_REACHED_IF("bound: leaves in an erasure", leaves.size() == limit)
+                ? leaves.back().high
+                : "";
   if (found == 0) return;
   seat_.context.reap_at = now + found * settings.time_per_leaf;
   if (cursor_.empty()) rest_until_ = now + settings.interval;

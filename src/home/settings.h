@@ -64,6 +64,8 @@ struct Settings {
 
   // The most that one move carries, in 4 KiB pages: its pause is a few round trips.
   uint64_t slice_pages = 64;
+  // A slice may grow by this factor between being measured and being sealed.
+  uint64_t max_slice_growth = 4;
   // When a question about a move is asked again.
   Duration move_retry = 150ms;
   // The rest between the slices of a large move.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probes.h"
+
 namespace roamtree::home {
 namespace {
 
@@ -33,9 +35,11 @@ Instant WaitingRoom::add(pb::Continuation& continuation) {
 
 bool WaitingRoom::is_full() const {
   const Settings& settings = context_.settings;
-  return waiting_.size() >= settings.max_waiting ||
+  return RT_REACHED_IF("bound: operations in a waiting room",
+                       waiting_.size() >= settings.max_waiting) ||
          (*bytes_in_all_rooms_ >= settings.max_waiting_bytes &&
-          bytes_ >= settings.max_waiting_bytes / kAssuredShares);
+          RT_REACHED_IF("bound: bytes in waiting rooms",
+                        bytes_ >= settings.max_waiting_bytes / kAssuredShares));
 }
 
 void WaitingRoom::release(size_t bytes) {
@@ -55,7 +59,10 @@ Instant WaitingRoom::retry(absl::FunctionRef<bool(pb::Continuation&)> run) {
     } else {
       keep_or_turn_away(std::move(waiting), now);
     }
-    if (tried % kBatch == 0 && context_.clock.now() >= context_.retry_until) return now;
+    if (tried % kBatch == 0 && context_.clock.now() >= context_.retry_until) {
+      RT_REACHED("bound: time for waiting operations in a turn");
+      return now;
+    }
   }
   Instant wake = kNever;
   for (const Waiting& waiting : waiting_) wake = std::min(wake, waiting.give_up_at);

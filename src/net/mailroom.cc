@@ -5,12 +5,16 @@
 
 #include <algorithm>
 
+#include "base/bound.h"
 #include "net/parse_packet.h"
 #include "net/permissions.h"
 #include "net/warnings.h"
 
 namespace roamtree::net {
 namespace {
+
+// More mail than this for one peer is divided among several packets.
+const Bound kMostBytesInPacket{"bytes in a packet", kMaxPacketBytes, /*least=*/64};
 
 // Short against an election, so that a server is found soon after it returns.
 constexpr Duration kRedialPause = 50ms;
@@ -48,13 +52,13 @@ bool keep_only_hello(pb::Packet& packet) {
 // Moves the messages of a packet that is too large into several, in their order.
 std::vector<pb::Packet> divide(pb::Packet& whole) {
   // The other half is ample for the messages' tags and lengths.
-  constexpr size_t kPartBytes = kMaxPacketBytes / 2;
+  const size_t part_bytes = kMostBytesInPacket.value() / 2;
   std::vector<pb::Packet> parts(1);
   size_t bytes = 0;
   const auto deal = [&](auto* messages, auto add) {
     for (auto& message : *messages) {
       const size_t size = message.ByteSizeLong();
-      if (bytes > 0 && bytes + size > kPartBytes) {
+      if (bytes > 0 && bytes + size > part_bytes) {
         parts.emplace_back();
         bytes = 0;
       }
@@ -147,7 +151,7 @@ Instant Mailroom::flush() {
 void Mailroom::send(Peer& peer) {
   if (const LinkId link = link_to(peer); link != kNoLink) {
     serialize(peer, link, peer.packet);
-    if (outgoing_.size() + peer.encoded.size() <= kMaxPacketBytes) {
+    if (!kMostBytesInPacket.is_exceeded_by(outgoing_.size() + peer.encoded.size())) {
       outgoing_ += peer.encoded;
       transmit(link);
     } else if (peer.packet.MergeFromString(peer.encoded)) {

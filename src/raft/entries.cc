@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <string_view>
 
+#include "base/probes.h"
+
 namespace roamtree::raft {
 namespace {
 
@@ -71,6 +73,7 @@ LogPosition from_proto(const pb::LogPosition& message) {
 
 Index end_of_batch(const Log& log, Index previous, size_t max_bytes) {
   if (log.bytes_between(previous, log.last_index()) <= max_bytes) return log.last_index();
+  RT_REACHED("bound: bytes in an append");
   Index end = previous + 1;
   while (end < log.last_index() && log.bytes_between(previous, end + 1) <= max_bytes) ++end;
   return end;

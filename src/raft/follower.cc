@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/probes.h"
 #include "raft/entries.h"
 
 namespace roamtree::raft {
@@ -17,7 +18,8 @@ void Follower::receive(PeerId from, const pb::RaftMessage::Append& append) {
 
   std::optional<LogPosition> retry_from;
   // Entries that a stalled disk has no room for are dropped, as if the network had lost them.
-  if (log.unsynced_bytes() < state_.settings.max_unsynced_bytes) {
+  if (!RT_REACHED_IF("bound: a follower's unsynced bytes",
+                     log.unsynced_bytes() >= state_.settings.max_unsynced_bytes)) {
     const Merged merged = merge(append.entries(), state_.term(), log);
     if (merged.outcome == Merged::kMatches) matched_ = std::max(matched_, merged.position.index);
     if (merged.outcome == Merged::kDoesNotFit) retry_from = merged.position;

@@ -67,8 +67,11 @@ Instant Leader::deadline() const {
 std::optional<Index> Leader::propose(std::string command, EntryKind kind) {
   Log& log = state_.log;
   const Settings& settings = state_.settings;
-  if (transfer_ || log.unsynced_bytes() >= settings.max_unsynced_bytes ||
-      log.bytes_between(log.commit(), log.last_index()) >= settings.max_uncommitted_bytes) {
+  if (transfer_ ||
+      RT_REACHED_IF("bound: a leader's unsynced bytes",
+                    log.unsynced_bytes() >= settings.max_unsynced_bytes) ||
+      RT_REACHED_IF("bound: uncommitted bytes", log.bytes_between(log.commit(), log.last_index()) >=
+                                                    settings.max_uncommitted_bytes)) {
     return std::nullopt;
   }
   return log.append({state_.term(), kind, std::move(command)});

@@ -76,7 +76,9 @@ void Progress::rewind(LogPosition theirs, Instant stamp) {
 bool Progress::has_entries_to_send() const {
   const Log& log = state_->log;
   return log.base().index < next_ && next_ <= log.last_index() &&
-         log.bytes_between(window_from_, next_ - 1) < state_->settings.max_in_flight_bytes &&
+         !RT_REACHED_IF(
+             "bound: bytes in flight to a follower",
+             log.bytes_between(window_from_, next_ - 1) >= state_->settings.max_in_flight_bytes) &&
          !entries_may_wait();
 }
 

@@ -53,6 +53,8 @@ bool Housekeeper::apply_brakes(std::span<Replica* const> replicas, size_t entry_
         .applying = too_dirty && (replica->can_checkpoint() || replica->is_checkpointing()),
         .accepting = must_wait(replica->uncheckpointed_bytes(), entry_bytes,
                                settings.max_uncheckpointed_entry_bytes)};
+    if (brakes.applying) RT_REACHED("bound: dirty bytes");
+    if (brakes.accepting) RT_REACHED("bound: entries since a checkpoint");
     replica->set_brakes(brakes);
     any = any || brakes.applying || brakes.accepting;
   }

@@ -3,19 +3,20 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bound.h"
 #include "replica/pager.h"
 
 namespace roamtree::replica {
 namespace {
 
 // Bounds a turn's pause when nearly every node is in use. The sweep goes on in the next turn.
-constexpr size_t kMaxSparedPerTurn = 2048;
+const Bound kMaxSparedPerTurn{"nodes spared from eviction in a turn", 2048, /*least=*/1};
 // About two milliseconds' worth. Beyond that, the disk's threads have enough to share.
-constexpr size_t kMaxReadsPerTurn = 512;
+const Bound kMaxReadsPerTurn{"nodes read at once in a turn", 512, /*least=*/1};
 // With its key, in a hash table that is about half full.
 constexpr size_t kFingerprintBytes = 48;
 // A queue this much longer than it need be is not worth a pass.
-constexpr size_t kQueueSlack = 1024;
+const Bound kQueueSlack{"freed nodes in the eviction queue", 1024, /*least=*/0};
 // A cache that has starved an operation may grow to this: room for an inner node's leaves, or for a
 // slice and its ledger.
 constexpr size_t kOverdraftBytes = 16 << 20;
@@ -30,17 +31,18 @@ void NodeCache::end_turn(Instant now) {
   const size_t bound =
       std::max(max_clean_bytes_ - taken, now < overdraft_until_ ? kOverdraftBytes : 0);
   // Twice round is enough: the first pass uses up every second chance.
-  size_t may_spare = std::min(2 * queue_.size(), kMaxSparedPerTurn);
-  while (clean_bytes_ > bound && may_spare > 0) {
+  const size_t may_spare = 2 * queue_.size();
+  size_t spared = 0;
+  while (clean_bytes_ > bound && spared < may_spare && !kMaxSparedPerTurn.is_reached_by(spared)) {
     const Candidate oldest = queue_.front();
     queue_.pop_front();
     if (oldest.pager->try_to_evict(oldest.id, oldest.queued_in_turn) == Pager::Verdict::kSpared) {
       enqueue(*oldest.pager, oldest.id);
-      may_spare--;
+      spared++;
     }
   }
   // A cache that never fills would otherwise remember every node ever freed.
-  if (queue_.size() > 2 * clean_nodes_ + kQueueSlack) {
+  if (kQueueSlack.is_exceeded_by(queue_.size() - std::min(queue_.size(), 2 * clean_nodes_))) {
     std::erase_if(queue_, [](const Candidate& each) { return !each.pager->stays_queued(each.id); });
   }
   turn_++;
@@ -51,7 +53,7 @@ void NodeCache::end_turn(Instant now) {
 // huge page of that can take 8 ms to arrive, which is better spent on a disk's thread.
 bool NodeCache::may_read_at_once() {
   const bool is_full = clean_bytes_ >= max_clean_bytes_ - max_clean_bytes_ / 16;
-  return is_full && reads_this_turn_++ < kMaxReadsPerTurn;
+  return is_full && !kMaxReadsPerTurn.is_reached_by(reads_this_turn_++);
 }
 
 void NodeCache::forget(const Pager& pager) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/bound.h"
 #include "base/check.h"
 #include "base/probes.h"
 
@@ -13,10 +14,11 @@ namespace {
 // A node's slot, its place in the cache's queue and the allocator's header.
 constexpr size_t kOverheadBytes = 128;
 // Few enough that several of the disk's threads share a turn's misses.
-constexpr size_t kNodesPerLoad = 32;
+const Bound kNodesPerLoad{"nodes in a load", 32, /*least=*/1};
 // Beyond these a miss is not remembered, and is asked for again after a load has completed.
-constexpr size_t kMaxLoads = 64;
-constexpr size_t kMaxWanted = kMaxLoads * kNodesPerLoad;
+const Bound kMaxLoads{"loads at once", 64, /*least=*/1};
+const Bound kMaxWanted{"nodes waiting for a load", kMaxLoads.usual() * kNodesPerLoad.usual(),
+                       /*least=*/1};
 
 size_t footprint(const tree::Node& node) { return node.bytes().size() + kOverheadBytes; }
 
@@ -114,20 +116,20 @@ const tree::Node* Pager::miss(NodeId id) {
 }
 
 void Pager::want(NodeId id) {
-  if (wanted_.size() >= kMaxWanted) return;
+  if (kMaxWanted.is_reached_by(wanted_.size())) return;
   slots_.try_emplace(id);
   wanted_.push_back(id);
 }
 
 bool Pager::has_loads_to_start() const {
-  return !wanted_.empty() && !suspended_ && loads_.size() < kMaxLoads;
+  return !wanted_.empty() && !suspended_ && !kMaxLoads.is_reached_by(loads_.size());
 }
 
 void Pager::start_loads(Instant now) {
   while (has_loads_to_start()) {
     const uint64_t number = ++last_load_;
     Load load{.asked_in_turn = cache_.turn_, .began_at = now};
-    for (; !wanted_.empty() && load.ids.size() < kNodesPerLoad; wanted_.pop_front()) {
+    for (; !wanted_.empty() && !kNodesPerLoad.is_reached_by(load.ids.size()); wanted_.pop_front()) {
       const auto found = slots_.find(wanted_.front());
       if (found == slots_.end() || found->second.state != State::kLoading) continue;
       found->second.load = static_cast<uint32_t>(number);

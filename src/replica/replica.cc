@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/bound.h"
 #include "base/probes.h"
 #include "replica/steering.h"
 
@@ -12,7 +13,7 @@ namespace roamtree::replica {
 namespace {
 
 // Freeing more at once would be a pause of its own. The rest follows a few milliseconds later.
-constexpr uint64_t kMaxEntriesPerCompaction = 8192;
+const Bound kMaxEntriesPerCompaction{"entries in a compaction", 8192, /*least=*/1};
 
 }  // namespace
 
@@ -61,7 +62,9 @@ Status Replica::status() const {
 
 std::optional<LogIndex> Replica::propose(std::string command, raft::EntryKind kind) {
   const size_t unapplied = raft_.bytes_after(applied_) - raft_.bytes_after(raft_.commit_index());
-  if (brakes_.accepting || unapplied > context_.settings.max_unapplied_bytes) return std::nullopt;
+  if (brakes_.accepting ||
+      RT_REACHED_IF("bound: unapplied bytes", unapplied > context_.settings.max_unapplied_bytes))
+    return std::nullopt;
   return raft_.propose(std::move(command), kind);
 }
 
@@ -256,8 +259,9 @@ size_t Replica::compact(size_t allowance, Instant now) {
   LogIndex through =
       std::clamp(oldest_needed(now), oldest_within(tail + allowance), oldest_within(tail));
   const size_t kept = kept_after(through);
-  through = std::min(through, compacted + kMaxEntriesPerCompaction);
-  if (through > compacted) raft_.compact(through);
+  if (through > compacted) {
+    raft_.compact(compacted + kMaxEntriesPerCompaction.clamp(raw(through) - raw(compacted)));
+  }
   return kept - std::min(kept, tail);
 }
 

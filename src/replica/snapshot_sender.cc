@@ -82,7 +82,9 @@ Instant SnapshotSender::send_chunks(Instant now) {
   Instant& paid_until = context_.snapshots_paid_until;
   while (next_to_send_ < received_ + chunks_.size()) {
     if (paid_until > now) return paid_until;
-    if (context_.mailroom.backlog(to_) > settings_.max_backlog_bytes) return now + kBacklogPause;
+    if (RT_REACHED_IF("bound: a link's backlog before a snapshot",
+                      context_.mailroom.backlog(to_) > settings_.max_backlog_bytes))
+      return now + kBacklogPause;
     if (next_to_send_ == received_) ask_again_at_ = now + settings_.resend_after;
 
     const store::Chunk& chunk = chunks_[next_to_send_ - received_];

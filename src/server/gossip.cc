@@ -5,16 +5,17 @@
 
 #include <algorithm>
 
+#include "base/bound.h"
 #include "placement/layout.h"
 
 namespace roamtree::server {
 namespace {
 
 // A long --join list is tried a few at a time, so that its servers do not all connect to all.
-constexpr size_t kGreetingsPerTick = 4;
+const Bound kGreetingsPerTick{"greetings in a tick", 4, /*least=*/1};
 // A server that is out of touch tries no more than this many of the directory's servers, and of the
 // --join addresses: while group 0 has no leader all are out of touch, and links stay open.
-constexpr size_t kMostContacts = 16;
+const Bound kMostContacts{"contacts that are greeted in turn", 16, /*least=*/3};
 // In units of join_patience. A roll call relies on being remembered for as long as it lasts.
 constexpr int kHeardLife = 10;
 
@@ -82,7 +83,7 @@ void Gossip::tick(bool directory_is_current) {
     return now - entry.second > settings_.join_patience * kHeardLife;
   });
   if (!directory_.known() || now < doubt_until_) {
-    for (size_t sent = 0; sent < std::min(kGreetingsPerTick, join_.size()); sent++) {
+    for (size_t sent = 0; sent < kGreetingsPerTick.clamp(join_.size()); sent++) {
       greet(join_[next_join_++ % join_.size()]);
     }
   }
@@ -164,8 +165,8 @@ void Gossip::check_join_server(const pb::Hello& answer) {
 // An old directory's neighbours may all have gone, and nobody greets an unlisted server.
 void Gossip::greet_next_contact() {
   std::vector<std::string> contacts(join_.begin(),
-                                    join_.begin() + std::min(kMostContacts, join_.size()));
-  for (size_t step = 1; step <= std::min(kMostContacts, directory_.servers().size()); step++) {
+                                    join_.begin() + kMostContacts.clamp(join_.size()));
+  for (size_t step = 1; step <= kMostContacts.clamp(directory_.servers().size()); step++) {
     if (address_after(step) != settings_.address) contacts.push_back(address_after(step));
   }
   if (!contacts.empty()) greet(contacts[next_contact_++ % contacts.size()]);

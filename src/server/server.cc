@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/probes.h"
 #include "walk/continuation.h"
 
 namespace roamtree::server {
@@ -61,7 +62,8 @@ void Server::receive(LinkId from, std::string_view bytes) {
   for (pb::Reply& reply : *packet->mutable_replies()) homes_.walker().receive(reply);
   if (packet->has_calls()) homes_.recorder().note_calls(packet->calls());
   if (packet->continuations().empty()) return;
-  const bool backlogged = mailroom_.backlog(sender) > settings_.max_backlog_bytes;
+  const bool backlogged = RT_REACHED_IF("bound: a caller's unread replies",
+                                        mailroom_.backlog(sender) > settings_.max_backlog_bytes);
   for (pb::Continuation& continuation : *packet->mutable_continuations()) {
     admit(sender, continuation, backlogged);
   }
@@ -81,9 +83,12 @@ bool Server::has_room_in_turn() {
     admit_until_ = clock_.now() + settings_.max_admission_time;
     out_of_time_ = false;
   } else if (operations_this_turn_ % kBatch == 0 && !out_of_time_) {
-    out_of_time_ = clock_.now() >= admit_until_;
+    out_of_time_ = RT_REACHED_IF("bound: time for admitting operations in a turn",
+                                 clock_.now() >= admit_until_);
   }
-  return !out_of_time_ && operations_this_turn_ < settings_.max_operations_per_turn;
+  return !out_of_time_ &&
+         !RT_REACHED_IF("bound: operations in a turn",
+                        operations_this_turn_ >= settings_.max_operations_per_turn);
 }
 
 void Server::link_closed(LinkId link, bool /*ever_connected*/) {

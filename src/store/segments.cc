@@ -49,6 +49,7 @@ void Segments::release_before(uint64_t position) {
     free_.push_back(live_.front());
   }
   while (free_.size() > settings_.max_free_segments) {
+    RT_REACHED("bound: free log segments");
     const auto smallest = std::ranges::min_element(free_, {}, &Segment::file_bytes);
     files_.remove(smallest->file, lifetime_.guard([this](const Status& status) {
       if (!status.ok()) failed_(status);

@@ -1,5 +1,6 @@
 #include "tree/edit.h"
 
+#include "base/bound.h"
 #include "base/check.h"
 #include "tree/reshape.h"
 #include "tree/rows.h"
@@ -10,11 +11,11 @@ namespace {
 
 // Many clients' appends arrive out of order. A leaf this far from the right edge is taken to have
 // all its rows: over a thousand small ones, or a few hundred wide ones, have come since.
-constexpr size_t kSettledLeaves = 24;
+const Bound kSettledLeaves{"leaves left unpacked at the right edge", 24, /*least=*/1};
 // Bounds what put_sorted holds decoded, however much its keys share.
-constexpr size_t kMaxDraftBytes = 256 << 10;
+const Bound kMaxDraftBytes{"bytes in the draft of a load", 256 << 10, /*least=*/64};
 // Bounds the loads that one failed erase_expired starts.
-constexpr size_t kMaxExpiredLeavesAsked = 256;
+const Bound kMaxExpiredLeavesAsked{"expired leaves asked for at once", 256, /*least=*/1};
 
 // A split near the right edge pushes one more leaf among the settled ones. Pouring it into its left
 // neighbour leaves full leaves behind, however the splits fell while rows were still arriving.
@@ -22,8 +23,11 @@ bool pack_settled_leaves(Workspace& nodes, Branch& branch, std::string_view spli
   Path path;
   const Node* parent = descend(nodes, branch, {split_at}, 1, &path);
   if (parent == nullptr) return false;
-  if (parent->right() != kNoNode || parent->count() < kSettledLeaves + 2) return true;
-  const size_t newest_settled = parent->count() - kSettledLeaves - 1;
+  if (parent->right() != kNoNode || parent->count() < 2 ||
+      !kSettledLeaves.is_reached_by(parent->count() - 2)) {
+    return true;
+  }
+  const size_t newest_settled = parent->count() - kSettledLeaves.value() - 1;
   if (parent->child_index({split_at}) <= newest_settled) return true;
 
   const Node* left = nodes.get(parent->child_id(newest_settled - 1));
@@ -54,7 +58,7 @@ class Input {
 void interleave(const Node& leaf, Input& input, Draft& draft) {
   size_t next = 0;
   while (input.has_row_below(leaf.high()) &&
-         draft.encoded_size(0, draft.count()) < kMaxDraftBytes) {
+         !kMaxDraftBytes.is_reached_by(draft.encoded_size(0, draft.count()))) {
     if (next < leaf.count()) {
       const size_t place = leaf.lower_bound(input.row().key);
       draft.add(leaf, next, place);
@@ -211,7 +215,7 @@ std::optional<size_t> Edit::erase_expired(Branch& branch, uint64_t now_ms, size_
   size_t erased = 0;
   for (Path path; erased < limit && branch.summary.has_expired_rows(now_ms);) {
     if (!descend_to_expired(nodes_, branch, now_ms, path)) {
-      size_t leaves_wanted = std::min(limit - erased, kMaxExpiredLeavesAsked);
+      size_t leaves_wanted = kMaxExpiredLeavesAsked.clamp(limit - erased);
       ask_for_expired(nodes_, branch.root, now_ms, leaves_wanted);
       return std::nullopt;
     }

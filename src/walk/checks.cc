@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "base/bound.h"
 #include "base/probes.h"
 #include "walk/continuation.h"
 #include "walk/patch.h"
 
 namespace roamtree::walk {
 namespace {
+
+const Bound kMostLeaves{"leaves in a check", kMaxLeavesPerCheck, /*least=*/1};
 
 // Enough for one open and one on its way to each of a few hot homes.
 constexpr size_t kMostSpareChecks = 32;
@@ -28,6 +31,17 @@ void add_read(Check& check, size_t leaf, pb::Continuation& read, bool wants_leas
   check.reads.push_back({read.call(), leaf, std::unique_ptr<pb::Trace>(read.release_trace())});
 }
 
+// Only for the planted bug: `answered` takes the reads of its leaves that came after it left.
+void take_later_reads(Check& answered, Check& open) {
+  std::erase_if(open.reads, [&](const Check::Read& read) {
+    const NodeId id = open.leaves[read.leaf].id;
+    const auto leaf = std::ranges::find(answered.leaves, id, &Check::Leaf::id);
+    if (id == kNoNode || leaf == answered.leaves.end()) return false;
+    answered.reads.push_back({read.call, static_cast<size_t>(leaf - answered.leaves.begin())});
+    return true;
+  });
+}
+
 }  // namespace
 
 const tree::Node* Check::leaf_at(Position at) const {
@@ -39,7 +53,7 @@ const tree::Node* Check::leaf_at(Position at) const {
 bool Checks::join(pb::Continuation& read, const tree::Node* held, bool wants_lease) {
   const GroupId group{read.group()};
   Pipeline& pipeline = pipelines_[group];
-  if (held == nullptr && ++pipeline.without_copy > kMaxLeavesPerCheck) return false;
+  if (held == nullptr && kMostLeaves.is_exceeded_by(++pipeline.without_copy)) return false;
   if (pipeline.open.empty()) busy_.push_back(group);
   waiting_++;
   const NodeId id = held != nullptr ? held->id() : kNoNode;
@@ -58,7 +72,7 @@ bool Checks::join(pb::Continuation& read, const tree::Node* held, bool wants_lea
 }
 
 Check& Checks::with_room(Pipeline& pipeline, const pb::Continuation& read) {
-  const size_t room = settings_.use.shared_checks ? kMaxLeavesPerCheck : 1;
+  const size_t room = settings_.use.shared_checks ? kMostLeaves.value() : 1;
   if (!pipeline.open.empty() && pipeline.open.back()->leaves.size() < room) {
     return *pipeline.open.back();
   }
@@ -138,6 +152,9 @@ void Checks::describe(Check& check, pb::Continuation& request) {
 
 void Checks::settle(Check& check, const pb::Findings& findings, Instant now) {
   note_round_trip(pipelines_[check.group], now - check.sent_at);
+  if (planted(Bug::kJoinSentCheck)) {
+    for (const auto& open : pipelines_[check.group].open) take_later_reads(check, *open);
+  }
   for (int index = 0; index < std::ssize(check.leaves); index++) {
     const pb::Finding& finding =
         index < findings.leaves_size() ? findings.leaves(index) : pb::Finding::default_instance();

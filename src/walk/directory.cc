@@ -4,11 +4,13 @@
 
 #include <algorithm>
 
+#include "base/bound.h"
+
 namespace roamtree::walk {
 namespace {
 
 // Enough that no partition cuts them all off, and that 4,000 new clients ask each only 250 times.
-constexpr size_t kServersPerKey = 16;
+const Bound kServersPerKey{"servers that hand out one node", 16, /*least=*/2};
 
 void move_to_front(std::vector<PeerId>& members, PeerId server) {
   const auto found = std::ranges::find(members, server);
@@ -88,8 +90,9 @@ PeerId Directory::any_server(Random& random) const {
 }
 
 PeerId Directory::server_for(std::string_view key, Random& random) const {
-  if (servers_.size() <= kServersPerKey) return any_server(random);
-  const uint64_t hash = XXH3_64bits_withSeed(key.data(), key.size(), random.below(kServersPerKey));
+  if (!kServersPerKey.is_exceeded_by(servers_.size())) return any_server(random);
+  const uint64_t hash =
+      XXH3_64bits_withSeed(key.data(), key.size(), random.below(kServersPerKey.value()));
   return first_present_from(hash % servers_.size());
 }
 

@@ -1,11 +1,12 @@
 #include "walk/history.h"
 
+#include "base/bound.h"
 #include "walk/intervals.h"
 
 namespace roamtree::walk {
 namespace {
 
-constexpr size_t kMostLeaves = 4096;
+const Bound kMostLeaves{"leaves in a client's history", 4096, /*least=*/1};
 // A home repeats its advice in every reply for as long as it holds.
 constexpr Duration kAdviceLife = 500ms;
 // A history younger than the rate's memory is trusted once it has this many reads, over this long:
@@ -33,7 +34,7 @@ void History::advise(std::string_view low, std::string_view high, float writes_p
   if (leaf == leaves_.end() || leaf->first != low || leaf->second.range.high != high) {
     KeyRange range{std::string(low), std::string(high)};
     erase_overlapping(leaves_, low, high, high_of, [](const LeafHistory&) {});
-    if (leaves_.size() >= kMostLeaves) {
+    if (kMostLeaves.is_reached_by(leaves_.size())) {
       // Any will do: one that is still warm comes back with its next reply.
       const auto neighbour = leaves_.upper_bound(range.low);
       leaves_.erase(neighbour != leaves_.end() ? neighbour : leaves_.begin());

@@ -1,5 +1,6 @@
 #include "walk/node_cache.h"
 
+#include "base/bound.h"
 #include "walk/continuation.h"
 #include "walk/intervals.h"
 
@@ -7,7 +8,7 @@ namespace roamtree::walk {
 namespace {
 
 // However small the cache, a walk finds the nodes that it has just fetched.
-constexpr size_t kFewestCopies = 32;
+const Bound kFewestCopies{"copies in the smallest cache", 32, /*least=*/2};
 // The list's and the map's share of a copy, roughly.
 constexpr size_t kOverheadBytes = 160;
 
@@ -60,7 +61,7 @@ void NodeCache::insert(Copy copy) {
 }
 
 void NodeCache::evict() {
-  while (bytes_ > capacity_bytes_ && newest_first_.size() > kFewestCopies) {
+  while (bytes_ > capacity_bytes_ && kFewestCopies.is_exceeded_by(newest_first_.size())) {
     const tree::NodeRef oldest = newest_first_.back().node;
     erase(Shelf::of(*oldest), Position{oldest->low()});
   }

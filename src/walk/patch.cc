@@ -1,5 +1,6 @@
 #include "walk/patch.h"
 
+#include "base/bound.h"
 #include "tree/node_builder.h"
 #include "tree/rows.h"
 
@@ -7,7 +8,7 @@ namespace roamtree::walk {
 namespace {
 
 // Each row costs its receiver one copying of the leaf. Beyond this many, the whole leaf is cheaper.
-constexpr size_t kMostRows = 8;
+const Bound kMostRows{"rows in a patch", 8, /*least=*/1};
 
 uint64_t checksum_of(const tree::Node& node) {
   return tree::load<uint64_t>(node.bytes().end() - sizeof(uint64_t));
@@ -44,7 +45,7 @@ std::optional<pb::Patch> make_patch(const tree::Node& older, const tree::Node& n
     } else if (order > 0 || was.value != is.value || was.expiry != is.expiry) {
       put.add({newer.key_at(to), is.value, is.expiry});
     }
-    if (erased.count() + put.count() > kMostRows) return std::nullopt;
+    if (kMostRows.is_exceeded_by(erased.count() + put.count())) return std::nullopt;
     if (order <= 0) from++;
     if (order >= 0) to++;
   }
@@ -60,7 +61,7 @@ tree::NodeRef apply_patch(const tree::Node& older, const pb::Patch& patch) {
     tree::RowReader reader(present ? patch.put() : patch.erased());
     while (const auto row = reader.next()) {
       leaf = with_row(*leaf, *row, present, patch.version());
-      if (!leaf || ++rows > kMostRows) return {};
+      if (!leaf || kMostRows.is_exceeded_by(++rows)) return {};
     }
   }
   // Its rows have come back to what they were.

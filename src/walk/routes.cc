@@ -1,5 +1,6 @@
 #include "walk/routes.h"
 
+#include "base/probes.h"
 #include "tree/encoding.h"
 #include "walk/intervals.h"
 
@@ -88,6 +89,7 @@ bool Routes::learn(const tree::Node& top_leaf) {
 
 void Routes::trim(size_t most) {
   while (map_.size() > most) {
+    RT_REACHED("bound: routes");
     auto entry = map_.lower_bound(trim_from_);
     if (entry == map_.end()) entry = map_.begin();
     trim_from_ = entry->second.high;

@@ -78,13 +78,16 @@ SharedReads::SharedReads(const SharedReadSettings& settings, const Clock& clock,
 void SharedReads::note_hot(const pb::Advice& leaf) {
   const auto next = first_overlapping(leaves_, leaf.low(), high_of);
   const bool overlaps = next != leaves_.end() && is_below(next->first, leaf.high());
-  if (overlaps || leaves_.size() >= settings_.max_leaves) return;
+  if (overlaps ||
+      RT_REACHED_IF("bound: a relay's hot leaves", leaves_.size() >= settings_.max_leaves))
+    return;
   leaves_.emplace(leaf.low(), Leaf{.high = leaf.high(), .forget_at = clock_.now() + kLeafLife});
 }
 
 bool SharedReads::take(pb::Continuation& read) {
-  if (leaves_.empty() || held_ >= settings_.max_held || read.path_size() != 1 || read.has_trace() ||
-      !(is_lookup(read) || read.has_scan())) {
+  if (leaves_.empty() ||
+      RT_REACHED_IF("bound: a relay's held reads", held_ >= settings_.max_held) ||
+      read.path_size() != 1 || read.has_trace() || !(is_lookup(read) || read.has_scan())) {
     return false;
   }
   const auto found = find_interval(leaves_, position_of(read), high_of);
@@ -92,6 +95,11 @@ bool SharedReads::take(pb::Continuation& read) {
   Leaf& leaf = found->second;
   if (leaf.copy && !ends_in(*leaf.copy, read, kSpareRows)) return false;
   if (read.ByteSizeLong() > kLargestReadBytes) return false;
+  if (planted(Bug::kJoinSentRelayCheck) && !sent_.empty()) {
+    sent_.rbegin()->second.reads.push_back(std::move(read));
+    held_++;
+    return true;
+  }
   if (leaf.gathered.empty()) {
     const PeerId home{read.relay_to()};
     if (!shipper_.can_relay_to(home)) return false;
@@ -170,7 +178,9 @@ void SharedReads::answer(pb::Continuation& read, const tree::Node* leaf,
     RT_REACHED("relay: a read went beyond the leaf that was checked for it");
     return pass_on(read);
   }
-  if (leaf != nullptr && bytes_this_turn_ >= settings_.max_bytes_per_turn) return pass_on(read);
+  if (leaf != nullptr && RT_REACHED_IF("bound: a relay's answers in a turn",
+                                       bytes_this_turn_ >= settings_.max_bytes_per_turn))
+    return pass_on(read);
   reply_.Clear();
   reply_.set_call(read.call());
   reply_.add_path(read.path(0));

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "base/bound.h"
 #include "base/probes.h"
 
 namespace roamtree::walk {
 namespace {
+
+const Bound kMostHops{"hops", kMaxHops, /*least=*/3};
 
 template <typename Message>
 std::span<const uint64_t> path_of(const Message& message) {
@@ -27,7 +30,8 @@ Shipper::Shipper(const Clock& clock, Random& random, net::Mailroom& mailroom, Di
 
 void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
   PeerId server = next_server(continuation);
-  if (server == kNobody || mailroom_.is_down(server) || continuation.path_size() >= kMaxHops) {
+  if (server == kNobody || mailroom_.is_down(server) ||
+      kMostHops.is_reached_by(continuation.path_size())) {
     return refuse(continuation, pb::Reply::UNAVAILABLE);
   }
   if (caller_ != nullptr) detours_.prepare(continuation, server);

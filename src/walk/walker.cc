@@ -128,6 +128,7 @@ void Walker::use_leaf(pb::Continuation& continuation, Copy* copy, Choice choice,
     return read_copy(continuation, *held);
   }
   if (checks_.waiting() >= settings_.max_waiting) {
+    RT_REACHED("bound: reads waiting for checks");
     return refuse(continuation, pb::Reply::OVERLOADED);
   }
   trace(continuation, mailroom_.self(), held ? pb::Step::CHECK : pb::Step::FETCH, 0, choice.why);
@@ -175,6 +176,7 @@ Wanted Walker::below_lowest_copy(Shelf from, Position at) {
 
 void Walker::fetch(const Wanted& wanted, pb::Continuation& continuation, std::string_view why) {
   if (fetches_.waiting() >= settings_.max_waiting) {
+    RT_REACHED("bound: operations waiting for fetches");
     return refuse(continuation, pb::Reply::OVERLOADED);
   }
   Fetch* fetch = fetches_.find_shared(wanted);

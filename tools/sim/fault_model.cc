@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 
 #include <cmath>
+#include <limits>
+#include <span>
 
 #include "sim/faults.h"
 
@@ -240,6 +242,42 @@ client::LaneSettings draw_lanes(Dice& dice) {
   return lanes;
 }
 
+// A read may share a fetch, its client's check or a relay's check. A stale answer from each needs
+// several conditions that seldom meet by chance, so a run with races arranges those of one.
+void draw_races(Dice& dice, FaultModel& model) {
+  model.workload.races = dice.number(0.3, 1);
+  model.slow_paths = dice.number(0.1, 0.3);
+  model.most_lag = dice.time(20ms, 80ms);
+  const auto policy = dice.one_of<Policy>({Policy::kFetch, Policy::kStatic, Policy::kAdaptive});
+  // The first client keeps its own policy.
+  for (client::EngineSettings& client : std::span(model.clients).subspan(1)) {
+    client.options.policy = policy;
+    client.options.mechanisms.leases = dice.chance(0.3);
+    client.patience = std::max(client.patience, 2 * model.most_lag);
+  }
+  home::Settings& home = model.cluster.server.home;
+  if (policy == Policy::kFetch) {
+    // A leaf is fetched only if it is not held, and if moves have left it a parent.
+    model.small_bounds = {{"client.cache_bytes", 0},
+                          {"bound: copies in the smallest cache", dice.count(6, 16)}};
+    home.node_bytes = dice.count(160, 300);
+    model.workload.keys = dice.count(200, 600);
+    model.workload.loads = 0.05;
+    model.mean_move_gap = dice.time(2s, 10s);
+  } else if (policy == Policy::kStatic) {
+    // A check meets a sealed leaf only during a move.
+    model.mean_move_gap = dice.time(10ms, 50ms);
+  } else {
+    // A relay checks only leaves that are hot, and that their callers do not copy.
+    model.workload.keys = dice.count(4, 20);
+    home.advice_reads_per_s = std::numeric_limits<float>::max();
+    home.shared_reads_per_s = 1;
+    home.crowd_packets_per_s = 1;
+    model.cluster.server.walker.shared_reads.least_reads = 1;
+    model.mean_move_gap = dice.time(500ms, 5s);
+  }
+}
+
 // No disk is lost before there is a second copy of anything.
 std::vector<std::string> draw_founding_faults(Dice& dice) {
   const std::vector<std::string> choices = {"network storm",
@@ -303,6 +341,7 @@ FaultModel FaultModel::draw(uint64_t seed) {
         Dice::scaled(model.raft().heartbeat, dice.number(1.5, 4));
   }
   draw_holds(dice, model);
+  if (Dice races(seed + 90); races.chance(0.4)) draw_races(races, model);
   return model;
 }
 
@@ -311,10 +350,11 @@ std::string FaultModel::describe() const {
   for (const auto& client : clients) policies.push_back(name_of(client.options.policy));
   return fmt::format(
       "{} servers in {} zones, clients ({}), {} keys, nodes of {} bytes, a lease of {:.3f} s, IDs "
-      "kept for {:.1f} s, and {:.1f} s of: {}",
+      "kept for {:.1f} s, and {:.1f} s of: {}. Small bounds: {}",
       cluster.servers, cluster.zones, fmt::join(policies, ", "), workload.keys,
       cluster.server.home.node_bytes, to_seconds(raft().lease),
-      to_seconds(cluster.server.home.retention), to_seconds(length), fmt::join(faults, ", "));
+      to_seconds(cluster.server.home.retention), to_seconds(length), fmt::join(faults, ", "),
+      small_bounds);
 }
 
 }  // namespace roamtree::sim

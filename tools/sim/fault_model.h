@@ -1,6 +1,7 @@
 // All that one seed decides before its run begins.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -30,12 +31,17 @@ struct FaultModel {
   // The network usually, and during a storm.
   NetworkConditions calm;
   NetworkConditions storm;
+  // The share of the paths between hosts that are slow in one direction, and by how much at most.
+  double slow_paths = 0;
+  Duration most_lag{};
   store::DiskBehaviour disk;
   // Each process lets up to this much pass between its turns.
   Duration most_pace;
   // The chance that a process stalls in mid-turn, at each reading of its clock.
   double stall_chance;
   Duration longest_stall;
+  // The bounds that this run has shrunk, with their values.
+  std::map<std::string, size_t> small_bounds;
 
   const raft::Settings& raft() const { return cluster.server.replica.raft; }
   // Against a true clock: just within the margin that leases allow.

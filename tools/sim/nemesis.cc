@@ -45,6 +45,7 @@ void Nemesis::start() {
   for (SimulatedServer& server : cluster.servers()) server.set_disk_behaviour(model.disk);
   back_up();
   force_move();
+  lag_paths();
   strike();
 }
 
@@ -52,6 +53,7 @@ void Nemesis::stop() {
   stopped_ = true;
   while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
   for (Host* host : cluster.hosts()) host->clock().set_stalls(0, 0s);
+  cluster.world().fabric.clear_lags();
 }
 
 void Nemesis::strike() {
@@ -78,6 +80,20 @@ void Nemesis::force_move() {
     }
     force_move();
   });
+}
+
+// An answer on a slow path is still on its way when a write on quick ones has been acknowledged.
+void Nemesis::lag_paths() {
+  if (stopped_ || model.slow_paths == 0) return;
+  const std::vector<Host*> hosts = cluster.hosts();
+  for (const Host* from : hosts) {
+    for (const Host* to : hosts) {
+      const bool is_slow = random.chance(model.slow_paths);
+      cluster.world().fabric.set_lag(*from, *to, is_slow ? random.between(0s, model.most_lag) : 0s);
+    }
+  }
+  struck_["slow paths"]++;
+  scheduler_.after(draw_length(), [this] { lag_paths(); });
 }
 
 void Nemesis::back_up() {

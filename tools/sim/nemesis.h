@@ -71,6 +71,7 @@ class Nemesis {
   void strike();
   void strike_with(const std::string& name);
   void force_move();
+  void lag_paths();
   void back_up();
   bool casualty_is_over();
 

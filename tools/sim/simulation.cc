@@ -10,6 +10,7 @@
 #include "base/probes.h"
 #include "check/history_file.h"
 #include "sim/nemesis.h"
+#include "sim/small_bounds.h"
 
 namespace roamtree::sim {
 namespace {
@@ -43,7 +44,7 @@ class Simulation {
  public:
   Simulation(uint64_t seed, const RunOptions& options)
       : options_(options),
-        model_(FaultModel::draw(seed)),
+        model_(with_small_bounds(FaultModel::draw(seed))),
         cluster_(model_.cluster),
         workload_(cluster_, model_.workload),
         caretaker_(cluster_),

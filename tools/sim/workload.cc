@@ -14,6 +14,7 @@ using check::Kind;
 constexpr size_t kRepeatableWrites = 64;
 constexpr size_t kMostSmallValueBytes = 48;
 constexpr size_t kMostShortScanRows = 20;
+constexpr size_t kMostOtherKeysInRace = 3;
 
 }  // namespace
 
@@ -55,15 +56,42 @@ void Workload::start_lanes(SimulatedClient& client) {
 
 void Workload::next_call(SimulatedClient& client, uint64_t life) {
   cluster_.world().scheduler.after(random_.between(0s, shape_.most_rest), [this, &client, life] {
-    ClientState& state = clients_[client.number()];
-    if (stopped_ || state.life != life) return;
-    state.calls_in_flight++;
-    client.begin(draw_call(), [this, &client, &state](const Call& call) {
-      state.calls_in_flight--;
-      returned(call);
-      next_call(client, state.life);
+    if (stopped_ || clients_[client.number()].life != life) return;
+    Call call = draw_call();
+    const auto read_again = race(call);
+    begin(client, std::move(call), [this, &client, life, read_again]() {
+      read_again();
+      next_call(client, life);
     });
   });
+}
+
+void Workload::begin(SimulatedClient& client, Call call, std::function<void()> then) {
+  ClientState& state = clients_[client.number()];
+  state.calls_in_flight++;
+  client.begin(std::move(call), [this, &state, then = std::move(then)](const Call& ended) {
+    state.calls_in_flight--;
+    returned(ended);
+    then();
+  });
+}
+
+// If the call is a write to be raced, begins the first reads, and returns what begins the second.
+// Reads that begin together share a version check, which is routed by the first of them.
+std::function<void()> Workload::race(const Call& call) {
+  const bool is_write = !call.key.empty() && call.kind != Kind::kGet;
+  if (shape_.races == 0 || !is_write || !random_.chance(shape_.races)) return [] {};
+  std::vector<std::string> keys(random_.below(kMostOtherKeysInRace + 1));
+  for (std::string& key : keys) key = random_.pick(keys_);
+  keys.push_back(call.key);
+  const auto read = [this, &reader = random_.pick(cluster_.clients()), keys] {
+    if (stopped_) return;
+    for (const std::string& key : keys) begin(reader, {.kind = Kind::kGet, .key = key}, [] {});
+  };
+  // An early read would also correct the reader's route, and a stale route is a race of its own.
+  if (random_.chance(0.5)) read();
+  // The checker takes calls that meet at one instant to overlap.
+  return [this, read] { cluster_.world().scheduler.after(1us, read); };
 }
 
 void Workload::returned(const Call& call) {

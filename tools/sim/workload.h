@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -39,6 +40,9 @@ struct WorkloadShape {
   Duration longest_ttl = 1s;
   // The share of puts that need a present key, and of writes that return what they replace.
   double swaps = 0;
+  // The share of writes that a reader races. It reads the key, among a few others, as the write
+  // begins, and again the moment that the write returns, when a stale answer is likeliest.
+  double races = 0;
 };
 
 class Workload {
@@ -61,6 +65,8 @@ class Workload {
  private:
   void start_lanes(SimulatedClient& client);
   void next_call(SimulatedClient& client, uint64_t life);
+  void begin(SimulatedClient& client, check::Call call, std::function<void()> then);
+  std::function<void()> race(const check::Call& call);
   void returned(const check::Call& call);
 
   check::Call draw_call();

@@ -96,7 +96,9 @@ void Fabric::transmit(LinkId link, End& end, std::string packet) {
                      std::chrono::ceil<Duration>(on_wire);
   if (strikes(conditions_.loss, "packet lost")) return;
 
-  end.last_arrival = std::max(end.last_arrival, end.wire_free_at + draw_delay());
+  const auto lag = lags_.find({end.host, end.remote});
+  const Duration delay = draw_delay() + (lag == lags_.end() ? 0s : lag->second);
+  end.last_arrival = std::max(end.last_arrival, end.wire_free_at + delay);
   const auto launch = [&](Parcel parcel, bool late) {
     const Duration lateness = late ? random_.between(0s, conditions_.most_lateness) : 0s;
     scheduler_.at(end.last_arrival + lateness, [this, link, parcel = std::move(parcel)]() mutable {

@@ -61,6 +61,9 @@ class Fabric {
   void cut(const Host& from, const Host& to) { cuts_[{&from, &to}]++; }
   void heal(const Host& from, const Host& to);
   void heal_all() { cuts_.clear(); }
+  // All that `from` sends to `to` takes this much longer, and stays in order.
+  void set_lag(const Host& from, const Host& to, Duration lag) { lags_[{&from, &to}] = lag; }
+  void clear_lags() { lags_.clear(); }
   // Breaks every link that `host` has.
   void reset_links(const Host& host);
 
@@ -120,6 +123,7 @@ class Fabric {
   uint64_t links_made_ = 0;
   // Only looked up, so the order of the pointers does not matter.
   std::map<std::pair<const Host*, const Host*>, int> cuts_;
+  std::map<std::pair<const Host*, const Host*>, Duration> lags_;
   std::function<bool(Parcel&)> filter_;
   std::map<std::string, uint64_t> mishaps_;
 };
