@@ -81,6 +81,29 @@ TEST_F(Demotion, IsFinishedAndUndoneByTheNextLeader) {
   EXPECT_TRUE(group.run_until([&] { return raft(B).membership().is_voter(C); }));
 }
 
+TEST_F(Demotion, AMemberThatIsElectedToFinishItsOwnStepsDown) {
+  // Only C, which is heard by nobody, gets the first entry onto its disk.
+  group.cut(C, A);
+  group.cut(C, B);
+  ASSERT_TRUE(group.run_until([&] { return raft(B).last_index() > raft(B).commit_index(); }));
+  group.run_for(10ms);
+  group[A].sync_time = group[B].sync_time = 1h;
+  ASSERT_TRUE(group.run_until([&] { return raft(C).membership().leaving == C; }));
+  group.run_for(10ms);
+  group.heal();
+  for (PeerId id : {A, B}) {
+    group[id].sync_time = 1ms;
+    group[id].crash();
+    group.start(id, /*trust_disk=*/true);
+  }
+  group.separate(A, B);
+  ASSERT_TRUE(group.run_until([&] { return raft(C).is_leader(); }));
+
+  group.heal();
+  ASSERT_TRUE(group.run_until([&] { return !raft(C).is_leader(); }));
+  EXPECT_TRUE(group.run_until([&] { return raft(C).membership().is_voter(C); }));
+}
+
 TEST_F(Demotion, WaitsWhileAnotherVotersDiskIsHung) {
   group[B].sync_time = 1h;
   group.isolate(C);
@@ -129,6 +152,16 @@ TEST_F(Demotion, AnOldDiskThatShowsTwoVotersDoesNotVouchForThem) {
   EXPECT_THAT(raft(B).waiting_for(), ElementsAre(C));
   group.heal();
   expect_write_survives();
+}
+
+// The voter that answers may be a twin, which woke long after the group had moved on.
+TEST_F(Demotion, AnEmptyReplicaDoesWithoutTheDemotedMemberAndNobodyElse) {
+  group[C].crash();
+  await_demotion_of(C);
+  group[B].set_hint({{A, B, C, D}});
+  restart_slowly(B, Saved{});
+  EXPECT_FALSE(group.await_leader());
+  EXPECT_THAT(raft(B).waiting_for(), ElementsAre(D));
 }
 
 }  // namespace

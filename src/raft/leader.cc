@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "raft/candidate.h"
 
 namespace roamtree::raft {
 
@@ -40,9 +41,7 @@ Leader::Verdict Leader::poll() {
     abdicate();
     return Verdict::kStepDown;
   }
-  if (log.membership_is_committed() && !log.membership().contains(state_.self)) {
-    return Verdict::kStepDown;
-  }
+  if (has_left() && log.membership_is_committed()) return Verdict::kStepDown;
   if (transfer_ && state_.now >= transfer_->deadline) {
     if (transfer_->lease_given_up) return Verdict::kStandAgain;
     transfer_.reset();
@@ -67,6 +66,9 @@ Instant Leader::deadline() const {
 std::optional<Index> Leader::propose(std::string command, EntryKind kind) {
   Log& log = state_.log;
   const Settings& settings = state_.settings;
+  // A replica that recovers no longer asks a leader that has left, which would therefore go on
+  // counting what that replica acknowledged and has since forgotten.
+  if (has_left()) return std::nullopt;
   if (transfer_ ||
       RT_REACHED_IF("bound: a leader's unsynced bytes",
                     log.unsynced_bytes() >= settings.max_unsynced_bytes) ||
@@ -145,6 +147,8 @@ void Leader::abdicate() {
 bool Leader::may_change_membership() const {
   return !transfer_ && state_.log.commit() >= term_start_ && state_.log.membership_is_committed();
 }
+
+bool Leader::has_left() const { return !Candidate::is_eligible(state_); }
 
 bool Leader::membership_is_settled() const {
   return may_change_membership() && state_.log.membership().in_transit() == kNobody;

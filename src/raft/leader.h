@@ -59,6 +59,8 @@ class Leader {
   void urge_successor(bool beat);
   void abdicate();
   bool may_change_membership() const;
+  // It has appended the entry that completes its own removal or demotion.
+  bool has_left() const;
   void promote_demoted_learner();
   void demote_silent_voter();
   bool begin_removal(PeerId voter, Membership membership);

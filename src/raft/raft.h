@@ -66,7 +66,7 @@ class Raft {
   // ---- Leading. Elsewhere these refuse ----
 
   // The command took effect if the entry committed at that index has the present term. Refused
-  // during a transfer, and when too much is waiting.
+  // during a transfer, when too much is waiting, and by a leader that is about to leave.
   std::optional<Index> propose(std::string command, EntryKind kind = EntryKind::kCommand);
   // No other replica can lead before this instant. In the past if there is no lease.
   Instant lease_end() const;

@@ -328,6 +328,41 @@ TEST_F(OldDisk, TheOperatorCanVouchForAVoterThatCrashedTheMomentItWasPromoted) {
   EXPECT_TRUE(group.await_leader() && group.commit("three of four"));
 }
 
+TEST_F(OldDisk, ALeaderThatIsNoLongerAskedTakesNoMoreWrites) {
+  // All get the entry that completes A's removal, but A hears so only from B.
+  ASSERT_TRUE(add_learner(D) && promote(D));
+  ASSERT_TRUE(raft(A).remove(A));
+  ASSERT_TRUE(group.run_until([&] { return !raft(A).membership().contains(A); }));
+  group.separate(A, C);
+  group.separate(A, D);
+  group.run_for(10ms);
+  const Saved a_moment_ago = group[B].disk;
+  pb::RaftMessage delayed;
+  group.filter = [&](PeerId, PeerId, const pb::RaftMessage& message) {
+    if (!message.append().entries().packed().empty()) delayed = message;
+    return true;
+  };
+  const std::optional<Index> write = raft(A).propose("precious");
+  group.run_for(10ms);
+
+  // B's log does not name A, so B recovers without making A forget what it had acknowledged.
+  group.separate(A, B);
+  group.restart_with(B, a_moment_ago);
+  ASSERT_TRUE(recovers(B));
+
+  // One acknowledgement from C would now commit the write, which B and D have never seen.
+  group.deliver(A, C, delayed);
+  group.run_for(10ms);
+  group.heal();
+  group.separate(A, B);
+  group.separate(A, D);
+  group.run_for(2 * group.settings.heartbeat);
+  group.isolate(A);
+  group.isolate(C);
+  ASSERT_TRUE(group.run_until([&] { return group.leader() == B || group.leader() == D; }));
+  EXPECT_FALSE(write.has_value());
+}
+
 TEST(Founding, TakesTheCallersWordAndEveryFounder) {
   Group group;
   for (PeerId id : {A, B, C}) group[id].set_hint({{A, B, C}});

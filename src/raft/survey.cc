@@ -77,10 +77,15 @@ bool Survey::found_leader() const {
   return std::ranges::any_of(answers_, [](const auto& pair) { return pair.second.leads; });
 }
 
-// Whether somebody has answered who cannot have missed a change of membership.
-bool Survey::membership_is_vouched_for() const {
-  return std::ranges::any_of(
-      answers_, [](const auto& pair) { return pair.second.leads || pair.second.in_every_quorum; });
+// A voter that is in every quorum has missed no change of membership, so the member that it says is
+// demoted has nothing to add. It excuses just that one, because it may be a twin that has only now
+// woken, and then any two members include one that knows better.
+PeerId Survey::excused() const {
+  for (const auto& [peer, answer] : answers_) {
+    const std::vector<PeerId>& demoted = answer.membership.demoted;
+    if (answer.in_every_quorum && demoted.size() == 1) return demoted.front();
+  }
+  return kNobody;
 }
 
 std::vector<PeerId> Survey::missing(const std::vector<PeerId>& referrals) const {
@@ -97,10 +102,12 @@ std::vector<PeerId> Survey::missing(const std::vector<PeerId>& referrals) const 
     add_all(short_of_majority(voters_and(membership.leaving, membership)), silent);
   }
   // A new replica may stand where a member was deleted long ago. It cannot say that this membership
-  // is obsolete, as that member could have, but it knows who can.
-  if (!membership_is_vouched_for()) {
-    add_all(silent_among(referrals), silent);
-    add_all(silent_among(referrals_of(deciding)), silent);
+  // is obsolete, as that member could have, but it knows who can. A leader settles the matter too.
+  if (!found_leader()) {
+    std::vector<PeerId> referred = referrals;
+    add_all(referrals_of(deciding), referred);
+    std::erase(referred, excused());
+    add_all(silent_among(referred), silent);
   }
   return silent;
 }

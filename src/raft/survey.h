@@ -48,7 +48,7 @@ class Survey {
   bool all_agree_to_found(const std::vector<PeerId>& founders) const;
 
  private:
-  bool membership_is_vouched_for() const;
+  PeerId excused() const;
   std::vector<PeerId> referrals_of(const std::vector<PeerId>& peers) const;
   std::vector<PeerId> silent_among(std::vector<PeerId> peers) const;
   std::vector<PeerId> short_of_majority(const std::vector<PeerId>& peers) const;
