@@ -28,7 +28,7 @@ std::optional<pb::Command> Chores::next() {
     command.mutable_begin()->set_retention_ms(seat_.context.settings.retention / 1ms);
     command.mutable_begin()->set_session_bytes(seat_.context.settings.session_bytes);
     command.mutable_begin()->set_ledger_bytes(seat_.context.settings.ledger_bytes);
-  } else if (seat_.group.has_old_records(seat_.majority_time_ms())) {
+  } else if (seat_.group.has_old_records(seat_.clocks.earliest_ms())) {
     command.mutable_purge();
   } else {
     return std::nullopt;

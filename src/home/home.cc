@@ -40,6 +40,7 @@ void Home::take(pb::Continuation& continuation) {
 bool Home::run(pb::Continuation& continuation) {
   if (!seat_.group.has_begun()) return false;
   const Instant now = seat_.context.clock.now();
+  seat_.clocks.refresh(now);
   const Holding* holding = seat_.group.holdings().find(walk::position_of(continuation));
   // What the top branch says is only a hint, so its home needs no lease.
   if (seat_.group.id() == kTopGroup) {
@@ -102,6 +103,7 @@ void Home::receive(pb::MoveMessage& message) {
 
 Instant Home::turn() {
   const Instant now = seat_.context.clock.now();
+  seat_.clocks.refresh(now);
   writer_.end_turn();
   receiver_.turn();
   Instant wake = std::min(seat_.leases.turn(now), chores_.turn(now));

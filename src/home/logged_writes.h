@@ -30,19 +30,19 @@ class LoggedWrites {
     return requests_.contains(request_of(write));
   }
   // Whether one of them gives the key a time to live that may have run out already.
-  bool has_outlasted_a_hold(const std::string& key, Instant now) const {
+  bool has_outlasted_a_hold(const std::string& key, const Clock& clock) const {
     if (holds_.empty()) return false;
     const auto holds = holds_.find(key);
-    return holds != holds_.end() && now >= holds->second.first_end;
+    return holds != holds_.end() && to_unix_ms(clock.wall()) >= holds->second.first_end_ms;
   }
 
-  // `wall` is the time at which it was logged, which only a load needs.
-  void add(Entry entry, WallTime wall) {
-    for_each_hold(entry, wall, [&](std::string_view key, Duration least_life) {
+  // `ttl_from_ms` is as in its command.
+  void add(Entry entry, uint64_t ttl_from_ms) {
+    for_each_hold(entry, ttl_from_ms, [&](std::string_view key, uint64_t end_ms) {
       KeyHolds& of_key = *holds_.try_emplace(std::string(key)).first;
       Holds& holds = of_key.second;
       holds.count++;
-      holds.first_end = std::min(holds.first_end, entry.at + least_life);
+      holds.first_end_ms = std::min(holds.first_end_ms, end_ms);
       holds_in_order_.push_back({entry.index, &of_key});
     });
     entries_.push_back(std::move(entry));
@@ -66,7 +66,7 @@ class LoggedWrites {
   // A key's writes with a time to live.
   struct Holds {
     size_t count = 0;
-    Instant first_end = kNever;
+    uint64_t first_end_ms = UINT64_MAX;
   };
   using KeyHolds = std::pair<const std::string, Holds>;
   struct Hold {
@@ -82,21 +82,15 @@ class LoggedWrites {
     }
   }
 
-  // A life counts from the start of the millisecond in which it was logged.
   template <typename Use>
-  static void for_each_hold(const Entry& entry, WallTime wall, Use use) {
-    constexpr uint64_t kForeverMs = 3'600'000;
-    const auto least_life = [&](uint64_t ms) {
-      return std::chrono::milliseconds(std::min(ms, kForeverMs)) - 1ms;
-    };
+  static void for_each_hold(const Entry& entry, uint64_t ttl_from_ms, Use use) {
     const pb::Write& write = entry.continuation.write();
     if (write.kind() != pb::Write::LOAD) {
-      if (write.ttl_ms() != 0) use(entry.continuation.key(), least_life(write.ttl_ms()));
+      if (write.ttl_ms() != 0) use(entry.continuation.key(), ttl_from_ms + write.ttl_ms());
       return;
     }
     for (tree::RowReader reader(write.value()); const auto row = reader.next();) {
-      if (row->expiry == tree::kNoExpiry) continue;
-      use(row->key, least_life(row->expiry - std::min(row->expiry, to_unix_ms(wall))));
+      if (row->expiry != tree::kNoExpiry) use(row->key, row->expiry);
     }
   }
 

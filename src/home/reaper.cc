@@ -12,17 +12,19 @@ constexpr std::chrono::milliseconds kLongestForecast = 1s;
 // The seat's reading of the clocks may be a few milliseconds old.
 constexpr Duration kForecastError = 10ms;
 
+Duration time_until(uint64_t expiry, uint64_t now_ms) {
+  const uint64_t left_ms = expiry - std::min(expiry, now_ms);
+  return std::chrono::milliseconds(std::min<uint64_t>(left_ms, kLongestForecast.count()));
+}
+
 }  // namespace
 
 bool Reaper::hurry_if_overdue(const tree::Node& leaf, uint64_t expiry) {
   const ExpirySettings& settings = seat_.context.settings.expiry;
-  const uint64_t group_ms = time_ms();
-  if (expiry + settings.grace / 4ms > group_ms) return false;
-  // The group's time lags by a packet's delay, which is long just when erasures are slow. If this
-  // clock is fast, the quarter above is all the grace that is left.
-  const uint64_t own_ms = to_unix_ms(seat_.context.clock.wall());
-  if (expiry + settings.grace / 1ms > std::max(group_ms, own_ms)) return false;
+  if (expiry + settings.grace / 1ms > latest_read_ms()) return false;
   RT_REACHED("expiry: a read waited for an overdue row to be erased");
+  // An erasure would do nothing yet.
+  if (!tree::has_expired(expiry, time_ms())) return true;
   const bool is_known = std::ranges::find(awaited_, leaf.low(), &KeyRange::low) != awaited_.end();
   if (!is_known && awaited_.size() < settings.leaves_per_entry) {
     awaited_.push_back({std::string(leaf.low()), std::string(leaf.high())});
@@ -34,23 +36,18 @@ bool Reaper::is_about_to_end(const tree::Node* leaf, std::string_view key) {
   const uint64_t earliest =
       leaf == nullptr ? seat_.group.earliest_expiry_ms() : leaf->summary().earliest_expiry;
   if (earliest == tree::kNoExpiry) return false;
-  const uint64_t own_ms = to_unix_ms(seat_.context.clock.wall());
-  if (!tree::has_expired(earliest, own_ms)) return false;
+  const uint64_t now_ms = latest_ms(seat_.context.settings.expiry.most_lag);
+  if (!tree::has_expired(earliest, now_ms)) return false;
   if (leaf == nullptr) return true;
   const std::optional<tree::Row> row = leaf->find(key);
-  return row && tree::has_expired(row->expiry, own_ms) &&
-         !tree::has_expired(row->expiry, time_ms()) &&
-         own_ms - row->expiry < static_cast<uint64_t>(seat_.context.settings.expiry.most_lag / 1ms);
+  return row && tree::has_expired(row->expiry, now_ms) &&
+         !tree::has_expired(row->expiry, time_ms());
 }
 
 Instant Reaper::latest_lease_end(const tree::Node& leaf, Instant now) {
   const uint64_t earliest = leaf.summary().earliest_expiry;
-  return earliest == tree::kNoExpiry ? kNever : when_is(earliest, now) - kForecastError;
-}
-
-Instant Reaper::when_is(uint64_t expiry, Instant now) {
-  const uint64_t left_ms = expiry - std::min(expiry, time_ms());
-  return now + std::chrono::milliseconds(std::min<uint64_t>(left_ms, kLongestForecast.count()));
+  if (earliest == tree::kNoExpiry) return kNever;
+  return now + time_until(earliest, latest_read_ms()) - kForecastError;
 }
 
 bool Reaper::is_erasing(const KeyRange& range) const {
@@ -61,7 +58,8 @@ bool Reaper::is_erasing(const KeyRange& range) const {
 Instant Reaper::turn(Instant now) {
   const uint64_t earliest = seat_.group.earliest_expiry_ms();
   if (earliest == tree::kNoExpiry || is_in_log()) return kNever;
-  const Instant due = std::max({when_is(earliest, now), rest_until_, seat_.context.reap_at});
+  const Instant due =
+      std::max({now + time_until(earliest, time_ms()), rest_until_, seat_.context.reap_at});
   if (now < due && awaited_.empty()) return due;
   if (seat_.replica.can_serve(now) && seat_.replica.takes_proposals()) {
     std::vector<KeyRange> leaves = std::exchange(awaited_, {});

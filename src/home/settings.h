@@ -20,8 +20,8 @@ struct ExpirySettings {
   // No read sees a row that is further overdue. Far above the interval and a commit, so that reads
   // wait only when something has held the erasure up.
   Duration grace = 100ms;
-  // A write to a row that has ended by the home's own clock waits this long at most for the group's
-  // time to agree. Five times the worst lag seen on starved machines.
+  // A write to a row that has ended by the home's own clock waits for the group's time to agree,
+  // unless that clock is proved to be ahead of another member's by more than this.
   Duration most_lag = 250ms;
 };
 

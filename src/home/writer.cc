@@ -46,8 +46,8 @@ bool Writer::may_log(const pb::Continuation& continuation, const Holding& holdin
   // slower.
   if (logged_.holds_attempt_at(continuation)) return false;
   // The reaper can tell whether to wait for the group's time only once that hold is in its leaf.
-  if (logged_.has_outlasted_a_hold(continuation.key(), now)) return false;
-  if (continuation.write().ttl_ms() != 0 && !seat_.knows_the_time()) return false;
+  if (logged_.has_outlasted_a_hold(continuation.key(), seat_.context.clock)) return false;
+  if (continuation.write().ttl_ms() != 0 && !seat_.clocks.are_fresh()) return false;
   if (walk::is_load(continuation) && !spreader_.admits(continuation, holding)) return false;
 
   if (!seat_.leases.empty() && !seat_.leases.recall(keys_written_by(continuation), now)) {
@@ -69,7 +69,8 @@ bool Writer::is_sure_to_conflict(const pb::Continuation& continuation,
 void Writer::log(pb::Continuation& continuation, Instant now) {
   pb::Command::KeyWrite& logged = *command_.mutable_write();
   logged.set_key(continuation.key());
-  logged.set_ttl_from_ms(continuation.write().ttl_ms() != 0 ? seat_.ttl_start_ms() : 0);
+  const bool is_dated = continuation.write().ttl_ms() != 0 && !planted(Bug::kCountTtlFromGroupTime);
+  logged.set_ttl_from_ms(is_dated ? seat_.clocks.median_ms() : 0);
   // Lent to the command for a moment, so that its value is not copied.
   logged.mutable_write()->Swap(continuation.mutable_write());
   const std::optional<replica::LogIndex> index = seat_.propose(command_);
@@ -79,8 +80,7 @@ void Writer::log(pb::Continuation& continuation, Instant now) {
   seat_.leases.note_write(now);
   if (continuation.write().has_leaf()) contention_.logged(continuation);
   if (walk::is_load(continuation)) spreader_.logged(continuation);
-  const WallTime wall = walk::is_load(continuation) ? seat_.context.clock.wall() : WallTime{};
-  logged_.add({*index, std::move(continuation), now}, wall);
+  logged_.add({*index, std::move(continuation), now}, logged.ttl_from_ms());
 }
 
 void Writer::applied(replica::LogIndex index, Ruling& ruling) {

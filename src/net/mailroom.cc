@@ -252,6 +252,8 @@ void Mailroom::read_stamps(Peer& server) {
   server.heard_at = *server.packet_at;
   server.wall_when_heard = from_unix_ms(incoming_.wall_ms());
   if (incoming_.echoed_wall_ms() == 0) return;
+  // When the other's clock was read, this one had already passed the echo.
+  server.clock_lead = from_unix_ms(incoming_.echoed_wall_ms()) - *server.wall_when_heard;
   const uint64_t now_ms = to_unix_ms(clock_.wall());
   const uint64_t age_ms = now_ms - std::min(now_ms, incoming_.echoed_wall_ms());
   server.distance = {std::min<uint64_t>(age_ms, kClockReadingLife / 1ms) * 1ms,
@@ -339,6 +341,11 @@ std::optional<WallTime> Mailroom::wall_clock_of(PeerId server) const {
   if (server == self_) return clock_.wall();
   const Peer* peer = find(server);
   return peer != nullptr ? peer->wall_clock_at(clock_.now()) : std::nullopt;
+}
+
+std::chrono::milliseconds Mailroom::clock_lead_over(PeerId server) const {
+  const Peer* peer = find(server);
+  return peer != nullptr ? peer->clock_lead : 0ms;
 }
 
 std::optional<Distance> Mailroom::distance_of(PeerId server) const {

@@ -99,6 +99,9 @@ class Mailroom {
   size_t backlog(PeerId peer) const;
   // What a server's wall clock says now, going by its last packet. Empty if that was long ago.
   std::optional<WallTime> wall_clock_of(PeerId server) const;
+  // This server's wall clock is at least so far ahead of that one's, going by the last round trip.
+  // No delay and no pause can make it more than the truth.
+  std::chrono::milliseconds clock_lead_over(PeerId server) const;
   std::optional<Distance> distance_of(PeerId server) const;
   // The median of this server's clock and those it hears.
   WallTime median_wall_clock() const;
@@ -118,6 +121,7 @@ class Mailroom {
     std::optional<Instant> packet_at;
     Instant heard_at{};
     std::optional<WallTime> wall_when_heard;
+    std::chrono::milliseconds clock_lead{};
     std::optional<Distance> distance;
     Instant sent_at{};
     // kNever while it is owed nothing.

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "check/checker.h"
 #include "client/request_id.h"
+#include "sim/late_holds.h"
 
 namespace roamtree::sim {
 namespace {
@@ -214,7 +215,8 @@ RequestId Cluster::new_request_id() { return client::make_request_id(right_time(
 
 std::string Cluster::check_history() const {
   const check::Verdict verdict = check::check_history(history_);
-  return verdict.ok() ? "" : describe(verdict.violations.front(), history_);
+  if (!verdict.ok()) return describe(verdict.violations.front(), history_);
+  return find_late_hold(history_, settings_.server.home.expiry.grace);
 }
 
 }  // namespace roamtree::sim

@@ -1,0 +1,79 @@
+#include "home/member_clocks.h"
+
+#include <algorithm>
+
+namespace roamtree::home {
+namespace {
+
+// Spares each write the reading of three clocks.
+constexpr Duration kRefreshInterval = 5ms;
+// Many heartbeats. A member that died with a wrong clock must not second another that goes wrong.
+constexpr Duration kReadingLife = 1s;
+// Between heartbeats. Doubting such readings would lengthen every hold.
+constexpr Duration kUsualSilence = 100ms;
+// The others' clocks are known only as of their packets' departure. A home whose own is further
+// ahead of theirs than any packet is late takes its own to be wrong.
+constexpr uint64_t kMostStalenessMs = 5000;
+// A hold that must be dated by the others' clocks alone is given this much more.
+constexpr uint64_t kUsualStalenessMs = 20;
+
+}  // namespace
+
+MemberClocks::Reading MemberClocks::read() const {
+  Reading reading{.stale_at = context_.clock.now() + kRefreshInterval};
+  const auto times = read_clocks(Err::kEarly);
+  if (times.size() >= majority()) reading.earliest_ms = times[times.size() - majority()];
+  const net::Mailroom& mailroom = context_.mailroom;
+  for (const PeerId member : replica_.members()) {
+    if (mailroom.silence_of(member) >= kReadingLife) continue;
+    reading.lead = std::max(reading.lead, mailroom.clock_lead_over(member));
+  }
+  return reading;
+}
+
+uint64_t MemberClocks::latest_ms(Duration tolerance) const {
+  const std::chrono::milliseconds lead = reading().lead;
+  const WallTime own = context_.clock.wall() - (lead.count() > tolerance / 1ms ? lead : 0ms);
+  return to_unix_ms(std::max(own, from_unix_ms(earliest_ms())));
+}
+
+uint64_t MemberClocks::median_ms() const {
+  const auto times = read_clocks(Err::kLate);
+  const uint64_t own = to_unix_ms(context_.clock.wall());
+  const uint64_t median = times.empty() ? own : times[times.size() / 2];
+  if (own >= median && own - median <= kMostStalenessMs) return own;
+  const bool is_own_wrong = own > median || median - own > kUsualStalenessMs;
+  return is_own_wrong ? median + kUsualStalenessMs : median;
+}
+
+bool MemberClocks::are_fresh() const {
+  const net::Mailroom& mailroom = context_.mailroom;
+  const size_t heard = std::ranges::count_if(replica_.members(), [&](PeerId member) {
+    return member == mailroom.self() || mailroom.silence_of(member) < kUsualSilence;
+  });
+  return heard >= majority();
+}
+
+// How far another's clock has got since its last packet is reckoned by this server's monotonic one,
+// which may be off by the margin.
+absl::InlinedVector<uint64_t, 4> MemberClocks::read_clocks(Err side) const {
+  const net::Mailroom& mailroom = context_.mailroom;
+  absl::InlinedVector<uint64_t, 4> times;
+  for (const PeerId member : replica_.members()) {
+    const Duration silence = member == mailroom.self() ? 0ns : mailroom.silence_of(member);
+    const std::optional<WallTime> time = mailroom.wall_clock_of(member);
+    if (!time || silence >= kReadingLife) continue;
+    const double margin = replica_.drift_margin();
+    const auto doubt =
+        std::chrono::round<std::chrono::milliseconds>(silence * margin / (1 - margin));
+    if (side == Err::kEarly) {
+      times.push_back(to_unix_ms(*time - doubt));
+    } else {
+      times.push_back(to_unix_ms(silence < kUsualSilence ? *time : *time + doubt));
+    }
+  }
+  std::ranges::sort(times);
+  return times;
+}
+
+}  // namespace roamtree::home

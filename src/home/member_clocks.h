@@ -1,0 +1,67 @@
+// What a home knows of the wall clocks of its group's members, its own among them.
+//
+// Every packet between servers carries the sender's clock, and so the reading is as old as the
+// packet. The home cannot tell how old that is: the packet may have been sent again after a loss,
+// or have waited while the home was paused. So there are two answers to "what time is it?".
+//
+//   earliest_ms  A majority of the clocks have reached this. Anything that cannot be undone goes by
+//                it, so one fast clock ends no hold and purges no retry record.
+//   latest_ms    If all clocks are right, it is no later than this. The home vouches for no hold
+//                that has ended by it, so old news shows no hold after its end.
+//
+// While a hold's end lies between the two, operations on it wait. See home/group_time.h for the
+// whole story of a group's time.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
+#include "home/context.h"
+#include "replica/replica.h"
+
+namespace roamtree::home {
+
+class MemberClocks {
+ public:
+  MemberClocks(const Context& context, const replica::Replica& replica)
+      : context_(context), replica_(replica) {}
+
+  // Has the others' clocks read again at the next use, unless that was done a moment ago. Nothing
+  // else changes `earliest_ms`, so a command is stamped with the very time that it was judged by.
+  void refresh(Instant now) {
+    if (reading_ && now >= reading_->stale_at) reading_.reset();
+  }
+
+  // Zero if too few members have been heard lately.
+  uint64_t earliest_ms() const { return reading().earliest_ms; }
+  // The home's own clock, unless a round trip has proved that to be more than `tolerance` ahead of
+  // another member's. It is then corrected by as much. Never below `earliest_ms`.
+  uint64_t latest_ms(Duration tolerance) const;
+  // A best guess that one wrong clock cannot spoil, and that errs by being late. A time to live
+  // counts from it, so that no row expires too soon.
+  uint64_t median_ms() const;
+  // False after a pause or a cut, until enough members have spoken that a write could commit.
+  bool are_fresh() const;
+
+ private:
+  enum class Err { kEarly, kLate };
+  struct Reading {
+    Instant stale_at;
+    uint64_t earliest_ms = 0;
+    // The most by which the home's clock is proved to be ahead of another member's.
+    std::chrono::milliseconds lead{};
+  };
+
+  const Reading& reading() const { return reading_ ? *reading_ : reading_.emplace(read()); }
+  Reading read() const;
+  size_t majority() const { return replica_.members().size() / 2 + 1; }
+  // Of the members that have been heard lately, in order.
+  absl::InlinedVector<uint64_t, 4> read_clocks(Err side) const;
+
+  const Context& context_;
+  const replica::Replica& replica_;
+  mutable std::optional<Reading> reading_;
+};
+
+}  // namespace roamtree::home

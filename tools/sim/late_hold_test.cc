@@ -1,0 +1,127 @@
+// Stories in which every clock is right, but the home's news of the others' is old.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "sim/late_holds.h"
+#include "sim/testing.h"
+#include "walk/policy.h"
+
+namespace roamtree::sim {
+namespace {
+
+using check::Call;
+using check::Kind;
+
+const Call kRead{.kind = Kind::kGet, .key = "seat"};
+const Call kScan{.kind = Kind::kScan};
+const Call kExtension{
+    .kind = Kind::kPut, .key = "seat", .value = "extended", .if_value = "held", .ttl = 60s};
+
+// The history's check fails if any call has found the hold too late.
+class LateHold : public testing::TestWithParam<Policy> {
+ protected:
+  void SetUp() override {
+    found(cluster);
+    cluster.wait(1s);
+    home = &cluster.home_of("seat");
+    ASSERT_TRUE(alice.put("other", "alice").ok());
+  }
+
+  void TearDown() override {
+    EXPECT_TRUE(cluster.wait_until([&] { return open_calls == 0; }));
+    EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
+    for (SimulatedServer& server : cluster.servers()) {
+      if (!server.running()) server.start();
+    }
+    expect_all_to_be_well(cluster);
+  }
+
+  // Returns the time of its end.
+  WallTime hold(std::chrono::milliseconds ttl) {
+    EXPECT_TRUE(alice.put("seat", "held", {.ttl = ttl}).ok());
+    return alice.get("seat").expires_at.value();
+  }
+
+  void begin(const Call& call) {
+    open_calls++;
+    alice.begin(call, [&](const Call&) { open_calls--; });
+  }
+
+  Trap& intercept_the_followers() {
+    return cluster.intercept([this](const Message& message) {
+      return message.to == home->address() && message.from.starts_with("server");
+    });
+  }
+
+  // With one follower dead nobody else can be elected, so the home is still the home when it wakes.
+  // It takes a turn before it has heard from the other, as a real process does.
+  void call_while_the_home_is_paused(const Call& call) {
+    cluster.servers()[home == &cluster.servers()[0] ? 1 : 0].kill();
+    cluster.wait(2s);
+    home = &cluster.home_of("seat");
+    hold(150ms);
+    home->host().pause();
+    Trap& unread = intercept_the_followers();
+    cluster.wait(1400ms);
+    for (int sent = 0; sent < 20; sent++, cluster.wait(5ms)) begin(call);
+    home->host().resume();
+    cluster.wait(20us);
+    unread.release();
+  }
+
+  // What the followers send to the home takes 180 ms, as when each packet is lost once. The lease
+  // outlasts that. `each_step` runs every 10 ms.
+  void delay_the_followers_until(WallTime end, const std::function<void()>& each_step) {
+    std::deque<Trap*> line;
+    while (cluster.right_time() < end) {
+      line.push_back(&intercept_the_followers());
+      each_step();
+      cluster.wait(10ms);
+      line.back()->disarm();
+      if (line.size() <= 18) continue;
+      line.front()->release();
+      line.pop_front();
+    }
+    for (Trap* trap : line) trap->release();
+  }
+
+  Cluster cluster{generous_with_leases()};
+  SimulatedClient& alice = cluster.add_client(GetParam());
+  SimulatedServer* home = nullptr;
+  int open_calls = 0;
+};
+
+TEST_P(LateHold, AHomeThatWakesFromAPauseShowsNoHoldThatEndedMeanwhile) {
+  call_while_the_home_is_paused(kRead);
+}
+
+TEST_P(LateHold, NorDoesItExtendOne) { call_while_the_home_is_paused(kExtension); }
+
+TEST_P(LateHold, LatePacketsMakeNoReadLate) {
+  delay_the_followers_until(hold(1s) + 400ms, [&] {
+    begin(kRead);
+    begin(kScan);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryPolicy, LateHold, testing::ValuesIn(walk::kPolicies),
+                         [](const auto& test) { return std::string(name_of(test.param)); });
+
+TEST(FindLateHold, AllowsReadsTheirGraceAndWritesNone) {
+  const auto verdict = [](Call call, Duration late) {
+    Call earlier_read = kRead;
+    earlier_read.end = earlier_read.start;
+    earlier_read.result = {.value = "held", .expires_at = MachineClock::kBeginning + 1s};
+    call.start = call.end = Instant(1s + late);
+    call.result = call.kind == Kind::kGet ? earlier_read.result : Result{.outcome = Outcome::kDone};
+    return find_late_hold({.calls = {earlier_read, call}}, 100ms);
+  };
+  EXPECT_EQ(verdict(kRead, 99ms), "");
+  EXPECT_NE(verdict(kRead, 100ms), "");
+  EXPECT_EQ(verdict(kExtension, -1ms), "");
+  EXPECT_NE(verdict(kExtension, 0ms), "");
+}
+
+}  // namespace
+}  // namespace roamtree::sim
