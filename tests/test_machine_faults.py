@@ -89,7 +89,8 @@ def test_two_servers_lose_sight_of_each_other(new_fleet):
 
 @pytest.mark.parametrize("error_s", [YEAR_S, -YEAR_S], ids=["fast", "slow"])
 def test_a_wrong_wall_clock(new_fleet, error_s):
-    fleet = new_fleet()
+    # Otherwise the server would hide the first jump from its groups.
+    fleet = new_fleet(flags={"--clock-jump-wait": 0})
     with under_load(fleet) as load:
         hold = ("insert", "a-seat", "alice", "--request-id", request_id(), *PATIENTLY)
         fleet(*hold)

@@ -50,6 +50,7 @@ MESSAGES = {
     "ControlMessage.not_planner": ("server", "control { not_planner {} }", None),
     "ControlMessage.init_request": ("operator", "control { init_request {} }", "verdict"),
     "ControlMessage.drain_request": ("operator", "control { drain_request {} }", "verdict"),
+    "ControlMessage.reset_time": ("operator", "control { reset_time {} }", None),
     "ControlMessage.status_query": ("operator", "control { status_query {} }", "server_status"),
     "ControlMessage.audit_query": ("operator", "control { audit_query {} }", "audit_answer"),
     "Continuation.inspect": ("operator", "continuations { patience_ms: 60000 inspect {} }", "replies"),
@@ -222,7 +223,7 @@ def test_a_clients_clock_moves_no_time(new_cluster):
     # Those who can speak for a majority can.
     def has_moved():
         writer = locked.link("server", home)
-        lies = [protoc("encode", f"sender: {other} wall_ms: {next_year_ms}".encode())
+        lies = [protoc("encode", f"sender: {other} wall_ms: {next_year_ms} feature_level: 1".encode())
                 for other in others]
         writer.write(b"".join(map(frame, lies)) + writer.encode(
             f"continuations {{ group: {group} patience_ms: 60000 {write('k', 'v')} }}"))

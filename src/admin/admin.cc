@@ -117,6 +117,11 @@ void Admin::rescue(RescueRequest request, Done done) {
   job.task = rescue_task(job.context, std::move(request));
 }
 
+void Admin::reset_time(Done done) {
+  Job& job = begin(std::move(done));
+  job.task = reset_time_task(job.context);
+}
+
 void Admin::receive(LinkId from, std::string_view bytes) {
   if (job_ == nullptr) return;
   if (job_->engine_links.owns(from)) return job_->engine->receive(from, bytes);
@@ -183,6 +188,10 @@ AdminResult verify_cluster(const AdminSettings& settings, Admin::Progress progre
 
 AdminResult rescue_cluster(const AdminSettings& settings, const RescueRequest& request) {
   return run_blocking(settings, [&](Admin& admin, auto done) { admin.rescue(request, done); });
+}
+
+AdminResult reset_cluster_time(const AdminSettings& settings) {
+  return run_blocking(settings, [](Admin& admin, auto done) { admin.reset_time(done); });
 }
 
 }  // namespace roamtree::admin

@@ -1,4 +1,4 @@
-// What an operator asks of a cluster: init, status, drain, verify and rescue.
+// What an operator asks of a cluster: init, status, drain, verify, rescue and reset-time.
 //
 // `Admin` is a Process, so it runs under the simulator as it does on an event loop. It does one
 // task at a time, and calls back from its turn. The functions at the end block instead.
@@ -68,6 +68,8 @@ class Admin final : public Process {
   void verify(Progress progress, Done done);
   // Revives the groups that have lost their majority, which may lose acknowledged writes.
   void rescue(RescueRequest request, Done done);
+  // Makes every server and every group go by the servers' wall clocks as they are now.
+  void reset_time(Done done);
 
   void receive(LinkId from, std::string_view packet) override;
   void link_closed(LinkId link, bool ever_connected) override;
@@ -92,5 +94,6 @@ AdminResult drain_server(const AdminSettings& settings, const std::string& addre
                          Admin::Progress progress);
 AdminResult verify_cluster(const AdminSettings& settings, Admin::Progress progress);
 AdminResult rescue_cluster(const AdminSettings& settings, const RescueRequest& request);
+AdminResult reset_cluster_time(const AdminSettings& settings);
 
 }  // namespace roamtree::admin

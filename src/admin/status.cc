@@ -67,6 +67,7 @@ class Summary {
   void find_best_copy(ClusterStatus::Group& group);
   void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best);
   void write_notes();
+  void write_notes_on_time();
   Addresses awaited_for_upgrade() const;
   std::string address_of(uint64_t server) const;
   bool is_up(uint64_t server) const;
@@ -97,6 +98,7 @@ Summary::Summary(const pb::Directory& directory,
   }
   for (const pb::Directory::Group& listed : directory.groups()) add_group(listed);
   write_notes();
+  write_notes_on_time();
 }
 
 void Summary::add_server(const pb::Directory::Server& listed, const pb::ServerStatus* answer) {
@@ -112,6 +114,8 @@ void Summary::add_server(const pb::Directory::Server& listed, const pb::ServerSt
   server.feature_level = (answer != nullptr ? answer->server() : listed).feature_level();
   if (answer == nullptr) return;
   server.page = answer->page();
+  server.system_clock = from_unix_ms(answer->system_clock_ms());
+  server.ignored_clock_jump = std::chrono::milliseconds(answer->ignored_clock_jump_ms());
   server.activity = answer->activity();
   for (const auto& counter : answer->counters()) server.counters[counter.name()] = counter.value();
   for (const pb::ReplicaReport& replica : answer->replicas()) {
@@ -146,6 +150,7 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   group.branches = report.branches();
   group.feature_level = report.feature_level();
   group.next_expiry_ms = report.next_expiry_ms();
+  group.time_ahead = std::chrono::milliseconds(report.time_ahead_ms());
   status_.keys += group.keys;
 
   std::set<PeerId> healthy;
@@ -269,6 +274,27 @@ Addresses Summary::awaited_for_upgrade() const {
     if (server.feature_level <= status_.feature_level) awaited.push_back(server.address);
   }
   return awaited.size() < status_.servers.size() ? awaited : Addresses{};
+}
+
+void Summary::write_notes_on_time() {
+  for (const ClusterStatus::Server& server : status_.servers) {
+    if (server.ignored_clock_jump == 0s) continue;
+    status_.notes.push_back(fmt::format(
+        "The wall clock of {} has jumped by {:+.0f} s, which that server ignores for a while. If "
+        "the new time is wrong, correct it now. If it is right, run `roamtree reset-time`.",
+        server.address, server.ignored_clock_jump / 1.0s));
+  }
+  std::vector<GroupId> ahead;
+  std::chrono::milliseconds furthest{};
+  for (const ClusterStatus::Group& group : status_.groups) {
+    if (group.time_ahead != 0s) ahead.push_back(group.id);
+    furthest = std::max(furthest, group.time_ahead);
+  }
+  if (ahead.empty()) return;
+  status_.notes.push_back(fmt::format(
+      "The time is up to {:.0f} s ahead of the servers' clocks in {}, so holds there last too long "
+      "or are refused. Once all clocks are right, run `roamtree reset-time`.",
+      furthest / 1.0s, groups_in_words(ahead)));
 }
 
 std::string Summary::address_of(uint64_t server) const {

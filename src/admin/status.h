@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/era.h"
 #include "base/ids.h"
 #include "proto/cluster.pb.h"
@@ -34,6 +35,9 @@ struct ClusterStatus {
     uint32_t recovering = 0;
     // The URL of its status page; "" if it serves none.
     std::string page;
+    // Its machine's wall clock, and by how much that has jumped without the server following it.
+    WallTime system_clock{};
+    std::chrono::milliseconds ignored_clock_jump{};
     // If the survey asked for it.
     pb::Activity activity;
   };
@@ -52,6 +56,8 @@ struct ClusterStatus {
     uint64_t branches = 0;
     // Since 1970; zero if no row expires. One that is long past shows a backlog.
     uint64_t next_expiry_ms = 0;
+    // How far its time is ahead of its members' clocks; zero unless it plainly is.
+    std::chrono::milliseconds time_ahead{};
     // Enough of its voters are up, and vote, to elect a leader.
     bool has_majority = false;
     // The server that is up and has the best log; "" if none has any.

@@ -86,6 +86,7 @@ std::string ClusterStatus::to_json() const {
                                {"replicas", server.replicas},
                                {"groups_led", server.groups_led},
                                {"recovering", server.recovering},
+                               {"ignored_clock_jump_ms", server.ignored_clock_jump.count()},
                                {"page", server.page},
                                {"counters", server.counters}});
   }
@@ -100,6 +101,7 @@ std::string ClusterStatus::to_json() const {
                               {"keys", group.keys},
                               {"bytes", group.bytes},
                               {"branches", group.branches},
+                              {"time_ahead_ms", group.time_ahead.count()},
                               {"next_expiry_ms", group.next_expiry_ms}});
   }
   return json.dump(2, ' ', false, Json::error_handler_t::replace);

@@ -34,4 +34,8 @@ constexpr uint32_t format_for(FeatureLevel level) { return 1 + static_cast<uint3
 // A group bounds its retry records in bytes, and each record names the request that made it.
 inline constexpr FeatureLevel kBoundedRetryRecords{1};
 
+// A group notes the dates of its request IDs, so its time need not travel with moves, and can be
+// set back.
+inline constexpr FeatureLevel kResettableTime{1};
+
 }  // namespace roamtree

@@ -54,6 +54,7 @@ enum class Bug {
   kHeedSupersededProcess,
   kExpireByOwnClock,
   kCountTtlFromGroupTime,
+  kBarNoDates,
 };
 
 #ifdef ROAMTREE_PLANTED_BUGS

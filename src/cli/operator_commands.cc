@@ -74,6 +74,11 @@ void add_rescue(CLI::App& app, ClusterFlags& cluster) {
                    "Go ahead. Without this, it only says what it would do");
 }
 
+void add_reset_time(CLI::App& app, ClusterFlags& cluster) {
+  cluster.add_command(app, "reset-time", "After wrong clocks are corrected, go by them again",
+                      [&cluster] { report(admin::reset_cluster_time(cluster.admin_settings())); });
+}
+
 }  // namespace
 
 void add_operator_commands(CLI::App& app, ClusterFlags& cluster) {
@@ -81,6 +86,7 @@ void add_operator_commands(CLI::App& app, ClusterFlags& cluster) {
   add_status(app, cluster);
   add_verify(app, cluster);
   add_drain(app, cluster);
+  add_reset_time(app, cluster);
   add_rescue(app, cluster);
 }
 

@@ -99,6 +99,9 @@ server::ServerSettings server_settings(const ServeRequest& request) {
   if (request.memory_mib) server::fit_in_memory(size_t{*request.memory_mib} << 20, settings);
   if (request.cache_mib) settings.replica.cache_bytes = size_t{*request.cache_mib} << 20;
   if (request.demote_after) settings.replica.raft.demote_after = *request.demote_after;
+  if (request.clock_jump_wait_s) {
+    settings.clock_jump_wait = std::chrono::round<Duration>(*request.clock_jump_wait_s * 1.0s);
+  }
   if (request.repair_after) settings.steward.placement.repair_after = *request.repair_after;
   if (request.feature_level) settings.steward.feature_level = FeatureLevel{*request.feature_level};
   if (request.stop_wait) settings.steward.stop_patience = *request.stop_wait;

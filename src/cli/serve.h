@@ -36,6 +36,7 @@ struct ServeRequest {
   std::optional<uint32_t> memory_mib;
   std::optional<uint32_t> cache_mib;
   std::optional<Duration> demote_after;
+  std::optional<double> clock_jump_wait_s;
   std::optional<Duration> repair_after;
   std::optional<Duration> stop_wait;
   std::optional<uint32_t> feature_level;

@@ -46,6 +46,8 @@ std::vector<CLI::Option*> add_tuning_flags(CLI::App& command, ServeRequest& requ
           add_parsed(command, "--feature-level", "N", request.feature_level,
                      between(0, static_cast<int>(kNewestFeatureLevel)),
                      "Offer no higher level, so that an upgrade can still be rolled back"),
+          add_parsed(command, "--clock-jump-wait", "SECONDS", request.clock_jump_wait_s,
+                     between(0.0, 1e6), "How long a clock's jump is ignored (default: 600)"),
           add_parsed(command, "--demote-after", "SECONDS", request.demote_after, parse_seconds,
                      "How long a server may be silent before it loses its votes (default: 2)"),
           add_parsed(command, "--repair-after", "SECONDS", request.repair_after, parse_seconds,

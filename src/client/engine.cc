@@ -221,7 +221,8 @@ void Engine::attempt(Flight& flight) {
   flight.backing_off = false;
   if (flight.call->wants_request_id() && flight.may_be_redated()) {
     if (!contact_.is_sure_of_time()) return back_off(flight);
-    flight.call->set_request_id(make_request_id(contact_.cluster_time(), random_));
+    flight.call->set_request_id(
+        make_request_id(flight.write.home_time.value_or(contact_.cluster_time()), random_));
   }
   continuation_.Clear();
   flight.call->describe(continuation_);
@@ -378,6 +379,11 @@ void Engine::turned_away(Flight& flight, const pb::Reply& reply) {
   flight.overloaded = reply.status() == pb::Reply::OVERLOADED;
   if (reply.status() == pb::Reply::LEAF_CHANGED && clock_.now() < flight.deadline) {
     return attempt(flight);
+  }
+  // The group's time is not the cluster's, or has a date barred (home/group_time.h).
+  if (reply.time_ms() != 0 && flight.may_be_redated()) {
+    contact_.refresh();
+    return take_home_time(flight, reply);
   }
   if (reply.status() == pb::Reply::ID_FROM_FUTURE && !flight.may_be_redated() &&
       flight.write.in_doubt.empty()) {

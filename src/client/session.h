@@ -47,7 +47,7 @@ struct OpenWrite {
   Instant numbered_at{};
   // Where its latest attempt went.
   GroupId sent_to{};
-  // The answer to an undated attempt, until the next has left with it.
+  // The date that the home asked for in refusing an attempt, until the next has left with it.
   std::optional<WallTime> home_time;
   // Attempts that may have taken effect, or may yet.
   struct Doubt {
@@ -73,7 +73,7 @@ class Sessions {
 
   // Puts the write's ID in an attempt. False if it must wait until the cluster's time is known.
   bool identify(OpenWrite& write, Destination destination, Instant now, pb::Write& attempt);
-  // Takes the reply to an undated attempt.
+  // Takes the reply to an attempt whose date the home refused.
   void take_home_time(OpenWrite& write, const pb::Reply& reply);
   // There will be no more attempts, so homes may forget the write.
   void close(OpenWrite& write);

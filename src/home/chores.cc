@@ -28,6 +28,7 @@ std::optional<pb::Command> Chores::next() {
     command.mutable_begin()->set_retention_ms(seat_.context.settings.retention / 1ms);
     command.mutable_begin()->set_session_bytes(seat_.context.settings.session_bytes);
     command.mutable_begin()->set_ledger_bytes(seat_.context.settings.ledger_bytes);
+    command.mutable_begin()->set_max_date_intervals(seat_.context.settings.max_date_intervals);
   } else if (seat_.group.has_old_records(seat_.clocks.earliest_ms())) {
     command.mutable_purge();
   } else {

@@ -112,7 +112,7 @@ TEST_P(ExpiryTest, ARetryNeitherExtendsAHoldNorRevivesIt) {
   EXPECT_EQ(a.get("seat"), std::nullopt);
 }
 
-TEST_P(ExpiryTest, ASealedRowExpiresAtItsNextHomeThoughTheClocksThereAreBehind) {
+TEST_P(ExpiryTest, ASealedRowExpiresAtItsNextHomeByTheClocksThere) {
   a.write("seat", request(kPut, "alice", 100));
   ASSERT_TRUE(a.seal({"s", "t"}, b->id()));
   EXPECT_EQ(a->earliest_expiry_ms(), tree::kNoExpiry);
@@ -121,6 +121,10 @@ TEST_P(ExpiryTest, ASealedRowExpiresAtItsNextHomeThoughTheClocksThereAreBehind) 
   a.apply(b.adopt(a.offer(b->id())));
   EXPECT_EQ(b.get("seat"), "alice");
   EXPECT_EQ(b->earliest_expiry_ms(), kStartMs + 100);
+  b.clock_ms += 99;
+  expire(b, {{"s", "t"}});
+  EXPECT_EQ(b.get("seat"), "alice");
+  b.clock_ms++;
   expire(b, {{"s", "t"}});
   EXPECT_EQ(b.get("seat"), std::nullopt);
   EXPECT_EQ(a->rows() + b->rows(), 0);

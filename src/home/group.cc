@@ -17,8 +17,6 @@
 namespace roamtree::home {
 namespace {
 
-// An ID dated further ahead would have to be remembered for too long.
-constexpr uint64_t kMostFutureMs = 10 * 60 * 1000;
 // Bounds the time that one entry takes to apply.
 const Bound kLedgerRowsPerPurge{"retry records in a purge", 2000, /*least=*/1};
 // A slice that did not fit in a packet could be neither adopted nor refused, and would stay sealed.
@@ -45,7 +43,7 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   RT_CHECK(saved.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
   level_ = FeatureLevel{saved.feature_level()};
   charter_ = saved.charter();
-  time_ms_ = saved.time_ms();
+  time_.restore(saved);
   counters_ = {saved.next_node(), saved.next_version()};
   rows_ = saved.rows();
   holdings_.restore(saved);
@@ -60,7 +58,7 @@ std::string Group::save() const {
   pb::SavedGroup saved;
   saved.set_feature_level(raw(level_));
   *saved.mutable_charter() = charter_;
-  saved.set_time_ms(time_ms_);
+  time_.save(saved);
   saved.set_next_node(counters_.next_node);
   saved.set_next_version(counters_.next_version);
   saved.set_rows(rows_);
@@ -79,8 +77,7 @@ bool Group::knows(const pb::Command& command) {
 }
 
 std::optional<Effect> Group::apply(const pb::Command& command) {
-  const uint64_t time_before = time_ms_;
-  time_ms_ = std::max(time_ms_, command.time_ms());
+  const uint64_t time_before = time_.advance(command.time_ms());
   if (command.rescue().has_revive()) {
     // The forgotten part may hold another rescue's leap, which only the era is sure to pass.
     counters_.next_version = std::max(counters_.next_version + kForgottenVersions,
@@ -91,7 +88,7 @@ std::optional<Effect> Group::apply(const pb::Command& command) {
   Effect effect;
   if (!run(command, edit, effect.ruling)) {
     RT_REACHED("home: an entry waited for a node");
-    time_ms_ = time_before;
+    time_.undo_advance(time_before);
     return std::nullopt;
   }
   effect.changes = edit.finish();
@@ -110,7 +107,8 @@ void Group::prefetch(std::string_view key, const pb::Write& write) const {
 }
 
 bool Group::has_old_records(uint64_t now_ms) const {
-  return ledger_.summary.has_expired_rows(now_ms) || sessions_.any_silent_since(horizon_ms(now_ms));
+  return ledger_.summary.has_expired_rows(now_ms) ||
+         sessions_.any_silent_since(time_.horizon_at(now_ms));
 }
 
 bool Group::run(const pb::Command& command, tree::Edit& edit, Ruling& ruling) {
@@ -140,7 +138,9 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, Ruling& ruling) {
       }
       return true;
     case pb::Command::kFeatureLevel:
-      level_ = std::max(level_, FeatureLevel{command.feature_level()});
+      return raise_level(FeatureLevel{command.feature_level()});
+    case pb::Command::kResetTime:
+      time_.reset(command.time_ms());
       return true;
     case pb::Command::kAudit:
     case pb::Command::BODY_NOT_SET:
@@ -155,6 +155,14 @@ bool Group::begin(const pb::Charter& charter, tree::Edit& edit) {
   ledger_ = edit.create({});
   if (id_ == kTopGroup) holdings_.add(edit, {top::create(edit), 1});
   if (id_ == kFirstGroup) holdings_.add(edit, {edit.create({}), 1});
+  return true;
+}
+
+bool Group::raise_level(FeatureLevel level) {
+  level_ = std::max(level_, level);
+  if (level_ >= kResettableTime) {
+    time_.begin_noting_dates(/*has_records=*/has_old_records(kLatestExpiryMs));
+  }
   return true;
 }
 
@@ -188,7 +196,7 @@ bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit, Ruling&
 
   tree::Branch& branch = scratch_branch_;
   branch = holding->branch;
-  std::optional<pb::WriteResult> result = perform(logged, path, time_ms_, edit, branch);
+  std::optional<pb::WriteResult> result = perform(logged, path, time_.now_ms(), edit, branch);
   if (!result) return false;
   const int64_t row_change = edit.row_change();
   if (write.has_caller_id()) {
@@ -203,6 +211,7 @@ bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit, Ruling&
     sessions_.record(write.session_id(),
                      is_bounded ? fingerprint(key, write) : Sessions::kAnyRequest, key, *result);
   }
+  time_.note_used(created_ms(write));
   const bool moves_expiry =
       branch.summary.earliest_expiry != holding->branch.summary.earliest_expiry;
   holding->branch = branch;
@@ -233,12 +242,12 @@ Group::Screening Group::screen(std::string_view key, const pb::Write& write, Rul
   }
 
   ruling.acknowledged = write.has_session_id() && sessions_.is_acknowledged(write.session_id());
-  if (created_ms(write) <= horizon_ms(time_ms_) || ruling.acknowledged) {
+  if (time_.is_too_old(key, created_ms(write)) || ruling.acknowledged) {
     RT_REACHED("home: an ID was too old to run");
     ruling.status = pb::Reply::ID_TOO_OLD;
     return Screening::kRuledOn;
   }
-  if (created_ms(write) > time_ms_ + kMostFutureMs) {
+  if (time_.is_too_new(key, created_ms(write))) {
     ruling.status = pb::Reply::ID_FROM_FUTURE;
     return Screening::kRuledOn;
   }
@@ -318,10 +327,10 @@ bool Group::adopt(GroupId source, const pb::Slice& slice, tree::Edit& edit) {
 
   ledger_ = std::move(ledger);
   if (keeps_records) sessions_.import_from(slice.sessions());
-  time_ms_ = std::max(time_ms_, slice.time_ms());
   if (slice.retention_ms() != 0) {
     charter_.set_retention_ms(std::min(retention_ms(), slice.retention_ms()));
   }
+  time_.import_from(slice);
   rows_ += row_change;
   *outcome.mutable_route() = walk::make_route(holding->branch.range, {id_, holding->epoch});
   holdings_.note_received(source, outcome);
@@ -348,12 +357,13 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
 
 bool Group::purge(tree::Edit& edit) {
   tree::Branch ledger = ledger_;
-  const auto erased = edit.erase_expired(ledger, time_ms_, kLedgerRowsPerPurge.value());
+  const auto erased = edit.erase_expired(ledger, time_.now_ms(), kLedgerRowsPerPurge.value());
   if (!erased) return false;
   kLedgerRowsPerPurge.note_use(*erased);
   RT_REACHED("home: old retry records were purged");
   ledger_ = std::move(ledger);
-  sessions_.forget_silent_since(horizon_ms(time_ms_));
+  sessions_.forget_silent_since(time_.horizon_ms());
+  time_.drop_old_bars();
   return true;
 }
 
@@ -368,7 +378,7 @@ bool Group::expire(const pb::Command::Expire& expire, tree::Edit& edit) {
     }
     tree::Branch& branch =
         branches.try_emplace(holding->branch.range.low, holding->branch).first->second;
-    if (!edit.erase_expired_in_leaf(branch, leaf.low(), leaf.high(), time_ms_)) {
+    if (!edit.erase_expired_in_leaf(branch, leaf.low(), leaf.high(), time_.now_ms())) {
       for (const auto& wanted : expire.leaves()) prefetch(wanted.low(), {});
       return false;
     }
@@ -433,11 +443,6 @@ bool Group::settle(const pb::Settlement& settlement, tree::Edit& edit) {
   ledger_ = std::move(ledger);
   rows_ -= *dropped;
   return true;
-}
-
-// IDs created at or before this are no longer remembered.
-uint64_t Group::horizon_ms(uint64_t now_ms) const {
-  return now_ms - std::min(now_ms, charter_.retention_ms());
 }
 
 }  // namespace roamtree::home

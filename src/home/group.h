@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/features.h"
+#include "home/group_time.h"
 #include "home/holdings.h"
 #include "home/retry_records.h"
 #include "home/sessions.h"
@@ -54,8 +55,7 @@ class Group {
   const tree::Branch& ledger() const { return ledger_; }
   Usage session_usage() const;
   Usage ledger_usage() const;
-  // Only advances, and is never behind the time of a group that a key came from.
-  uint64_t time_ms() const { return time_ms_; }
+  const GroupTime& time() const { return time_; }
   // Never longer than that of a group that a key came from.
   uint64_t retention_ms() const { return charter_.retention_ms(); }
   bool has_old_records(uint64_t now_ms) const;
@@ -76,6 +76,7 @@ class Group {
   // Each returns false if a node is missing, and changes the group only once that cannot happen.
   bool run(const pb::Command& command, tree::Edit& edit, Ruling& ruling);
   bool begin(const pb::Charter& charter, tree::Edit& edit);
+  bool raise_level(FeatureLevel level);
   bool write(const pb::Command::KeyWrite& logged, tree::Edit& edit, Ruling& ruling);
   bool seal(const pb::Command::Seal& seal, tree::Edit& edit);
   bool adopt(GroupId source, const pb::Slice& slice, tree::Edit& edit);
@@ -91,13 +92,12 @@ class Group {
   bool has_room_to_record(std::string_view key, const pb::Write& write,
                           const tree::Node& leaf) const;
   bool has_room_for_records_of(const pb::Slice& slice) const;
-  uint64_t horizon_ms(uint64_t now_ms) const;
 
   const GroupId id_;
   tree::NodeSource& nodes_;
   FeatureLevel level_ = kFirstFeatureLevel;
   pb::Charter charter_;
-  uint64_t time_ms_ = 0;
+  GroupTime time_{charter_};
   tree::Counters counters_;
   uint64_t rows_ = 0;
   Holdings holdings_;

@@ -1,5 +1,7 @@
 #include "home/home.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/bound.h"
@@ -90,6 +92,19 @@ bool Home::prepare_to_hand_over() {
   if (seat_.leases.drain(seat_.context.clock.now())) return true;
   RT_REACHED("lease: a hand-over waited for a recall");
   return false;
+}
+
+void Home::reset_time() {
+  const Instant now = seat_.context.clock.now();
+  seat_.clocks.refresh(now);
+  if (seat_.group.level() < kResettableTime || !seat_.replica.can_serve(now)) return;
+  const std::chrono::milliseconds ahead = seat_.time_ahead();
+  if (ahead == 0ms) return;
+  pb::Command command;
+  command.mutable_reset_time();
+  if (!seat_.propose(command)) return;
+  spdlog::warn("The operator is setting group {}'s time back by {:.0f} s.", raw(id()),
+               ahead / 1.0s);
 }
 
 void Home::applied(replica::LogIndex index, replica::Term term, Ruling& ruling) {

@@ -34,6 +34,9 @@ class Home {
 
   // Recalls the leases on its leaves, and returns whether they have all ended.
   bool prepare_to_hand_over();
+  // Logs that the group's time goes back to its members' clocks, if it is ahead of them.
+  void reset_time();
+  std::chrono::milliseconds time_ahead() const { return seat_.time_ahead(); }
 
   GroupId id() const { return seat_.group.id(); }
   const Holdings& holdings() const { return seat_.group.holdings(); }

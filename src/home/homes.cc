@@ -63,6 +63,12 @@ bool Homes::move_range(const KeyRange& range, GroupId target) {
   });
 }
 
+void Homes::reset_time() {
+  for (replica::Replica* replica : replicas_.replicas()) {
+    if (Home* home = Member::of(*replica).update_home(context_)) home->reset_time();
+  }
+}
+
 bool Homes::take(pb::Continuation& continuation) {
   const GroupId group{continuation.group()};
   if (Home* home = find(group)) {

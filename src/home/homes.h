@@ -24,6 +24,7 @@ class Homes final : private walk::Resident {
   Instant turn();
 
   bool move_range(const KeyRange& range, GroupId target);
+  void reset_time();
   activity::Recorder& recorder() { return context_.recorder; }
   const Load& load() const { return context_.load; }
   const Counters& counters() const { return context_.counters; }

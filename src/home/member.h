@@ -34,6 +34,8 @@ class Member final : public replica::StateMachine {
   FeatureLevel feature_level() const override { return group_.level(); }
 
   const Group& group() const { return group_; }
+  // Null unless the replica led at the last turn.
+  const Home* home() const { return home_.get(); }
   const Audit& last_audit() const { return last_audit_; }
 
   // Opens or closes the home, if the replica has begun or ceased to lead. Null unless it leads.

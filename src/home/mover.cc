@@ -160,7 +160,9 @@ void Mover::advance(GroupId target, Move& move, Instant now) {
     case Stage::kMeasuring:
       return measure(move);
     case Stage::kAsking:
-      if (now >= move.ask_at) *ask(target, move, now).mutable_ask() = move.purpose.burden;
+      if (now < move.ask_at) return;
+      move.purpose.burden.set_source_time_ms(seat_.clocks.median_ms());
+      *ask(target, move, now).mutable_ask() = move.purpose.burden;
       return;
     case Stage::kAgreed:
       return seal(target, move);

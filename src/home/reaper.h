@@ -44,9 +44,11 @@ class Reaper {
   bool hurry_if_overdue(const tree::Node& leaf, uint64_t expiry);
   bool is_in_log() const { return !seat_.has_applied(logged_at_); }
   // What a command that is logged now will be judged by.
-  uint64_t time_ms() const { return std::max(seat_.group.time_ms(), seat_.clocks.earliest_ms()); }
+  uint64_t time_ms() const {
+    return std::max(seat_.group.time().now_ms(), seat_.clocks.earliest_ms());
+  }
   uint64_t latest_ms(Duration tolerance) const {
-    return std::max(seat_.group.time_ms(), seat_.clocks.latest_ms(tolerance));
+    return std::max(seat_.group.time().now_ms(), seat_.clocks.latest_ms(tolerance));
   }
   // The same for reads, which a fast clock must leave a quarter of their grace.
   uint64_t latest_read_ms() const { return latest_ms(seat_.context.settings.expiry.grace * 3 / 4); }

@@ -1,5 +1,7 @@
 #include "home/receiver.h"
 
+#include <algorithm>
+
 #include "base/probes.h"
 #include "home/slice.h"
 
@@ -42,6 +44,10 @@ void Receiver::turn() {
 }
 
 bool Receiver::agrees_to(const pb::Burden& burden) {
+  if (is_ahead_of(burden.source_time_ms())) {
+    RT_REACHED("time: a group that was ahead declined a slice");
+    return false;
+  }
   if (!(burden.work_per_s() > 0)) return true;
   Load& load = seat_.context.load;
   if (!load.would_take(burden)) return false;
@@ -50,6 +56,12 @@ bool Receiver::agrees_to(const pb::Burden& burden) {
     load.catching_up_until = seat_.context.clock.now() + seat_.context.settings.catching_up;
   }
   return true;
+}
+
+// The slice's holds would end early here.
+bool Receiver::is_ahead_of(uint64_t source_ms) const {
+  const uint64_t own_ms = std::max(seat_.group.time().now_ms(), seat_.clocks.earliest_ms());
+  return source_ms != 0 && own_ms > source_ms + seat_.context.settings.most_time_apart / 1ms;
 }
 
 void Receiver::consider(const pb::Leader& asker, pb::Slice& slice) {

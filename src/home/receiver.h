@@ -27,6 +27,7 @@ class Receiver {
   };
 
   bool agrees_to(const pb::Burden& burden);
+  bool is_ahead_of(uint64_t source_ms) const;
   void consider(const pb::Leader& asker, pb::Slice& slice);
   void record(const pb::Leader& asker, const pb::Route& route);
   pb::MoveMessage& answer(const pb::Leader& asker);

@@ -24,4 +24,10 @@ pb::Reply& Seat::answer(const pb::Continuation& continuation, const Holding& hol
   return reply;
 }
 
+std::chrono::milliseconds Seat::time_ahead() const {
+  if (group.time().now_ms() <= clocks.earliest_ms()) return 0ms;
+  const auto ahead = from_unix_ms(group.time().now_ms()) - from_unix_ms(clocks.median_ms());
+  return ahead.count() > context.settings.most_time_ahead / 1ms ? ahead : 0ms;
+}
+
 }  // namespace roamtree::home

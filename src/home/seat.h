@@ -30,6 +30,12 @@ class Seat {
   bool has_applied(replica::LogIndex index) const { return replica.applied_index() >= index; }
   // A reply from this home, with corrections if the caller's hints led elsewhere first.
   pb::Reply& answer(const pb::Continuation& continuation, const Holding& holding);
+  // How far the group's time is ahead of its members' clocks; zero unless it plainly is.
+  std::chrono::milliseconds time_ahead() const;
+  // Whether it is so far ahead that holds are refused, since each would last that much too long.
+  bool refuses_holds() const {
+    return time_ahead() / 1ms > static_cast<int64_t>(group.retention_ms());
+  }
 
   Context& context;
   replica::Replica& replica;

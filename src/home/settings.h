@@ -26,11 +26,17 @@ struct ExpirySettings {
 };
 
 struct Settings {
-  // These four are fixed for a group by its first home. A node of this size fills one LMDB page.
+  // These five are fixed for a group by its first home. A node of this size fills one LMDB page.
   uint32_t node_bytes = 4080;
   Duration retention = 10min;
   uint64_t session_bytes = kUsualSessionBytes;
   uint64_t ledger_bytes = kUsualLedgerBytes;
+  // Bounds the lists in which a group keeps its request IDs' dates (home/group_time.h).
+  uint32_t max_date_intervals = 32;
+  // A group whose time is further ahead of its members' clocks than this is reported.
+  Duration most_time_ahead = 1s;
+  // A group takes no slice from one whose clocks are further behind its own time than this.
+  Duration most_time_apart = 10s;
 
   // An operation waits for a lease, a move or the disk for half its caller's patience, or this.
   Duration max_wait = 1s;

@@ -52,7 +52,7 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   slice.set_epoch(holding.epoch + 1);
   slice.set_feature_level(raw(group.level()));
   slice.set_lent(holding.lent);
-  slice.set_time_ms(group.time_ms());
+  group.time().export_to(slice);
   slice.set_retention_ms(group.retention_ms());
   group.sessions().export_to(*slice.mutable_sessions(), range);
   return packed;

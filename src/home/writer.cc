@@ -48,6 +48,9 @@ bool Writer::may_log(const pb::Continuation& continuation, const Holding& holdin
   // The reaper can tell whether to wait for the group's time only once that hold is in its leaf.
   if (logged_.has_outlasted_a_hold(continuation.key(), seat_.context.clock)) return false;
   if (continuation.write().ttl_ms() != 0 && !seat_.clocks.are_fresh()) return false;
+  // A load may hold rows with expiry times, which a wrong time would erase at once.
+  const bool may_hold = continuation.write().ttl_ms() != 0 || walk::is_load(continuation);
+  if (may_hold && seat_.refuses_holds()) return false;
   if (walk::is_load(continuation) && !spreader_.admits(continuation, holding)) return false;
 
   if (!seat_.leases.empty() && !seat_.leases.recall(keys_written_by(continuation), now)) {
@@ -104,8 +107,10 @@ void Writer::answer(const pb::Continuation& continuation, Ruling& ruling) {
   const Holding& holding = *seat_.group.holdings().find(at);
   pb::Reply& reply = seat_.answer(continuation, holding);
   reply.set_status(ruling.status);
-  if (ruling.status == pb::Reply::ID_TOO_OLD) reply.set_time_ms(seat_.group.time_ms());
   reply.set_acknowledged(ruling.acknowledged);
+  if (ruling.status == pb::Reply::ID_TOO_OLD || ruling.status == pb::Reply::ID_FROM_FUTURE) {
+    reply.set_time_ms(seat_.group.time().date_for_new_id(continuation.key()));
+  }
   if (ruling.result.has_value()) reply.mutable_value()->swap(*ruling.result.mutable_value());
   reply.set_expiry_ms(ruling.result.expiry_ms());
   if (ruling.status != pb::Reply::LEAF_CHANGED) return;

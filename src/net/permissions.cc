@@ -31,6 +31,7 @@ constexpr Permission kPermissions[] = {
     {kOperator, "ControlMessage", "init_request drain_request status_query audit_query rescue"},
     {kOperator, "ControlMessage", "salvage_request"},
     {kServer, "ControlMessage", "salvage_answer"},
+    {kOperator, "ControlMessage", "reset_time"},
     {kServer, "ControlMessage", "hello directory_answer roll_call roll_answer report guidance"},
     {kServer, "ControlMessage", "not_planner verdict server_status audit_answer"},
     {kServer, "ControlMessage", "leaving spared slowness rescue_answer"},

@@ -22,6 +22,9 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   report.set_rows(group.rows());
   report.set_branches(group.branch_count());
   report.set_next_expiry_ms(group.earliest_expiry_ms());
+  if (const home::Home* home = home::Member::of(replica).home(); home && report.serving()) {
+    report.set_time_ahead_ms(home->time_ahead().count());
+  }
   for (const PeerId voter : status.membership.voters) report.add_voters(raw(voter));
   for (const PeerId member : status.membership.demoted) report.add_demoted(raw(member));
   report.set_settled(status.settled && status.membership.learners.empty());

@@ -35,12 +35,12 @@ void mark_land(const replica::Host& host, pb::Activity& activity) {
 Server::Server(const ServerSettings& settings, Network& network, const Clock& clock, Random& random,
                store::Disk& disk)
     : settings_(settings),
-      clock_(clock),
-      mailroom_(network, clock, server_id(settings.steward.address), settings.steward.address),
+      clock_(clock, settings.clock_jump_wait),
+      mailroom_(network, clock_, server_id(settings.steward.address), settings.steward.address),
       directory_(mailroom_),
       replicas_(settings_.replica, clock, random, disk, mailroom_, home::Member::make),
-      steward_(settings_.steward, clock, random, disk, mailroom_, replicas_, directory_),
-      homes_(settings_.home, settings_.walker, clock, random, mailroom_, directory_, replicas_,
+      steward_(settings_.steward, clock_, random, disk, mailroom_, replicas_, directory_),
+      homes_(settings_.home, settings_.walker, clock_, random, mailroom_, directory_, replicas_,
              steward_.guidance()) {
   steward_.set_describer(std::bind_front(&Server::describe_self, this));
 }
@@ -54,6 +54,7 @@ void Server::receive(LinkId from, std::string_view bytes) {
   for (const pb::ControlMessage& message : packet->control()) steward_.receive(sender, message);
   // The rest is for members of a cluster, from those who know which.
   if (packet->cluster() == 0 || packet->cluster() != mailroom_.cluster()) return;
+  if (std::ranges::any_of(packet->control(), &pb::ControlMessage::has_reset_time)) reset_time();
   for (pb::ReplicaMessage& message : *packet->mutable_replication()) {
     replicas_.receive(sender, message);
   }
@@ -104,6 +105,7 @@ void Server::head_start() {
 Instant Server::turn() {
   if (fatal_error()) return kNever;
   operations_this_turn_ = 0;
+  clock_.follow_jump_if_shared([this] { return mailroom_.median_wall_clock(); });
   replicas_.apply();
   // Those who choose relays and carriers go by lag, and a slow network makes callers wait as well.
   home::Load load = homes_.load();
@@ -126,6 +128,11 @@ bool Server::move_range(const KeyRange& range, GroupId target) {
   return homes_.move_range(range, target);
 }
 
+void Server::reset_time() {
+  clock_.follow_jump();
+  homes_.reset_time();
+}
+
 void Server::describe_self(const pb::StatusQuery& query, pb::ServerStatus& status) {
   for (const auto& [name, value] : counters()) {
     pb::ServerStatus::Counter& counter = *status.add_counters();
@@ -133,6 +140,9 @@ void Server::describe_self(const pb::StatusQuery& query, pb::ServerStatus& statu
     counter.set_value(value);
   }
   status.set_page(settings_.page);
+  const std::chrono::milliseconds jump = clock_.ignored_jump();
+  status.set_system_clock_ms(to_unix_ms(clock_.wall() + jump));
+  status.set_ignored_clock_jump_ms(jump.count());
   if (query.has_activity()) {
     *status.mutable_activity() = homes_.recorder().answer(query.activity(), clock_.wall());
     mark_land(replicas_, *status.mutable_activity());

@@ -13,6 +13,7 @@
 #include "home/homes.h"
 #include "net/mailroom.h"
 #include "replica/host.h"
+#include "server/guarded_clock.h"
 #include "server/steward.h"
 #include "store/disk.h"
 #include "walk/walker.h"
@@ -30,6 +31,8 @@ struct ServerSettings {
   Duration max_admission_time = 25ms;
   // So are those from a process that has yet to read this much, well before its link is given up.
   size_t max_backlog_bytes = 16 << 20;
+  // A jump of the wall clock is ignored until it has lasted this long (server/guarded_clock.h).
+  Duration clock_jump_wait = 10min;
   // The URL of its status page, for `roamtree status`.
   std::string page;
 };
@@ -55,6 +58,8 @@ class Server final : public Process {
   // If this server is the home of range.low, begins to hand as much of the range as makes one slice
   // to `target`, and returns true. Homes decide such moves by themselves; tests force them.
   bool move_range(const KeyRange& range, GroupId target);
+  // This server's part in `roamtree reset-time`.
+  void reset_time();
   replica::Host& replicas() { return replicas_; }
   std::vector<std::pair<std::string, double>> counters();
   const activity::Recorder& recorder() { return homes_.recorder(); }
@@ -67,7 +72,7 @@ class Server final : public Process {
   void describe_self(const pb::StatusQuery& query, pb::ServerStatus& status);
 
   const ServerSettings settings_;
-  const Clock& clock_;
+  GuardedClock clock_;
   net::Mailroom mailroom_;
   walk::Directory directory_;
   replica::Host replicas_;

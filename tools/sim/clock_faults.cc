@@ -81,15 +81,35 @@ bool step_two_clocks(Nemesis& nemesis) {
   return true;
 }
 
-// Groups follow a majority that steps ahead, and take no write until the right time has caught up.
-// That wait is skipped at the end.
-bool step_most_clocks(Nemesis& nemesis) {
+// Returns how long they stay wrong.
+Duration misset_most(Nemesis& nemesis) {
   const Duration error = draw_wild_error(nemesis);
   const Duration length = nemesis.draw_length();
   for (SimulatedServer& server : nemesis.cluster.servers()) {
     if (nemesis.random.chance(0.7)) misset(nemesis, server.host(), error, length);
   }
-  nemesis.after(length, [&nemesis] { nemesis.cluster.skip_to_furthest_clock(); });
+  return length;
+}
+
+// Groups follow a majority that steps ahead. The wait for the right time to catch up is skipped.
+bool step_most_clocks(Nemesis& nemesis) {
+  nemesis.after(misset_most(nemesis), [&nemesis] { nemesis.cluster.skip_to_furthest_clock(); });
+  return true;
+}
+
+// With none of the operator's checks, since no write may run twice whatever the clocks say.
+bool reset_time(Nemesis& nemesis) {
+  for (SimulatedServer& server : nemesis.cluster.servers()) {
+    if (server.running()) server.host().post([&server] { server.process().reset_time(); });
+  }
+  return true;
+}
+
+// The reset may miss some groups, which then stay ahead until the faults stop.
+bool step_most_clocks_and_reset(Nemesis& nemesis) {
+  const Duration length = misset_most(nemesis);
+  nemesis.after(length + nemesis.draw_length(), [&nemesis] { reset_time(nemesis); });
+  nemesis.after(nemesis.model.length, [&nemesis] { nemesis.cluster.skip_to_furthest_clock(); });
   return true;
 }
 
@@ -100,6 +120,8 @@ Faults clock_faults() {
           {"clock step", step_clock},
           {"clocks step in different groups", step_two_clocks},
           {"most clocks step together", step_most_clocks},
+          {"most clocks step, and the time is reset", step_most_clocks_and_reset},
+          {"time reset", reset_time},
           {"all clocks skip ahead", skip_ahead}};
 }
 

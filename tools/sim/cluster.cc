@@ -106,6 +106,11 @@ admin::AdminResult Cluster::rescue(const admin::RescueRequest& request) {
   return administer([&](auto& admin, auto done) { admin.rescue(request, done); });
 }
 
+std::string Cluster::reset_time() {
+  set_wall_error(admin_.host(), 0s);
+  return problem_in(administer(&admin::Admin::reset_time));
+}
+
 admin::ClusterStatus Cluster::status() { return administer(&admin::Admin::status).status; }
 
 std::string Cluster::wait_until_healthy(Duration limit) {

@@ -34,8 +34,9 @@ struct ClusterSettings {
   size_t zones = 0;
   // Each server is set to keep request IDs for up to this many times as long as `server` says.
   double retention_spread = 1;
-  // The addresses in these are filled in.
-  server::ServerSettings server;
+  // The addresses in these are filled in. Servers follow every step of their clocks at once, unless
+  // a story says otherwise, so that a wrong clock need not last for minutes to be put to the test.
+  server::ServerSettings server{.clock_jump_wait = 0s};
   client::EngineSettings client;
 };
 
@@ -75,6 +76,7 @@ class Cluster {
   [[nodiscard]] std::string verify();
   [[nodiscard]] std::string drain(const SimulatedServer& server);
   admin::AdminResult rescue(const admin::RescueRequest& request);
+  [[nodiscard]] std::string reset_time();
   admin::ClusterStatus status();
   // Until every group has a leader and three healthy replicas.
   [[nodiscard]] std::string wait_until_healthy(Duration limit = 60s);

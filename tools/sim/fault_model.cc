@@ -193,6 +193,13 @@ void draw_holds(Dice& dice, FaultModel& model) {
                                       .grace = dice.time(50ms, 1s)};
 }
 
+void draw_time(Dice& dice, server::ServerSettings& server) {
+  if (dice.chance(0.3)) server.clock_jump_wait = dice.time(50ms, 3s);
+  server.home.max_date_intervals = dice.count(1, 32);
+  server.home.most_time_ahead = dice.time(100ms, 1s);
+  server.home.most_time_apart = dice.time(1s, 1h);
+}
+
 NetworkConditions draw_calm(Dice& dice) {
   NetworkConditions calm;
   calm.least_delay = dice.time(20us, 2ms);
@@ -342,6 +349,7 @@ FaultModel FaultModel::draw(uint64_t seed) {
   }
   draw_holds(dice, model);
   if (Dice races(seed + 90); races.chance(0.4)) draw_races(races, model);
+  draw_time(dice, model.cluster.server);
   return model;
 }
 

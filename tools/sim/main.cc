@@ -57,6 +57,7 @@ void add_flags(CLI::App& app, Options& options) {
       {"vote-with-old-disk", Bug::kVoteWithOldDisk},
       {"heed-superseded-process", Bug::kHeedSupersededProcess},
       {"expire-by-own-clock", Bug::kExpireByOwnClock},
+      {"bar-no-dates", Bug::kBarNoDates},
       {"count-ttl-from-group-time", Bug::kCountTtlFromGroupTime}};
   app.add_option_function<std::string>(
          "--plant", [bugs](const std::string& name) { planted_bug = bugs.at(name); },

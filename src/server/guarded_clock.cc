@@ -1,0 +1,78 @@
+#include "server/guarded_clock.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probes.h"
+
+namespace roamtree::server {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Covers a leap second, and the steps that a time daemon makes in its ordinary work.
+constexpr milliseconds kLargestStep = 1s;
+// The two clocks may drift apart by one part in this many, which covers the lease's margin.
+constexpr int kDriftDivisor = 8;
+// The wall clock is read far more often than it needs to be checked.
+constexpr milliseconds kCheckInterval = 100ms;
+// If reading both clocks took longer than this, the process was paused in between.
+constexpr Duration kLongestReading = 10ms;
+
+}  // namespace
+
+GuardedClock::GuardedClock(const Clock& system, Duration patience)
+    : system_(system), patience_(patience), believed_(read_both()) {}
+
+WallTime GuardedClock::wall() const {
+  const WallTime wall = system_.wall();
+  const bool is_checked = wall >= believed_.wall && wall < believed_.wall + kCheckInterval;
+  if (patience_ == 0s || (is_checked && !jumped_at_)) return wall;
+
+  const Reading reading = read_both();
+  const auto elapsed = std::chrono::round<milliseconds>(reading.at - believed_.at);
+  const WallTime expected = believed_.wall + elapsed;
+  if (std::chrono::abs(reading.wall - expected) > kLargestStep + elapsed / kDriftDivisor) {
+    if (!jumped_at_) {
+      RT_REACHED("time: a server ignored a jump of its clock");
+      spdlog::warn("The wall clock has jumped by {:+.1f} s. It is ignored unless it lasts {:g} s.",
+                   (reading.wall - expected) / 1.0s, patience_ / 1.0s);
+      jumped_at_ = reading.at;
+    }
+    if (reading.at - *jumped_at_ < patience_) return expected;
+  }
+  believe(reading);
+  return reading.wall;
+}
+
+milliseconds GuardedClock::ignored_jump() const {
+  const WallTime guarded = wall();
+  return jumped_at_ ? system_.wall() - guarded : 0ms;
+}
+
+void GuardedClock::follow_jump() { believe(read_both()); }
+
+void GuardedClock::follow_jump_if_shared(absl::FunctionRef<WallTime()> others) {
+  if (!jumped_at_ || now() < compare_at_) return;
+  compare_at_ = now() + kCheckInterval;
+  const WallTime theirs = others();
+  const Reading reading = read_both();
+  if (std::chrono::abs(reading.wall - theirs) < kLargestStep) believe(reading);
+}
+
+GuardedClock::Reading GuardedClock::read_both() const {
+  while (true) {
+    const Reading reading{.at = system_.now(), .wall = system_.wall()};
+    if (system_.now() - reading.at < kLongestReading) return reading;
+  }
+}
+
+void GuardedClock::believe(const Reading& reading) const {
+  if (jumped_at_) {
+    spdlog::warn("The wall clock is followed again, at {:+.1f} s from where it was heading.",
+                 (reading.wall - believed_.wall) / 1.0s - (reading.at - believed_.at) / 1.0s);
+  }
+  believed_ = reading;
+  jumped_at_.reset();
+}
+
+}  // namespace roamtree::server

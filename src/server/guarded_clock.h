@@ -1,0 +1,53 @@
+// A server's clocks, with a wall clock that ignores brief jumps.
+//
+// A hold that a wrong time has ended cannot be brought back, and a mistaken step of the system's
+// clock is usually mended within moments. So when the system's wall clock leaves the course of the
+// monotonic one, in either direction, this one carries on by the monotonic clock. It follows the
+// jump only once that has lasted for `patience`, or most other servers tell the new time, or the
+// operator says so. Steps of up to a second are followed at once, and so is the time at the start.
+//
+// See home/group_time.h for what depends on the wall clock. For one thread only.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "base/clock.h"
+
+namespace roamtree::server {
+
+class GuardedClock final : public Clock {
+ public:
+  // With no patience, this is the system's clock.
+  GuardedClock(const Clock& system, Duration patience);
+
+  Instant now() const override { return system_.now(); }
+  WallTime wall() const override;
+
+  // How far ahead of this clock the system's is, or behind if negative. Zero unless it has jumped.
+  std::chrono::milliseconds ignored_jump() const;
+  void follow_jump();
+  // Follows it if the system's clock agrees with `others`. Cheap enough to call in every turn.
+  void follow_jump_if_shared(absl::FunctionRef<WallTime()> others);
+
+ private:
+  // Of both of the system's clocks, at one moment.
+  struct Reading {
+    Instant at;
+    WallTime wall;
+  };
+
+  Reading read_both() const;
+  void believe(const Reading& reading) const;
+
+  const Clock& system_;
+  const Duration patience_;
+  // The latest that this clock followed.
+  mutable Reading believed_;
+  // When the jump that is being ignored was first seen.
+  mutable std::optional<Instant> jumped_at_;
+  Instant compare_at_{};
+};
+
+}  // namespace roamtree::server

@@ -1,0 +1,63 @@
+"""Two of three wall clocks jump a day ahead together, and are then corrected."""
+
+import time
+
+from harness import BAD_INPUT, NO, PATIENTLY, REFUSED, UNKNOWN, request_id, wait_until
+
+HOUR_S = 3600
+DAY_S = 24 * HOUR_S
+
+
+def take_a_hold_and_leave_a_retry_record(fleet):
+    """Returns the write that has the record. Its key is absent, unless it runs again."""
+    fleet("insert", "hold", "alice", "--ttl", HOUR_S, *PATIENTLY)
+    sale = ("insert", "seat", "alice", "--request-id", request_id(), *PATIENTLY)
+    fleet(*sale)
+    fleet("delete", "seat", *PATIENTLY)
+    return sale
+
+
+def set_two_clocks(fleet, error_s):
+    for server in fleet.servers[:2]:
+        server.set_dials(wall_error_s=error_s)
+
+
+def test_a_brief_jump_is_harmless(new_fleet):
+    fleet = new_fleet()
+    sale = take_a_hold_and_leave_a_retry_record(fleet)
+    set_two_clocks(fleet, DAY_S)
+    # Homes look for records to purge every two seconds.
+    time.sleep(3)
+    assert fleet("get", "hold", *PATIENTLY).stdout == "alice\n"
+    assert "has jumped by +86400 s" in fleet("status").stdout
+    fleet("insert", "new hold", "bob", "--ttl", HOUR_S, "--request-id", request_id(), *PATIENTLY)
+
+    set_two_clocks(fleet, 0)
+    assert float(fleet("ttl", "new hold", *PATIENTLY).stdout) <= HOUR_S + 1
+    fleet(*sale)
+    fleet("get", "seat", *PATIENTLY, expect=NO)
+    assert "jumped" not in fleet("status").stdout
+
+
+def test_the_way_back_from_a_jump_that_was_followed(new_fleet):
+    fleet = new_fleet(flags={"--clock-jump-wait": 1})
+    sale = take_a_hold_and_leave_a_retry_record(fleet)
+    set_two_clocks(fleet, DAY_S)
+    wait_until(lambda: fleet("get", "hold", expect=None).returncode == NO)
+    wait_until(lambda: fleet(*sale, expect=None).returncode == UNKNOWN)
+    assert "ahead of this machine's" in fleet("reset-time", expect=BAD_INPUT).stderr
+
+    set_two_clocks(fleet, 0)
+    fleet.await_status(lambda status: any(group["time_ahead_ms"] for group in status["groups"]))
+    assert "roamtree reset-time" in fleet("status").stdout
+    fleet("put", "plain", "bob", *PATIENTLY)
+    fleet("insert", "new hold", "bob", "--ttl", HOUR_S, "--timeout", 1, expect=REFUSED)
+
+    fleet("reset-time", *PATIENTLY)
+    fleet("insert", "new hold", "bob", "--ttl", HOUR_S, "--request-id", request_id(), *PATIENTLY)
+    assert float(fleet("ttl", "new hold", *PATIENTLY).stdout) <= HOUR_S + 1
+    fleet(*sale, expect=UNKNOWN)
+    for key in ("seat", "hold"):
+        fleet("get", key, *PATIENTLY, expect=NO)
+    fleet.await_health()
+    fleet("verify", *PATIENTLY)

@@ -1,0 +1,161 @@
+// Stories in which most of a group's wall clocks are wrong together.
+#include <gtest/gtest.h>
+
+#include "sim/testing.h"
+
+namespace roamtree::sim {
+namespace {
+
+constexpr Duration kJumpWait = 20s;
+
+ClusterSettings six_that_ignore_jumps() {
+  ClusterSettings settings{.servers = 6};
+  settings.server.clock_jump_wait = kJumpWait;
+  return settings;
+}
+
+// Two members of the group that holds "seat" get the wrong time. Another group has neither.
+class WrongTime : public testing::Test {
+ protected:
+  void SetUp() override {
+    found(cluster);
+    cluster.wait(2s);
+    const GroupId owner = cluster.owner_of("seat");
+    for (const GroupId group : cluster.data_groups()) {
+      wrong.clear();
+      for (const uint64_t member : cluster.listing_of(owner).members()) {
+        if (!names(cluster.listing_of(group), PeerId{member})) wrong.push_back(PeerId{member});
+      }
+      innocent = group;
+      if (wrong.size() >= 2) break;
+    }
+    ASSERT_GE(wrong.size(), 2);
+    wrong.resize(2);
+    once.request_id = cluster.new_request_id();
+    ASSERT_TRUE(alice.insert("seat", "alice", once).ok());
+    ASSERT_TRUE(bob.erase("seat").ok());
+  }
+
+  void TearDown() override {
+    EXPECT_EQ(cluster.reset_time(), "");
+    expect_all_to_be_well(cluster);
+  }
+
+  void set_clocks(Duration error) {
+    for (const PeerId server : wrong) cluster.set_wall_error(cluster.server(server).host(), error);
+  }
+  // For long enough that the group follows them, and purges its retry records.
+  void set_clocks_ahead_for_a_while() {
+    set_clocks(24h);
+    cluster.wait(kJumpWait + 5s);
+  }
+  // Large enough that its branch is not given back as a sliver.
+  void give_a_hold_to_the_innocent_group() {
+    ASSERT_TRUE(alice.insert("x hold", std::string(2000, 'a'), {.ttl = 1h}).ok());
+    ASSERT_EQ(cluster.move({"x", "y"}, innocent), "");
+  }
+  bool status_advises_a_reset() {
+    return cluster.status().to_text().find("roamtree reset-time") != std::string::npos;
+  }
+  void expect_a_hold_to_last_its_time(const std::string& key) {
+    const WriteOptions options{.request_id = cluster.new_request_id(), .ttl = 2s};
+    ASSERT_EQ(bob.insert(key, "bob", options).outcome, Outcome::kDone);
+    cluster.wait(1900ms);
+    EXPECT_EQ(alice.get(key).value, "bob");
+    cluster.wait(250ms);
+    EXPECT_EQ(alice.get(key).outcome, Outcome::kNo);
+  }
+
+  Cluster cluster{six_that_ignore_jumps()};
+  SimulatedClient& alice = cluster.add_client();
+  SimulatedClient& bob = cluster.add_client();
+  std::vector<PeerId> wrong;
+  GroupId innocent{};
+  WriteOptions once;
+};
+
+TEST_F(WrongTime, ABriefJumpIsHarmlessThoughTheHomeDiesInIt) {
+  ASSERT_TRUE(alice.insert("hold", "alice", {.ttl = 1h}).ok());
+  for (const Duration error : {24h, -24h}) {
+    for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), error);
+    expect_a_hold_to_last_its_time("seat 1");
+    EXPECT_TRUE(status_advises_a_reset());
+    SimulatedServer& home = cluster.home_of("seat");
+    home.kill();
+    home.start();
+    cluster.wait(3s);
+    expect_a_hold_to_last_its_time("seat 2");
+    for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 0s);
+    cluster.wait(1s);
+    EXPECT_FALSE(status_advises_a_reset()) << "The restarted server kept the wrong time.";
+  }
+  EXPECT_EQ(bob.get("hold").value, "alice");
+  EXPECT_EQ(bob.insert("seat", "alice", once).outcome, Outcome::kDone);
+  EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
+}
+
+TEST_F(WrongTime, ALastingOneDoesNotSpreadWithASlice) {
+  give_a_hold_to_the_innocent_group();
+  set_clocks_ahead_for_a_while();
+  ASSERT_EQ(cluster.move({"s", "t"}, innocent), "");
+  cluster.wait(1s);
+
+  EXPECT_EQ(bob.get("x hold").outcome, Outcome::kDone);
+  expect_a_hold_to_last_its_time("x seat");
+  expect_a_hold_to_last_its_time("seat 1");
+  EXPECT_EQ(bob.insert("seat", "alice", once).outcome, Outcome::kUnknown);
+  EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
+  set_clocks(0s);
+}
+
+TEST_F(WrongTime, NorAreOtherGroupsHoldsMovedIntoIt) {
+  const GroupId owner = cluster.owner_of("seat");
+  give_a_hold_to_the_innocent_group();
+  set_clocks_ahead_for_a_while();
+  for (const Duration error : {24h, 0h}) {
+    set_clocks(error);
+    cluster.wait(1s);
+    ASSERT_TRUE(cluster.begin_move({"x", "y"}, owner));
+    cluster.wait(1s);
+    EXPECT_EQ(bob.get("x hold").outcome, Outcome::kDone);
+  }
+  ASSERT_EQ(cluster.reset_time(), "");
+  ASSERT_EQ(cluster.move({"x", "y"}, owner), "");
+  EXPECT_EQ(bob.get("x hold").outcome, Outcome::kDone);
+}
+
+TEST_F(WrongTime, TheOperatorSetsItBackAndNothingReturnsOrRunsTwice) {
+  ASSERT_TRUE(alice.insert("hold", "alice", {.ttl = 1h}).ok());
+  set_clocks_ahead_for_a_while();
+  ASSERT_EQ(bob.get("hold").outcome, Outcome::kNo);
+  EXPECT_NE(cluster.reset_time().find("ahead of this machine's"), std::string::npos);
+
+  set_clocks(0s);
+  cluster.wait(1s);
+  EXPECT_TRUE(status_advises_a_reset());
+  EXPECT_EQ(bob.put("plain", "bob").outcome, Outcome::kDone);
+  EXPECT_EQ(bob.insert("seat 1", "early", {.ttl = 2s}).outcome, Outcome::kRefused);
+
+  ASSERT_EQ(cluster.reset_time(), "");
+  EXPECT_FALSE(status_advises_a_reset());
+  for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  ASSERT_EQ(cluster.wait_until_healthy(), "");
+  expect_a_hold_to_last_its_time("seat 1");
+  EXPECT_EQ(bob.get("hold").outcome, Outcome::kNo);
+  EXPECT_EQ(bob.insert("seat", "alice", once).outcome, Outcome::kUnknown);
+  EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
+}
+
+TEST_F(WrongTime, TheOperatorHasEveryServerFollowACorrectionAtOnce) {
+  ASSERT_TRUE(alice.insert("hold", "alice", {.ttl = 1h}).ok());
+  cluster.skip_ahead(2h);
+  EXPECT_EQ(bob.put("plain", "bob").outcome, Outcome::kDone);
+  EXPECT_EQ(bob.get("hold").value, "alice");
+  ASSERT_EQ(cluster.reset_time(), "");
+  EXPECT_EQ(bob.get("hold").outcome, Outcome::kNo);
+  expect_a_hold_to_last_its_time("seat 1");
+}
+
+}  // namespace
+}  // namespace roamtree::sim
