@@ -23,6 +23,8 @@ class Switchboard:
 
     def __init__(self):
         self.cuts = set()
+        self._rates = {}
+        self._busy_until = {}
         self._listeners = []
         self._connections = []
         self._loop = asyncio.new_event_loop()
@@ -44,6 +46,10 @@ class Switchboard:
 
     def heal(self):
         self.cuts = set()
+
+    def throttle(self, machine, bytes_per_s):
+        """Slows all that a machine receives, whoever dialled."""
+        self._rates = {**self._rates, machine: bytes_per_s}
 
     def hang_up(self):
         """Closes every connection, so that what a cut is holding back is lost."""
@@ -74,5 +80,14 @@ class Switchboard:
                     await asyncio.sleep(0.01)
                 if not data:
                     return
+                await self._wait_for_room(direction[1], len(data))
                 writer.write(data)
                 await writer.drain()
+
+    async def _wait_for_room(self, machine, size):
+        if machine in self._rates:
+            now = self._loop.time()
+            # A late wake-up must not cost any of the rate.
+            start = max(self._busy_until.get(machine, 0), now - 0.05)
+            self._busy_until[machine] = start + size / self._rates[machine]
+            await asyncio.sleep(self._busy_until[machine] - now)

@@ -369,6 +369,22 @@ void Raft::snapshot_ended(PeerId peer, Instant now) {
   state_.snapshot_ended(peer);
 }
 
+Index Raft::pack_committed(Index previous, size_t max_bytes,
+                           pb::RaftMessage::Entries& entries) const {
+  const Index through = std::min(end_of_batch(state_.log, previous, max_bytes), commit_index());
+  pack(state_.log, previous, through, entries);
+  return through;
+}
+
+// They were committed in the sender's term or before. So any leader that this replica listens to
+// from now on has them too, and they replace nothing that it has been told is here.
+bool Raft::add_committed(Term senders_term, const pb::RaftMessage::Entries& entries, Instant now) {
+  if (!is_credible(raw(senders_term)) || era_of(raw(senders_term)) != era()) return false;
+  advance_to(now);
+  observe_term(senders_term);
+  return !is_leader() && merge(entries, senders_term, state_.log).outcome == Merged::kMatches;
+}
+
 // ---- Leading ----
 
 std::optional<Index> Raft::propose(std::string command, EntryKind kind) {

@@ -116,6 +116,15 @@ class Raft {
   void install_snapshot(const SnapshotInfo& snapshot);
   // The snapshot for `peer` was installed, or failed. The peer's own replies tell which.
   void snapshot_ended(PeerId peer, Instant now);
+  // Entries travel with a long snapshot. This packs a batch of the committed ones after `previous`,
+  // which is at least first_index - 1, and returns the index of the last.
+  Index pack_committed(Index previous, size_t max_bytes, pb::RaftMessage::Entries& entries) const;
+  // Takes such a batch from any member, with the term that it had then. False if it does not fit.
+  bool add_committed(Term senders_term, const pb::RaftMessage::Entries& entries, Instant now);
+  // Whether less than one window of entries waits for the disk.
+  bool disk_keeps_up() const {
+    return state_.log.unsynced_bytes() < state_.settings.max_in_flight_bytes;
+  }
 
   // ---- A lost majority. None of the promises above holds from one era to the next ----
 

@@ -1,6 +1,7 @@
 #include "replica/housekeeper.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "base/probes.h"
 
@@ -21,9 +22,8 @@ Instant Housekeeper::run(std::span<Replica* const> replicas, bool all_open, Inst
     next_run_ = now + context_.settings.housekeeping_interval;
     size_t entry_bytes = 0;
     uint64_t nodes = 0;
-    size_t allowance = context_.settings.max_catch_up_bytes;
+    compact_logs(replicas, now);
     for (Replica* replica : replicas) {
-      allowance -= replica->compact(allowance, now);
       entry_bytes += replica->uncheckpointed_bytes();
       nodes += replica->nodes().node_count();
     }
@@ -36,6 +36,16 @@ Instant Housekeeper::run(std::span<Replica* const> replicas, bool all_open, Inst
     }
   }
   return braking_ ? next_run_ : next_run_ + kIdleInterval;
+}
+
+// The most modest go first, so that one member who falls ever further behind starves no other.
+void Housekeeper::compact_logs(std::span<Replica* const> replicas, Instant now) {
+  std::vector<Replica*> in_order(replicas.begin(), replicas.end());
+  std::ranges::sort(in_order, {}, [](const Replica* replica) {
+    return std::pair(replica->checkpointed_bytes(), replica->group());
+  });
+  size_t allowance = context_.settings.max_catch_up_bytes;
+  for (Replica* replica : in_order) allowance -= replica->compact(allowance, now);
 }
 
 // A brake always comes off again: it holds only while there is something that a checkpoint frees.

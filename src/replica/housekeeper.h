@@ -18,6 +18,7 @@ class Housekeeper {
   Instant run(std::span<Replica* const> replicas, bool all_open, Instant now);
 
  private:
+  void compact_logs(std::span<Replica* const> replicas, Instant now);
   bool apply_brakes(std::span<Replica* const> replicas, size_t entry_bytes);
   void start_checkpoints(std::span<Replica* const> replicas, size_t entry_bytes, Instant now);
   bool pins_log(const Replica& replica, size_t slack = 0) const;

@@ -60,11 +60,14 @@ Status Replica::status() const {
           .stored_bytes = stored_bytes_};
 }
 
-std::optional<LogIndex> Replica::propose(std::string command, raft::EntryKind kind) {
+bool Replica::is_keeping_up() const {
   const size_t unapplied = raft_.bytes_after(applied_) - raft_.bytes_after(raft_.commit_index());
-  if (brakes_.accepting ||
-      RT_REACHED_IF("bound: unapplied bytes", unapplied > context_.settings.max_unapplied_bytes))
-    return std::nullopt;
+  return !brakes_.accepting && !RT_REACHED_IF("bound: unapplied bytes",
+                                              unapplied > context_.settings.max_unapplied_bytes);
+}
+
+std::optional<LogIndex> Replica::propose(std::string command, raft::EntryKind kind) {
+  if (!is_keeping_up()) return std::nullopt;
   return raft_.propose(std::move(command), kind);
 }
 
@@ -79,6 +82,7 @@ void Replica::steer(std::span<const PeerId> wanted) {
 }
 
 bool Replica::revive(Era era, std::string command) {
+  snapshots_.drop_stalled(context_.clock.now());
   return snapshots_.is_idle() && raft_.revive(era, std::move(command), context_.clock.now());
 }
 
@@ -143,6 +147,7 @@ void Replica::prefetch() {
 
 void Replica::flush(Instant now) {
   if (snapshots_.can_install() && !checkpointing_) begin_installation(now);
+  if (!snapshots_.is_idle() && is_keeping_up() && raft_.disk_keeps_up()) snapshots_.replay(now);
   poll(now);
   snapshots_due_ = snapshots_.is_idle() ? kNever : snapshots_.flush(now);
   pager_.start_loads(now);
@@ -196,7 +201,7 @@ void Replica::finish_installation() {
   RT_REACHED("replica: a snapshot was installed");
   spdlog::info("Group {} installed a snapshot of {} nodes, up to entry {}.", raw(group_),
                checkpoint.census.node_count, raw(checkpoint.raft.last.index));
-  snapshots_.stop_receiving();
+  snapshots_.installed();
   machine_.reset();
   pager_.reset(checkpoint.census);
   raft_.install_snapshot(checkpoint.raft);
@@ -207,6 +212,10 @@ void Replica::finish_installation() {
 
 size_t Replica::uncheckpointed_bytes() const {
   return raft_.bytes_after(checkpointed_) - raft_.bytes_after(raft_.commit_index());
+}
+
+size_t Replica::checkpointed_bytes() const {
+  return raft_.bytes_after(raft_.first_index() - 1) - raft_.bytes_after(checkpointed_);
 }
 
 bool Replica::can_checkpoint() const {
@@ -267,9 +276,12 @@ size_t Replica::compact(size_t allowance, Instant now) {
 
 // Somebody who is alive still lacks the entries after this one.
 LogIndex Replica::oldest_needed(Instant now) const {
-  LogIndex oldest = snapshots_.is_feeding(now) ? LogIndex{} : checkpointed_;
+  LogIndex oldest = snapshots_.oldest_needed(now).value_or(checkpointed_);
   for (const raft::MemberStatus& member : raft_.members(now)) {
-    if (member.live) oldest = std::min(oldest, member.match);
+    // Any packet counts: on a slow link, this group's own answers may be seconds apart.
+    const bool is_alive =
+        context_.mailroom.silence_of(member.id) < context_.settings.snapshot.patience;
+    if (is_alive && !snapshots_.is_sending_to(member.id)) oldest = std::min(oldest, member.match);
   }
   return oldest;
 }

@@ -115,6 +115,8 @@ class Replica {
 
   // Committed entries that no checkpoint holds yet.
   size_t uncheckpointed_bytes() const;
+  // Entries that a checkpoint holds, and that are kept only for other members.
+  size_t checkpointed_bytes() const;
   bool is_checkpointing() const { return checkpointing_; }
   bool can_checkpoint() const;
   Instant checkpoint_due() const { return checkpoint_due_; }
@@ -136,6 +138,7 @@ class Replica {
 
  private:
   Trouble trouble_reporter();
+  bool is_keeping_up() const;
   bool can_report_syncs() const;
   bool can_apply() const;
   void apply_committed();

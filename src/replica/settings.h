@@ -14,13 +14,16 @@ struct SnapshotSettings {
   size_t chunk_bytes = 512 << 10;
   // Chunks sent and not yet stored. Keeps up the rate below at a round trip of 40 ms.
   size_t window_chunks = 4;
-  // For all that one server sends: a group of 200 MB takes four seconds.
+  // For the nodes that one server sends: a group of 200 MB takes four seconds.
   size_t bytes_per_s = 48 << 20;
   // No chunk joins a link that has this much waiting.
   size_t max_backlog_bytes = 256 << 10;
+  // The sender asks this often what has arrived, while nothing is acknowledged.
   Duration resend_after = 100ms;
-  // Either side gives up after this much silence.
+  // A transfer that has been silent for this long gives way to another, or to a rescue.
   Duration patience = 2s;
+  // Failing those it waits this long, so that a short outage does not waste a long copy.
+  Duration max_silence = 60s;
 };
 
 struct Settings {
@@ -60,8 +63,9 @@ struct Settings {
   // Each group keeps so much of its checkpointed entries, to spare a member that was briefly away a
   // snapshot.
   size_t tail_bytes = 4 << 20;
-  // More is kept, up to this for all groups together, for live members that are catching up. A
-  // snapshot succeeds if the writes that arrive meanwhile fit.
+  // More is kept, up to this for all groups together, for live members that are catching up.
+  // Entries travel with a snapshot, so this bounds how far they may fall behind, and not how long
+  // it takes.
   size_t max_catch_up_bytes = 160 << 20;
 
   // How often the bounds above are looked at while there is work.

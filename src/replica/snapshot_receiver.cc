@@ -1,5 +1,11 @@
 #include "replica/snapshot_receiver.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probes.h"
+
 namespace roamtree::replica {
 
 void SnapshotReceiver::send_ended(Context& context, GroupId group, PeerId to, uint64_t transfer) {
@@ -11,39 +17,60 @@ void SnapshotReceiver::send_ended(Context& context, GroupId group, PeerId to, ui
 SnapshotReceiver::SnapshotReceiver(Context& context, GroupId group, store::NodeStore& store,
                                    PeerId from, const pb::SnapshotOffer& offer, Trouble trouble)
     : context_(context),
+      settings_(context.settings.snapshot),
       group_(group),
       from_(from),
       transfer_(offer.transfer()),
       index_(LogIndex{offer.index()}),
       trouble_(std::move(trouble)),
       writer_(store.write_copy()),
-      gives_up_at_(context.clock.now() + context.settings.snapshot.patience) {}
+      spool_(store.make_spool()),
+      heard_at_(context.clock.now()) {}
 
 void SnapshotReceiver::receive(pb::SnapshotChunk& chunk, Instant now) {
-  gives_up_at_ = now + context_.settings.snapshot.patience;
+  if (!chunk.stalled()) heard_at_ = now;
+  probe_ = std::max(probe_, chunk.probe());
   owes_ack_ = true;
-  const bool in_window = chunk.sequence() >= received_ &&
-                         chunk.sequence() < stored_ + context_.settings.snapshot.window_chunks;
+  const uint64_t sequence = chunk.sequence();
+  const bool in_window = sequence >= received_ && sequence < stored() + settings_.window_chunks;
   if (!chunk.has_bytes() || !in_window) return;
 
-  early_[chunk.sequence()] = {std::move(*chunk.mutable_bytes()), chunk.last()};
-  while (!received_last_ && early_.contains(received_)) {
-    store(std::move(early_.extract(received_).mapped()));
-  }
+  early_[sequence] = std::move(chunk);
+  while (early_.contains(received_)) store(std::move(early_.extract(received_).mapped()));
 }
 
-void SnapshotReceiver::store(store::Chunk chunk) {
-  received_++;
-  received_last_ = chunk.last;
-  writer_->add(std::move(chunk.bytes), [this](const store::Status& status) {
-    if (status.ok()) {
-      stored_++;
-      owes_ack_ = true;
-      return;
-    }
-    failed_ = true;
-    if (status.code != store::Status::kAbandoned) trouble_(status);
+void SnapshotReceiver::store(pb::SnapshotChunk chunk) {
+  const uint64_t sequence = received_++;
+  if (!last_ && !chunk.bytes().empty()) {
+    if (chunk.last()) last_ = sequence;
+    writing_.insert(sequence);
+    writer_->add(std::move(*chunk.mutable_bytes()),
+                 [this, sequence](const store::Status& status) { written(sequence, status); });
+  }
+  if (!chunk.has_entries()) return;
+  chunk.clear_bytes();
+  writing_.insert(sequence);
+  spool_->push(chunk.SerializeAsString(), [this, sequence](const store::Status& status) {
+    if (status.ok()) spooled_++;
+    written(sequence, status);
   });
+}
+
+void SnapshotReceiver::written(uint64_t sequence, const store::Status& status) {
+  if (!succeeded(status)) return;
+  writing_.erase(writing_.find(sequence));
+  owes_ack_ = true;
+}
+
+bool SnapshotReceiver::succeeded(const store::Status& status) {
+  if (status.ok()) return true;
+  if (status.code != store::Status::kAbandoned) {
+    trouble_(status);
+  } else if (!failed_) {
+    spdlog::warn("{} Group {} will ask for its snapshot again.", status.sentence, raw(group_));
+  }
+  failed_ = true;
+  return false;
 }
 
 void SnapshotReceiver::flush() {
@@ -51,11 +78,28 @@ void SnapshotReceiver::flush() {
   pb::SnapshotAck& ack = *context_.message_to(from_, group_).mutable_snapshot_ack();
   ack.set_transfer(transfer_);
   ack.set_received(received_);
-  ack.set_stored(stored_);
+  ack.set_stored(stored());
+  ack.set_probe(probe_);
+  ack.set_takes_entries(true);
 }
 
 void SnapshotReceiver::install(store::Done<store::Result<store::Checkpoint>> done) {
   writer_->install(std::move(done));
+}
+
+void SnapshotReceiver::replay(raft::Raft& raft, Instant now) {
+  if (const std::optional<pb::SnapshotChunk> chunk = std::exchange(popped_, std::nullopt)) {
+    RT_REACHED("replica: entries that came with a snapshot were replayed");
+    spooled_--;
+    popping_ = false;
+    // They no longer fit if a leader has already brought this replica well beyond them.
+    failed_ = failed_ || !raft.add_committed(Term{chunk->term()}, chunk->entries(), now);
+  }
+  if (failed_ || spooled_ == 0 || std::exchange(popping_, true)) return;
+  spool_->pop([this](const store::Result<std::string>& record) {
+    if (succeeded(record.status) && !popped_.emplace().ParseFromString(record.value))
+      failed_ = true;
+  });
 }
 
 }  // namespace roamtree::replica

@@ -1,11 +1,19 @@
-// Puts one sender's chunks in order, and into a new store beside the group's own. Snapshots
-// decides whether to begin, and the Replica when to install the result.
+// Puts one sender's chunks in order. Their nodes go into a new store beside the group's own, and
+// their entries into a spool on the disk. Once the new store has been installed, the spool is
+// replayed into Raft's log, while more entries join it. When it is empty, the replica is within the
+// sender's log, and Raft does the rest.
+//
+// Snapshots decides whether to begin, and the Replica when to install and when to replay. A crash
+// loses the spool, and leaves a replica that is merely behind.
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 
+#include "raft/raft.h"
 #include "replica/context.h"
 #include "replica/trouble.h"
 #include "store/node_store.h"
@@ -21,7 +29,7 @@ class SnapshotReceiver {
                    const pb::SnapshotOffer& offer, Trouble trouble);
 
   bool is(PeerId from, uint64_t transfer) const { return from == from_ && transfer == transfer_; }
-  // Takes the chunk's bytes.
+  // Takes the chunk's contents.
   void receive(pb::SnapshotChunk& chunk, Instant now);
   void acknowledge_again() { owes_ack_ = true; }
   void flush();
@@ -29,14 +37,28 @@ class SnapshotReceiver {
 
   // The snapshot includes at least this entry.
   LogIndex index() const { return index_; }
-  bool is_complete() const { return received_last_ && stored_ == received_; }
-  bool has_failed(Instant now) const { return failed_ || now >= gives_up_at_; }
+  // It may yet go on, but should not keep another sender waiting.
+  bool is_stalled(Instant now) const { return now >= heard_at_ + settings_.patience; }
+  bool has_failed(Instant now) const { return failed_ || now >= heard_at_ + settings_.max_silence; }
+
+  bool can_install() const { return !is_installed() && last_ && stored() > *last_; }
   void install(store::Done<store::Result<store::Checkpoint>> done);
+  void set_installed() { writer_.reset(); }
+  bool is_installed() const { return writer_ == nullptr; }
+
+  // Gives Raft the next chunk of entries, if it has been read. Call it again after the disk
+  // answers.
+  void replay(raft::Raft& raft, Instant now);
+  bool is_done() const { return is_installed() && spooled_ == 0 && writing_.empty(); }
 
  private:
-  void store(store::Chunk chunk);
+  uint64_t stored() const { return writing_.empty() ? received_ : *writing_.begin(); }
+  void store(pb::SnapshotChunk chunk);
+  void written(uint64_t sequence, const store::Status& status);
+  bool succeeded(const store::Status& status);
 
   Context& context_;
+  const SnapshotSettings& settings_;
   const GroupId group_;
   const PeerId from_;
   const uint64_t transfer_;
@@ -45,13 +67,23 @@ class SnapshotReceiver {
 
   std::unique_ptr<store::CopyWriter> writer_;
   // By number: those that overtook an earlier one.
-  std::map<uint64_t, store::Chunk> early_;
+  std::map<uint64_t, pb::SnapshotChunk> early_;
   uint64_t received_ = 0;
-  uint64_t stored_ = 0;
-  bool received_last_ = false;
+  // A chunk's number, once for each of its writes that is under way.
+  std::multiset<uint64_t> writing_;
+  // The number of the chunk that completes the store.
+  std::optional<uint64_t> last_;
+
+  std::unique_ptr<store::Spool> spool_;
+  // Chunks whose entries are in the spool or on their way out of it.
+  uint64_t spooled_ = 0;
+  bool popping_ = false;
+  std::optional<pb::SnapshotChunk> popped_;
+
+  uint64_t probe_ = 0;
   bool owes_ack_ = true;
   bool failed_ = false;
-  Instant gives_up_at_;
+  Instant heard_at_;
 };
 
 }  // namespace roamtree::replica

@@ -1,8 +1,11 @@
 #include "replica/snapshot_sender.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/probes.h"
+#include "replica/checkpoint.h"
 
 namespace roamtree::replica {
 namespace {
@@ -16,14 +19,17 @@ constexpr Duration kMaxCredit = 5ms;
 }  // namespace
 
 SnapshotSender::SnapshotSender(Context& context, GroupId group, store::NodeStore& store,
-                               pb::SnapshotOffer offer, PeerId to, Trouble trouble)
+                               const raft::Raft& raft, pb::SnapshotOffer offer, PeerId to,
+                               Trouble trouble)
     : context_(context),
       settings_(context.settings.snapshot),
       group_(group),
       store_(store),
+      raft_(raft),
       offer_(std::move(offer)),
       to_(to),
       trouble_(std::move(trouble)),
+      delivered_through_(LogIndex{offer_.index()}),
       heard_at_(context.clock.now()) {
   offer_.set_transfer(context.random.next());
 }
@@ -34,24 +40,45 @@ void SnapshotSender::receive(const pb::SnapshotAck& ack, Instant now) {
   ended_ = ack.ended();
   if (ended_) return;
   if (!is_accepted()) {
-    reading_ = true;
-    reader_ =
-        store_.read_copy([this](const auto& opened) { reading_ = !succeeded(opened.status); });
+    peer_takes_entries_ = ack.takes_entries();
+    open_store();
   }
   for (; received_ < ack.received() && !chunks_.empty(); ++received_) {
+    delivered_through_ = chunks_.front().entries_through;
     chunks_.pop_front();
     ask_again_at_ = now + settings_.resend_after;
   }
   next_to_send_ = std::max(next_to_send_, received_);
   stored_ = std::clamp(ack.stored(), stored_, received_);
+  resend_if_lost(ack);
+}
+
+void SnapshotSender::open_store() {
+  reader_ = store_.read_copy([this](const store::Result<store::Checkpoint>& opened) {
+    const auto checkpoint = opened.ok() ? Checkpoint::parse(opened.value) : opened.status;
+    if (succeeded(checkpoint.status)) packed_through_ = checkpoint.value.raft.last.index;
+  });
+}
+
+void SnapshotSender::resend_if_lost(const pb::SnapshotAck& ack) {
+  if (next_to_send_ == received_ || ack.received() != received_) return;
+  // An older program does not say which probe it answers.
+  const uint64_t answered = ack.has_probe() ? ack.probe() : probes_;
+  if (answered < chunks_.front().next_probe) return;
+  RT_REACHED("replica: a snapshot's chunks were sent again");
+  next_to_send_ = received_;
 }
 
 Instant SnapshotSender::flush(Instant now) {
-  if (now >= heard_at_ + settings_.patience) ended_ = true;
+  if (now >= heard_at_ + settings_.max_silence) ended_ = true;
+  if (!ended_ && packed_through_ && *packed_through_ + 1 < raft_.first_index()) {
+    RT_REACHED("replica: a group's writes outran its snapshot");
+    succeeded({store::Status::kAbandoned, "Entries were written faster than they could be sent."});
+  }
   if (ended_) return kNever;
   read_ahead();
   if (now >= ask_again_at_) {
-    ask_again();
+    ask_again(now);
     ask_again_at_ = now + settings_.resend_after;
   }
   const Instant next_chunk_at = send_chunks(now);
@@ -61,54 +88,91 @@ Instant SnapshotSender::flush(Instant now) {
 bool SnapshotSender::succeeded(const store::Status& status) {
   if (status.ok()) return true;
   ended_ = true;
-  if (status.code != store::Status::kAbandoned) trouble_(status);
+  if (status.code == store::Status::kAbandoned) {
+    spdlog::warn("{} Group {} will begin its snapshot for {} again.", status.sentence, raw(group_),
+                 context_.mailroom.address_of(to_));
+  } else {
+    trouble_(status);
+  }
   return false;
 }
 
+// After the last node only full chunks are sent, so that the receiver can come to the end of them.
 void SnapshotSender::read_ahead() {
-  const bool has_room = received_ + chunks_.size() < stored_ + settings_.window_chunks;
-  if (!is_accepted() || reading_ || read_all_ || !has_room) return;
+  if (!packed_through_) return;
+  while (!reading_ && received_ + chunks_.size() < stored_ + settings_.window_chunks) {
+    const size_t entry_bytes = peer_takes_entries_ ? raft_.bytes_after(*packed_through_) -
+                                                         raft_.bytes_after(raft_.commit_index())
+                                                   : 0;
+    if (read_all_ && entry_bytes < settings_.chunk_bytes) return;
+    make_chunk(entry_bytes);
+  }
+}
+
+// `entry_bytes` of committed entries are waiting.
+void SnapshotSender::make_chunk(size_t entry_bytes) {
+  PendingChunk chunk;
+  chunk.message.set_transfer(offer_.transfer());
+  chunk.message.set_sequence(received_ + chunks_.size());
+  chunk.message.set_bytes("");
+  if (entry_bytes > 0) {
+    chunk.message.set_term(raw(raft_.term()));
+    packed_through_ = raft_.pack_committed(*packed_through_, settings_.chunk_bytes,
+                                           *chunk.message.mutable_entries());
+  }
+  chunk.entries_through = *packed_through_;
+  if (entry_bytes >= settings_.chunk_bytes) return chunks_.push_back(std::move(chunk));
+
   reading_ = true;
-  reader_->next(settings_.chunk_bytes, [this](store::Result<store::Chunk> chunk) {
-    if (!succeeded(chunk.status)) return;
-    reading_ = false;
-    read_all_ = chunk.value.last;
-    chunks_.push_back(std::move(chunk.value));
-    read_ahead();
-  });
+  reader_->next(settings_.chunk_bytes - entry_bytes,
+                [this, chunk = std::move(chunk)](store::Result<store::Chunk> nodes) mutable {
+                  if (!succeeded(nodes.status)) return;
+                  reading_ = false;
+                  read_all_ = nodes.value.last;
+                  chunk.message.set_bytes(std::move(nodes.value.bytes));
+                  chunk.message.set_last(read_all_);
+                  chunks_.push_back(std::move(chunk));
+                });
 }
 
 Instant SnapshotSender::send_chunks(Instant now) {
-  Instant& paid_until = context_.snapshots_paid_until;
-  while (next_to_send_ < received_ + chunks_.size()) {
-    if (paid_until > now) return paid_until;
+  for (; next_to_send_ < received_ + chunks_.size(); ++next_to_send_) {
     if (RT_REACHED_IF("bound: a link's backlog before a snapshot",
-                      context_.mailroom.backlog(to_) > settings_.max_backlog_bytes))
+                      context_.mailroom.backlog(to_) > settings_.max_backlog_bytes)) {
       return now + kBacklogPause;
-    if (next_to_send_ == received_) ask_again_at_ = now + settings_.resend_after;
+    }
+    PendingChunk& chunk = chunks_[next_to_send_ - received_];
+    if (!turn_at_) turn_at_ = book_turn(chunk.message.bytes().size(), now);
+    if (*turn_at_ > now) return *turn_at_;
+    turn_at_.reset();
 
-    const store::Chunk& chunk = chunks_[next_to_send_ - received_];
-    pb::SnapshotChunk& message = *context_.message_to(to_, group_).mutable_snapshot_chunk();
-    message.set_transfer(offer_.transfer());
-    message.set_sequence(next_to_send_++);
-    message.set_bytes(chunk.bytes);
-    message.set_last(chunk.last);
-    const Duration cost = Duration(1s) * chunk.bytes.size() / settings_.bytes_per_s;
-    paid_until = std::max(paid_until, now - kMaxCredit) + cost;
+    if (next_to_send_ == received_) ask_again_at_ = now + settings_.resend_after;
+    chunk.next_probe = probes_ + 1;
+    *context_.message_to(to_, group_).mutable_snapshot_chunk() = chunk.message;
   }
   return kNever;
 }
 
-// The small message keeps both sides patient while chunks wait for a disk or for their turn.
-void SnapshotSender::ask_again() {
+// Turns are booked ahead, so a server's senders share its rate and none is starved.
+Instant SnapshotSender::book_turn(size_t node_bytes, Instant now) {
+  if (node_bytes == 0) return now;
+  Instant& paid_until = context_.snapshots_paid_until;
+  const Instant turn_at = std::max(paid_until, now - kMaxCredit);
+  paid_until = turn_at + Duration(1s) * node_bytes / settings_.bytes_per_s;
+  return turn_at;
+}
+
+// A probe also keeps both sides patient while chunks wait for a disk or for their turn.
+void SnapshotSender::ask_again(Instant now) {
   pb::ReplicaMessage& message = context_.message_to(to_, group_);
   if (!is_accepted()) {
     *message.mutable_snapshot_offer() = offer_;
     return;
   }
-  message.mutable_snapshot_chunk()->set_transfer(offer_.transfer());
-  if (next_to_send_ > received_) RT_REACHED("replica: a snapshot's chunks were sent again");
-  next_to_send_ = received_;
+  pb::SnapshotChunk& probe = *message.mutable_snapshot_chunk();
+  probe.set_transfer(offer_.transfer());
+  probe.set_probe(++probes_);
+  probe.set_stalled(is_stalled(now));
 }
 
 }  // namespace roamtree::replica

@@ -1,12 +1,22 @@
-// Streams a copy of a group's checkpoint to one peer, over a network that may lose, repeat and
-// reorder. It reads nothing until the peer has accepted, holds at most a window of chunks, and
-// yields to the server's bound on the rate and to a link's backlog.
+// Streams a copy of a group's checkpoint to one peer, and with it the entries that are committed
+// meanwhile, over a network that may lose, repeat and reorder.
+//
+// Each chunk takes the entries that are waiting first, and fills the rest of its room with nodes.
+// So the sender need not keep its log for as long as the copy takes, and a copy of any size ends as
+// long as the link carries more than the group writes. If the sender's log is compacted beyond the
+// entries that have been sent, the transfer ends.
+//
+// It reads nothing until the peer has accepted, and holds at most a window of chunks. It yields to
+// a link's backlog, and its nodes to the server's bound on the rate. A chunk is sent again only
+// when a later probe has been answered, so a link that is merely slow carries nothing twice.
 #pragma once
 
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 
+#include "raft/raft.h"
 #include "replica/context.h"
 #include "replica/trouble.h"
 #include "store/node_store.h"
@@ -16,26 +26,42 @@ namespace roamtree::replica {
 class SnapshotSender {
  public:
   // `offer` describes the store's checkpoint. The transfer is named here.
-  SnapshotSender(Context& context, GroupId group, store::NodeStore& store, pb::SnapshotOffer offer,
-                 PeerId to, Trouble trouble);
+  SnapshotSender(Context& context, GroupId group, store::NodeStore& store, const raft::Raft& raft,
+                 pb::SnapshotOffer offer, PeerId to, Trouble trouble);
 
   void receive(const pb::SnapshotAck& ack, Instant now);
   // Sends what it may. Returns when to call it again, unless the disk or the peer answers first.
   Instant flush(Instant now);
 
   bool is_accepted() const { return reader_ != nullptr; }
+  // What the peer has received will bring it up to this entry. It needs the later ones from here.
+  LogIndex delivered_through() const { return delivered_through_; }
+  bool is_stalled(Instant now) const { return now >= heard_at_ + settings_.patience; }
   bool has_ended() const { return ended_; }
+  void end() { ended_ = true; }
 
  private:
+  struct PendingChunk {
+    pb::SnapshotChunk message;
+    LogIndex entries_through{};
+    // The number of the first probe that follows it, once it has been sent.
+    uint64_t next_probe = 0;
+  };
+
+  void open_store();
   bool succeeded(const store::Status& status);
+  void resend_if_lost(const pb::SnapshotAck& ack);
   void read_ahead();
+  void make_chunk(size_t entry_bytes);
   Instant send_chunks(Instant now);
-  void ask_again();
+  Instant book_turn(size_t node_bytes, Instant now);
+  void ask_again(Instant now);
 
   Context& context_;
   const SnapshotSettings& settings_;
   const GroupId group_;
   store::NodeStore& store_;
+  const raft::Raft& raft_;
   pb::SnapshotOffer offer_;
   const PeerId to_;
   Trouble trouble_;
@@ -43,12 +69,20 @@ class SnapshotSender {
   std::unique_ptr<store::CopyReader> reader_;
   bool reading_ = false;
   bool read_all_ = false;
+  bool peer_takes_entries_ = false;
+  // The last entry in the copy or in a chunk. Empty until the store has said what it copies.
+  std::optional<LogIndex> packed_through_;
+  LogIndex delivered_through_;
+
   // The chunks from number `received_` on.
-  std::deque<store::Chunk> chunks_;
+  std::deque<PendingChunk> chunks_;
   uint64_t stored_ = 0;
   uint64_t received_ = 0;
   uint64_t next_to_send_ = 0;
+  // When the bound on the rate lets the next chunk go.
+  std::optional<Instant> turn_at_;
 
+  uint64_t probes_ = 0;
   Instant heard_at_;
   Instant ask_again_at_{};
   bool ended_ = false;

@@ -15,7 +15,7 @@ void Snapshots::send(PeerId to, LogIndex index, Instant now) {
   pb::SnapshotOffer offer;
   offer.set_index(raw(index));
   offer.set_era(raw(raft_.era()));
-  senders_.try_emplace(to, context_, group_, store_, offer, to, trouble_);
+  senders_.try_emplace(to, context_, group_, store_, raft_, offer, to, trouble_);
 }
 
 void Snapshots::receive(PeerId from, pb::ReplicaMessage& message, Instant now) {
@@ -38,35 +38,72 @@ bool Snapshots::is_useful(LogIndex index) const {
 void Snapshots::consider(PeerId from, const pb::SnapshotOffer& offer, Instant now) {
   if (receiver_ && receiver_->is(from, offer.transfer())) return receiver_->acknowledge_again();
   // A transfer under way is as good as any: a new leader can wait for the old one's.
-  const bool busy = installing_ || (receiver_ && !receiver_->has_failed(now));
+  const bool busy = installing_ || (receiver_ && !receiver_->is_stalled(now));
   // A replica that has seen no term has yet to learn its era. After that it can have no other.
   const bool is_kin = raft_.term() != Term{0} && Era{offer.era()} == raft_.era();
   if (busy || !is_kin || !is_useful(LogIndex{offer.index()})) {
     return SnapshotReceiver::send_ended(context_, group_, from, offer.transfer());
   }
+  if (receiver_) give_up_receiving();
   receiver_.emplace(context_, group_, store_, from, offer, trouble_);
 }
 
 Instant Snapshots::flush(Instant now) {
+  const Instant due = flush_senders(now);
+  if (receiver_) flush_receiver(now);
+  return receiver_ ? std::min(due, now + context_.settings.snapshot.patience) : due;
+}
+
+Instant Snapshots::flush_senders(Instant now) {
   Instant due = kNever;
   for (auto& [peer, sender] : senders_) {
     due = std::min(due, sender.flush(now));
-    if (sender.is_accepted()) feeding_until_ = now + context_.settings.snapshot.patience;
-    if (sender.has_ended()) raft_.snapshot_ended(peer, now);
+    if (!sender.has_ended()) continue;
+    if (sender.is_accepted()) just_sent_until_ = now + context_.settings.snapshot.patience;
+    raft_.snapshot_ended(peer, now);
   }
   std::erase_if(senders_, [](const auto& each) { return each.second.has_ended(); });
+  return due;
+}
 
-  if (receiver_ && !installing_ && (receiver_->has_failed(now) || !is_useful(receiver_->index()))) {
-    RT_REACHED("replica: gave up receiving a snapshot");
-    stop_receiving();
+void Snapshots::flush_receiver(Instant now) {
+  if (receiver_->is_done()) return stop_receiving();
+  const bool is_wanted = receiver_->is_installed() || is_useful(receiver_->index());
+  if (installing_ || (is_wanted && !receiver_->has_failed(now))) return receiver_->flush();
+  give_up_receiving();
+}
+
+void Snapshots::give_up_receiving() {
+  RT_REACHED("replica: gave up receiving a snapshot");
+  stop_receiving();
+}
+
+void Snapshots::drop_stalled(Instant now) {
+  for (auto& [peer, sender] : senders_) {
+    if (sender.is_stalled(now)) sender.end();
   }
-  if (!receiver_) return due;
-  receiver_->flush();
-  return std::min(due, now + context_.settings.snapshot.patience);
+  flush_senders(now);
+  if (receiver_ && !installing_ && receiver_->is_stalled(now)) give_up_receiving();
+}
+
+bool Snapshots::is_sending_to(PeerId peer) const {
+  const auto sender = senders_.find(peer);
+  return sender != senders_.end() && sender->second.is_accepted();
+}
+
+std::optional<LogIndex> Snapshots::oldest_needed(Instant now) const {
+  // Raft has yet to learn how far that peer has got.
+  if (now < just_sent_until_) return LogIndex{};
+  std::optional<LogIndex> oldest;
+  for (const auto& [peer, sender] : senders_) {
+    const LogIndex delivered = sender.delivered_through();
+    if (sender.is_accepted()) oldest = std::min(delivered, oldest.value_or(delivered));
+  }
+  return oldest;
 }
 
 bool Snapshots::can_install() const {
-  return receiver_ && !installing_ && receiver_->is_complete() && is_useful(receiver_->index());
+  return receiver_ && !installing_ && receiver_->can_install() && is_useful(receiver_->index());
 }
 
 void Snapshots::install(Instant now, store::Done<store::Result<store::Checkpoint>> done) {
@@ -74,6 +111,15 @@ void Snapshots::install(Instant now, store::Done<store::Result<store::Checkpoint
   senders_.clear();
   installing_ = true;
   receiver_->install(std::move(done));
+}
+
+void Snapshots::installed() {
+  receiver_->set_installed();
+  installing_ = false;
+}
+
+void Snapshots::replay(Instant now) {
+  if (receiver_ && receiver_->is_installed()) receiver_->replay(raft_, now);
 }
 
 void Snapshots::stop_receiving() {

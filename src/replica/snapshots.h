@@ -22,19 +22,29 @@ class Snapshots {
   Instant flush(Instant now);
 
   bool is_idle() const { return senders_.empty() && !receiver_; }
-  // Somebody is taking a snapshot or has just done so, and will want the entries that follow it.
-  bool is_feeding(Instant now) const { return now < feeding_until_; }
+  // Ends the transfers that have been silent for a while, rather than wait for them to go on.
+  void drop_stalled(Instant now);
+  bool is_sending_to(PeerId peer) const;
+  // Those who are taking a snapshot, or have just done so, want the entries after this one.
+  std::optional<LogIndex> oldest_needed(Instant now) const;
 
   // A whole snapshot has arrived, and it is still ahead of this replica.
   bool can_install() const;
   // Until `done`, the store may hold either state: do not read it, and do not write to it. Call
-  // `stop_receiving` once the outcome has been dealt with.
+  // `installed` or `stop_receiving` once the outcome has been dealt with.
   void install(Instant now, store::Done<store::Result<store::Checkpoint>> done);
+  void installed();
   void stop_receiving();
   bool is_installing() const { return installing_; }
+  // Gives Raft some more of the entries that came with an installed snapshot. Call it before
+  // `flush`, in each turn in which the replica has room for them.
+  void replay(Instant now);
 
  private:
   bool is_useful(LogIndex index) const;
+  Instant flush_senders(Instant now);
+  void flush_receiver(Instant now);
+  void give_up_receiving();
   void consider(PeerId from, const pb::SnapshotOffer& offer, Instant now);
 
   Context& context_;
@@ -44,7 +54,7 @@ class Snapshots {
   Trouble trouble_;
 
   std::map<PeerId, SnapshotSender> senders_;
-  Instant feeding_until_{};
+  Instant just_sent_until_{};
   std::optional<SnapshotReceiver> receiver_;
   bool installing_ = false;
 };

@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/probes.h"
 #include "replica/host.h"
@@ -139,6 +140,10 @@ class TestCluster final : public Clock {
   double loss = 0;
   double duplication = 0;
   Duration max_delay = 300us;
+  // For each server with a slow link: how many bytes a second reach it. They arrive in order.
+  std::map<size_t, size_t> bytes_per_s_to;
+  // From, to.
+  std::set<std::pair<size_t, size_t>> cuts;
   uint64_t turns = 0;
 
  private:
@@ -182,12 +187,19 @@ class TestCluster final : public Clock {
   struct Server {
     store::Drive drive;
     std::unique_ptr<Process> process;
+    Instant link_busy_until{};
   };
 
   void carry(size_t from, size_t to, const std::string& bytes) {
     if (random.chance(duplication)) carry(from, to, bytes);
-    if (random.chance(loss)) return;
-    events_.emplace(now_ + random.between(50us, max_delay), [=, this] {
+    if (random.chance(loss) || cuts.contains({from, to})) return;
+    Instant arrival = now_ + random.between(50us, max_delay);
+    if (const auto rate = bytes_per_s_to.find(to); rate != bytes_per_s_to.end()) {
+      Instant& busy_until = servers_[to].link_busy_until;
+      busy_until = std::max(busy_until, arrival) + Duration(1s) * bytes.size() / rate->second;
+      arrival = busy_until;
+    }
+    events_.emplace(arrival, [=, this] {
       if (!is_up(to)) return;
       pb::Packet* packet = servers_[to].process->mailroom.open(LinkId{from + 1}, bytes);
       for (auto& message : *packet->mutable_replication()) host(to).receive(id(from), message);

@@ -56,6 +56,9 @@ class CellModel {
   uint64_t hash() const { return hash_; }
   size_t commands() const { return history_.size(); }
 
+  // Set it before the group is founded, to make its store large.
+  size_t cell_bytes = kCellBytes;
+
  private:
   std::array<uint64_t, kCells> cells_{};
   uint64_t hash_ = 0;
@@ -106,8 +109,8 @@ class CellMachine final : public StateMachine {
   uint64_t hash() const { return state_.hash; }
 
  private:
-  static tree::NodeRef cell(NodeId id, uint64_t value) {
-    std::string bytes(kCellBytes, '.');
+  tree::NodeRef cell(NodeId id, uint64_t value) const {
+    std::string bytes(model_.cell_bytes, '.');
     tree::put_fixed(bytes.data(), value);
     return node_holding(id, bytes);
   }

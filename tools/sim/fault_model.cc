@@ -67,8 +67,9 @@ replica::Settings draw_replica(Dice& dice) {
   replica.log.max_free_segments = dice.count(1, 8) - 1;
   replica.snapshot.chunk_bytes = dice.count(256, 128 * kKiB);
   replica.snapshot.window_chunks = dice.count(2, 8);
-  replica.snapshot.bytes_per_s = dice.count(256 * kKiB, 48 * kMiB);
+  replica.snapshot.bytes_per_s = dice.count(32 * kKiB, 48 * kMiB);
   replica.snapshot.patience = dice.time(500ms, 2s);
+  replica.snapshot.max_silence = dice.time(2s, 60s);
   replica.cache_bytes = dice.count(16 * kKiB, 4 * kMiB);
   replica.apply_entries_per_turn = dice.count(1, 1024);
   replica.prefetch_entries = dice.count(1, 128);
@@ -80,7 +81,7 @@ replica::Settings draw_replica(Dice& dice) {
   replica.max_dirty_bytes = dice.count(32 * kKiB, 16 * kMiB);
   replica.max_uncheckpointed_entry_bytes = dice.count(32 * kKiB, 16 * kMiB);
   replica.tail_bytes = dice.count(1, 64 * kKiB);
-  replica.max_catch_up_bytes = dice.count(128 * kKiB, 16 * kMiB);
+  replica.max_catch_up_bytes = dice.count(kKiB, 16 * kMiB);
   return replica;
 }
 
