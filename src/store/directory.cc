@@ -77,7 +77,12 @@ class Directory final : public Disk {
 // Durably, with any parents that are missing. `path` is absolute.
 Status make_folder(const Path& path) {
   std::error_code error;
-  if (std::filesystem::is_directory(path, error)) return {};
+  if (std::filesystem::is_directory(path, error)) {
+    // An earlier process may have been killed between making it and syncing its name, unless the
+    // parent is closed to this user.
+    const Path parent = path / "..";
+    return ::access(parent.c_str(), R_OK | W_OK) == 0 ? sync_directory(parent) : Status{};
+  }
   if (Status status = make_folder(path.parent_path()); !status.ok()) return status;
   std::filesystem::create_directory(path, error);
   if (error) return cannot("create the directory", path, error.value());

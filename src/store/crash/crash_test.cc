@@ -1,0 +1,139 @@
+// Cuts the power under the real log, node stores and identity file, after every step that they
+// take.
+//
+// A workload runs once under a Recorder, which yields an image of the files for each step. For each
+// image, unsynced changes are lost in several ways, the result is written out as real files, and
+// the real code must start on them and find all that had been acknowledged.
+#include <gtest/gtest.h>
+
+#include "store/crash/recorder.h"
+#include "store/crash/workload.h"
+
+namespace roamtree::store {
+namespace {
+
+constexpr GroupId kOne{1};
+constexpr GroupId kTwo{2};
+// The server has to create both.
+constexpr const char* kDataDirectory = "parent/data";
+
+constexpr DiskImage::Survival kNothing{0, 0};
+constexpr DiskImage::Survival kNamesAlone{1, 0};
+constexpr DiskImage::Survival kSectorsAlone{0, 1};
+constexpr DiskImage::Survival kHalf{0.5, 0.5};
+constexpr DiskImage::Survival kNearlyAll{0.9, 0.9};
+
+struct Moment {
+  DiskImage image;
+  Promises promises;
+};
+
+void use_everything(Workload& server) {
+  server.save_identity();
+  server.create_store(kOne);
+  server.create_store(kTwo);
+  for (size_t round = 0; round < 4; ++round) {
+    for (const size_t bytes : {100, 9000, 5000, 13'000}) server.append(bytes);
+    if (round > 0) server.release_log();
+    server.checkpoint(kOne);
+  }
+  server.save_identity();
+  server.checkpoint(kTwo);
+  server.copy_store(kOne, kTwo);
+  server.checkpoint(kTwo);
+  server.destroy_store(kOne);
+  server.create_store(kOne);
+  server.destroy_store(kTwo);
+}
+
+void only_start(Workload& /*server*/) {}
+
+void write_a_little(Workload& server) {
+  server.append(100);
+  server.create_store(kTwo);
+  server.checkpoint(kTwo);
+  server.save_identity();
+}
+
+class CrashTest : public testing::Test {
+ protected:
+  // Starts on what was there at a moment, as after a kill, and returns every moment that follows.
+  std::vector<Moment> record(const Moment& from, void (*work)(Workload&)) {
+    std::vector<Moment> moments;
+    Promises promises = from.promises;
+    std::filesystem::remove_all(root_);
+    Recorder recorder(
+        from.image, root_,
+        [&](const DiskImage& image) {
+          moments.push_back({image, promises});
+        },
+        ignores_sync);
+    {
+      Workload server(rig_, promises, [&](auto change) { recorder.between_steps(change); });
+      server.start(root_ / kDataDirectory);
+      work(server);
+    }
+    return moments;
+  }
+
+  Moment cut_power(const Moment& moment, DiskImage::Survival survival) {
+    return {moment.image.after_power_cut(survival, random), moment.promises};
+  }
+
+  void check_power_cut(const Moment& moment, DiskImage::Survival survival) {
+    Moment after = cut_power(moment, survival);
+    std::filesystem::remove_all(root_);
+    after.image.write_to(root_);
+    Workload(rig_, after.promises, [](auto change) { change(); }).start(root_ / kDataDirectory);
+  }
+
+  void check_every_step(const std::vector<Moment>& moments,
+                        const std::vector<DiskImage::Survival>& survivals) {
+    for (const Moment& moment : moments) {
+      for (const DiskImage::Survival survival : survivals) check_power_cut(moment, survival);
+    }
+  }
+
+  Random random{1};
+  Recorder::SyncFilter ignores_sync = [](const Path& /*path*/) { return false; };
+
+ private:
+  RealTestDisk rig_{{}, std::filesystem::exists("/dev/shm") ? "/dev/shm/" : testing::TempDir()};
+  const Path root_ = rig_.path / "disk";
+};
+
+TEST_F(CrashTest, APowerCutAtAnyStepLosesNothingThatWasAcknowledged) {
+  const std::vector<Moment> moments = record({}, use_everything);
+  check_every_step(moments, {kNothing, kNamesAlone, kSectorsAlone, kHalf, kHalf, kNearlyAll});
+}
+
+// A killed process leaves unsynced changes behind, and the next one sees them as if they were safe.
+TEST_F(CrashTest, WhatIsFoundAfterAKillAtAnyStepSurvivesAPowerCut) {
+  for (const Moment& killed : record({}, use_everything)) {
+    check_power_cut(record(killed, only_start).back(), kNothing);
+    check_power_cut(record(killed, write_a_little).back(), kNothing);
+  }
+}
+
+TEST_F(CrashTest, WhatIsWrittenAfterAPowerCutAtAnyStepSurvivesAnother) {
+  for (const Moment& moment : record({}, use_everything)) {
+    const std::vector<Moment> later = record(cut_power(moment, kNearlyAll), write_a_little);
+    check_power_cut(later.back(), kNothing);
+    check_power_cut(random.pick(later), kHalf);
+  }
+}
+
+// The test itself: it must fail if the syncs of any one kind of file or directory do nothing.
+class MissingSync : public CrashTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(MissingSync, IsNoticed) {
+  ignores_sync = [](const Path& path) { return path.string().ends_with(GetParam()); };
+  EXPECT_THROW(check_every_step(record({}, use_everything), {kNothing}), BrokenPromise);
+}
+
+INSTANTIATE_TEST_SUITE_P(Crash, MissingSync,
+                         testing::Values("/disk", "/parent", "/data", "/log", "/nodes",
+                                         "/identity.draft", ".segment", "/1.draft", "/1.lmdb"));
+
+}  // namespace
+}  // namespace roamtree::store
