@@ -152,6 +152,28 @@ def test_an_upgrade_with_a_roll_back(fleet, bench, is_rebuilt):
     assert HOUR_S / 2 < float(fleet("ttl", "a-long-hold", *PATIENTLY).stdout) < HOUR_S
 
 
+@pytest.mark.parametrize("sender, receiver", [(OLD, NEW), (NEW, OLD)], ids=["to-new", "to-old"])
+def test_snapshots_pass_between_the_programs(new_fleet, sender, receiver):
+    # With so little memory, the logs are soon compacted.
+    fleet = new_fleet(3, {"--stop-wait": PATIENCE_S, "--memory-mib": 192}, program=OLD)
+    *others, wiped = fleet.servers
+    rows = lines((b"a-bulk/%05d" % row, b"v" * 16_000) for row in range(3000))
+    fleet("load", "-", *PATIENTLY, stdin=rows)
+    for server in others:
+        server.stop()
+        server.program = sender
+        server.start()
+        fleet.await_health()
+
+    with under_load(fleet) as load:
+        wiped.kill()
+        shutil.rmtree(wiped.disk)
+        wiped.program = receiver
+        wiped.start()
+        load.await_progress()
+    assert "installed a snapshot" in wiped.log()
+
+
 def test_the_old_program_is_shut_out_afterwards(fleet):
     for server in fleet.servers:
         server.stop()

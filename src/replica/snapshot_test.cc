@@ -95,12 +95,12 @@ TEST_F(SnapshotTest, SeveralFromOneServerShareItsRateAndAllFinish) {
 // A chunk takes longer than the sender's patience, and thirty times the period of its probes.
 TEST_F(SnapshotTest, NothingIsSentTwiceOverALinkThatIsOnlySlow) {
   const Reached resent("replica: a snapshot's chunks were sent again");
-  constexpr size_t kLinkBytesPerS = 10'000;
+  constexpr size_t kLinkBytesPerS = 100'000;
+  cluster.settings.snapshot.chunk_bytes = 3 * kLinkBytesPerS;
   found_and_wipe();
   cluster.bytes_per_s_to[kWiped] = kLinkBytesPerS;
-  // Heartbeats and probes take two fifths of so slow a link.
   EXPECT_TRUE(cluster.run_until([&] { return installed.times() > 0; },
-                                Duration(2s) * kStoreBytes / kLinkBytesPerS));
+                                Duration(1500ms) * kStoreBytes / kLinkBytesPerS));
   EXPECT_EQ(resent.times(), 0);
 }
 
