@@ -87,6 +87,9 @@ void Candidate::canvass(const Ballot& ballot, bool pre_vote) {
     request.set_pre_vote(pre_vote);
     request.set_lease_given_up(lease_given_up_ && !pre_vote);
     request.set_nonce(ballot.nonce);
+    if (state_.log.membership().leaving == state_.self) {
+      *request.mutable_removal() = to_proto(state_.log.membership_since());
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 // base past synced. Terms never fall along the log. A committed entry is never replaced.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <string_view>
@@ -39,6 +40,10 @@ class Log {
   size_t bytes_between(Index after, Index through) const;
 
   const Membership& membership() const { return memberships_.back().membership; }
+  // Its entry, or the base if that has been compacted away.
+  LogPosition membership_since() const {
+    return position(std::max(memberships_.back().since, base_.index));
+  }
   bool membership_is_committed() const { return memberships_.back().since <= commit_; }
   SnapshotInfo snapshot_info(Index index) const;
 

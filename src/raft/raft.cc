@@ -180,9 +180,8 @@ void Raft::on_vote_request(PeerId from, Term term, const pb::RaftMessage::VoteRe
     return;
   }
 
-  // Once its removal is committed, recovering replicas stop asking the leaver. So it must not win.
   const bool worthy =
-      from_proto(request.last()) >= state_.log.last() && membership().leaving != from;
+      from_proto(request.last()) >= state_.log.last() && !knows_of_removal(from, request);
   if (request.pre_vote()) {
     // A spare has missed the leader first, and cannot win. This replica need not wait its turn.
     auto* follower = std::get_if<Follower>(&role_);
@@ -198,6 +197,15 @@ void Raft::on_vote_request(PeerId from, Term term, const pb::RaftMessage::VoteRe
   become_follower();
   state_.vote_for(from);
   owed_vote_ = {from, request.nonce()};
+}
+
+// Once its removal is committed, recovering replicas stop asking the leaver. So it must not win.
+// The latest membership here may have dropped it already, so the leaver names the entry.
+bool Raft::knows_of_removal(PeerId candidate, const pb::RaftMessage::VoteRequest& request) const {
+  if (membership().leaving == candidate) return true;
+  if (!request.has_removal()) return false;
+  const LogPosition removal = from_proto(request.removal());
+  return removal.index < state_.log.base().index || state_.log.contains(removal);
 }
 
 void Raft::on_vote_reply(PeerId from, Term term, const pb::RaftMessage::VoteReply& reply) {

@@ -188,6 +188,7 @@ class Raft {
   bool admit(PeerId from, const pb::RaftMessage& message);
   void on_append(PeerId from, Term term, const pb::RaftMessage::Append& append);
   void on_vote_request(PeerId from, Term term, const pb::RaftMessage::VoteRequest& request);
+  bool knows_of_removal(PeerId candidate, const pb::RaftMessage::VoteRequest& request) const;
   void on_vote_reply(PeerId from, Term term, const pb::RaftMessage::VoteReply& reply);
   void on_question(PeerId from, const pb::RaftMessage::Question& question);
   void owe_answer(PeerId to, uint64_t nonce);

@@ -294,6 +294,36 @@ TEST_F(Members, WhoeverKnowsOfARemovalDoesNotVoteForTheLeaver) {
   EXPECT_EQ(grants, 0);
 }
 
+TEST_F(Members, NorDoesOneWhoKnowsThatTheRemovalIsComplete) {
+  // B and C get the first entry of A's removal, and only B the second.
+  ASSERT_TRUE(add_learner(D) && promote(D));
+  group.isolate(D);
+  group.filter = [&](PeerId, PeerId to, const pb::RaftMessage&) {
+    return to != C || raft(A).membership().contains(A);
+  };
+  ASSERT_TRUE(raft(A).remove(A));
+  ASSERT_TRUE(group.run_until([&] { return !raft(B).membership().contains(A); }));
+
+  // C is elected by D, and reaches only A. That makes A the leaver again, with a better log than
+  // B's.
+  group.heal();
+  group.isolate(B);
+  group.filter = [](PeerId from, PeerId to, const pb::RaftMessage& message) {
+    if (message.has_append()) return from == C && to == A;
+    return from == C || !message.has_vote_request();
+  };
+  ASSERT_TRUE(group.run_until([&] { return raft(A).membership().leaving == A; }));
+
+  // Were A to win, a replica that recovers from B's log would not ask the leader.
+  group.heal();
+  group.isolate(C);
+  group.filter = [](PeerId from, PeerId, const pb::RaftMessage& message) {
+    return from == A || !message.has_vote_request();
+  };
+  EXPECT_FALSE(group.run_until([&] { return raft(A).is_leader(); }));
+  EXPECT_EQ(raft(A).role(), Role::kCandidate);
+}
+
 TEST_F(Members, TheLeaderRemovesItself) {
   ASSERT_TRUE(remove(A));
   ASSERT_TRUE(group.commit("without A"));
