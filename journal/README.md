@@ -28,6 +28,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [demotion](demotion.md) | Why a dead member loses its vote within seconds, and what that costs |
 | [shared-log](shared-log.md) | One log a server |
 | [node-store](node-store.md) | LMDB, and surviving a damaged file |
+| [damage](damage.md) | Keeping damaged replicas, salvaging them, and scrubbing |
+| [file-names](file-names.md) | Why every store and log record says whose it is |
 | [checkpoints](checkpoints.md) | Paging, snapshots, and staying out of the log's way |
 | [memory](memory.md) | One figure, and what it covers |
 | [founding](founding.md) | Creating a cluster, and its directory |

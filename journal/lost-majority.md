@@ -52,7 +52,7 @@ passed, and 20 run with the tests. Its first form counted keys while a slice was
 - Two members that are cut off and not stopped serve their own side until they hear the survivor. No
   rule on this side can prevent it.
 - Between two *revived* groups the epoch still decides, so the older rows can win. That is among the losses that a rescue warns of.
-- A group with no copy left cannot be rescued.
+- A group with no copy left could not be rescued. [Now it can](damage.md).
 - Rescues are stories, not one of the simulator's random faults: its checker has no notion of a permitted loss.
 
 ## Commits

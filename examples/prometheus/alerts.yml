@@ -83,3 +83,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} left."
+
+      # The replica is rebuilt by itself, but disks that go bad once tend to do so again.
+      - alert: RoamtreeDiskDamaged
+        expr: increase(roamtree_set_aside_replicas_total[1h]) > 0 or roamtree_quarantined_replicas > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has set a replica aside. Its log says why; check its disk."

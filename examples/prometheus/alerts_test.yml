@@ -112,3 +112,16 @@ tests:
         exp_alerts:
           - exp_labels: {instance: short, severity: ticket}
             exp_annotations: {summary: The disk of short has 10% left.}
+
+  - name: damage is reported though it was repaired between two scrapes
+    interval: 1m
+    input_series:
+      - {series: 'roamtree_set_aside_replicas_total{instance="rotting"}', values: 0x5 1x5}
+      - {series: 'roamtree_set_aside_replicas_total{instance="sound"}', values: 0x10}
+      - {series: 'roamtree_quarantined_replicas{instance="sound"}', values: 0x10}
+    alert_rule_test:
+      - alertname: RoamtreeDiskDamaged
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: rotting, severity: ticket}
+            exp_annotations: {summary: rotting has set a replica aside. Its log says why; check its disk.}

@@ -1,6 +1,7 @@
 // `roamtree rescue`: brings back the groups that have lost their majority for good.
 //
-//   1. Revive. In each such group, the best copy left becomes the only voter, in a new era.
+//   1. Revive. In each such group, the best copy left becomes the only voter, in a new era. If
+//      that copy is damaged, it is first salvaged (admin/group_salvage.h).
 //   2. Freeze. Every group stops its moves, and says what it holds.
 //   3. Settle. Each key is given one owner, and moves begin again.
 //
@@ -10,10 +11,13 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
+#include "admin/group_salvage.h"
 #include "admin/task.h"
 #include "base/keys.h"
 #include "placement/settlement.h"
+#include "walk/routes.h"
 
 namespace roamtree::admin {
 namespace {
@@ -24,9 +28,14 @@ constexpr const char* kWarning =
 go back to an older value, a deleted one may return, and a retry may take effect twice. Rows that
 had just moved into one of these groups may be lost however old they are.
 The lost servers must be STOPPED, not just cut off, or they may go on answering old clients. If
-they come back, they erase their copies of these groups.
+they come back, they never use their copies of these groups again.
 If any of them can be started with its disk, do that instead: it loses nothing.
 Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
+
+std::string in_words(const KeyRange& range) {
+  return fmt::format("from \"{}\" to {}", escape(range.low),
+                     range.high.empty() ? "the end" : '"' + escape(range.high) + '"');
+}
 
 class RescueTask final : public AdminTask {
  public:
@@ -35,11 +44,22 @@ class RescueTask final : public AdminTask {
 
   void surveyed(const ClusterStatus& status) override {
     if (!era_ && !begin(status)) return;
+    if (!salvage(status)) return;
+    if (revives_any() && !request_.accept_data_loss) {
+      return finish(Outcome::kBadInput, fmt::format(kWarning, describe_revivals()));
+    }
     if (!settlements_) freeze(status);
     if (settlements_) settle(status);
   }
 
-  void receive(PeerId /*from*/, const pb::ControlMessage& message) override {
+  void receive(PeerId from, const pb::ControlMessage& message) override {
+    if (message.has_salvage_answer()) {
+      const auto found = salvages_.find(GroupId{message.salvage_answer().group()});
+      if (found != salvages_.end() && found->second.receive(from, message.salvage_answer())) {
+        progressed();
+      }
+      return;
+    }
     const pb::RescueAnswer& answer = message.rescue_answer();
     if (!era_ || Era{answer.state().era()} != *era_) return;
     const GroupId group{answer.group()};
@@ -50,7 +70,7 @@ class RescueTask final : public AdminTask {
   }
 
   AdminResult give_up() const override {
-    if (!era_) return AdminTask::give_up();
+    if (!era_ || (revives_any() && !request_.accept_data_loss)) return AdminTask::give_up();
     return {Outcome::kUnknown,
             "The rescue is not finished, and no keys can move until it is. See `roamtree status` "
             "for the group that has no leader, and run this again."};
@@ -58,15 +78,16 @@ class RescueTask final : public AdminTask {
 
  private:
   bool begin(const ClusterStatus& status) {
+    // By the clock too, since the lost servers may have seen a rescue that no other has.
+    const uint64_t seconds = to_unix_ms(context_.clock.wall()) / 1000;
+    const auto era = static_cast<Era>(std::max<uint64_t>(seconds, raw(status.era) + 1));
     std::string objection = object_to_servers(status);
-    if (objection.empty()) objection = choose_survivors(status);
+    if (objection.empty()) objection = choose_survivors(status, era);
     if (!objection.empty()) {
       finish(Outcome::kBadInput, objection);
       return false;
     }
-    // By the clock too, since the lost servers may have seen a rescue that no other has.
-    const uint64_t seconds = to_unix_ms(context_.clock.wall()) / 1000;
-    era_ = static_cast<Era>(std::max<uint64_t>(seconds, raw(status.era) + 1));
+    era_ = era;
     return true;
   }
 
@@ -89,23 +110,71 @@ class RescueTask final : public AdminTask {
     return "";
   }
 
-  std::string choose_survivors(const ClusterStatus& status) {
+  std::string choose_survivors(const ClusterStatus& status, Era era) {
     for (const ClusterStatus::Group& group : status.groups) {
+      if (!group.founded || group.has_majority) continue;
       const auto is_member = [&](const std::string& lost) { return group.names(lost); };
-      if (!group.founded || group.has_majority || std::ranges::none_of(request_.lost, is_member)) {
-        continue;
-      }
-      if (group.best_copy.empty()) {
-        return fmt::format("No copy of group {} is left; restore a backup into a new cluster.",
+      if (!group.needs_salvage() && std::ranges::none_of(request_.lost, is_member)) continue;
+      if (group.is_opening) {
+        return fmt::format("A replica of group {} is still being opened; run this again shortly.",
                            raw(group.id));
       }
-      survivors_[group.id] = group.best_copy;
-      revivals_ += fmt::format("  group {} on {}\n", raw(group.id), group.best_copy);
+      if (group.holders.empty()) {
+        return fmt::format(
+            "Group {} has no server left. To carry on without its keys, start a server with an "
+            "empty directory at {}, and leave that out of --lost.",
+            raw(group.id), group.members.front());
+      }
+      if (group.best_copy.empty() || group.servers_ahead_in_quarantine() > 0) {
+        salvages_.try_emplace(group.id, context_, group.id, era, !request_.accept_data_loss);
+      } else {
+        survivors_[group.id] = group.best_copy;
+      }
     }
-    if (survivors_.empty() && std::ranges::none_of(status.groups, &ClusterStatus::Group::frozen)) {
+    if (!revives_any() && std::ranges::none_of(status.groups, &ClusterStatus::Group::frozen)) {
       return "No group has lost its majority with those servers, so there is nothing to rescue.";
     }
-    return survivors_.empty() || request_.accept_data_loss ? "" : fmt::format(kWarning, revivals_);
+    return "";
+  }
+
+  bool revives_any() const { return !survivors_.empty() || !salvages_.empty(); }
+
+  // Returns whether all are done.
+  bool salvage(const ClusterStatus& status) {
+    for (const ClusterStatus::Group& group : status.groups) {
+      const auto found = salvages_.find(group.id);
+      if (found != salvages_.end()) found->second.surveyed(group);
+    }
+    return std::ranges::all_of(std::views::values(salvages_), &GroupSalvage::is_done);
+  }
+
+  std::string describe_revivals() const {
+    std::string lines;
+    for (const auto& [group, server] : survivors_) {
+      lines += fmt::format("  group {} on {}\n", raw(group), server);
+    }
+    for (const auto& [group, salvage] : salvages_) {
+      lines += fmt::format("  group {} {}\n", raw(group), salvage.source());
+      for (const KeyRange& range : salvage.lost()) {
+        lines += fmt::format("    It would lose the keys {}.\n", in_words(range));
+      }
+    }
+    return lines;
+  }
+
+  std::string describe_losses() const {
+    std::string lines;
+    for (const auto& [group, salvage] : salvages_) {
+      lines += fmt::format("\nGroup {} was revived {}.", raw(group), salvage.source());
+      for (const KeyRange& range : salvage.lost()) {
+        lines += fmt::format("\nLOST: the keys {}, except any put since the last checkpoint.",
+                             in_words(range));
+      }
+    }
+    for (const KeyRange& range : unclaimed_) {
+      lines += fmt::format("\nLOST: all keys {}.", in_words(range));
+    }
+    return lines;
   }
 
   void freeze(const ClusterStatus& status) {
@@ -123,10 +192,7 @@ class RescueTask final : public AdminTask {
     // A new group may have taken a branch meanwhile. A survey that begins now will show it.
     if (std::exchange(were_all_frozen_, all_frozen) && all_frozen) {
       settlements_ = placement::settle(frozen_);
-      for (const pb::Route& range : settlements_->at(kFirstGroup).emptied()) {
-        losses_ += fmt::format("\nLOST: all keys from \"{}\" to {}.", escape(range.low()),
-                               range.high().empty() ? "the end" : '"' + escape(range.high()) + '"');
-      }
+      unclaimed_ = walk::to_ranges(settlements_->at(kFirstGroup).emptied());
     }
   }
 
@@ -140,7 +206,7 @@ class RescueTask final : public AdminTask {
     finish(Outcome::kDone,
            fmt::format("Revived {} groups, which may lack their latest writes. Each has ONE copy "
                        "until it has two more machines: add them now.{}",
-                       survivors_.size(), losses_));
+                       survivors_.size() + salvages_.size(), describe_losses()));
   }
 
   pb::Rescue& step_for(GroupId group, const std::string& server) const {
@@ -154,13 +220,13 @@ class RescueTask final : public AdminTask {
   // Empty until the request has been found sound.
   std::optional<Era> era_;
   std::map<GroupId, std::string> survivors_;
+  std::map<GroupId, GroupSalvage> salvages_;
   std::map<GroupId, pb::RescueAnswer> frozen_;
   bool were_all_frozen_ = false;
   // Those that have yet to be applied.
   std::optional<std::map<GroupId, pb::Settlement>> settlements_;
-  // Lines for the operator.
-  std::string revivals_;
-  std::string losses_;
+  // The keys that no group held.
+  KeyRanges unclaimed_;
 };
 
 }  // namespace

@@ -65,6 +65,7 @@ class Summary {
   void add_server(const pb::Directory::Server& listed, const pb::ServerStatus* answer);
   void add_group(const pb::Directory::Group& listed);
   void find_best_copy(ClusterStatus::Group& group);
+  void find_damaged_copies(const pb::Directory::Group& listed, ClusterStatus::Group& group);
   void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best);
   void write_notes();
   void write_notes_on_time();
@@ -85,6 +86,8 @@ class Summary {
   std::map<std::string, std::vector<GroupId>> one_of_two_down_;
   std::map<std::string, std::vector<GroupId>> demoted_;
   std::vector<GroupId> changing_;
+  std::map<GroupId, std::vector<ClusterStatus::QuarantinedCopy>> quarantined_;
+  std::vector<GroupId> damaged_;
 };
 
 Summary::Summary(const pb::Directory& directory,
@@ -118,6 +121,10 @@ void Summary::add_server(const pb::Directory::Server& listed, const pb::ServerSt
   server.ignored_clock_jump = std::chrono::milliseconds(answer->ignored_clock_jump_ms());
   server.activity = answer->activity();
   for (const auto& counter : answer->counters()) server.counters[counter.name()] = counter.value();
+  for (const pb::QuarantinedCopy& copy : answer->quarantined()) {
+    quarantined_[GroupId{copy.group()}].push_back(
+        {server.address, copy.slot(), {copy.last_term(), copy.last_index()}});
+  }
   for (const pb::ReplicaReport& replica : answer->replicas()) {
     replicas_[GroupId{replica.group()}][id] = &replica;
     server.replicas++;
@@ -170,19 +177,40 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   }
   group.has_majority =
       report.serving() || healthy.size() > static_cast<size_t>(report.voters_size() / 2);
+  group.voters = report.voters_size();
   group.frozen = report.rescue().frozen();
   find_best_copy(group);
+  find_damaged_copies(listed, group);
+  if (group.needs_salvage()) return damaged_.push_back(group.id);
   find_waits(listed, report);
 }
 
 void Summary::find_best_copy(ClusterStatus::Group& group) {
-  std::pair<uint64_t, uint64_t> best;
+  ClusterStatus::LogEnd& best = group.best_end;
   for (const auto& [server, replica] : replicas_[group.id]) {
     status_.era = std::max({status_.era, era_of(replica->term()), Era{replica->rescue().era()}});
-    const std::pair last(replica->last_term(), replica->last_index());
+    group.era = std::max(group.era, era_of(replica->term()));
+    const ClusterStatus::LogEnd last{replica->last_term(), replica->last_index()};
     if (last <= best || !group.names(address_of(raw(server)))) continue;
     best = last;
     group.best_copy = address_of(raw(server));
+  }
+}
+
+void Summary::find_damaged_copies(const pb::Directory::Group& listed, ClusterStatus::Group& group) {
+  for (const auto* servers : {&listed.members(), &listed.leaving()}) {
+    for (const uint64_t server : *servers) {
+      if (!is_up(server)) continue;
+      if (replicas_[group.id].contains(PeerId{server})) {
+        group.holders.push_back(address_of(server));
+      } else {
+        group.is_opening = true;
+      }
+    }
+  }
+  for (const ClusterStatus::QuarantinedCopy& copy : quarantined_[group.id]) {
+    status_.era = std::max(status_.era, era_of(copy.end.term));
+    if (group.names(copy.server)) group.quarantined.push_back(copy);
   }
 }
 
@@ -235,6 +263,13 @@ void Summary::write_notes() {
              : "No leader, so no reads or writes, in {}, for want of {}. If that is for good, see "
                "`roamtree rescue --help`.",
          groups_in_words(groups), in_words(down));
+  }
+  if (!damaged_.empty()) {
+    note(
+        "No reads or writes in {}: the latest writes there are on no sound replica that is up. "
+        "Start any member that is down. If that does not help, run `roamtree rescue`, which says "
+        "what the damaged copies can give back before it changes anything.",
+        groups_in_words(damaged_));
   }
   for (const auto& [down, groups] : held_up_) {
     note(
@@ -312,6 +347,28 @@ bool Summary::is_up(uint64_t server) const {
 
 bool ClusterStatus::Group::names(const std::string& server) const {
   return std::ranges::count(members, server) + std::ranges::count(leaving, server) != 0;
+}
+
+ClusterStatus::LogEnd ClusterStatus::Group::quarantined_end() const {
+  LogEnd end;
+  for (const QuarantinedCopy& copy : quarantined) end = std::max(end, copy.end);
+  return end;
+}
+
+size_t ClusterStatus::Group::servers_ahead_in_quarantine() const {
+  std::set<std::string_view> ahead;
+  for (const QuarantinedCopy& copy : quarantined) {
+    if (copy.end > best_end) ahead.insert(copy.server);
+  }
+  return ahead.size();
+}
+
+// What only one of several voters had was never committed, so the others may carry on without it.
+bool ClusterStatus::Group::needs_salvage() const {
+  if (!founded || has_majority || is_opening) return false;
+  const bool all_up = holders.size() == members.size() + leaving.size();
+  return servers_ahead_in_quarantine() > (voters == 1 ? 0 : 1) ||
+         (best_copy.empty() && (all_up || !quarantined.empty()));
 }
 
 bool ClusterStatus::serving() const {

@@ -41,6 +41,20 @@ struct ClusterStatus {
     // If the survey asked for it.
     pb::Activity activity;
   };
+  struct LogEnd {
+    uint64_t term = 0;
+    uint64_t index = 0;
+
+    auto operator<=>(const LogEnd&) const = default;
+  };
+  // A damaged replica that its server has set aside.
+  struct QuarantinedCopy {
+    std::string server;
+    uint32_t slot = 0;
+    LogEnd end;
+
+    bool operator==(const QuarantinedCopy&) const = default;
+  };
   struct Group {
     GroupId id{};
     bool founded = false;
@@ -62,10 +76,24 @@ struct ClusterStatus {
     bool has_majority = false;
     // The server that is up and has the best log; "" if none has any.
     std::string best_copy;
+    LogEnd best_end;
+    size_t voters = 0;
+    // Of the servers that it names: those that are up and have opened their replicas, and whether
+    // any that is up has not.
+    std::vector<std::string> holders;
+    bool is_opening = false;
+    std::vector<QuarantinedCopy> quarantined;
+    // The latest that any of its replicas has entered.
+    Era era{};
     // A rescue has stopped its moves, and has not finished.
     bool frozen = false;
 
     bool names(const std::string& server) const;
+    LogEnd quarantined_end() const;
+    // How many servers have a damaged copy that had got further than every sound one.
+    size_t servers_ahead_in_quarantine() const;
+    // So much is damaged or wiped that it will not come back, even with all its servers up.
+    bool needs_salvage() const;
   };
 
   uint64_t cluster = 0;

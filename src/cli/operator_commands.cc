@@ -66,7 +66,8 @@ void add_drain(CLI::App& app, ClusterFlags& cluster) {
 void add_rescue(CLI::App& app, ClusterFlags& cluster) {
   const auto request = std::make_shared<admin::RescueRequest>();
   CLI::App& command = cluster.add_command(
-      app, "rescue", "LAST RESORT: revive groups whose majority is gone; can lose writes",
+      app, "rescue",
+      "LAST RESORT: revive groups whose majority is gone or damaged; can lose writes",
       [&cluster, request] { report(admin::rescue_cluster(cluster.admin_settings(), *request)); });
   add_parsed(command, "--lost", "ADDR,...", request->lost, parse_addresses,
              "The servers that are stopped, and whose disks are gone for good");

@@ -104,6 +104,7 @@ server::ServerSettings server_settings(const ServeRequest& request) {
   }
   if (request.repair_after) settings.steward.placement.repair_after = *request.repair_after;
   if (request.feature_level) settings.steward.feature_level = FeatureLevel{*request.feature_level};
+  if (request.scrub_pause) settings.replica.scrub.pause = *request.scrub_pause;
   if (request.stop_wait) settings.steward.stop_patience = *request.stop_wait;
   return settings;
 }

@@ -38,6 +38,7 @@ struct ServeRequest {
   std::optional<Duration> demote_after;
   std::optional<double> clock_jump_wait_s;
   std::optional<Duration> repair_after;
+  std::optional<Duration> scrub_pause;
   std::optional<Duration> stop_wait;
   std::optional<uint32_t> feature_level;
 };

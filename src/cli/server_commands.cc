@@ -50,6 +50,8 @@ std::vector<CLI::Option*> add_tuning_flags(CLI::App& command, ServeRequest& requ
                      between(0.0, 1e6), "How long a clock's jump is ignored (default: 600)"),
           add_parsed(command, "--demote-after", "SECONDS", request.demote_after, parse_seconds,
                      "How long a server may be silent before it loses its votes (default: 2)"),
+          add_parsed(command, "--scrub-pause", "SECONDS", request.scrub_pause, parse_seconds,
+                     "The rest between two checks of one node store for damage (default: 30)"),
           add_parsed(command, "--repair-after", "SECONDS", request.repair_after, parse_seconds,
                      "How long a server may be away before it is replaced (default: 30)")};
 }

@@ -2,6 +2,16 @@
 
 namespace roamtree::home {
 
+pb::Charter charter_for(const Settings& settings) {
+  pb::Charter charter;
+  charter.set_node_bytes(settings.node_bytes);
+  charter.set_retention_ms(settings.retention / 1ms);
+  charter.set_session_bytes(settings.session_bytes);
+  charter.set_ledger_bytes(settings.ledger_bytes);
+  charter.set_max_date_intervals(settings.max_date_intervals);
+  return charter;
+}
+
 Instant Chores::turn(Instant now) {
   if (!seat_.has_applied(logged_at_)) return kNever;
   if (now < due_) return due_;
@@ -24,11 +34,7 @@ std::optional<pb::Command> Chores::next() {
   if (raw(seat_.group.level()) < cluster_level) {
     command.set_feature_level(cluster_level);
   } else if (!seat_.group.has_begun()) {
-    command.mutable_begin()->set_node_bytes(seat_.context.settings.node_bytes);
-    command.mutable_begin()->set_retention_ms(seat_.context.settings.retention / 1ms);
-    command.mutable_begin()->set_session_bytes(seat_.context.settings.session_bytes);
-    command.mutable_begin()->set_ledger_bytes(seat_.context.settings.ledger_bytes);
-    command.mutable_begin()->set_max_date_intervals(seat_.context.settings.max_date_intervals);
+    *command.mutable_begin() = charter_for(seat_.context.settings);
   } else if (seat_.group.has_old_records(seat_.clocks.earliest_ms())) {
     command.mutable_purge();
   } else {

@@ -6,6 +6,9 @@
 
 namespace roamtree::home {
 
+// What a group begins with, on a server that has these settings.
+pb::Charter charter_for(const Settings& settings);
+
 class Chores {
  public:
   explicit Chores(Seat& seat) : seat_(seat) {}

@@ -76,6 +76,9 @@ constexpr auto kCounters = std::to_array<Renaming>({
     {"shared_reads", "roamtree_shared_reads_total",
      "Reads that it answered, as their relay, from a checked copy."},
     {"stale_routes", "roamtree_stale_routes_total", "Continuations that came to the wrong group."},
+    {"bytes_scrubbed", "roamtree_scrubbed_bytes_total", "Bytes read to check the node stores."},
+    {"replicas_set_aside", "roamtree_set_aside_replicas_total",
+     "Replicas that were put into quarantine, for damage or by a rescue."},
 });
 
 // In the order of activity::Way.
@@ -140,6 +143,9 @@ void add_groups(const Vitals& vitals, Exposition& out) {
            [](const Replica& replica) { return raw(replica.status.term); });
   for_each("roamtree_group_keys", "Keys in this replica.", &Replica::rows);
   for_each("roamtree_group_branches", "Branches in this replica.", &Replica::branches);
+  for_each("roamtree_group_scrub_age_seconds",
+           "Since all of this replica's store was last checked.",
+           [](const Replica& replica) { return replica.scrub_age / 1.0s; });
   for_each("roamtree_group_stored_bytes", "This replica's size on disk, at its last checkpoint.",
            [](const Replica& replica) { return replica.status.stored_bytes; });
 }
@@ -150,6 +156,8 @@ void add_resources(const Vitals& vitals, const std::string& directory, Expositio
     out.gauge("roamtree_cache_bytes", "Nodes in memory. Dirty ones await a checkpoint.", bytes,
               {{"state", state}});
   }
+  out.gauge("roamtree_quarantined_replicas", "Set aside, and kept until they have been replaced.",
+            vitals.quarantined);
   out.gauge("roamtree_log_bytes", "The part of the log that is still needed.", vitals.log_bytes);
   out.gauge("roamtree_log_unsynced_bytes", "Logged, and not durable yet.", vitals.unsynced_bytes);
 

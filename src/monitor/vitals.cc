@@ -21,7 +21,8 @@ Vitals Vitals::of(server::Server& server, PeerId self) {
                 .clean_bytes = host.cache().clean_bytes(),
                 .dirty_bytes = host.cache().dirty_bytes(),
                 .log_bytes = host.log().size_bytes(),
-                .unsynced_bytes = host.log().backlog_bytes()};
+                .unsynced_bytes = host.log().backlog_bytes(),
+                .quarantined = host.quarantined().copies().size()};
   for (const auto& [name, value] : server.counters()) vitals.counters[name] = value;
   if (const pb::Directory::Server* listed = placement::find_server(directory, self)) {
     vitals.is_listed = true;
@@ -40,7 +41,8 @@ Vitals Vitals::of(server::Server& server, PeerId self) {
                                .status = replica->status(),
                                .serving = replica->can_serve(),
                                .rows = id == kTopGroup ? 0 : group.rows(),
-                               .branches = group.branch_count()});
+                               .branches = group.branch_count(),
+                               .scrub_age = host.scrub_age(id)});
   }
   return vitals;
 }

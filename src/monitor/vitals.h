@@ -17,6 +17,7 @@ struct Vitals {
     bool serving = false;
     uint64_t rows = 0;
     uint64_t branches = 0;
+    Duration scrub_age{};
 
     bool has_leader() const;
   };
@@ -43,6 +44,7 @@ struct Vitals {
   size_t dirty_bytes = 0;
   uint64_t log_bytes = 0;
   uint64_t unsynced_bytes = 0;
+  size_t quarantined = 0;
 };
 
 }  // namespace roamtree::monitor

@@ -23,6 +23,7 @@ Raft::Raft(Start start, const Settings& settings, Random& random, Instant now)
       hint_(std::move(start.hint)),
       role_(std::in_place_type<Follower>, state_),
       deadline_(now) {
+  state_.lost_log_end = start.lost_log_end;
   if ((start.trust_disk || planted(Bug::kVoteWithOldDisk)) && state_.is_established()) {
     // It has fenced nobody off, so it goes on as the process that last ran on this disk.
     if (generation() == kNoGeneration) state_.begin_generation();

@@ -40,6 +40,10 @@ struct Start {
   // The operator vouches for the disk, so nobody is asked. Ignored if the replica is empty, or has
   // not recovered since it was.
   bool trust_disk = false;
+  // How far the log of a damaged replica had got, if this one is taking its place. Should another
+  // voter have lost its log too, entries up to here may be committed and held by nobody. This
+  // replica then waits until somebody has got as far, rather than let the group forget them.
+  LogPosition lost_log_end;
 };
 
 enum class Role { kRecovering, kFollower, kCandidate, kLeader };
@@ -150,6 +154,7 @@ class Raft {
   // Whether `trust_disk` would count for this replica: see HardState::established.
   bool is_established() const { return state_.is_established(); }
   Generation generation() const { return state_.generation(); }
+  const Generations& generations() const { return state_.generations(); }
   // It had recovered, and has since heard of a later process at its address. It is recovering, and
   // waits for every member that is silent or is recovering too.
   bool is_superseded() const { return recovering() && recovering()->recovery.stands_by(); }

@@ -83,7 +83,9 @@ void Recovery::conclude_survey() {
   if (!target_ && state_.voted_for() == kNobody) state_.vote_for(state_.self);
   // An earlier process that is still running may have held or backed a lease until it was fenced.
   if (!target_) state_.promise_until(state_.now + state_.settings.lease);
-  target_ = std::min(best.last, target_.value_or(best.last));
+  const LogPosition wanted =
+      survey_.others_hold_all_entries() ? best.last : std::max(best.last, state_.lost_log_end);
+  target_ = std::min(wanted, target_.value_or(wanted));
 
   // A stranger waits until it is added, and a leader that answered is about to send its log anyway.
   const bool should_copy =

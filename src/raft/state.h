@@ -25,6 +25,8 @@ class State {
   Instant promised_until;
   // Drawn afresh whenever the log may have lost something that a leader was told it had.
   uint64_t incarnation;
+  // As in Start.
+  LogPosition lost_log_end;
 
   Term term() const { return hard_state_.term; }
   PeerId voted_for() const { return hard_state_.voted_for; }

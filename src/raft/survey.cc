@@ -77,6 +77,11 @@ bool Survey::found_leader() const {
   return std::ranges::any_of(answers_, [](const auto& pair) { return pair.second.leads; });
 }
 
+bool Survey::others_hold_all_entries() const {
+  const std::vector<PeerId> voters = best().membership.voters;
+  return voters != std::vector{state_->self} && referrals_of(voters).empty();
+}
+
 // A voter that is in every quorum has missed no change of membership, so the member that it says is
 // demoted has nothing to add. It excuses just that one, because it may be a twin that has only now
 // woken, and then any two members include one that knows better.

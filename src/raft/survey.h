@@ -42,6 +42,9 @@ class Survey {
   // The replica's own log, unless somebody has a better one.
   Answer best() const;
   bool found_leader() const;
+  // Whether every committed entry is sure to be on some other disk than this replica's: there are
+  // other voters, and none says that it has lost anything.
+  bool others_hold_all_entries() const;
   // Who must still answer. `referrals` are the replica's own.
   std::vector<PeerId> missing(const std::vector<PeerId>& referrals) const;
   // Whether all of `founders` are empty, and name the same founders.

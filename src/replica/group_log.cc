@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probes.h"
+#include "base/serialize.h"
 #include "raft/entries.h"
 
 namespace roamtree::replica {
@@ -28,6 +29,14 @@ std::optional<std::vector<raft::Entry>> entries_of(const pb::LogRecord& record) 
     data.remove_prefix(record.sizes(i));
   }
   return entries;
+}
+
+void add_entry(const raft::Entry& entry, pb::LogRecord& record) {
+  record.add_terms(raw(entry.term));
+  record.add_kinds(raw(entry.kind));
+  if (entry.kind == raft::EntryKind::kUpgrade) record.set_format(kUpgradeFormat);
+  record.add_sizes(static_cast<uint32_t>(entry.data.size()));
+  record.mutable_data()->append(entry.data);
 }
 
 }  // namespace
@@ -81,6 +90,52 @@ store::Status ReplayedLog::add(store::LogPosition position, std::string_view byt
   places.add(previous.index + 1, previous.index + 1 + added->size(), position);
   std::ranges::move(*added, std::back_inserter(entries));
   return {};
+}
+
+// Entries that follow one with the same index and term are a sound Raft log, whatever was lost in
+// between. Any others would only displace the entries from before the hole.
+void ReplayedLog::add_from_beyond_hole(const std::vector<std::string>& records, store::Log& log,
+                                       GroupId group, PeerId self) {
+  std::vector<pb::LogRecord> own;
+  for (const std::string& bytes : records) {
+    pb::LogRecord record;
+    if (record.ParseFromString(bytes) && PeerId{record.server()} == self &&
+        (owner.cluster == 0 || record.cluster() == owner.cluster)) {
+      own.push_back(std::move(record));
+    }
+  }
+  const uint64_t in_store = own.empty() ? 0 : own.back().checkpointed();
+  for (pb::LogRecord& record : own) {
+    if (record.previous().index() > in_store && !holds(raft::from_proto(record.previous()))) {
+      continue;
+    }
+    RT_REACHED("replica: a record was kept from beyond a hole in the log");
+    record.set_established(false);
+    const std::string bytes = record.SerializeAsString();
+    add(log.append(group, bytes), bytes);
+  }
+}
+
+raft::LogPosition ReplayedLog::last() const {
+  if (entries.empty()) return before_entries;
+  return {entries.back().term, before_entries.index + entries.size()};
+}
+
+std::string ReplayedLog::encode() const {
+  pb::LogRecord record;
+  record.set_format(kFormat);
+  *record.mutable_previous() = raft::to_proto(before_entries);
+  for (const raft::Entry& entry : entries) add_entry(entry, record);
+  return serialize(record);
+}
+
+ReplayedLog ReplayedLog::decode(std::string_view bytes) {
+  pb::LogRecord record;
+  ReplayedLog log;
+  if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return log;
+  log.before_entries = raft::from_proto(record.previous());
+  log.add({}, bytes);
+  return log;
 }
 
 bool ReplayedLog::disown_unless(const LogOwner& own) {
@@ -194,14 +249,7 @@ void GroupLog::set_entries(raft::Index first, raft::Index end, const raft::Raft&
   const raft::LogPosition previous = raft.position(first - 1);
   record_.mutable_previous()->set_index(raw(previous.index));
   record_.mutable_previous()->set_term(raw(previous.term));
-  for (raft::Index index = first; index < end; ++index) {
-    const raft::Entry& entry = raft.entry(index);
-    record_.add_terms(raw(entry.term));
-    record_.add_kinds(raw(entry.kind));
-    if (entry.kind == raft::EntryKind::kUpgrade) record_.set_format(kUpgradeFormat);
-    record_.add_sizes(static_cast<uint32_t>(entry.data.size()));
-    record_.mutable_data()->append(entry.data);
-  }
+  for (raft::Index index = first; index < end; ++index) add_entry(raft.entry(index), record_);
   places_.add(first, end, log_.end());
 }
 

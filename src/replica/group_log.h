@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "proto/replica.pb.h"
 #include "raft/raft.h"
@@ -41,11 +42,20 @@ struct LogOwner {
 struct ReplayedLog {
   // kFatal for a newer format. A record that makes no sense loses the entries before it.
   store::Status add(store::LogPosition position, std::string_view bytes);
+  // Takes those of the group's records from beyond a hole in the log that leave no gap after its
+  // checkpoint, and appends them to the log again.
+  void add_from_beyond_hole(const std::vector<std::string>& records, store::Log& log, GroupId group,
+                            PeerId self);
   // Forgets everything if it is another cluster's log. Another server's entries are as good as this
   // one's, but its votes are not, so they count as an old disk's. Returns whether it was either.
   bool disown_unless(const LogOwner& own);
   // Keeps only entries that carry on from the checkpoint, and hands them over.
   raft::Saved take_after(const raft::SnapshotInfo& checkpoint);
+  raft::LogPosition last() const;
+
+  // Only the entries and their positions, as one record. Nonsense decodes as an empty log.
+  std::string encode() const;
+  static ReplayedLog decode(std::string_view bytes);
 
   // Not `established` if anything that this replica once held is known to be missing.
   raft::HardState hard_state;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/probes.h"
 
 namespace roamtree::replica {
@@ -23,6 +24,7 @@ Host::Host(const Settings& settings, const Clock& clock, Random& random, store::
   replay_log();
   if (!failure_.ok()) return;
   for (auto& [group, tenant] : tenants_) open_store(group, tenant);
+  for (const auto& [id, copy] : quarantined_.copies()) create(id.group, {}, /*may_found=*/false);
 }
 
 // The records of a group that has no store are those of a replica that was destroyed.
@@ -32,17 +34,33 @@ void Host::replay_log() {
     fail_if_fatal(status);
     if (status.code == store::Status::kDamaged) damage = status;
   };
-  note(context_.log.recover([&](GroupId group, store::LogPosition at, std::string_view record) {
+  const auto replay = [&](GroupId group, store::LogPosition at, std::string_view record) {
     const auto found = tenants_.find(group);
     if (found != tenants_.end()) note(found->second.origin.log.add(at, record));
+  };
+  std::map<GroupId, std::vector<std::string>> beyond_hole;
+  note(context_.log.recover(replay, [&](GroupId group, auto /*position*/, std::string_view record) {
+    beyond_hole[group].emplace_back(record);
   }));
   if (damage.ok()) return;
   RT_REACHED("replica: started from a damaged log");
   spdlog::warn("{} This server's replicas will catch up from their peers.", damage.sentence);
-  for (auto& [group, tenant] : tenants_) tenant.origin.log.hard_state.established = false;
+  for (auto& [group, tenant] : tenants_) {
+    ReplayedLog& log = tenant.origin.log;
+    log.add_from_beyond_hole(beyond_hole[group], context_.log, group, context_.mailroom.self());
+    log.hard_state.established = false;
+  }
+  context_.log.flush();
 }
 
 void Host::open_store(GroupId group, Tenant& tenant) {
+  if (tenant.write_store) {
+    disk_.quarantine().run(group, std::exchange(tenant.write_store, nullptr),
+                           lifetime_.guard([this](const store::Status& status) {
+                             fail_if_fatal(status);
+                             if (!status.ok()) spdlog::warn("{}", status.sentence);
+                           }));
+  }
   tenant.origin.store = disk_.open_store(group, [&tenant](const auto& stored) {
     tenant.opened = stored.ok() ? Checkpoint::parse(stored.value) : stored.status;
   });
@@ -66,8 +84,8 @@ bool Host::has_started() const {
 void Host::create(GroupId group, std::vector<PeerId> members, bool may_found) {
   if (!failure_.ok()) return;
   const auto [place, is_new] = tenants_.try_emplace(group);
-  if (is_new)
-    place->second.forgotten_at = GroupLog::forget(context_.log, context_.log_owner(), group);
+  place->second.must_forget |= is_new;
+  forget_records(group, place->second);
   place->second.set_hint({std::move(members), may_found});
 }
 
@@ -76,11 +94,49 @@ void Host::Tenant::set_hint(raft::Hint hint) {
   origin.hint = std::move(hint);
 }
 
+// They are the only copy of a damaged replica's last entries, until the quarantine has those.
+void Host::forget_records(GroupId group, Tenant& tenant) {
+  if (!tenant.must_forget || quarantined_.is_busy(group)) return;
+  tenant.must_forget = false;
+  tenant.forgotten_at = GroupLog::forget(context_.log, context_.log_owner(), group);
+}
+
 void Host::destroy(GroupId group) {
   if (!holds(group) || !failure_.ok()) return;
+  close(group);
+  destroy_store(group);
+  quarantined_.release_unwanted(group);
+}
+
+void Host::withdraw(GroupId group, const std::string& why) {
+  rebuild(group, tenants_.at(group), {store::Status::kDamaged, why});
+}
+
+void Host::restore(GroupId group, store::Quarantine::Work write_store) {
+  RT_CHECK(find(group)->is_empty());
+  if (!failure_.ok()) return;
+  std::vector<PeerId> members = tenants_.at(group).hint().members;
+  // It will ask nobody, so it must begin above every generation that its peers have heard from
+  // here.
+  raft::Generations generations = find(group)->generations();
+  generations.raise(context_.mailroom.self(), generations.draw_next(context_.random));
+  close(group);
+  destroy_store(group);
+  create(group, std::move(members), /*may_found=*/false);
+  Tenant& tenant = tenants_.at(group);
+  tenant.write_store = std::move(write_store);
+  tenant.origin.log.hard_state.generations = std::move(generations);
+  tenant.origin.is_salvaged = tenant.origin.log.hard_state.established = true;
+}
+
+void Host::close(GroupId group) {
+  scrubber_.forget(group);
   // A dying machine may look for replicas, and must not find its own.
   std::erase(open_, find(group));
   tenants_.extract(group);
+}
+
+void Host::destroy_store(GroupId group) {
   disk_.destroy_store(group,
                       lifetime_.guard([this](const auto& status) { fail_if_fatal(status); }));
 }
@@ -100,6 +156,7 @@ void Host::head_start() {
 }
 
 void Host::apply() {
+  quarantined_.start(context_.mailroom.cluster());
   for (auto next = tenants_.begin(); next != tenants_.end() && failure_.ok();) {
     auto& [group, tenant] = *next++;
     if (tenant.replica == nullptr) {
@@ -111,9 +168,11 @@ void Host::apply() {
   if (!failure_.ok()) return;
   const Instant now = context_.clock.now();
   for (Replica* replica : open_) replica->apply(now);
+  release_quarantined();
 }
 
 void Host::go_on_opening(GroupId group, Tenant& tenant) {
+  forget_records(group, tenant);
   if (tenant.opened) fail_if_fatal(tenant.opened->status);
   if (tenant.forgotten_at && context_.log.is_durable(*tenant.forgotten_at)) {
     tenant.forgotten_at.reset();
@@ -121,7 +180,7 @@ void Host::go_on_opening(GroupId group, Tenant& tenant) {
   }
   // A server whose identity is damaged cannot tell whose its files are until its peers have said.
   const uint64_t cluster = context_.mailroom.cluster();
-  if (!tenant.opened || cluster == 0) return;
+  if (!tenant.opened || cluster == 0 || quarantined_.is_busy(group)) return;
   if (tenant.origin.log.disown_unless(context_.log_owner())) {
     spdlog::warn("The log of group {} is damaged: another server wrote it.", raw(group));
   }
@@ -130,6 +189,7 @@ void Host::go_on_opening(GroupId group, Tenant& tenant) {
   if (!status.ok()) return rebuild(group, tenant, status);
 
   tenant.origin.checkpoint = std::move(tenant.opened->value);
+  tenant.origin.lost_log_end = quarantined_.end_of(group);
   tenant.opened.reset();
   tenant.found_on_disk = false;
   tenant.replica = std::make_unique<Replica>(context_, group, std::move(tenant.origin));
@@ -140,19 +200,39 @@ void Host::rebuild(GroupId group, const Tenant& tenant, const store::Status& tro
   fail_if_fatal(trouble);
   if (!failure_.ok()) return;
   RT_REACHED("replica: a damaged replica was discarded");
-  spdlog::warn("{} The replica of group {} will be rebuilt from its peers.", trouble.sentence,
-               raw(group));
+  spdlog::warn("{} The replica of group {} has been set aside, and will be rebuilt from its peers.",
+               trouble.sentence, raw(group));
   // A log that is behind names members that are gone, and others would wait for those.
   std::vector<PeerId> members = tenant.hint().members;
-  destroy(group);
+  const Replica* replica = tenant.replica.get();
+  const bool is_empty = replica != nullptr && replica->is_empty();
+  const ReplayedLog log = replica != nullptr ? replica->log_after_checkpoint() : tenant.origin.log;
+  close(group);
+  if (is_empty) {
+    destroy_store(group);
+  } else {
+    replicas_lost_++;
+    quarantined_.add(group, log);
+  }
   create(group, std::move(members), /*may_found=*/false);
+}
+
+void Host::release_quarantined() {
+  if (quarantined_.copies().empty()) return;
+  for (const Replica* replica : open_) {
+    if (replica->is_whole()) {
+      quarantined_.release_replaced(replica->group(), replica->status().last);
+    }
+  }
 }
 
 Instant Host::flush() {
   if (!failure_.ok()) return kNever;
   const Instant now = context_.clock.now();
   for (Replica* replica : open_) replica->flush(now);
-  Instant deadline = housekeeper_.run(open_, has_started(), now);
+  const bool may_release_log = has_started() && !quarantined_.is_busy();
+  Instant deadline = scrubber_.run(open_, now);
+  deadline = std::min(deadline, housekeeper_.run(open_, may_release_log, now));
   if (!std::exchange(had_head_start_, false)) {
     flush_log(now);
   } else if (context_.log.is_gathering()) {

@@ -9,7 +9,8 @@
 // Everything runs on the loop's thread, and a turn must follow whatever the disk calls back. A
 // Replica and its machine last until the next `apply` or `destroy`, or the end of the turn.
 //
-// A replica whose store is damaged is discarded and created afresh, and Raft refills it.
+// A replica whose store is damaged goes into quarantine. An empty one takes its place, and Raft
+// refills it.
 #pragma once
 
 #include <map>
@@ -20,7 +21,9 @@
 
 #include "replica/context.h"
 #include "replica/housekeeper.h"
+#include "replica/quarantined_replicas.h"
 #include "replica/replica.h"
+#include "replica/scrubber.h"
 #include "store/disk.h"
 
 namespace roamtree::replica {
@@ -49,6 +52,11 @@ class Host {
   void create(GroupId group, std::vector<PeerId> members, bool may_found);
   // Nothing of this replica is seen by a later one of the same group. A crash may undo the call.
   void destroy(GroupId group);
+  // Puts an open replica into quarantine, as if it were damaged.
+  void withdraw(GroupId group, const std::string& why);
+  // Replaces an open, empty replica by one that trusts the store which `write_store` gives it. That
+  // is run by the disk's Quarantine. If it fails, the replica is empty again.
+  void restore(GroupId group, store::Quarantine::Work write_store);
 
   // May take bytes out of the message.
   void receive(PeerId from, pb::ReplicaMessage& message);
@@ -69,17 +77,26 @@ class Host {
   Duration take_sync_time() { return std::exchange(sync_time_, {}); }
   const NodeCache& cache() const { return context_.cache; }
   const store::Log& log() const { return context_.log; }
+  const QuarantinedReplicas& quarantined() const { return quarantined_; }
+  uint64_t bytes_scrubbed() const { return scrubber_.bytes_read(); }
+  Duration scrub_age(GroupId group) const { return scrubber_.age_of(group, context_.clock.now()); }
+  // How many replicas have gone into quarantine since the start.
+  uint64_t replicas_lost() const { return replicas_lost_; }
 
  private:
-  // A replica at any stage: waiting for `forgotten_at`, then for its store, then open.
+  // A replica at any stage: waiting for its predecessor to be safe in quarantine, then for
+  // `forgotten_at`, then for its store, then open.
   struct Tenant {
     const raft::Hint& hint() const { return replica != nullptr ? replica->hint() : origin.hint; }
     void set_hint(raft::Hint hint);
 
+    // An earlier replica's records have yet to be made void.
+    bool must_forget = false;
     // The record that voids an earlier replica's. No store may exist until it is durable.
     std::optional<store::LogPosition> forgotten_at;
     // Until it is open, nobody knows which records it needs.
     bool found_on_disk = false;
+    store::Quarantine::Work write_store;
     Replica::Origin origin;
     std::optional<store::Result<Checkpoint>> opened;
     std::unique_ptr<Replica> replica;
@@ -90,13 +107,21 @@ class Host {
   void log_synced(const store::Status& status);
   void open_store(GroupId group, Tenant& tenant);
   void go_on_opening(GroupId group, Tenant& tenant);
+  void forget_records(GroupId group, Tenant& tenant);
   void rebuild(GroupId group, const Tenant& tenant, const store::Status& trouble);
+  void close(GroupId group);
+  void destroy_store(GroupId group);
+  void release_quarantined();
   void fail_if_fatal(const store::Status& status);
 
   store::Disk& disk_;
   store::Status failure_;
   Context context_;
   Housekeeper housekeeper_{context_};
+  Scrubber scrubber_{context_};
+  QuarantinedReplicas quarantined_{disk_.quarantine(),
+                                   [this](const store::Status& status) { fail_if_fatal(status); }};
+  uint64_t replicas_lost_ = 0;
   std::vector<Replica*> open_;
   std::map<GroupId, Tenant> tenants_;
   bool had_head_start_ = false;

@@ -23,6 +23,7 @@ class ManualStore final : public store::NodeStore {
     answers.emplace_back([found, done = std::move(done)]() mutable { done(found); });
   }
   tree::NodeRef read_at_once(NodeId id) override { return cached ? nodes[id] : tree::NodeRef(); }
+  void scrub(size_t /*bytes*/, store::Done<store::Result<store::ScrubStep>> /*done*/) override {}
   void checkpoint(store::Changes changes,
                   store::Done<store::Result<store::Checkpoint>> /*done*/) override {
     for (auto& [id, node] : changes.written) nodes[id] = node;

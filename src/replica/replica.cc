@@ -25,7 +25,8 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
       raft_({.self = context.mailroom.self(),
              .saved = origin.log.take_after(origin.checkpoint.raft),
              .hint = origin.hint,
-             .trust_disk = context.settings.trust_disk},
+             .trust_disk = context.settings.trust_disk || origin.is_salvaged,
+             .lost_log_end = origin.lost_log_end},
             context.settings.raft, context.random, context.clock.now()),
       log_(context.log, context.log_owner(), group, std::move(origin.log)),
       pager_(context.cache, *store_, origin.checkpoint.census, trouble_reporter()),
@@ -176,6 +177,22 @@ void Replica::warn_if_superseded() {
 Instant Replica::deadline(Instant now) const {
   if (can_apply() || can_report_syncs() || !trouble_.ok()) return now;
   return std::min(raft_.deadline(), snapshots_due_);
+}
+
+ReplayedLog Replica::log_after_checkpoint() const {
+  ReplayedLog log{.before_entries = raft_.position(checkpointed_)};
+  for (LogIndex index = checkpointed_ + 1; index <= raft_.last_index(); ++index) {
+    log.entries.push_back(raft_.entry(index));
+  }
+  return log;
+}
+
+void Replica::scrub(size_t bytes, store::Done<store::ScrubStep> done) {
+  store_->scrub(bytes, [this, done = std::move(done)](const auto& step) mutable {
+    if (step.ok()) return done(step.value);
+    RT_REACHED("replica: a scrub found damage");
+    report(step.status);
+  });
 }
 
 void Replica::begin_installation(Instant now) {

@@ -54,6 +54,10 @@ class Replica {
     Checkpoint checkpoint;
     ReplayedLog log;
     raft::Hint hint;
+    // As in raft::Start.
+    raft::LogPosition lost_log_end;
+    // A rescue has just written its store, so there is nobody to ask.
+    bool is_salvaged = false;
   };
 
   Replica(Context& context, GroupId group, Origin origin);
@@ -110,6 +114,14 @@ class Replica {
   Instant deadline(Instant now) const;
   // Once this is not ok, the replica must be discarded or the server stopped.
   const store::Status& trouble() const { return trouble_; }
+  // What its store does not hold yet.
+  ReplayedLog log_after_checkpoint() const;
+  // It has caught up, so its disk is as good as any that it has had.
+  bool is_whole() const { return raft_.role() != raft::Role::kRecovering && trouble_.ok(); }
+  const raft::Generations& generations() const { return raft_.generations(); }
+  bool is_empty() const { return raft_.last_index() == LogIndex{}; }
+  // Damage becomes its `trouble`, and `done` is then never called.
+  void scrub(size_t bytes, store::Done<store::ScrubStep> done);
 
   // ---- For the Housekeeper, after `flush` ----
 

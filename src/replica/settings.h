@@ -26,10 +26,20 @@ struct SnapshotSettings {
   Duration max_silence = 60s;
 };
 
+struct ScrubSettings {
+  // For all of a server's stores together: a pass over 10 GB takes 80 minutes.
+  size_t bytes_per_s = 2 << 20;
+  // A group's checkpoint may wait for one step.
+  size_t step_bytes = 256 << 10;
+  // Between two passes over one store, so that a small one is not read all the time.
+  Duration pause = 30s;
+};
+
 struct Settings {
   raft::Settings raft;
   store::LogSettings log;
   SnapshotSettings snapshot;
+  ScrubSettings scrub;
 
   // The operator vouches for the replicas found at the start, so they need not ask their peers.
   // Does not extend to one that is empty, half rebuilt or known to be damaged.

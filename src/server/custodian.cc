@@ -35,7 +35,8 @@ Custodian::Custodian(const StewardSettings& settings, const Clock& clock, replic
 
 void Custodian::tick(bool directory_is_current) {
   if (version_ != directory_.get().version()) create_replicas();
-  if (directory_is_current) destroy_replicas();
+  // Until a store has been opened, it may be another group's or another cluster's.
+  if (directory_is_current && host_.has_started()) destroy_replicas();
   for (auto& [group, charge] : charges_) {
     replica::Replica* replica = host_.find(group);
     if (replica == nullptr || !replica->takes_proposals()) {

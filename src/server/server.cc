@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/probes.h"
+#include "home/chores.h"
 #include "walk/continuation.h"
 
 namespace roamtree::server {
@@ -40,6 +41,8 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
       directory_(mailroom_),
       replicas_(settings_.replica, clock, random, disk, mailroom_, home::Member::make),
       steward_(settings_.steward, clock_, random, disk, mailroom_, replicas_, directory_),
+      salvage_(home::charter_for(settings_.home), disk.quarantine(), mailroom_, replicas_,
+               directory_),
       homes_(settings_.home, settings_.walker, clock_, random, mailroom_, directory_, replicas_,
              steward_.guidance()) {
   steward_.set_describer(std::bind_front(&Server::describe_self, this));
@@ -55,6 +58,9 @@ void Server::receive(LinkId from, std::string_view bytes) {
   // The rest is for members of a cluster, from those who know which.
   if (packet->cluster() == 0 || packet->cluster() != mailroom_.cluster()) return;
   if (std::ranges::any_of(packet->control(), &pb::ControlMessage::has_reset_time)) reset_time();
+  for (const pb::ControlMessage& message : packet->control()) {
+    if (message.has_salvage_request()) salvage_.receive(sender, message.salvage_request());
+  }
   for (pb::ReplicaMessage& message : *packet->mutable_replication()) {
     replicas_.receive(sender, message);
   }
@@ -107,6 +113,7 @@ Instant Server::turn() {
   operations_this_turn_ = 0;
   clock_.follow_jump_if_shared([this] { return mailroom_.median_wall_clock(); });
   replicas_.apply();
+  salvage_.turn();
   // Those who choose relays and carriers go by lag, and a slow network makes callers wait as well.
   home::Load load = homes_.load();
   load.lag_ms += static_cast<float>(steward_.remoteness() / 1.0ms);
@@ -143,6 +150,7 @@ void Server::describe_self(const pb::StatusQuery& query, pb::ServerStatus& statu
   const std::chrono::milliseconds jump = clock_.ignored_jump();
   status.set_system_clock_ms(to_unix_ms(clock_.wall() + jump));
   status.set_ignored_clock_jump_ms(jump.count());
+  salvage_.describe(status);
   if (query.has_activity()) {
     *status.mutable_activity() = homes_.recorder().answer(query.activity(), clock_.wall());
     mark_land(replicas_, *status.mutable_activity());
@@ -172,6 +180,8 @@ std::vector<std::pair<std::string, double>> Server::counters() {
       {"relayed", walker.relayed},
       {"shared_reads", walker.shared_reads},
       {"stale_routes", walker.back_ups},
+      {"bytes_scrubbed", replicas_.bytes_scrubbed()},
+      {"replicas_set_aside", replicas_.replicas_lost()},
   };
 }
 

@@ -14,6 +14,7 @@
 #include "net/mailroom.h"
 #include "replica/host.h"
 #include "server/guarded_clock.h"
+#include "server/salvage_service.h"
 #include "server/steward.h"
 #include "store/disk.h"
 #include "walk/walker.h"
@@ -77,6 +78,7 @@ class Server final : public Process {
   walk::Directory directory_;
   replica::Host replicas_;
   Steward steward_;
+  SalvageService salvage_;
   home::Homes homes_;
   size_t operations_this_turn_ = 0;
   Instant admit_until_{};

@@ -11,6 +11,7 @@
 #include "store/bytes.h"
 #include "store/direct_log_files.h"
 #include "store/file.h"
+#include "store/quarantine_folder.h"
 #include "store/threaded_stores.h"
 
 namespace roamtree::store {
@@ -29,6 +30,7 @@ class Directory final : public Disk {
         lock_(std::move(lock)),
         courier_(std::move(post)),
         log_files_(path_ / kLogFolder, courier_),
+        quarantine_(path_, stores_),
         stores_(path_ / kNodesFolder, courier_, settings) {}
 
   Status remove_drafts() const { return stores_.remove_drafts(); }
@@ -64,12 +66,15 @@ class Directory final : public Disk {
     stores_.destroy(group, std::move(done));
   }
 
+  Quarantine& quarantine() override { return quarantine_; }
+
  private:
   // The threads end first, and the lock goes last.
   const Path path_;
   const File lock_;
   const Courier courier_;
   DirectLogFiles log_files_;
+  QuarantineFolder quarantine_;
   ThreadedStores stores_;
   Workers identity_writer_{"identity", 1, Urgency::kPrompt};
 };

@@ -14,6 +14,7 @@
 
 #include "base/ids.h"
 #include "store/node_store.h"
+#include "store/quarantine.h"
 #include "store/status.h"
 
 namespace roamtree::store {
@@ -64,8 +65,10 @@ class Disk {
   // group has one NodeStore at a time; the work of an earlier one ends before this begins.
   virtual std::unique_ptr<NodeStore> open_store(GroupId group, Done<Result<Checkpoint>> done) = 0;
   // Durably deletes a store, if there is one, whose NodeStore is gone. An open_store may follow at
-  // once, and finds it empty: that is how a damaged store is discarded.
+  // once, and finds it empty.
   virtual void destroy_store(GroupId group, Done<Status> done) = 0;
+
+  virtual Quarantine& quarantine() = 0;
 };
 
 }  // namespace roamtree::store

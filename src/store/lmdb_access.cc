@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <mutex>
-#include <tuple>
 #include <vector>
 
 #include <fmt/format.h>
@@ -34,12 +33,8 @@ constexpr size_t kPageHeaderBytes = sizeof(lmdb::PageHeader);
 MDB_val value_of(std::string_view bytes) { return {bytes.size(), const_cast<char*>(bytes.data())}; }
 
 // A wrecked environment cannot be closed: its lock is on some thread's list of robust mutexes.
-// Its disk space, at least, is given back.
+// Its file is left as it is, since it may be the last copy of its nodes.
 void entomb(MDB_env* environment) {
-  int descriptor = -1;
-  mdb_env_get_fd(environment, &descriptor);
-  std::ignore = ::ftruncate(descriptor, 0);
-
   static std::mutex mutex;
   static auto* const tombs = new std::vector<MDB_env*>;
   const std::lock_guard lock(mutex);

@@ -1,8 +1,11 @@
 #include "store/lmdb_audit.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cerrno>
 #include <optional>
 #include <ranges>
 
@@ -29,16 +32,17 @@ struct BigValue {
   std::string key;
 };
 
+size_t leaf_of(const std::vector<Leaf>& leaves, const std::string& key) {
+  return std::ranges::upper_bound(leaves, key, {}, &Leaf::low) - leaves.begin() - 1;
+}
+
 // Those leaves that LMDB may look into as it makes these edits. An erasure may merge its leaf with
 // a neighbour, so each takes it one leaf further. If branches merge too, it reads their first keys.
 std::vector<bool> leaves_within_reach(const std::vector<Leaf>& leaves, const Edits& edits) {
-  const auto leaf_of = [&](const std::string& key) {
-    return std::ranges::upper_bound(leaves, key, {}, &Leaf::low) - leaves.begin() - 1;
-  };
   std::vector<bool> reached(leaves.size());
   std::vector<size_t> erasures(leaves.size());
-  for (const auto& [key, value] : edits.puts) reached[leaf_of(key)] = true;
-  for (const std::string& key : edits.erasures) ++erasures[leaf_of(key)];
+  for (const auto& [key, value] : edits.puts) reached[leaf_of(leaves, key)] = true;
+  for (const std::string& key : edits.erasures) ++erasures[leaf_of(leaves, key)];
   if (edits.erasures.empty()) return reached;
 
   const auto spread = [&](auto indexes) {
@@ -57,13 +61,21 @@ std::vector<bool> leaves_within_reach(const std::vector<Leaf>& leaves, const Edi
 
 class Audit {
  public:
-  explicit Audit(const File& file) : file_(file), file_bytes_(file.size()) {}
+  using ReadAt = absl::FunctionRef<bool(uint64_t offset, size_t size, std::string& bytes)>;
+
+  // `read_at` must outlive this.
+  Audit(const File& file, ReadAt read_at) : read_at_(read_at), file_bytes_(file.size()) {}
 
   std::string_view of_everything(VisitEntry visit) {
     if (const std::string_view flaw = check_bookkeeping(); !flaw.empty()) return flaw;
     if (!walk(newer_.main, visit)) return "its index is not sound";
     const auto unclaimed = static_cast<uint64_t>(std::ranges::count(claimed_, false));
     return unclaimed > file_bytes_ / page_bytes_ ? "its length is not sound" : "";
+  }
+
+  std::string_view of_entries(const std::vector<std::string>& keys, VisitEntry visit) {
+    if (const std::string_view flaw = check_bookkeeping(); !flaw.empty()) return flaw;
+    return walk_to(keys, visit) ? "" : "its index is not sound";
   }
 
   std::string_view ahead_of(const Edits& edits) {
@@ -83,7 +95,7 @@ class Audit {
     std::array<Meta, kMetaPages> metas{};
     std::string bytes;
     for (PageNumber number = 0; number < kMetaPages; ++number) {
-      if (!file_.read(number * page_bytes_, sizeof(Meta), bytes).ok()) return false;
+      if (!read_at_(number * page_bytes_, sizeof(Meta), bytes)) return false;
       const Meta& meta = metas[number] = tree::load<Meta>(bytes.data());
       page_bytes_ = metas[0].free.page_bytes;
       if (meta.header.kind != Kind::kMeta || meta.magic != kMagic || meta.format != kDataFormat ||
@@ -132,6 +144,20 @@ class Audit {
     // Nearly all of the file is these, and in this order the kernel reads ahead.
     std::ranges::sort(big_values, {}, &BigValue::page);
     return std::ranges::all_of(big_values, [&](auto& big) { return read_big_value(big, visit); });
+  }
+
+  bool walk_to(const std::vector<std::string>& keys, VisitEntry visit) {
+    if (!list_leaves(newer_.main) || leaves_.empty()) return false;
+    std::vector<bool> wanted(leaves_.size());
+    for (const std::string& key : keys) wanted[leaf_of(leaves_, key)] = true;
+    const absl::flat_hash_set<std::string_view> sought(keys.begin(), keys.end());
+    bool sound = true;
+    const auto take_cell = [&](const Cell& cell) {
+      if (!sought.contains(cell.key)) return;
+      if (cell.header.flags != kBigValue) return visit(cell.key, cell.value);
+      sound = sound && read_big_value(big_value_of(cell), visit);
+    };
+    return read_leaves(wanted, take_cell) && sound;
   }
 
   // Of a big value that is replaced or erased, LMDB reads the header, to free its pages.
@@ -230,7 +256,7 @@ class Audit {
   }
 
   bool read_page(PageNumber number, Kind kind, size_t bytes, std::string& page) {
-    if (!claim(number) || !file_.read(number * page_bytes_, bytes, page).ok()) return false;
+    if (!claim(number) || !read_at_(number * page_bytes_, bytes, page)) return false;
     const auto header = tree::load<PageHeader>(page.data());
     return header.number == number && header.kind == kind;
   }
@@ -242,7 +268,7 @@ class Audit {
     return true;
   }
 
-  const File& file_;
+  const ReadAt read_at_;
   const uint64_t file_bytes_;
   uint32_t page_bytes_ = 0;
   Meta newer_{};
@@ -255,14 +281,39 @@ class Audit {
   std::string buffer_;
 };
 
+auto reader_of(const File& file) {
+  return [&file](uint64_t offset, size_t size, std::string& bytes) {
+    return file.read(offset, size, bytes).ok();
+  };
+}
+
 }  // namespace
 
 std::string_view audit(const File& file, VisitEntry visit) {
-  return Audit(file).of_everything(visit);
+  return Audit(file, reader_of(file)).of_everything(visit);
+}
+
+std::string_view audit_entries(const std::vector<std::string>& keys, const File& file,
+                               VisitEntry visit, uint64_t& bytes_read) {
+  // O_DIRECT takes only aligned memory. Every read begins at a page.
+  struct alignas(kMinPageBytes) Block {
+    char bytes[kMinPageBytes];
+  };
+  std::vector<Block> blocks;
+  const auto read_blocks = [&](uint64_t offset, size_t size, std::string& bytes) {
+    blocks.resize((size + sizeof(Block) - 1) / sizeof(Block));
+    const size_t whole = blocks.size() * sizeof(Block);
+    bytes_read += whole;
+    const ssize_t count = TEMP_FAILURE_RETRY(
+        ::pread(file.descriptor(), blocks.data(), whole, static_cast<off_t>(offset)));
+    bytes.assign(reinterpret_cast<const char*>(blocks.data()), size);
+    return count >= static_cast<ssize_t>(size);
+  };
+  return Audit(file, read_blocks).of_entries(keys, visit);
 }
 
 std::string_view audit_ahead_of(const Edits& edits, const File& file) {
-  return Audit(file).ahead_of(edits);
+  return Audit(file, reader_of(file)).ahead_of(edits);
 }
 
 }  // namespace roamtree::store::lmdb

@@ -29,6 +29,10 @@ struct Edits {
 
 // Visits every entry, in no useful order. The entries' own bytes are the visitor's to check.
 std::string_view audit(const File& file, VisitEntry visit);
+// Visits those of these entries that are there. Reads the branches, the free list, and no other
+// page that it does not need, in whole blocks, so `file` may be open with O_DIRECT.
+std::string_view audit_entries(const std::vector<std::string>& keys, const File& file,
+                               VisitEntry visit, uint64_t& bytes_read);
 // Reads only the pages that LMDB may believe as it makes these edits, and the branches.
 std::string_view audit_ahead_of(const Edits& edits, const File& file);
 

@@ -16,8 +16,8 @@ Log::Log(Disk& disk, const LogSettings& settings, Synced synced)
       synced_(std::move(synced)),
       segments_(files_, settings, [this](const Status& status) { fail(status); }) {}
 
-Status Log::recover(const Replay& replay) {
-  const Result<RecoveredLog> found = recover_log(files_, replay);
+Status Log::recover(const Replay& replay, const Replay& beyond_hole) {
+  const Result<RecoveredLog> found = recover_log(files_, replay, beyond_hole);
   if (!found.ok()) {
     failed_ = true;
     return found.status;
@@ -31,7 +31,7 @@ Status Log::recover(const Replay& replay) {
   RT_REACHED("store: the log has a hole");
   // The last release may have been recorded only beyond the hole. An empty batch says it again.
   write_batch();
-  return {Status::kDamaged, "The log is damaged, and what followed the damage is lost."};
+  return {Status::kDamaged, "The log is damaged, and some of its records are lost."};
 }
 
 LogPosition Log::append(GroupId group, std::string_view record) {

@@ -36,7 +36,9 @@ class Log {
   // A torn last batch was never reported durable, and is dropped quietly. kDamaged means that
   // batches once reported durable are lost: those before the hole were replayed, and the log is
   // ready for use as if it were an old copy. After kFatal it is not.
-  Status recover(const Replay& replay);
+  // The records of the whole batches beyond the hole are no part of it any more. They are shown,
+  // in order, to `beyond_hole`, whose positions mean nothing.
+  Status recover(const Replay& replay, const Replay& beyond_hole = nullptr);
 
   // Copies the record into the gathering batch.
   LogPosition append(GroupId group, std::string_view record);

@@ -65,7 +65,7 @@ class Recovery {
  public:
   explicit Recovery(LogFiles& files) : files_(files) {}
 
-  Result<RecoveredLog> run(const Log::Replay& replay) {
+  Result<RecoveredLog> run(const Log::Replay& replay, const Log::Replay& beyond_hole) {
     if (Status status = scan_files(); !status.ok()) return status;
     log_.end = log_.released;
     while (const std::optional<Batch> batch = next_batch()) {
@@ -76,6 +76,7 @@ class Recovery {
       log_.last_checksum = batch->last_checksum;
     }
     if (newest_batch_ > log_.end) log_.damaged = true;
+    if (log_.damaged && beyond_hole) show_batches_beyond_end(beyond_hole);
     if (Status status = erase_beyond_end(); !status.ok()) return status;
     return std::move(log_);
   }
@@ -121,15 +122,32 @@ class Recovery {
 
   // The batch at the end of what has been replayed, if all of it is there.
   std::optional<Batch> next_batch() const {
-    const Block* first = find(log_.end);
-    if (first == nullptr) return {};
     // What came before the oldest batch may be gone.
     const bool oldest = log_.end == log_.released;
+    return batch_at(log_.end, oldest ? std::nullopt : std::optional(log_.last_checksum));
+  }
+
+  void show_batches_beyond_end(const Log::Replay& show) const {
+    for (const Scan& scan : scans_) {
+      for (const auto& [position, block] : scan.blocks) {
+        if (position <= log_.end || find(position) != &block) continue;
+        const std::optional<Batch> batch = batch_at(position, std::nullopt);
+        if (!batch) continue;
+        for_each_record(batch->payload,
+                        [&](GroupId group, std::string_view record) { show(group, {}, record); });
+      }
+    }
+  }
+
+  // `previous` is the checksum of the block before it, if that is known.
+  std::optional<Batch> batch_at(uint64_t begin, std::optional<uint64_t> previous) const {
+    const Block* first = find(begin);
+    if (first == nullptr) return {};
     Batch batch{.end = first->header.batch_end,
-                .last_checksum = oldest ? first->header.previous : log_.last_checksum};
-    for (uint64_t position = log_.end; position < batch.end; position += kBlockBytes) {
+                .last_checksum = previous.value_or(first->header.previous)};
+    for (uint64_t position = begin; position < batch.end; position += kBlockBytes) {
       const Block* block = find(position);
-      if (block == nullptr || block->header.batch_begin != log_.end ||
+      if (block == nullptr || block->header.batch_begin != begin ||
           block->header.previous != batch.last_checksum) {
         return {};
       }
@@ -166,8 +184,9 @@ class Recovery {
 
 }  // namespace
 
-Result<RecoveredLog> recover_log(LogFiles& files, const Log::Replay& replay) {
-  return Recovery(files).run(replay);
+Result<RecoveredLog> recover_log(LogFiles& files, const Log::Replay& replay,
+                                 const Log::Replay& beyond_hole) {
+  return Recovery(files).run(replay, beyond_hole);
 }
 
 }  // namespace roamtree::store

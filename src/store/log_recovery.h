@@ -25,6 +25,7 @@ struct RecoveredLog {
 };
 
 // Fails only with kFatal.
-Result<RecoveredLog> recover_log(LogFiles& files, const Log::Replay& replay);
+Result<RecoveredLog> recover_log(LogFiles& files, const Log::Replay& replay,
+                                 const Log::Replay& beyond_hole = nullptr);
 
 }  // namespace roamtree::store

@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "store/bytes.h"
 #include "store/node_file_copy.h"
+#include "store/node_keys.h"
 
 namespace roamtree::store {
 namespace {
@@ -19,25 +20,6 @@ namespace {
 constexpr size_t kPieceBytes = tree::kDefaultNodeLimitBytes;
 // A page each: a megabyte for each store.
 constexpr size_t kMaxKeptBuffers = 256;
-
-// Keys are big-endian, so that LMDB orders them as numbers.
-std::string node_key(NodeId id) {
-  std::string key;
-  put(key, __builtin_bswap64(raw(id)));
-  return key;
-}
-
-std::string piece_key(uint32_t index) {
-  std::string key = node_key(kNoNode);
-  put(key, __builtin_bswap32(index));
-  return key;
-}
-
-// kNoNode if it is not a node's key.
-NodeId node_of(std::string_view key) {
-  if (key.size() != sizeof(NodeId)) return kNoNode;
-  return NodeId{__builtin_bswap64(tree::load<uint64_t>(key.data()))};
-}
 
 // Above this node's key, or above all the pieces' if there is no node, and below the next node's.
 std::string key_after(NodeId id) { return node_key(id) + "\xff"; }
@@ -59,17 +41,6 @@ lmdb::Edits edits_for(const Changes& changes, std::string_view record, size_t ol
   }
   for (; index < old_pieces; ++index) edits.erasures.push_back(piece_key(index));
   return edits;
-}
-
-// Nothing if a piece is missing.
-std::string join_record(const std::map<std::string, std::string>& pieces) {
-  std::string record;
-  uint32_t index = 0;
-  for (const auto& [key, piece] : pieces) {
-    if (key != piece_key(index++)) return {};
-    record += piece;
-  }
-  return record;
 }
 
 }  // namespace

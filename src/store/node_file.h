@@ -42,6 +42,8 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   Result<std::vector<tree::NodeRef>> read(std::span<const NodeId> ids);
   // Never blocks. As in NodeStore.
   tree::NodeRef read_at_once(NodeId id);
+  // As in NodeStore. Only between commits, on the thread that makes them.
+  Result<ScrubStep> scrub(size_t bytes);
   Result<Checkpoint> commit(const Changes& changes);
   // Only between commits, on the thread that makes them.
   Result<std::shared_ptr<Copy>> begin_copy();
@@ -69,6 +71,7 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   int grow_map();
   void free_buffers();
   void find_pages(Fingerprints& fingerprints);
+  std::vector<std::string> next_keys_to_scrub(size_t bytes);
   Status fail(Status status);
   Status damaged(std::string_view why) const;
 
@@ -79,6 +82,8 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   const Path path_;
   const DirectorySettings settings_;
   Lmdb lmdb_;
+  // The committer's own. What the scrub's present pass has yet to read, in descending order.
+  std::vector<NodeId> unscrubbed_;
   // The committer's own. Zero until a new file's first commit.
   size_t record_pieces_ = 0;
   // The committer's own too.

@@ -40,6 +40,12 @@ struct Changes {
   std::string blob;
 };
 
+struct ScrubStep {
+  uint64_t bytes_read = 0;
+  // The next step begins another pass.
+  bool ends_pass = false;
+};
+
 // A piece of a copy of a checkpoint, blob included. Send it as it is.
 struct Chunk {
   std::string bytes;
@@ -89,6 +95,10 @@ class NodeStore {
   // The same for one node, if that needs no wait for the disk or for another thread. Null says
   // nothing about the node: `read` it.
   virtual tree::NodeRef read_at_once(NodeId id) = 0;
+
+  // Checks about `bytes` more of the store as it is on the disk, without using or disturbing any
+  // cache. A pass covers every node that is left alone while it lasts. One call at a time.
+  virtual void scrub(size_t bytes, Done<Result<ScrubStep>> done) = 0;
 
   // Atomic, and durable when it is done. Calls take effect in order.
   virtual void checkpoint(Changes changes, Done<Result<Checkpoint>> done) = 0;

@@ -237,6 +237,10 @@ class ThreadedStores::Store final : public NodeStore {
 
   tree::NodeRef read_at_once(NodeId id) override { return slot_->read_at_once(id); }
 
+  void scrub(size_t bytes, Done<Result<ScrubStep>> done) override {
+    write(errand([slot = slot_, bytes] { return slot->file()->scrub(bytes); }, std::move(done)));
+  }
+
   void checkpoint(Changes changes, Done<Result<Checkpoint>> done) override {
     write(errand([slot = slot_, all = std::move(changes)] { return slot->file()->commit(all); },
                  std::move(done)));
@@ -297,7 +301,15 @@ std::unique_ptr<NodeStore> ThreadedStores::open(GroupId group, Done<Result<Check
 }
 
 void ThreadedStores::destroy(GroupId group, Done<Status> done) {
-  auto work = [path = path_of(directory_, raw(group), kStoreSuffix)] { return remove_file(path); };
+  run_in_lane(
+      group, [path = path_of_store(group)] { return remove_file(path); }, std::move(done));
+}
+
+Path ThreadedStores::path_of_store(GroupId group) const {
+  return path_of(directory_, raw(group), kStoreSuffix);
+}
+
+void ThreadedStores::run_in_lane(GroupId group, Quarantine::Work work, Done<Status> done) {
   writers_.run_in_order(raw(group), courier_.errand(std::move(work), std::move(done)));
 }
 

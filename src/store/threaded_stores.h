@@ -26,6 +26,10 @@ class ThreadedStores {
   std::unique_ptr<NodeStore> open(GroupId group, Done<Result<Checkpoint>> done);
   void destroy(GroupId group, Done<Status> done);
 
+  // For the quarantine, which takes stores away and puts others in their place.
+  Path path_of_store(GroupId group) const;
+  void run_in_lane(GroupId group, Quarantine::Work work, Done<Status> done);
+
  private:
   class Slot;
   class Store;

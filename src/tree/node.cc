@@ -134,6 +134,16 @@ NodeRef Node::parse(std::string_view bytes, std::string_view* why) {
   return parsed;
 }
 
+NodeRef Node::parse_prefix(std::string_view bytes) {
+  if (bytes.size() < kHeaderBytes) return {};
+  const auto field_at = [&](size_t at) -> size_t { return load<uint16_t>(bytes.data() + at); };
+  const size_t last_offset_at = kHeaderBytes + field_at(kLowSizeAt) + field_at(kHighSizeAt) +
+                                field_at(kPrefixSizeAt) + field_at(kCountAt) * kOffsetBytes;
+  const size_t entries_at = last_offset_at + kOffsetBytes;
+  if (entries_at > bytes.size()) return {};
+  return parse(bytes.substr(0, entries_at + field_at(last_offset_at) + kChecksumBytes));
+}
+
 std::string_view Node::frame_flaw() const {
   const auto format = load<uint8_t>(data());
   if (format > kFormat) return "its format is newer than this program knows";

@@ -74,6 +74,8 @@ class Node {
 
   // Safe on any bytes. Null unless they are a sound node; `why` is then set to a phrase.
   static NodeRef parse(std::string_view bytes, std::string_view* why = nullptr);
+  // The same for a node that is followed by other bytes.
+  static NodeRef parse_prefix(std::string_view bytes);
   // A leaf outside any tree, never split. Null unless the rows ascend, lie within the fences and
   // fit in kMaxNodeBytes.
   static NodeRef lone_leaf(const KeyRange& fences, std::span<const Row> rows, NodeId id = kNoNode,

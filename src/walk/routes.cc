@@ -23,6 +23,18 @@ std::optional<Owner> Owner::decode(std::string_view value) {
   return Owner{static_cast<GroupId>(group), epoch};
 }
 
+RouteList to_routes(const KeyRanges& ranges) {
+  RouteList routes;
+  for (const KeyRange& range : ranges) *routes.Add() = make_route(range, {});
+  return routes;
+}
+
+KeyRanges to_ranges(const RouteList& routes) {
+  KeyRanges ranges;
+  for (const pb::Route& route : routes) ranges.push_back({route.low(), route.high()});
+  return ranges;
+}
+
 pb::Route make_route(const KeyRange& range, Owner owner) {
   pb::Route route;
   route.set_low(range.low);

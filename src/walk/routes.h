@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "base/key_ranges.h"
 #include "base/keys.h"
 #include "proto/walk.pb.h"
 #include "tree/node.h"
@@ -28,6 +29,10 @@ struct Owner {
 };
 
 pb::Route make_route(const KeyRange& range, Owner owner);
+// A set of keys in a message, as routes with no owner.
+using RouteList = google::protobuf::RepeatedPtrField<pb::Route>;
+RouteList to_routes(const KeyRanges& ranges);
+KeyRanges to_ranges(const RouteList& routes);
 
 // Routes heard in any order, from copies of the top branch and from corrections. For each key, the
 // highest epoch wins.

@@ -1,150 +1,352 @@
-// Files that are damaged, or that are not the server's own. None is believed, and none is deleted
-// while it may hold the only copy of anything.
-#include <fmt/format.h>
+// Files that are damaged. None is deleted while it may hold the only copy of anything, and a rescue
+// gives up only the keys that are in no copy.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "proto/replica.pb.h"
-#include "sim/testing.h"
+#include <regex>
+
+#include "sim/damage_story.h"
 
 namespace roamtree::sim {
 namespace {
 
-using Rows = std::map<std::string, std::string>;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
 
-Rows rows_of(SimulatedClient& client) {
-  const Result all = client.scan({});
-  EXPECT_TRUE(all.ok()) << all.message;
-  Rows rows;
-  for (const Row& row : all.rows) rows[row.key] = row.value;
-  return rows;
-}
-
-// Three servers, with small nodes and frequent checkpoints.
-class Site {
+class DamagedSite : public Site {
  public:
-  explicit Site(uint64_t seed = 1, Duration checkpoint_age = 500ms)
-      : cluster(settings_for(seed, checkpoint_age)) {
-    found(cluster);
+  explicit DamagedSite(uint64_t seed = 1) : Site(seed) { fill(200); }
+
+  // What is written from now on is only in the logs.
+  void stop_checkpoints() {
+    kill_all();
+    for (SimulatedServer& server : servers) server.settings.replica.checkpoint_age = 1h;
+    start_all();
   }
 
-  static ClusterSettings settings_for(uint64_t seed, Duration checkpoint_age) {
-    ClusterSettings settings{.seed = seed};
-    settings.server.home.node_bytes = 200;
-    settings.server.replica.checkpoint_age = checkpoint_age;
-    return settings;
+  // Spoils the node of this level that covers the key, and returns its fences.
+  static KeyRange rot(SimulatedServer& server, const std::string& key, uint32_t level = 0) {
+    store::Drive::Store& store = server.drive.stores[kFirstGroup];
+    for (const auto& [id, node] : store.nodes) {
+      if (node->level() != level || !node->covers(Position{key}) || node->count() == 0) continue;
+      store.rotten = id;
+      return {std::string(node->low()), std::string(node->high())};
+    }
+    ADD_FAILURE() << "No node holds " << key;
+    return {};
   }
 
-  void put(const std::string& key, const std::string& value) {
-    ASSERT_TRUE(alice.put(key, value).ok());
-    rows[key] = value;
+  // The first server is left, and the others are lost.
+  void start_the_last() {
+    lost = {servers[1].address(), servers[2].address()};
+    servers[0].start();
   }
-  // Waits until they are all in checkpoints.
-  void fill(int count, const std::string& value = "old") {
-    for (int row = 0; row < count; row++) put(fmt::format("k{:03}", row), value);
+
+  admin::AdminResult rescue(bool accept_data_loss = true) {
     cluster.wait(2s);
-  }
-  void kill_all() {
-    for (SimulatedServer& server : servers) server.kill();
-  }
-  void start_all() {
-    for (SimulatedServer& server : servers) server.start();
-  }
-  void expect_every_row() {
-    EXPECT_EQ(cluster.wait_until_healthy(), "");
-    EXPECT_EQ(cluster.verify(), "");
-    EXPECT_EQ(rows_of(cluster.add_client()), rows);
+    return cluster.rescue({.lost = lost, .accept_data_loss = accept_data_loss});
   }
 
-  Cluster cluster;
-  std::deque<SimulatedServer>& servers = cluster.servers();
-  SimulatedClient& alice = cluster.add_client();
-  Rows rows;
+  void forget(const KeyRange& range) {
+    std::erase_if(rows, [&](const auto& row) { return range.contains(row.first); });
+  }
+
+  // Also after new writes, and with the lost servers back on empty disks.
+  void expect_to_last() {
+    for (SimulatedServer& server : servers) {
+      if (server.running()) continue;
+      server.drive = {};
+      server.start();
+    }
+    expect_every_row();
+    for (const char* key : {"a", "k100", "k100a", "z"}) put(key, "afterwards");
+    cluster.wait(2s);
+    kill_all();
+    start_all();
+    expect_every_row();
+    EXPECT_EQ(cluster.status().keys, rows.size());
+    for (SimulatedServer& server : servers) EXPECT_THAT(server.drive.quarantine, IsEmpty());
+  }
+
+  std::vector<std::string> lost;
 };
 
-pb::CheckpointBlob blob_of(const store::Drive::Store& store) {
-  pb::CheckpointBlob blob;
-  EXPECT_TRUE(blob.ParseFromString(store.checkpoint.blob));
-  return blob;
+std::string in_words(const KeyRange& range) {
+  return fmt::format(R"(keys from "{}" to "{}")", range.low, range.high);
 }
 
-// As a program from before stores had names would have written it.
-void remove_name(store::Drive::Store& store) {
-  pb::CheckpointBlob blob = blob_of(store);
-  blob.clear_cluster();
-  blob.clear_group();
-  store.checkpoint.blob = blob.SerializeAsString();
-}
-
-// Each foreign file below is further on than the server's own, so Raft would prefer it.
-using AnotherGroupsStore = testing::TestWithParam<bool>;
-INSTANTIATE_TEST_SUITE_P(Named, AnotherGroupsStore, testing::Bool());
-
-TEST_P(AnotherGroupsStore, IsNotBelieved) {
-  Site site;
-  const GroupId other = group_other_than({kFirstGroup}, site.cluster);
-  site.put("a", "acknowledged");
-  ASSERT_EQ(site.cluster.move({"k", ""}, other), "");
-  site.fill(100);
+TEST(DamagedCopy, IsKeptUntilItHasBeenReplaced) {
+  DamagedSite site;
+  store::Drive& drive = site.servers[0].drive;
   site.kill_all();
-  auto& stores = site.servers[0].drive.stores;
-  stores[kFirstGroup] = stores[other];
-  if (!GetParam()) remove_name(stores[kFirstGroup]);
+  site.rot(site.servers[0], "k100");
+  const size_t nodes = drive.stores[kFirstGroup].nodes.size();
+  for (int start = 0; start < 3; start++) {
+    site.servers[0].start();
+    site.cluster.wait(5s);
+    site.servers[0].cut_power();
+    ASSERT_EQ(drive.quarantine.size(), 1);
+    EXPECT_EQ(drive.quarantine.begin()->second.store.nodes.size(), nodes);
+  }
   site.start_all();
-  site.expect_every_row();
+  site.expect_to_last();
+  EXPECT_THAT(drive.orphans, IsEmpty());
 }
 
-TEST(ForeignFiles, AnotherClustersStoreIsNotBelieved) {
-  Site site;
-  Site elsewhere(2);
-  site.fill(10);
-  elsewhere.fill(100, "foreign");
-  site.kill_all();
-  site.servers[0].drive.stores[kFirstGroup] = elsewhere.servers[0].drive.stores[kFirstGroup];
-  site.start_all();
-  site.expect_every_row();
-}
-
-TEST(ForeignFiles, AnotherClustersLogIsNotBelieved) {
-  Site site(1, /*checkpoint_age=*/1h);
-  Site elsewhere(2, /*checkpoint_age=*/1h);
-  site.fill(10);
-  elsewhere.fill(100, "foreign");
-  site.kill_all();
-  site.servers[0].drive.log = elsewhere.servers[0].drive.log;
-  site.start_all();
-  site.expect_every_row();
-}
-
-// Its entries are the group's own, but it does not say how this server voted.
-TEST(ForeignFiles, NobodyCanVouchForAnotherServersLog) {
-  Site site;
-  site.fill(10);
-  site.kill_all();
-  site.servers[0].drive.log = site.servers[1].drive.log;
-  site.servers[0].start_trusting_disk();
+TEST(DamagedCopy, TheLastOneLosesOneLeafAndNoneOfItsLog) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  site.put("k010", "logged");
+  site.put("k100", "logged");
+  ASSERT_EQ(site.alice.insert("k101", "refused").outcome, Outcome::kNo);
   site.cluster.wait(1s);
-  EXPECT_FALSE(site.servers[0].has_caught_up(kFirstGroup));
-  site.servers[1].start();
-  site.servers[2].start();
-  site.expect_every_row();
+  site.kill_all();
+  const KeyRange leaf = site.rot(site.servers[0], "k100");
+  ASSERT_TRUE(leaf.contains("k101"));
+  site.start_the_last();
+
+  EXPECT_THAT(site.rescue(false).message, HasSubstr("would lose the " + in_words(leaf)));
+  const admin::AdminResult result = site.rescue();
+  ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+  EXPECT_THAT(result.message, HasSubstr("LOST: the " + in_words(leaf)));
+  site.forget(leaf);
+  site.rows["k100"] = "logged";
+  site.expect_to_last();
+  EXPECT_EQ(site.servers[0].drive.orphans.count(kFirstGroup), 1);
 }
 
-TEST(ForeignFiles, StoresWithoutNamesOpenAndGainThemThoughNothingIsWritten) {
-  Site site;
-  site.fill(10);
+// They are conditional on versions of leaves, and the repair gives out versions of its own.
+TEST(DamagedCopy, WritesMadeOnFetchedLeavesAreKept) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  SimulatedClient& bob = site.cluster.add_client(Policy::kFetch);
+  for (int round = 0; round < 5; round++) {
+    ASSERT_TRUE(bob.put("k010", site.rows["k010"] = std::to_string(round)).ok());
+  }
+  site.cluster.wait(1s);
+  site.kill_all();
+  site.forget(site.rot(site.servers[0], "k100"));
+  site.start_the_last();
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  site.expect_to_last();
+}
+
+TEST(DamagedCopy, AnInnerNodeCostsNoKey) {
+  DamagedSite site;
+  site.kill_all();
+  site.rot(site.servers[0], "k100", /*level=*/1);
+  site.start_the_last();
+  EXPECT_THAT(site.rescue().message, Not(HasSubstr("LOST")));
+  site.expect_to_last();
+}
+
+TEST(DamagedCopy, ItsLogOutlastsAPowerCutAtAnyMoment) {
+  for (Duration wait = 0us; wait < 6ms; wait += 300us) {
+    DamagedSite site;
+    site.stop_checkpoints();
+    site.put("k010", "logged");
+    site.cluster.wait(1s);
+    site.kill_all();
+    site.forget(site.rot(site.servers[0], "k100"));
+    site.start_the_last();
+    site.cluster.wait(wait);
+    site.servers[0].cut_power();
+    site.servers[0].start();
+    ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+    EXPECT_EQ(site.alice.get("k010").value, "logged");
+  }
+}
+
+TEST(DamagedCopies, ThreeThatAreDamagedInDifferentPlacesLoseNothing) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  ASSERT_TRUE(site.alice.insert("k100a", site.rows["k100a"] = "logged").ok());
+  site.cluster.wait(1s);
+  site.kill_all();
+  for (int server = 0; server < 3; server++) {
+    site.rot(site.servers[server], fmt::format("k{}00", (server + 1) % 3));
+  }
+  site.start_all();
+  site.cluster.wait(2s);
+  EXPECT_THAT(site.cluster.status().to_text(), HasSubstr("run `roamtree rescue`"));
+  EXPECT_THAT(site.rescue(false).message, Not(HasSubstr("would lose")));
+  const admin::AdminResult result = site.rescue();
+  ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+  EXPECT_THAT(result.message, Not(HasSubstr("LOST")));
+  site.expect_to_last();
+}
+
+TEST(DamagedCopies, TwoAreRebuiltFromTheThirdIfItLacksNothing) {
+  DamagedSite site;
+  site.kill_all();
+  site.rot(site.servers[0], "k100");
+  site.rot(site.servers[1], "k100");
+  site.start_all();
+  site.expect_to_last();
+}
+
+TEST(DamagedCopies, TwoDoNotLetTheGroupForgetWhatTheThirdMissed) {
+  DamagedSite site;
+  site.servers[2].kill();
+  site.put("k010", "missed");
+  site.cluster.wait(1s);
+  site.servers[0].kill();
+  site.servers[1].kill();
+  site.rot(site.servers[0], "k100");
+  site.rot(site.servers[1], "k100");
+  site.start_all();
+  site.cluster.wait(5s);
+  EXPECT_EQ(site.alice.get("k010").outcome, Outcome::kRefused);
+
+  const admin::AdminResult result = site.rescue();
+  ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+  EXPECT_THAT(result.message, Not(HasSubstr("LOST")));
+  site.expect_to_last();
+}
+
+// The wiped server cannot know that it is agreeing to a history that is too short.
+TEST(DamagedCopies, OneIsNotDeletedForAReplacementThatIsBehindIt) {
+  DamagedSite site;
+  site.servers[2].kill();
+  site.fill(50, "missed");
+  site.servers[0].kill();
+  site.servers[1].kill();
+  site.rot(site.servers[0], "k100");
+  site.servers[1].drive = {};
+  site.start_all();
+  ASSERT_EQ(site.cluster.wait_until_healthy(), "");
+  EXPECT_EQ(site.servers[0].drive.orphans.count(kFirstGroup), 1);
+}
+
+TEST(DamagedCopies, AGroupWithNoneLeftCostsOnlyItsOwnKeys) {
+  DamagedSite site;
+  ASSERT_EQ(site.cluster.move({"k150", ""}, group_other_than({kFirstGroup}, site.cluster)), "");
+  site.cluster.wait(2s);
+  site.kill_all();
+  for (SimulatedServer& server : site.servers) {
+    server.drive.stores.erase(kFirstGroup);
+    server.drive.stores[kTopGroup].rotten = kNoNode;
+  }
+  site.start_all();
+  EXPECT_THAT(site.rescue(false).message, HasSubstr("NONE OF ITS KEYS"));
+  EXPECT_THAT(site.rescue().message, HasSubstr("LOST: all " + in_words({"", "k150"})));
+  site.forget({"", "k150"});
+  site.expect_to_last();
+}
+
+TEST(DamagedLog, KeepsTheEntriesThatFollowItsHole) {
+  Site site(1, /*checkpoint_age=*/1h);
+  const GroupId other = group_other_than({kFirstGroup}, site.cluster);
+  ASSERT_EQ(site.cluster.move({"x", ""}, other), "");
+  ASSERT_TRUE(site.alice.put("x", "in the hole").ok());
+  site.cluster.wait(1s);
+  site.fill(20);
+  site.kill_all();
+  for (auto& [id, file] : site.servers[0].drive.log) {
+    if (const size_t at = file.durable.find("in the hole"); at != std::string::npos) {
+      file.durable[at] ^= 1;
+    }
+  }
+  site.servers[0].start();
+  site.cluster.wait(1s);
+  site.servers[0].cut_power();
+  site.servers[0].start();
+  site.cluster.wait(2s);
+  const admin::RescueRequest request{{site.servers[1].address(), site.servers[2].address()}, true};
+  ASSERT_EQ(site.cluster.rescue(request).outcome, Outcome::kDone);
+  EXPECT_EQ(site.alice.scan({}).rows.size(), 20);
+}
+
+TEST(Scrub, FindsDamageThatNothingReads) {
+  DamagedSite site;
+  SimulatedServer& server = site.servers[1];
+  site.rot(server, "k100");
+  EXPECT_TRUE(site.cluster.wait_until([&] { return !server.drive.quarantine.empty(); }, 1min));
+  site.expect_to_last();
+}
+
+TEST(Scrub, KeepsToItsRate) {
+  DamagedSite site;
   SimulatedServer& server = site.servers[0];
   server.kill();
-  for (auto& [group, store] : server.drive.stores) remove_name(store);
+  server.settings.replica.scrub = {.bytes_per_s = 2000, .step_bytes = 200, .pause = 1ms};
   server.start();
-  site.cluster.isolate({&server.host()});
-  site.cluster.wait(2s);
-  for (const auto& [group, store] : server.drive.stores) {
-    EXPECT_EQ(blob_of(store).cluster(), site.cluster.directory().cluster());
-    EXPECT_EQ(GroupId{blob_of(store).group()}, group);
+  site.cluster.wait(20s);
+  EXPECT_GT(server.process().replicas().bytes_scrubbed(), 30'000);
+  EXPECT_LT(server.process().replicas().bytes_scrubbed(), 42'000);
+}
+
+// With no leader, nothing is applied or checkpointed, and the log is all that holds these writes.
+TEST(Scrub, RenewsRecordsThatLieUnreadInTheLog) {
+  Site site(1, /*checkpoint_age=*/1h);
+  site.fill(20, "unread");
+  site.kill_all();
+  SimulatedServer& server = site.servers[0];
+  server.start();
+  for (auto& [id, file] : server.drive.log) {
+    if (const size_t at = file.durable.find("unread"); at != std::string::npos) {
+      file.durable[at] ^= 1;
+    }
   }
-  site.cluster.heal();
-  site.expect_every_row();
+  site.cluster.wait(2min);
+  server.cut_power();
+  server.start();
+  site.cluster.wait(2s);
+  const admin::RescueRequest request{{site.servers[1].address(), site.servers[2].address()}, true};
+  ASSERT_EQ(site.cluster.rescue(request).outcome, Outcome::kDone);
+  EXPECT_EQ(site.alice.scan({}).rows.size(), 20);
+}
+
+// Rows move and change until the power goes, checkpoints fall anywhere, and every store of every
+// server loses a node. Every row that is not in a range named as lost must be as it was.
+using RandomSalvage = testing::TestWithParam<uint64_t>;
+INSTANTIATE_TEST_SUITE_P(, RandomSalvage, testing::Range<uint64_t>(1, 21));
+
+TEST_P(RandomSalvage, LosesOnlyWhatItNames) {
+  Random random(GetParam());
+  DamagedSite site(GetParam());
+  const std::vector<GroupId> groups = site.cluster.data_groups();
+  SimulatedClient& bob = site.cluster.add_client(Policy::kFetch);
+  const auto draw_key = [&] { return fmt::format("k{:03}", random.below(250)); };
+  for (int step = 0; step < 300; step++) {
+    if (random.chance(0.1)) site.cluster.begin_move({draw_key(), draw_key()}, random.pick(groups));
+    const std::string key = draw_key();
+    const std::string value = std::to_string(step);
+    WriteOptions options;
+    if (random.chance(0.3)) options.request_id = site.cluster.new_request_id();
+    SimulatedClient& client = random.chance(0.5) ? site.alice : bob;
+    const Result written =
+        random.chance(0.5) ? client.put(key, value, options) : client.insert(key, value, options);
+    if (written.ok()) site.rows[key] = value;
+  }
+  site.cluster.wait(100ms);
+  site.kill_all();
+  for (SimulatedServer& server : site.servers) {
+    for (auto& [group, store] : server.drive.stores) {
+      const auto place = static_cast<ptrdiff_t>(random.below(store.nodes.size()));
+      store.rotten = std::next(store.nodes.begin(), place)->first;
+    }
+  }
+  if (random.chance(0.5)) {
+    site.start_the_last();
+  } else {
+    site.start_all();
+  }
+
+  const admin::AdminResult result = site.rescue();
+  ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+  const std::regex loss(R"re(LOST: \w+ keys from "(\w*)" to (?:"(\w*)"|the end))re");
+  for (std::sregex_iterator each(result.message.begin(), result.message.end(), loss), end;
+       each != end; ++each) {
+    const KeyRange range{(*each)[1], (*each)[2]};
+    for (auto row = site.rows.begin(); row != site.rows.end();) {
+      const bool is_gone = range.contains(row->first) && !site.alice.get(row->first).ok();
+      row = is_gone ? site.rows.erase(row) : std::next(row);
+    }
+  }
+  EXPECT_GT(site.rows.size(), 100);
+  site.expect_to_last();
 }
 
 }  // namespace

@@ -82,6 +82,9 @@ replica::Settings draw_replica(Dice& dice) {
   replica.max_uncheckpointed_entry_bytes = dice.count(32 * kKiB, 16 * kMiB);
   replica.tail_bytes = dice.count(1, 64 * kKiB);
   replica.max_catch_up_bytes = dice.count(kKiB, 16 * kMiB);
+  replica.scrub = {.bytes_per_s = dice.count(16 * kKiB, 2 * kMiB),
+                   .step_bytes = dice.count(100, 256 * kKiB),
+                   .pause = dice.time(200ms, 30s)};
   return replica;
 }
 

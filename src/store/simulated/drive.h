@@ -39,8 +39,14 @@ struct Drive {
   struct Store {
     Checkpoint checkpoint;
     absl::btree_map<NodeId, tree::NodeRef> nodes;
-    // Found by the next open, and by any read or copy of that node.
+    // Found by the next open, and by any read, scrub or copy of that node. kNoNode stands for the
+    // checkpoint's record.
     std::optional<NodeId> rotten;
+  };
+
+  struct Quarantined {
+    Store store{.rotten = kNoNode};
+    std::string note;
   };
 
   // Call it after destroying the SimulatedDisk, which alone is a kill. Each unsynced write is kept,
@@ -55,6 +61,9 @@ struct Drive {
 
   std::map<FileId, File> log;
   std::map<GroupId, Store> stores;
+  std::map<QuarantineId, Quarantined> quarantine;
+  // Those that have been left to the operator.
+  std::multimap<GroupId, Quarantined> orphans;
   std::optional<std::string> identity;
   bool identity_rotten = false;
 };

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "store/simulated/device.h"
+#include "store/simulated/simulated_quarantine.h"
 #include "store/simulated/simulated_store.h"
 
 namespace roamtree::store {
@@ -78,6 +79,7 @@ class SimulatedLogFiles final : public LogFiles {
 SimulatedDisk::SimulatedDisk(Drive& drive, Schedule schedule, Random& random,
                              DiskBehaviour behaviour)
     : device_(std::make_unique<Device>(drive, std::move(schedule), random, behaviour)),
+      quarantine_(make_simulated_quarantine(*device_)),
       log_files_(std::make_unique<SimulatedLogFiles>(*device_)) {}
 
 SimulatedDisk::~SimulatedDisk() = default;

@@ -50,9 +50,11 @@ class SimulatedDisk final : public Disk {
   std::vector<GroupId> list_stores() override;
   std::unique_ptr<NodeStore> open_store(GroupId group, Done<Result<Checkpoint>> done) override;
   void destroy_store(GroupId group, Done<Status> done) override;
+  Quarantine& quarantine() override { return *quarantine_; }
 
  private:
   std::unique_ptr<class Device> device_;
+  std::unique_ptr<Quarantine> quarantine_;
   std::unique_ptr<LogFiles> log_files_;
 };
 

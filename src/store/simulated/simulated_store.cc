@@ -40,6 +40,22 @@ const Drive::Store& contents(const Drive& drive, GroupId group) {
   return found == drive.stores.end() ? kGone : found->second;
 }
 
+Result<ScrubStep> scrub_some(const Drive& drive, GroupId group, size_t bytes, NodeId& last) {
+  const Drive::Store& store = contents(drive, group);
+  if (last == store.rotten) return damaged(group);
+  ScrubStep step{.bytes_read = store.checkpoint.blob.size()};
+  auto next = store.nodes.upper_bound(last);
+  for (size_t taken = 0; next != store.nodes.end() && taken < bytes; ++next) {
+    if (next->first == store.rotten) return damaged(group);
+    last = next->first;
+    taken += next->second->bytes().size();
+    step.bytes_read += next->second->bytes().size();
+  }
+  step.ends_pass = next == store.nodes.end();
+  if (step.ends_pass) last = kNoNode;
+  return step;
+}
+
 class Reader final : public CopyReader {
  public:
   Reader(Device& device, GroupId group, Done<Result<Checkpoint>> done)
@@ -194,6 +210,14 @@ class Store final : public NodeStore {
     return chance > 0 && device_.random.chance(chance) ? found->second : tree::NodeRef();
   }
 
+  void scrub(size_t bytes, Done<Result<ScrubStep>> done) override {
+    device_.run_in_order(
+        raw(group_), [&drive = device_.drive, group = group_, bytes, last = last_scrubbed_,
+                      done = lifetime_.guard(std::move(done))]() mutable {
+          return report<Result<ScrubStep>>(std::move(done), scrub_some(drive, group, bytes, *last));
+        });
+  }
+
   void checkpoint(Changes changes, Done<Result<Checkpoint>> done) override {
     device_.run_in_order(
         raw(group_), [&device = device_, group = group_, changes = std::move(changes),
@@ -221,6 +245,7 @@ class Store final : public NodeStore {
  private:
   Device& device_;
   GroupId group_;
+  std::shared_ptr<NodeId> last_scrubbed_ = std::make_shared<NodeId>(kNoNode);
   Lifetime lifetime_;
 };
 

@@ -1,0 +1,65 @@
+// The part of `roamtree rescue` that brings back one group whose best copies are all damaged.
+//
+//   1. Withdraw. Any sound replica is behind those, and is set aside to be used like them.
+//   2. Examine. Each server repairs its copy in memory, applies the entries in its log, and says
+//      which keys it has lost. The copy that has got furthest is the base.
+//   3. Fill. Rows that the base has lost are carried over from the best copy that has them.
+//   4. Install. The base becomes the group's only replica, revived and frozen in the new era.
+//
+// A trial run only examines. Every request is repeated until a survey or an answer shows its
+// effect. A group with no usable copy begins again with no keys. See journal/damage.md.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "admin/task.h"
+#include "base/key_ranges.h"
+
+namespace roamtree::admin {
+
+class GroupSalvage {
+ public:
+  GroupSalvage(const AdminTask::Context& context, GroupId group, Era era, bool is_trial)
+      : context_(context), group_(group), era_(era), is_trial_(is_trial) {}
+
+  void surveyed(const ClusterStatus::Group& group);
+  // Returns whether the answer shows progress, or that the server is at work.
+  bool receive(PeerId from, const pb::SalvageAnswer& answer);
+
+  // The group has been revived, or a trial run knows what that would lose.
+  bool is_done() const { return is_done_; }
+  // These two hold once it is done. A phrase such as "on ADDR, from a damaged copy".
+  const std::string& source() const { return source_; }
+  // The keys that the group holds and that no copy has.
+  const KeyRanges& lost() const { return lost_; }
+
+ private:
+  struct Copy {
+    ClusterStatus::QuarantinedCopy listed;
+    std::optional<pb::SalvageAnswer> answer;
+
+    ClusterStatus::LogEnd usable_end() const { return {answer->last_term(), answer->last_index()}; }
+  };
+
+  void take_next_step();
+  // Those worth using, the best first. Every copy must have answered.
+  std::vector<const Copy*> ranking() const;
+  void begin_again();
+  void complete(const std::vector<const Copy*>& ranked);
+  pb::SalvageRequest& request_to(const std::string& server, uint32_t slot = 0) const;
+  pb::SalvageRequest::Install& install_on(const std::string& server, uint32_t slot = 0) const;
+
+  const AdminTask::Context context_;
+  const GroupId group_;
+  const Era era_;
+  const bool is_trial_;
+  ClusterStatus::Group listed_;
+  std::vector<Copy> copies_;
+  bool is_done_ = false;
+  std::string source_;
+  KeyRanges lost_;
+};
+
+}  // namespace roamtree::admin

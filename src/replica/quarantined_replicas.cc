@@ -1,0 +1,124 @@
+#include "replica/quarantined_replicas.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probes.h"
+
+namespace roamtree::replica {
+
+using Fate = store::Quarantine::Fate;
+
+Remains Remains::read(store::Quarantine& quarantine, store::QuarantineId id, uint64_t cluster) {
+  Remains remains{.store = quarantine.open(id)};
+  store::Result<Checkpoint> parsed =
+      Checkpoint::parse(remains.store->checkpoint.value_or(store::Checkpoint{}));
+  remains.is_foreign = parsed.ok() && !parsed.value.check_owner(cluster, id.group).ok();
+  if (parsed.ok() && !remains.is_foreign) remains.checkpoint = std::move(parsed.value);
+
+  ReplayedLog log = ReplayedLog::decode(remains.store->note);
+  remains.store->note = {};
+  remains.end = std::max(log.last(), remains.checkpoint.raft.last);
+  remains.entries = log.take_after(remains.checkpoint.raft).entries;
+  return remains;
+}
+
+raft::LogPosition Remains::usable_end() const {
+  if (entries.empty()) return checkpoint.raft.last;
+  return {entries.back().term, checkpoint.raft.last.index + entries.size()};
+}
+
+QuarantinedReplicas::QuarantinedReplicas(store::Quarantine& quarantine, Trouble trouble)
+    : quarantine_(quarantine), trouble_(std::move(trouble)) {
+  for (const store::QuarantineId id : quarantine_.list()) copies_[id] = {++last_serial_};
+}
+
+void QuarantinedReplicas::start(uint64_t cluster) {
+  if (cluster == 0 || std::exchange(cluster_, cluster) != 0) return;
+  for (const auto& [id, copy] : copies_) read(id);
+}
+
+void QuarantinedReplicas::add(GroupId group, const ReplayedLog& log) {
+  const store::QuarantineId id = choose_slot(group);
+  copies_[id] = {++last_serial_};
+  quarantine_.add(id, log.encode(), reporter());
+  read(id);
+}
+
+// A replica that is damaged again before it has caught up holds only what its peers gave it. So
+// when the slots are full, the copy that had got least far makes room.
+store::QuarantineId QuarantinedReplicas::choose_slot(GroupId group) {
+  store::QuarantineId poorest{group, 0};
+  for (store::QuarantineId id = poorest; id.slot < store::Quarantine::kSlots; ++id.slot) {
+    if (!copies_.contains(id)) return id;
+    if (copies_[id].end <= copies_[poorest].end) poorest = id;
+  }
+  if (copies_[poorest].is_foreign) remove(poorest, Fate::kLeaveToOperator);
+  return poorest;
+}
+
+void QuarantinedReplicas::read(store::QuarantineId id) {
+  const auto found = std::make_shared<Copy>(copies_[id]);
+  auto work = [&quarantine = quarantine_, id, cluster = cluster_, found] {
+    const Remains remains = Remains::read(quarantine, id, cluster);
+    *found = {found->serial, /*is_read=*/true, remains.end, remains.checkpoint.raft.last.index,
+              remains.is_foreign};
+    return store::Status{};
+  };
+  quarantine_.run(id.group, std::move(work), lifetime_.guard([this, id, found](const auto&) {
+    const auto copy = copies_.find(id);
+    if (copy != copies_.end() && copy->second.serial == found->serial) copy->second = *found;
+  }));
+}
+
+void QuarantinedReplicas::release_replaced(GroupId group, raft::LogPosition end) {
+  for (store::QuarantineId id{group, 0}; id.slot < store::Quarantine::kSlots; ++id.slot) {
+    const auto found = copies_.find(id);
+    if (found == copies_.end()) continue;
+    const Copy& copy = found->second;
+    const bool is_replaced = !copy.is_foreign && end.index >= copy.committed &&
+                             era_of(raw(end.term)) == era_of(raw(copy.end.term));
+    if (is_replaced) RT_REACHED("replica: a damaged replica was deleted once it was replaced");
+    remove(id, is_replaced ? Fate::kDelete : Fate::kLeaveToOperator);
+  }
+}
+
+void QuarantinedReplicas::release_unwanted(GroupId group) {
+  for (store::QuarantineId id{group, 0}; id.slot < store::Quarantine::kSlots; ++id.slot) {
+    if (copies_.contains(id)) remove(id, Fate::kLeaveToOperator);
+  }
+}
+
+void QuarantinedReplicas::remove(store::QuarantineId id, Fate fate) {
+  if (fate == Fate::kLeaveToOperator) {
+    spdlog::warn(
+        "A former replica of group {} is now in the data directory's folder `orphans`. This server "
+        "will never use or delete it; delete it once you are sure that nobody needs it.",
+        raw(id.group));
+  }
+  copies_.erase(id);
+  quarantine_.remove(id, fate, reporter());
+}
+
+bool QuarantinedReplicas::is_busy(std::optional<GroupId> group) const {
+  return std::ranges::any_of(copies_, [&](const auto& each) {
+    return !each.second.is_read && each.first.group == group.value_or(each.first.group);
+  });
+}
+
+raft::LogPosition QuarantinedReplicas::end_of(GroupId group) const {
+  raft::LogPosition end;
+  for (const auto& [id, copy] : copies_) {
+    if (id.group == group) end = std::max(end, copy.end);
+  }
+  return end;
+}
+
+store::Done<store::Status> QuarantinedReplicas::reporter() {
+  return lifetime_.guard([this](const store::Status& status) {
+    if (!status.ok()) trouble_(status);
+  });
+}
+
+}  // namespace roamtree::replica

@@ -1,0 +1,49 @@
+// Reads a server's node stores over and over, so that damage is found while the other replicas are
+// still sound. One step of one store runs at a time, and steps are spaced to keep a bounded rate.
+//
+// The log is not read. All that is needed of it is also in memory, so records that have stayed put
+// for a whole pass are written again instead, which repairs whatever a read would have found.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "replica/replica.h"
+
+namespace roamtree::replica {
+
+class Scrubber {
+ public:
+  explicit Scrubber(Context& context) : context_(context) {}
+
+  // Call it every turn, after the replicas' `flush`. Returns when it next has something to do.
+  Instant run(std::span<Replica* const> replicas, Instant now);
+  // Before that replica is destroyed.
+  void forget(GroupId group);
+
+  uint64_t bytes_read() const { return bytes_read_; }
+  // Since the start of the last whole pass over the group's store, or since it was opened.
+  Duration age_of(GroupId group, Instant now) const;
+
+ private:
+  struct Progress {
+    Instant checked_at;
+    Instant next_pass_at;
+    // kNever between passes.
+    Instant pass_began_at = kNever;
+    store::LogPosition log_pin{};
+  };
+
+  void begin_step(Replica& replica, Instant now);
+  void end_step(Replica& replica, const store::ScrubStep& step, Instant now);
+
+  Context& context_;
+  std::map<GroupId, Progress> progress_;
+  // The replica whose step is running, and the outcome until the next turn takes it.
+  Replica* current_ = nullptr;
+  std::optional<store::ScrubStep> outcome_;
+  Instant next_step_at_{};
+  uint64_t bytes_read_ = 0;
+};
+
+}  // namespace roamtree::replica

@@ -1,0 +1,144 @@
+#include "store/lmdb_salvage.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "store/bytes.h"
+#include "store/lmdb_layout.h"
+
+namespace roamtree::store::lmdb {
+namespace {
+
+using Visit = absl::FunctionRef<void(const FoundEntry&)>;
+
+// Unlike cells_of, this judges each cell by itself.
+std::vector<Cell> readable_cells(std::string_view page, bool is_leaf) {
+  std::vector<Cell> cells;
+  const size_t end = std::min<size_t>(tree::load<PageHeader>(page.data()).lower, page.size());
+  for (size_t slot = sizeof(PageHeader); slot + sizeof(uint16_t) <= end; slot += sizeof(uint16_t)) {
+    const size_t begin = tree::load<uint16_t>(&page[slot]);
+    std::string_view rest = page.substr(std::min(begin, page.size()));
+    CellHeader cell{};
+    if (!take(rest, cell)) continue;
+    const size_t value_bytes = !is_leaf                  ? 0
+                               : cell.flags == kBigValue ? sizeof(PageNumber)
+                                                         : cell.size;
+    if (cell.key_bytes + value_bytes > rest.size()) continue;
+    cells.push_back(
+        {cell, rest.substr(0, cell.key_bytes), rest.substr(cell.key_bytes, value_bytes)});
+  }
+  return cells;
+}
+
+// The file as one of its two meta pages describes it.
+class Snapshot {
+ public:
+  Snapshot(const File& file, PageNumber meta_page) : file_(file), seen_(file.size() / page_bytes_) {
+    std::string bytes;
+    if (!file_.read(meta_page * page_bytes_, sizeof(Meta), bytes).ok()) return;
+    meta_ = tree::load<Meta>(bytes.data());
+    walk(meta_.free.root, kMaxDepth, [this](const FoundEntry& entry) { note_free_pages(entry); });
+    knows_free_pages_ = last_freeing_commit_ != 0 && !met_damage_;
+  }
+
+  // The free list dates a commit too, and one bad byte cannot spoil both.
+  uint64_t commit_number() const {
+    return knows_free_pages_ ? last_freeing_commit_ : meta_.transaction;
+  }
+
+  void visit_entries(Visit visit) {
+    walk(meta_.main.root, kMaxDepth, visit);
+    if (!knows_free_pages_) return;
+    for (const PageNumber page : free_) seen_[page] = true;
+    // Leaves first, since they know their values' keys.
+    for (const Kind kind : {Kind::kLeaf, Kind::kOverflow}) {
+      for (PageNumber number = kMetaPages; number < seen_.size() && number <= meta_.last_page;
+           ++number) {
+        if (!seen_[number]) visit_if(kind, number, visit);
+      }
+    }
+  }
+
+ private:
+  void note_free_pages(const FoundEntry& entry) {
+    std::string bytes;
+    std::string_view key = entry.key;
+    uint64_t commit = 0;
+    uint64_t count = 0;
+    bool sound = take(key, commit) && entry.size <= file_.size() &&
+                 file_.read(entry.offset, entry.size, bytes).ok();
+    std::string_view pages = bytes;
+    sound = sound && take(pages, count);
+    // Free pages at the end of the file may never have been written.
+    for (PageNumber page = 0; sound && count > 0; --count) {
+      sound = take(pages, page) && page <= meta_.last_page;
+      if (sound && page < seen_.size()) free_.push_back(page);
+    }
+    met_damage_ |= !sound;
+    last_freeing_commit_ = std::max(last_freeing_commit_, commit);
+  }
+
+  void walk(PageNumber number, int depth_left, Visit visit) {
+    std::string page;
+    if (number >= seen_.size() || seen_[number] || depth_left == 0 || !read(number, page)) {
+      met_damage_ = true;
+      return;
+    }
+    seen_[number] = true;
+    const auto header = tree::load<PageHeader>(page.data());
+    const bool is_leaf = header.kind != Kind::kBranch;
+    met_damage_ |= header.number != number || !cells_of(page);
+    for (const Cell& cell : readable_cells(page, is_leaf)) {
+      if (is_leaf) {
+        visit_cell(cell, number * page_bytes_ + (cell.value.data() - page.data()), visit);
+      } else {
+        walk(PageNumber{cell.header.flags} << 32 | cell.header.size, depth_left - 1, visit);
+      }
+    }
+  }
+
+  void visit_cell(const Cell& cell, uint64_t value_offset, Visit visit) {
+    if (cell.header.flags != kBigValue) return visit({cell.key, value_offset, cell.header.size});
+    const auto first = tree::load<PageNumber>(cell.value.data());
+    if (first >= seen_.size()) return;
+    seen_[first] = true;
+    visit({cell.key, first * page_bytes_ + sizeof(PageHeader), cell.header.size});
+  }
+
+  void visit_if(Kind kind, PageNumber number, Visit visit) {
+    std::string page;
+    if (!read(number, page)) return;
+    const auto header = tree::load<PageHeader>(page.data());
+    if (header.number != number || header.kind != kind) return;
+    if (kind == Kind::kLeaf) return walk(number, 1, visit);
+    const uint64_t pages = uint64_t{header.upper} << 16 | header.lower;
+    if (pages == 0) return;
+    visit({"", number * page_bytes_ + sizeof header, pages * page_bytes_ - sizeof header});
+  }
+
+  bool read(PageNumber number, std::string& page) const {
+    return file_.read(number * page_bytes_, page_bytes_, page).ok();
+  }
+
+  const File& file_;
+  // LMDB takes its page size from the machine, so the meta pages need not be believed about it.
+  const uint64_t page_bytes_ = ::getpagesize();
+  Meta meta_{.free = {.root = kNoPage}, .main = {.root = kNoPage}};
+  std::vector<bool> seen_;
+  std::vector<PageNumber> free_;
+  uint64_t last_freeing_commit_ = 0;
+  bool met_damage_ = false;
+  bool knows_free_pages_ = false;
+};
+
+}  // namespace
+
+void salvage(const File& file, Commit commit, Visit visit) {
+  std::array<Snapshot, kMetaPages> both{Snapshot(file, 0), Snapshot(file, 1)};
+  const bool second_is_last = both[1].commit_number() > both[0].commit_number();
+  both[second_is_last == (commit == Commit::kLast) ? 1 : 0].visit_entries(visit);
+}
+
+}  // namespace roamtree::store::lmdb

@@ -1,0 +1,31 @@
+// Finds the entries of an LMDB file that has failed its audit, with plain reads.
+//
+// The tree is followed as far as it leads. Then, if the list of free pages is sound, every page
+// that is neither free nor reached is looked at by itself. So a damaged branch hides nothing, and a
+// damaged leaf hides only the values that lie within it.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include <absl/functional/function_ref.h>
+
+#include "store/file.h"
+
+namespace roamtree::store::lmdb {
+
+// Nothing about it has been verified.
+struct FoundEntry {
+  // Empty for a value whose leaf is lost. `size` is then that of all the pages that it lies in.
+  std::string_view key;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+// A file holds the last commit whole, and the one before unless another was begun.
+enum class Commit { kLast, kBeforeLast };
+
+// Entries that the tree leads to are visited first.
+void salvage(const File& file, Commit commit, absl::FunctionRef<void(const FoundEntry&)> visit);
+
+}  // namespace roamtree::store::lmdb

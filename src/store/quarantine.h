@@ -1,0 +1,73 @@
+// Where a disk keeps node stores that can no longer be used, in case they hold the only copy of
+// something (docs/formats/data-directory.md). Each lies beside a note that is the caller's own.
+//
+// Work on a group here and work on its NodeStore take effect in the order of their calls.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "store/node_store.h"
+
+namespace roamtree::store {
+
+struct QuarantineId {
+  GroupId group{};
+  // Tells the stores of one group apart. It is below Quarantine::kSlots.
+  uint32_t slot = 0;
+
+  auto operator<=>(const QuarantineId&) const = default;
+};
+
+// Whatever can still be read of a store, however damaged it is. Calls block.
+class DamagedStore {
+ public:
+  virtual ~DamagedStore() = default;
+
+  // Every node that is sound, in ascending order.
+  virtual std::vector<NodeId> ids() const = 0;
+  // Null unless the node is there and passes its checksum.
+  virtual tree::NodeRef read(NodeId id) const = 0;
+
+  // Each is empty if it is damaged too.
+  std::string note;
+  std::optional<Checkpoint> checkpoint;
+};
+
+class Quarantine {
+ public:
+  // Bounds the space that a disk which keeps failing can take.
+  static constexpr uint32_t kSlots = 2;
+
+  enum class Fate {
+    kDelete,
+    // The files go where only the operator will look at them, or delete them.
+    kLeaveToOperator,
+  };
+  using Work = absl::AnyInvocable<Status()>;
+  using ReadNode = absl::FunctionRef<tree::NodeRef(NodeId)>;
+
+  virtual ~Quarantine() = default;
+
+  // Blocks, and is for start-up only.
+  virtual std::vector<QuarantineId> list() = 0;
+  // Durably moves here the group's store, whose NodeStore is gone, in place of any with that ID.
+  // The note is durable first. An open_store may follow at once, and finds an empty store.
+  virtual void add(QuarantineId id, std::string note, Done<Status> done) = 0;
+  virtual void remove(QuarantineId id, Fate fate, Done<Status> done) = 0;
+
+  // Runs `work` off the loop's thread. Only such work may make the two calls below, which block.
+  virtual void run(GroupId group, Work work, Done<Status> done) = 0;
+  virtual std::unique_ptr<DamagedStore> open(QuarantineId id) = 0;
+  // Atomically and durably gives a group that has no store one of these nodes. kDamaged if `read`
+  // returns null.
+  virtual Status write_store(GroupId group, std::span<const NodeId> ids, ReadNode read,
+                             std::string blob) = 0;
+};
+
+}  // namespace roamtree::store

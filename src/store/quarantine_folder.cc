@@ -1,0 +1,190 @@
+#include "store/quarantine_folder.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <map>
+
+#include <absl/container/btree_map.h>
+#include <fmt/format.h>
+
+#include "store/copy_stream.h"
+#include "store/lmdb_salvage.h"
+#include "store/node_file.h"
+#include "store/node_keys.h"
+
+namespace roamtree::store {
+namespace {
+
+constexpr std::string_view kStoreSuffix = ".lmdb";
+constexpr std::string_view kNoteSuffix = ".entries";
+// Bounds the memory and the length of each sync, while a store is written.
+constexpr size_t kNodesPerCommit = 1024;
+
+bool is_there(const Path& path) {
+  std::error_code ignored;
+  return std::filesystem::exists(path, ignored);
+}
+
+// The folders are made when first needed, so that a directory which has neither has had no damage.
+Status ensure_folder(const Path& path) {
+  std::error_code error;
+  std::filesystem::create_directory(path, error);
+  if (error) return cannot("create the directory", path, error.value());
+  return sync_directory(path.parent_path());
+}
+
+// Durable in both folders. A file that is not there needs no moving.
+Status move_file(const Path& from, const Path& to) {
+  if (!is_there(from)) return {};
+  const Status status = rename_file(from, to);
+  return status.ok() ? sync_directory(from.parent_path()) : status;
+}
+
+class DamagedFile final : public DamagedStore {
+ public:
+  explicit DamagedFile(const Path& path) {
+    Result<File> opened = File::open(path, O_RDONLY);
+    if (!opened.ok()) return;
+    file_ = std::move(opened.value);
+    // Without its record, nothing says what a checkpoint's nodes are for.
+    if (!index(lmdb::Commit::kLast)) index(lmdb::Commit::kBeforeLast);
+  }
+
+  std::vector<NodeId> ids() const override {
+    std::vector<NodeId> ids;
+    for (const auto& [id, place] : places_) ids.push_back(id);
+    return ids;
+  }
+
+  tree::NodeRef read(NodeId id) const override {
+    const auto found = places_.find(id);
+    return found == places_.end() ? tree::NodeRef() : read(found->second);
+  }
+
+ private:
+  struct Place {
+    uint64_t offset;
+    uint64_t size;
+  };
+
+  // Of two places for one node, the first is the one that LMDB's tree leads to.
+  bool index(lmdb::Commit commit) {
+    places_.clear();
+    std::map<std::string, std::string> pieces;
+    lmdb::salvage(file_, commit, [&](const lmdb::FoundEntry& entry) {
+      const Place place{entry.offset, entry.size};
+      if (entry.key.size() == piece_key(0).size()) {
+        pieces.try_emplace(std::string(entry.key), bytes_at(place));
+      } else if (const NodeId id = id_of_node_at(place); id != kNoNode) {
+        places_.emplace(id, place);
+      }
+    });
+    Result<Checkpoint> recorded = decode_checkpoint(join_record(pieces), "");
+    if (recorded.ok()) checkpoint = std::move(recorded.value);
+    return recorded.ok();
+  }
+
+  // Not by its key, since only the node has a checksum.
+  NodeId id_of_node_at(Place place) const {
+    const tree::NodeRef node = read(place);
+    return node ? node->id() : kNoNode;
+  }
+
+  tree::NodeRef read(Place place) const { return tree::Node::parse_prefix(bytes_at(place)); }
+
+  std::string bytes_at(Place place) const {
+    std::string bytes;
+    const size_t size = std::min<uint64_t>(place.size, tree::kMaxNodeBytes);
+    return file_.read(place.offset, size, bytes).ok() ? bytes : "";
+  }
+
+  File file_;
+  absl::btree_map<NodeId, Place> places_;
+};
+
+}  // namespace
+
+Path QuarantineFolder::path_of(QuarantineId id, std::string_view suffix) const {
+  return folder_ / fmt::format("{}-{}{}", raw(id.group), id.slot, suffix);
+}
+
+// By their notes, which are written first and removed last.
+std::vector<QuarantineId> QuarantineFolder::list() {
+  std::vector<QuarantineId> ids;
+  for (uint32_t slot = 0; slot < kSlots; ++slot) {
+    for (const uint32_t group : numbered_files(folder_, fmt::format("-{}{}", slot, kNoteSuffix))) {
+      ids.push_back({GroupId{group}, slot});
+    }
+  }
+  return ids;
+}
+
+void QuarantineFolder::add(QuarantineId id, std::string note, Done<Status> done) {
+  auto work = [this, id, note = std::move(note)] {
+    if (Status status = ensure_folder(folder_); !status.ok()) return status;
+    auto [status, draft] = write_file(path_of(id, ".draft"), seal(note));
+    if (status.ok()) status = draft.sync();
+    if (status.ok()) status = rename_file(path_of(id, ".draft"), path_of(id, kNoteSuffix));
+    return status.ok() ? move_file(stores_.path_of_store(id.group), path_of(id, kStoreSuffix))
+                       : status;
+  };
+  run(id.group, std::move(work), std::move(done));
+}
+
+void QuarantineFolder::remove(QuarantineId id, Fate fate, Done<Status> done) {
+  auto work = [this, id, fate] {
+    if (fate == Fate::kLeaveToOperator) return leave_to_operator(id);
+    // A file that LMDB crashed in stays open for good, and would keep its space.
+    std::error_code ignored;
+    std::filesystem::resize_file(path_of(id, kStoreSuffix), 0, ignored);
+    const Status status = remove_file(path_of(id, kStoreSuffix));
+    return status.ok() ? remove_file(path_of(id, kNoteSuffix)) : status;
+  };
+  run(id.group, std::move(work), std::move(done));
+}
+
+Status QuarantineFolder::leave_to_operator(QuarantineId id) const {
+  const auto target = [&](uint32_t number, std::string_view suffix) {
+    return operators_folder_ / fmt::format("{}-{}{}", raw(id.group), number, suffix);
+  };
+  uint32_t number = 0;
+  while (is_there(target(number, kStoreSuffix)) || is_there(target(number, kNoteSuffix))) ++number;
+  Status status = ensure_folder(operators_folder_);
+  for (const std::string_view suffix : {kStoreSuffix, kNoteSuffix}) {
+    if (status.ok()) status = move_file(path_of(id, suffix), target(number, suffix));
+  }
+  return status;
+}
+
+void QuarantineFolder::run(GroupId group, Work work, Done<Status> done) {
+  stores_.run_in_lane(group, std::move(work), std::move(done));
+}
+
+std::unique_ptr<DamagedStore> QuarantineFolder::open(QuarantineId id) {
+  auto store = std::make_unique<DamagedFile>(path_of(id, kStoreSuffix));
+  store->note = unseal(load_file(path_of(id, kNoteSuffix)).value, "").value;
+  return store;
+}
+
+Status QuarantineFolder::write_store(GroupId group, std::span<const NodeId> ids, ReadNode read,
+                                     std::string blob) {
+  const Path path = stores_.path_of_store(group);
+  const Path draft_path = Path(path).replace_extension(".draft");
+  const auto draft = std::make_shared<NodeFile>(path, DirectorySettings{});
+  Status status = draft->create(draft_path);
+  Changes changes;
+  for (size_t next = 0; next < ids.size() && status.ok(); ++next) {
+    if (!changes.written.emplace_back(ids[next], read(ids[next])).second) {
+      return {Status::kDamaged, "A node that was sound can no longer be read."};
+    }
+    if (changes.written.size() == kNodesPerCommit) {
+      status = draft->commit(std::exchange(changes, {})).status;
+    }
+  }
+  changes.blob = std::move(blob);
+  if (status.ok()) status = draft->commit(changes).status;
+  return status.ok() ? rename_file(draft_path, path) : status;
+}
+
+}  // namespace roamtree::store

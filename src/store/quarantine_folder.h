@@ -1,0 +1,34 @@
+// The real Quarantine: a folder of a data directory (docs/formats/data-directory.md).
+#pragma once
+
+#include "store/quarantine.h"
+#include "store/threaded_stores.h"
+
+namespace roamtree::store {
+
+class QuarantineFolder final : public Quarantine {
+ public:
+  // `stores` need not have been constructed yet, and must be destroyed first.
+  QuarantineFolder(const Path& data_directory, ThreadedStores& stores)
+      : folder_(data_directory / "quarantine"),
+        operators_folder_(data_directory / "orphans"),
+        stores_(stores) {}
+
+  std::vector<QuarantineId> list() override;
+  void add(QuarantineId id, std::string note, Done<Status> done) override;
+  void remove(QuarantineId id, Fate fate, Done<Status> done) override;
+  void run(GroupId group, Work work, Done<Status> done) override;
+  std::unique_ptr<DamagedStore> open(QuarantineId id) override;
+  Status write_store(GroupId group, std::span<const NodeId> ids, ReadNode read,
+                     std::string blob) override;
+
+ private:
+  Path path_of(QuarantineId id, std::string_view suffix) const;
+  Status leave_to_operator(QuarantineId id) const;
+
+  const Path folder_;
+  const Path operators_folder_;
+  ThreadedStores& stores_;
+};
+
+}  // namespace roamtree::store

@@ -1,0 +1,213 @@
+// Real files: what the quarantine keeps, what can be read of it, and what a scrub finds.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include "store/file.h"
+#include "store/test_disks.h"
+
+namespace roamtree::store {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr size_t kPageBytes = 4096;
+constexpr QuarantineId kId{kFirstGroup, 0};
+constexpr uint64_t kNodes = 300;
+
+// LMDB's tree has a branch and several leaves, and its free pages hold old versions of nodes.
+class DamagedFileTest : public testing::Test {
+ protected:
+  explicit DamagedFileTest(const std::string& parent = "/dev/shm/")
+      : rig({}, std::filesystem::exists(parent) ? parent : testing::TempDir()) {
+    rig.open(store);
+    for (uint64_t version = 1; version <= 4; ++version) {
+      Changes changes{.blob = "blob " + std::to_string(version)};
+      for (uint64_t id = 1; id <= kNodes; ++id) {
+        if (version > 1 && id % 5 != version) continue;
+        nodes[NodeId{id}] = make_node(id, version, id == 30 ? 9000 : id % 8 == 0 ? 150 : 3000);
+        changes.written.emplace_back(NodeId{id}, nodes[NodeId{id}]);
+      }
+      last = rig.checkpoint(*store, changes).value;
+    }
+    good = contents_of(file);
+  }
+
+  Quarantine& quarantine() { return rig.disk->quarantine(); }
+  void set_aside() {
+    store.reset();
+    ASSERT_TRUE(rig.await<Status>([&](auto done) { quarantine().add(kId, "note", done); }).ok());
+  }
+  Status run(const std::function<Status()>& work) {
+    return rig.await<Status>([&](auto done) { quarantine().run(kFirstGroup, work, done); });
+  }
+
+  // How many nodes the quarantined store has lost. It must give no old version of any.
+  size_t count_lost(const DamagedStore& damaged) {
+    size_t lost = 0;
+    for (const auto& [id, node] : nodes) {
+      const tree::NodeRef found = damaged.read(id);
+      if (!found) ++lost;
+      EXPECT_TRUE(!found || found->bytes() == node->bytes()) << "node " << raw(id);
+    }
+    return lost;
+  }
+
+  Status scrub_one_pass() {
+    while (true) {
+      auto step = rig.await<Result<ScrubStep>>([&](auto done) { store->scrub(100'000, done); });
+      if (!step.ok() || step.value.ends_pass) return step.status;
+    }
+  }
+
+  RealTestDisk rig;
+  const Path file = rig.path / "nodes/1.lmdb";
+  const Path quarantined = rig.path / "quarantine/1-0.lmdb";
+  std::unique_ptr<NodeStore> store;
+  std::map<NodeId, tree::NodeRef> nodes;
+  Checkpoint last;
+  std::string good;
+};
+
+TEST_F(DamagedFileTest, TheQuarantineKeepsAStoreUntilItIsRemoved) {
+  set_aside();
+  rig.restart();
+  EXPECT_THAT(quarantine().list(), ElementsAre(kId));
+  EXPECT_EQ(rig.open(store).value, Checkpoint{});
+  EXPECT_EQ(contents_of(quarantined), good);
+  const auto remove = [&](Quarantine::Fate fate) {
+    return rig.await<Status>([&](auto done) { quarantine().remove(kId, fate, done); });
+  };
+  ASSERT_TRUE(remove(Quarantine::Fate::kLeaveToOperator).ok());
+  for (const auto fate : {Quarantine::Fate::kLeaveToOperator, Quarantine::Fate::kDelete}) {
+    rig.open(store);
+    set_aside();
+    ASSERT_TRUE(remove(fate).ok());
+  }
+  EXPECT_EQ(contents_of(rig.path / "orphans/1-0.lmdb"), good);
+  EXPECT_TRUE(exists(rig.path / "orphans/1-1.entries"));
+  EXPECT_TRUE(is_empty(rig.path / "quarantine"));
+  EXPECT_THAT(quarantine().list(), IsEmpty());
+}
+
+TEST_F(DamagedFileTest, WhatIsReadOfAStoreCanBeWrittenAsAnother) {
+  set_aside();
+  const auto rewrite = [&] {
+    const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
+    EXPECT_EQ(damaged->note, "note");
+    const auto read = [&](NodeId id) { return damaged->read(id); };
+    return quarantine().write_store(kFirstGroup, damaged->ids(), read, damaged->checkpoint->blob);
+  };
+  ASSERT_TRUE(run(rewrite).ok());
+  EXPECT_EQ(rig.open(store).value, last);
+}
+
+// Unless the page held the checkpoint's record, or said where that is.
+TEST_F(DamagedFileTest, ALostPageCostsOnlyTheNodesThatLieInIt) {
+  set_aside();
+  size_t fallbacks = 0;
+  for (size_t at = 0; at < good.size(); at += kPageBytes) {
+    SCOPED_TRACE(at / kPageBytes);
+    const std::string bytes = std::string(good).replace(at, kPageBytes, kPageBytes, '\0');
+    overwrite(quarantined, bytes);
+    const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
+    if (damaged->checkpoint != last) {
+      EXPECT_EQ(damaged->checkpoint.value().blob, "blob 3");
+      ++fallbacks;
+      continue;
+    }
+    // A large node has pages to itself, and small ones lie in LMDB's leaves.
+    const std::string_view page = std::string_view(good).substr(at, kPageBytes);
+    const auto lies_in_page = [&](const auto& each) {
+      return page.find(each.second->bytes()) != std::string_view::npos;
+    };
+    EXPECT_LE(count_lost(*damaged),
+              std::max<size_t>(std::ranges::count_if(nodes, lies_in_page), 1));
+  }
+  EXPECT_EQ(fallbacks, 2);
+}
+
+TEST_F(DamagedFileTest, ABadByteInLmdbsOwnStructureNeverGivesAnOldNode) {
+  set_aside();
+  Random random(1);
+  std::vector<size_t> pages;
+  for (size_t at = 0; at < good.size(); at += kPageBytes) {
+    constexpr size_t kKindAt = 10;
+    if (good[at + kKindAt] != 4) pages.push_back(at);
+  }
+  for (int trial = 0; trial < 600; ++trial) {
+    const size_t at = random.pick(pages) +
+                      (random.chance(0.6) ? random.below(152) : kPageBytes - 1 - random.below(200));
+    SCOPED_TRACE(at);
+    std::string bytes = good;
+    bytes[at] = static_cast<char>(bytes[at] ^ 1 << random.below(8));
+    overwrite(quarantined, bytes);
+    const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
+    ASSERT_TRUE(damaged->checkpoint);
+    if (damaged->checkpoint != last) continue;
+    EXPECT_LT(count_lost(*damaged), 20);
+  }
+}
+
+TEST_F(DamagedFileTest, AScrubFindsABadByteInAnyNodeOrInTheRecord) {
+  std::vector<std::string> targets = {last.blob};
+  for (uint64_t id = 2; id <= kNodes; id += 14) targets.emplace_back(nodes[NodeId{id}]->bytes());
+  for (const std::string& target : targets) {
+    store.reset();
+    rig.destroy();
+    std::ofstream(file) << good;
+    ASSERT_TRUE(rig.open(store).ok());
+    ASSERT_TRUE(scrub_one_pass().ok());
+    std::string bytes = good;
+    for (size_t at = 0; (at = good.find(target, at + 1)) != std::string::npos;) {
+      bytes[at + target.size() - 1] ^= 1;
+    }
+    overwrite(file, bytes);
+    EXPECT_EQ(scrub_one_pass().code, Status::kDamaged);
+  }
+}
+
+TEST_F(DamagedFileTest, CheckpointsBetweenItsStepsNeverAlarmAScrub) {
+  Random random(1);
+  for (uint64_t version = 5; version < 300; ++version) {
+    Changes changes{.blob = std::string(random.below(10'000), 'b')};
+    for (int i = 0; i < 20; ++i) {
+      const uint64_t id = 1 + random.below(2 * kNodes);
+      changes.written.emplace_back(NodeId{id}, make_node(id, version, random.below(6000)));
+      changes.freed.push_back(NodeId{1 + random.below(2 * kNodes)});
+    }
+    store->checkpoint(changes, [](const auto&) {});
+    const auto step = rig.await<Result<ScrubStep>>([&](auto done) { store->scrub(50'000, done); });
+    ASSERT_EQ(step.status.sentence, "");
+  }
+}
+
+class FileOnDiskTest : public DamagedFileTest {
+ protected:
+  FileOnDiskTest() : DamagedFileTest(testing::TempDir()) {}
+
+  size_t cached_pages() const {
+    const File opened = File::open(file, O_RDONLY).value;
+    void* map = ::mmap(nullptr, good.size(), PROT_READ, MAP_SHARED, opened.descriptor(), 0);
+    std::vector<unsigned char> resident(good.size() / kPageBytes);
+    RT_CHECK(::mincore(map, good.size(), resident.data()) == 0);
+    ::munmap(map, good.size());
+    return std::ranges::count_if(resident, [](unsigned char page) { return (page & 1) != 0; });
+  }
+};
+
+TEST_F(FileOnDiskTest, AScrubBringsNothingIntoThePageCache) {
+  // Only pages that LMDB has not mapped can be dropped.
+  ASSERT_TRUE(rig.open(store).ok());
+  File::open(file, O_RDONLY).value.settle();
+  const size_t before = cached_pages();
+  if (before == good.size() / kPageBytes)
+    GTEST_SKIP() << "This file system keeps its files in memory.";
+  ASSERT_TRUE(scrub_one_pass().ok());
+  EXPECT_LE(cached_pages(), before);
+}
+
+}  // namespace
+}  // namespace roamtree::store

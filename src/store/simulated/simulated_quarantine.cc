@@ -1,0 +1,98 @@
+#include "store/simulated/simulated_quarantine.h"
+
+#include "store/copy_stream.h"
+
+namespace roamtree::store {
+namespace {
+
+class RottenStore final : public DamagedStore {
+ public:
+  explicit RottenStore(const Drive::Quarantined& kept) : nodes_(kept.store.nodes) {
+    note = kept.note;
+    if (kept.store.rotten) nodes_.erase(*kept.store.rotten);
+    if (kept.store.rotten != kNoNode) checkpoint = kept.store.checkpoint;
+  }
+
+  std::vector<NodeId> ids() const override {
+    std::vector<NodeId> ids;
+    for (const auto& [id, node] : nodes_) ids.push_back(id);
+    return ids;
+  }
+
+  tree::NodeRef read(NodeId id) const override {
+    const auto found = nodes_.find(id);
+    return found == nodes_.end() ? tree::NodeRef() : found->second;
+  }
+
+ private:
+  absl::btree_map<NodeId, tree::NodeRef> nodes_;
+};
+
+class SimulatedQuarantine final : public Quarantine {
+ public:
+  explicit SimulatedQuarantine(Device& device) : device_(device), drive_(device.drive) {}
+
+  std::vector<QuarantineId> list() override {
+    std::vector<QuarantineId> ids;
+    for (const auto& [id, kept] : drive_.quarantine) ids.push_back(id);
+    return ids;
+  }
+
+  void add(QuarantineId id, std::string note, Done<Status> done) override {
+    auto work = [this, id, note = std::move(note)] {
+      const Status status = device_.commit([&] { drive_.quarantine[id].note = note; });
+      if (!status.ok()) return status;
+      return device_.commit([&] {
+        auto store = drive_.stores.extract(id.group);
+        if (store) drive_.quarantine[id].store = std::move(store.mapped());
+      });
+    };
+    run(id.group, std::move(work), std::move(done));
+  }
+
+  void remove(QuarantineId id, Fate fate, Done<Status> done) override {
+    auto work = [this, id, fate] {
+      auto kept = drive_.quarantine.extract(id);
+      if (kept && fate == Fate::kLeaveToOperator) {
+        drive_.orphans.emplace(id.group, std::move(kept.mapped()));
+      }
+      return Status{};
+    };
+    run(id.group, std::move(work), std::move(done));
+  }
+
+  void run(GroupId group, Work work, Done<Status> done) override {
+    device_.run_in_order(raw(group), [work = std::move(work), done = std::move(done)]() mutable {
+      return report(std::move(done), work());
+    });
+  }
+
+  std::unique_ptr<DamagedStore> open(QuarantineId id) override {
+    const auto found = drive_.quarantine.find(id);
+    return std::make_unique<RottenStore>(found == drive_.quarantine.end() ? Drive::Quarantined{}
+                                                                          : found->second);
+  }
+
+  Status write_store(GroupId group, std::span<const NodeId> ids, ReadNode read,
+                     std::string blob) override {
+    Drive::Store store{.checkpoint = {.blob = std::move(blob)}};
+    for (const NodeId id : ids) {
+      const tree::NodeRef& node = store.nodes[id] = read(id);
+      if (!node) return {Status::kDamaged, "A node that was sound can no longer be read."};
+      Fingerprint::of(id, node->bytes()).add_to(store.checkpoint);
+    }
+    return device_.commit([&] { drive_.stores[group] = std::move(store); });
+  }
+
+ private:
+  Device& device_;
+  Drive& drive_;
+};
+
+}  // namespace
+
+std::unique_ptr<Quarantine> make_simulated_quarantine(Device& device) {
+  return std::make_unique<SimulatedQuarantine>(device);
+}
+
+}  // namespace roamtree::store

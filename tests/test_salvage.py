@@ -1,0 +1,100 @@
+"""Damage that no sound replica can repair, and damage that nothing but the scrub would find."""
+
+import re
+
+import pytest
+from harness import BAD_INPUT, PATIENTLY, wait_until
+
+ROWS = {f"k{number:05}": f"value-{number:05}-{'v' * 50}" for number in range(3000)}
+# Enough to have every group that takes a share of it checkpointed.
+FILLER = "".join(f"a{number:05}\t{'f' * 16000}\n" for number in range(1500))
+
+
+def store_holding(server, key):
+    stores = server.disk.glob("nodes/*.lmdb")
+    return next((store for store in stores if ROWS[key].encode() in store.read_bytes()), None)
+
+
+def rot(server, key):
+    """Changes one byte of the key's row, in place. Returns the store."""
+    store = store_holding(server, key)
+    with store.open("r+b") as file:
+        for row in re.finditer(ROWS[key].encode(), file.read()):
+            file.seek(row.start())
+            file.write(b"w")
+    return store
+
+
+def checkpointed_fleet(new_fleet, flags=None):
+    fleet = new_fleet(3, flags or {})
+    fleet("load", "-", *PATIENTLY, stdin="".join(f"{key}\t{value}\n" for key, value in ROWS.items()))
+
+    def is_checkpointed():
+        if all(store_holding(server, key) for server in fleet.servers for key in list(ROWS)[::500]):
+            return True
+        fleet("load", "-", *PATIENTLY, stdin=FILLER)
+        return False
+
+    wait_until(is_checkpointed)
+    return fleet
+
+
+def rows_of(fleet):
+    lines = fleet("dump", *PATIENTLY).stdout.splitlines()
+    return dict(line.split("\t") for line in lines if line.startswith("k"))
+
+
+def await_quarantine(fleet):
+    fleet.await_status(lambda status: any("run `roamtree rescue`" in note for note in status["notes"]))
+
+
+@pytest.mark.sanitized
+def test_the_last_copy_loses_only_its_damaged_leaf(new_fleet):
+    fleet = checkpointed_fleet(new_fleet)
+    last, *lost = fleet.servers
+    fleet("put", "k-logged", "after the checkpoint")
+    fleet("verify", *PATIENTLY)
+    fleet.kill(*fleet.servers)
+    rot(last, "k01500")
+    last.start()
+    await_quarantine(fleet)
+    fleet.await_status(lambda status: any(s["replicas"] == len(status["groups"]) for s in status["servers"]))
+
+    rescue = ["rescue", "--lost", ",".join(map(str, lost)), *PATIENTLY]
+    assert "It would lose the keys from" in fleet(*rescue, expect=BAD_INPUT).stderr
+    [(low, high)] = re.findall(r'LOST: .* from "(\w+)" to "(\w+)"', fleet(*rescue, "--accept-data-loss").stdout)
+    kept = {key: value for key, value in ROWS.items() if not low <= key < high}
+    assert "k01500" not in kept and len(kept) > len(ROWS) - 100
+    for server in lost:
+        server.start()
+    fleet.await_health()
+    assert rows_of(fleet) == {**kept, "k-logged": "after the checkpoint"}
+    fleet("verify", *PATIENTLY)
+    assert list(last.disk.glob("orphans/*.lmdb"))
+
+
+def test_three_copies_damaged_in_different_places_lose_nothing(new_fleet):
+    fleet = checkpointed_fleet(new_fleet)
+    fleet.kill(*fleet.servers)
+    stores = {rot(server, key).name for server, key in zip(fleet.servers, ["k01000", "k01500", "k02000"])}
+    assert len(stores) == 1
+    for server in fleet.servers:
+        server.start()
+    await_quarantine(fleet)
+    fleet.await_status(lambda status: sum(not group["leader"] for group in status["groups"]) == 1)
+    assert "LOST" not in fleet("rescue", "--accept-data-loss", *PATIENTLY).stdout
+    fleet.await_health()
+    assert rows_of(fleet) == ROWS
+    fleet("verify", *PATIENTLY)
+
+
+def test_the_scrub_finds_damage_that_nothing_reads(new_fleet):
+    fleet = checkpointed_fleet(new_fleet, {"--scrub-pause": 1})
+    server = fleet.servers[0]
+    server.pause()
+    store = rot(server, "k01500")
+    server.resume()
+    wait_until(lambda: f"{store} is damaged" in server.log())
+    fleet.await_health()
+    wait_until(lambda: not list(server.disk.glob("quarantine/*")))
+    assert rows_of(fleet) == ROWS
