@@ -1,0 +1,73 @@
+# Damaged replicas
+
+**The decision.** A replica that is found damaged goes into a *quarantine*: its store is renamed, and the entries after its checkpoint are written beside it.
+It is deleted only once that server has caught up. If no sound replica has the group's latest writes, the group stops and waits for `roamtree rescue`.
+That repairs each copy in memory, applies its log, fills the best one's lost leaves with rows from the others, and installs the result in a new era.
+It gives up, and names, only the keys that are in no copy. A group with no copy begins again empty.
+Every server scrubs its stores at 2 MiB/s, past the page cache, so that damage is usually found while there are still two sound copies.
+
+## The problem
+
+A server deleted a damaged store at once, since Raft would refill it. With the other two members gone, one bad byte erased the group, and `rescue` then refused
+*every* group because one had no copy. With one bad byte in each of three copies, in different places, all three were deleted within five seconds of a restart, though
+every row was still on two disks. Nothing read a cold node between two starts, so such bytes had months in which to gather.
+
+Reading for other places that delete found four more:
+
+| What was deleted | Now |
+|---|---|
+| A file in which LMDB had crashed was truncated, to give its space back | It is truncated when it leaves the quarantine |
+| After a hole in the shared log, every group's later entries, though the hole usually holds none of most groups' | Records that carry on from a replica's log or checkpoint are appended again. Raft's log matching makes that safe |
+| Two damaged replicas were refilled from a third that was behind, and the group forgot committed writes in silence | The empty replica remembers where its predecessor's log ended, and waits |
+| A replica that a rescue had overtaken, which has the only copy of the writes that the rescue lost | It goes to `orphans`, unless its group has moved away meanwhile |
+
+The wait applies only if another voter has lost something too. A first version always waited, which is harmless among three voters, since the other two elect a leader of a later term.
+Among [two](demotion.md) it would never end.
+
+## How to put a group together again
+
+| Option, by argument | Falls short because |
+|---|---|
+| Keep the damaged replica running, and fetch a bad node from a peer | The best cure for one fault, but a peer's node is of another index. Refilling the replica already cures one fault |
+| Take missing nodes from the other copies, and check them by the checkpoint's digest | Exact, but only if the node did not change between two servers' checkpoints, which under load it has |
+| Cut the lost ranges out of the group's branches, and let the rescue's settlement report them | Writes to them are skipped for nothing, but a seal that spans a cut does nothing. A slice that left and came back within the log would keep its old rows |
+| Dump the rows, and load them after the rescue | Clients would see the keys missing, and race with the load. The log's conditional writes still need a state to run on |
+| **Keep the branches whole, with no rows where leaves are lost; apply the log; then fill by key range** | Each copy reaches the end of its own log first, so their checkpoints need not agree |
+
+The result is nothing that Raft ever committed, so no replica of the old era may see it. It is therefore written as a checkpoint that is *already* of the new era, with one voter, and no crash can leave it half way.
+Group 0 is simply begun again, since a rescue writes its directory and all its routes anyway.
+
+Applying the log to a repaired tree is not quite the same as to the original:
+
+- An insert into a lost leaf would succeed where its caller had been told that it lost. Conditional writes to absent keys there are skipped. Plain puts are kept.
+- Writes under the `fetch` policy are conditional on a leaf's version, and the repair uses up versions, so nearly all of them would fail. An attempt is taken
+  to have failed if a later one with its ID names a later version. One that failed and was never retried takes effect.
+- A seal is refused if its slice has too many pages, and new inner nodes could tip that either way. No test has met it.
+
+## Reading a damaged file
+
+The audit stops at the first flaw, and LMDB may not see such a file at all. So a third reader follows the tree as far as it leads, and then looks at every page that is neither reached nor free.
+The free list matters: free pages hold old versions of nodes, with good checksums. With each page of a test store zeroed in turn, no node was lost but those that lay in that page,
+except for two pages: the newer meta page, and the one with the checkpoint's record. Then the checkpoint before is used, and the command says which entries are missing.
+
+## Scrubbing
+
+| Option | Falls short because |
+|---|---|
+| Read nodes as a cache miss does | The page cache would answer for the disk, and cold nodes would push out warm ones |
+| Run the whole audit now and then | No commit may run meanwhile, so a large group's checkpoints would wait for minutes |
+| **A few hundred KiB at a time, between commits, with `O_DIRECT`, against the fingerprints in memory** | Each step reads LMDB's branches and free list again. Those bytes count towards the rate |
+
+The log is not read. Under load no entry stays in it for much over 30 s. Without a leader it may stay for days, but all of it is also in memory, so a
+replica whose oldest record has not moved for a whole pass writes its records again. That repairs whatever a read would have found, and needs no second reader.
+
+## What went wrong on the way
+
+- Once members had [generations](twins.md), half the salvages hung. The installed replica asks nobody, and so drew a generation below one that its peers had heard from the
+  empty replica before it. It now starts from that replica's table.
+- The folder for the operator was first called `lost+found`, which is taken: a data directory is usually a mount point.
+
+## What remains
+
+A wiped replica cannot know that a damaged peer had got further. With one damaged, one wiped and the third behind, the group carries on from the third. The damaged copy is
+then kept in `orphans` if the group has not reached its checkpoint, and is otherwise deleted. [The guarantees](../docs/guarantees.md#damaged-copies) list the other limits.
