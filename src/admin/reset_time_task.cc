@@ -53,9 +53,9 @@ class ResetTimeTask final : public AdminTask {
       const std::chrono::milliseconds ahead = server.system_clock - own;
       if (!server.up || std::chrono::abs(ahead) <= kMostDisagreement) continue;
       return fmt::format(
-          "The clock of {} is {:.0f} s {} this machine's; correct whichever is wrong, and run this "
+          "The clock of {} is {} s {} this machine's; correct whichever is wrong, and run this "
           "again.",
-          server.address, std::chrono::abs(ahead) / 1.0s, ahead > 0s ? "ahead of" : "behind");
+          server.address, std::chrono::abs(ahead) / 1s, ahead > 0s ? "ahead of" : "behind");
     }
     return "";
   }

@@ -315,9 +315,10 @@ void Summary::write_notes_on_time() {
   for (const ClusterStatus::Server& server : status_.servers) {
     if (server.ignored_clock_jump == 0s) continue;
     status_.notes.push_back(fmt::format(
-        "The wall clock of {} has jumped by {:+.0f} s, which that server ignores for a while. If "
+        "The wall clock of {} has jumped by {:+} s, which that server ignores for a while. If "
         "the new time is wrong, correct it now. If it is right, run `roamtree reset-time`.",
-        server.address, server.ignored_clock_jump / 1.0s));
+        server.address,
+        std::chrono::round<std::chrono::seconds>(server.ignored_clock_jump).count()));
   }
   std::vector<GroupId> ahead;
   std::chrono::milliseconds furthest{};
@@ -327,9 +328,9 @@ void Summary::write_notes_on_time() {
   }
   if (ahead.empty()) return;
   status_.notes.push_back(fmt::format(
-      "The time is up to {:.0f} s ahead of the servers' clocks in {}, so holds there last too long "
+      "The time is up to {} s ahead of the servers' clocks in {}, so holds there last too long "
       "or are refused. Once all clocks are right, run `roamtree reset-time`.",
-      furthest / 1.0s, groups_in_words(ahead)));
+      furthest / 1s, groups_in_words(ahead)));
 }
 
 std::string Summary::address_of(uint64_t server) const {

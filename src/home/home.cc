@@ -103,8 +103,7 @@ void Home::reset_time() {
   pb::Command command;
   command.mutable_reset_time();
   if (!seat_.propose(command)) return;
-  spdlog::warn("The operator is setting group {}'s time back by {:.0f} s.", raw(id()),
-               ahead / 1.0s);
+  spdlog::warn("The operator is setting group {}'s time back by {} s.", raw(id()), ahead / 1s);
 }
 
 void Home::applied(replica::LogIndex index, replica::Term term, Ruling& ruling) {

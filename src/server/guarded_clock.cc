@@ -18,6 +18,8 @@ constexpr milliseconds kCheckInterval = 100ms;
 // If reading both clocks took longer than this, the process was paused in between.
 constexpr Duration kLongestReading = 10ms;
 
+int64_t in_seconds(auto length) { return std::chrono::round<std::chrono::seconds>(length).count(); }
+
 }  // namespace
 
 GuardedClock::GuardedClock(const Clock& system, Duration patience)
@@ -30,12 +32,12 @@ WallTime GuardedClock::wall() const {
 
   const Reading reading = read_both();
   const auto elapsed = std::chrono::round<milliseconds>(reading.at - believed_.at);
-  const WallTime expected = believed_.wall + elapsed;
+  const WallTime expected = expected_at(reading.at);
   if (std::chrono::abs(reading.wall - expected) > kLargestStep + elapsed / kDriftDivisor) {
     if (!jumped_at_) {
       RT_REACHED("time: a server ignored a jump of its clock");
-      spdlog::warn("The wall clock has jumped by {:+.1f} s. It is ignored unless it lasts {:g} s.",
-                   (reading.wall - expected) / 1.0s, patience_ / 1.0s);
+      spdlog::warn("The wall clock has jumped by {:+} s. It is ignored unless it lasts {} s.",
+                   in_seconds(reading.wall - expected), in_seconds(patience_));
       jumped_at_ = reading.at;
     }
     if (reading.at - *jumped_at_ < patience_) return expected;
@@ -66,10 +68,14 @@ GuardedClock::Reading GuardedClock::read_both() const {
   }
 }
 
+WallTime GuardedClock::expected_at(Instant time) const {
+  return believed_.wall + std::chrono::round<milliseconds>(time - believed_.at);
+}
+
 void GuardedClock::believe(const Reading& reading) const {
   if (jumped_at_) {
-    spdlog::warn("The wall clock is followed again, at {:+.1f} s from where it was heading.",
-                 (reading.wall - believed_.wall) / 1.0s - (reading.at - believed_.at) / 1.0s);
+    spdlog::warn("The wall clock is followed again, at {:+} s from its former course.",
+                 in_seconds(reading.wall - expected_at(reading.at)));
   }
   believed_ = reading;
   jumped_at_.reset();

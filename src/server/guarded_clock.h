@@ -39,6 +39,8 @@ class GuardedClock final : public Clock {
   };
 
   Reading read_both() const;
+  // What the wall clock would say then, had it not jumped.
+  WallTime expected_at(Instant time) const;
   void believe(const Reading& reading) const;
 
   const Clock& system_;
