@@ -1,4 +1,4 @@
-"""Redis's own tools and two client libraries, unmodified, against the gateway."""
+"""Redis's own tools and three client libraries, unmodified, against the gateway."""
 
 import csv
 import os
@@ -25,7 +25,6 @@ def test_redis_cli(cluster, gateway, key):
     keys = [f"{key}{number:03}" for number in range(350)]
     piped = cli("--pipe", stdin=b"".join(encode("SET", each, "v") for each in keys).decode())
     assert piped[-1] == "errors: 0, replies: 350"
-    # It keeps a cursor in 64 bits, which these do not fit.
     assert cli("--scan", "--pattern", key + "*") == keys
 
 
@@ -76,6 +75,15 @@ def test_redis_py_sends_a_long_pipeline_before_it_reads_any_of_it(cluster, gatew
     for name, _ in rows:
         pipeline.get(name)
     assert [value for value in pipeline.execute() if value] == [value for _, value in rows[::100]]
+
+
+def test_phpredis_scans_every_key_though_it_keeps_a_cursor_in_a_signed_integer(cluster, gateway, key):
+    keys = [f"{key}{number:04}" for number in range(1024)]
+    cluster("load", "-", stdin=lines((each.encode(), b"v") for each in keys))
+    output = subprocess.check_output(
+        ["php", ROOT / "tests" / "phpredis_client.php", str(gateway.port), key], text=True,
+        timeout=PATIENCE_S)
+    assert output.splitlines() == keys
 
 
 @pytest.mark.parametrize("version, least_node", [(5, 12), (6, 20)])

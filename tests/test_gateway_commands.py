@@ -102,11 +102,11 @@ def test_ranges(gateway, key):
 
 
 @pytest.mark.sanitized
-def test_a_scan_is_in_order_and_goes_on_through_another_gateway(cluster, new_gateway, key):
+def test_with_long_cursors_a_scan_goes_on_through_another_gateway(cluster, new_gateway, key):
     keys = sorted(key.encode() + bytes([number % 256]) * (1 + number // 256 * 400)
                   for number in range(700))
     cluster("load", "-", stdin=lines((each, b"") for each in keys))
-    clients = [new_gateway(cluster).redis() for _ in range(2)]
+    clients = [new_gateway(cluster, "--long-cursors").redis() for _ in range(2)]
     cursor, found = 0, []
     for page in range(1000):
         cursor, more = clients[page % 2].scan(cursor, match=key + "*", count=7)
@@ -117,14 +117,17 @@ def test_a_scan_is_in_order_and_goes_on_through_another_gateway(cluster, new_gat
     assert list(clients[0].scan_iter(key + "[b-d]")) == [(key + name).encode() for name in "bcd"]
 
 
-def test_short_cursors_are_refused_by_a_gateway_that_did_not_make_them(cluster, new_gateway, key):
-    here, there = (new_gateway(cluster, "--short-cursors") for _ in range(2))
+def test_a_cursor_fits_a_double_and_is_refused_by_a_process_that_did_not_make_it(cluster, new_gateway, key):
+    here, there = new_gateway(cluster), new_gateway(cluster, "--short-cursors")
     here.wire().pipeline(*(("SET", key + name, "") for name in "ab"))
     page = ("MATCH", key + "*", "COUNT", 1)
     cursor, _ = here.wire()("SCAN", 0, *page)
     assert int(float(cursor)) == int(cursor)
     assert here.wire()("SCAN", cursor, *page)[1] == [key + "b"]
     assert "invalid cursor" in there.wire()("SCAN", cursor, *page)
+    here.kill()
+    here.start()
+    assert "invalid cursor" in here.wire()("SCAN", cursor, *page)
 
 
 def test_the_longest_keys_and_values_pass_and_longer_change_nothing(gateway, key):

@@ -1,5 +1,7 @@
 """Tries each thing that the gateway forbids."""
 
+import os
+import resource
 import ssl
 
 import pytest
@@ -175,3 +177,31 @@ def test_a_client_that_never_reads_is_held_back_and_then_dropped(cluster, new_ga
             glutton.send(("MGET", *[key] * 100))
     assert gateway.peak_memory_mib() < 200
     assert bystander("STRLEN", key) == MAX_VALUE_BYTES
+
+
+def test_many_clients_that_never_read_share_one_bound(cluster, new_gateway, key):
+    gateway = new_gateway(cluster, "--max-buffer-mib", 64)
+    bystander = gateway.wire()
+    assert bystander("SET", key, "v" * MAX_VALUE_BYTES) == "OK"
+    # Each asks for 48 MiB, and would be allowed most of it if it were alone.
+    gluttons = [gateway.wire() for _ in range(60)]
+    for glutton in gluttons:
+        glutton.send(*[("MGET", *[key] * 1024)] * 3)
+    wait_until(lambda: gateway.log.read_text().count("hold too much") >= 55)
+    assert gateway.peak_memory_mib() < 700
+    assert bystander("STRLEN", key) == MAX_VALUE_BYTES
+
+
+def test_commands_that_wait_for_the_budget_of_rows_all_get_their_turn(gateway, key):
+    wires = [gateway.wire() for _ in range(60)]
+    for wire in wires:
+        wire.send(*[("EXISTS", *(f"{key}{number}" for number in range(1024)))] * 2)
+    assert [wire.read() for wire in wires for _ in range(2)] == [0] * 120
+
+
+def test_idle_connections_leave_descriptors_for_links_to_the_cluster(cluster, gateway, key):
+    resource.prlimit(gateway.process.pid, resource.RLIMIT_NOFILE, (128, 128))
+    first, *others = [gateway.wire() for _ in range(200)]
+    wait_until(lambda: len(os.listdir(f"/proc/{gateway.process.pid}/fd")) >= 96)
+    assert first("SET", key, "v") == "OK"
+    assert "max number of clients" in others[-1].read()

@@ -127,6 +127,11 @@ void add_serve(CLI::App& app) {
   });
 }
 
+size_t parse_buffer_mib(std::string_view flag, const std::string& text) {
+  // Less would not hold the largest reply.
+  return between<uint64_t>(64, 1 << 20)(flag, text) << 20;
+}
+
 void add_gateway(CLI::App& app, ClusterFlags& cluster) {
   const auto settings = std::make_shared<gateway::Settings>();
   CLI::App& command = *app.add_subcommand("gateway", "Serve clients of the Redis protocol");
@@ -144,12 +149,16 @@ void add_gateway(CLI::App& app, ClusterFlags& cluster) {
   command.add_flag("--insecure", settings->insecure, "Listen beyond loopback without those");
   add_parsed(command, "--overlap", "WHICH", settings->overlap, parse_overlap_flag,
              "Which pipelined commands run together: none, reads or all (default: reads)");
-  command.add_flag("--short-cursors", settings->short_cursors,
-                   "SCAN's cursors fit 53 bits, but only this process knows them");
+  command.add_flag("--long-cursors", settings->cursors.are_long,
+                   "SCAN's cursors are good at any gateway, but too wide for many clients");
+  // It asks for the default, and is kept, unlisted, so that older command lines still work.
+  command.add_flag("--short-cursors")->group("");
   add_parsed(command, "--max-connections", "N", settings->max_connections,
              between<uint64_t>(1, 1'000'000), "In all (default: 10000)");
   add_parsed(command, "--max-per-host", "N", settings->max_connections_per_host,
              between<uint64_t>(1, 1'000'000), "Connections from one address (default: 2000)");
+  add_parsed(command, "--max-buffer-mib", "N", settings->max_buffered_bytes, parse_buffer_mib,
+             "For all clients' commands and unread replies (default: 512)");
   add_parsed(command, "--patience", "SECONDS", settings->patience, parse_seconds,
              "How long a client may take to authenticate, or to read (default: 30)");
   cluster.add_policy_to(command);

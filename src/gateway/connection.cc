@@ -71,7 +71,7 @@ bool Connection::is_overdue(Instant now) const {
 
 void Connection::drop() {
   stream_.reset();
-  conversation_.wind_down("the client has gone");
+  conversation_.abandon();
 }
 
 }  // namespace roamtree::gateway

@@ -28,6 +28,12 @@ class Connection {
   // It counts against the limits until then, or a client could leave any number of calls behind.
   bool is_finished() const { return !stream_ && !conversation_.has_calls_in_flight(); }
   const std::string& host() const { return host_; }
+  size_t buffered_bytes() const { return stream_ ? conversation_.buffered_bytes() : 0; }
+
+  // For the gateway: what it last counted for this connection, and whether it is queued for the
+  // budget.
+  size_t counted_bytes = 0;
+  bool is_queued = false;
 
  private:
   void read(std::span<char> buffer);

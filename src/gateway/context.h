@@ -2,10 +2,10 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 
 #include "gateway/cursors.h"
+#include "gateway/job.h"
 #include "gateway/reply.h"
 #include "gateway/settings.h"
 
@@ -24,10 +24,11 @@ struct Counters {
 // One for the gateway.
 struct Commons {
   Commons(Settings chosen, Random random)
-      : settings(std::move(chosen)), cursors(settings.short_cursors, random) {}
+      : settings(std::move(chosen)), cursors(settings.cursors, random) {}
 
   const Settings settings;
   Cursors cursors;
+  RowBudget rows{.limit = settings.max_rows_in_flight};
   Counters counters;
 };
 
@@ -48,13 +49,6 @@ struct Context {
   bool in_transaction = false;
   // Nothing after this command is read.
   bool closing = false;
-
-  // Where the latest SCAN to be answered left off.
-  struct Bookmark {
-    std::string pattern;
-    std::string last_key;
-  };
-  std::optional<Bookmark> bookmark;
 };
 
 }  // namespace roamtree::gateway

@@ -16,7 +16,7 @@ constexpr Allowance kUsersAllowance = {.command_bytes = 1100 << 10, .output_byte
 // Enough for HELLO with a password and a name.
 constexpr Allowance kStrangersAllowance = {.command_bytes = 4 << 10, .output_bytes = 4 << 10};
 // An idle connection keeps no larger buffer than this.
-constexpr size_t kKeptOutputBytes = 64 << 10;
+constexpr size_t kKeptOutputBytes = 8 << 10;
 
 const Allowance& allowance(const Context& context) {
   return context.authenticated ? kUsersAllowance : kStrangersAllowance;
@@ -55,6 +55,15 @@ void Conversation::consume_output(size_t bytes) {
 void Conversation::wind_down(std::string_view reason) {
   context_.closing = true;
   pipeline_.refuse_waiting(reason);
+}
+
+void Conversation::abandon() {
+  wind_down("the client has gone");
+  pipeline_.discard_replies();
+  // Assigning an empty string would keep the memory.
+  const RequestReader reader = std::exchange(reader_, {});
+  const std::string output = std::exchange(output_, {});
+  consumed_ = 0;
 }
 
 void Conversation::advance() {

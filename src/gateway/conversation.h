@@ -29,6 +29,8 @@ class Conversation {
   void end_input() { input_ended_ = true; }
   // Starts nothing more, and refuses what waits. The reason follows "because".
   void wind_down(std::string_view reason);
+  // The client has gone. Lets go of all but the calls in flight.
+  void abandon();
   void make_read_only() { context_.read_only = true; }
 
   // Reads commands, starts those that may run, and moves replies to the output.
@@ -42,6 +44,10 @@ class Conversation {
   bool is_over() const;
   bool is_authenticated() const { return context_.authenticated; }
   bool has_calls_in_flight() const { return pipeline_.has_calls_in_flight(); }
+  // If so, `advance` must be called again when the budget of rows has room.
+  bool waits_for_budget() const { return pipeline_.waits_for_budget(); }
+  // The memory that its commands and replies take.
+  size_t buffered_bytes() const { return reader_.bytes() + pipeline_.bytes() + output_.capacity(); }
 
  private:
   bool is_closing() const { return context_.closing || pipeline_.is_in_doubt(); }
@@ -54,7 +60,7 @@ class Conversation {
   // The reader holds no whole command.
   bool starved_ = true;
   bool input_ended_ = false;
-  Pipeline pipeline_;
+  Pipeline pipeline_{context_.commons.rows};
   std::string output_;
   size_t consumed_ = 0;
 };

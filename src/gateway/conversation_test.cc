@@ -55,6 +55,34 @@ class ConversationTest : public testing::Test {
                             }};
 };
 
+TEST_F(ConversationTest, WhileOthersHaveSpentTheBudgetOfRowsOnlyOneKeyIsReadAtATime) {
+  commons.rows.used = commons.rows.limit;
+  send("GET a\nGET b\nMGET c d\n");
+  EXPECT_THAT(running(), ElementsAre("a"));
+  answer("a");
+  answer("b");
+  EXPECT_THAT(running(), IsEmpty());
+  EXPECT_TRUE(conversation.waits_for_budget());
+
+  commons.rows.used = 0;
+  conversation.advance();
+  answer("c");
+  answer("d");
+  EXPECT_EQ(commons.rows.used, 0);
+}
+
+TEST_F(ConversationTest, APageThatIsCostlyToMatchEndsEarlyAndTheNextGoesOnFromThere) {
+  send("SCAN 0 MATCH *" + std::string(200, '?') + "z\n");
+  Result found{.outcome = Outcome::kDone};
+  for (char name = 'A'; name <= 'Z'; name++)
+    found.rows.push_back({std::string(kMaxKeyBytes, name)});
+  answer("", found);
+  const std::string page = replies();
+  const size_t cursor_at = page.find('\n', page.find('$')) + 1;
+  send("SCAN " + page.substr(cursor_at, page.find('\r', cursor_at) - cursor_at) + "\n");
+  EXPECT_THAT(running(), ElementsAre(successor_of(std::string(kMaxKeyBytes, 'K'))));
+}
+
 TEST_F(ConversationTest, ReadsOverlapButAWriteRunsAlone) {
   send("GET a\nGET b\nSET c 1\nSET d 2\nGET e\nPING\n");
   EXPECT_THAT(running(), ElementsAre("a", "b"));

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <charconv>
 #include <memory>
+#include <utility>
 
 #include "base/check.h"
 #include "base/keys.h"
@@ -15,11 +16,10 @@
 namespace roamtree::gateway {
 namespace {
 
-// At most 64 MiB of keys.
-constexpr size_t kShortCursorsKept = 65'536;
-// A double counts exactly up to twice this. Each process starts somewhere below it, so that it is
-// most unlikely to take another's cursor for one of its own.
-constexpr uint64_t kShortCursorStarts = uint64_t{1} << 52;
+// A double holds every whole number below this.
+constexpr uint64_t kShortCursorsEnd = uint64_t{1} << 53;
+// What the list and the table spend on a short cursor, besides its key.
+constexpr size_t kEntryBytes = 112;
 
 // Comes first, so that a key's leading zeros count.
 constexpr char kMark = 1;
@@ -66,25 +66,40 @@ std::optional<std::string> key_of_long(std::string_view cursor) {
 
 }  // namespace
 
-Cursors::Cursors(bool are_short, Random& random)
-    : are_short_(are_short), oldest_(1 + random.below(kShortCursorStarts)) {}
-
 std::string Cursors::make(std::string_view last_key) {
-  if (!are_short_) return to_decimal(seal(last_key));
-  if (keys_.size() == kShortCursorsKept) {
-    keys_.pop_front();
-    oldest_++;
-  }
-  keys_.emplace_back(last_key);
-  return std::to_string(oldest_ + keys_.size() - 1);
+  if (settings_.are_long) return to_decimal(seal(last_key));
+  uint64_t cursor = 0;
+  while (cursor == 0 || by_cursor_.contains(cursor)) cursor = random_.below(kShortCursorsEnd);
+  by_cursor_[cursor] =
+      unused_.entries.insert(unused_.entries.end(), {cursor, std::string(last_key)});
+  unused_.bytes += kEntryBytes + last_key.size();
+  trim(unused_);
+  return std::to_string(cursor);
 }
 
-std::optional<std::string> Cursors::last_key(std::string_view cursor) const {
+std::optional<std::string> Cursors::last_key(std::string_view cursor) {
   if (!std::ranges::all_of(cursor, absl::ascii_isdigit)) return std::nullopt;
   uint64_t number = 0;
   std::from_chars(cursor.data(), cursor.data() + cursor.size(), number);
-  if (number >= oldest_ && number - oldest_ < keys_.size()) return keys_[number - oldest_];
-  return key_of_long(cursor);
+  const auto found = by_cursor_.find(number);
+  if (found == by_cursor_.end()) return key_of_long(cursor);
+
+  const std::list<Entry>::iterator entry = found->second;
+  std::string key = entry->key;
+  if (!std::exchange(entry->is_used, true)) {
+    used_.entries.splice(used_.entries.end(), unused_.entries, entry);
+    unused_.bytes -= kEntryBytes + key.size();
+    used_.bytes += kEntryBytes + key.size();
+    trim(used_);
+  }
+  return key;
+}
+
+void Cursors::trim(Queue& queue) {
+  for (; queue.bytes > settings_.max_bytes / 2; queue.entries.pop_front()) {
+    by_cursor_.erase(queue.entries.front().cursor);
+    queue.bytes -= kEntryBytes + queue.entries.front().key.size();
+  }
 }
 
 }  // namespace roamtree::gateway

@@ -11,37 +11,55 @@ namespace {
 using namespace std::string_literals;
 
 TEST(Cursors, ALongOneMeansTheSameToAnotherGateway) {
-  Random random(1);
-  Cursors here(false, random);
-  const Cursors there(true, random);
+  Cursors here({.are_long = true}, Random(1));
+  Cursors there({}, Random(2));
   for (const std::string& key : {"\0"s, "\0\0a"s, "seat"s, std::string(kMaxKeyBytes, '\xff')}) {
     EXPECT_EQ(there.last_key(here.make(key)), key);
   }
 }
 
-TEST(Cursors, OneThatWasRoundedOrMadeUpIsRefused) {
-  Random random(1);
-  Cursors cursors(false, random);
+TEST(Cursors, ALongOneThatWasRoundedOrMadeUpIsRefused) {
+  Cursors cursors({.are_long = true}, Random(1));
   const std::string rounded = fmt::format("{:.0f}", std::stod(cursors.make("seat")));
   for (const std::string& cursor : {rounded, ""s, "1"s, "-1"s, "12x"s, std::string(9999, '9')}) {
     EXPECT_EQ(cursors.last_key(cursor), std::nullopt) << cursor;
   }
 }
 
-TEST(Cursors, AShortOneFitsADoubleAndIsForgottenRatherThanReused) {
-  Random random(1);
-  Cursors here(true, random);
-  Cursors there(true, random);
-  const std::string first = here.make("first");
-  there.make("other");
-  EXPECT_LT(std::stoull(first), uint64_t{1} << 53);
-  EXPECT_EQ(there.last_key(first), std::nullopt);
+TEST(Cursors, AShortOneSurvivesADoubleAndMeansNothingIfChangedOrElsewhere) {
+  Cursors here({}, Random(1));
+  Cursors there({}, Random(2));
+  for (int page = 0; page < 1000; page++) {
+    const std::string key = std::to_string(page);
+    const std::string cursor = here.make(key);
+    there.make("other");
+    EXPECT_EQ(here.last_key(fmt::format("{:.0f}", std::stod(cursor))), key);
+    EXPECT_EQ(here.last_key(std::to_string(std::stoll(cursor) - 1)), std::nullopt);
+    EXPECT_EQ(there.last_key(cursor), std::nullopt);
+  }
+}
 
-  for (int page = 1; page < 65'536; page++) here.make("later");
-  EXPECT_EQ(here.last_key(first), "first");
-  const std::string last = here.make("last");
-  EXPECT_EQ(here.last_key(first), std::nullopt);
-  EXPECT_EQ(here.last_key(last), "last");
+TEST(Cursors, AbandonedOnesAreForgottenByTheirBytes) {
+  Cursors cursors({.max_bytes = 20 * kMaxKeyBytes}, Random(1));
+  const std::string first = cursors.make("first");
+  std::string last;
+  for (int page = 0; page < 10; page++) last = cursors.make(std::string(kMaxKeyBytes, 'k'));
+  EXPECT_EQ(cursors.last_key(first), std::nullopt);
+  EXPECT_EQ(cursors.last_key(last), std::string(kMaxKeyBytes, 'k'));
+}
+
+TEST(Cursors, AQuickScanDoesNotPushOutASlowOneAndMayRepeatItsLatestPage) {
+  Cursors cursors({.max_bytes = 10'000}, Random(1));
+  const std::string slow = cursors.make("slow");
+  const std::string early = cursors.make("early");
+  std::string latest = early;
+  for (int page = 0; page < 1000; page++) {
+    ASSERT_TRUE(cursors.last_key(latest));
+    const std::string next = cursors.make("quick");
+    ASSERT_TRUE(cursors.last_key(std::exchange(latest, next)));
+  }
+  EXPECT_EQ(cursors.last_key(early), std::nullopt);
+  EXPECT_EQ(cursors.last_key(slow), "slow");
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "net/exposure.h"
+#include "net/warnings.h"
 
 namespace roamtree::gateway {
 namespace {
@@ -93,7 +94,7 @@ void Gateway::accept_waiting() {
     may_accept_ = socket || errno == ECONNABORTED;
     if (!socket) return;
     std::string host = from.address().host;
-    if (has_room_for(host)) {
+    if (has_room_for(host) && net::can_be_spared(socket, net::Use::kClient)) {
       admit(std::move(socket), std::move(host));
       continue;
     }
@@ -165,16 +166,49 @@ void Gateway::serve_due() {
   std::ranges::sort(due);
   due.erase(std::ranges::unique(due).begin(), due.end());
   const Instant now = clock_.now();
-  for (const uint64_t id : due) {
-    Connection& connection = *connections_.at(id);
-    if (connection.serve(read_buffer_, now)) due_.push_back(id);
-    if (!connection.is_finished()) continue;
-    if (--connections_by_host_[connection.host()] == 0) {
-      connections_by_host_.erase(connection.host());
-    }
-    connections_.erase(id);
-    commons_.counters.connected = connections_.size();
+  while (!queued_.empty() && !commons_.rows.is_spent()) {
+    const uint64_t id = queued_.front();
+    queued_.pop_front();
+    connections_.at(id)->is_queued = false;
+    serve(id, now);
   }
+  for (const uint64_t id : due) serve(id, now);
+}
+
+void Gateway::serve(uint64_t id, Instant now) {
+  const auto found = connections_.find(id);
+  if (found == connections_.end()) return;
+  Connection& connection = *found->second;
+  if (connection.serve(read_buffer_, now)) due_.push_back(id);
+  if (connection.conversation().waits_for_budget() && !std::exchange(connection.is_queued, true)) {
+    queued_.push_back(id);
+  }
+  count_buffers(connection);
+  while (buffered_bytes_ > commons_.settings.max_buffered_bytes) drop_fullest();
+  if (!connection.is_finished()) return;
+  if (connection.is_queued) std::erase(queued_, id);
+  if (--connections_by_host_[connection.host()] == 0) connections_by_host_.erase(connection.host());
+  connections_.erase(id);
+  commons_.counters.connected = connections_.size();
+}
+
+void Gateway::count_buffers(Connection& connection) {
+  buffered_bytes_ -= std::exchange(connection.counted_bytes, connection.buffered_bytes());
+  buffered_bytes_ += connection.counted_bytes;
+}
+
+void Gateway::drop_fullest() {
+  const auto& [id, fullest] = *std::ranges::max_element(
+      connections_, {}, [](const auto& entry) { return entry.second->counted_bytes; });
+  if (net::may_warn()) {
+    net::warnings().warn(
+        "Closed a connection from {} that held {} bytes, since all together hold too much; have "
+        "clients read their replies sooner, or raise --max-buffer-mib.",
+        fullest->host(), fullest->counted_bytes);
+  }
+  fullest->drop();
+  count_buffers(*fullest);
+  due_.push_back(id);
 }
 
 void Gateway::drop_overdue() {

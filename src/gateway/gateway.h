@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -47,6 +48,9 @@ class Gateway {
   void hand_back(Completion completion);
   void take_completions();
   void serve_due();
+  void serve(uint64_t id, Instant now);
+  void count_buffers(Connection& connection);
+  void drop_fullest();
   void drop_overdue();
   void wind_down();
 
@@ -65,6 +69,9 @@ class Gateway {
   absl::flat_hash_map<std::string, size_t> connections_by_host_;
   // Those with something to do. It may name some twice.
   std::vector<uint64_t> due_;
+  // Those that wait for the budget of rows, in the order in which they are to have it.
+  std::deque<uint64_t> queued_;
+  size_t buffered_bytes_ = 0;
   std::vector<char> read_buffer_;
 
   // No longer than the calls in flight, which each connection bounds.

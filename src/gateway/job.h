@@ -14,6 +14,14 @@ namespace roamtree::gateway {
 // the longest keys and values, that is 17 MiB.
 inline constexpr size_t kMaxRows = 1024;
 
+// The rows that the running jobs of all connections may come to.
+struct RowBudget {
+  size_t limit = 0;
+  size_t used = 0;
+
+  bool is_spent() const { return used >= limit; }
+};
+
 struct Call {
   enum class Kind { kGet, kScan, kInsert, kPut, kErase };
 

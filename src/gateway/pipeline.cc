@@ -66,6 +66,7 @@ void Pipeline::start_ready(const StartCall& start) {
     running_++;
     one_runs_alone_ = entry.job.runs_alone;
     rows_ += entry.rows;
+    budget_.used += entry.rows;
     for (const KeyRange& range : entry.ranges) busy_.emplace(range.low, range.high);
     entry.results.resize(entry.job.calls.size());
     for (size_t call = 0; call < entry.job.calls.size(); call++) {
@@ -76,6 +77,7 @@ void Pipeline::start_ready(const StartCall& start) {
 
 bool Pipeline::may_start(const Entry& entry) const {
   if (rows_ + entry.rows > kMaxRows) return false;
+  if (budget_.is_spent() && entry.rows > (running_ == 0 ? 1 : 0)) return false;
   if (running_ == 0) return true;
   if (one_runs_alone_ || entry.job.runs_alone) return false;
   return std::ranges::none_of(entry.ranges, [&](const KeyRange& range) { return is_busy(range); });
@@ -95,9 +97,12 @@ void Pipeline::complete(Ticket ticket, Result result) {
 
 void Pipeline::finish(Entry& entry) {
   running_--;
+  budget_.used -= entry.rows;
   for (const KeyRange& range : entry.ranges) busy_.erase(range.low);
   const std::vector<Result> results = std::move(entry.results);
-  entry.job.reply = reply_to(entry.job, results);
+  if (!discards_replies_) entry.job.reply = reply_to(entry.job, results);
+  entry.bytes += entry.job.reply.size();
+  bytes_ += entry.job.reply.size();
   if (find(results, Outcome::kUnknown) != nullptr) {
     in_doubt_ = true;
     refuse_waiting("an earlier write on this connection may yet take effect");
@@ -114,6 +119,11 @@ void Pipeline::refuse_waiting(std::string_view reason) {
                      .runs_alone = entry.job.runs_alone},
              .bytes = entry.bytes};
   }
+}
+
+void Pipeline::discard_replies() {
+  discards_replies_ = true;
+  for (Entry& entry : entries_) std::string().swap(entry.job.reply);
 }
 
 void Pipeline::take_replies(std::string& output) {

@@ -4,6 +4,8 @@
 // - Jobs start in order, and replies leave in order.
 // - Two running jobs never touch the same key, and one that runs alone has no company at all.
 // - No job starts after a write has ended in "unknown", since that write might yet come after it.
+// - While the gateway's budget of rows is spent, a job starts only if it is for one key and nothing
+//   else of this connection's is running. So no connection can stop the simple commands of another.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -31,6 +33,8 @@ using StartCall = std::function<void(Ticket, Call)>;
 
 class Pipeline {
  public:
+  explicit Pipeline(RowBudget& budget) : budget_(budget) {}
+
   // `bytes` is the size of the job's command.
   void add(Job job, size_t bytes);
   void start_ready(const StartCall& start);
@@ -39,6 +43,8 @@ class Pipeline {
   void take_replies(std::string& output);
   // Answers the jobs that have not started, and never runs them. The reason follows "because".
   void refuse_waiting(std::string_view reason);
+  // Keeps no replies from now on, since nobody will read them.
+  void discard_replies();
 
   // While it is full, add nothing.
   bool is_full() const;
@@ -46,6 +52,9 @@ class Pipeline {
   // Once it is in doubt, add nothing more.
   bool is_in_doubt() const { return in_doubt_; }
   bool has_calls_in_flight() const { return running_ > 0; }
+  bool waits_for_budget() const { return started_ < entries_.size() && budget_.is_spent(); }
+  // Of its commands, and of the replies that wait for their turn.
+  size_t bytes() const { return bytes_; }
 
  private:
   struct Entry {
@@ -61,6 +70,7 @@ class Pipeline {
   bool is_busy(const KeyRange& range) const;
   void finish(Entry& entry);
 
+  RowBudget& budget_;
   // Those that have started, and then those that wait.
   std::deque<Entry> entries_;
   uint64_t first_job_ = 0;
@@ -74,6 +84,7 @@ class Pipeline {
   // The ranges of the running jobs, which are disjoint: each one's high, by its low.
   absl::btree_map<std::string, std::string> busy_;
   bool in_doubt_ = false;
+  bool discards_replies_ = false;
 };
 
 }  // namespace roamtree::gateway

@@ -19,6 +19,8 @@ constexpr size_t kMaxHeaderBytes = 16;
 constexpr size_t kMaxWords = 16'384;
 // A line is searched again whenever it grows, which is cheap only while it is short.
 constexpr size_t kMaxTypedLineBytes = 32 << 10;
+// An idle connection keeps no larger buffer than this.
+constexpr size_t kKeptBytes = 8 << 10;
 
 }  // namespace
 
@@ -32,6 +34,10 @@ std::optional<Words> RequestReader::next(size_t max_bytes) {
   while (fault_.empty() && !unread().empty()) {
     if (!(words_missing_ == 0 ? begin_command(max_bytes) : read_word(max_bytes))) break;
     if (words_missing_ == 0 && !words_.empty()) return std::exchange(words_, {});
+  }
+  if (unread().empty() && buffer_.capacity() > kKeptBytes) {
+    std::string().swap(buffer_);
+    consumed_ = 0;
   }
   return std::nullopt;
 }

@@ -23,6 +23,11 @@ class RequestReader {
   std::optional<Words> next(size_t max_bytes);
   // What was wrong with the stream, if anything.
   const std::string& fault() const { return fault_; }
+  // About the memory that it takes.
+  size_t bytes() const {
+    return buffer_.capacity() + words_.capacity() * sizeof(std::string) +
+           (words_.empty() ? 0 : command_bytes_);
+  }
 
  private:
   // Each of these returns whether it got any further.

@@ -11,10 +11,10 @@ namespace {
 
 // Redis looks at ten. But a page here costs a round trip to the cluster, however small it is.
 constexpr uint64_t kDefaultPageRows = 100;
-// Bounds the time that matching one page can take from the other connections.
 constexpr size_t kMaxPatternBytes = 256;
-// What C's strtoull makes of a long cursor, and so what `redis-cli --scan` sends back for it.
-constexpr std::string_view kOverflowedCursor = "18446744073709551615";
+// Matching may take a step for each byte of the pattern and of the key. A page ends early after
+// this many, which is a few milliseconds, since all connections wait for it.
+constexpr size_t kMaxMatchingSteps = 2 << 20;
 
 struct Page {
   std::string pattern = "*";
@@ -42,33 +42,29 @@ Page take_page(Arguments& arguments) {
 }
 
 // The least key that the page may hold.
-std::string resume_from(std::string_view cursor, const Page& page, const Context& context) {
+std::string resume_from(std::string_view cursor, Commons& commons) {
   if (cursor == "0") return "";
-  if (const auto key = context.commons.cursors.last_key(cursor)) return successor_of(*key);
-  const std::optional<Context::Bookmark>& bookmark = context.bookmark;
-  if (cursor == kOverflowedCursor && bookmark && bookmark->pattern == page.pattern) {
-    return successor_of(bookmark->last_key);
-  }
-  throw Rejection(context.commons.settings.short_cursors
-                      ? "ERR invalid cursor: it is too old, or from another gateway; scan again"
-                      : "ERR invalid cursor: send it back digit for digit, or if this client "
-                        "cannot, start the gateway with --short-cursors");
+  if (const auto key = commons.cursors.last_key(cursor)) return successor_of(*key);
+  throw Rejection(commons.settings.cursors.are_long
+                      ? "ERR invalid cursor: send it back digit for digit, or if this client "
+                        "cannot, start the gateway without --long-cursors"
+                      : "ERR invalid cursor: it is too old, or from another gateway or before a "
+                        "restart; scan again, or see --long-cursors");
 }
 
-std::string render_page(const std::vector<Row>& rows, const Page& page, Context& context) {
+std::string render_page(const std::vector<Row>& rows, const Page& page, Cursors& cursors) {
   std::string keys;
   size_t count = 0;
-  for (const Row& row : rows) {
-    if (!matches(page.pattern, row.key)) continue;
-    keys += reply::bulk(row.key);
+  size_t examined = 0;
+  for (size_t steps = 0; examined < rows.size() && steps < kMaxMatchingSteps; examined++) {
+    const std::string& key = rows[examined].key;
+    steps += key.size() * page.pattern.size();
+    if (!matches(page.pattern, key)) continue;
+    keys += reply::bulk(key);
     count++;
   }
-  std::string cursor = "0";
-  context.bookmark.reset();
-  if (rows.size() == page.rows) {
-    cursor = context.commons.cursors.make(rows.back().key);
-    context.bookmark = {page.pattern, rows.back().key};
-  }
+  const bool is_last = examined == rows.size() && rows.size() < page.rows;
+  const std::string cursor = is_last ? "0" : cursors.make(rows[examined - 1].key);
   return reply::array(2) + reply::bulk(cursor) + reply::array(count) + keys;
 }
 
@@ -85,14 +81,14 @@ std::string render_rows(std::span<const Result> results) {
 Job scan(Arguments& arguments, Context& context) {
   const std::string cursor = arguments.take();
   const Page page = take_page(arguments);
-  const std::string from = resume_from(cursor, page, context);
+  const std::string from = resume_from(cursor, context.commons);
   if (!page.wants_strings) return {.reply = reply::array(2) + reply::bulk("0") + reply::array(0)};
   const KeyRange range = range_of_pattern(page.pattern);
   const ScanOptions options{
       .from = std::max(from, range.low), .to = range.high, .limit = page.rows};
   return {.calls = {{.kind = Call::Kind::kScan, .scan = options}},
           .render = [page, &context](std::span<const Result> results) {
-            return render_page(results.front().rows, page, context);
+            return render_page(results.front().rows, page, context.commons.cursors);
           }};
 }
 

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/clock.h"
+#include "gateway/cursors.h"
 
 namespace roamtree::gateway {
 
@@ -35,11 +36,16 @@ struct Settings {
 
   // For new connections, each of which may choose for itself.
   Overlap overlap = Overlap::kReads;
-  bool short_cursors = false;
+  CursorSettings cursors;
 
   size_t max_connections = 10'000;
   // So that one host cannot take them all.
   size_t max_connections_per_host = 2'000;
+  // For all connections together. Each row may come to 17 KiB, so commands wait beyond this many.
+  size_t max_rows_in_flight = 8192;
+  // Of commands not yet answered and replies not yet taken. Beyond it, the fullest connection is
+  // closed.
+  size_t max_buffered_bytes = 512 << 20;
   // How long a client may take to prove who it is, or leave its replies unread.
   Duration patience = 30s;
 };

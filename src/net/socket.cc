@@ -63,6 +63,16 @@ void allow_many_descriptors() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+size_t descriptor_limit() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
+}
+
+bool can_be_spared(const Descriptor& socket, Use use) {
+  const size_t eighths = use == Use::kClient ? 6 : 7;
+  return static_cast<size_t>(socket.get()) < descriptor_limit() / 8 * eighths;
+}
+
 std::variant<Descriptor, std::string> listen_on(const std::string& address) {
   const auto refuse = [&](std::string_view why) {
     return fmt::format("Cannot listen on {}: {}.", address, why);

@@ -31,6 +31,19 @@ class Descriptor {
 
 // The usual limit of 1,024 is less than a busy process's connections.
 void allow_many_descriptors();
+size_t descriptor_limit();
+
+// A server that cannot open a file must stop, so connections may not take all of its descriptors.
+// The kernel always hands out the lowest that is free. So if a connection is closed at once when
+// its descriptor is above some line, those above the line are left for other uses, and nobody need
+// count.
+enum class Use {
+  // May have the first three quarters of the descriptors.
+  kClient,
+  // The process's own links, and the few of its HTTP port, may have seven eighths.
+  kUpkeep,
+};
+bool can_be_spared(const Descriptor& socket, Use use);
 
 // A listening socket, or a sentence that says why there is none and what to do.
 std::variant<Descriptor, std::string> listen_on(const std::string& address);

@@ -134,7 +134,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   const auto piece_bytes = input.ConsumeIntegralInRange<size_t>(1, 64);
   const Settings settings{.password = std::string(input.ConsumeBool() ? kPassword : ""),
-                          .short_cursors = input.ConsumeBool()};
+                          .cursors = {.are_long = input.ConsumeBool()},
+                          .max_rows_in_flight = input.ConsumeIntegralInRange<size_t>(1, 2048)};
   const roamtree::Random random(input.ConsumeIntegral<uint8_t>());
   const std::string stream = make_stream(input);
   RT_CHECK(read_commands(stream, piece_bytes) == read_commands(stream, stream.size()));
