@@ -178,6 +178,23 @@ def test_it_is_read_only_and_keeps_keys_from_other_sites(cluster):
     assert get(page, headers={"Range": "bytes=" + ",".join(["0-"] * 500)}) == get(page)
 
 
+def test_no_long_header_or_path_overflows_a_small_stack(new_fleet):
+    usual = resource.getrlimit(resource.RLIMIT_STACK)
+    resource.setrlimit(resource.RLIMIT_STACK, (1 << 20, usual[1]))
+    try:
+        fleet = new_fleet()
+    finally:
+        resource.setrlimit(resource.RLIMIT_STACK, usual)
+    page = page_of(fleet.servers[0])
+    assert get(page + "healthz", headers={"Range": "bytes=" + ",".join("-" * 4080)})[0] == 200
+    for name in ("Host", "Accept-Encoding", "Content-Type", "Connection", "Expect", "Cookie"):
+        for part in ("a", "%41", "a=b;", "[:", ", "):
+            assert get(page + "healthz", headers={name: "x" + part * (8000 // len(part))})[0] == 200
+    for part in ("a", "/..", "%2e", "%u0041", "?", "?a=b&", "#"):
+        assert get(page + "x" + part * (8000 // len(part)))[0] in (400, 404)
+    fleet.assert_none_has_ended(fleet.servers)
+
+
 @pytest.mark.sanitized
 def test_rude_peers_cost_a_bounded_amount_and_keep_nobody_out(new_fleet):
     fleet = new_fleet()

@@ -1,5 +1,8 @@
 #include "monitor/connection.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
 #include <poll.h>
 
 #include <array>
@@ -18,6 +21,16 @@ BIO* open(int socket, SSL_CTX* tls) {
   return tls == nullptr ? plain : BIO_push(BIO_new_ssl(tls, /*client=*/0), plain);
 }
 
+std::string keep_only_host(const std::string& head) {
+  if (head.empty()) return "";
+  std::string kept;
+  for (const absl::string_view line : absl::StrSplit(head, '\n')) {
+    if (kept.empty() || absl::StartsWithIgnoreCase(line, "host:"))
+      absl::StrAppend(&kept, line, "\n");
+  }
+  return kept + "\r\n";
+}
+
 }  // namespace
 
 Connection::Connection(int socket, SSL_CTX* tls)
@@ -31,18 +44,26 @@ const SSL* Connection::tls() const {
 
 // The library reads a byte at a time.
 ssize_t Connection::read(char* bytes, size_t size) {
-  while (taken_ == received_.size()) {
-    if (taken_ >= kMostRequestBytes) return -1;
+  if (!request_) request_ = keep_only_host(read_head());
+  const size_t count = request_->copy(bytes, size, taken_);
+  taken_ += count;
+  return count > 0 ? static_cast<ssize_t>(count) : -1;
+}
+
+std::string Connection::read_head() {
+  std::string received;
+  while (received.size() < kMostRequestBytes) {
     std::array<char, 4096> more;
     if (const int count = BIO_read(bio_.get(), more.data(), more.size()); count > 0) {
-      received_.append(more.data(), count);
+      received.append(more.data(), count);
+      if (const size_t end = received.find("\n\r\n"); end != std::string::npos) {
+        return received.substr(0, end);
+      }
     } else if (!wait(kRequestPatience)) {
-      return -1;
+      break;
     }
   }
-  const size_t count = received_.copy(bytes, size, taken_);
-  taken_ += count;
-  return static_cast<ssize_t>(count);
+  return "";
 }
 
 ssize_t Connection::write(const char* bytes, size_t size) {

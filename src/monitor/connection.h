@@ -3,12 +3,17 @@
 // The library's own streams would let a peer send an endless header, or a byte a second for ever,
 // and they fail once the process has over 1,024 descriptors, as every busy server has. This one has
 // a deadline and a limit on what it reads. It blocks, and so belongs to a thread of its own.
+//
+// The library is shown only a request's first line and its Host header, which is all that any
+// answer depends on. It acts on other headers before it calls a handler, and not safely: it matches
+// Range with a regular expression that recurses for every byte, until the stack overflows.
 #pragma once
 
 #include <httplib.h>
 #include <openssl/ssl.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/clock.h"
@@ -33,13 +38,16 @@ class Connection final : public httplib::Stream {
   socket_t socket() const override { return 0; }
 
  private:
+  // Reads as far as the empty line that ends the headers. Empty if that does not come.
+  std::string read_head();
   // After a call that did nothing: waits until it is worth repeating, if it will be in time.
   bool wait(Duration allowed) const;
 
   const int socket_;
   const Instant opened_ = std::chrono::steady_clock::now();
   std::unique_ptr<BIO, decltype(&BIO_free_all)> bio_;
-  std::string received_;
+  // What the library is to see.
+  std::optional<std::string> request_;
   size_t taken_ = 0;
 };
 

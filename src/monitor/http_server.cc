@@ -124,7 +124,7 @@ void HttpServer::Core::accept_all(const std::stop_token& stop) {
   while (poll(&watched, 1, -1), !stop.stop_requested()) {
     net::Endpoint from;
     net::Descriptor socket = net::accept_from(listener_, from, kLongestSilence);
-    if (!socket) {
+    if (!socket || !net::can_be_spared(socket, net::Use::kUpkeep)) {
       std::this_thread::sleep_for(kAcceptPause);
       continue;
     }
@@ -146,11 +146,8 @@ void HttpServer::Core::serve(int socket) {
   {
     Connection connection(socket, tls_.get());
     bool closed = false;
-    process_request(connection, /*close_connection=*/true, closed, [&](httplib::Request& request) {
-      request.ssl = connection.tls();
-      // A list of ranges could ask for the same megabytes a thousand times.
-      request.ranges.clear();
-    });
+    process_request(connection, /*close_connection=*/true, closed,
+                    [&](httplib::Request& request) { request.ssl = connection.tls(); });
   }
   ::shutdown(socket, SHUT_RDWR);
 }
