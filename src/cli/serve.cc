@@ -1,9 +1,11 @@
 #include "cli/serve.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <google/protobuf/stubs/logging.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <climits>
@@ -17,6 +19,7 @@
 #include "net/event_loop.h"
 #include "net/exposure.h"
 #include "net/socket.h"
+#include "net/warnings.h"
 #include "server/memory.h"
 #include "server/server.h"
 #include "store/directory.h"
@@ -64,6 +67,12 @@ class Supervisor final : public Process {
   server::Server& server_;
 };
 
+// The parser complains of every string that is not UTF-8, which any caller can send.
+void log_for_protobuf(google::protobuf::LogLevel level, const char* /*file*/, int /*line*/,
+                      const std::string& message) {
+  if (level == google::protobuf::LOGLEVEL_FATAL || net::may_warn()) spdlog::warn("{}", message);
+}
+
 Duration from_ms(double ms) { return std::chrono::round<Duration>(ms * 1.0ms); }
 
 net::LoopSettings loop_settings(const ServeRequest& request) {
@@ -71,6 +80,10 @@ net::LoopSettings loop_settings(const ServeRequest& request) {
   if (request.pace_ms) settings.pace = from_ms(*request.pace_ms);
   if (request.rtt_ms) settings.links.round_trip = from_ms(*request.rtt_ms);
   settings.links.tls = load_tls(request.credentials, Role::kServer);
+  settings.links.spares_descriptors = true;
+  // So that one host cannot take all the descriptors that clients may have.
+  size_t& per_host = settings.links.per_host.max_links;
+  per_host = std::min(per_host, net::descriptor_limit() / 2);
   return settings;
 }
 
@@ -132,6 +145,7 @@ void serve(const ServeRequest& request) {
     throw bad_input("{}", *problem);
   }
   net::allow_many_descriptors();
+  google::protobuf::SetLogHandler(log_for_protobuf);
   const net::LoopSettings looping = loop_settings(request);
   suit_heap_to(size_t{request.memory_mib.value_or(server::kUsualMemoryBytes >> 20)} << 20);
   monitor::Monitor monitor({.listen = request.http,

@@ -43,7 +43,6 @@ struct Context {
   const pb::Guidance& guidance;
   Counters counters;
   activity::Recorder recorder;
-  size_t bytes_read_this_turn = 0;
   // In all waiting rooms. Shared, since a home's room may outlive this.
   const std::shared_ptr<size_t> waiting_bytes = std::make_shared<size_t>(0);
   Load load;

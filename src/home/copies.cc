@@ -46,7 +46,6 @@ void Copies::note_read(const pb::Continuation& read, const tree::Node& leaf, pb:
   } else if (follows_repeats(read) && repeats(read, leaf)) {
     RT_REACHED("home: a repeated read was sent a copy");
     reply.mutable_node()->assign(leaf.bytes());
-    seat_.context.bytes_read_this_turn += leaf.bytes().size();
     patches_.remember(leaf);
   }
 }
@@ -102,7 +101,6 @@ void Copies::compare(const pb::Continuation& check, const pb::Check::Leaf& asked
     finding.set_kind(pb::Finding::REPLACED);
     finding.mutable_node()->assign(leaf.bytes());
   }
-  seat_.context.bytes_read_this_turn += finding.node().size() + finding.patch().put().size();
   // A leaf that is copied for the first time may never be asked about again.
   if (may_patch) patches_.remember(leaf);
 }

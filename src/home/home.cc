@@ -46,8 +46,8 @@ bool Home::run(pb::Continuation& continuation) {
   const Holding* holding = seat_.group.holdings().find(walk::position_of(continuation));
   // What the top branch says is only a hint, so its home needs no lease.
   if (seat_.group.id() == kTopGroup) {
-    return continuation.fetch().top() ? reader_.fetch(continuation, *holding, now)
-                                      : reader_.route(continuation, *holding);
+    if (!continuation.fetch().top()) return reader_.route(continuation, *holding);
+    return refuses_for_want_of_room(continuation) || reader_.fetch(continuation, *holding, now);
   }
 
   if (!seat_.replica.can_serve(now) || seat_.group.rescue().revived()) return false;
@@ -56,12 +56,7 @@ bool Home::run(pb::Continuation& continuation) {
     return true;
   }
   if (holding->sealed_for) return false;
-  if (!continuation.has_write() &&
-      seat_.context.bytes_read_this_turn >= seat_.context.settings.max_read_bytes_per_turn) {
-    RT_REACHED("bound: bytes read in a turn");
-    seat_.context.turn_away(continuation, pb::Reply::OVERLOADED);
-    return true;
-  }
+  if (!continuation.has_write() && refuses_for_want_of_room(continuation)) return true;
 
   switch (continuation.operation_case()) {
     case pb::Continuation::kWrite:
@@ -79,6 +74,14 @@ bool Home::run(pb::Continuation& continuation) {
       break;
   }
   return reader_.look_up(continuation, *holding, now);
+}
+
+// Refuses the read, and returns true, if this turn's answers have filled the mailroom.
+bool Home::refuses_for_want_of_room(const pb::Continuation& read) {
+  if (!seat_.context.mailroom.is_full()) return false;
+  RT_REACHED("bound: a home's answers in a turn");
+  seat_.context.turn_away(read, pb::Reply::OVERLOADED);
+  return true;
 }
 
 // Whether no write, move or expiry is under way in a range, so that it may be leased.

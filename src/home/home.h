@@ -47,6 +47,7 @@ class Home {
  private:
   // False if the continuation must wait.
   bool run(pb::Continuation& continuation);
+  bool refuses_for_want_of_room(const pb::Continuation& read);
   bool is_quiet(const KeyRange& range) const;
   Instant release_held(Instant now);
   Instant retry_waiting();

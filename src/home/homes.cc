@@ -51,7 +51,6 @@ Instant Homes::turn() {
   });
   for (Home* home : homes) wake = std::min(wake, home->turn());
   wake = std::min(wake, walker_.turn());
-  context_.bytes_read_this_turn = 0;
   // What was passed to a home that had already had its turn needs another.
   return courier_.has_local() || taken_ ? context_.clock.now() : wake;
 }

@@ -16,8 +16,8 @@ constexpr auto high_of = [](const auto& range) { return std::string_view(range.h
 }  // namespace
 
 bool Leases::may_grant(Instant now) const {
-  const size_t held = count_ + banned_until_.size();
-  return now >= closed_until_ && !RT_REACHED_IF("bound: leases", held >= settings_.max_leases) &&
+  const size_t held = bytes_ + kLeaseBytes * banned_until_.size();
+  return now >= closed_until_ && !RT_REACHED_IF("bound: leases", held >= settings_.max_bytes) &&
          writes_.per_second(now) <= settings_.max_writes_per_s;
 }
 
@@ -26,14 +26,15 @@ Duration Leases::grant(PeerId holder, const KeyRange& range, Instant latest_end,
   if (end <= now || !may_grant(now) || banned_until_.contains(holder)) return {};
   auto entry = walk::first_overlapping(ranges_, range.low, high_of);
   if (entry == ranges_.end() || !is_below(entry->first, range.high)) {
-    entry = ranges_.emplace(range.low, Range{.high = range.high}).first;
+    const size_t bytes = kLeaseBytes + range.low.size() + range.high.size();
+    entry = ranges_.emplace(range.low, Range{.high = range.high, .bytes_per_holder = bytes}).first;
   } else if (entry->second.recall != 0 || entry->first != range.low ||
              entry->second.high != range.high) {
     return {};
   }
   const auto [lease, is_new] = entry->second.holders.emplace(holder, end);
   lease->second = std::max(lease->second, end);
-  if (is_new) count_++;
+  if (is_new) bytes_ += entry->second.bytes_per_holder;
   return duration_cast<Duration>((end - now) * (1 - drift_margin_));
 }
 
@@ -66,7 +67,7 @@ void Leases::release(PeerId holder, const pb::Recall& recall) {
     return;
   }
   RT_REACHED("lease: a holder let go");
-  count_ -= entry->second.holders.erase(holder);
+  bytes_ -= entry->second.holders.erase(holder) * entry->second.bytes_per_holder;
   if (entry->second.holders.empty()) ranges_.erase(entry);
 }
 
@@ -104,7 +105,7 @@ void Leases::expire(Range& range, Instant now) {
       banned_until_[lease->first] = now + settings_.ban;
     }
     lease = range.holders.erase(lease);
-    count_--;
+    bytes_ -= range.bytes_per_holder;
   }
 }
 

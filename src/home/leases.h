@@ -19,14 +19,18 @@
 
 namespace roamtree::home {
 
+// What the tables spend on one holder of one range, or on one ban.
+inline constexpr size_t kLeaseBytes = 80;
+
 struct LeaseSettings {
   // Also how long a dead holder can hold up a write.
   Duration length = 200ms;
   // A home that takes more writes grants none. Each write would wait for the slowest holder, and
   // recalls would cost more messages than checks do.
   float max_writes_per_s = 100;
-  // Of one home, counting each holder of each range.
-  size_t max_leases = 16'384;
+  // For one home's leases. Each holder of a range counts kLeaseBytes and the range's two keys,
+  // which a recall would send to it. That is about 16,000 leases if keys are short.
+  size_t max_bytes = 2 << 20;
   // How long a holder that ignored a recall goes without, and how long a home that wants to hand
   // over grants none.
   Duration ban = 1s;
@@ -64,6 +68,7 @@ class Leases {
     absl::btree_map<PeerId, Instant> holders;
     // The number of its recall; zero until then.
     uint64_t recall = 0;
+    size_t bytes_per_holder = 0;
   };
 
   void send_recalls(const std::string& low, Range& range);
@@ -77,7 +82,7 @@ class Leases {
 
   // Disjoint, by their low ends.
   absl::btree_map<std::string, Range> ranges_;
-  size_t count_ = 0;
+  size_t bytes_ = 0;
   uint64_t recalls_ = 0;
   walk::Rate writes_;
   Instant closed_until_{};

@@ -25,7 +25,7 @@ class LeasesTest : public testing::Test {
   walk::ManualClock clock;
   walk::ScriptedNetwork network;
   net::Mailroom mailroom{network, clock, PeerId{77}};
-  Leases leases{{.length = 200ms, .max_leases = 3}, 0.25, mailroom, kFirstGroup, 5};
+  Leases leases{{.length = 200ms, .max_bytes = 3 * kLeaseBytes}, 0.25, mailroom, kFirstGroup, 5};
 };
 
 TEST_F(LeasesTest, AHolderIsToldLessThanIsLeftOfTheHomesOwn) {
@@ -77,6 +77,14 @@ TEST_F(LeasesTest, TheirNumberIsBounded) {
   wait(200ms);
   EXPECT_TRUE(leases.empty());
   EXPECT_GT(grant(PeerId{4}, {}), 0ms);
+}
+
+TEST_F(LeasesTest, LongKeysCountAgainstTheBound) {
+  const KeyRange range{std::string(kMaxKeyBytes, 'a'), ""};
+  EXPECT_GT(grant(kAlice, range), 0ms);
+  EXPECT_EQ(grant(kBob, range), 0ms);
+  wait(200ms);
+  EXPECT_GT(grant(kBob, range), 0ms);
 }
 
 TEST_F(LeasesTest, AHomeThatIsBusyWithWritesOrHandingOverGrantsNone) {

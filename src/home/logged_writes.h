@@ -14,6 +14,7 @@
 #include "proto/walk.pb.h"
 #include "replica/state_machine.h"
 #include "tree/rows.h"
+#include "walk/continuation.h"
 
 namespace roamtree::home {
 
@@ -23,9 +24,12 @@ class LoggedWrites {
     replica::LogIndex index;
     pb::Continuation continuation;
     Instant at;
+    size_t bytes = 0;
   };
 
   const std::deque<Entry>& all() const { return entries_; }
+  // About the memory that they take.
+  size_t bytes() const { return bytes_; }
   bool holds_attempt_at(const pb::Continuation& write) const {
     return requests_.contains(request_of(write));
   }
@@ -38,13 +42,16 @@ class LoggedWrites {
 
   // `ttl_from_ms` is as in its command.
   void add(Entry entry, uint64_t ttl_from_ms) {
+    entry.bytes = walk::footprint(entry.continuation);
     for_each_hold(entry, ttl_from_ms, [&](std::string_view key, uint64_t end_ms) {
       KeyHolds& of_key = *holds_.try_emplace(std::string(key)).first;
       Holds& holds = of_key.second;
       holds.count++;
       holds.first_end_ms = std::min(holds.first_end_ms, end_ms);
       holds_in_order_.push_back({entry.index, &of_key});
+      entry.bytes += kHoldBytes + key.size();
     });
+    bytes_ += entry.bytes;
     entries_.push_back(std::move(entry));
     requests_.insert(request_of(entries_.back().continuation));
   }
@@ -55,11 +62,15 @@ class LoggedWrites {
     if (entries_.empty() || entries_.front().index != index) return;
     requests_.erase(request_of(entries_.front().continuation));
     forget_holds_at(index);
+    bytes_ -= entries_.front().bytes;
     use(entries_.front());
     entries_.pop_front();
   }
 
  private:
+  // What the tables below spend on a row with a time to live, besides its key.
+  static constexpr size_t kHoldBytes = 96;
+
   // The library's ID, or else the caller's with its key. The views are into `entries_`.
   using Request = std::tuple<uint64_t, uint64_t, std::string_view, std::string_view>;
 
@@ -101,6 +112,7 @@ class LoggedWrites {
   }
 
   std::deque<Entry> entries_;
+  size_t bytes_ = 0;
   absl::flat_hash_set<Request> requests_;
   absl::node_hash_map<std::string, Holds> holds_;
   // These point into `holds_`, whose elements never move.

@@ -32,7 +32,6 @@ bool Reader::look_up(pb::Continuation& continuation, const Holding& holding, Ins
     reply.clear_value();
     reply.clear_expiry_ms();
   }
-  seat_.context.bytes_read_this_turn += reply.value().size();
   copies_.note_read(continuation, *leaf, reply, now);
   return true;
 }
@@ -45,7 +44,6 @@ bool Reader::fetch(pb::Continuation& continuation, const Holding& holding, Insta
   if (!walk::is_version(continuation.fetch().held(), *node)) {
     reply.mutable_node()->assign(node->bytes());
   }
-  seat_.context.bytes_read_this_turn += reply.node().size();
   if (seat_.group.id() == kTopGroup) {
     seat_.context.counters.top_visits++;
   } else {
@@ -79,10 +77,7 @@ bool Reader::scan(pb::Continuation& continuation, const Holding& holding, Instan
 
   walk::Sweep sweep(continuation, *reply.mutable_chunk());
   for (; leaf != nullptr; leaf = next_leaf(continuation, holding, *leaf)) {
-    const size_t bytes_before = reply.chunk().rows().size();
-    const bool goes_on = sweep.cross(*leaf);
-    seat_.context.bytes_read_this_turn += reply.chunk().rows().size() - bytes_before;
-    if (!goes_on) return true;
+    if (!sweep.cross(*leaf)) return true;
     if (continuation.scan().sent_bytes() >= seat_.context.settings.scan_window_bytes) {
       RT_REACHED("bound: a scan's window");
       return true;

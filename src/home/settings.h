@@ -44,9 +44,8 @@ struct Settings {
   size_t max_waiting = 20'000;
   // Or when those of all a server's homes take this much, and its own a sixteenth of that.
   size_t max_waiting_bytes = 32 << 20;
-  // Once a server's reads have found this much in one turn, the rest are told so too. A few bytes
-  // of request can ask for a great many.
-  size_t max_read_bytes_per_turn = 8 << 20;
+  // A write waits while those that its home has logged, and not yet applied, take this much memory.
+  size_t max_logged_bytes = 32 << 20;
   // One turn spends this long on those that wait. An election lets thousands go at once, and the
   // winner would lose its place if it served them all before its next heartbeat.
   Duration max_retry_time = 15ms;

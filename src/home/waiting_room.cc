@@ -10,8 +10,6 @@ namespace {
 
 // Tried between two looks at the clock, so every room gets on however long the others took.
 constexpr size_t kBatch = 32;
-// What a parsed continuation takes beyond its size on the wire.
-constexpr size_t kOverheadBytes = 400;
 // One home that is stuck must not leave the others with no room at all.
 constexpr size_t kAssuredShares = 16;
 
@@ -25,7 +23,7 @@ Instant WaitingRoom::add(pb::Continuation& continuation) {
   }
   const Duration patience = std::chrono::milliseconds(continuation.patience_ms());
   const Instant give_up_at = context_.clock.now() + std::min(patience / 2, settings.max_wait);
-  const size_t bytes = kOverheadBytes + continuation.ByteSizeLong();
+  const size_t bytes = walk::footprint(continuation);
   bytes_ += bytes;
   *bytes_in_all_rooms_ += bytes;
   waiting_.push_back(

@@ -42,6 +42,10 @@ bool Writer::write(pb::Continuation& continuation, const Holding& holding, Insta
 
 bool Writer::may_log(const pb::Continuation& continuation, const Holding& holding, Instant now) {
   if (!seat_.replica.takes_proposals()) return false;
+  if (logged_.bytes() >= seat_.context.settings.max_logged_bytes) {
+    RT_REACHED("bound: logged writes");
+    return false;
+  }
   // An earlier attempt is about to be answered. A slow home that logged every retry would only get
   // slower.
   if (logged_.holds_attempt_at(continuation)) return false;

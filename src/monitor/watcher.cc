@@ -85,7 +85,7 @@ class Watcher::Lookout final : private Process {
   }
 
   admin::AdminSettings settings_;
-  net::EventLoop loop_{{.pace = 0ms, .links = {.tls = settings_.tls}}};
+  net::EventLoop loop_{{.pace = 0ms, .links = {.spares_descriptors = true, .tls = settings_.tls}}};
   net::Mailroom mailroom_{loop_.network(), loop_.clock(), PeerId{Random::from_entropy().nonzero()}};
   admin::Survey survey_{settings_, loop_.clock(), mailroom_};
   // Those that have been answered on.

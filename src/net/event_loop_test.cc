@@ -93,6 +93,51 @@ TEST_P(EitherWay, CarriesPacketsOfEverySizeInOrder) {
   EXPECT_EQ(client.network.backlog(link), 0);
 }
 
+// Takes longer over a "costly" packet than clients have in a whole turn.
+struct Laggard : Recorder {
+  using Recorder::Recorder;
+  void receive(LinkId from, std::string_view packet) override {
+    if (packet == "costly") std::this_thread::sleep_for(LinkSettings().client_time_per_turn);
+    Recorder::receive(from, packet);
+  }
+};
+
+TEST(EventLoop, CostlyClientsGetATurnEachAndACheapOneGoesAheadOfThem) {
+  Laggard server(patient());
+  ASSERT_EQ(server.network.listen("127.0.0.1:0"), std::nullopt);
+  Recorder clients(patient());
+  clients.is_done = server.is_done = [] { return false; };
+  std::vector<LinkId> links(7);
+  for (LinkId& link : links) {
+    link = clients.network.dial(server.network.address().to_string());
+    clients.network.send(link, "hello");
+  }
+  while (server.packets.size() < links.size()) {
+    clients.loop.run_until(clients, Instant{});
+    server.loop.run_until(server, Instant{});
+  }
+  const auto send = [&](std::span<const LinkId> some, std::string_view packet) {
+    for (const LinkId link : some) clients.network.send(link, packet);
+    clients.network.flush();
+    // Until the other end can read it.
+    std::this_thread::sleep_for(100ms);
+  };
+  const auto take_turn = [&] {
+    server.packets.clear();
+    server.run_until([] { return true; });
+    return server.packets;
+  };
+
+  // The last of these keeps the turns contended while the others come round again.
+  const std::span<const LinkId> costly = std::span(links).first(6);
+  send(costly, "costly");
+  for (int turn = 0; turn < 5; turn++) EXPECT_THAT(take_turn(), ElementsAre("costly"));
+  send(costly.subspan(1, 4), "costly");
+  send(std::span(links).last(1), "cheap");
+  EXPECT_THAT(take_turn(), ElementsAre("costly"));
+  EXPECT_THAT(take_turn(), ElementsAre("cheap", "costly"));
+}
+
 // Favours the link that "server" comes over. Keeps its loop busy, and notes the order of events.
 struct Favourer : Recorder {
   using Recorder::Recorder;

@@ -1,17 +1,21 @@
 #include "net/mailroom.h"
 
+#include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/bound.h"
+#include "base/check.h"
 #include "net/parse_packet.h"
 #include "net/permissions.h"
 #include "net/warnings.h"
 
 namespace roamtree::net {
 namespace {
+
+using Wire = google::protobuf::internal::WireFormatLite;
 
 // More mail than this for one peer is divided among several packets.
 const Bound kMostBytesInPacket{"bytes in a packet", kMaxPacketBytes, /*least=*/64};
@@ -26,15 +30,19 @@ constexpr Duration kEchoLife = 100ms;
 constexpr size_t kKeptBytes = 16 << 10;
 // A message that is parsed into again keeps its fields' memory, so it is replaced now and then.
 constexpr size_t kBytesPerIncoming = 8 << 20;
+// Answers are dropped once the mailroom holds this many times what fills it.
+constexpr size_t kOverfull = 4;
 
-void append_field(std::string& encoded, int number, const google::protobuf::MessageLite& message) {
-  using Wire = google::protobuf::internal::WireFormatLite;
+// Returns the number of bytes added.
+size_t append_field(std::string& encoded, int number,
+                    const google::protobuf::MessageLite& message) {
   const size_t size = message.ByteSizeLong();
   const size_t start = encoded.size();
   encoded.resize(start + Wire::TagSize(number, Wire::TYPE_BYTES) + Wire::LengthDelimitedSize(size));
   auto* to = reinterpret_cast<uint8_t*>(&encoded[start]);
   to = Wire::WriteTagToArray(number, Wire::WIRETYPE_LENGTH_DELIMITED, to);
   message.SerializeWithCachedSizesToArray(Wire::WriteUInt32NoTagToArray(size, to));
+  return encoded.size() - start;
 }
 
 // Servers of different clusters may greet each other, which is how one learns of its mistake.
@@ -49,36 +57,33 @@ bool keep_only_hello(pb::Packet& packet) {
   return !packet.control().empty();
 }
 
-// Moves the messages of a packet that is too large into several, in their order.
-std::vector<pb::Packet> divide(pb::Packet& whole) {
-  // The other half is ample for the messages' tags and lengths.
-  const size_t part_bytes = kMostBytesInPacket.value() / 2;
-  std::vector<pb::Packet> parts(1);
-  size_t bytes = 0;
-  const auto deal = [&](auto* messages, auto add) {
-    for (auto& message : *messages) {
-      const size_t size = message.ByteSizeLong();
-      if (bytes > 0 && bytes + size > part_bytes) {
-        parts.emplace_back();
-        bytes = 0;
-      }
-      bytes += size;
-      (parts.back().*add)()->Swap(&message);
-    }
-  };
-  deal(whole.mutable_control(), &pb::Packet::add_control);
-  deal(whole.mutable_replication(), &pb::Packet::add_replication);
-  deal(whole.mutable_moves(), &pb::Packet::add_moves);
-  deal(whole.mutable_replies(), &pb::Packet::add_replies);
-  deal(whole.mutable_recalls(), &pb::Packet::add_recalls);
-  deal(whole.mutable_continuations(), &pb::Packet::add_continuations);
-  return parts;
+// Takes from the start of an encoded packet as many whole fields as make a smaller one.
+std::string_view take_part(std::string_view& fields) {
+  // Only a single field can make a part larger, and the header is added to it.
+  const auto part_bytes = static_cast<int>(kMostBytesInPacket.value() / 2);
+  google::protobuf::io::CodedInputStream stream(reinterpret_cast<const uint8_t*>(fields.data()),
+                                                static_cast<int>(fields.size()));
+  int size = 0;
+  for (int count = 0; count < kMaxContinuationsPerPacket; count++) {
+    if (!Wire::SkipField(&stream, stream.ReadTag())) break;
+    if (size > 0 && stream.CurrentPosition() > part_bytes) break;
+    size = stream.CurrentPosition();
+  }
+  RT_CHECK(size > 0);
+  const std::string_view part = fields.substr(0, size);
+  fields.remove_prefix(size);
+  return part;
 }
 
 }  // namespace
 
-Mailroom::Mailroom(Network& network, const Clock& clock, PeerId self, std::string address)
-    : network_(network), clock_(clock), self_(self), address_(std::move(address)) {}
+Mailroom::Mailroom(Network& network, const Clock& clock, PeerId self, std::string address,
+                   const MailSettings& settings)
+    : settings_(settings),
+      network_(network),
+      clock_(clock),
+      self_(self),
+      address_(std::move(address)) {}
 
 PeerId Mailroom::introduce(const std::string& address) {
   Peer& peer = peer_for(server_id(address));
@@ -100,7 +105,9 @@ pb::Packet& Mailroom::to(PeerId peer) { return to(peer, 0ns); }
 pb::Packet& Mailroom::to(PeerId peer, Duration gap) { return owe(peer, gap).packet; }
 
 void Mailroom::post(PeerId peer, Duration gap, const pb::Continuation& continuation) {
-  append_field(owe(peer, gap).encoded, pb::Packet::kContinuationsFieldNumber, continuation);
+  Peer& owed = owe(peer, gap);
+  owed.continuations++;
+  encoded_bytes_ += append_field(owed.encoded, pb::Packet::kContinuationsFieldNumber, continuation);
 }
 
 pb::Reply& Mailroom::reply_to(PeerId peer, Duration gap) {
@@ -111,9 +118,35 @@ pb::Reply& Mailroom::reply_to(PeerId peer, Duration gap) {
 
 void Mailroom::finish_reply() {
   if (reply_for_ == nullptr) return;
-  append_field(reply_for_->encoded, pb::Packet::kRepliesFieldNumber, reply_);
+  add_answer(*reply_for_, pb::Packet::kRepliesFieldNumber, reply_);
   reply_.Clear();
   reply_for_ = nullptr;
+}
+
+void Mailroom::encode_control(PeerId peer) {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return;
+  Peer& owed = *found->second;
+  for (const pb::ControlMessage& message : owed.packet.control()) {
+    add_answer(owed, pb::Packet::kControlFieldNumber, message);
+  }
+  owed.packet.clear_control();
+}
+
+void Mailroom::add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer) {
+  if (encoded_bytes_ >= kOverfull * settings_.max_mail_bytes) {
+    RT_REACHED("bound: an answer was dropped");
+    return;
+  }
+  encoded_bytes_ += append_field(peer.encoded, field, answer);
+}
+
+bool Mailroom::is_backlogged(PeerId peer) const {
+  const Peer* found = find(peer);
+  if (found == nullptr) return false;
+  const LinkId link = open_link_to(*found);
+  const size_t unread = link == kNoLink ? 0 : network_.backlog(link);
+  return unread + found->encoded.size() > settings_.max_backlog_bytes;
 }
 
 Mailroom::Peer& Mailroom::owe(PeerId id, Duration gap) {
@@ -151,24 +184,39 @@ Instant Mailroom::flush() {
 void Mailroom::send(Peer& peer) {
   if (const LinkId link = link_to(peer); link != kNoLink) {
     serialize(peer, link, peer.packet);
-    if (!kMostBytesInPacket.is_exceeded_by(outgoing_.size() + peer.encoded.size())) {
+    if (!kMostBytesInPacket.is_exceeded_by(outgoing_.size() + peer.encoded.size()) &&
+        peer.continuations <= kMaxContinuationsPerPacket) {
       outgoing_ += peer.encoded;
       transmit(link);
-    } else if (peer.packet.MergeFromString(peer.encoded)) {
-      for (pb::Packet& part : divide(peer.packet)) {
-        serialize(peer, link, part);
-        transmit(link);
-      }
+    } else {
+      send_in_parts(peer, link);
     }
   }
-  peer.clear_mail();
+  clear_mail(peer);
   peer.due_at = kNever;
 }
 
-void Mailroom::Peer::clear_mail() {
-  packet.Clear();
-  encoded.clear();
-  if (encoded.capacity() > kKeptBytes) encoded.shrink_to_fit();
+void Mailroom::send_in_parts(Peer& peer, LinkId link) {
+  // Each part has a number of its own.
+  peer.packet.clear_number();
+  const std::string whole = peer.packet.SerializeAsString() + peer.encoded;
+  for (std::string_view rest = whole; !rest.empty(); transmit(link)) {
+    pb::Packet header;
+    serialize(peer, link, header);
+    outgoing_ += take_part(rest);
+  }
+}
+
+void Mailroom::clear_mail(Peer& peer) {
+  // A message that is cleared keeps its fields' memory. Servers are few, and soon need it again.
+  if (peer.address.empty() && peer.packet.GetCachedSize() > int{kKeptBytes}) {
+    peer.packet = pb::Packet();
+  }
+  peer.packet.Clear();
+  peer.continuations = 0;
+  encoded_bytes_ -= peer.encoded.size();
+  peer.encoded.clear();
+  if (peer.encoded.capacity() > kKeptBytes) peer.encoded.shrink_to_fit();
 }
 
 void Mailroom::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
@@ -202,7 +250,7 @@ pb::Packet* Mailroom::open(LinkId from, std::string_view bytes) {
   const Badge* badge = network_.badge_of(from);
   const bool is_restricted = badge != nullptr && badge->role != Role::kServer;
   if (is_restricted && !is_permitted(from, *badge, bytes)) return nullptr;
-  const bool parsed = parse(bytes);
+  const bool parsed = parse(bytes, is_restricted);
   const bool foreign = cluster_ != 0 && incoming_.cluster() != 0 && incoming_.cluster() != cluster_;
   if (!parsed || incoming_.sender() == 0 || (foreign && !keep_only_hello(incoming_))) {
     // A client keeps quiet: the default logger would write into its program's output.
@@ -260,13 +308,16 @@ void Mailroom::read_stamps(Peer& server) {
                      incoming_.nearest_ms() * 1ms};
 }
 
-bool Mailroom::parse(std::string_view bytes) {
+bool Mailroom::parse(std::string_view bytes, bool is_restricted) {
   if (bytes_through_incoming_ > kBytesPerIncoming) {
     incoming_ = pb::Packet();
     bytes_through_incoming_ = 0;
   }
   bytes_through_incoming_ += bytes.size();
-  return parse_packet(bytes, incoming_);
+  // A client hears only from servers, though it may know them by other names.
+  return parse_packet(bytes, incoming_, [&](PeerId sender) {
+    return !is_restricted && (address_.empty() || !address_of(sender).empty());
+  });
 }
 
 // Closes the link if not. The library sends nothing forbidden, so nobody is owed an answer.
@@ -299,7 +350,7 @@ void Mailroom::detach(PeerId id, LinkId link) {
   // Even if there is another: whoever called `connect` may now conclude that nothing was sent.
   if (open_link_to(peer) == link) {
     finish_reply();
-    peer.clear_mail();
+    clear_mail(peer);
   }
   if (peer.accepted == link) peer.accepted = kNoLink;
   if (peer.dialled == link) {

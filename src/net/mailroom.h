@@ -6,6 +6,11 @@
 //
 // A continuation arrives at most once, even if a link repeats its packet: one copy could be turned
 // away, and its caller told so, while the other took effect. All other mail bears repeating.
+//
+// A request of a few bytes can ask for a great many, so all answers are counted here, whoever makes
+// them. Once they fill the mailroom, logic should refuse what it can (see `is_full`). Those that it
+// cannot refuse, such as the results of writes, are dropped beyond four times that bound, as the
+// network might have dropped them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -40,10 +45,18 @@ struct Distance {
   Duration its_nearest{};
 };
 
+struct MailSettings {
+  // Of answers and continuations that wait for a flush, for all peers together.
+  size_t max_mail_bytes = 8 << 20;
+  // What a peer may leave unread and still be served. Well below the point where it loses its link.
+  size_t max_backlog_bytes = 16 << 20;
+};
+
 class Mailroom {
  public:
   // `address` is what this server advertises; a client has none.
-  Mailroom(Network& network, const Clock& clock, PeerId self, std::string address = "");
+  Mailroom(Network& network, const Clock& clock, PeerId self, std::string address = "",
+           const MailSettings& settings = {});
 
   PeerId self() const { return self_; }
   // For a client. It keeps its links, but mail for its former ID no longer reaches it.
@@ -74,6 +87,16 @@ class Mailroom {
   // memory serves the next. The reply is to be filled in before any other call here.
   void post(PeerId peer, Duration gap, const pb::Continuation& continuation);
   pb::Reply& reply_to(PeerId peer, Duration gap);
+  // Encodes the control messages that `peer` is owed so far, so that they count as answers do.
+  void encode_control(PeerId peer);
+  // Whether a request that needs more than a short answer should be refused until the next flush.
+  bool is_full() {
+    finish_reply();
+    return encoded_bytes_ >= settings_.max_mail_bytes;
+  }
+  // Whether so much is on its way to a peer that nothing more should be done for it, or sent on to
+  // it.
+  bool is_backlogged(PeerId peer) const;
   // Returns when the first mail that it has held back will be due.
   Instant flush();
   // Told to clients in every packet: how long an arrival waits for the turn that is under way.
@@ -111,7 +134,6 @@ class Mailroom {
  private:
   struct Peer {
     std::optional<WallTime> wall_clock_at(Instant now) const;
-    void clear_mail();
 
     PeerId id;
     std::string address;
@@ -129,6 +151,7 @@ class Mailroom {
     pb::Packet packet;
     // More of its fields. Encodings that are joined parse as one message.
     std::string encoded;
+    int continuations = 0;
   };
 
   // The two differ when a server was dialled by another name than it advertises.
@@ -149,13 +172,17 @@ class Mailroom {
   LinkId link_to(Peer& peer);
   Peer& owe(PeerId id, Duration gap);
   void finish_reply();
+  void add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer);
+  void clear_mail(Peer& peer);
   void read_stamps(Peer& server);
-  bool parse(std::string_view bytes);
+  bool parse(std::string_view bytes, bool is_restricted);
   void send(Peer& peer);
+  void send_in_parts(Peer& peer, LinkId link);
   // Into outgoing_, and from there.
   void serialize(const Peer& peer, LinkId link, pb::Packet& packet);
   void transmit(LinkId link);
 
+  const MailSettings settings_;
   Network& network_;
   const Clock& clock_;
   PeerId self_;
@@ -168,6 +195,8 @@ class Mailroom {
   absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;
   absl::flat_hash_map<LinkId, Ends> links_;
   std::vector<PeerId> owed_;
+  // The sum of the peers' `encoded`.
+  size_t encoded_bytes_ = 0;
   pb::Packet incoming_;
   size_t bytes_through_incoming_ = 0;
   // Being filled in, unless it is for nobody.

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "net/parse_packet.h"
+
 namespace roamtree::net {
 namespace {
 
@@ -24,6 +26,7 @@ struct FakeNetwork : Network {
   }
   void send(LinkId link, std::string_view packet) override {
     sent_on.push_back(link);
+    sent.emplace_back(packet);
     EXPECT_LE(packet.size(), kMaxPacketBytes);
     last_sent.ParseFromString(std::string(packet));
     for (const pb::Reply& reply : last_sent.replies()) calls.push_back(reply.call());
@@ -33,6 +36,7 @@ struct FakeNetwork : Network {
 
   std::vector<std::string> dialled;
   std::vector<LinkId> sent_on;
+  std::vector<std::string> sent;
   std::vector<LinkId> closed;
   pb::Packet last_sent;
   std::vector<uint64_t> calls;
@@ -100,6 +104,42 @@ TEST_F(MailroomTest, DividesATurnsMailThatIsTooMuchForOnePacket) {
   mailroom.flush();
   EXPECT_THAT(network.calls, ElementsAre(1, 2, 3, 4, 5, 6));
   EXPECT_EQ(network.last_sent.sender(), raw(mailroom.self()));
+}
+
+TEST_F(MailroomTest, DividesMoreContinuationsThanAPeerWouldParseAtOnce) {
+  Mailroom receiver(network, clock, server, "b:1");
+  constexpr int kMany = 10 * kMaxContinuationsPerPacket;
+  pb::Continuation lookup;
+  lookup.set_key("seat");
+  for (int count = 0; count < kMany; count++) mailroom.post(server, 0ns, lookup);
+  mailroom.flush();
+  int received = 0;
+  for (const std::string& bytes : network.sent) {
+    const pb::Packet* packet = receiver.open(kAccepted, bytes);
+    ASSERT_NE(packet, nullptr);
+    received += packet->continuations_size();
+  }
+  EXPECT_EQ(received, kMany);
+}
+
+TEST_F(MailroomTest, AnswersOfAllKindsFillItAndThenAreDropped) {
+  Mailroom small(network, clock, server_id("a:1"), "a:1",
+                 {.max_mail_bytes = 2000, .max_backlog_bytes = 3000});
+  small.introduce("b:1");
+  const std::string kilobyte(1000, 'x');
+  small.to(server).add_control()->mutable_verdict()->set_reason(kilobyte);
+  small.encode_control(server);
+  EXPECT_FALSE(small.is_full());
+  small.reply_to(server, 0ns).set_value(kilobyte);
+  EXPECT_TRUE(small.is_full());
+  EXPECT_FALSE(small.is_backlogged(server));
+
+  for (int reply = 0; reply < 100; reply++) small.reply_to(server, 0ns).set_value(kilobyte);
+  EXPECT_TRUE(small.is_backlogged(server));
+  small.flush();
+  EXPECT_EQ(network.last_sent.control_size(), 1);
+  EXPECT_EQ(network.last_sent.replies_size(), 7);
+  EXPECT_FALSE(small.is_full());
 }
 
 TEST_F(MailroomTest, EncodedMailJoinsTheRestAndLeavesNothingInTheNextReply) {

@@ -41,9 +41,10 @@ void Quotas::Share::swap(Share& other) noexcept {
 bool Quotas::Share::change_held(size_t bytes) {
   if (host_ == nullptr) return true;
   const size_t before = std::exchange(held_bytes_, bytes);
-  size_t& total = host_->second.held_bytes;
-  total = total - before + bytes;
-  return bytes < before || total <= quotas_->settings_.max_held_bytes;
+  host_->second.held_bytes += bytes - before;
+  quotas_->held_bytes_ += bytes - before;
+  return bytes < before || (!is_host_over_limit() &&
+                            quotas_->held_bytes_ <= quotas_->settings_.max_held_bytes_in_all);
 }
 
 }  // namespace roamtree::net

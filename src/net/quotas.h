@@ -18,6 +18,8 @@ struct QuotaSettings {
   size_t max_handshakes = 512;
   // In unfinished frames and unread replies. Room for a few links at their own limits.
   size_t max_held_bytes = 256 << 20;
+  // The same for all hosts together.
+  size_t max_held_bytes_in_all = 512 << 20;
 };
 
 class Quotas {
@@ -42,6 +44,7 @@ class Quotas {
   const QuotaSettings settings_;
   Hosts hosts_;
   size_t handshakes_ = 0;
+  size_t held_bytes_ = 0;
 };
 
 class Quotas::Share {
@@ -61,8 +64,12 @@ class Quotas::Share {
   void end_handshake();
 
   size_t held_bytes() const { return held_bytes_; }
-  // Replaces the last figure. False if it has grown, and left the host over its limit.
+  // Replaces the last figure. False if it has grown, and left the host, or all hosts, over the
+  // limit.
   bool hold(size_t bytes) { return bytes == held_bytes_ || change_held(bytes); }
+  bool is_host_over_limit() const {
+    return host_->second.held_bytes > quotas_->settings_.max_held_bytes;
+  }
 
  private:
   friend Quotas;

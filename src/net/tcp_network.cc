@@ -110,14 +110,41 @@ void TcpNetwork::note(std::span<const epoll_event> events) {
 
 size_t TcpNetwork::deliver(Process& process) {
   if (accept_at_ != kNever && accept_at_ <= clock_.now()) accept_waiting();
-  size_t packets = 0;
   behind_ = false;
   handshake_time_this_turn_ = {};
-  reading_.swap(readable_);
-  for (const LinkId link : reading_) packets += read(link, process);
-  reading_.clear();
+  const size_t packets = read_fairly(process);
   expire_handshakes();
   report_closed(process);
+  return packets;
+}
+
+size_t TcpNetwork::read_fairly(Process& process) {
+  reading_.swap(readable_);
+  const bool was_contended = std::exchange(contended_, false);
+  if (was_contended) {
+    std::erase_if(reading_, [&](LinkId link) { return find(link) == nullptr; });
+    std::ranges::stable_sort(reading_, {}, [&](LinkId link) { return find(link)->time_served; });
+  }
+  size_t packets = 0;
+  Duration spent{};
+  for (const LinkId link : reading_) {
+    // It outlives the turn, even if the process closes its link.
+    Slot* slot = find(link);
+    if (slot == nullptr || !slot->is_from_client()) {
+      packets += read(link, process);
+    } else if (spent < settings_.client_time_per_turn) {
+      const Instant began = clock_.now();
+      packets += read(link, process);
+      const Duration took = clock_.now() - began;
+      spent += took;
+      if (was_contended) slot->time_served += took;
+    } else {
+      if (!std::exchange(contended_, true)) least_time_served_ = slot->time_served;
+      readable_.push_back(link);
+    }
+  }
+  behind_ |= contended_;
+  reading_.clear();
   return packets;
 }
 
@@ -172,6 +199,7 @@ LinkId TcpNetwork::add_link(std::string peer) {
 
 void TcpNetwork::connect(LinkId link, const std::optional<Endpoint>& endpoint) {
   Descriptor socket = endpoint ? begin_connect(*endpoint, settings_.silence_timeout) : Descriptor();
+  if (settings_.spares_descriptors && !can_be_spared(socket, Use::kUpkeep)) socket = {};
   if (socket && poller_.watch(socket, static_cast<uint64_t>(link))) {
     find(link)->link.attach_dialled(std::move(socket), settings_.tls.get());
   } else {
@@ -213,6 +241,11 @@ void TcpNetwork::accept_waiting() {
 }
 
 void TcpNetwork::admit(Descriptor socket, const Address& from) {
+  if (!can_be_spared(socket, Use::kClient)) {
+    if (may_warn())
+      warnings().warn("Turned {} away for want of descriptors; raise ulimit -n.", from.host);
+    return;
+  }
   Quotas::Share share = quotas_.admit(from.host);
   if (!share) {
     if (may_warn()) warnings().warn("Turned {} away: it has too many connections.", from.host);
@@ -273,12 +306,14 @@ bool TcpNetwork::read_handshake(Slot& slot) {
   return more;
 }
 
-// If a host makes this process keep too much, it loses the link that holds the most.
+// If a host makes this process keep too much, it loses the link that holds the most. If all hosts
+// do together, the link is chosen from them all.
 void TcpNetwork::charge(Slot& slot) {
   if (slot.share.hold(slot.link.is_broken() ? 0 : slot.link.held_bytes())) return;
+  const bool blames_host = slot.share.is_host_over_limit();
   const auto largest = std::ranges::max_element(slots_, {}, [&](const auto& entry) {
     const Quotas::Share& share = entry.second->share;
-    return share.is_of_same_host(slot.share) ? share.held_bytes() : 0;
+    return !blames_host || share.is_of_same_host(slot.share) ? share.held_bytes() : 0;
   });
   largest->second->link.abandon(
       "its host leaves too much unread or unfinished; check its programs");
@@ -287,6 +322,8 @@ void TcpNetwork::charge(Slot& slot) {
 }
 
 void TcpNetwork::mark_readable(LinkId link, Slot& slot) {
+  // A link saves up no time while it is idle.
+  slot.time_served = std::max(slot.time_served, least_time_served_);
   if (!std::exchange(slot.readable, true)) readable_.push_back(link);
 }
 

@@ -1,5 +1,9 @@
 // The Network over TCP: a process's listener and all its links. It belongs to one thread, whose
 // loop calls `deliver` before each turn and `flush` after it.
+//
+// Clients cannot make a turn long, however many they are and whatever they ask. When their time is
+// up, the links that have not been read wait for the next turn. Then those that have had the least
+// time go first (start-time fair queueing), so costly requests mostly delay their own senders.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -35,6 +39,11 @@ struct LinkSettings {
   // Of those accepted and not yet connected. Beyond these, the oldest makes way.
   size_t max_handshakes = 2048;
   QuotaSettings per_host;
+  // No more clients' links are read in a turn once they have taken this long. It is twice the time
+  // for which a server admits operations, so under plain overload callers are refused, not ignored.
+  Duration client_time_per_turn = 50ms;
+  // Whether links that are dialled leave descriptors for files, as those accepted always do.
+  bool spares_descriptors = false;
 
   // Null for links in the clear.
   std::shared_ptr<const TlsContext> tls;
@@ -91,6 +100,10 @@ class TcpNetwork final : public Network {
     bool favoured = false;
     // Empty if it was dialled.
     Quotas::Share share;
+    // What it has had of the turns that links had to compete for. Only the order matters.
+    Duration time_served{};
+
+    bool is_from_client() const { return share && !favoured; }
   };
   struct Handshake {
     Instant deadline;
@@ -108,6 +121,7 @@ class TcpNetwork final : public Network {
   void accept_waiting();
   void admit(Descriptor socket, const Address& from);
   void end_oldest_handshake();
+  size_t read_fairly(Process& process);
   size_t read(LinkId link, Process& process);
   bool read_handshake(Slot& slot);
   void charge(Slot& slot);
@@ -139,6 +153,9 @@ class TcpNetwork final : public Network {
   std::vector<std::unique_ptr<Slot>> closed_;
   Instant next_flush_ = kNever;
   bool behind_ = false;
+  // The last turn left some clients' links unread. The first of those had been served this long.
+  bool contended_ = false;
+  Duration least_time_served_{};
   bool favours_any_ = false;
   std::vector<char> read_buffer_;
 

@@ -9,6 +9,10 @@
 namespace roamtree::net {
 namespace {
 
+bool parse(std::string_view bytes, pb::Packet& packet) {
+  return parse_packet(bytes, packet, [](PeerId) { return false; });
+}
+
 // Both sides' work, as in all of these.
 void handshake(benchmark::State& state) {
   const TestAuthority authority;
@@ -55,7 +59,7 @@ std::string typical_packet() {
 void parse(benchmark::State& state) {
   const std::string bytes = typical_packet();
   pb::Packet packet;
-  for ([[maybe_unused]] auto round : state) benchmark::DoNotOptimize(parse_packet(bytes, packet));
+  for ([[maybe_unused]] auto round : state) benchmark::DoNotOptimize(parse(bytes, packet));
 }
 BENCHMARK(parse);
 
@@ -65,7 +69,7 @@ void screen_parse_and_alias(benchmark::State& state) {
   pb::Packet packet;
   Aliases aliases;
   for ([[maybe_unused]] auto round : state) {
-    if (find_forbidden(badge.role, bytes) || !parse_packet(bytes, packet)) std::abort();
+    if (find_forbidden(badge.role, bytes) || !parse(bytes, packet)) std::abort();
     aliases.apply(badge, packet);
   }
 }

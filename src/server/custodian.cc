@@ -63,8 +63,10 @@ pb::AuditAnswer Custodian::audit(const pb::AuditQuery& query) {
     answer.set_digest(last.digest);
     answer.set_problem(last.problem);
   } else if (charge->second.audit_proposed != query.nonce() &&
+             clock_.now() >= charge->second.may_audit_at &&
              replica->propose(home::audit_command(query.nonce()))) {
     charge->second.audit_proposed = query.nonce();
+    charge->second.may_audit_at = clock_.now() + settings_.tick;
   }
   return answer;
 }

@@ -35,6 +35,9 @@ class Custodian {
     int recent_handovers = 0;
     Instant may_stand_aside_at{};
     uint64_t audit_proposed = 0;
+    // An audit costs every replica a pass over the group's state, so one is logged in a tick at
+    // most.
+    Instant may_audit_at{};
   };
 
   void create_replicas();

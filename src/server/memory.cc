@@ -22,9 +22,10 @@ void fit_in_memory(size_t bytes, ServerSettings& settings) {
        {&replica.cache_bytes, &replica.max_dirty_bytes, &replica.max_uncheckpointed_entry_bytes,
         &replica.max_unapplied_bytes, &replica.tail_bytes, &replica.max_catch_up_bytes,
         &replica.raft.max_uncommitted_bytes, &replica.raft.max_unsynced_bytes,
-        &settings.home.max_waiting_bytes, &settings.home.max_read_bytes_per_turn,
-        &settings.home.old_version_bytes, &settings.walker.cache_bytes,
-        &settings.max_backlog_bytes}) {
+        &settings.home.max_waiting_bytes, &settings.home.max_logged_bytes,
+        &settings.mail.max_mail_bytes, &settings.home.old_version_bytes,
+        &settings.walker.cache_bytes, &settings.walker.max_waiting_bytes,
+        &settings.walker.shared_reads.max_held_bytes, &settings.mail.max_backlog_bytes}) {
     *bound = *bound * (bytes - kFixedBytes) / (kUsualMemoryBytes - kFixedBytes);
   }
 }

@@ -1,5 +1,7 @@
 #include "server/server.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <functional>
 
@@ -37,7 +39,8 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
                store::Disk& disk)
     : settings_(settings),
       clock_(clock, settings.clock_jump_wait),
-      mailroom_(network, clock_, server_id(settings.steward.address), settings.steward.address),
+      mailroom_(network, clock_, server_id(settings.steward.address), settings.steward.address,
+                settings.mail),
       directory_(mailroom_),
       replicas_(settings_.replica, clock, random, disk, mailroom_, home::Member::make),
       steward_(settings_.steward, clock_, random, disk, mailroom_, replicas_, directory_),
@@ -54,7 +57,7 @@ void Server::receive(LinkId from, std::string_view bytes) {
   if (packet == nullptr) return;
   const PeerId sender{packet->sender()};
   directory_.heard_from(sender);
-  for (const pb::ControlMessage& message : packet->control()) steward_.receive(sender, message);
+  if (!packet->control().empty()) receive_control(from, *packet);
   // The rest is for members of a cluster, from those who know which.
   if (packet->cluster() == 0 || packet->cluster() != mailroom_.cluster()) return;
   if (std::ranges::any_of(packet->control(), &pb::ControlMessage::has_reset_time)) reset_time();
@@ -69,10 +72,32 @@ void Server::receive(LinkId from, std::string_view bytes) {
   for (pb::Reply& reply : *packet->mutable_replies()) homes_.walker().receive(reply);
   if (packet->has_calls()) homes_.recorder().note_calls(packet->calls());
   if (packet->continuations().empty()) return;
-  const bool backlogged = RT_REACHED_IF("bound: a caller's unread replies",
-                                        mailroom_.backlog(sender) > settings_.max_backlog_bytes);
+  const bool backlogged =
+      RT_REACHED_IF("bound: a caller's unread replies", mailroom_.is_backlogged(sender));
   for (pb::Continuation& continuation : *packet->mutable_continuations()) {
     admit(sender, continuation, backlogged);
+  }
+}
+
+// Whoever repeats a batch of messages repeats it in the same order. So each packet is begun at a
+// different place, or those at the end could be the ones to be ignored every time.
+void Server::receive_control(LinkId from, const pb::Packet& packet) {
+  const PeerId sender{packet.sender()};
+  const int count = packet.control_size();
+  const uint64_t number = packet.number();
+  const auto first = static_cast<int>(XXH3_64bits(&number, sizeof number) % count);
+  for (int step = 0; step < count; step++) {
+    // A link's packets arrive together, so one sum is enough to keep each link to its share.
+    if (std::exchange(control_link_, from) != from) {
+      control_time_ = {};
+    } else if (control_time_ >= settings_.max_control_time) {
+      RT_REACHED("bound: time for a link's control messages in a turn");
+      return;
+    }
+    const Instant began = clock_.now();
+    steward_.receive(sender, packet.control((first + step) % count));
+    mailroom_.encode_control(sender);
+    control_time_ += clock_.now() - began;
   }
 }
 
@@ -111,6 +136,7 @@ void Server::head_start() {
 Instant Server::turn() {
   if (fatal_error()) return kNever;
   operations_this_turn_ = 0;
+  control_link_ = kNoLink;
   clock_.follow_jump_if_shared([this] { return mailroom_.median_wall_clock(); });
   replicas_.apply();
   salvage_.turn();

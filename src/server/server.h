@@ -30,8 +30,10 @@ struct ServerSettings {
   // a heartbeat waits for a turn at each end, and a lease must outlast both on the slowest machine.
   size_t max_operations_per_turn = 20'000;
   Duration max_admission_time = 25ms;
-  // So are those from a process that has yet to read this much, well before its link is given up.
-  size_t max_backlog_bytes = 16 << 20;
+  // One link's control messages get this much of a turn. The rest are ignored, which is safe
+  // because whoever needs an answer to one asks again.
+  Duration max_control_time = 5ms;
+  net::MailSettings mail;
   // A jump of the wall clock is ignored until it has lasted this long (server/guarded_clock.h).
   Duration clock_jump_wait = 10min;
   // The URL of its status page, for `roamtree status`.
@@ -68,6 +70,7 @@ class Server final : public Process {
   const walk::Directory& directory() const { return directory_; }
 
  private:
+  void receive_control(LinkId from, const pb::Packet& packet);
   void admit(PeerId sender, pb::Continuation& continuation, bool backlogged);
   bool has_room_in_turn();
   void describe_self(const pb::StatusQuery& query, pb::ServerStatus& status);
@@ -83,6 +86,9 @@ class Server final : public Process {
   size_t operations_this_turn_ = 0;
   Instant admit_until_{};
   bool out_of_time_ = false;
+  // The last link to bring a control message in this turn, and how long its messages have taken.
+  LinkId control_link_ = kNoLink;
+  Duration control_time_{};
 };
 
 }  // namespace roamtree::server

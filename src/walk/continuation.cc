@@ -13,6 +13,13 @@ constexpr size_t kMaxCursorBytes = kMaxKeyBytes + 1;
 constexpr size_t kMaxContinuationBytes = 1 << 20;
 // Several times what the longest way through the tree takes.
 constexpr int kMaxTraceSteps = 256;
+// What a parsed continuation takes beyond its size on the wire, and what each step of its trace or
+// leaf of its check does.
+constexpr size_t kOverheadBytes = 400;
+constexpr size_t kPartBytes = 112;
+
+// A string keeps its room when a shorter one is parsed into it.
+size_t slack_of(const std::string& text) { return text.capacity() - text.size(); }
 
 bool is_well_formed_load(std::string_view first_key, std::string_view packed) {
   if (tree::count_sorted_rows(packed).value_or(0) == 0) return false;
@@ -51,7 +58,8 @@ bool is_well_formed_check(const pb::Check& check) {
 bool is_well_formed(const pb::Continuation& continuation) {
   const Position at = position_of(continuation);
   if (at.key.size() > kMaxCursorBytes || name_of(policy_of(continuation)).empty()) return false;
-  if (continuation.path_size() > kMaxHops || continuation.ByteSizeLong() > kMaxContinuationBytes) {
+  if (continuation.path_size() > kMaxHops || continuation.trace().steps_size() > kMaxTraceSteps ||
+      continuation.ByteSizeLong() > kMaxContinuationBytes) {
     return false;
   }
   switch (continuation.operation_case()) {
@@ -70,6 +78,20 @@ bool is_well_formed(const pb::Continuation& continuation) {
       return !at.before;
   }
   return false;
+}
+
+size_t footprint(const pb::Continuation& continuation) {
+  const pb::Write& write = continuation.write();
+  size_t bytes = kOverheadBytes + continuation.ByteSizeLong() + slack_of(continuation.key()) +
+                 slack_of(write.value()) + slack_of(write.if_value()) +
+                 slack_of(write.caller_id()) + slack_of(continuation.scan().bound());
+  for (const pb::Step& step : continuation.trace().steps()) {
+    bytes += kPartBytes + slack_of(step.why());
+  }
+  for (const pb::Check::Leaf& leaf : continuation.check().leaves()) {
+    bytes += kPartBytes + slack_of(leaf.key());
+  }
+  return bytes;
 }
 
 void trace(pb::Continuation& continuation, PeerId process, pb::Step::Move move, uint32_t level,

@@ -58,6 +58,10 @@ inline void set_version(pb::NodeVersion& version, const tree::Node& node) {
 // Whether a continuation from outside is one that a client of ours could have sent.
 bool is_well_formed(const pb::Continuation& continuation);
 
+// About the memory that a continuation takes, which may be many times its size on the wire. Whoever
+// keeps continuations bounds them by this.
+size_t footprint(const pb::Continuation& continuation);
+
 // Adds a line to the trace of a continuation that `roamtree explain` sent; else does nothing.
 void trace(pb::Continuation& continuation, PeerId process, pb::Step::Move move, uint32_t level,
            std::string_view why);

@@ -99,5 +99,20 @@ TEST(IsWellFormed, NothingGetsInThatCouldNotBeReplicated) {
       [&](pb::Write& write) { EXPECT_TRUE(write.MergeFromString(padding.SerializeAsString())); })));
 }
 
+TEST(Footprint, CountsWhatTheWireDoesNotShow) {
+  pb::Continuation traced;
+  for (int step = 0; step < 200; step++) traced.mutable_trace()->add_steps();
+  EXPECT_GT(footprint(traced), 200 * sizeof(pb::Step));
+
+  // Of a field that is sent twice, the last value is kept, in the room that the first one needed.
+  pb::Continuation long_key;
+  long_key.set_key(std::string(100'000, 'k'));
+  pb::Continuation short_key;
+  short_key.set_key("k");
+  pb::Continuation parsed;
+  ASSERT_TRUE(parsed.ParseFromString(long_key.SerializeAsString() + short_key.SerializeAsString()));
+  EXPECT_GT(footprint(parsed), 100'000);
+}
+
 }  // namespace
 }  // namespace roamtree::walk

@@ -1,6 +1,7 @@
 #include "walk/fetches.h"
 
 #include "base/probes.h"
+#include "walk/continuation.h"
 
 namespace roamtree::walk {
 
@@ -25,6 +26,9 @@ uint64_t Fetches::add(Fetch fetch) {
 }
 
 void Fetches::wait(Fetch& fetch, pb::Continuation& continuation) {
+  const size_t bytes = footprint(continuation);
+  fetch.waiting_bytes += bytes;
+  waiting_bytes_ += bytes;
   fetch.waiting.push_back(std::move(continuation));
   waiting_++;
 }
@@ -36,6 +40,7 @@ std::optional<Fetch> Fetches::take(uint64_t call) {
   by_call_.erase(found);
   if (fetch.check) return fetch;
   waiting_ -= fetch.waiting.size();
+  waiting_bytes_ -= fetch.waiting_bytes;
   Index& index = index_for(fetch.wanted.shelf);
   const auto indexed = index.find({fetch.wanted.shelf, fetch.wanted.range.low});
   if (indexed != index.end() && indexed->second == call) index.erase(indexed);

@@ -41,6 +41,7 @@ struct Fetch {
   PeerId server = kNobody;
   LinkId link = kNoLink;
   std::vector<pb::Continuation> waiting;
+  size_t waiting_bytes = 0;
   // If it is a check of leaves instead, this holds what it is about and who waits for it.
   std::unique_ptr<Check> check;
 };
@@ -63,6 +64,7 @@ class Fetches {
 
   void end_turn() { leaves_this_turn_.clear(); }
   size_t waiting() const { return waiting_; }
+  size_t waiting_bytes() const { return waiting_bytes_; }
   bool empty() const { return by_call_.empty(); }
 
  private:
@@ -72,6 +74,7 @@ class Fetches {
 
   uint64_t next_call_ = kCallBit;
   size_t waiting_ = 0;
+  size_t waiting_bytes_ = 0;
   absl::btree_map<uint64_t, Fetch> by_call_;
   Index hints_in_flight_;
   Index leaves_this_turn_;

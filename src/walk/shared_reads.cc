@@ -15,8 +15,6 @@ constexpr Duration kLeafLife = 1s;
 constexpr Duration kPatience = 1s;
 // So many rows may be erased between one check and the next.
 constexpr size_t kSpareRows = 4;
-// Two keys and a few numbers. With it, a bound on the reads held is a bound on memory.
-constexpr size_t kLargestReadBytes = 3 * kMaxKeyBytes;
 // Above any number that the walker's own fetches will reach, with room to count.
 constexpr uint64_t kFirstCall = Fetches::kCallBit | Fetches::kCallBit >> 1;
 
@@ -85,19 +83,21 @@ void SharedReads::note_hot(const pb::Advice& leaf) {
 }
 
 bool SharedReads::take(pb::Continuation& read) {
-  if (leaves_.empty() ||
-      RT_REACHED_IF("bound: a relay's held reads", held_ >= settings_.max_held) ||
-      read.path_size() != 1 || read.has_trace() || !(is_lookup(read) || read.has_scan())) {
+  if (leaves_.empty() || read.path_size() != 1 || read.has_trace() ||
+      !(is_lookup(read) || read.has_scan())) {
     return false;
   }
   const auto found = find_interval(leaves_, position_of(read), high_of);
   if (found == leaves_.end()) return false;
   Leaf& leaf = found->second;
   if (leaf.copy && !ends_in(*leaf.copy, read, kSpareRows)) return false;
-  if (read.ByteSizeLong() > kLargestReadBytes) return false;
+  const size_t bytes = footprint(read);
+  if (held_bytes_ + bytes > settings_.max_held_bytes) {
+    RT_REACHED("bound: a relay's held reads");
+    return false;
+  }
   if (planted(Bug::kJoinSentRelayCheck) && !sent_.empty()) {
     sent_.rbegin()->second.reads.push_back(std::move(read));
-    held_++;
     return true;
   }
   if (leaf.gathered.empty()) {
@@ -107,15 +107,15 @@ bool SharedReads::take(pb::Continuation& read) {
   } else if (!goes_the_same_way(read, leaf.gathered[0])) {
     return false;
   }
+  leaf.gathered_bytes += bytes;
+  held_bytes_ += bytes;
   leaf.gathered.push_back(std::move(read));
-  held_++;
   return true;
 }
 
 Instant SharedReads::turn(Instant now) {
-  bytes_this_turn_ = 0;
   while (!sent_.empty() && now >= sent_.begin()->second.give_up_at) {
-    held_ -= sent_.begin()->second.reads.size();
+    held_bytes_ -= sent_.begin()->second.bytes;
     sent_.erase(sent_.begin());
   }
   Instant wake = kNever;
@@ -131,8 +131,9 @@ Instant SharedReads::turn(Instant now) {
 
 void SharedReads::send(Leaf& leaf, Instant now) {
   leaf.due_at = kNever;
+  const size_t bytes = std::exchange(leaf.gathered_bytes, 0);
   if (leaf.gathered.size() < settings_.least_reads) {
-    held_ -= leaf.gathered.size();
+    held_bytes_ -= bytes;
     for (pb::Continuation& read : leaf.gathered) pass_on(read);
     return leaf.gathered.clear();
   }
@@ -140,15 +141,15 @@ void SharedReads::send(Leaf& leaf, Instant now) {
   check.set_call(next_call_++);
   mailroom_.post(PeerId{leaf.gathered[0].relay_to()}, 0ns, check);
   counters_.version_checks++;
-  sent_[check.call()] = {std::exchange(leaf.gathered, {}), leaf.copy, now + kPatience};
+  sent_[check.call()] = {std::exchange(leaf.gathered, {}), leaf.copy, now + kPatience, bytes};
 }
 
 bool SharedReads::receive(const pb::Reply& reply) {
   if (reply.call() < kFirstCall) return false;
   auto sent = sent_.extract(reply.call());
   if (sent.empty()) return true;
-  auto& [reads, held, give_up_at] = sent.mapped();
-  held_ -= reads.size();
+  auto& [reads, held, give_up_at, bytes] = sent.mapped();
+  held_bytes_ -= bytes;
   tree::NodeRef leaf;
   if (reply.status() == pb::Reply::DONE && reply.findings().leaves_size() == 1) {
     const pb::Finding& finding = reply.findings().leaves(0);
@@ -178,9 +179,10 @@ void SharedReads::answer(pb::Continuation& read, const tree::Node* leaf,
     RT_REACHED("relay: a read went beyond the leaf that was checked for it");
     return pass_on(read);
   }
-  if (leaf != nullptr && RT_REACHED_IF("bound: a relay's answers in a turn",
-                                       bytes_this_turn_ >= settings_.max_bytes_per_turn))
+  if (leaf != nullptr && mailroom_.is_full()) {
+    RT_REACHED("bound: a relay's answers in a turn");
     return pass_on(read);
+  }
   reply_.Clear();
   reply_.set_call(read.call());
   reply_.add_path(read.path(0));
@@ -198,7 +200,6 @@ void SharedReads::answer(pb::Continuation& read, const tree::Node* leaf,
     } else {
       Sweep(read, *reply_.mutable_chunk()).cross(*leaf);
     }
-    bytes_this_turn_ += reply_.value().size() + reply_.chunk().rows().size();
     // A home that has only just met a leaf knows of no writes to it, and would set all callers
     // copying.
     const pb::Finding& finding = from_home.findings().leaves(0);

@@ -21,9 +21,8 @@ struct SharedReadSettings {
   // Fewer reads than this cost less than a copy of their leaf.
   size_t least_reads = 3;
   size_t max_leaves = 64;
-  size_t max_held = 20'000;
-  // Of rows in answers. Reads beyond that go to the home, which has a limit of its own.
-  size_t max_bytes_per_turn = 8 << 20;
+  // For the reads that wait for checks: about 20,000. Any more are relayed as they are.
+  size_t max_held_bytes = 10 << 20;
 };
 
 class SharedReads {
@@ -49,12 +48,14 @@ class SharedReads {
     Instant forget_at;
     // All for one group and home, whose next packet is due then.
     Reads gathered;
+    size_t gathered_bytes = 0;
     Instant due_at = kNever;
   };
   struct Sent {
     Reads reads;
     tree::NodeRef held;
     Instant give_up_at;
+    size_t bytes = 0;
   };
 
   void send(Leaf& leaf, Instant now);
@@ -73,8 +74,7 @@ class SharedReads {
   absl::btree_map<uint64_t, Sent> sent_;
   // It starts anywhere, so that no answer to an earlier life of this server is taken for a new one.
   uint64_t next_call_;
-  size_t held_ = 0;
-  size_t bytes_this_turn_ = 0;
+  size_t held_bytes_ = 0;
   pb::Reply reply_;
 };
 

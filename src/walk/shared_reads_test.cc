@@ -31,8 +31,7 @@ class SharedReadsTest : public ::testing::Test, protected Resident {
 
   void restart() {
     WalkerSettings settings;
-    settings.shared_reads.max_held = kMaxHeld;
-    settings.shared_reads.max_bytes_per_turn = kMaxBytesPerTurn;
+    settings.shared_reads.max_held_bytes = kMaxHeld * (footprint(lookup("d")) + 4);
     relay.emplace(settings, clock, random, mailroom, directory, nullptr,
                   static_cast<Resident*>(this));
     name_hot({"c", "t"});
@@ -117,7 +116,8 @@ class SharedReadsTest : public ::testing::Test, protected Resident {
   ManualClock clock;
   Random random{1};
   ScriptedNetwork network;
-  net::Mailroom mailroom{network, clock, server_id("relay:1"), "relay:1"};
+  net::Mailroom mailroom{
+      network, clock, server_id("relay:1"), "relay:1", {.max_mail_bytes = kMaxBytesPerTurn}};
   Directory directory{mailroom};
   std::optional<Walker> relay;
 
@@ -224,6 +224,15 @@ TEST_F(SharedReadsTest, AReadThatIsPaddedOutIsNotHeld) {
   ASSERT_TRUE(padded.MergeFromString(unknown_field.SerializeAsString()));
   arrive({3, padded});
   EXPECT_THAT(turn(), SizeIs(3));
+}
+
+TEST_F(SharedReadsTest, NothingIsRelayedToAHomeThatHasMuchYetToRead) {
+  arrive({lookup("z")});
+  EXPECT_THAT(turn(), SizeIs(1));
+  network.unsent_bytes = net::MailSettings().max_backlog_bytes + 1;
+  arrive({lookup("z")});
+  EXPECT_THAT(turn(), IsEmpty());
+  EXPECT_EQ(network.replies.at(0).status(), pb::Reply::OVERLOADED);
 }
 
 TEST_F(SharedReadsTest, ATurnAnswersOnlySoManyBytesAndLeavesTheRestToTheHome) {

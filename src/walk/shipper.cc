@@ -34,6 +34,7 @@ void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
       kMostHops.is_reached_by(continuation.path_size())) {
     return refuse(continuation, pb::Reply::UNAVAILABLE);
   }
+  if (resident_ != nullptr && refuses_for_backlog(continuation, server)) return;
   if (caller_ != nullptr) detours_.prepare(continuation, server);
   if (const PeerId relay = relay_for(continuation); relay != kNobody && relay != server) {
     counters_.relayed++;
@@ -72,9 +73,19 @@ bool Shipper::relay(pb::Continuation& continuation) {
   continuation.clear_relay_to();
   continuation.set_relayed(true);
   if (!can_relay_to(home)) return false;
+  if (refuses_for_backlog(continuation, home)) return true;
   counters_.relayed++;
   mailroom_.keep_pace(relays_.pace());
   mailroom_.post(home, relays_.gap(), continuation);
+  return true;
+}
+
+// Callers must not fill a link between servers: heartbeats would wait behind their requests, and in
+// the end the link would be closed.
+bool Shipper::refuses_for_backlog(const pb::Continuation& continuation, PeerId server) {
+  if (!mailroom_.is_backlogged(server)) return false;
+  RT_REACHED("bound: operations on their way to another server");
+  refuse(continuation, pb::Reply::OVERLOADED);
   return true;
 }
 

@@ -46,6 +46,7 @@ class Shipper {
   PeerId next_server(const pb::Continuation& continuation);
   PeerId relay_for(const pb::Continuation& continuation);
   bool must_go_direct(const pb::Continuation& continuation) const;
+  bool refuses_for_backlog(const pb::Continuation& continuation, PeerId server);
   bool note_departure(const pb::Continuation& continuation, PeerId server);
   pb::Reply& reply_along(std::span<const uint64_t> path, bool retraces, Duration gap);
 

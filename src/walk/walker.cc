@@ -158,6 +158,7 @@ void Walker::read_copy(const pb::Continuation& continuation, const tree::Node& l
 }
 
 void Walker::give_copy(const pb::Continuation& continuation, const tree::Node& node) {
+  if (mailroom_.is_full()) return refuse(continuation, pb::Reply::OVERLOADED);
   pb::Reply& reply = answer(continuation);
   if (!is_version(continuation.fetch().held(), node)) reply.mutable_node()->assign(node.bytes());
 }
@@ -175,7 +176,8 @@ Wanted Walker::below_lowest_copy(Shelf from, Position at) {
 }
 
 void Walker::fetch(const Wanted& wanted, pb::Continuation& continuation, std::string_view why) {
-  if (fetches_.waiting() >= settings_.max_waiting) {
+  if (fetches_.waiting() >= settings_.max_waiting ||
+      fetches_.waiting_bytes() >= settings_.max_waiting_bytes) {
     RT_REACHED("bound: operations waiting for fetches");
     return refuse(continuation, pb::Reply::OVERLOADED);
   }

@@ -28,8 +28,9 @@ struct WalkerSettings {
   size_t cache_bytes = 32 << 20;
   // About 130 bytes each.
   size_t max_routes = 100'000;
-  // Continuations that may wait for fetches at once.
+  // Continuations that may wait for fetches at once, and the memory that they may take.
   size_t max_waiting = 100'000;
+  size_t max_waiting_bytes = 32 << 20;
   // A server has an older copy checked before it hands it out.
   Duration handout_life = 1s;
   Thresholds thresholds;

@@ -258,6 +258,21 @@ TEST_F(WalkerTest, OnlySoManyWaitForFetches) {
   EXPECT_THAT(outcomes, ElementsAre(Pair(4, pb::Reply::OVERLOADED)));
 }
 
+TEST_F(WalkerTest, OnlySoManyBytesWaitForFetches) {
+  pb::Continuation large = lookup(1, "a");
+  large.mutable_write()->mutable_value()->resize(WalkerSettings().max_waiting_bytes);
+  start(large);
+  start(lookup(2, "a"));
+  turn();
+  EXPECT_THAT(outcomes, ElementsAre(Pair(2, pb::Reply::OVERLOADED)));
+
+  clock.elapsed += 1s;
+  turn();
+  start(lookup(3, "a"));
+  turn();
+  EXPECT_FALSE(outcomes.contains(3));
+}
+
 TEST_F(WalkerTest, BackingUpNeedsARouteOfAHigherEpoch) {
   const auto back_up = [&](uint64_t call, Owner recorded) {
     pb::Continuation continuation = lookup(call, "a");

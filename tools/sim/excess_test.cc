@@ -92,6 +92,48 @@ TEST_P(SlowHome, DoesNotLogEveryRetryOfTheWritesThatItIsBehindWith) {
   EXPECT_LE(applied() - before, 2);
 }
 
+TEST(StalledCommits, AHomeLogsOnlySoManyBytesOfWritesAndTheRestWait) {
+  ClusterSettings settings;
+  settings.server.home.max_logged_bytes = 3 * kMaxValueBytes;
+  Cluster cluster(settings);
+  found(cluster);
+  SimulatedClient& alice = cluster.add_client();
+  ASSERT_TRUE(alice.put("seat", "before").ok());
+  replica::Replica& home =
+      *cluster.home_of("seat").process().replicas().find(cluster.owner_of("seat"));
+  const uint64_t before = raw(home.status().last.index);
+
+  Trap& replication = cluster.intercept(is_replication);
+  int done = 0;
+  for (int write = 0; write < 10; write++) {
+    alice.begin({.kind = check::Kind::kPut,
+                 .key = "seat",
+                 .value = std::string(kMaxValueBytes, 'a' + write)},
+                [&](const check::Call& call) { done += call.result.ok() ? 1 : 0; });
+  }
+  cluster.wait(50ms);
+  EXPECT_EQ(raw(home.status().last.index) - before, 3);
+  replication.release();
+  EXPECT_TRUE(cluster.wait_until([&] { return done == 10; }));
+}
+
+TEST_F(Excess, AFloodOfAuditsLogsOne) {
+  SimulatedServer& home = cluster.leader_of(kFirstGroup);
+  replica::Replica& replica = *home.process().replicas().find(kFirstGroup);
+  const uint64_t before = raw(replica.status().last.index);
+  pb::Packet packet;
+  packet.set_sender(99);
+  for (uint64_t nonce = 1; nonce <= 1000; nonce++) {
+    pb::AuditQuery& query = *packet.add_control()->mutable_audit_query();
+    query.set_group(raw(kFirstGroup));
+    query.set_nonce(nonce);
+  }
+  home.host().post(
+      [&] { home.process().receive(LinkId{~uint64_t{0}}, packet.SerializeAsString()); });
+  cluster.wait(10ms);
+  EXPECT_EQ(raw(replica.status().last.index) - before, 1);
+}
+
 // Fills in fields at random, from values that lie on the edges of what is allowed.
 class Babbler {
  public:

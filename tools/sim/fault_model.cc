@@ -175,7 +175,7 @@ void draw_copying(Dice dice, FaultModel& model) {
   home.old_version_bytes = dice.count(kKiB, kMiB);
   home.leases = {.length = dice.time(20ms, 1s),
                  .max_writes_per_s = static_cast<float>(dice.number(20, 2000)),
-                 .max_leases = dice.count(2, 1000),
+                 .max_bytes = home::kLeaseBytes * dice.count(2, 1000),
                  .ban = dice.time(200ms, 1s)};
   for (client::EngineSettings& client : model.clients) {
     client.walker.thresholds = {.reads_per_s = static_cast<float>(dice.number(0.1, 10)),
@@ -347,7 +347,7 @@ FaultModel FaultModel::draw(uint64_t seed) {
   if (dice.chance(0.15)) model.workload.most_load_rows = model.workload.keys;
   if (dice.chance(0.3)) model.cluster.retention_spread = dice.number(1, 10);
   if (dice.chance(0.3)) {
-    model.cluster.server.home.max_read_bytes_per_turn = dice.count(16 * kKiB, kMiB);
+    model.cluster.server.mail.max_mail_bytes = dice.count(16 * kKiB, kMiB);
     model.cluster.server.home.leader_silence =
         Dice::scaled(model.raft().heartbeat, dice.number(1.5, 4));
   }

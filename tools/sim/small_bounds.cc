@@ -70,19 +70,20 @@ void shrink_replica(Shrinker& shrink, replica::Settings& replica) {
 void shrink_home(Shrinker& shrink, home::Settings& home) {
   shrink("home.max_waiting", home.max_waiting, 1);
   shrink("home.max_waiting_bytes", home.max_waiting_bytes, 1024);
-  shrink("home.max_read_bytes_per_turn", home.max_read_bytes_per_turn, 256);
+  shrink("home.max_logged_bytes", home.max_logged_bytes, 1);
   shrink("home.max_retry_time", home.max_retry_time);
   shrink("home.scan_window_bytes", home.scan_window_bytes, 1);
   shrink("home.old_version_bytes", home.old_version_bytes, 0);
   shrink("home.slice_pages", home.slice_pages, 1);
   shrink("home.max_slice_growth", home.max_slice_growth, 1);
-  shrink("leases.max_leases", home.leases.max_leases, 1);
+  shrink("leases.max_bytes", home.leases.max_bytes, home::kLeaseBytes);
 }
 
 void shrink_walker(Shrinker& shrink, const std::string& whose, walk::WalkerSettings& walker) {
   shrink(whose + ".cache_bytes", walker.cache_bytes, 0);
   shrink(whose + ".max_routes", walker.max_routes, 1);
   shrink(whose + ".max_waiting", walker.max_waiting, 2);
+  shrink(whose + ".max_waiting_bytes", walker.max_waiting_bytes, 1024);
 }
 
 void shrink_server(Shrinker& shrink, server::ServerSettings& server) {
@@ -90,11 +91,12 @@ void shrink_server(Shrinker& shrink, server::ServerSettings& server) {
   shrink_home(shrink, server.home);
   shrink_walker(shrink, "server", server.walker);
   shrink("shared_reads.max_leaves", server.walker.shared_reads.max_leaves, 1);
-  shrink("shared_reads.max_held", server.walker.shared_reads.max_held, 1);
-  shrink("shared_reads.max_bytes_per_turn", server.walker.shared_reads.max_bytes_per_turn, 1);
+  shrink("shared_reads.max_held_bytes", server.walker.shared_reads.max_held_bytes, 512);
+  shrink("mail.max_mail_bytes", server.mail.max_mail_bytes, 64);
   shrink("server.max_operations_per_turn", server.max_operations_per_turn, 2);
   shrink("server.max_admission_time", server.max_admission_time);
-  shrink("server.max_backlog_bytes", server.max_backlog_bytes, 0);
+  shrink("server.max_control_time", server.max_control_time);
+  shrink("mail.max_backlog_bytes", server.mail.max_backlog_bytes, 0);
   shrink("placement.copies_out", server.steward.placement.copies_out, 1);
   shrink("placement.max_order_pages", server.steward.placement.max_order_pages, 1);
 }
