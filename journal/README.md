@@ -16,12 +16,14 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [retry-bounds](retry-bounds.md) | Bounding the results that a group keeps, and whom to refuse |
 | [copied-clients](copied-clients.md) | Clients that are forked, or cloned with their machine |
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
+| [scan-cursors](scan-cursors.md) | Why a cursor is a random number that one gateway remembers |
 | [expiry](expiry.md) | Holds that end: who erases them, by which clock, and how fast |
 | [late-holds](late-holds.md) | Why a home believes its own clock that a hold has ended |
 | [wrong-time](wrong-time.md) | Clocks that jump: ignoring them, containing them, and the way back |
 | [fetch-or-ship](fetch-or-ship.md) | The policies, checks, patches and leases |
 | [fair-rivals](fair-rivals.md) | How our placement had weakened the other policies, why some aims are out of reach, and what outlasts an overload |
 | [security](security.md) | TLS, roles, and clients that pose as others |
+| [costly-requests](costly-requests.md) | Keeping what a request costs in proportion to its size: memory, answers, time and descriptors |
 
 | Replication and storage | |
 |---|---|

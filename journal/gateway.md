@@ -52,7 +52,7 @@ A scan resumes from a key of up to 1,024 bytes, and clients parse a cursor as a 
 | A number for a key stored in the index | Yes | Yes, but a scan becomes a write, in keys reserved from users |
 | The first 7 bytes of the key | Yes | Yes, but a page must hold every key with that prefix |
 
-The first is the default and the second a flag. `redis-cli --scan` uses `strtoull`, which turns any long cursor into 2⁶⁴−1. That is
+The first was the default and the second a flag, [until phpredis lost keys by it](scan-cursors.md). `redis-cli --scan` uses `strtoull`, which turns any long cursor into 2⁶⁴−1. That is
 no valid cursor, so it can safely stand for the connection's latest page. A client that rounds a cursor to a double would
 resume from a wrong key in silence, hence the checksum.
 
