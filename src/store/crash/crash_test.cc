@@ -123,6 +123,23 @@ TEST_F(CrashTest, WhatIsWrittenAfterAPowerCutAtAnyStepSurvivesAnother) {
   }
 }
 
+TEST_F(CrashTest, WhatWasCutOffBeyondAHoleInTheLogStaysGone) {
+  Moment rotted = record({}, [](Workload& server) {
+                    for (int batch = 0; batch < 12; ++batch) server.append(100);
+                  }).back();
+  DiskImage::InodeNumber segment = 0;
+  for (const Path& name : Path(kDataDirectory) / "log/0.segment") {
+    segment = rotted.image.inodes[segment].names.back().at(name);
+  }
+  std::string bytes = *rotted.image.inodes[segment].bytes.back();
+  bytes.replace(0, kBlockBytes, kBlockBytes, '?');
+  rotted.image.inodes[segment].bytes = {std::make_shared<const std::string>(bytes)};
+  rotted.promises.log_has_rotted = true;
+  rotted.promises.log_durable = 0;
+
+  check_power_cut(record(rotted, write_a_little).back(), kNothing);
+}
+
 // The test itself: it must fail if the syncs of any one kind of file or directory do nothing.
 class MissingSync : public CrashTest, public testing::WithParamInterface<std::string> {};
 

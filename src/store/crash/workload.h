@@ -28,6 +28,8 @@ struct Promises {
   std::vector<uint64_t> log;
   size_t log_released = 0;
   size_t log_durable = 0;
+  // The next start is to find a hole in the log, and no later one.
+  bool log_has_rotted = false;
   uint64_t last_version = kEmptyStore;
 };
 
@@ -183,10 +185,12 @@ class Workload {
   void replay_log() {
     log_.emplace(*rig_.disk, LogSettings{4 * kBlockBytes, 8 * kBlockBytes, 1}, require_ok);
     std::vector<uint64_t> replayed;
-    require_ok(log_->recover([&](GroupId, LogPosition, std::string_view record) {
+    const Status status = log_->recover([&](GroupId, LogPosition, std::string_view record) {
       replayed.push_back(std::stoul(std::string(record)));
       require(record == record_of(replayed.back(), record.size()), "a record is wrong");
-    }));
+    });
+    require(status.code == (promises_.log_has_rotted ? Status::kDamaged : Status::kOk),
+            "the log's recovery said: " + status.sentence);
     const auto stretch = std::ranges::search(promises_.log, replayed);
     const size_t first = stretch.begin() - promises_.log.begin();
     const size_t end = first + replayed.size();
@@ -194,7 +198,10 @@ class Workload {
                 end >= promises_.log_durable,
             fmt::format("the log replayed {}, and not [{}, {}) of {}", replayed,
                         promises_.log_released, promises_.log_durable, promises_.log));
-    update_([&] { promises_.log.resize(promises_.log_durable = end); });
+    update_([&] {
+      promises_.log.resize(promises_.log_durable = end);
+      promises_.log_has_rotted = false;
+    });
   }
 
   RealTestDisk& rig_;
