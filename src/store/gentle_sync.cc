@@ -3,6 +3,8 @@
 // A commit writes all its pages to the page cache, and then syncs them in one call. The disk's
 // queue fills with megabytes, and the log's next write waits behind them all. LMDB has no way to do
 // it in steps, so the linker sends its calls of fdatasync here (journal/checkpoints.md).
+#include "store/gentle_sync.h"
+
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -15,12 +17,18 @@ constexpr off_t kStepBytes = 256 << 10;
 constexpr unsigned kWriteAndWait =
     SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
 
+thread_local bool at_once = false;
+
 }  // namespace
+
+roamtree::store::SyncAtOnce::SyncAtOnce() { at_once = true; }
+roamtree::store::SyncAtOnce::~SyncAtOnce() { at_once = false; }
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" int __real_fdatasync(int file);
 
 extern "C" int __wrap_fdatasync(int file) {
+  if (at_once) return __real_fdatasync(file);
   struct stat about {};
   if (::fstat(file, &about) != 0) return -1;
   for (off_t at = 0; at < about.st_size; at += kStepBytes) {

@@ -10,6 +10,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "store/gentle_sync.h"
 #include "store/node_file.h"
 #include "store/node_file_copy.h"
 #include "store/scratch_file.h"
@@ -136,6 +137,7 @@ class ThreadedStores::Writer final : public CopyWriter {
   void add(std::string chunk, Done<Status> done) override {
     RT_CHECK(!installing_);
     auto work = [draft = draft_, chunk = std::move(chunk)] {
+      const SyncAtOnce small_commit;
       const Result<Changes> nodes = draft->decoder.add(chunk);
       return nodes.ok() ? spare_the_store(draft->file->commit(nodes.value)).status : nodes.status;
     };

@@ -169,7 +169,7 @@ std::optional<DiskImage::InodeNumber> Recorder::scan(const Path& path, bool& cha
 
 // These are in this file so that the linker takes them whenever it takes the recorder.
 using roamtree::store::Recorder;
-#define REAL(name) reinterpret_cast<decltype(&name)>(dlsym(RTLD_NEXT, #name))
+#define REAL(name) reinterpret_cast<decltype(&(name))>(dlsym(RTLD_NEXT, #name))
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
