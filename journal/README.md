@@ -35,6 +35,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [damage](damage.md) | Keeping damaged replicas, salvaging them, and scrubbing |
 | [file-names](file-names.md) | Why every store and log record says whose it is |
 | [checkpoints](checkpoints.md) | Paging, snapshots, and staying out of the log's way |
+| [long-copies](long-copies.md) | Snapshots of any size, under writes, over a slow link |
+| [crash-test](crash-test.md) | Cutting the power under the real log and node store |
 | [memory](memory.md) | One figure, and what it covers |
 | [founding](founding.md) | Creating a cluster, and its directory |
 | [placement](placement.md) | Where replicas and data go; repair |

@@ -91,7 +91,7 @@ before the log is released, failed none. The log already waits, so that rule lef
 ## What remains
 
 A snapshot is wasted if more than 160 MiB of entries arrive while it runs; the next then starts over.
-Nothing slows the writers for it. A receiver takes snapshots of any number of groups at once.
+([No longer](long-copies.md).) Nothing slows the writers for it. A receiver takes snapshots of any number of groups at once.
 
 ## Commits
 
