@@ -61,6 +61,19 @@ except for two pages: the newer meta page, and the one with the checkpoint's rec
 The log is not read. Under load no entry stays in it for much over 30 s. Without a leader it may stay for days, but all of it is also in memory, so a
 replica whose oldest record has not moved for a whole pass writes its records again. That repairs whatever a read would have found, and needs no second reader.
 
+## Figures
+
+One run each, of three servers on a 32-core virtual machine that was busy with other work.
+
+| | |
+|---|---|
+| The last copy of a group, with one bad byte, among 200,000 keys | 55 keys lost, in one named range. Before, no key of any group came back |
+| A store of 38 MB with 100 bad bytes on each server, in different pages, among 3,000,000 keys | None lost. The trial run took 0.3 s, and the rescue 1.7 s |
+| Scrubbing those 3,000,000 keys while idle | 1.0 MiB/s on the busy disk, and 2% of a core for the whole server. Its effect on the latency of traffic was not measured |
+
+`RandomSalvage` moves and writes rows, then damages a node in every store of every server. 400 seeds passed, and 20 run with the tests. With the wait, the records beyond
+a hole, the renewal of the log, the search for unreached leaves and the two rules for writes switched off together, the six stories about them failed.
+
 ## What went wrong on the way
 
 - Once members had [generations](twins.md), half the salvages hung. The installed replica asks nobody, and so drew a generation below one that its peers had heard from the

@@ -5,9 +5,8 @@ import re
 import pytest
 from harness import BAD_INPUT, PATIENTLY, wait_until
 
-ROWS = {f"k{number:05}": f"value-{number:05}-{'v' * 50}" for number in range(3000)}
-# Enough to have every group that takes a share of it checkpointed.
-FILLER = "".join(f"a{number:05}\t{'f' * 16000}\n" for number in range(1500))
+# So few that they stay in one group.
+ROWS = {f"k{number:05}": f"value-{number:05}-{'v' * 50}" for number in range(1000)}
 
 
 def store_holding(server, key):
@@ -28,14 +27,8 @@ def rot(server, key):
 def checkpointed_fleet(new_fleet, flags=None):
     fleet = new_fleet(3, flags or {})
     fleet("load", "-", *PATIENTLY, stdin="".join(f"{key}\t{value}\n" for key, value in ROWS.items()))
-
-    def is_checkpointed():
-        if all(store_holding(server, key) for server in fleet.servers for key in list(ROWS)[::500]):
-            return True
-        fleet("load", "-", *PATIENTLY, stdin=FILLER)
-        return False
-
-    wait_until(is_checkpointed)
+    # More writes would bring the checkpoint sooner, but would also make the rows move.
+    wait_until(lambda: all(store_holding(server, max(ROWS)) for server in fleet.servers))
     return fleet
 
 
@@ -55,7 +48,7 @@ def test_the_last_copy_loses_only_its_damaged_leaf(new_fleet):
     fleet("put", "k-logged", "after the checkpoint")
     fleet("verify", *PATIENTLY)
     fleet.kill(*fleet.servers)
-    rot(last, "k01500")
+    rot(last, "k00500")
     last.start()
     await_quarantine(fleet)
     fleet.await_status(lambda status: any(s["replicas"] == len(status["groups"]) for s in status["servers"]))
@@ -64,7 +57,7 @@ def test_the_last_copy_loses_only_its_damaged_leaf(new_fleet):
     assert "It would lose the keys from" in fleet(*rescue, expect=BAD_INPUT).stderr
     [(low, high)] = re.findall(r'LOST: .* from "(\w+)" to "(\w+)"', fleet(*rescue, "--accept-data-loss").stdout)
     kept = {key: value for key, value in ROWS.items() if not low <= key < high}
-    assert "k01500" not in kept and len(kept) > len(ROWS) - 100
+    assert "k00500" not in kept and len(kept) > len(ROWS) - 100
     for server in lost:
         server.start()
     fleet.await_health()
@@ -76,7 +69,7 @@ def test_the_last_copy_loses_only_its_damaged_leaf(new_fleet):
 def test_three_copies_damaged_in_different_places_lose_nothing(new_fleet):
     fleet = checkpointed_fleet(new_fleet)
     fleet.kill(*fleet.servers)
-    stores = {rot(server, key).name for server, key in zip(fleet.servers, ["k01000", "k01500", "k02000"])}
+    stores = {rot(server, key).name for server, key in zip(fleet.servers, ["k00250", "k00500", "k00750"])}
     assert len(stores) == 1
     for server in fleet.servers:
         server.start()
@@ -92,7 +85,7 @@ def test_the_scrub_finds_damage_that_nothing_reads(new_fleet):
     fleet = checkpointed_fleet(new_fleet, {"--scrub-pause": 1})
     server = fleet.servers[0]
     server.pause()
-    store = rot(server, "k01500")
+    store = rot(server, "k00500")
     server.resume()
     wait_until(lambda: f"{store} is damaged" in server.log())
     fleet.await_health()
