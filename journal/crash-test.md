@@ -4,7 +4,7 @@
 Around every write, sync, rename and removal it reads the whole directory, and keeps each state that a file has had since its last sync.
 For each step it then loses unsynced sectors and names in several ways, starts the real code on the result, and looks for all that was acknowledged.
 It does the same after a kill and a restart, and after a second power cut.
-It found one bug, and fails without any one of the thirteen syncs that safety needs.
+It found two missing syncs, and fails without any one of the thirteen that the log, the stores and the identity need.
 
 ## The problem
 
@@ -28,6 +28,9 @@ These were judged by argument. The workload has about 250 moments, and each of t
 A server that was killed between making its data directory and syncing the parent never synced it later, since the directory then existed. A power
 cut could take the directory with all that had been acknowledged since. The same held for one that an operator had just made. Now every start syncs the parent.
 
+Likewise a server that was killed while moving a damaged store into the quarantine synced, at its next start, only the folder that the store had left. Now it
+syncs the quarantine first. A journalling file system would probably have hidden both.
+
 ## Can it fail?
 
 Each sync was removed from the source in turn.
@@ -46,5 +49,5 @@ test of its own. `MissingSync.*` keeps a part of this check running: it makes th
 
 ## What it assumes
 
-A sector of 512 bytes is written whole or not at all, which LMDB's meta pages rely on. A rename within one directory is atomic. Steps are covered exhaustively, but the subsets
+A sector of 512 bytes is written whole or not at all, which LMDB's meta pages rely on. A rename is atomic. Of the quarantine, only adding a store is covered, not salvage or removal. Steps are covered exhaustively, but the subsets
 that survive are drawn: six for each moment.

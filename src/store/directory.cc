@@ -116,6 +116,7 @@ Result<std::unique_ptr<Disk>> open_directory(const Path& path, Post post,
   Result<File> lock = take_lock(root);
   if (!lock.ok()) return lock.status;
 
+  if (Status status = QuarantineFolder::settle(root); !status.ok()) return status;
   for (const Path& folder : {root / kLogFolder, root / kNodesFolder, root}) {
     if (Status status = make_folder(folder); !status.ok()) return status;
     // An earlier process may have been killed between naming a file and syncing the name.

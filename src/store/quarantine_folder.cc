@@ -105,6 +105,14 @@ class DamagedFile final : public DamagedStore {
 
 }  // namespace
 
+Status QuarantineFolder::settle(const Path& data_directory) {
+  for (const Path& folder : {data_directory / kOperatorsFolder, data_directory / kFolder}) {
+    if (!is_there(folder)) continue;
+    if (Status status = sync_directory(folder); !status.ok()) return status;
+  }
+  return {};
+}
+
 Path QuarantineFolder::path_of(QuarantineId id, std::string_view suffix) const {
   return folder_ / fmt::format("{}-{}{}", raw(id.group), id.slot, suffix);
 }

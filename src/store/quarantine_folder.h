@@ -10,9 +10,13 @@ class QuarantineFolder final : public Quarantine {
  public:
   // `stores` need not have been constructed yet, and must be destroyed first.
   QuarantineFolder(const Path& data_directory, ThreadedStores& stores)
-      : folder_(data_directory / "quarantine"),
-        operators_folder_(data_directory / "orphans"),
+      : folder_(data_directory / kFolder),
+        operators_folder_(data_directory / kOperatorsFolder),
         stores_(stores) {}
+
+  // Makes durable the moves into these folders that a killed process left unsynced. Call it before
+  // syncing the folder that the files came from.
+  static Status settle(const Path& data_directory);
 
   std::vector<QuarantineId> list() override;
   void add(QuarantineId id, std::string note, Done<Status> done) override;
@@ -23,6 +27,9 @@ class QuarantineFolder final : public Quarantine {
                      std::string blob) override;
 
  private:
+  static constexpr const char* kFolder = "quarantine";
+  static constexpr const char* kOperatorsFolder = "orphans";
+
   Path path_of(QuarantineId id, std::string_view suffix) const;
   Status leave_to_operator(QuarantineId id) const;
 

@@ -140,6 +140,18 @@ TEST_F(CrashTest, WhatWasCutOffBeyondAHoleInTheLogStaysGone) {
   check_power_cut(record(rotted, write_a_little).back(), kNothing);
 }
 
+// Names survive all together or not at all, since a move between directories is taken to be atomic.
+TEST_F(CrashTest, AStoreThatIsBeingQuarantinedIsNeverLost) {
+  const std::vector<Moment> moments = record({}, [](Workload& server) {
+    server.create_store(kOne);
+    server.checkpoint(kOne);
+    server.quarantine_store(kOne);
+    server.create_store(kOne);
+  });
+  check_every_step(moments, {kNothing, kNamesAlone, kSectorsAlone});
+  for (const Moment& killed : moments) check_every_step(record(killed, only_start), {kNothing});
+}
+
 // The test itself: it must fail if the syncs of any one kind of file or directory do nothing.
 class MissingSync : public CrashTest, public testing::WithParamInterface<std::string> {};
 

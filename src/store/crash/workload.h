@@ -30,6 +30,8 @@ struct Promises {
   size_t log_durable = 0;
   // The next start is to find a hole in the log, and no later one.
   bool log_has_rotted = false;
+  // The version of a group's store that is in its place, or else in the quarantine.
+  std::map<GroupId, uint64_t> kept;
   uint64_t last_version = kEmptyStore;
 };
 
@@ -65,6 +67,9 @@ class Workload {
     for (auto& [group, possible] : promises_.stores) {
       const bool exists = std::ranges::count(groups, group) > 0;
       settle(possible, exists ? open_and_read(group) : Promises::kAbsent, "a store");
+    }
+    for (const auto& [group, version] : promises_.kept) {
+      if (!promises_.stores[group].contains(version)) check_quarantined(group, version);
     }
   }
 
@@ -120,6 +125,16 @@ class Workload {
   void destroy_store(GroupId group) {
     stores_.erase(group);
     replace(promises_.stores[group], Promises::kAbsent, [&] { return rig_.destroy(group); });
+  }
+
+  void quarantine_store(GroupId group) {
+    stores_.erase(group);
+    const uint64_t version = *promises_.stores[group].begin();
+    update_([&] { promises_.kept[group] = version; });
+    replace(promises_.stores[group], Promises::kAbsent, [&] {
+      return rig_.await<Status>(
+          [&](auto done) { rig_.disk->quarantine().add({group}, record_of(version, 700), done); });
+    });
   }
 
  private:
@@ -180,6 +195,15 @@ class Workload {
       require(nodes[i] && nodes[i]->bytes() == expected[i].second->bytes(), "a node is wrong");
     }
     return version;
+  }
+
+  void check_quarantined(GroupId group, uint64_t version) {
+    Quarantine& quarantine = rig_.disk->quarantine();
+    const std::unique_ptr<DamagedStore> store = quarantine.open({group});
+    require(quarantine.list().size() == promises_.kept.size() && store->checkpoint &&
+                std::stoul(store->checkpoint->blob) == version &&
+                store->note == record_of(version, 700),
+            "a store is neither in its place nor in the quarantine");
   }
 
   void replay_log() {
