@@ -15,7 +15,7 @@ include(cmake/layers.cmake)
 foreach(layer
     src/base proto src/activity src/tree src/net src/store src/raft src/replica src/walk src/home
     src/placement src/client src/admin src/server src/monitor src/gateway src/cli
-    tools/check tools/sim tools/bench tools/fuzz)
+    tools/check tools/model tools/sim tools/bench tools/fuzz)
   add_subdirectory(${layer})
 endforeach()
 

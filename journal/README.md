@@ -30,6 +30,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [consensus](consensus.md) | Raft, leases and membership |
 | [old-disks](old-disks.md) | Why every restart asks both other members |
 | [demotion](demotion.md) | Why a dead member loses its vote within seconds, and what that costs |
+| [model-check](model-check.md) | Every schedule of a small recovery, and the holes that it showed |
 | [shared-log](shared-log.md) | One log a server |
 | [node-store](node-store.md) | LMDB, and surviving a damaged file |
 | [damage](damage.md) | Keeping damaged replicas, salvaging them, and scrubbing |

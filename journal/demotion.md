@@ -54,6 +54,10 @@ A drain is also more patient: it no longer removes a live voter from a group who
 - **An empty disk still waited.** An empty replica also asks everybody whom the directory names, unless a leader with a lease answers, and with two voters
   no lease outlives one of them. The purpose of that rule is to learn whether the membership is obsolete. A *recovered* voter of exactly two can say that it is not, since no later membership can
   take effect without it (`Membership::is_in_every_quorum`). That is why no removal may now leave a lone voter. A voter that is itself recovering cannot say so: its disk may be old.
+  At first such an answer excused everybody, as a leader's does. But a lease ends, and this claim does not: a machine that was replaced and wakes a week later still makes it. So it excuses only the one
+  member that it says is demoted.
+- **A demoted member can be elected,** if it alone has the first entry. It then completes its own demotion, and must step down. The first version led on as a learner, and crashed on promoting itself.
+  20,000 random seeds of Raft missed that; it showed in writing [the model](model-check.md).
 - **The tempting generalisation is wrong.** "The recovered voters who answered meet every quorum" fails for four voters: A and B meet every quorum of
   {A, B, C, D}, but C can remove A and commit that with D.
 - **A demotion binds before it is committed.** If B answers heartbeats but its disk is hung, or it has a long copy to finish, then demoting a C that is paused for 3 s
@@ -82,3 +86,4 @@ The benchmark, whose calls wait 3 s, saw no error. All 32 cases of `OneDeadAndAR
 - Demotion takes a working majority. If B is down already when C dies, or follows within seconds, its restart waits for C as before.
 - If both voters restart and one of them has an empty disk, they wait for the demoted member too.
 - Only silence towards the leader counts. A member that the leader hears, and the restarted one cannot, is still waited for.
+- So is one that answers heartbeats but has a hung disk, until it is replaced. Demoting whoever lags, as Kafka does, was refused: a slow follower and the crash of the leader would then stop a group.

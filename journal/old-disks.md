@@ -100,7 +100,7 @@ added again since, and be leaving a second time with the only good log. That is 
 ## Limits
 
 - A lone voter has nobody to ask.
-- The argument is on paper and in tests; it has not been model-checked. Referrals are its softest part, as they rely on
+- The argument was on paper and in tests; [a model](model-check.md) later found two holes in its part on leavers. Referrals are its softest part, as they rely on
   the directory that created a replica being no older than that server's last removal. So a server deletes a replica
   only by a directory that is on its disk, and a half-filled replica with no referrals to give does not answer. A wiped
   server can still be handed an old directory by a stale peer; to do harm that takes a second old disk.

@@ -1,0 +1,337 @@
+#include "model/protocol.h"
+
+#include "base/probes.h"
+#include "model/rules.h"
+
+namespace roamtree::model {
+namespace {
+
+// The steps that one process can take from one state. Each function returns at once if its step is
+// not possible, and otherwise changes a copy of the state and hands that to `take`.
+class Steps {
+ public:
+  Steps(const State& state, int actor, const Scope& scope, Flaw flaw, Visit visit)
+      : now_(state),
+        actor_(actor),
+        me_(state.processes[actor]),
+        self_(state.address_of(actor)),
+        scope_(scope),
+        flaw_(flaw),
+        visit_(visit) {}
+
+  void try_all() {
+    if (me_.role == Role::kAbsent) return create_replica();
+    for (int other = 0; other <= kTwin; other++) {
+      if (!now_.are_in_touch(actor_, other)) continue;
+      if (me_.is_surveying()) ask(other);
+      if (me_.role == Role::kCatchingUp) copy_from(other);
+      if (me_.role == Role::kCandidate) request_vote(other);
+      if (me_.role == Role::kLeader) replicate_to(other);
+    }
+    if (me_.role == Role::kLeader) lead();
+    stand();
+    win();
+    sync();
+    if (actor_ == kTwin) return;
+    restart();
+    lose_disk();
+  }
+
+ private:
+  void take(State& next, std::string_view verb, int object = -1) {
+    draw_conclusions(next, flaw_);
+    visit_({actor_, verb, object}, next);
+  }
+
+  // ---- The fence ----
+
+  // Every message names its sender's generation, and all but most appends and their replies carry
+  // those of the others too.
+  bool tells_of_twin(const State& state, int sender, bool is_replication) const {
+    const Process& process = state.processes[sender];
+    const bool has_table = !is_replication || process.log.membership().in_transit() != 0;
+    return process.fences_twin && (has_table || state.address_of(sender) == state.twin_address);
+  }
+
+  void send(State& next, int from, int to, bool is_replication = false) const {
+    if (tells_of_twin(next, from, is_replication)) fence_twin(next, next.processes[to]);
+  }
+
+  // A lost reply only holds the asker back, unless it would have told of the twin.
+  void reply(State& next, int from, std::string_view verb_if_lost, bool is_replication) {
+    if (!me_.fences_twin && tells_of_twin(next, from, is_replication)) {
+      State lost = next;
+      take(lost, verb_if_lost, from);
+    }
+    send(next, from, actor_, is_replication);
+  }
+
+  // ---- Recovery ----
+
+  void ask(int other) {
+    if ((me_.memory.survey.answered & now_.address_of(other)) != 0) return;
+    State next = now_;
+    send(next, actor_, other);
+    if (flaw_ != Flaw::kKeepEarlierAcknowledgements) next.processes[other].memory.match[actor_] = 0;
+    send(next, other, actor_);
+    observe_term(next.processes[actor_], now_.processes[other].term);
+    note_answer(now_, other, next.processes[actor_].memory.survey, flaw_);
+    take(next, "is answered by", other);
+  }
+
+  void copy_from(int other) {
+    const Process& source = now_.processes[other];
+    if (source.log.last() <= me_.log.last()) return;
+    State next = now_;
+    send(next, actor_, other);
+    send(next, other, actor_);
+    observe_term(next.processes[actor_], source.term);
+    next.processes[actor_].log = source.log;
+    take(next, "copies the log of", other);
+  }
+
+  // ---- Elections ----
+
+  // In the term after its own, or after the latest, of which it may have heard from anybody.
+  void stand() {
+    if (now_.budget.campaigns == 0 || me_.role == Role::kLeader || !may_stand(me_, self_)) return;
+    const uint8_t latest = std::ranges::max(now_.processes, {}, &Process::term).term;
+    for (const uint8_t term : {me_.term, latest}) {
+      State next = now_;
+      next.budget.campaigns--;
+      Process& candidate = next.processes[actor_];
+      observe_term(candidate, term + 1);
+      candidate.become(Role::kCandidate);
+      candidate.voted_for = candidate.memory.votes = self_;
+      take(next, "stands for election");
+      if (me_.term == latest) break;
+    }
+  }
+
+  void request_vote(int other) {
+    const Process& voter = now_.processes[other];
+    const Servers wanted = without(me_.log.membership().voters, me_.memory.votes);
+    if ((wanted & now_.address_of(other)) == 0) return;
+    if (!voter.has_recovered() || voter.term > me_.term) return;
+    State next = now_;
+    send(next, actor_, other);
+    observe_term(next.processes[other], me_.term);
+    Servers& vote = next.processes[other].voted_for;
+    if (vote == 0 && is_worthy(me_, self_, voter, flaw_)) vote = self_;
+    if (vote != self_) return take(next, "is refused a vote by", other);
+    reply(next, other, "does not hear that it has the vote of", /*is_replication=*/false);
+    next.processes[actor_].memory.votes |= now_.address_of(other);
+    take(next, "gets the vote of", other);
+  }
+
+  void win() {
+    if (!is_majority(me_.memory.votes, me_.log.membership().voters)) return;
+    State next = now_;
+    next.term_was_won_twice = (now_.terms_won >> me_.term & 1) != 0;
+    next.terms_won |= 1 << me_.term;
+    next.processes[actor_].become(Role::kLeader);
+    append(next, me_.log.membership());
+    take(next, "becomes leader");
+  }
+
+  // ---- Leading ----
+
+  void append(State& next, Membership membership) const {
+    Process& leader = next.processes[actor_];
+    if (membership != me_.log.membership()) membership.fences_twin = me_.fences_twin ? 1 : 0;
+    leader.log.append(me_.term, membership);
+    if (scope_.slow_syncs) leader.unsynced++;
+  }
+
+  void sync() {
+    if (me_.unsynced == 0) return;
+    State next = now_;
+    next.processes[actor_].unsynced--;
+    take(next, "syncs an entry");
+  }
+
+  void replicate_to(int other) {
+    const Process& follower = now_.processes[other];
+    if (follower.term > me_.term) return;
+    const bool may_stop_short =
+        scope_.partial_copies && !follower.established && me_.log.contains(follower.log.last());
+    for (uint8_t size = may_stop_short ? follower.log.size() + 1 : me_.log.size();
+         size <= me_.log.size(); size++) {
+      State next = now_;
+      Process& receiver = next.processes[other];
+      send(next, actor_, other, /*is_replication=*/true);
+      observe_term(receiver, me_.term);
+      if (receiver.has_recovered()) receiver.become(Role::kFollower);
+      receiver.log = me_.log;
+      receiver.log.keep(size);
+      reply(next, other, "hears no reply to the log that it sends to", /*is_replication=*/true);
+      if (receiver.has_recovered()) {
+        next.processes[actor_].memory.match[std::countr_zero(now_.address_of(other))] = size;
+      }
+      take(next, size == me_.log.size() ? "sends its log to" : "sends part of its log to", other);
+    }
+  }
+
+  void lead() {
+    if (now_.budget.writes > 0 && (may_stand(me_, self_) || flaw_ == Flaw::kWriteAfterLeaving)) {
+      State next = now_;
+      next.budget.writes--;
+      append(next, me_.log.membership());
+      take(next, "appends a write");
+    }
+    if (!may_change_membership(me_)) return;
+    if (me_.log.membership().in_transit() != 0) return finish_transit();
+    for (int server = 0; server < kMaxServers; server++) {
+      if ((me_.log.membership().voters & only(server)) != 0) {
+        remove(server, /*stays=*/false);
+        if (only(server) != self_) remove(server, /*stays=*/true);
+      } else {
+        promote(server);
+        delete_replica(server);
+      }
+    }
+  }
+
+  void change(Membership membership, std::string_view verb, int server) {
+    if (now_.budget.changes == 0) return;
+    State next = now_;
+    next.budget.changes--;
+    append(next, membership);
+    take(next, verb, server);
+  }
+
+  void remove(int server, bool stays) {
+    Membership membership = me_.log.membership();
+    if (count(membership.voters) <= (flaw_ == Flaw::kLeaveALoneVoter ? 1 : 2)) return;
+    membership.voters = without(membership.voters, only(server));
+    if (flaw_ != Flaw::kRemoveInOneEntry) membership.leaving = only(server);
+    if (stays) membership.demoted |= only(server);
+    change(membership, stays ? "begins to demote" : "begins to remove", server);
+  }
+
+  void promote(int server) {
+    if (me_.memory.match[server] == 0 || (now_.named & only(server)) == 0) return;
+    Membership membership = me_.log.membership();
+    membership.joining = only(server);
+    membership.demoted = without(membership.demoted, only(server));
+    change(membership, "begins to promote", server);
+  }
+
+  void finish_transit() {
+    Membership membership = me_.log.membership();
+    membership.voters |= membership.joining;
+    membership.joining = membership.leaving = 0;
+    State next = now_;
+    append(next, membership);
+    take(next, "finishes the change");
+  }
+
+  // ---- The directory ----
+
+  // Planner::record_progress: only on the word of a leader whose voters are all the others. They
+  // are three in a real cluster. A scope of three servers makes do with two, and must then have no
+  // twin.
+  void delete_replica(int server) {
+    const Membership membership = me_.log.membership();
+    if (now_.budget.deletions == 0 || !holds_lease(now_, me_) || membership.demoted != 0) return;
+    if ((now_.named ^ membership.voters) != only(server)) return;
+    State next = now_;
+    next.budget.deletions--;
+    next.named = membership.voters;
+    // A twin that is not fenced off yet may be taken back in, and then its disk is the one that
+    // counts.
+    if (only(server) != now_.twin_address) {
+      next.has_lost_disk = without(now_.has_lost_disk, only(server));
+    }
+    next.processes[server] = {};
+    next.processes[actor_].memory.match[server] = 0;
+    take(next, "has the planner delete the replica of", server);
+  }
+
+  void create_replica() {
+    if (actor_ == kTwin || ((scope_.voters | scope_.demoted | scope_.learners) & self_) == 0)
+      return;
+    RT_REACHED("model: a deleted replica was created again");
+    State next = now_;
+    next.named |= self_;
+    start(next);
+    take(next, "is given a new replica");
+  }
+
+  // ---- Faults ----
+
+  void start(State& next) const {
+    Process& process = next.processes[actor_];
+    process.log.keep(process.log.size() - process.unsynced);
+    process.unsynced = 0;
+    process.become(Role::kFirstSurvey);
+    if (flaw_ == Flaw::kTrustHalfFilledReplica) process.established = process.log.size() > 0;
+    if (self_ == next.twin_address && flaw_ != Flaw::kNoFence) process.fences_twin = true;
+  }
+
+  void restart() {
+    if (now_.budget.restarts == 0) return;
+    State next = now_;
+    next.budget.restarts--;
+    start(next);
+    take(next, "restarts");
+  }
+
+  void lose_disk() {
+    if (now_.budget.lost_disks == 0 || now_.has_lost_disk != 0) return;
+    for (uint8_t size = 0; size <= me_.log.size() - me_.unsynced; size++) {
+      State next = now_;
+      next.budget.lost_disks--;
+      next.has_lost_disk = self_;
+      Process& process = next.processes[actor_];
+      process = {.term = me_.log.term_at(size), .established = size > 0, .log = me_.log};
+      process.log.keep(size);
+      if (now_.budget.twins > 0 && me_.has_recovered()) {
+        State twinned = next;
+        twinned.budget.twins--;
+        twinned.twin_address = self_;
+        twinned.processes[kTwin] = me_;
+        start(twinned);
+        take(twinned, "is replaced while it runs on");
+      }
+      start(next);
+      take(next, size == 0 ? "restarts with an empty disk" : "restarts with an old disk");
+    }
+  }
+
+  const State& now_;
+  const int actor_;
+  const Process& me_;
+  const Servers self_;
+  const Scope& scope_;
+  const Flaw flaw_;
+  const Visit visit_;
+};
+
+}  // namespace
+
+State initial_state(const Scope& scope) {
+  State state{.named = static_cast<Servers>(scope.voters | scope.demoted | scope.learners),
+              .budget = scope.budget,
+              .terms_won = 1 << 1};
+  state.committed.append(1, {.voters = scope.voters, .demoted = scope.demoted});
+  Process& leader = state.processes[0];
+  for (int server = 0; server < kMaxServers; server++) {
+    if ((state.named & only(server)) == 0) continue;
+    state.processes[server] = {.term = 1,
+                               .voted_for = A,
+                               .established = true,
+                               .log = state.committed,
+                               .role = Role::kFollower};
+    if (server > 0) leader.memory.match[server] = 1;
+  }
+  leader.role = Role::kLeader;
+  leader.memory.commit = 1;
+  return state;
+}
+
+void for_each_step(const State& state, const Scope& scope, Flaw flaw, Visit visit) {
+  for (int actor = 0; actor <= kTwin; actor++) Steps(state, actor, scope, flaw, visit).try_all();
+}
+
+}  // namespace roamtree::model

@@ -1,0 +1,167 @@
+// Every schedule of a few faults and changes of membership. journal/model-check.md has the results,
+// also of the larger scopes, which --gtest_also_run_disabled_tests adds.
+#include <gmock/gmock.h>
+
+#include "base/probes.h"
+#include "model/search.h"
+
+namespace roamtree::model {
+namespace {
+
+using testing::HasSubstr;
+
+void expect_safe(const Scope& scope) {
+  const Findings findings = search(scope);
+  std::cout << findings.states << " states\n";
+  EXPECT_TRUE(findings.counterexample.empty()) << findings.counterexample;
+}
+
+// A is the only voter that B's twin knows, and the group then moves on to four.
+constexpr std::string_view kATwinIsLeftBehind = R"(
+B is replaced while it runs on (term 0, 0 entries)
+B is answered by A
+B is answered by A
+A sends its log to B
+A begins to promote C
+A sends its log to B
+A finishes the change
+A sends its log to C
+A sends its log to B
+A begins to promote D
+A sends its log to C
+A finishes the change
+A sends its log to B
+A sends its log to D
+)";
+
+TEST(Recovery, AChangeAnElectionAndALostDiskWithSlowSyncs) {
+  expect_safe(
+      {.budget = {.writes = 1, .campaigns = 1, .changes = 1, .lost_disks = 1}, .slow_syncs = true});
+}
+
+TEST(Recovery, AChangeAnElectionAndTwoRecoveriesAtOnce) {
+  expect_safe({.budget = {.campaigns = 1, .changes = 1, .restarts = 1, .lost_disks = 1}});
+}
+
+TEST(Recovery, AChangeAnElectionAndATwin) {
+  expect_safe({.budget = {.writes = 1, .campaigns = 1, .changes = 1, .lost_disks = 1, .twins = 1}});
+}
+
+TEST(Recovery, ADemotionAPromotionAndTwoDisksLostInTurn) {
+  expect_safe({.budget = {.writes = 1, .changes = 2, .lost_disks = 2}});
+  // Or a rule that made everybody wait for ever would pass as well.
+  EXPECT_GT(Probe::counts().at("model: recovered without the demoted member"), 0);
+  EXPECT_GT(Probe::counts().at("model: refilled without the demoted member"), 0);
+}
+
+TEST(Recovery, ATwinOfOneOfTwoVoters) {
+  expect_safe({.voters = A | B,
+               .demoted = C,
+               .budget = {.writes = 1, .campaigns = 1, .changes = 1, .lost_disks = 1, .twins = 1}});
+}
+
+TEST(Recovery, ATwinWhileAFourthServerJoins) {
+  expect_safe({.learners = D, .budget = {.writes = 1, .changes = 1, .lost_disks = 1, .twins = 1}});
+}
+
+// Nobody is left who remembers the fence. With two voters, a twin counts as an old disk.
+TEST(Recovery, IsKnownToFailWithTwoVotersATwinOfOneAndThenTheOthersDisk) {
+  const Scope scope{
+      .voters = A | B, .demoted = C, .budget = {.writes = 1, .lost_disks = 2, .twins = 1}};
+  EXPECT_THAT(search(scope).counterexample, HasSubstr("'s twin"));
+}
+
+TEST(DISABLED_Larger, AWriteAChangeAnElectionAndTwoRecoveriesAtOnce) {
+  expect_safe(
+      {.budget = {.writes = 1, .campaigns = 1, .changes = 1, .restarts = 1, .lost_disks = 1}});
+}
+
+TEST(DISABLED_Larger, TwoChangesAndTwoDisksLostInTurnWithSlowSyncs) {
+  expect_safe(
+      {.budget = {.writes = 1, .campaigns = 1, .changes = 2, .lost_disks = 2}, .slow_syncs = true});
+}
+
+TEST(DISABLED_Larger, FourVotersAndTwoElections) {
+  expect_safe({.voters = A | B | C | D, .budget = {.campaigns = 2, .changes = 1, .lost_disks = 1}});
+}
+
+TEST(DISABLED_Larger, ATwinAndAnElectionWhileAFourthServerJoins) {
+  expect_safe({.learners = D,
+               .budget = {.writes = 1, .campaigns = 1, .changes = 1, .lost_disks = 1, .twins = 1}});
+}
+
+TEST(DISABLED_Larger, TwoChangesTwoElectionsAndATwin) {
+  expect_safe({.budget = {.writes = 1, .campaigns = 2, .changes = 2, .lost_disks = 1, .twins = 1}});
+}
+
+// Each rule is needed: within one scope the model is safe with it, and is not without it.
+struct Rule {
+  const char* broken_as;
+  Flaw flaw;
+  Scope scope;
+};
+
+constexpr Scope kOneWrite{.budget = {.writes = 1, .campaigns = 1, .restarts = 1, .lost_disks = 1},
+                          .slow_syncs = true};
+constexpr Scope kAReturningMember{
+    .voters = A | B, .demoted = C, .budget = {.changes = 2, .lost_disks = 1, .deletions = 1}};
+
+constexpr Rule kRules[] = {
+    {"RemoveInOneEntry",
+     Flaw::kRemoveInOneEntry,
+     {.budget = {.campaigns = 1, .changes = 1, .lost_disks = 1}}},
+    {"AskOnlyAMajority", Flaw::kAskOnlyAMajority, {.budget = {.writes = 1, .lost_disks = 1}}},
+    {"SurveyOnce", Flaw::kSurveyOnce, kOneWrite},
+    {"KeepEarlierAcknowledgements", Flaw::kKeepEarlierAcknowledgements, kOneWrite},
+    {"ForgetVote", Flaw::kForgetVote, {.budget = {.campaigns = 2, .lost_disks = 1}}},
+    {"VoteForLeaver",
+     Flaw::kVoteForLeaver,
+     {.voters = A | B | C | D,
+      .budget = {.campaigns = 2, .changes = 1, .lost_disks = 1},
+      .opening = "A begins to remove D\nA sends its log to B\nA sends its log to C\n"
+                 "A sends its log to D"}},
+    {"VoteForLeaverOnceGone",
+     Flaw::kVoteForLeaverOnceGone,
+     {.voters = A | B | C | D,
+      .budget = {.campaigns = 2, .changes = 1, .lost_disks = 1},
+      .opening = "A begins to remove A\nA sends its log to B\nA sends its log to C\n"
+                 "A finishes the change\nA sends its log to B"}},
+    {"LeaveALoneVoter",
+     Flaw::kLeaveALoneVoter,
+     {.voters = A | B, .budget = {.changes = 1, .lost_disks = 1}}},
+    {"IgnoreReferrals", Flaw::kIgnoreReferrals, kAReturningMember},
+    {"VouchWhileRecovering", Flaw::kVouchWhileRecovering, kAReturningMember},
+    {"TrustHalfFilledReplica",
+     Flaw::kTrustHalfFilledReplica,
+     {.voters = A | B,
+      .demoted = C,
+      .budget = {.changes = 2, .restarts = 1, .lost_disks = 1, .deletions = 1},
+      .partial_copies = true}},
+    {"ExcuseAllReferrals",
+     Flaw::kExcuseAllReferrals,
+     {.voters = A | B,
+      .demoted = C,
+      .learners = D,
+      .budget = {.campaigns = 1, .changes = 3, .lost_disks = 1, .twins = 1, .deletions = 1},
+      .opening = kATwinIsLeftBehind}},
+    {"NoFence", Flaw::kNoFence, {.budget = {.campaigns = 1, .lost_disks = 1, .twins = 1}}},
+    {"WriteAfterLeaving",
+     Flaw::kWriteAfterLeaving,
+     {.voters = A | B | C | D, .budget = {.writes = 1, .changes = 1, .lost_disks = 1}}},
+};
+
+using EachRule = testing::TestWithParam<Rule>;
+
+TEST_P(EachRule, IsNeeded) {
+  const Rule& rule = GetParam();
+  expect_safe(rule.scope);
+  const std::string counterexample = search(rule.scope, rule.flaw).counterexample;
+  std::cout << counterexample << '\n';
+  EXPECT_NE(counterexample, "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Recovery, EachRule, testing::ValuesIn(kRules),
+                         [](const auto& each) { return each.param.broken_as; });
+
+}  // namespace
+}  // namespace roamtree::model

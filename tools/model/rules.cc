@@ -1,0 +1,210 @@
+#include "model/rules.h"
+
+#include "base/probes.h"
+
+namespace roamtree::model {
+namespace {
+
+constexpr Servers kEverybody = A | B | C | D;
+
+// Survey::missing.
+bool has_heard_enough(const State& state, const Process& process, Servers self, Flaw flaw) {
+  const Survey& survey = process.memory.survey;
+  const Membership best =
+      survey.best > process.log.last() ? survey.best_membership : process.log.membership();
+  if (best.voters == 0) return false;
+
+  const Servers deciding = best.voters | best.in_transit();
+  const Servers heard = survey.answered | self;
+  if ((deciding & self) == 0) {
+    const Servers helpful = without(survey.answered, survey.empty);
+    if (!is_majority(helpful, best.voters)) return false;
+    if (!is_majority(helpful, best.voters | best.leaving)) return false;
+  } else if (flaw == Flaw::kAskOnlyAMajority ? !is_majority(heard, deciding)
+                                             : without(deciding, heard) != 0) {
+    return false;
+  }
+
+  Servers referred = process.established ? 0 : state.named;
+  if ((survey.referring & deciding) != 0) referred |= survey.referred;
+  if (flaw != Flaw::kIgnoreReferrals && without(referred, heard | survey.excused) != 0)
+    return false;
+
+  if (without(best.demoted, heard) != 0 && survey.excused != kEverybody) {
+    if (process.established) RT_REACHED("model: recovered without the demoted member");
+    if (!process.established) RT_REACHED("model: refilled without the demoted member");
+  }
+  return true;
+}
+
+void advance_recovery(State& state, Process& process, Servers self, Flaw flaw) {
+  // Its own log only improves, so a best answer that is no better will never matter.
+  if (Survey& survey = process.memory.survey; survey.best <= process.log.last()) {
+    survey.best = {};
+    survey.best_membership = {};
+  }
+  if (process.is_surveying() && has_heard_enough(state, process, self, flaw)) {
+    if (process.role == Role::kFirstSurvey && flaw != Flaw::kSurveyOnce) {
+      return process.become(Role::kSecondSurvey);
+    }
+    const Position target = std::max(process.memory.survey.best, process.log.last());
+    process.become(Role::kCatchingUp);
+    process.memory.target = target;
+    if (process.voted_for == 0 && flaw != Flaw::kForgetVote) process.voted_for = self;
+  }
+  if (process.role == Role::kCatchingUp && process.log.last() >= process.memory.target) {
+    process.become(Role::kFollower);
+    process.established = true;
+    state.has_lost_disk = without(state.has_lost_disk, self);
+  }
+}
+
+void record_commit(State& state, Log log, uint8_t index) {
+  log.keep(index);
+  if (log.contains(state.committed.last())) {
+    state.committed = log;
+  } else if (!state.committed.contains(log.last())) {
+    state.commits_conflict = true;
+  }
+}
+
+void advance_commit(State& state, Process& leader, Servers self) {
+  const Log& log = leader.log;
+  Process::Memory& memory = leader.memory;
+  for (uint8_t index = log.size(); index > memory.commit && log.term_at(index) == leader.term;
+       index--) {
+    Servers holders = index <= log.size() - leader.unsynced ? self : 0;
+    for (int server = 0; server < kMaxServers; server++) {
+      if (memory.match[server] >= index) holders |= only(server);
+    }
+    if (!is_majority(holders, log.membership().voters)) continue;
+    memory.commit = index;
+    record_commit(state, log, index);
+  }
+  // Up to the commit, all that matters is whether a member has acknowledged anything.
+  for (uint8_t& match : memory.match) {
+    if (match > 0 && match <= memory.commit) match = 1;
+  }
+  if (!may_stand(leader, self) && may_change_membership(leader)) leader.become(Role::kFollower);
+}
+
+bool could_be_elected(const State& state, int candidate, Flaw flaw) {
+  const Process& process = state.processes[candidate];
+  const Servers self = state.address_of(candidate);
+  if (!may_stand(process, self)) return false;
+  Servers votes = self;
+  for (int voter = 0; voter <= kTwin; voter++) {
+    if (state.are_in_touch(candidate, voter) &&
+        is_worthy(process, self, state.processes[voter], flaw)) {
+      votes |= state.address_of(voter);
+    }
+  }
+  return is_majority(votes, process.log.membership().voters);
+}
+
+int64_t count_disks_with(Position entry, const State& state) {
+  const auto has_it = [&](const Process& process) {
+    return process.log.contains(entry) && entry.index <= process.log.size() - process.unsynced;
+  };
+  return std::count_if(state.processes.begin(), state.processes.begin() + kTwin, has_it);
+}
+
+}  // namespace
+
+bool may_stand(const Process& process, Servers self) {
+  const Membership membership = process.log.membership();
+  return process.has_recovered() && ((membership.voters | membership.leaving) & self) != 0;
+}
+
+bool is_worthy(const Process& candidate, Servers address, const Process& voter, Flaw flaw) {
+  const bool knows_it_is_leaving = voter.log.membership().leaving == address;
+  const bool has_its_removal = candidate.log.membership().leaving == address &&
+                               voter.log.contains(candidate.log.membership_since());
+  if (knows_it_is_leaving && flaw != Flaw::kVoteForLeaver) return false;
+  if (has_its_removal && flaw != Flaw::kVoteForLeaver && flaw != Flaw::kVoteForLeaverOnceGone) {
+    return false;
+  }
+  return voter.has_recovered() && candidate.log.last() >= voter.log.last();
+}
+
+bool may_change_membership(const Process& process) {
+  const uint8_t commit = process.memory.commit;
+  return commit > 0 && process.log.membership_at(commit) == process.log.membership();
+}
+
+bool holds_lease(const State& state, const Process& process) {
+  return process.role == Role::kLeader && state.terms_won >> process.term == 1;
+}
+
+void observe_term(Process& process, uint8_t term) {
+  if (term <= process.term) return;
+  process.term = term;
+  process.voted_for = 0;
+  process.unsynced = 0;
+  if (process.has_recovered()) process.become(Role::kFollower);
+}
+
+void fence_twin(const State& state, Process& process) {
+  if (process.fences_twin) return;
+  process.fences_twin = true;
+  process.memory.match[std::countr_zero(state.twin_address)] = 0;
+  if (process.memory.survey.heard_twin) process.memory.survey = {};
+}
+
+void note_answer(const State& state, int from, Survey& survey, Flaw flaw) {
+  const Process& answerer = state.processes[from];
+  const Servers address = state.address_of(from);
+  const Membership membership = answerer.log.membership();
+  survey.answered |= address;
+  survey.heard_twin |= from == kTwin;
+  if (answerer.log.size() == 0) survey.empty |= address;
+  if (answerer.log.last() > survey.best) {
+    survey.best = answerer.log.last();
+    survey.best_membership = membership;
+  }
+  if (!answerer.established) {
+    survey.referring |= address;
+    survey.referred |= state.named;
+  }
+
+  const bool in_every_quorum = (answerer.has_recovered() || flaw == Flaw::kVouchWhileRecovering) &&
+                               (membership.voters & address) != 0 &&
+                               count(membership.voters) == 2 && membership.in_transit() == 0;
+  if (in_every_quorum && count(membership.demoted) == 1) survey.excused |= membership.demoted;
+  if (holds_lease(state, answerer) || (in_every_quorum && flaw == Flaw::kExcuseAllReferrals)) {
+    survey.excused = kEverybody;
+  }
+}
+
+void draw_conclusions(State& state, Flaw flaw) {
+  for (int each = 0; each <= kTwin; each++) {
+    Process& process = state.processes[each];
+    if (process.role == Role::kAbsent) continue;
+    if (process.log.membership().fences_twin != 0) fence_twin(state, process);
+    if (process.role == Role::kLeader) advance_commit(state, process, state.address_of(each));
+    if (!process.has_recovered()) advance_recovery(state, process, state.address_of(each), flaw);
+  }
+}
+
+std::string_view find_violation(const State& state, Flaw flaw) {
+  if (state.term_was_won_twice) return "One term has had two leaders.";
+  if (state.commits_conflict) return "Two entries were committed at one index.";
+  const Position committed = state.committed.last();
+  if (state.has_lost_disk == 0 && count_disks_with(committed, state) < 2) {
+    return "Another disk may be lost now, and a committed entry is on only one.";
+  }
+  for (int each = 0; each <= kTwin; each++) {
+    const Process& process = state.processes[each];
+    if (!process.has_recovered() || process.log.contains(committed)) continue;
+    if (process.role == Role::kLeader && process.term > committed.term) {
+      return "A leader lacks a committed entry.";
+    }
+    // Looking ahead by one election is worth one more campaign in every budget.
+    if (could_be_elected(state, each, flaw)) {
+      return "A replica that lacks a committed entry could be elected.";
+    }
+  }
+  return "";
+}
+
+}  // namespace roamtree::model
