@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/serialize.h"
 #include "walk/routes.h"
 
 namespace roamtree::admin {
@@ -43,7 +44,7 @@ bool GroupSalvage::receive(PeerId from, const pb::SalvageAnswer& answer) {
     return false;
   }
   // Requests are repeated at every survey, and only the first answer to each may lead to more.
-  if (copy->answer && copy->answer->SerializeAsString() == answer.SerializeAsString()) return false;
+  if (copy->answer && serialize(*copy->answer) == serialize(answer)) return false;
   copy->answer = answer;
   take_next_step();
   return true;

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "base/check.h"
+#include "base/serialize.h"
 
 namespace roamtree::home {
 
@@ -72,13 +73,13 @@ const Group& group_of(const replica::Replica& replica) {
 std::string directory_command(const pb::Directory& directory) {
   pb::Command command;
   *command.mutable_directory() = directory;
-  return command.SerializeAsString();
+  return serialize(command);
 }
 
 std::string audit_command(uint64_t nonce) {
   pb::Command command;
   command.set_audit(nonce);
-  return command.SerializeAsString();
+  return serialize(command);
 }
 
 }  // namespace roamtree::home

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "base/serialize.h"
 #include "home/slice.h"
 
 namespace roamtree::home {
@@ -85,7 +86,7 @@ void Mover::receive(const pb::MoveMessage& message) {
       move.enter(move.outcome.has_route() ? Stage::kRecording : Stage::kEnding);
       if (move.outcome.has_route()) seat_.context.walker.routes().learn(move.outcome.route());
     } else if (move.stage == Stage::kRecording && message.has_recorded() &&
-               message.recorded().SerializeAsString() == move.outcome.route().SerializeAsString()) {
+               serialize(message.recorded()) == serialize(move.outcome.route())) {
       move.enter(Stage::kEnding);
     }
   }

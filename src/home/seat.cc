@@ -1,13 +1,14 @@
 #include "home/seat.h"
 
+#include "base/serialize.h"
+
 namespace roamtree::home {
 
 std::optional<replica::LogIndex> Seat::propose(pb::Command& command) {
   if (!is_held()) return std::nullopt;
   command.set_time_ms(clocks.earliest_ms());
   using enum raft::EntryKind;
-  return replica.propose(command.SerializeAsString(),
-                         command.has_feature_level() ? kUpgrade : kCommand);
+  return replica.propose(serialize(command), command.has_feature_level() ? kUpgrade : kCommand);
 }
 
 pb::Reply& Seat::answer(const pb::Continuation& continuation, const Holding& holding) {

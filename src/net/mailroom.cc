@@ -8,6 +8,7 @@
 
 #include "base/bound.h"
 #include "base/check.h"
+#include "base/serialize.h"
 #include "net/parse_packet.h"
 #include "net/permissions.h"
 #include "net/warnings.h"
@@ -199,7 +200,7 @@ void Mailroom::send(Peer& peer) {
 void Mailroom::send_in_parts(Peer& peer, LinkId link) {
   // Each part has a number of its own.
   peer.packet.clear_number();
-  const std::string whole = peer.packet.SerializeAsString() + peer.encoded;
+  const std::string whole = roamtree::serialize(peer.packet) + peer.encoded;
   for (std::string_view rest = whole; !rest.empty(); transmit(link)) {
     pb::Packet header;
     serialize(peer, link, header);
@@ -237,7 +238,7 @@ void Mailroom::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
     packet.set_pace_us(network_.wanted_pace() / 1us);
     packet.set_lag_us(lag_ / 1us);
   }
-  packet.SerializeToString(&outgoing_);
+  roamtree::serialize(packet, outgoing_);
 }
 
 void Mailroom::transmit(LinkId link) {

@@ -7,6 +7,7 @@
 
 #include "base/features.h"
 #include "base/probes.h"
+#include "base/serialize.h"
 
 namespace roamtree::placement {
 namespace {
@@ -123,7 +124,7 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
     even_out_replicas(next, layout, transfers);
     layout.spread_leaders();
   }
-  if (next.SerializeAsString() == directory.SerializeAsString()) return std::nullopt;
+  if (serialize(next) == serialize(directory)) return std::nullopt;
   next.set_version(directory.version() + 1);
   return next;
 }

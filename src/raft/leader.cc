@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "base/serialize.h"
 #include "raft/candidate.h"
 
 namespace roamtree::raft {
@@ -234,8 +235,7 @@ void Leader::finish_transit() {
 void Leader::change_membership(Membership membership) {
   membership.generations = state_.generations();
   tracker_.track(membership, stamp_);
-  state_.log.append(
-      {state_.term(), EntryKind::kMembership, to_proto(membership).SerializeAsString()});
+  state_.log.append({state_.term(), EntryKind::kMembership, serialize(to_proto(membership))});
 }
 
 MemberStatus Leader::status_of(const Progress& other, Instant now) const {

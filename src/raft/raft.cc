@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/probes.h"
+#include "base/serialize.h"
 #include "raft/entries.h"
 
 namespace roamtree::raft {
@@ -449,7 +450,7 @@ bool Raft::revive(Era later, std::string command, Instant now) {
   state_.set_established(true);
   const pb::Membership alone = to_proto(Membership{.voters = {state_.self}});
   state_.log.append({term(), EntryKind::kCommand, std::move(command)});
-  state_.log.append({term(), EntryKind::kMembership, alone.SerializeAsString()});
+  state_.log.append({term(), EntryKind::kMembership, serialize(alone)});
   become_candidate(Candidate::Reason::kSilence);
   return true;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "base/serialize.h"
 #include "raft/entries.h"
 
 namespace roamtree::raft {
@@ -97,7 +98,7 @@ void Recovery::found_group() {
   const pb::Membership founders = to_proto(Membership{.voters = hint_.members});
   if (!from_proto(founders)) return;
   if (state_.term() < kFoundingTerm) state_.enter_term(kFoundingTerm);
-  state_.log.append({kFoundingTerm, EntryKind::kMembership, founders.SerializeAsString()});
+  state_.log.append({kFoundingTerm, EntryKind::kMembership, serialize(founders)});
 }
 
 void Recovery::request_copy(LogPosition from) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/serialize.h"
 #include "proto/replica.pb.h"
 #include "raft/entries.h"
 
@@ -57,7 +58,7 @@ std::string Checkpoint::blob(FeatureLevel level) const {
   blob.set_machine(machine);
   blob.set_cluster(cluster);
   if (group) blob.set_group(raw(*group));
-  return blob.SerializeAsString();
+  return serialize(blob);
 }
 
 }  // namespace roamtree::replica

@@ -5,7 +5,8 @@
 namespace roamtree::replica {
 namespace {
 
-store::Status::Code parse(const Checkpoint& checkpoint, FeatureLevel level) {
+store::Status::Code parse(Checkpoint checkpoint, FeatureLevel level) {
+  checkpoint.raft.membership.voters = {PeerId{1}, PeerId{3}, PeerId{5}};
   return Checkpoint::parse({.blob = checkpoint.blob(level)}).status.code;
 }
 

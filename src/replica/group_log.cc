@@ -111,7 +111,7 @@ void ReplayedLog::add_from_beyond_hole(const std::vector<std::string>& records, 
     }
     RT_REACHED("replica: a record was kept from beyond a hole in the log");
     record.set_established(false);
-    const std::string bytes = record.SerializeAsString();
+    const std::string bytes = serialize(record);
     add(log.append(group, bytes), bytes);
   }
 }
@@ -192,7 +192,7 @@ store::LogPosition GroupLog::forget(store::Log& log, const LogOwner& owner, Grou
   record.set_cluster(owner.cluster);
   record.set_server(raw(owner.server));
   record.mutable_generations();
-  return log.append(group, record.SerializeAsString());
+  return log.append(group, serialize(record));
 }
 
 GroupLog::GroupLog(store::Log& log, const LogOwner& owner, GroupId group, ReplayedLog replayed)
@@ -265,7 +265,7 @@ void GroupLog::append() {
     *record_.mutable_generations() = raft::to_proto(hard_state_.generations);
     generations_at_ = log_.end();
   }
-  record_.SerializeToString(&bytes_);
+  serialize(record_, bytes_);
   latest_ = log_.append(group_, bytes_);
   record_.Clear();
   if (bytes_.size() > kMaxKeptBufferBytes) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "base/serialize.h"
 
 namespace roamtree::replica {
 
@@ -50,7 +51,7 @@ void SnapshotReceiver::store(pb::SnapshotChunk chunk) {
   if (!chunk.has_entries()) return;
   chunk.clear_bytes();
   writing_.insert(sequence);
-  spool_->push(chunk.SerializeAsString(), [this, sequence](const store::Status& status) {
+  spool_->push(serialize(chunk), [this, sequence](const store::Status& status) {
     if (status.ok()) spooled_++;
     written(sequence, status);
   });

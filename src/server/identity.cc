@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probes.h"
+#include "base/serialize.h"
 #include "placement/layout.h"
 #include "placement/settings.h"
 
@@ -72,7 +73,7 @@ void Identity::add_founders(std::set<std::string> founders) {
 void Identity::write(pb::Identity identity, std::function<void()> saved) {
   identity.set_format(format_);
   identity.set_address(address_);
-  waiting_ = Write{identity.SerializeAsString(), std::move(saved)};
+  waiting_ = Write{serialize(identity), std::move(saved)};
   write_next();
 }
 

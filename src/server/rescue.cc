@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/serialize.h"
 #include "home/member.h"
 #include "placement/layout.h"
 
@@ -11,7 +12,7 @@ namespace {
 std::string command_for(const pb::Rescue& step) {
   pb::Command command;
   *command.mutable_rescue() = step;
-  return command.SerializeAsString();
+  return serialize(command);
 }
 
 void revive(const pb::Rescue& step, replica::Replica& replica) {
