@@ -86,17 +86,24 @@ void Server::receive_control(LinkId from, const pb::Packet& packet) {
   const int count = packet.control_size();
   const uint64_t number = packet.number();
   const auto first = static_cast<int>(XXH3_64bits(&number, sizeof number) % count);
-  for (int step = 0; step < count; step++) {
-    // A link's packets arrive together, so one sum is enough to keep each link to its share.
-    if (std::exchange(control_link_, from) != from) {
-      control_time_ = {};
-    } else if (control_time_ >= settings_.max_control_time) {
+  const auto take = [&](int step) {
+    steward_.receive(sender, packet.control((first + step) % count));
+    mailroom_.encode_control(sender);
+  };
+  int step = 0;
+  // A link's packets arrive together, so one sum is enough to keep each link to its share. Its
+  // first message is usually its only one, and is taken without a look at the clock.
+  if (std::exchange(control_link_, from) != from) {
+    control_time_ = {};
+    take(step++);
+  }
+  for (; step < count; step++) {
+    if (control_time_ >= settings_.max_control_time) {
       RT_REACHED("bound: time for a link's control messages in a turn");
       return;
     }
     const Instant began = clock_.now();
-    steward_.receive(sender, packet.control((first + step) % count));
-    mailroom_.encode_control(sender);
+    take(step);
     control_time_ += clock_.now() - began;
   }
 }
