@@ -4,6 +4,7 @@ import re
 
 import pytest
 from harness import BAD_INPUT, PATIENTLY, wait_until
+from test_disk_faults import committed_entries
 
 # So few that they stay in one group.
 ROWS = {f"k{number:05}": f"value-{number:05}-{'v' * 50}" for number in range(1000)}
@@ -27,8 +28,14 @@ def rot(server, key):
 def checkpointed_fleet(new_fleet, flags=None):
     fleet = new_fleet(3, flags or {})
     fleet("load", "-", *PATIENTLY, stdin="".join(f"{key}\t{value}\n" for key, value in ROWS.items()))
-    # More writes would bring the checkpoint sooner, but would also make the rows move.
-    wait_until(lambda: all(store_holding(server, max(ROWS)) for server in fleet.servers))
+
+    # Rows are in the file some time before their checkpoint is committed.
+    def is_checkpointed(server):
+        store = store_holding(server, max(ROWS))
+        return store and committed_entries(store) > 10
+
+    # More writes would bring that sooner, but would also make the rows move.
+    wait_until(lambda: all(map(is_checkpointed, fleet.servers)))
     return fleet
 
 
