@@ -34,10 +34,20 @@ Settings draw_settings(uint64_t seed, Twins twins) {
   return settings;
 }
 
+// Room for only a few entries, so that slow disks and lost quorums fill the queues.
+Settings draw_short_queues(uint64_t seed) {
+  Random random(~seed);
+  Settings settings = draw_settings(seed, Twins::kNo);
+  settings.max_unsynced_bytes = 200 + random.below(2000);
+  settings.max_uncommitted_bytes = 200 + random.below(2000);
+  return settings;
+}
+
 class Chaos {
  public:
   explicit Chaos(uint64_t seed, Twins twins = Twins::kNo)
       : group_(seed, draw_settings(seed, twins)), twins_(twins) {}
+  Chaos(uint64_t seed, const Settings& settings) : group_(seed, settings), twins_(Twins::kNo) {}
 
   // What went wrong, or "".
   std::string run() {
@@ -315,6 +325,8 @@ TEST(Chaos, BreaksNothingAndIsRecoveredFrom) {
       commits += chaos.referee().committed_commands().size();
       elections += chaos.referee().elections();
     }
+    EXPECT_EQ(Chaos(seed, draw_short_queues(seed)).run(), "")
+        << "seed " << seed << ", with short queues";
   }
   std::cout << count << " seeds: " << commits << " commands, " << elections << " leaders\n";
 
