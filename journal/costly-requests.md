@@ -53,6 +53,10 @@ and the mailroom shrunk, 42 of 200 seeds failed: `init` or `verify` never ended.
 messages were ignored every time. At real sizes, one slow step of a rescue could have starved the next group's in this way. A server now begins each packet's
 control messages at a place drawn from the packet's number, and the same 200 seeds pass.
 
+**Counting an answer late.** In one seed a scan failed for ten seconds on a healthy cluster. The first guess was that its refusals were being dropped,
+so short answers now never are; that is right, but the seed still failed. A home answers with its rows and then sends the scan on, and the answer was
+encoded last. So the scan's own continuation overfilled the shrunken mailroom, and its rows were dropped at every attempt. Mail is now counted in the order in which it was made.
+
 **Ignoring the control messages of a peer with much unread.** Then a client that never read stayed just under the limit at which its link
 is closed, for ever. An existing test caught that, and the condition was removed: time bounds those messages well enough.
 

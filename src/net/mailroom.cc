@@ -33,6 +33,9 @@ constexpr size_t kKeptBytes = 16 << 10;
 constexpr size_t kBytesPerIncoming = 8 << 20;
 // Answers are dropped once the mailroom holds this many times what fills it.
 constexpr size_t kOverfull = 4;
+// But none that is this short, as a refusal is. It costs little more than its request did, and
+// spares its caller a time-out.
+constexpr size_t kShortAnswerBytes = 128;
 
 // Returns the number of bytes added.
 size_t append_field(std::string& encoded, int number,
@@ -106,6 +109,9 @@ pb::Packet& Mailroom::to(PeerId peer) { return to(peer, 0ns); }
 pb::Packet& Mailroom::to(PeerId peer, Duration gap) { return owe(peer, gap).packet; }
 
 void Mailroom::post(PeerId peer, Duration gap, const pb::Continuation& continuation) {
+  // A scan answers and then goes on. Its answer must be counted first, or it could be dropped for
+  // want of the room that its own continuation took.
+  finish_reply();
   Peer& owed = owe(peer, gap);
   owed.continuations++;
   encoded_bytes_ += append_field(owed.encoded, pb::Packet::kContinuationsFieldNumber, continuation);
@@ -135,7 +141,8 @@ void Mailroom::encode_control(PeerId peer) {
 }
 
 void Mailroom::add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer) {
-  if (encoded_bytes_ >= kOverfull * settings_.max_mail_bytes) {
+  if (encoded_bytes_ >= kOverfull * settings_.max_mail_bytes &&
+      answer.ByteSizeLong() > kShortAnswerBytes) {
     RT_REACHED("bound: an answer was dropped");
     return;
   }

@@ -8,9 +8,9 @@
 // away, and its caller told so, while the other took effect. All other mail bears repeating.
 //
 // A request of a few bytes can ask for a great many, so all answers are counted here, whoever makes
-// them. Once they fill the mailroom, logic should refuse what it can (see `is_full`). Those that it
-// cannot refuse, such as the results of writes, are dropped beyond four times that bound, as the
-// network might have dropped them.
+// them. Once they fill the mailroom, logic should refuse what it can (see `is_full`). Long answers
+// that it cannot refuse, such as the results of writes, are dropped beyond four times that bound,
+// as the network might have dropped them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

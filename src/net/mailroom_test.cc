@@ -122,7 +122,7 @@ TEST_F(MailroomTest, DividesMoreContinuationsThanAPeerWouldParseAtOnce) {
   EXPECT_EQ(received, kMany);
 }
 
-TEST_F(MailroomTest, AnswersOfAllKindsFillItAndThenAreDropped) {
+TEST_F(MailroomTest, AnswersOfAllKindsFillItAndThenLongOnesAreDropped) {
   Mailroom small(network, clock, server_id("a:1"), "a:1",
                  {.max_mail_bytes = 2000, .max_backlog_bytes = 3000});
   small.introduce("b:1");
@@ -136,10 +136,23 @@ TEST_F(MailroomTest, AnswersOfAllKindsFillItAndThenAreDropped) {
 
   for (int reply = 0; reply < 100; reply++) small.reply_to(server, 0ns).set_value(kilobyte);
   EXPECT_TRUE(small.is_backlogged(server));
+  small.reply_to(server, 0ns).set_status(pb::Reply::OVERLOADED);
   small.flush();
   EXPECT_EQ(network.last_sent.control_size(), 1);
-  EXPECT_EQ(network.last_sent.replies_size(), 7);
+  ASSERT_EQ(network.last_sent.replies_size(), 8);
+  EXPECT_EQ(network.last_sent.replies(7).status(), pb::Reply::OVERLOADED);
   EXPECT_FALSE(small.is_full());
+}
+
+TEST_F(MailroomTest, AnAnswerIsNotDroppedForWhatWasPostedAfterIt) {
+  Mailroom small(network, clock, server_id("a:1"), "a:1", {.max_mail_bytes = 100});
+  small.introduce("b:1");
+  small.reply_to(server, 0ns).set_value(std::string(1000, 'v'));
+  pb::Continuation rest_of_scan;
+  rest_of_scan.set_key(std::string(1000, 'k'));
+  small.post(server, 0ns, rest_of_scan);
+  small.flush();
+  EXPECT_EQ(network.last_sent.replies_size(), 1);
 }
 
 TEST_F(MailroomTest, EncodedMailJoinsTheRestAndLeavesNothingInTheNextReply) {
