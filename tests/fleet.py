@@ -13,7 +13,7 @@ from harness import (BUILD, DONE, PATIENCE_S, ROAMTREE, free_ports, process_stat
 
 SHIM = BUILD / "tests" / "libshim.so"
 # The fields of Dials in shim.cc.
-DIALS = ("wall_error_s", "log_error", "store_error", "log_delay_ms")
+DIALS = ("wall_error_s", "log_error", "store_error", "log_delay_ms", "disk_hung")
 
 
 def shimmed(**variables):

@@ -21,6 +21,8 @@ struct Dials {
   std::atomic<int64_t> log_error;
   std::atomic<int64_t> store_error;
   std::atomic<int64_t> log_delay_ms;
+  // No sync returns while this is set.
+  std::atomic<int64_t> disk_hung;
 };
 
 Dials at_rest;
@@ -41,6 +43,10 @@ bool fails_with(int64_t error) {
   return error != 0;
 }
 
+void wait_while_hung() {
+  while (dials->disk_hung != 0) usleep(10'000);
+}
+
 }  // namespace
 
 extern "C" {
@@ -56,6 +62,7 @@ ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {
   static const auto real = REAL(pwrite);
   if ((fcntl(file, F_GETFL) & O_DSYNC) != 0) {
     if (dials->log_delay_ms > 0) usleep(dials->log_delay_ms * 1000);
+    wait_while_hung();
     if (fails_with(dials->log_error)) return -1;
   }
   return real(file, bytes, size, offset);
@@ -63,6 +70,7 @@ ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {
 
 int fdatasync(int file) {
   static const auto real = REAL(fdatasync);
+  wait_while_hung();
   return fails_with(dials->store_error) ? -1 : real(file);
 }
 

@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} has no leader. `roamtree status` says whom it waits for."
 
+      # The series is a duration already, and survives a change of leader, so there is no `for`.
+      - alert: RoamtreeKeysNotServed
+        expr: max by (job, group, cause) (roamtree_group_outage_seconds) > 5
+        labels: {severity: page}
+        annotations:
+          summary: "Group {{ $labels.group }} refuses some keys: {{ $labels.cause }}. `roamtree status` names them, and the remedy."
+
       - alert: RoamtreeCallsFailing
         expr: |
           sum by (job) (rate(roamtree_failed_calls_total[2m]))

@@ -18,6 +18,22 @@ tests:
           - exp_labels: {group: "2", severity: page}
             exp_annotations: {summary: "Group 2 has no leader. `roamtree status` says whom it waits for."}
 
+  - name: an outage that lasts is reported with its cause, whichever server leads the group
+    interval: 30s
+    input_series:
+      - {series: 'roamtree_group_outage_seconds{group="1", cause="log_stalled", instance="a"}', values: 3 stale}
+      - {series: 'roamtree_group_outage_seconds{group="1", cause="none", instance="b"}', values: 0 0 0 0}
+      - {series: 'roamtree_group_outage_seconds{group="2", cause="move_stuck", instance="a"}', values: _ 20 stale}
+      - {series: 'roamtree_group_outage_seconds{group="2", cause="move_stuck", instance="b"}', values: _ _ 50 stale}
+    alert_rule_test:
+      - {alertname: RoamtreeKeysNotServed, eval_time: 0s}
+      - alertname: RoamtreeKeysNotServed
+        eval_time: 60s
+        exp_alerts:
+          - exp_labels: {group: "2", cause: move_stuck, severity: page}
+            exp_annotations: {summary: "Group 2 refuses some keys: move_stuck. `roamtree status` names them, and the remedy."}
+      - {alertname: RoamtreeKeysNotServed, eval_time: 90s}
+
   - name: calls are judged over the cluster, whichever server was told of them
     interval: 1m
     input_series:

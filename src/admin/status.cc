@@ -76,6 +76,7 @@ class Summary {
   ClusterStatus status_;
   std::map<PeerId, size_t> places_;
   std::map<GroupId, Replicas> replicas_;
+  std::map<std::pair<GroupId, PeerId>, std::vector<pb::Outage>> outages_;
   std::map<Wait, std::vector<GroupId>> recovering_;
   // By the members that are down.
   std::map<Addresses, std::vector<GroupId>> leaderless_;
@@ -116,6 +117,9 @@ void Summary::add_server(const pb::Directory::Server& listed, const pb::ServerSt
                                                          .safe_to_stop = true});
   server.feature_level = (answer != nullptr ? answer->server() : listed).feature_level();
   if (answer == nullptr) return;
+  for (const pb::Outage& outage : answer->outages()) {
+    outages_[{GroupId{outage.group()}, id}].push_back(outage);
+  }
   server.page = answer->page();
   server.system_clock = from_unix_ms(answer->system_clock_ms());
   server.ignored_clock_jump = std::chrono::milliseconds(answer->ignored_clock_jump_ms());
@@ -151,6 +155,9 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   if (report.serving()) {
     group.leader = address_of(raw(best->first));
     status_.servers[places_.at(best->first)].groups_led++;
+  }
+  if (best != replicas.end()) {
+    std::ranges::move(outages_[{group.id, best->first}], std::back_inserter(status_.outages));
   }
   group.keys = group.id == kTopGroup ? 0 : report.rows();
   group.bytes = report.pages() * tree::kPageBytes;
@@ -372,11 +379,13 @@ bool ClusterStatus::Group::needs_salvage() const {
          (best_copy.empty() && (all_up || !quarantined.empty()));
 }
 
-bool ClusterStatus::serving() const {
+bool ClusterStatus::all_groups_led() const {
   return !groups.empty() && std::ranges::all_of(groups, [](const Group& group) {
     return group.founded && !group.leader.empty() && !group.frozen;
   });
 }
+
+bool ClusterStatus::serving() const { return all_groups_led() && outages.empty(); }
 
 bool ClusterStatus::healthy() const {
   return serving() && under_replicated.empty() &&

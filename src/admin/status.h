@@ -107,10 +107,14 @@ struct ClusterStatus {
   std::vector<Group> groups;
   // Groups with fewer than three healthy replicas.
   std::vector<GroupId> under_replicated;
+  // The keys that are not being served, as each group's leader tells it, or failing one a member.
+  std::vector<pb::Outage> outages;
   // In plain words: who waits for whom, why, and what the operator can do.
   std::vector<std::string> notes;
 
   // Every group is founded and has a leader, and no rescue is under way.
+  bool all_groups_led() const;
+  // Besides, there is no outage.
   bool serving() const;
   // Besides, every group has three healthy replicas and none is changing its members.
   bool healthy() const;

@@ -5,7 +5,9 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/status.h"
+#include "base/keys.h"
 #include "base/table.h"
+#include "walk/outage.h"
 
 namespace roamtree::admin {
 namespace {
@@ -27,6 +29,23 @@ std::string headline(const ClusterStatus& status) {
   if (status.under_replicated.empty()) return "healthy, and moving replicas";
   return fmt::format("serving, with {} of {} groups under-replicated",
                      status.under_replicated.size(), status.groups.size());
+}
+
+Json to_json(const pb::Outage& outage) {
+  Json ranges = Json::array();
+  for (const pb::Outage::Range& range : outage.ranges()) {
+    ranges.push_back({{"from", escape(range.low())}, {"to", escape(range.high())}});
+  }
+  return {{"group", outage.group()},
+          {"ranges", ranges},
+          {"unlisted_ranges", outage.unlisted_ranges()},
+          {"reads", outage.reads()},
+          {"writes", outage.writes()},
+          {"seconds", static_cast<double>(outage.duration_ms()) / 1000},
+          {"cause", walk::name_of(outage.cause())},
+          {"reason", outage.reason()},
+          {"remedy", outage.remedy()},
+          {"message", walk::describe(outage)}};
 }
 
 Table server_table(const ClusterStatus& status) {
@@ -71,7 +90,9 @@ std::string ClusterStatus::to_json() const {
                {"servers", Json::array()},
                {"groups", Json::array()},
                {"under_replicated", under_replicated},
+               {"outages", Json::array()},
                {"notes", notes}};
+  for (const pb::Outage& outage : outages) json["outages"].push_back(admin::to_json(outage));
   for (const Server& server : servers) {
     json["servers"].push_back({{"address", server.address},
                                {"machine", server.machine},
@@ -116,6 +137,7 @@ std::string ClusterStatus::to_text() const {
   if (shown != servers.end()) {
     text += fmt::format("The status page of {} is at {}\n", shown->address, shown->page);
   }
+  for (const pb::Outage& outage : outages) text += walk::describe(outage) + "\n";
   for (const std::string& note : notes) text += note + "\n";
   return text;
 }

@@ -44,7 +44,7 @@ class InitTask final : public AdminTask {
   void surveyed(const ClusterStatus& status) override {
     obstacle_ = status.notes.empty() ? "" : status.notes.front();
     // A founder that has yet to catch up counts as a lost disk, so one more loss could be the end.
-    if (!status.serving() || (created_ && !status.under_replicated.empty())) return;
+    if (!status.all_groups_led() || (created_ && !status.under_replicated.empty())) return;
     finish(Outcome::kDone, fmt::format("{} cluster of {} servers and {} groups.",
                                        created_ ? "Created a" : "There is already a",
                                        status.servers.size(), status.groups.size()));

@@ -104,7 +104,7 @@ class LocalCluster {
     for (;; std::this_thread::sleep_for(kPollPeriod)) {
       start_those_down();
       const admin::AdminResult result = ask();
-      const bool serving = result.outcome == Outcome::kDone && result.status.serving();
+      const bool serving = result.outcome == Outcome::kDone && result.status.all_groups_led();
       for (const auto& server : result.status.servers) pages_[server.address] = server.page;
       if (serving && is_settled(result.status)) return;
       if (std::chrono::steady_clock::now() < deadline) {

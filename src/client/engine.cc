@@ -123,7 +123,10 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   const Duration asked =
       std::min<Duration>(std::chrono::microseconds(packet->pace_us()), kLongestPace);
   pace_ += (asked - pace_) / kPacesAveraged;
-  for (pb::Reply& reply : *packet->mutable_replies()) walker_.receive(reply);
+  for (pb::Reply& reply : *packet->mutable_replies()) {
+    if (reply.has_outage()) outages_.add(reply.outage(), heard_at_);
+    walker_.receive(reply);
+  }
   for (const pb::Recall& recall : packet->recalls()) {
     walker_.let_go(PeerId{packet->sender()}, recall);
   }
@@ -320,8 +323,8 @@ void Engine::deliver(pb::Reply& reply) {
       if (flight->write.is_undated()) return take_home_time(*flight, reply);
       // The library's own ID gets a new date once every attempt has been turned away.
       if (flight->has_own_id()) return turned_away(*flight, reply);
-      return finish(*flight, Outcome::kUnknown,
-                    "The request ID is too old to recognise; read the key to see what it holds.");
+      return fail(*flight, Outcome::kUnknown,
+                  "The request ID is too old to recognise; read the key to see what it holds.");
     default:
       return turned_away(*flight, reply);
   }
@@ -455,16 +458,24 @@ void Engine::timer_fired(Flight& flight) {
 
 void Engine::give_up(Flight& flight) {
   if (!flight.write.in_doubt.empty()) {
-    return finish(flight, Outcome::kUnknown,
-                  "No answer came in time, so the write may or may not have taken effect.");
+    return fail(flight, Outcome::kUnknown,
+                "No answer came in time, so the write may or may not have taken effect.");
   }
   if (!directory_.known()) return finish(flight, Outcome::kRefused, contact_.trouble());
   // The client's own queues also fill when nobody is there to empty them.
   const bool hears_cluster = clock_.now() - heard_at_ < kDeadSilence;
-  finish(flight, Outcome::kRefused,
-         flight.overloaded && hears_cluster
-             ? "The cluster is overloaded; try again later."
-             : "The key's home is unavailable; see `roamtree status`, and try again.");
+  fail(flight, Outcome::kRefused,
+       flight.overloaded && hears_cluster
+           ? "The cluster is overloaded; try again later."
+           : "The key's home is unavailable; see `roamtree status`, and try again.");
+}
+
+void Engine::fail(Flight& flight, Outcome outcome, std::string message) {
+  if (const std::string outage = outages_.describe_for(*flight.call, flight.began_at());
+      !outage.empty()) {
+    message += ' ' + outage;
+  }
+  finish(flight, outcome, std::move(message));
 }
 
 void Engine::finish(Flight& flight, Outcome outcome, std::string message) {

@@ -15,6 +15,7 @@
 #include "client/contact.h"
 #include "client/flights.h"
 #include "client/lanes.h"
+#include "client/recent_outages.h"
 #include "client/session.h"
 #include "client/sleep_detector.h"
 #include "net/mailroom.h"
@@ -96,6 +97,8 @@ class Engine final : public Process, private walk::Caller {
   void back_off(Flight& flight);
   void timer_fired(Flight& flight);
   void give_up(Flight& flight);
+  // Ends a call that has no result, and tells of the outage that it met, if any.
+  void fail(Flight& flight, Outcome outcome, std::string message);
   void finish(Flight& flight, Outcome outcome, std::string message);
 
   const EngineSettings settings_;
@@ -110,6 +113,7 @@ class Engine final : public Process, private walk::Caller {
   Sessions sessions_;
   SleepDetector sleep_detector_;
   CallReport report_;
+  RecentOutages outages_;
 
   // Calls whose present request has had no attempt yet.
   std::vector<uint64_t> starting_;

@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "home/courier.h"
 #include "home/load.h"
+#include "home/outage_tracker.h"
 #include "home/settings.h"
 #include "net/mailroom.h"
 #include "proto/cluster.pb.h"
@@ -41,6 +42,7 @@ struct Context {
   const walk::Directory& directory;
   // The planner's latest advice.
   const pb::Guidance& guidance;
+  OutageTracker& outages;
   Counters counters;
   activity::Recorder recorder;
   // In all waiting rooms. Shared, since a home's room may outlive this.

@@ -52,7 +52,7 @@ bool Home::run(pb::Continuation& continuation) {
 
   if (!seat_.replica.can_serve(now) || seat_.group.rescue().revived()) return false;
   if (holding == nullptr || (holding->sealed_for && mover_.is_adopted_by(*holding->sealed_for))) {
-    seat_.context.walker.back_up(continuation);
+    back_up(continuation, now);
     return true;
   }
   if (holding->sealed_for) return false;
@@ -82,6 +82,20 @@ bool Home::refuses_for_want_of_room(const pb::Continuation& read) {
   RT_REACHED("bound: a home's answers in a turn");
   seat_.context.turn_away(read, pb::Reply::OVERLOADED);
   return true;
+}
+
+// Backing up corrects this server's own route, unless the policy keeps none. So if continuations
+// keep finding that the route leads here, it leads nowhere.
+void Home::back_up(pb::Continuation& continuation, Instant now) {
+  walk::Walker& walker = seat_.context.walker;
+  const Position at = walk::position_of(continuation);
+  const std::optional<walk::Owner> owner = walker.routes().find(at);
+  if (owner && owner->group == id() && walk::policy_of(continuation) != Policy::kShip) {
+    const auto route = walker.routes().all().find(std::string(walker.routes().start_of(at)));
+    seat_.context.outages.note_dead_end(seat_.replica, continuation,
+                                        {route->first, route->second.high}, now);
+  }
+  walker.back_up(continuation);
 }
 
 // Whether no write, move or expiry is under way in a range, so that it may be leased.

@@ -42,12 +42,14 @@ class Home {
   const Holdings& holdings() const { return seat_.group.holdings(); }
   Leases& leases() { return seat_.leases; }
   Mover& mover() { return mover_; }
+  const Mover& mover() const { return mover_; }
   Heat& heat() { return seat_.heat; }
 
  private:
   // False if the continuation must wait.
   bool run(pb::Continuation& continuation);
   bool refuses_for_want_of_room(const pb::Continuation& read);
+  void back_up(pb::Continuation& continuation, Instant now);
   bool is_quiet(const KeyRange& range) const;
   Instant release_held(Instant now);
   Instant retry_waiting();
@@ -61,9 +63,9 @@ class Home {
   Balancer balancer_{seat_, mover_};
   LoadSpreader spreader_{seat_, mover_};
 
-  WaitingRoom waiting_{seat_.context};
+  WaitingRoom waiting_{seat_.context, &seat_.replica};
   // Those that wait for a move are thousands, so they are looked at only when it has got on.
-  WaitingRoom held_{seat_.context};
+  WaitingRoom held_{seat_.context, &seat_.replica};
   Instant held_due_ = kNever;
   Writer writer_{seat_, copies_, reaper_, spreader_, waiting_};
   Chores chores_{seat_};

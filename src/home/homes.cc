@@ -14,7 +14,9 @@ Homes::Homes(const Settings& settings, const walk::WalkerSettings& walker_settin
     : replicas_(replicas),
       walker_(walker_settings, clock, random, mailroom, directory, nullptr, this),
       courier_(mailroom, directory, replicas),
-      context_{settings, clock, random, mailroom, walker_, courier_, directory, guidance} {}
+      outages_(settings.outages, mailroom, replicas),
+      context_{settings, clock,     random,   mailroom, walker_,
+               courier_, directory, guidance, outages_} {}
 
 void Homes::receive(pb::MoveMessage& message) {
   courier_.received(message);
@@ -43,6 +45,7 @@ Instant Homes::turn() {
     gauge_.end_round(homes, now);
     shedder_.act(homes, now);
   }
+  outages_.check(now);
   context_.retry_until = now + context_.settings.max_retry_time;
   Instant wake = lobby_.retry([this](pb::Continuation& waiting) {
     if (is_between_homes(GroupId{waiting.group()})) return false;
@@ -106,6 +109,10 @@ bool Homes::is_busy() const {
   return load.busy > context_.crowded_busy_limit() &&
          load.work_per_packet >= context_.settings.full_relay_packet &&
          load.relayed_per_s >= context_.guidance.least_relayed_per_s();
+}
+
+void Homes::explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) {
+  outages_.explain(continuation, reply);
 }
 
 PeerId Homes::leader_of(GroupId group) { return courier_.leader_of(group); }

@@ -28,17 +28,20 @@ class Homes final : private walk::Resident {
   activity::Recorder& recorder() { return context_.recorder; }
   const Load& load() const { return context_.load; }
   const Counters& counters() const { return context_.counters; }
+  std::vector<pb::Outage> outages() const { return outages_.report(); }
 
  private:
   bool take(pb::Continuation& continuation) override;
   PeerId leader_of(GroupId group) override;
   bool is_busy() const override;
+  void explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) override;
   bool is_between_homes(GroupId group) const;
   Home* find(GroupId group);
 
   replica::Host& replicas_;
   walk::Walker walker_;
   Courier courier_;
+  OutageTracker outages_;
   Context context_;
   Gauge gauge_{context_};
   Shedder shedder_{context_, gauge_};

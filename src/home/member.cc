@@ -66,9 +66,7 @@ void Member::audit(uint64_t nonce, replica::LogIndex index) {
   }
 }
 
-const Group& group_of(const replica::Replica& replica) {
-  return static_cast<const Member&>(replica.machine()).group();
-}
+const Group& group_of(const replica::Replica& replica) { return Member::of(replica).group(); }
 
 std::string directory_command(const pb::Directory& directory) {
   pb::Command command;

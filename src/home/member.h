@@ -26,6 +26,9 @@ class Member final : public replica::StateMachine {
   // A replica::MachineFactory. `of` needs a replica whose machine was made by it.
   static std::unique_ptr<StateMachine> make(replica::Replica& replica, std::string_view saved);
   static Member& of(replica::Replica& replica) { return static_cast<Member&>(replica.machine()); }
+  static const Member& of(const replica::Replica& replica) {
+    return static_cast<const Member&>(replica.machine());
+  }
 
   bool apply(replica::LogIndex index, replica::Term term, std::string_view command) override;
   void prefetch(std::string_view command) override;

@@ -13,6 +13,7 @@ std::optional<replica::LogIndex> Seat::propose(pb::Command& command) {
 
 pb::Reply& Seat::answer(const pb::Continuation& continuation, const Holding& holding) {
   pb::Reply& reply = context.walker.answer(continuation);
+  if (!continuation.has_write()) context.outages.note_served(continuation);
   reply.set_congested(context.congested);
   if (context.load.crowded && walk::policy_of(continuation) == Policy::kAdaptive) {
     reply.set_crowded_group(raw(group.id()));

@@ -25,6 +25,17 @@ struct ExpirySettings {
   Duration most_lag = 250ms;
 };
 
+struct OutageSettings {
+  // Keys that have been refused for this long are an outage. An election or a move takes far less.
+  Duration threshold = 2s;
+  // How often a server examines its replicas for whatever would keep them from serving.
+  Duration check_interval = 100ms;
+  // A refusal after a shorter wait than this says more about the caller's timeout than the home.
+  Duration least_wait = 25ms;
+  // How many ranges of one group are watched at a time because operations in them were refused.
+  size_t max_watched_ranges = 4;
+};
+
 struct Settings {
   // These five are fixed for a group by its first home. A node of this size fills one LMDB page.
   uint32_t node_bytes = 4080;
@@ -66,6 +77,7 @@ struct Settings {
   size_t old_version_bytes = 4 << 20;
   LeaseSettings leases;
   ExpirySettings expiry;
+  OutageSettings outages;
 
   // The most that one move carries, in 4 KiB pages: its pause is a few round trips.
   uint64_t slice_pages = 64;

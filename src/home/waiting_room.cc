@@ -16,19 +16,22 @@ constexpr size_t kAssuredShares = 16;
 }  // namespace
 
 Instant WaitingRoom::add(pb::Continuation& continuation) {
-  const Settings& settings = context_.settings;
   if (is_full()) {
     context_.turn_away(continuation, pb::Reply::OVERLOADED);
     return kNever;
   }
-  const Duration patience = std::chrono::milliseconds(continuation.patience_ms());
-  const Instant give_up_at = context_.clock.now() + std::min(patience / 2, settings.max_wait);
+  const Instant give_up_at = context_.clock.now() + longest_wait(continuation);
   const size_t bytes = walk::footprint(continuation);
   bytes_ += bytes;
   *bytes_in_all_rooms_ += bytes;
   waiting_.push_back(
       {std::make_unique<pb::Continuation>(std::move(continuation)), give_up_at, bytes});
   return give_up_at;
+}
+
+Duration WaitingRoom::longest_wait(const pb::Continuation& continuation) const {
+  const Duration patience = std::chrono::milliseconds(continuation.patience_ms());
+  return std::min(patience / 2, context_.settings.max_wait);
 }
 
 bool WaitingRoom::is_full() const {
@@ -72,7 +75,11 @@ void WaitingRoom::keep_or_turn_away(Waiting&& waiting, Instant now) {
     waiting_.push_back(std::move(waiting));
   } else {
     release(waiting.bytes);
-    context_.turn_away(*waiting.continuation, pb::Reply::UNAVAILABLE);
+    const pb::Continuation& continuation = *waiting.continuation;
+    if (led_ != nullptr) {
+      context_.outages.note_timeout(*led_, continuation, longest_wait(continuation), now);
+    }
+    context_.turn_away(continuation, pb::Reply::UNAVAILABLE);
   }
 }
 

@@ -14,8 +14,9 @@ namespace roamtree::home {
 
 class WaitingRoom {
  public:
-  explicit WaitingRoom(Context& context)
-      : context_(context), bytes_in_all_rooms_(context.waiting_bytes) {}
+  // If the room is a home's, `led` is its replica, and those that time out count toward an outage.
+  explicit WaitingRoom(Context& context, const replica::Replica* led = nullptr)
+      : context_(context), led_(led), bytes_in_all_rooms_(context.waiting_bytes) {}
   WaitingRoom(const WaitingRoom&) = delete;
   WaitingRoom& operator=(const WaitingRoom&) = delete;
   ~WaitingRoom() { release(bytes_); }
@@ -38,10 +39,12 @@ class WaitingRoom {
   };
 
   bool is_full() const;
+  Duration longest_wait(const pb::Continuation& continuation) const;
   void release(size_t bytes);
   void keep_or_turn_away(Waiting&& waiting, Instant now);
 
   Context& context_;
+  const replica::Replica* const led_;
   std::deque<Waiting> waiting_;
   size_t bytes_ = 0;
   const std::shared_ptr<size_t> bytes_in_all_rooms_;

@@ -82,7 +82,10 @@ void Writer::log(pb::Continuation& continuation, Instant now) {
   logged.mutable_write()->Swap(continuation.mutable_write());
   const std::optional<replica::LogIndex> index = seat_.propose(command_);
   logged.mutable_write()->Swap(continuation.mutable_write());
-  if (!index) return seat_.context.turn_away(continuation, pb::Reply::OVERLOADED);
+  if (!index) {
+    seat_.context.outages.note_refusal(seat_.replica, continuation, pb::Outage::LOG_FULL, now);
+    return seat_.context.turn_away(continuation, pb::Reply::OVERLOADED);
+  }
   seat_.context.counters.writes++;
   seat_.leases.note_write(now);
   if (continuation.write().has_leaf()) contention_.logged(continuation);
@@ -99,6 +102,11 @@ void Writer::conclude(LoggedWrites::Entry& logged, Ruling& ruling) {
   seat_.context.recorder.note_commit(seat_.context.clock.now() - logged.at);
   if (continuation.write().has_leaf()) contention_.applied(continuation);
   if (walk::is_load(continuation)) spreader_.applied(continuation);
+  // The ledger's room is shared, so the next caller would be refused this write too.
+  if (ruling.status == pb::Reply::OVERLOADED && continuation.write().has_caller_id()) {
+    seat_.context.outages.note_refusal(seat_.replica, continuation, pb::Outage::RETRY_RECORDS_FULL,
+                                       logged.at);
+  }
   if (!ruling.owned) {
     waiting_.add(continuation);
   } else {
@@ -111,6 +119,11 @@ void Writer::answer(const pb::Continuation& continuation, Ruling& ruling) {
   const Holding& holding = *seat_.group.holdings().find(at);
   pb::Reply& reply = seat_.answer(continuation, holding);
   reply.set_status(ruling.status);
+  if (ruling.status == pb::Reply::DONE || ruling.status == pb::Reply::NO) {
+    seat_.context.outages.note_served(continuation);
+  } else {
+    seat_.context.outages.explain(continuation, reply);
+  }
   reply.set_acknowledged(ruling.acknowledged);
   if (ruling.status == pb::Reply::ID_TOO_OLD || ruling.status == pb::Reply::ID_FROM_FUTURE) {
     reply.set_time_ms(seat_.group.time().date_for_new_id(continuation.key()));

@@ -9,6 +9,8 @@
 #include <fstream>
 #include <limits>
 
+#include "walk/outage.h"
+
 namespace roamtree::monitor {
 namespace {
 
@@ -150,6 +152,27 @@ void add_groups(const Vitals& vitals, Exposition& out) {
            [](const Replica& replica) { return replica.status.stored_bytes; });
 }
 
+// A member that hears no leader may only be cut off itself, so that cause is left to
+// roamtree_group_serving, which can be judged over all the members.
+void add_outages(const Vitals& vitals, Exposition& out) {
+  for (const Vitals::Replica& replica : vitals.replicas) {
+    uint64_t longest_ms = 0;
+    std::string cause = "none";
+    for (const pb::Outage& outage : vitals.outages) {
+      if (GroupId{outage.group()} != replica.group || outage.cause() == pb::Outage::NO_LEADER ||
+          outage.duration_ms() <= longest_ms) {
+        continue;
+      }
+      longest_ms = outage.duration_ms();
+      cause = walk::name_of(outage.cause());
+    }
+    out.gauge("roamtree_group_outage_seconds",
+              "On the leader, how long some of the group's keys have been refused; else 0.",
+              static_cast<double>(longest_ms) / 1000,
+              {{"group", std::to_string(raw(replica.group))}, {"cause", cause}});
+  }
+}
+
 void add_resources(const Vitals& vitals, const std::string& directory, Exposition& out) {
   for (const auto& [state, bytes] :
        {std::pair("clean", vitals.clean_bytes), {"dirty", vitals.dirty_bytes}}) {
@@ -185,6 +208,7 @@ std::string metrics_of(const Vitals& vitals, const std::string& directory) {
   add_traffic(vitals, out);
   add_latencies(vitals.tally, out);
   add_groups(vitals, out);
+  add_outages(vitals, out);
   add_resources(vitals, directory, out);
   return out.text();
 }

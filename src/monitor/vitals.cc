@@ -15,6 +15,7 @@ Vitals Vitals::of(server::Server& server, PeerId self) {
   const replica::Host& host = server.replicas();
   const pb::Directory& directory = server.directory().get();
   Vitals vitals{.tally = server.recorder().totals(),
+                .outages = server.outages(),
                 .stopping = server.is_stopping(),
                 .crowded = server.load().crowded,
                 .cluster_servers = server.directory().servers().size(),

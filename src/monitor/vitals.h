@@ -35,6 +35,8 @@ struct Vitals {
   std::vector<Replica> replicas;
   // Those that the directory gives it, and that are not among `replicas` yet.
   std::vector<GroupId> unopened;
+  // These do not make it unready: another server would refuse those keys just the same.
+  std::vector<pb::Outage> outages;
   bool is_listed = false;
   bool stopping = false;
   bool draining = false;

@@ -418,9 +418,7 @@ std::optional<WallTime> Mailroom::Peer::wall_clock_at(Instant now) const {
   return *wall_when_heard + std::chrono::duration_cast<std::chrono::milliseconds>(age);
 }
 
-WallTime Mailroom::median_wall_clock() const {
-  // Read once, or the result would depend on the order of the table.
-  const Instant now = clock_.now();
+WallTime Mailroom::median_wall_clock(Instant now) const {
   std::vector<WallTime> readings = {clock_.wall()};
   for (const auto& [id, peer] : peers_) {
     const std::optional<WallTime> reading = peer->wall_clock_at(now);

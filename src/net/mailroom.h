@@ -127,7 +127,8 @@ class Mailroom {
   std::chrono::milliseconds clock_lead_over(PeerId server) const;
   std::optional<Distance> distance_of(PeerId server) const;
   // The median of this server's clock and those it hears.
-  WallTime median_wall_clock() const;
+  WallTime median_wall_clock() const { return median_wall_clock(clock_.now()); }
+  WallTime median_wall_clock(Instant now) const;
   std::string last_refusal() const { return network_.last_refusal(); }
   const Traffic& traffic() const { return traffic_; }
 

@@ -84,6 +84,8 @@ class Replica {
   const std::vector<PeerId>& members() const { return raft_.membership().voters; }
   // During StateMachine::apply, the entry before the one being applied.
   LogIndex applied_index() const { return applied_; }
+  LogIndex commit_index() const { return raft_.commit_index(); }
+  LogIndex last_index() const { return raft_.last_position().index; }
   Status status() const;
 
   // The command took effect if the entry applied at that index has the present term. A refusal

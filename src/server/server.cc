@@ -179,6 +179,7 @@ void Server::describe_self(const pb::StatusQuery& query, pb::ServerStatus& statu
     counter.set_name(name);
     counter.set_value(value);
   }
+  for (pb::Outage& outage : outages()) *status.add_outages() = std::move(outage);
   status.set_page(settings_.page);
   const std::chrono::milliseconds jump = clock_.ignored_jump();
   status.set_system_clock_ms(to_unix_ms(clock_.wall() + jump));

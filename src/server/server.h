@@ -66,6 +66,7 @@ class Server final : public Process {
   replica::Host& replicas() { return replicas_; }
   std::vector<std::pair<std::string, double>> counters();
   const activity::Recorder& recorder() { return homes_.recorder(); }
+  std::vector<pb::Outage> outages() const { return homes_.outages(); }
   const home::Load& load() const { return homes_.load(); }
   const walk::Directory& directory() const { return directory_; }
 

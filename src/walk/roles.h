@@ -31,6 +31,8 @@ class Resident {
   // Whom to send it to if not. kNobody if this server is a member and knows of no leader.
   virtual PeerId leader_of(GroupId group) = 0;
   virtual bool is_busy() const { return false; }
+  // Adds to a refusal the outage that the continuation's key is part of, if there is one.
+  virtual void explain_refusal(const pb::Continuation& /*continuation*/, pb::Reply& /*reply*/) {}
 };
 
 }  // namespace roamtree::walk

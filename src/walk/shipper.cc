@@ -134,7 +134,9 @@ pb::Reply& Shipper::answer(const pb::Continuation& continuation) {
 }
 
 void Shipper::refuse(const pb::Continuation& continuation, pb::Reply::Status status) {
-  answer(continuation).set_status(status);
+  pb::Reply& reply = answer(continuation);
+  reply.set_status(status);
+  if (resident_ != nullptr) resident_->explain_refusal(continuation, reply);
 }
 
 // Straight to the caller if there is a link, and otherwise back the way that the continuation came.

@@ -113,9 +113,11 @@ std::string Cluster::reset_time() {
 
 admin::ClusterStatus Cluster::status() { return administer(&admin::Admin::status).status; }
 
-std::string Cluster::wait_until_healthy(Duration limit) {
+std::string Cluster::wait_until_healthy(Duration limit, std::optional<pb::Outage::Cause> excused) {
   for (const Instant end = now() + limit;; wait(kStatusPause)) {
-    const admin::ClusterStatus seen = status();
+    admin::ClusterStatus seen = status();
+    std::erase_if(seen.outages,
+                  [&](const pb::Outage& outage) { return outage.cause() == excused; });
     if (!seen.groups.empty() && seen.healthy()) return "";
     if (now() >= end) return "The cluster did not become healthy.\n" + seen.to_text();
   }

@@ -78,8 +78,10 @@ class Cluster {
   admin::AdminResult rescue(const admin::RescueRequest& request);
   [[nodiscard]] std::string reset_time();
   admin::ClusterStatus status();
-  // Until every group has a leader and three healthy replicas.
-  [[nodiscard]] std::string wait_until_healthy(Duration limit = 60s);
+  // Until every group has a leader and three healthy replicas, and no outage has another cause
+  // than the one excused.
+  [[nodiscard]] std::string wait_until_healthy(Duration limit = 60s,
+                                               std::optional<pb::Outage::Cause> excused = {});
 
   // The network. See also Host::pause, and world().fabric for one-way cuts.
   void cut_between(const Host& a, const Host& b);

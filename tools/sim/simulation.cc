@@ -106,7 +106,8 @@ class Simulation {
       return fmt::format("{} was never drained.\n{}", caretaker_.draining()->address(),
                          cluster_.status().to_text());
     }
-    return cluster_.wait_until_healthy(kRecoveryLimit);
+    // A ledger that the workload has filled stays full for as long as request IDs are kept.
+    return cluster_.wait_until_healthy(kRecoveryLimit, pb::Outage::RETRY_RECORDS_FULL);
   }
 
   std::string read_everything() {

@@ -23,7 +23,8 @@ export function showStatus({ status, servers }) {
   const ofGroups = (number) => `${number} of ${status.groups.length} groups`;
   const [state, words] =
     status.groups.length === 0 ? ['warn', 'In no cluster yet']
-    : !status.serving ? ['bad', `No leader in ${ofGroups(leaderless)}`]
+    : leaderless > 0 ? ['bad', `No leader in ${ofGroups(leaderless)}`]
+    : !status.serving ? ['bad', 'Not serving all keys']
     : status.under_replicated.length > 0 ? ['warn', `Serving; ${ofGroups(status.under_replicated.length)} under-replicated`]
     : ['good', status.healthy ? 'Healthy' : 'Healthy; moving replicas'];
   showVerdict(state, words);
@@ -34,7 +35,8 @@ export function showStatus({ status, servers }) {
     `${format.count(sum(status.groups, (group) => group.branches))} branches`,
     `cluster ${status.cluster_id}`,
   ].join(' · ');
-  byId('notes').replaceChildren(...status.notes.map((note) => make('li', note)));
+  const notes = [...status.outages.map((outage) => outage.message), ...status.notes];
+  byId('notes').replaceChildren(...notes.map((note) => make('li', note)));
 }
 
 export function showFigures(history, view) {

@@ -24,7 +24,15 @@ void Device::run_first(Lane lane) {
 void Device::after_latency(Task task) {
   Duration latency = random.between(behaviour.min_latency, behaviour.max_latency);
   if (random.chance(behaviour.stall_chance)) latency += random.between({}, behaviour.max_stall);
-  schedule_(latency, lifetime_.guard(std::move(task)));
+  run_unless_hung(latency, std::move(task));
+}
+
+void Device::run_unless_hung(Duration delay, Task task) {
+  static constexpr Duration kHungPause = 50ms;
+  schedule_(delay, lifetime_.guard([this, task = std::move(task)]() mutable {
+    if (behaviour.hung) return run_unless_hung(kHungPause, std::move(task));
+    task();
+  }));
 }
 
 Status Device::take_space() const {

@@ -37,6 +37,7 @@ class Device {
 
  private:
   void after_latency(Task task);
+  void run_unless_hung(Duration delay, Task task);
   void run_first(Lane lane);
 
   Schedule schedule_;

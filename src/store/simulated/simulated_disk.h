@@ -31,6 +31,8 @@ struct DiskBehaviour {
   double cached_chance = 0;
   // For each chunk read or spooled: that its copy finds no room on the disk, and is abandoned.
   double copy_expiry_chance = 0;
+  // No step ends for as long as this is set.
+  bool hung = false;
   // Whatever needs new space fails with kFatal.
   bool full = false;
   // The sync fails with kFatal, and any part of what it covered may be on the drive.

@@ -1,0 +1,189 @@
+#include "home/outage_tracker.h"
+
+#include <algorithm>
+
+#include "home/member.h"
+#include "walk/continuation.h"
+
+namespace roamtree::home {
+namespace {
+
+// With keys of the greatest length, an outage then takes 64 KiB.
+constexpr int kMostListedRanges = 32;
+
+bool stops(const Obstacle& obstacle, const pb::Continuation& operation) {
+  return (operation.has_write() ? obstacle.writes : obstacle.reads) &&
+         (!obstacle.range || obstacle.range->contains(walk::position_of(operation)));
+}
+
+void add_range(const KeyRange& range, pb::Outage& outage) {
+  if (outage.ranges_size() == kMostListedRanges) {
+    return outage.set_unlisted_ranges(outage.unlisted_ranges() + 1);
+  }
+  pb::Outage::Range& listed = *outage.add_ranges();
+  listed.set_low(range.low);
+  listed.set_high(range.high);
+}
+
+}  // namespace
+
+void OutageTracker::check(Instant now) {
+  if (now < check_at_) return;
+  check_at_ = now + settings_.check_interval;
+  const WallTime cluster_time = mailroom_.median_wall_clock(now);
+  std::map<GroupId, Examined> earlier = std::exchange(examined_, {});
+  for (const replica::Replica* replica : replicas_.replicas()) {
+    const Examined& before = earlier[replica->group()];
+    Examined& examined = examined_[replica->group()];
+    examined.applied = replica->applied_index();
+    for (Obstacle& obstacle : diagnose(*replica, before.applied, cluster_time, now)) {
+      const auto same = std::ranges::find_if(before.episodes, [&](const Episode& episode) {
+        return episode.obstacle.range == obstacle.range;
+      });
+      // A new one may have arisen just after the last check.
+      const Instant since =
+          same != before.episodes.end() ? same->first_seen : now - settings_.check_interval;
+      examined.episodes.push_back({std::move(obstacle), since, now});
+    }
+  }
+  for (auto& [group, watches] : watches_) {
+    std::erase_if(watches, [&](const Watch& watch) {
+      return now - watch.episode.last_seen > settings_.threshold;
+    });
+  }
+  std::erase_if(watches_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+void OutageTracker::note_refusal(const replica::Replica& led, const pb::Continuation& operation,
+                                 pb::Outage::Cause cause, Instant now) {
+  if (const Holding* holding = group_of(led).holdings().find(walk::position_of(operation))) {
+    watch(led.group(), operation, cause, holding->branch.range, now);
+  }
+}
+
+void OutageTracker::note_timeout(const replica::Replica& led, const pb::Continuation& operation,
+                                 Duration waited, Instant now) {
+  // In the top branch, a caller can wait for a route of any epoch that it cares to make up.
+  const bool awaits_route = led.group() == kTopGroup && !operation.fetch().top();
+  const Holding* holding = group_of(led).holdings().find(walk::position_of(operation));
+  if (waited < settings_.least_wait || awaits_route || holding == nullptr) return;
+  const bool awaits_disk = led.nodes().loading_since() <= now - waited / 2;
+  watch(led.group(), operation, awaits_disk ? pb::Outage::DISK_STALLED : pb::Outage::UNEXPLAINED,
+        holding->branch.range, now, waited);
+}
+
+void OutageTracker::note_dead_end(const replica::Replica& led, const pb::Continuation& operation,
+                                  const KeyRange& route, Instant now) {
+  watch(led.group(), operation, pb::Outage::NO_OWNER, route, now);
+}
+
+void OutageTracker::watch(GroupId group, const pb::Continuation& operation, pb::Outage::Cause cause,
+                          const KeyRange& range, Instant now, Duration waited) {
+  if (has_obstacle_for(group, operation)) return;
+  std::vector<Watch>& watches = watches_[group];
+  for (Watch& watch : watches) {
+    if (!stops(watch.episode.obstacle, operation)) continue;
+    watch.episode.obstacle.cause = cause;
+    watch.episode.last_seen = now;
+    return;
+  }
+  if (watches.size() >= settings_.max_watched_ranges) return;
+  const Obstacle obstacle{cause, range, !operation.has_write(), operation.has_write()};
+  watches.push_back({{obstacle, now - waited, now}, operation.key(), operation.before()});
+}
+
+void OutageTracker::narrow_watches(const pb::Continuation& operation) {
+  const auto watches = watches_.find(GroupId{operation.group()});
+  // A version check is answered even if the home cannot read the leaf.
+  if (watches == watches_.end() || operation.has_check()) return;
+  std::erase_if(watches->second, [&](Watch& watch) {
+    if (!stops(watch.episode.obstacle, operation)) return false;
+    const std::string& served = operation.key();
+    if (served == watch.key) return true;
+    KeyRange& range = *watch.episode.obstacle.range;
+    // An empty key is the start of the key space, or in a reverse scan its end.
+    if (served.empty()) return false;
+    if (Position{watch.key, watch.before}.within(range.low, served)) {
+      range.high = served;
+    } else {
+      range.low = successor_of(served);
+    }
+    return false;
+  });
+  if (watches->second.empty()) watches_.erase(watches);
+}
+
+bool OutageTracker::has_obstacle_for(GroupId group, const pb::Continuation& operation) const {
+  const auto examined = examined_.find(group);
+  return examined != examined_.end() &&
+         std::ranges::any_of(examined->second.episodes,
+                             [&](const Episode& each) { return stops(each.obstacle, operation); });
+}
+
+const replica::Replica* OutageTracker::reporter_of(GroupId group, const Episode& episode) const {
+  if (episode.last_seen - episode.first_seen < settings_.threshold) return nullptr;
+  const replica::Replica* replica = replicas_.find(group);
+  // A follower's state may be out of date.
+  const bool knows =
+      replica != nullptr && (replica->leads() || episode.obstacle.cause == pb::Outage::NO_LEADER);
+  return knows ? replica : nullptr;
+}
+
+pb::Outage OutageTracker::make_outage(const replica::Replica& replica,
+                                      const Episode& episode) const {
+  pb::Outage outage;
+  outage.set_group(raw(replica.group()));
+  outage.set_reads(episode.obstacle.reads);
+  outage.set_writes(episode.obstacle.writes);
+  outage.set_duration_ms((episode.last_seen - episode.first_seen) / 1ms);
+  outage.set_cause(episode.obstacle.cause);
+  advise(episode.obstacle, replica, mailroom_, outage);
+  return outage;
+}
+
+std::vector<pb::Outage> OutageTracker::report() const {
+  std::vector<pb::Outage> outages;
+  const auto add = [&](GroupId group, const Episode& episode) {
+    const replica::Replica* replica = reporter_of(group, episode);
+    if (replica == nullptr) return;
+    pb::Outage& outage = outages.emplace_back(make_outage(*replica, episode));
+    if (episode.obstacle.range) return add_range(*episode.obstacle.range, outage);
+    for (const auto& [low, holding] : group_of(*replica).holdings().all()) {
+      add_range(holding.branch.range, outage);
+    }
+  };
+  for (const auto& [group, examined] : examined_) {
+    for (const Episode& episode : examined.episodes) add(group, episode);
+  }
+  for (const auto& [group, watches] : watches_) {
+    for (const Watch& watch : watches) add(group, watch.episode);
+  }
+  return outages;
+}
+
+void OutageTracker::explain(const pb::Continuation& operation, pb::Reply& refusal) const {
+  const auto explains = [&](GroupId group, const Episode& episode) {
+    const replica::Replica* replica = reporter_of(group, episode);
+    if (replica == nullptr || !stops(episode.obstacle, operation)) return false;
+    const Holding* holding = group_of(*replica).holdings().find(walk::position_of(operation));
+    if (!episode.obstacle.range && holding == nullptr) return false;
+    *refusal.mutable_outage() = make_outage(*replica, episode);
+    add_range(episode.obstacle.range ? *episode.obstacle.range : holding->branch.range,
+              *refusal.mutable_outage());
+    return true;
+  };
+  if (const auto examined = examined_.find(GroupId{operation.group()});
+      examined != examined_.end()) {
+    for (const Episode& episode : examined->second.episodes) {
+      if (explains(examined->first, episode)) return;
+    }
+  }
+  // Of every group, since a continuation that has backed up from a dead end names none.
+  for (const auto& [group, watches] : watches_) {
+    for (const Watch& watch : watches) {
+      if (explains(group, watch.episode)) return;
+    }
+  }
+}
+
+}  // namespace roamtree::home
