@@ -1,5 +1,9 @@
 #include "home/courier.h"
 
+#include <algorithm>
+
+#include "base/probes.h"
+
 namespace roamtree::home {
 
 // One that has been removed hears of no leader, and stays until the planner has been reached.
@@ -15,13 +19,21 @@ PeerId Courier::leader_of(GroupId group) const {
   return member != nullptr ? member->leader() : directory_.leader_of(group);
 }
 
-pb::MoveMessage& Courier::ask(const replica::Replica& from, GroupId to, bool repeated) {
-  if (repeated) directory_.pass_over(to, directory_.leader_of(to));
-  return post(from, to, leader_of(to));
+pb::MoveMessage& Courier::ask(const replica::Replica& from, GroupId to, size_t repeats) {
+  const PeerId leader = leader_of(to);
+  if (leader == mailroom_.self()) return post(from, to, leader);
+  std::vector<PeerId> members = directory_.members_of(to);
+  std::erase(members, mailroom_.self());
+  std::erase(members, leader);
+  // The directory's order changes with every answer, and might never come round to one of them.
+  std::ranges::sort(members);
+  if (leader != kNobody || members.empty()) members.insert(members.begin(), leader);
+  return post(from, to, members[repeats % members.size()]);
 }
 
-pb::MoveMessage& Courier::answer(const replica::Replica& from, const pb::Leader& asker) {
-  return post(from, GroupId{asker.group()}, PeerId{asker.server()});
+pb::MoveMessage& Courier::answer(const replica::Replica& from, const ReturnPath& path) {
+  if (path.via != PeerId{path.asker.server()}) RT_REACHED("move: an answer went back by a member");
+  return post(from, GroupId{path.asker.group()}, path.via);
 }
 
 void Courier::received(const pb::MoveMessage& message) {

@@ -1,5 +1,9 @@
 // Carries move messages from one group's home to another's, which may be on the same server.
 // Any of them may be lost; whoever asked asks again.
+//
+// No move depends on the link between the two homes. A question that is repeated goes to each
+// member of the other group in turn, which passes it on, and its answer returns through the same
+// member.
 #pragma once
 
 #include <utility>
@@ -12,6 +16,12 @@
 
 namespace roamtree::home {
 
+// The home that asked a question, and the server that the question came from.
+struct ReturnPath {
+  pb::Leader asker;
+  PeerId via = kNobody;
+};
+
 class Courier {
  public:
   Courier(net::Mailroom& mailroom, walk::Directory& directory, const replica::Host& replicas)
@@ -22,10 +32,10 @@ class Courier {
   // A member of the group knows better than the directory. May be this server, or kNobody.
   PeerId leader_of(GroupId group) const;
 
-  // Each returns a message that is addressed, for the caller to fill in at once. A repeated
-  // question goes to another member, in case the first is the trouble.
-  pb::MoveMessage& ask(const replica::Replica& from, GroupId to, bool repeated);
-  pb::MoveMessage& answer(const replica::Replica& from, const pb::Leader& asker);
+  // Each returns a message that is addressed, for the caller to fill in at once. `repeats` is
+  // how often the question has been asked before.
+  pb::MoveMessage& ask(const replica::Replica& from, GroupId to, size_t repeats);
+  pb::MoveMessage& answer(const replica::Replica& from, const ReturnPath& path);
   // Notes who sent a message.
   void received(const pb::MoveMessage& message);
   // For one that came to a server which does not lead its group.

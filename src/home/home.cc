@@ -127,9 +127,9 @@ void Home::applied(replica::LogIndex index, replica::Term term, Ruling& ruling) 
   if (term == seat_.term) writer_.applied(index, ruling);
 }
 
-void Home::receive(pb::MoveMessage& message) {
+void Home::receive(PeerId from, pb::MoveMessage& message) {
   mover_.receive(message);
-  receiver_.receive(message);
+  receiver_.receive(from, message);
 }
 
 Instant Home::turn() {

@@ -26,7 +26,7 @@ class Home {
 
   bool is_in_office() const { return seat_.is_held(); }
   void take(pb::Continuation& continuation);
-  void receive(pb::MoveMessage& message);
+  void receive(PeerId from, pb::MoveMessage& message);
   void applied(replica::LogIndex index, replica::Term term, Ruling& ruling);
   Instant turn();
   // Tells the callers of logged writes that their outcome is open, and returns whatever else waits.

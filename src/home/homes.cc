@@ -18,9 +18,9 @@ Homes::Homes(const Settings& settings, const walk::WalkerSettings& walker_settin
       context_{settings, clock,     random,   mailroom, walker_,
                courier_, directory, guidance, outages_} {}
 
-void Homes::receive(pb::MoveMessage& message) {
+void Homes::receive(PeerId from, pb::MoveMessage& message) {
   courier_.received(message);
-  if (Home* home = find(GroupId{message.to_group()})) return home->receive(message);
+  if (Home* home = find(GroupId{message.to_group()})) return home->receive(from, message);
   courier_.forward(message);
 }
 
@@ -29,7 +29,7 @@ void Homes::release(PeerId holder, const pb::Recall& recall) {
 }
 
 Instant Homes::turn() {
-  for (pb::MoveMessage& message : courier_.take_local()) receive(message);
+  for (pb::MoveMessage& message : courier_.take_local()) receive(context_.mailroom.self(), message);
   taken_ = false;
   const Duration busy_time = context_.settings.busy_time();
   const Duration last_turn = busy_time - std::exchange(busy_before_, busy_time);

@@ -17,7 +17,7 @@ class Homes final : private walk::Resident {
         replica::Host& replicas, const pb::Guidance& guidance);
 
   walk::Walker& walker() { return walker_; }
-  void receive(pb::MoveMessage& message);
+  void receive(PeerId from, pb::MoveMessage& message);
   // A holder has let go of its leases.
   void release(PeerId holder, const pb::Recall& recall);
   // Between the replicas' apply and their flush.

@@ -252,7 +252,7 @@ void Mover::record(GroupId target, const Move& move) {
 
 pb::MoveMessage& Mover::ask(GroupId group, Move& move, Instant now) {
   move.ask_at = now + seat_.context.settings.move_retry;
-  return seat_.context.courier.ask(seat_.replica, group, move.questions++ > 0);
+  return seat_.context.courier.ask(seat_.replica, group, move.questions++);
 }
 
 }  // namespace roamtree::home

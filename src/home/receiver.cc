@@ -15,16 +15,17 @@ bool is_same(const pb::Route& a, const pb::Route& b) {
 
 }  // namespace
 
-void Receiver::receive(pb::MoveMessage& message) {
+void Receiver::receive(PeerId from, pb::MoveMessage& message) {
   if (!seat_.group.has_begun() || !seat_.replica.can_serve() || seat_.group.rescue().frozen()) {
     return;
   }
+  const ReturnPath path{message.sender(), from};
   if (seat_.group.id() == kTopGroup) {
-    if (message.has_record()) record(message.sender(), message.record());
+    if (message.has_record()) record(path, message.record());
   } else if (message.has_ask()) {
-    answer(message.sender()).set_agree(agrees_to(message.ask()));
+    answer(path).set_agree(agrees_to(message.ask()));
   } else if (message.has_offer()) {
-    consider(message.sender(), *message.mutable_offer());
+    consider(path, *message.mutable_offer());
   }
 }
 
@@ -33,12 +34,12 @@ void Receiver::turn() {
     const auto& [source, adoption] = entry;
     const pb::MoveOutcome& outcome = seat_.group.holdings().partner(source).last_received;
     if (outcome.number() < adoption.number) return false;
-    *answer(adoption.asker).mutable_outcome() = outcome;
+    *answer(adoption.path).mutable_outcome() = outcome;
     return true;
   });
   while (!recordings_.empty() && seat_.has_applied(recordings_.begin()->first)) {
     const Recording& recording = recordings_.begin()->second;
-    *answer(recording.asker).mutable_recorded() = recording.route;
+    *answer(recording.path).mutable_recorded() = recording.route;
     recordings_.erase(recordings_.begin());
   }
 }
@@ -64,8 +65,8 @@ bool Receiver::is_ahead_of(uint64_t source_ms) const {
   return source_ms != 0 && own_ms > source_ms + seat_.context.settings.most_time_apart / 1ms;
 }
 
-void Receiver::consider(const pb::Leader& asker, pb::Slice& slice) {
-  const GroupId source{asker.group()};
+void Receiver::consider(const ReturnPath& path, pb::Slice& slice) {
+  const GroupId source{path.asker.group()};
   const uint64_t number = slice.number();
   const uint64_t settled = seat_.group.holdings().partner(source).last_received.number();
   const auto proposed = adoptions_.find(source);
@@ -82,25 +83,26 @@ void Receiver::consider(const pb::Leader& asker, pb::Slice& slice) {
     command.mutable_adopt()->mutable_slice()->Swap(&slice);
     if (!seat_.propose(command)) return;
   }
-  adoptions_[source] = {asker, number};
+  adoptions_[source] = {path, number};
 }
 
-void Receiver::record(const pb::Leader& asker, const pb::Route& route) {
+void Receiver::record(const ReturnPath& path, const pb::Route& route) {
   if (route.low().size() > kMaxKeyBytes || route.high().size() > kMaxKeyBytes) return;
   // If each repeat of a question were logged, a backlog would feed itself.
   for (auto& [index, pending] : recordings_) {
-    if (pending.asker.group() != asker.group() || !is_same(pending.route, route)) continue;
+    if (pending.path.asker.group() != path.asker.group() || !is_same(pending.route, route))
+      continue;
     RT_REACHED("move: a route was already on its way into the top branch");
-    pending.asker = asker;
+    pending.path = path;
     return;
   }
   pb::Command command;
   *command.mutable_route() = route;
-  if (const auto index = seat_.propose(command)) recordings_[*index] = {asker, route};
+  if (const auto index = seat_.propose(command)) recordings_[*index] = {path, route};
 }
 
-pb::MoveMessage& Receiver::answer(const pb::Leader& asker) {
-  return seat_.context.courier.answer(seat_.replica, asker);
+pb::MoveMessage& Receiver::answer(const ReturnPath& path) {
+  return seat_.context.courier.answer(seat_.replica, path);
 }
 
 }  // namespace roamtree::home

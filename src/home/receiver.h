@@ -13,24 +13,24 @@ class Receiver {
   explicit Receiver(Seat& seat) : seat_(seat) {}
 
   // May take bytes out of the message.
-  void receive(pb::MoveMessage& message);
+  void receive(PeerId from, pb::MoveMessage& message);
   void turn();
 
  private:
   struct Adoption {
-    pb::Leader asker;
+    ReturnPath path;
     uint64_t number = 0;
   };
   struct Recording {
-    pb::Leader asker;
+    ReturnPath path;
     pb::Route route;
   };
 
   bool agrees_to(const pb::Burden& burden);
   bool is_ahead_of(uint64_t source_ms) const;
-  void consider(const pb::Leader& asker, pb::Slice& slice);
-  void record(const pb::Leader& asker, const pb::Route& route);
-  pb::MoveMessage& answer(const pb::Leader& asker);
+  void consider(const ReturnPath& path, pb::Slice& slice);
+  void record(const ReturnPath& path, const pb::Route& route);
+  pb::MoveMessage& answer(const ReturnPath& path);
 
   Seat& seat_;
   // Proposed and not yet answered: by source, and by index in the log.

@@ -1,5 +1,8 @@
 #include "server/reporter.h"
 
+#include <algorithm>
+
+#include "base/probes.h"
 #include "home/member.h"
 
 namespace roamtree::server {
@@ -60,9 +63,23 @@ void Reporter::tick() {
 }
 
 void Reporter::receive(const pb::Guidance& guidance) {
-  unanswered_ = 0;
+  const PeerId reporter{guidance.reporter()};
+  if (reporter == kNobody) {
+    unanswered_ = 0;
+    without_guidance_ = 0;
+  } else if (reporter != mailroom_.self()) {
+    RT_REACHED("placement: guidance went back by a member of group 0");
+    *mailroom_.to(reporter).add_control()->mutable_guidance() = guidance;
+    return;
+  }
   guidance_ = guidance;
   guidance_ends_ = clock_.now() + period() * settings_.placement.missed_reports;
+}
+
+void Reporter::pass_on(const pb::Report& report) {
+  const replica::Replica* top = host_.find(kTopGroup);
+  if (top == nullptr || top->leads() || top->leader() == kNobody) return;
+  *mailroom_.to(top->leader()).add_control()->mutable_report() = report;
 }
 
 void Reporter::receive(PeerId from, const pb::NotPlanner& refusal) {
@@ -101,9 +118,21 @@ void Reporter::send(pb::Report report) {
     directory_.note_leader(kTopGroup, top->leader(), raw(top->term()));
   }
   const PeerId planner = directory_.leader_of(kTopGroup);
+  if (without_guidance_++ >= kMostUnanswered) send_indirectly(report, planner);
   if (planner == kNobody) return;
   unanswered_++;
   *mailroom_.to(planner).add_control()->mutable_report() = std::move(report);
+}
+
+void Reporter::send_indirectly(pb::Report report, PeerId planner) {
+  std::vector<PeerId> others = directory_.members_of(kTopGroup);
+  std::erase_if(others,
+                [&](PeerId member) { return member == planner || member == mailroom_.self(); });
+  if (others.empty()) return;
+  std::ranges::sort(others);
+  report.set_indirect(true);
+  const PeerId via = others[without_guidance_ % others.size()];
+  *mailroom_.to(via).add_control()->mutable_report() = std::move(report);
 }
 
 }  // namespace roamtree::server

@@ -1,4 +1,8 @@
 // Tells the planner about the groups that this server leads, and keeps its answer.
+//
+// A group is repaired only if its leader and the planner hear each other, and that must not depend
+// on the link between the two. So while reports go unanswered, a copy of each goes through another
+// member of group 0, and the answer comes back the same way.
 #pragma once
 
 #include "home/load.h"
@@ -17,7 +21,10 @@ class Reporter {
            replica::Host& host, walk::Directory& directory, PlannerSeat& local_planner);
 
   void tick();
+  // Passes on one that is for another server.
   void receive(const pb::Guidance& guidance);
+  // Sends another server's report to the planner, if this server knows who that is.
+  void pass_on(const pb::Report& report);
   void receive(PeerId from, const pb::NotPlanner& refusal);
 
   void set_load(const home::Load& load) { load_ = load; }
@@ -30,6 +37,7 @@ class Reporter {
  private:
   pb::Report compose() const;
   void send(pb::Report report);
+  void send_indirectly(pb::Report report, PeerId planner);
   Duration period() const { return settings_.placement.period_for(directory_.servers().size()); }
 
   const StewardSettings& settings_;
@@ -41,7 +49,9 @@ class Reporter {
 
   home::Load load_;
   Instant report_at_{};
+  // Reports since the last direct answer from the server that they go to, and from any planner.
   int unanswered_ = 0;
+  size_t without_guidance_ = 0;
   pb::Guidance guidance_;
   Instant guidance_ends_{};
 };

@@ -67,7 +67,7 @@ void Server::receive(LinkId from, std::string_view bytes) {
   for (pb::ReplicaMessage& message : *packet->mutable_replication()) {
     replicas_.receive(sender, message);
   }
-  for (pb::MoveMessage& message : *packet->mutable_moves()) homes_.receive(message);
+  for (pb::MoveMessage& message : *packet->mutable_moves()) homes_.receive(sender, message);
   for (const pb::Recall& recall : packet->recalls()) homes_.release(sender, recall);
   for (pb::Reply& reply : *packet->mutable_replies()) homes_.walker().receive(reply);
   if (packet->has_calls()) homes_.recorder().note_calls(packet->calls());

@@ -35,9 +35,7 @@ void Steward::receive(PeerId from, const pb::ControlMessage& message) {
     case pb::ControlMessage::kRollAnswer:
       return founding_.receive(from, message.roll_answer());
     case pb::ControlMessage::kReport:
-      if (server_id(message.report().server().address()) != from) return;
-      answer(from) = planner_.hear(message.report());
-      return;
+      return receive(from, message.report());
     case pb::ControlMessage::kGuidance:
       gossip_.catch_up(from, message.guidance().directory_version());
       return reporter_.receive(message.guidance());
@@ -66,6 +64,19 @@ void Steward::receive(PeerId from, const pb::ControlMessage& message) {
       return;
     default:
       return;
+  }
+}
+
+void Steward::receive(PeerId from, const pb::Report& report) {
+  const PeerId reporter = server_id(report.server().address());
+  if (reporter == from) {
+    if (report.indirect() && !planner_.is_taken()) return reporter_.pass_on(report);
+    answer(from) = planner_.hear(report);
+  } else if (report.indirect()) {
+    pb::ControlMessage heard = planner_.hear(report);
+    if (!heard.has_guidance()) return;
+    heard.mutable_guidance()->set_reporter(raw(reporter));
+    answer(from) = std::move(heard);
   }
 }
 

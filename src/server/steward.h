@@ -45,6 +45,7 @@ class Steward {
   Departure& departure() { return departure_; }
 
  private:
+  void receive(PeerId from, const pb::Report& report);
   void tick(Instant due);
   pb::ServerStatus status(const pb::StatusQuery& query) const;
   pb::ControlMessage& answer(PeerId asker) { return *mailroom_.to(asker).add_control(); }

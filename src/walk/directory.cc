@@ -65,6 +65,11 @@ PeerId Directory::avoided_leader_of(GroupId id) const {
   return suspects_.contains(leader) ? leader : kNobody;
 }
 
+std::vector<PeerId> Directory::members_of(GroupId id) const {
+  const auto group = groups_.find(id);
+  return group != groups_.end() ? group->second.members : std::vector<PeerId>();
+}
+
 bool Directory::lists(GroupId id, PeerId member) const {
   const auto group = groups_.find(id);
   return group != groups_.end() && std::ranges::count(group->second.members, member) != 0;

@@ -29,6 +29,8 @@ class Directory {
   PeerId leader_of(GroupId group) const;
   // The leader last heard of, if it is under suspicion; else kNobody.
   PeerId avoided_leader_of(GroupId group) const;
+  // With those that are leaving it. Empty if the group is unknown.
+  std::vector<PeerId> members_of(GroupId group) const;
   bool lists(GroupId group, PeerId member) const;
   void note_leader(GroupId group, PeerId server, uint64_t term);
   // Some other server that seems to be there, or kNobody.
