@@ -42,6 +42,9 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [founding](founding.md) | Creating a cluster, and its directory |
 | [placement](placement.md) | Where replicas and data go; repair |
 | [status-page](status-page.md) | Seeing the cluster, at no cost while nobody looks |
+| [outages](outages.md) | Saying which keys are not served, since when and why |
+| [stalled-members](stalled-members.md) | Replacing a server that answers and stores nothing |
+| [cut-links](cut-links.md) | Moves and repairs that go round a cut link |
 | [lost-majority](lost-majority.md) | Reviving a group from its last copy |
 | [feature-levels](feature-levels.md) | Upgrading one server at a time, when replicas must change what they apply |
 | [running](running.md) | Settings, a clean stop, and the way around a home |

@@ -45,6 +45,7 @@ class Census {
   bool is_present(PeerId server) const { return present_.contains(server); }
   // How long since it reported, or a leader said that it was keeping up.
   Duration silence_of(PeerId server) const;
+  bool is_heard(PeerId server) const { return silence_of(server) <= freshness(); }
   // Null unless the group has a leader that reported lately.
   const Group* led(GroupId group) const;
   // The last report, however old; null if there was none.

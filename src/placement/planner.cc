@@ -104,6 +104,7 @@ pb::Verdict Planner::drain(const std::string& address, const pb::Directory& dire
 
 std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Instant now) {
   census_.advance(directory, now);
+  stalls_.update(directory);
   leveller_.plan(directory);
   carriers_.plan(directory);
 
@@ -116,8 +117,9 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
     raise_feature_level(next);
     const std::set<PeerId> lost = find_lost(next);
     forget(next, lost);
-    Layout layout(next, settings_.groups_per_server,
-                  [&](PeerId server) { return census_.is_present(server); });
+    Layout layout(next, settings_.groups_per_server, [&](PeerId server) {
+      return census_.is_present(server) && !stalls_.is_on_probation(server);
+    });
     Transfers transfers(settings_, census_, next);
     replace_members(next, layout, lost, transfers);
     layout.grow();
@@ -228,7 +230,9 @@ void Planner::replace_members(pb::Directory& next, Layout& layout, const std::se
     }
   };
   // Repairs come first, and may overtake a move whose target has been lost.
-  replace_where([&](const auto& /*group*/, PeerId member) { return lost.contains(member); });
+  replace_where([&](const auto& group, PeerId member) {
+    return lost.contains(member) || stalls_.must_replace(GroupId{group.id()}, member);
+  });
   // A rescue leaves a group short of voters, and the operator has given up the absent ones. One
   // that has been demoted since is waited for as usual.
   replace_where([&](const auto& group, PeerId member) {

@@ -17,6 +17,7 @@
 #include "placement/layout.h"
 #include "placement/leveller.h"
 #include "placement/settings.h"
+#include "placement/stall_detector.h"
 
 namespace roamtree::placement {
 
@@ -48,6 +49,7 @@ class Planner {
 
   const Settings& settings_;
   Census census_;
+  StallDetector stalls_{settings_, census_};
   Leveller leveller_;
   Carriers carriers_{settings_.carriers, census_};
   std::set<std::string> to_drain_;

@@ -45,6 +45,8 @@ struct Settings {
   // If over a third of the servers are silent at once, the network is the likelier culprit, and
   // the planner waits this many times longer.
   int outage_patience = 10;
+  // A server that answered while one of its replicas stalled is given no other for this long.
+  Duration probation = 5min;
   // A silent server that holds nothing leaves the directory after this long.
   Duration forget_after = 1h;
   // So does a drained one. If it comes back later it is new, and is given replicas; so this must

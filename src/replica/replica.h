@@ -86,6 +86,9 @@ class Replica {
   LogIndex applied_index() const { return applied_; }
   LogIndex commit_index() const { return raft_.commit_index(); }
   LogIndex last_index() const { return raft_.last_position().index; }
+  uint64_t snapshot_chunks_stored_by(PeerId peer) const {
+    return snapshots_.chunks_stored_by(peer);
+  }
   Status status() const;
 
   // The command took effect if the entry applied at that index has the present term. A refusal

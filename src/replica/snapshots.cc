@@ -91,6 +91,11 @@ bool Snapshots::is_sending_to(PeerId peer) const {
   return sender != senders_.end() && sender->second.is_accepted();
 }
 
+uint64_t Snapshots::chunks_stored_by(PeerId peer) const {
+  const auto sender = senders_.find(peer);
+  return sender != senders_.end() ? sender->second.stored_chunks() : 0;
+}
+
 std::optional<LogIndex> Snapshots::oldest_needed(Instant now) const {
   // Raft has yet to learn how far that peer has got.
   if (now < just_sent_until_) return LogIndex{};

@@ -25,6 +25,8 @@ class Snapshots {
   // Ends the transfers that have been silent for a while, rather than wait for them to go on.
   void drop_stalled(Instant now);
   bool is_sending_to(PeerId peer) const;
+  // How much of the snapshot that it is being sent is on the peer's disk.
+  uint64_t chunks_stored_by(PeerId peer) const;
   // Those who are taking a snapshot, or have just done so, want the entries after this one.
   std::optional<LogIndex> oldest_needed(Instant now) const;
 

@@ -33,6 +33,11 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   report.set_settled(status.settled && status.membership.learners.empty());
   for (const raft::MemberStatus& member : status.members) {
     if (member.up_to_date) report.add_in_step(raw(member.id));
+    pb::MemberProgress& progress = *report.add_progress();
+    progress.set_server(raw(member.id));
+    progress.set_caught_up(member.live && member.match >= status.committed);
+    progress.set_match(raw(member.match));
+    progress.set_stored_chunks(replica.snapshot_chunks_stored_by(member.id));
   }
   report.set_recovering(status.role == raft::Role::kRecovering);
   for (const PeerId member : status.waiting_for) report.add_waiting_for(raw(member));

@@ -27,6 +27,12 @@ bool slow_disk(Nemesis& nemesis) {
   return misbehave(nemesis, behaviour);
 }
 
+bool hung_disk(Nemesis& nemesis) {
+  store::DiskBehaviour behaviour = nemesis.model.disk;
+  behaviour.hung = true;
+  return misbehave(nemesis, behaviour);
+}
+
 bool full_disk(Nemesis& nemesis) {
   store::DiskBehaviour behaviour = nemesis.model.disk;
   behaviour.full = true;
@@ -168,6 +174,7 @@ bool forget_while_another_is_demoted(Nemesis& nemesis) {
 
 Faults disk_faults() {
   return {{"disk slow", slow_disk},
+          {"disk hung", hung_disk},
           {"disk full", full_disk},
           {"disk fails syncs", failing_syncs},
           {"disk wiped", wipe_disk},

@@ -204,6 +204,14 @@ void draw_time(Dice& dice, server::ServerSettings& server) {
   server.home.most_time_apart = dice.time(1s, 1h);
 }
 
+void draw_health(Dice dice, server::ServerSettings& server) {
+  server.steward.placement.probation = dice.time(500ms, 20s);
+  server.home.outages = {.threshold = dice.time(500ms, 2s),
+                         .check_interval = dice.time(20ms, 200ms),
+                         .least_wait = dice.time(1ms, 25ms),
+                         .max_watched_ranges = dice.count(1, 4)};
+}
+
 NetworkConditions draw_calm(Dice& dice) {
   NetworkConditions calm;
   calm.least_delay = dice.time(20us, 2ms);
@@ -352,6 +360,7 @@ FaultModel FaultModel::draw(uint64_t seed) {
         Dice::scaled(model.raft().heartbeat, dice.number(1.5, 4));
   }
   draw_holds(dice, model);
+  draw_health(Dice(seed + 80), model.cluster.server);
   if (Dice races(seed + 90); races.chance(0.4)) draw_races(races, model);
   draw_time(dice, model.cluster.server);
   return model;

@@ -64,6 +64,14 @@ bool strand_client_with_server(Nemesis& nemesis) {
   return true;
 }
 
+bool lose_large_packets(Nemesis& nemesis) {
+  const Host& host = nemesis.random.pick(nemesis.cluster.servers()).host();
+  Fabric& fabric = nemesis.cluster.world().fabric;
+  fabric.limit_packets(host, 200 + nemesis.random.below(4000));
+  nemesis.later([&fabric, &host] { fabric.lift_packet_limit(host); });
+  return true;
+}
+
 bool reset_links(Nemesis& nemesis) {
   const std::vector<Host*> hosts = nemesis.cluster.hosts();
   nemesis.cluster.world().fabric.reset_links(*nemesis.random.pick(hosts));
@@ -78,6 +86,7 @@ Faults network_faults() {
           {"partial partition", cut_some_paths},
           {"one-way partition", cut_one_way},
           {"client stranded with a minority", strand_client_with_server},
+          {"large packets lost", lose_large_packets},
           {"all links of a host reset", reset_links}};
 }
 

@@ -83,9 +83,18 @@ void Fabric::send_waiting(LinkId link) {
   const bool open = reaches(*end->host, *end->remote);
   if (!open && conditions_.cuts_hold_packets) return retry_later(link, &Fabric::send_waiting);
   for (; !end->waiting.empty(); end->waiting.pop_front()) {
-    if (open && !end->failed) transmit(link, *end, std::move(end->waiting.front()));
+    std::string& packet = end->waiting.front();
+    const bool leaves = open && !end->failed;
+    if (leaves && !fits(*end, packet.size())) return retry_later(link, &Fabric::send_waiting);
+    end->waiting_bytes -= packet.size();
+    if (leaves) transmit(link, *end, std::move(packet));
   }
-  end->waiting_bytes = 0;
+}
+
+bool Fabric::fits(const End& end, size_t bytes) const {
+  return std::ranges::none_of(packet_limits_, [&](const auto& limit) {
+    return bytes > limit.second && (limit.first == end.host || limit.first == end.remote);
+  });
 }
 
 void Fabric::transmit(LinkId link, End& end, std::string packet) {

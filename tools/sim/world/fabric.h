@@ -64,6 +64,10 @@ class Fabric {
   // All that `from` sends to `to` takes this much longer, and stays in order.
   void set_lag(const Host& from, const Host& to, Duration lag) { lags_[{&from, &to}] = lag; }
   void clear_lags() { lags_.clear(); }
+  // No larger packet reaches or leaves `host`, as when a router's MTU is wrong. As with TCP, those
+  // behind it on its link wait until the link times out.
+  void limit_packets(const Host& host, size_t bytes) { packet_limits_[&host] = bytes; }
+  void lift_packet_limit(const Host& host) { packet_limits_.erase(&host); }
   // Breaks every link that `host` has.
   void reset_links(const Host& host);
 
@@ -105,6 +109,7 @@ class Fabric {
   End* find(LinkId link);
   std::vector<LinkId> links_of(const Host& host) const;
   bool reaches(const Host& from, const Host& to) const;
+  bool fits(const End& end, size_t bytes) const;
   Duration draw_delay();
   bool strikes(double chance, const char* mishap);
   void try_to_connect(LinkId link);
@@ -124,6 +129,7 @@ class Fabric {
   // Only looked up, so the order of the pointers does not matter.
   std::map<std::pair<const Host*, const Host*>, int> cuts_;
   std::map<std::pair<const Host*, const Host*>, Duration> lags_;
+  std::map<const Host*, size_t> packet_limits_;
   std::function<bool(Parcel&)> filter_;
   std::map<std::string, uint64_t> mishaps_;
 };
