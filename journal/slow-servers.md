@@ -47,3 +47,9 @@ A machine that stalls for less than a quarter of the time is not noticed. One th
 ## Commits
 
 544767f built it, and 092b4e3 tests it on real processes. The other options were not built, and so not measured.
+
+## A long turn is not a slow disk
+
+`Crowd.ThatHasWaitedOutARestart...` failed on 11 of 120 seeds, and in 39 a server handed groups over, though all three were alike and only overworked.
+A busy loop gives the disk its work, and hears from it, only between turns, so its long turns were counted as the disk's. One turn's length is now taken off that wait.
+None of the 120 seeds has a hand-over or fails. A slow disk under a loop with short turns is judged as before.

@@ -80,8 +80,11 @@ Duration Fitness::measure_wait(Instant due, Instant last_turn, Instant now, Dura
   const double passed = (now - std::exchange(ticked_at_, now)) / 1.0s;
   if (used >= kSaturatedShare * passed) saturated_until_tick_ = ticks_ + kSaturatedTicks;
   const Duration sync_time = host_.take_sync_time();
-  // Whatever has happened since the last turn may be the doing of this one.
-  if (used >= kBusyShare * passed) return host_.wait_for_disk(last_turn);
+  // Whatever has happened since the last turn may be the doing of this one. And the disk is given
+  // its work and heard from only between turns, so a turn's length of its wait may be too.
+  if (used >= kBusyShare * passed) {
+    return std::max<Duration>(host_.wait_for_disk(last_turn) - (now - last_turn), 0s);
+  }
   return std::max({host_.wait_for_disk(now), sync_time, now - due, remoteness});
 }
 
