@@ -28,8 +28,7 @@ Settings draw_settings(uint64_t seed, Twins twins) {
   if (random.chance(0.7)) settings.demote_after = random.between(100ms, 1s);
   if (twins == Twins::kYes) {
     settings.superseded_pause = random.between(0ms, settings.superseded_pause);
-    // One fewer than there are servers.
-    if (random.chance(0.2)) settings.max_generations = 5;
+    settings.max_former_members = random.below(4);
   }
   return settings;
 }

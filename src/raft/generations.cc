@@ -1,14 +1,14 @@
 #include "raft/generations.h"
 
 #include <algorithm>
+#include <functional>
+#include <utility>
 
 namespace roamtree::raft {
 namespace {
 
 // Two clones draw alike once in this many times, and a group has room for 2^31 starts.
 constexpr uint64_t kLongestStep = uint64_t{1} << 32;
-
-Generation generation_in(const std::pair<const PeerId, Generation>& entry) { return entry.second; }
 
 }  // namespace
 
@@ -30,20 +30,26 @@ bool Generations::raise(PeerId peer, Generation generation) {
 }
 
 bool Generations::merge(const Generations& other) {
-  bool is_news = other.floor_ > floor_;
-  if (is_news) {
-    floor_ = other.floor_;
-    std::erase_if(latest_, [&](const auto& entry) { return generation_in(entry) <= floor_; });
+  Generations merged;
+  merged.floor_ = std::max(floor_, other.floor_);
+  for (const Generations* table : {&std::as_const(*this), &other}) {
+    for (const auto& [peer, listed] : table->latest_) {
+      const Generation latest = std::max(of(peer), other.of(peer));
+      if (latest != merged.floor_) merged.latest_[peer] = latest;
+    }
   }
-  for (const auto& [peer, generation] : other.latest_) is_news |= raise(peer, generation);
-  return is_news;
+  return std::exchange(*this, merged) != merged;
 }
 
-void Generations::trim(size_t most) {
-  while (latest_.size() > most) {
-    const auto earliest = std::ranges::min_element(latest_, {}, generation_in);
-    floor_ = earliest->second;
-    latest_.erase(earliest);
+void Generations::trim(size_t most, const std::vector<PeerId>& spared) {
+  std::vector<std::pair<Generation, PeerId>> others;
+  for (const auto& [peer, generation] : latest_) {
+    if (std::ranges::count(spared, peer) == 0) others.emplace_back(generation, peer);
+  }
+  std::ranges::sort(others, std::greater{});
+  for (; others.size() > most; others.pop_back()) {
+    floor_ = std::max(floor_, others.back().first);
+    latest_.erase(others.back().second);
   }
 }
 
@@ -66,7 +72,7 @@ std::optional<Generations> from_proto(const pb::Generations& message) {
   for (int i = 0; i < message.peers_size(); ++i) {
     const Generation generation{message.latest(i)};
     if (!is_credible(generation)) return std::nullopt;
-    generations.raise(PeerId{message.peers(i)}, generation);
+    generations.latest_[PeerId{message.peers(i)}] = generation;
   }
   return generations;
 }

@@ -7,12 +7,13 @@
 // Michael, Ports, Sharma and Szekeres (DISC 2017); journal/twins.md has the argument.
 //
 // The table is bounded, and yet `of` never falls for any address: forgetting an entry raises a
-// floor under all that are not listed. A replica that is still running below the floor has to
-// recover once more, which costs time and nothing else.
+// floor that stands for all that are not listed. A replica that is still running below the floor
+// has to recover once more. So the leader chooses whom to forget, and never chooses a member.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/random.h"
@@ -25,7 +26,7 @@ enum class Generation : uint64_t {};
 // back; raising the cluster's level shuts such programs out.
 inline constexpr Generation kNoGeneration{0};
 
-// Keeps a table under 2 KiB, whatever a message claims.
+// Keeps a table under 2 KiB, whatever messages claim. A leader trims it long before.
 inline constexpr size_t kMaxGenerations = 64;
 
 // No group has this many starts. Believing it would leave no room above.
@@ -42,8 +43,8 @@ class Generations {
   // Each returns whether that was news.
   bool raise(PeerId peer, Generation generation);
   bool merge(const Generations& other);
-  // Forgets the earliest entries beyond this many.
-  void trim(size_t most);
+  // Forgets the earliest entries until only `most` are left, not counting those of `spared`.
+  void trim(size_t most, const std::vector<PeerId>& spared = {});
 
   bool operator==(const Generations&) const = default;
 
@@ -51,7 +52,6 @@ class Generations {
   friend std::optional<Generations> from_proto(const pb::Generations& message);
 
  private:
-  // None is below the floor.
   std::map<PeerId, Generation> latest_;
   Generation floor_ = kNoGeneration;
 };

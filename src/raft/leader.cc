@@ -233,7 +233,11 @@ void Leader::finish_transit() {
 }
 
 void Leader::change_membership(Membership membership) {
+  // One who has just left is spared too, since a recovering replica may still have to ask it.
+  std::vector<PeerId> spared = state_.log.membership().everybody();
+  std::ranges::copy(membership.everybody(), std::back_inserter(spared));
   membership.generations = state_.generations();
+  membership.generations.trim(state_.settings.max_former_members, spared);
   tracker_.track(membership, stamp_);
   state_.log.append({state_.term(), EntryKind::kMembership, serialize(to_proto(membership))});
 }

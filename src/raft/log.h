@@ -44,6 +44,10 @@ class Log {
   LogPosition membership_since() const {
     return position(std::max(memberships_.back().since, base_.index));
   }
+  // Of the entry that holds it, or the base if that is later.
+  LogPosition membership_position() const {
+    return position(std::max(memberships_.back().since, base_.index));
+  }
   bool membership_is_committed() const { return memberships_.back().since <= commit_; }
   SnapshotInfo snapshot_info(Index index) const;
 

@@ -289,7 +289,7 @@ void Raft::on_copy(const pb::RaftMessage::Copy& copy) {
 
 Effects Raft::poll(Instant now) {
   advance_to(now);
-  state_.learn(membership().generations);
+  state_.learn_from_log();
   step_aside_if_superseded();
   send_owed_vote();
   send_owed_answers();

@@ -4,7 +4,6 @@
 #include <cstddef>
 
 #include "base/clock.h"
-#include "raft/generations.h"
 
 namespace roamtree::raft {
 
@@ -28,8 +27,8 @@ struct Settings {
   // How long a superseded replica leaves its address to the other process. If both stay reachable
   // they take turns, so this must leave time to elect a leader and serve.
   Duration superseded_pause = 2s;
-  // So many addresses' generations are remembered. It must cover every server that holds a replica.
-  size_t max_generations = kMaxGenerations;
+  // The generations of so many servers that are not members are kept (raft/generations.h).
+  size_t max_former_members = 32;
 
   // A voter that the quorum does not need is sent its entries with the heartbeats, or once they
   // take this much: about 16 small writes, which makes a packet and a sync cheap for each.

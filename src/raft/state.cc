@@ -20,7 +20,6 @@ State::State(PeerId id, Saved saved, const Settings& chosen, Random& chance, Ins
       generation_(generations().of(self)) {
   RT_CHECK(self != kNobody);
   RT_CHECK(settings.heartbeat > 0s && settings.election_min <= settings.election_max);
-  RT_CHECK(settings.max_generations <= kMaxGenerations);
   // A snapshot can reach the disk before the term that it was received in.
   if (log.last().term > term()) enter_term(log.last().term);
   if (log.empty()) set_established(false);
@@ -60,8 +59,13 @@ void State::learn(const Generations& others) {
   if (hard_state_.generations.merge(others)) save_generations();
 }
 
+void State::learn_from_log() {
+  const LogPosition position = log.membership_position();
+  if (std::exchange(learnt_from_, position) != position) learn(log.membership().generations);
+}
+
 void State::save_generations() {
-  hard_state_.generations.trim(settings.max_generations);
+  hard_state_.generations.trim(kMaxGenerations);
   hard_state_write_ = next_write();
 }
 

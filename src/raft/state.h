@@ -45,6 +45,8 @@ class State {
   bool generation_is_durable() const { return generation_write_ <= last_synced_; }
   void learn(PeerId peer, Generation generation);
   void learn(const Generations& others);
+  // From the latest membership. Costs little unless that is new.
+  void learn_from_log();
   bool is_superseded(PeerId peer, Generation generation) const;
   bool is_superseded() const { return is_superseded(self, generation_); }
 
@@ -76,6 +78,7 @@ class State {
   HardState hard_state_;
   Generation generation_;
   WriteId generation_write_{};
+  LogPosition learnt_from_;
   // The write that holds, or will hold, the present hard state.
   WriteId hard_state_write_{};
   WriteId last_write_{};

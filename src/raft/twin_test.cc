@@ -43,9 +43,9 @@ class Twin : public Story {
     };
     EXPECT_FALSE(group.run_until(either_serves, 10s));
   }
-  void expect_write_survives(PeerId id, Reach reach = Reach::kReplacement) {
+  void expect_write_survives(PeerId id) {
     group.heal();
-    group.route_all(id, reach);
+    group.route_all(id, Reach::kReplacement);
     ASSERT_TRUE(group.run_until([&] { return group.commit("later"); }, 10s));
     EXPECT_EQ(history().front(), "precious");
   }
@@ -121,8 +121,11 @@ TEST_F(Twin, StaysFencedOffThroughAPowerCutToTheOthers) {
   group[B].paused = true;
   group.replace(B, group[B].disk);
   ASSERT_TRUE(group.run_until([&] { return !is_recovering(B); }));
-  for (PeerId id : {A, C}) group.restart_with(id, group[id].disk);
+  for (PeerId id : {A, C}) group[id].crash();
   wake_twin_beside(B, {A, C});
+  // Lets what the replacement has sent be lost.
+  group.run_for(10ms);
+  for (PeerId id : {A, C}) group.start(id);
   EXPECT_TRUE(group.run_until([&] { return group.twin(B).raft->is_superseded(); }));
 }
 
@@ -164,6 +167,38 @@ TEST_F(Twin, IsKnownToAVoterThatJoinedWithoutAskingAnybodySince) {
   write_without(D);
   wake_twin_beside(B, {D});
   expect_no_leader_on_the_side_of(B, D);
+  expect_write_survives(B);
+}
+
+TEST_F(Twin, IsKnownToAMemberThatWasDemotedAtTheTime) {
+  group.isolate(C);
+  ASSERT_TRUE(group.run_until([&] { return raft(B).membership().is_learner(C); }));
+  replace(B);
+  // A alone has fenced the twin off, and learns of it again from the replacement.
+  group.restart_with(A, Saved{});
+  ASSERT_TRUE(catches_up(A));
+  group.heal();
+  ASSERT_TRUE(group.run_until([&] { return raft(A).membership().is_voter(C); }));
+  ASSERT_TRUE(catches_up(C));
+  write_without(C);
+  wake_twin_beside(B, {C});
+  expect_no_leader_on_the_side_of(B, C);
+  expect_write_survives(B);
+}
+
+TEST_F(Twin, DoesNotRelyOnTheAnswerOfAMemberThatHasSinceLostItsDisk) {
+  replace(B);
+  write_without(C);
+  wake_twin_beside(B, {A});
+  group.separate(B, C);
+  group.run_for(group.settings.superseded_pause + 1s);
+  const Raft& twin = *group.twin(B).raft;
+  ASSERT_THAT(twin.waiting_for(), ElementsAre(C));
+
+  group.restart_with(A, Saved{});
+  wake_twin_beside(B, {A, C});
+  expect_no_leader_on_the_side_of(B, A);
+  EXPECT_THAT(twin.waiting_for(), ElementsAre(A));
   expect_write_survives(B);
 }
 
@@ -218,6 +253,30 @@ TEST_F(Twin, AMessageWithNoGenerationIsHeeded) {
   EXPECT_EQ(raft(C).leader(), B);
 }
 
+TEST(Generations, OfMembersAreKeptHoweverManyOthersComeAndGo) {
+  Group group(1, {.max_former_members = 2});
+  ASSERT_TRUE(group.found({A, B, C}));
+  Raft& leader = group.raft(A);
+  const auto settles = [&] {
+    return group.run_until([&] { return leader.membership_is_settled(); });
+  };
+  for (uint64_t number = 10; number < 10 + 2 * kMaxGenerations; ++number) {
+    const PeerId visitor{number};
+    group[visitor].set_hint({{A, B, C, visitor}});
+    group.start(visitor);
+    ASSERT_TRUE(settles() && leader.add_learner(visitor));
+    ASSERT_TRUE(group.run_until([&] { return group.raft(visitor).role() == Role::kFollower; }));
+    ASSERT_TRUE(settles() && leader.remove(visitor));
+    group[visitor].crash();
+  }
+  group.run_for(1s);
+  for (PeerId id : {A, B, C}) {
+    EXPECT_NE(group.raft(id).role(), Role::kRecovering);
+    EXPECT_LE(to_proto(group[id].disk.hard_state.generations).peers_size(), 6);
+  }
+  EXPECT_EQ(group.referee.elections(), 1);
+}
+
 TEST(Generations, NeverFallThoughTheTableIsTrimmedAndMerged) {
   Random random(1);
   std::vector<Generations> tables(3);
@@ -228,7 +287,7 @@ TEST(Generations, NeverFallThoughTheTableIsTrimmedAndMerged) {
     table.merge(other);
     const PeerId starter{1 + random.below(8)};
     ASSERT_TRUE(table.raise(starter, table.draw_next(random)));
-    table.trim(4);
+    table.trim(3, {PeerId{1 + random.below(8)}});
     ASSERT_LE(to_proto(table).peers_size(), 4);
     for (uint64_t peer = 1; peer <= 8; ++peer) {
       ASSERT_GE(table.of(PeerId{peer}), std::max(before.of(PeerId{peer}), other.of(PeerId{peer})));
