@@ -26,6 +26,7 @@ class Server:
     def __init__(self, fleet, number, port, advertised_port, flags):
         self.fleet = fleet
         self.address = f"127.0.0.1:{advertised_port}"
+        self.ports = (advertised_port, port)
         self.source = f"127.0.1.{number + 1}"
         self.disk = fleet.directory / f"server-{number}"
         self.log_file = self.disk.with_suffix(".log")
@@ -125,6 +126,23 @@ class Fleet:
             self.switchboard.relay(server.source, advertised_port, port)
         self.servers.append(server)
         return server
+
+    def add_twin(self, server):
+        """Another machine with the same address, which is not started, nor given the address yet."""
+        number = len(self.servers)
+        flags = {**self.flags, "--machine": server.flags["--machine"]}
+        self.servers.append(Server(self, number, self.base_port + number, server.ports[0], flags))
+        return self.servers[-1]
+
+    def give_address_to(self, server):
+        """Breaks every connection, and cuts the server's twins off."""
+        twins = [other.source for other in self.servers
+                 if other.address == server.address and other is not server]
+        everybody = [other.source for other in self.servers]
+        self.switchboard.heal()
+        self.switchboard.cut(twins, everybody)
+        self.switchboard.reroute(server.source, *server.ports)
+        self.switchboard.hang_up()
 
     def found(self):
         for server in self.servers:

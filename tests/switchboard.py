@@ -25,6 +25,7 @@ class Switchboard:
         self.cuts = set()
         self._rates = {}
         self._busy_until = {}
+        self._routes = {}
         self._listeners = []
         self._connections = []
         self._loop = asyncio.new_event_loop()
@@ -33,13 +34,19 @@ class Switchboard:
 
     def relay(self, machine, advertised_port, port):
         def accept(*caller):
-            self._connections.append(self._loop.create_task(self._join(*caller, machine, port)))
+            joined = self._join(*caller, *self._routes[advertised_port])
+            self._connections.append(self._loop.create_task(joined))
 
         async def listen():
             server = await asyncio.start_server(accept, OUTSIDE, advertised_port)
             self._listeners.append(self._loop.create_task(server.serve_forever()))
 
+        self.reroute(machine, advertised_port, port)
         self._run(listen())
+
+    def reroute(self, machine, advertised_port, port):
+        """New connections to a port that is being relayed go to this machine."""
+        self._routes[advertised_port] = (machine, port)
 
     def cut(self, senders, receivers):
         self.cuts = self.cuts | {(a, b) for a in senders for b in receivers}

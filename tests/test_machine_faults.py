@@ -1,10 +1,11 @@
 """Processes, networks and clocks fail under load. `under_load` checks the history at the end."""
 
 import datetime
+import shutil
 import time
 
 import pytest
-from harness import DONE, NO, PATIENCE_S, PATIENTLY, REFUSED, UNKNOWN, request_id
+from harness import DONE, NO, PATIENCE_S, PATIENTLY, REFUSED, UNKNOWN, request_id, wait_until
 from load import Caller, under_load
 from switchboard import OUTSIDE
 
@@ -85,6 +86,40 @@ def test_two_servers_lose_sight_of_each_other(new_fleet):
             load.await_progress()
         fleet.switchboard.hang_up()
         fleet.switchboard.heal()
+
+
+@pytest.mark.parametrize("new_disk", ["empty", "cloned"])
+def test_a_replaced_machine_wakes(new_fleet, new_disk):
+    fleet = new_fleet(switched=True)
+    old, witness, laggard = fleet.servers
+    new = fleet.add_twin(old)
+    everybody = [OUTSIDE] + [server.source for server in fleet.servers]
+
+    def isolate(server):
+        fleet.switchboard.cut([server.source], everybody)
+        fleet.switchboard.cut(everybody, [server.source])
+
+    old.pause()
+    if new_disk == "cloned":
+        shutil.copytree(old.disk, new.disk)
+    fleet.give_address_to(new)
+    new.start()
+    fleet.await_health()
+    isolate(laggard)
+    fleet("insert", "seat", "alice", *PATIENTLY)
+
+    # The old machine and the laggard look like a majority, and neither has heard of Alice.
+    new.kill()
+    witness.pause()
+    fleet.give_address_to(old)
+    old.resume()
+    assert fleet("insert", "seat", "bob", "--timeout", 3, expect=None).returncode in (REFUSED, UNKNOWN)
+    wait_until(lambda: "Another process has taken this server's place" in old.log())
+
+    witness.resume()
+    fleet.await_health()
+    assert fleet("get", "seat", *PATIENTLY).stdout == "alice\n"
+    fleet("verify", *PATIENTLY)
 
 
 @pytest.mark.parametrize("error_s", [YEAR_S, -YEAR_S], ids=["fast", "slow"])

@@ -86,6 +86,7 @@ class Summary {
   // No leader, and one of only two voters is down: by that one.
   std::map<std::string, std::vector<GroupId>> one_of_two_down_;
   std::map<std::string, std::vector<GroupId>> demoted_;
+  std::map<std::string, std::vector<GroupId>> superseded_;
   std::vector<GroupId> changing_;
   std::map<GroupId, std::vector<ClusterStatus::QuarantinedCopy>> quarantined_;
   std::vector<GroupId> damaged_;
@@ -236,6 +237,10 @@ void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaRe
   for (const uint64_t member : best.demoted()) demoted_[address_of(member)].push_back(id);
   std::set<uint64_t> awaited_leavers;
   for (const auto& [server, replica] : replicas_[id]) {
+    if (replica->superseded()) {
+      superseded_[address_of(raw(server))].push_back(id);
+      continue;
+    }
     if (!replica->recovering() || std::ranges::count(best.demoted(), raw(server)) != 0) continue;
     const Addresses down = those_down(replica->waiting_for());
     recovering_[{address_of(raw(server)), down, !down.empty() && replica->refilling()}].push_back(
@@ -294,6 +299,13 @@ void Summary::write_notes() {
   for (const auto& [server, groups] : demoted_) {
     note("{} was silent, and has no vote in {} until it has caught up.", server,
          groups_in_words(groups));
+  }
+  for (const auto& [server, groups] : superseded_) {
+    note(
+        "Another process has run at {0}, and may have writes in {1} that the one there now lacks. "
+        "If two machines have that address, give it to the one that served last, and stop the "
+        "other. If that one is gone for good and this does not end by itself, restart {0}.",
+        server, groups_in_words(groups));
   }
   for (const auto& [wait, groups] : recovering_) note("{}", in_words(wait, groups));
   if (std::ranges::any_of(status_.groups, &ClusterStatus::Group::frozen)) {

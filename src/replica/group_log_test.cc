@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "store/simulated/simulated_disk.h"
+
 namespace roamtree::replica {
 namespace {
 
@@ -87,6 +89,42 @@ TEST_F(ReplayTest, RefusesNonsenseAndNewerFormats) {
   EXPECT_EQ(add(0, 0, {1}).code, store::Status::kDamaged);
   common.set_format(3);
   EXPECT_EQ(add(0, 0, {1}).code, store::Status::kFatal);
+}
+
+TEST(GroupLog, KeepsTheLastRecordThatStatesTheGenerations) {
+  Random random(1);
+  store::Drive drive;
+  store::TaskQueue tasks;
+  store::SimulatedDisk disk(drive, tasks.scheduler(), random);
+  store::Log shared(disk, {}, [](const store::Status&) {});
+  ASSERT_TRUE(shared.recover([](auto...) {}).ok());
+  const LogOwner owner;
+  GroupLog log(shared, owner, kFirstGroup, {});
+  const raft::Raft raft({.self = PeerId{1}}, {}, random, Instant{});
+  const auto write = [&](std::optional<raft::HardState> hard_state) {
+    const store::LogPosition position = shared.end();
+    log.write({.hard_state = std::move(hard_state)}, raft);
+    shared.flush();
+    tasks.drain();
+    return position;
+  };
+  raft::HardState fenced;
+  fenced.generations.raise(PeerId{2}, raft::Generation{7});
+
+  const store::LogPosition stated = write(fenced);
+  write(std::nullopt);
+  log.checkpointed(raft::Index{0});
+  EXPECT_EQ(log.pin(), stated);
+  const store::LogPosition restated = write(std::nullopt);
+  write(std::nullopt);
+  EXPECT_EQ(log.pin(), restated);
+
+  ReplayedLog replayed;
+  store::Log reopened(disk, {}, [](const store::Status&) {});
+  reopened.recover([&](GroupId, store::LogPosition at, std::string_view record) {
+    if (at >= restated) replayed.add(at, record);
+  });
+  EXPECT_EQ(replayed.hard_state, fenced);
 }
 
 }  // namespace

@@ -72,6 +72,7 @@ void Caretaker::look_for_hopeless_waits() {
     for (const pb::Directory::Group& group : directory.groups()) review(group);
   }
   for (SimulatedServer& server : cluster_.servers()) {
+    restart_if_superseded(server);
     int& looks = waits_[server.id()];
     looks = waits_for_lost_member(server) ? looks + 1 : 0;
     if (looks < kLooksBeforeActing) continue;
@@ -82,6 +83,22 @@ void Caretaker::look_for_hopeless_waits() {
     server.start_trusting_disk();
   }
   cluster_.world().scheduler.after(kLookGap, [this] { look_for_hopeless_waits(); });
+}
+
+void Caretaker::restart_if_superseded(SimulatedServer& server) {
+  const auto is_held_up = [](const replica::Replica* replica) {
+    const replica::Status status = replica->status();
+    return status.superseded && !status.waiting_for.empty();
+  };
+  const bool waits =
+      server.running() && std::ranges::any_of(server.process().replicas().replicas(), is_held_up);
+  int& looks = superseded_[server.id()];
+  looks = waits ? looks + 1 : 0;
+  if (looks < 2 * kLooksBeforeActing) return;
+  spdlog::info("The operator restarts {}, which is superseded", server.address());
+  looks = 0;
+  server.kill();
+  restart(server);
 }
 
 void Caretaker::review(const pb::Directory::Group& group) {

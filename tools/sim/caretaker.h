@@ -4,6 +4,7 @@
 // through. If a server is gone for good, two waits may also need the operator:
 //  - Another restarted before the group had demoted the lost one. It is given --trust-disk.
 //  - The lost one was one of only two voters. An empty server is started at its address.
+// And a server that stays superseded is restarted, as `status` advises.
 #pragma once
 
 #include <map>
@@ -34,6 +35,7 @@ class Caretaker {
   void make_room_for_leaving(const SimulatedServer& server);
   void ask_for_drain();
   void look_for_hopeless_waits();
+  void restart_if_superseded(SimulatedServer& server);
   void review(const pb::Directory::Group& group);
   void reuse_address_of(SimulatedServer& lost);
   bool waits_for_lost_member(SimulatedServer& server);
@@ -44,6 +46,8 @@ class Caretaker {
   SimulatedServer* draining_ = nullptr;
   // For how many looks in a row each server has been waiting for a lost one.
   std::map<PeerId, int> waits_;
+  // For how many looks in a row each server has been superseded, and waiting for somebody.
+  std::map<PeerId, int> superseded_;
   // For how many looks in a row each group has had only two voters, of which one is lost.
   std::map<GroupId, int> halved_;
   // Lost servers that these groups were seen to have demoted, so that nobody should wait for them.

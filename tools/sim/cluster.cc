@@ -53,10 +53,22 @@ SimulatedServer& Cluster::add_server(std::string zone) {
     retention = world_.random.between(
         retention, std::chrono::ceil<Duration>(retention * settings_.retention_spread));
   }
-  SimulatedServer& server = servers_.emplace_back(world_, std::move(settings));
-  set_wall_error(server.host(), 0s);
+  Host& machine = world_.fabric.add_host(settings.steward.address);
+  SimulatedServer& server = servers_.emplace_back(world_, machine, std::move(settings));
+  set_wall_error(machine, 0s);
   server.start();
   return server;
+}
+
+SimulatedServer& Cluster::replace(SimulatedServer& server, store::Drive drive) {
+  Host& machine = world_.fabric.add_twin(server.address());
+  SimulatedServer& replacement = replacements_.emplace_back(world_, machine, server.settings);
+  replacement.settings.steward.join = addresses();
+  replacement.drive = std::move(drive);
+  set_wall_error(machine, 0s);
+  world_.fabric.give_address_to(machine);
+  replacement.start();
+  return replacement;
 }
 
 SimulatedClient& Cluster::add_client(Policy policy) {
@@ -75,6 +87,9 @@ SimulatedClient& Cluster::add_client(client::EngineSettings settings) {
 std::vector<Host*> Cluster::hosts() {
   std::vector<Host*> hosts;
   for (SimulatedServer& server : servers_) hosts.push_back(&server.host());
+  for (SimulatedServer& server : replacements_) {
+    if (server.running()) hosts.push_back(&server.host());
+  }
   for (SimulatedClient& client : clients_) hosts.push_back(&client.host());
   return hosts;
 }

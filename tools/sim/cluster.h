@@ -65,6 +65,9 @@ class Cluster {
   std::deque<SimulatedClient>& clients() { return clients_; }
   SimulatedServer& server(PeerId id);
   SimulatedServer& add_server(std::string zone = "");
+  // Starts another machine at a server's address, and gives it that address. The old one runs on.
+  // The new one is among `hosts` while it runs, but is not among `servers`.
+  SimulatedServer& replace(SimulatedServer& server, store::Drive drive);
   SimulatedClient& add_client(Policy policy = Policy::kAdaptive);
   SimulatedClient& add_client(client::EngineSettings settings);
   // Those of the servers and the clients.
@@ -130,6 +133,7 @@ class Cluster {
   Duration skipped_{};
   Duration furthest_{};
   std::deque<SimulatedServer> servers_;
+  std::deque<SimulatedServer> replacements_;
   std::deque<SimulatedClient> clients_;
   SimulatedAdmin admin_;
   // Finds owners, and takes no part in the story.

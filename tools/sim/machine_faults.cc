@@ -116,6 +116,64 @@ bool lose_server(Nemesis& nemesis) {
   return true;
 }
 
+store::Drive draw_replacement_drive(Nemesis& nemesis, const SimulatedServer& server) {
+  if (nemesis.random.chance(0.4)) return {};
+  store::Drive drive = nemesis.random.chance(0.5) ? server.drive : nemesis.backup_of(server);
+  drive.cut_power(nemesis.random);
+  return drive;
+}
+
+// The old machine gets some of the other hosts to itself, and often a side of a partition too.
+void wake_twin(Nemesis& nemesis, SimulatedServer& twin, Duration length) {
+  spdlog::info("The machine that was replaced at {} wakes", twin.address());
+  Fabric& fabric = nemesis.cluster.world().fabric;
+  twin.host().resume();
+  if (twin.running() && nemesis.random.chance(0.3)) {
+    nemesis.crash(twin);
+    nemesis.caretaker.restart(twin);
+  }
+  std::vector<Host*> side = nemesis.cluster.hosts();
+  std::erase_if(side, [&](const Host* host) {
+    return host->address() == twin.address() || nemesis.random.chance(0.5);
+  });
+  for (const Host* peer : side) fabric.route(*peer, twin.host());
+  fabric.let_twins_dial_out(nemesis.random.chance(0.3));
+  side.push_back(&twin.host());
+  if (nemesis.random.chance(0.7)) nemesis.isolate_for(length, side);
+}
+
+// One machine is left, which starts afresh with the disk of either.
+void end_twins(Nemesis& nemesis, SimulatedServer& twin, SimulatedServer& replacement) {
+  replacement.cut_power();
+  twin.cut_power();
+  if (nemesis.random.chance(0.5)) twin.drive = replacement.drive;
+  nemesis.cluster.world().fabric.give_address_to(twin.host());
+  nemesis.cluster.world().fabric.let_twins_dial_out(false);
+  nemesis.damage_is_hidden = false;
+  nemesis.caretaker.restart(twin);
+}
+
+// A machine is given up for dead and replaced at its address, and then wakes. Of the two disks one
+// is always old, so the address is the casualty throughout.
+bool replace_and_wake(Nemesis& nemesis) {
+  SimulatedServer* twin = nemesis.strandings == 0 ? nemesis.claim_casualty() : nullptr;
+  if (twin == nullptr) return false;
+  nemesis.damage_is_hidden = true;
+  if (nemesis.random.chance(0.5)) twin->host().pause();
+  SimulatedServer& replacement =
+      nemesis.cluster.replace(*twin, draw_replacement_drive(nemesis, *twin));
+
+  const Duration election = nemesis.model.raft().election_max;
+  const Duration asleep = nemesis.random.between(0s, 4 * election) + nemesis.draw_length();
+  const Duration awake = nemesis.random.between(election, 4 * election) + nemesis.draw_length();
+  nemesis.after(asleep, [&nemesis, twin, awake] {
+    if (!nemesis.stopped()) wake_twin(nemesis, *twin, awake);
+  });
+  nemesis.after(asleep + awake,
+                [&nemesis, twin, &replacement] { end_twins(nemesis, *twin, replacement); });
+  return true;
+}
+
 }  // namespace
 
 Faults machine_faults() {
@@ -128,7 +186,8 @@ Faults machine_faults() {
           {"client crash", crash_client},
           {"server added", add_server},
           {"server drained", drain_server},
-          {"server lost", lose_server}};
+          {"server lost", lose_server},
+          {"server replaced at its address wakes", replace_and_wake}};
 }
 
 }  // namespace roamtree::sim

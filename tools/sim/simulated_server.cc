@@ -7,10 +7,11 @@
 
 namespace roamtree::sim {
 
-SimulatedServer::SimulatedServer(World& world, server::ServerSettings initial_settings)
+SimulatedServer::SimulatedServer(World& world, Host& machine,
+                                 server::ServerSettings initial_settings)
     : settings(std::move(initial_settings)),
       scheduler_(world.scheduler),
-      host_(world.fabric.add_host(settings.steward.address)),
+      host_(machine),
       random_(world.random.next()) {
   settings.steward.cpu_seconds = [this] { return host_.clock().spent() / 1.0s; };
   on_exit = [this](const std::string& last_words) {

@@ -13,7 +13,7 @@ namespace roamtree::sim {
 
 class SimulatedServer final : private Process {
  public:
-  SimulatedServer(World& world, server::ServerSettings initial_settings);
+  SimulatedServer(World& world, Host& machine, server::ServerSettings initial_settings);
 
   const std::string& address() const { return host_.address(); }
   PeerId id() const { return server_id(address()); }

@@ -18,8 +18,33 @@ constexpr Duration kMostRetransmitPause = 300ms;
 }  // namespace
 
 Host& Fabric::add_host(const std::string& address) {
-  RT_CHECK(!hosts_.contains(address));
-  return *(hosts_[address] = std::make_unique<Host>(scheduler_, *this, address, random_.next()));
+  RT_CHECK(!holders_.contains(address));
+  hosts_.push_back(std::make_unique<Host>(scheduler_, *this, address, random_.next()));
+  return *(holders_[address] = hosts_.back().get());
+}
+
+Host& Fabric::add_twin(const std::string& address) {
+  RT_CHECK(holders_.contains(address));
+  routes_.try_emplace(address);
+  return *hosts_.emplace_back(std::make_unique<Host>(scheduler_, *this, address, random_.next()));
+}
+
+void Fabric::give_address_to(Host& machine) {
+  holders_[machine.address()] = &machine;
+  routes_[machine.address()].clear();
+}
+
+void Fabric::route(const Host& peer, Host& machine) {
+  routes_[machine.address()][&peer] = &machine;
+}
+
+Host* Fabric::machine_at(const std::string& address, const Host& seen_by) const {
+  if (const auto routes = routes_.find(address); routes != routes_.end()) {
+    const auto route = routes->second.find(&seen_by);
+    if (route != routes->second.end()) return route->second;
+  }
+  const auto holder = holders_.find(address);
+  return holder == holders_.end() ? nullptr : holder->second;
 }
 
 void Fabric::heal(const Host& from, const Host& to) {
@@ -32,9 +57,8 @@ void Fabric::reset_links(const Host& host) {
 }
 
 LinkId Fabric::dial(Host& host, const std::string& address) {
-  const auto remote = hosts_.find(address);
   const LinkId link = add_end({.host = &host,
-                               .remote = remote == hosts_.end() ? nullptr : remote->second.get(),
+                               .remote = machine_at(address, host),
                                .waiting_since = host.clock().busy_until()});
   scheduler_.at(host.clock().busy_until() + draw_delay() + draw_delay(),
                 [this, link] { try_to_connect(link); });
@@ -81,6 +105,11 @@ void Fabric::send_waiting(LinkId link) {
   End* end = find(link);
   if (end == nullptr) return;
   const bool open = reaches(*end->host, *end->remote);
+  if (!open && !routes_.empty()) {
+    // Another machine now has the address, and its kernel answers with a reset.
+    const Host* holder = machine_at(end->remote->address(), *end->host);
+    if (holder != end->remote && reaches(*end->host, *holder)) return fail(link);
+  }
   if (!open && conditions_.cuts_hold_packets) return retry_later(link, &Fabric::send_waiting);
   for (; !end->waiting.empty(); end->waiting.pop_front()) {
     std::string& packet = end->waiting.front();
@@ -191,7 +220,9 @@ std::vector<LinkId> Fabric::links_of(const Host& host) const {
 }
 
 bool Fabric::reaches(const Host& from, const Host& to) const {
-  return to.powered() && !cuts_.contains({&from, &to});
+  if (!to.powered() || cuts_.contains({&from, &to})) return false;
+  if (routes_.empty() || twins_dial_out_) return true;
+  return machine_at(to.address(), from) == &to && machine_at(from.address(), to) == &from;
 }
 
 Duration Fabric::draw_delay() {

@@ -57,6 +57,15 @@ class Fabric {
   Host& add_host(const std::string& address);
   NetworkConditions& conditions() { return conditions_; }
 
+  // Another machine at an address that is in use. It talks to nobody until it is given the address.
+  Host& add_twin(const std::string& address);
+  // From now on everybody talks to this machine at its address, and to no other there.
+  void give_address_to(Host& machine);
+  // The same for one peer.
+  void route(const Host& peer, Host& machine);
+  // Whether a machine that a peer's dials would miss can still talk to it, as one behind a NAT can.
+  void let_twins_dial_out(bool allowed) { twins_dial_out_ = allowed; }
+
   // Nothing that `from` sends reaches `to`. Cuts are counted: each needs its own heal.
   void cut(const Host& from, const Host& to) { cuts_[{&from, &to}]++; }
   void heal(const Host& from, const Host& to);
@@ -108,6 +117,7 @@ class Fabric {
   LinkId add_end(End end);
   End* find(LinkId link);
   std::vector<LinkId> links_of(const Host& host) const;
+  Host* machine_at(const std::string& address, const Host& seen_by) const;
   bool reaches(const Host& from, const Host& to) const;
   bool fits(const End& end, size_t bytes) const;
   Duration draw_delay();
@@ -123,7 +133,11 @@ class Fabric {
   Scheduler& scheduler_;
   Random random_;
   NetworkConditions conditions_;
-  std::map<std::string, std::unique_ptr<Host>> hosts_;
+  std::vector<std::unique_ptr<Host>> hosts_;
+  std::map<std::string, Host*> holders_;
+  // The exceptions to that, by address and peer. Only looked up.
+  std::map<std::string, std::map<const Host*, Host*>> routes_;
+  bool twins_dial_out_ = false;
   std::map<LinkId, End> ends_;
   uint64_t links_made_ = 0;
   // Only looked up, so the order of the pointers does not matter.
