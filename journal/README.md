@@ -29,6 +29,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 |---|---|
 | [consensus](consensus.md) | Raft, leases and membership |
 | [old-disks](old-disks.md) | Why every restart asks both other members |
+| [twins](twins.md) | Why a machine that was replaced at its address cannot vote if it wakes |
 | [demotion](demotion.md) | Why a dead member loses its vote within seconds, and what that costs |
 | [model-check](model-check.md) | Every schedule of a small recovery, and the holes that it showed |
 | [shared-log](shared-log.md) | One log a server |

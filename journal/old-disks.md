@@ -66,6 +66,8 @@ still catch up before it votes, because R′ may have been a voter once and have
 that list as entry 1 of term 1, a term with no leader. It is the same entry whoever writes it, and the rest is
 ordinary recovery.
 
+All of this assumes that R′ has stopped. [Generations](twins.md) make sure of it, as far as the group can tell.
+
 ## The bug that the random test found
 
 Seeds 37047 and 38472, of the first 40,000, elected a leader that lacked committed entries. A server had been a
