@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bound.h"
 #include "base/probes.h"
 
 namespace roamtree::client {
@@ -19,7 +20,7 @@ constexpr Duration kRoutinePause = 1s;
 constexpr Duration kClockTolerance = 1s;
 // A few pauses, so that a busy client with a wrong clock never waits.
 constexpr Duration kDisputedTimeLife = 250ms;
-constexpr size_t kMostFormerServers = 1000;
+const Bound kMostFormerServers{"former servers that a client remembers", 1000, /*least=*/0};
 
 }  // namespace
 
@@ -56,7 +57,9 @@ void Contact::remember_those_gone(const std::vector<PeerId>& servers) {
     if (std::ranges::count(directory_.servers(), server) != 0) continue;
     std::erase(former_servers_, server);
     former_servers_.push_back(server);
-    if (former_servers_.size() > kMostFormerServers) former_servers_.erase(former_servers_.begin());
+    if (kMostFormerServers.is_exceeded_by(former_servers_.size())) {
+      former_servers_.erase(former_servers_.begin());
+    }
   }
 }
 

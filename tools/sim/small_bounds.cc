@@ -1,5 +1,6 @@
 #include "sim/small_bounds.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -33,11 +34,11 @@ class Shrinker {
     if (drawn != model_.small_bounds.end()) value = std::min(value, static_cast<T>(drawn->second));
   }
 
-  // A share of a turn. Simulated work takes no time, so only zero is ever used up.
-  void operator()(std::string_view name, Duration& value) {
+  // A time. Simulated work takes none, so a share of a turn is used up only if it is zero.
+  void operator()(std::string_view name, Duration& value, Duration small) {
     if (!random_for(name).chance(share_)) return;
-    value = 0s;
-    model_.small_bounds[std::string(name)] = 0;
+    value = small;
+    model_.small_bounds[fmt::format("{} in ms", name)] = small / 1ms;
   }
 
  private:
@@ -71,7 +72,7 @@ void shrink_home(Shrinker& shrink, home::Settings& home) {
   shrink("home.max_waiting", home.max_waiting, 1);
   shrink("home.max_waiting_bytes", home.max_waiting_bytes, 1024);
   shrink("home.max_logged_bytes", home.max_logged_bytes, 1);
-  shrink("home.max_retry_time", home.max_retry_time);
+  shrink("home.max_retry_time", home.max_retry_time, 0s);
   shrink("home.scan_window_bytes", home.scan_window_bytes, 1);
   shrink("home.old_version_bytes", home.old_version_bytes, 0);
   shrink("home.slice_pages", home.slice_pages, 1);
@@ -94,9 +95,10 @@ void shrink_server(Shrinker& shrink, server::ServerSettings& server) {
   shrink("shared_reads.max_held_bytes", server.walker.shared_reads.max_held_bytes, 512);
   shrink("mail.max_mail_bytes", server.mail.max_mail_bytes, 64);
   shrink("server.max_operations_per_turn", server.max_operations_per_turn, 2);
-  shrink("server.max_admission_time", server.max_admission_time);
-  shrink("server.max_control_time", server.max_control_time);
+  shrink("server.max_admission_time", server.max_admission_time, 0s);
+  shrink("server.max_control_time", server.max_control_time, 0s);
   shrink("mail.max_backlog_bytes", server.mail.max_backlog_bytes, 0);
+  shrink("placement.forget_after", server.steward.placement.forget_after, 1s);
   shrink("placement.copies_out", server.steward.placement.copies_out, 1);
   shrink("placement.max_order_pages", server.steward.placement.max_order_pages, 1);
 }
