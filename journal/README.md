@@ -77,6 +77,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 |---|---|
 | [checker](checker.md) | Checking histories |
 | [simulator](simulator.md) | Whole clusters from a seed |
+| [stale-reads](stale-reads.md) | Racing reads against writes, so that a shared answer that is stale gets caught |
+| [small-bounds](small-bounds.md) | Shrinking every bound, and what lay beyond them |
 | [fault-tests](fault-tests.md) | Breaking real processes; the fuzzers |
 | [outside-check](outside-check.md) | The promises, checked from the documents alone |
 | [bugs-found](bugs-found.md) | What all of those found |

@@ -1,0 +1,60 @@
+# Shrinking every bound in the simulator
+
+The worst defects lay at sizes that the simulator never reached, so each seed now shrinks some bounds to near their least value.
+A bound that is a setting is listed in `tools/sim/small_bounds.cc`. Any other is a `Bound`: one line, in the file that uses it.
+A `Bound` lists itself and has a probe, so a batch with `--require-probes` fails if it is never reached.
+It has one value in a process, and so on all simulated replicas. The real programs never change it.
+Shrinking them exposed no wrong answer and no crash. It did show that the final reads and writes had been demanding a speed.
+
+## The problem
+
+A run has a few hundred keys and a few thousand calls. No packet was ever divided, no purge or compaction was ever cut short, and no
+continuation ran out of hops. Several settings were drawn, but from ranges whose low ends no run could fill, and nothing said so.
+
+## Options
+
+| | |
+|---|---|
+| Make every constant a field of some `Settings` | About thirty constants, many in code that has no settings (`tree::Edit`, patches, the mailroom). Each would need a parameter through several constructors, a line in the fault model and a probe, and could be forgotten in any of them. Those that shape replicated state would have to be logged, though nobody would ever set them |
+| A second build with smaller constants | One value for each, all at once, and a tight bound keeps the load from reaching the next |
+| Larger runs | A run takes a quarter of a second. Filling one 16 MiB packet would take longer than that |
+| **A process-wide value that lists itself**, like FoundationDB's knobs | Chosen. It is global state, as probes and planted bugs are, and costs a load where there was a constant |
+
+A run shrinks none, a twentieth, a fifth or half of the bounds. Each is drawn from the seed and its own name, so adding a bound changes no other's value.
+There are 29 `Bound`s. The first batch of 400 seeds reached 56 of the 58 new probes. The two others were findings:
+
+- No slice had ever grown too much between being measured and being sealed. The allowed growth is now a setting.
+- No server had ever left the directory in a random run, since that took at least ten seconds of silence. Now it may take one.
+
+## What is not shrunk
+
+| | Why |
+|---|---|
+| The sizes of keys, values, nodes and continuations; `kMaxMembers`, `kMaxServers`, `kMaxTermsInEra`, the bits of an attempt's number, the memory for parsing a packet, the answers kept in a survey | They are formats, or guard against nonsense that no simulated process sends. Unit tests and fuzzers reach them |
+| The constants of the shedder, the carriers, the lanes, the relays' pool and the pace | They are tuning, with nothing beyond them |
+| Buffers and spare checks kept for reuse; the table of repeated readings | Only allocation or a hint depends on them |
+| The cache's overdraft | It is what guarantees progress when the cache is too small |
+| The steps of a trace | No random run asks for one |
+| Sockets, LMDB, the gateway and the status page | The simulator does not run them |
+
+## What happened at the very least
+
+As an experiment, nearly every bound went to zero or one, and up to nine in ten were shrunk at once.
+
+| | Failed | Cause |
+|---|---|---|
+| Waiting rooms of 0 to 7 bytes | 97 of 600 | A room is assured a sixteenth of the bytes, which was nothing. So there was no room at all, or none for an operation that one room was just handing to the next |
+| Of 16 bytes or more | 2 of 1,000 | One was slow, and passed when given 13 s for its last writes. The other lost three servers in five seconds and then wiped a disk, which had nothing to do with bounds |
+| Raft's and the checkpoints' bounds at zero or one byte | At least 1 of 1,000 | Slow: a steady 12 writes a second |
+
+So the least values that are kept leave room for an operation or two. The guess beforehand was that dividing packets, and loads
+of one node at a time, would each break something. Neither did.
+
+## The last calls had a speed limit
+
+Even so, one seed in 500 failed. It had keys of a kilobyte in nodes of 165 bytes, a cache of 3 KB and a waiting room for one.
+It answered 469 of its 522 last writes in ten seconds, steadily, and rightly refused the rest as too many.
+
+Raising the least values until that stopped would have hidden what they are for, and a longer limit would have hidden outages. So in a run with small bounds,
+a call whose ten seconds run out is made again if another was answered within the last second. A stuck call fails as before, once the others are done.
+What such a run no longer notices is an outage of some keys that ends while the other keys' calls are still being answered.
