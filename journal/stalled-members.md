@@ -31,6 +31,11 @@ those entries has got further, and the evacuation stops.
 - **A server that comes back** after a long absence has been stalled all that time. So a quarter of the wait must pass while the server is heard. That time adds up over restarts.
 - **A group that commits nothing blames nobody,** since its members hold all that is committed. That is an [outage](outages.md), and the operator is told.
 
+## A wrong guess
+
+Probation was first absolute, and a dead server counted as heard for its first second. With `--repair-after 2` that second was enough: `test_a_lost_server_is_replaced`
+killed a server, started it again as the only one left to repair onto, and waited in vain. That second is now discounted, and probation gives way when a lost replica has nowhere else to go.
+
 ## What is left
 
 A leader that cannot read its own store stalls each newcomer that needs a copy from it, and they are put on probation in turn, though none loses another replica.

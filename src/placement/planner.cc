@@ -35,6 +35,18 @@ std::set<PeerId> holders(const pb::Directory& directory) {
   return holding;
 }
 
+bool can_replace_all(const std::set<PeerId>& lost, pb::Directory& directory,
+                     Layout::Filter usable) {
+  if (lost.empty()) return true;
+  const Layout layout(directory, 0, usable);
+  for (pb::Directory::Group& group : *directory.mutable_groups()) {
+    for (const PeerId member : members_of(group)) {
+      if (lost.contains(member) && !layout.move_from(group, member, usable)) return false;
+    }
+  }
+  return true;
+}
+
 template <typename Repeated, typename Predicate>
 void erase_where(Repeated& items, Predicate unwanted) {
   items.erase(std::remove_if(items.begin(), items.end(), unwanted), items.end());
@@ -117,8 +129,13 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
     raise_feature_level(next);
     const std::set<PeerId> lost = find_lost(next);
     forget(next, lost);
-    Layout layout(next, settings_.groups_per_server, [&](PeerId server) {
+    const auto is_trusted = [&](PeerId server) {
       return census_.is_present(server) && !stalls_.is_on_probation(server);
+    };
+    // A server on probation is still better than none.
+    const bool can_choose = can_replace_all(lost, next, is_trusted);
+    Layout layout(next, settings_.groups_per_server, [&](PeerId server) {
+      return can_choose ? is_trusted(server) : census_.is_present(server);
     });
     Transfers transfers(settings_, census_, next);
     replace_members(next, layout, lost, transfers);

@@ -49,9 +49,13 @@ void StallDetector::update(const pb::Directory& directory) {
   given_up_.clear();
   const Duration patience =
       settings_.repair_after * (is_trouble_widespread(directory) ? settings_.outage_patience : 1);
+  // One that has died still counts as heard for its first few missed reports.
+  const Duration least_heard =
+      patience / kHeardShareDivisor + census_.period() * settings_.missed_reports;
   for (const pb::Directory::Group& group : directory.groups()) {
     for (const auto& [member, replica] : replicas_[GroupId{group.id()}]) {
-      if (replica.stalled_for >= patience && replica.heard_for >= patience / kHeardShareDivisor) {
+      if (replica.stalled_for >= patience && replica.heard_for >= least_heard &&
+          census_.is_heard(member)) {
         give_up(group, member, replica);
       }
     }

@@ -96,6 +96,16 @@ TEST_F(StallDetectorTest, GivesAServerThatWasAwayTimeToCatchUp) {
   EXPECT_FALSE(detector.is_on_probation(victim));
 }
 
+TEST_F(StallDetectorTest, PutsNoServerOnProbationForDyingHoweverShortTheWait) {
+  settings.repair_after = 2s;
+  run_for(5s, [](GroupId, pb::MemberProgress&) {});
+  silent = victim;
+  run_for(10s, victim_at([] { return 0; }));
+  silent = kNobody;
+  run_for(400ms, victim_at([] { return 0; }));
+  EXPECT_FALSE(detector.is_on_probation(victim));
+}
+
 TEST_F(StallDetectorTest, WaitsTenTimesAsLongWhileManyServersStall) {
   const Script last_members_stall = [this](GroupId group, pb::MemberProgress& progress) {
     if (progress.server() != find_group(directory, group)->members(2)) return;

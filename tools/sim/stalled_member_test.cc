@@ -73,6 +73,20 @@ TEST_P(StalledMember, WithAHungDiskIsReplacedAndTakesItsShareAgainOnceMended) {
   EXPECT_TRUE(cluster.wait_until([&] { return holds_anything(*victim); }, 5min));
 }
 
+TEST_P(StalledMember, IsTakenBackEarlyIfARepairHasNobodyElse) {
+  victim->set_disk_behaviour({.hung = true});
+  ASSERT_TRUE(write_until([&] { return !holds_anything(*victim); }, 65s));
+  victim->set_disk_behaviour({});
+  size_t left = cluster.servers().size();
+  for (SimulatedServer& server : cluster.servers()) {
+    if (&server == victim) continue;
+    server.cut_power();
+    ASSERT_TRUE(cluster.wait_until([&] { return !holds_anything(server); }, 50s));
+    if (--left == 3) break;
+  }
+  EXPECT_TRUE(holds_anything(*victim));
+}
+
 TEST_P(StalledMember, WithAFullDiskIsReplacedThoughItKeepsBeingRestarted) {
   victim->on_exit = [this](const std::string& /*last_words*/) {
     cluster.world().scheduler.after(2s, [this] { victim->start(); });
