@@ -75,6 +75,9 @@ beyond the 60 s above.
 **A wrong guess.** The real-process test first wrote by `load`, at a rate below the link's, and never became healthy. Those loads set branches
 moving, and moves are writes too: the groups logged 8 MB/s.
 
+**A test that was rescaled.** The story of a link that is only slow first used 10 KB/s, of which Raft's own messages took two fifths. They grew to two thirds, and it
+missed its deadline, though nothing was sent twice. At 100 KB/s its whole store fitted in one window, so a review added a second story of sixteen chunks, with the first one's slack.
+
 ## What remains
 
 - A copy begins again if either server restarts, or after 60 s of silence. Resuming would need the saved nodes and the spool to be durable.

@@ -104,6 +104,18 @@ TEST_F(SnapshotTest, NothingIsSentTwiceOverALinkThatIsOnlySlow) {
   EXPECT_EQ(resent.times(), 0);
 }
 
+// The same through four windows. Raft's own messages and the probes take a fifth of this link.
+TEST_F(SnapshotTest, ASlowLinkIsKeptFullFromOneWindowToTheNext) {
+  const Reached resent("replica: a snapshot's chunks were sent again");
+  constexpr size_t kLinkBytesPerS = 30'000;
+  cluster.settings.snapshot.chunk_bytes = kStoreBytes / 16;
+  found_and_wipe();
+  cluster.bytes_per_s_to[kWiped] = kLinkBytesPerS;
+  EXPECT_TRUE(cluster.run_until([&] { return installed.times() > 0; },
+                                Duration(1500ms) * kStoreBytes / kLinkBytesPerS));
+  EXPECT_EQ(resent.times(), 0);
+}
+
 TEST_F(SnapshotTest, CarriesOnAfterACutLink) {
   cluster.settings.snapshot.bytes_per_s = 100'000;
   found_and_wipe();
