@@ -14,7 +14,8 @@ pb::Charter charter_for(const Settings& settings) {
 
 Instant Chores::turn(Instant now) {
   if (!seat_.has_applied(logged_at_)) return kNever;
-  if (now < due_) return due_;
+  // Slices from groups that have risen stay sealed until this one has too.
+  if (now < due_ && seat_.group.level() >= cluster_level()) return due_;
   const Settings& settings = seat_.context.settings;
   std::optional<pb::Command> chore = next();
   if (!chore) {
@@ -28,11 +29,14 @@ Instant Chores::turn(Instant now) {
   return due_;
 }
 
+FeatureLevel Chores::cluster_level() const {
+  return FeatureLevel{seat_.context.directory.get().feature_level()};
+}
+
 std::optional<pb::Command> Chores::next() {
   pb::Command command;
-  const uint32_t cluster_level = seat_.context.directory.get().feature_level();
-  if (raw(seat_.group.level()) < cluster_level) {
-    command.set_feature_level(cluster_level);
+  if (seat_.group.level() < cluster_level()) {
+    command.set_feature_level(raw(cluster_level()));
   } else if (!seat_.group.has_begun()) {
     *command.mutable_begin() = charter_for(seat_.context.settings);
   } else if (seat_.group.has_old_records(seat_.clocks.earliest_ms())) {

@@ -16,6 +16,7 @@ class Chores {
   Instant turn(Instant now);
 
  private:
+  FeatureLevel cluster_level() const;
   std::optional<pb::Command> next();
 
   Seat& seat_;

@@ -1,4 +1,6 @@
 // How a cluster's feature level rises. Real older programs take part in tests/test_upgrade.py.
+#include <ranges>
+
 #include "base/features.h"
 #include "home/member.h"
 #include "sim/testing.h"
@@ -60,6 +62,26 @@ TEST_F(FeatureLevelStory, AMemberThatIsAwayHoldsItBack) {
   for (size_t i = 0; i < 3; i++) restart(cluster.servers()[i], kNewestFeatureLevel);
   cluster.servers()[3].kill();
   expect_level_after_a_while(kFirstFeatureLevel);
+}
+
+// A slice stays sealed until its target has the level of its source.
+TEST_F(FeatureLevelStory, AllGroupsRiseTogether) {
+  const auto has_risen = [&](GroupId group) {
+    return home::group_of(*cluster.leader_of(group).process().replicas().find(group)).level() ==
+           kNewestFeatureLevel;
+  };
+  for (size_t i = 0; i < 3; i++) restart(cluster.servers()[i], kNewestFeatureLevel);
+  const admin::ClusterStatus status = cluster.status();
+  SimulatedServer& last = cluster.servers()[3];
+  last.kill();
+  cluster.wait(3s);
+  last.settings.steward.feature_level = kNewestFeatureLevel;
+  last.start();
+
+  const auto ids = status.groups | std::views::transform(&admin::ClusterStatus::Group::id);
+  ASSERT_TRUE(cluster.wait_until([&] { return std::ranges::any_of(ids, has_risen); }));
+  cluster.wait(500ms);
+  for (const GroupId group : ids) EXPECT_TRUE(has_risen(group)) << raw(group);
 }
 
 // A replica must stop at such an entry, rather than go on without it. Each leader stops as it
