@@ -39,6 +39,14 @@ the raise can exclude that, so there are three guards after it, and each uses so
 Marking the disk at the first start of the new program would have been simpler, but would have ruled out going back
 in the middle of an upgrade, which is when operators want to. `--feature-level` keeps that way open for as long as they like.
 
+## What a review found
+
+- **The directory listed each server's level.** Adding a field seemed harmless, since an old program keeps it and never reads it. But
+  `rescue` sends the directory, and over TLS a server hangs up on an operator who sends a field that it does not know. So a cluster that had tried the new
+  program and gone back could never have had group 0 rescued. Now a server states its level only when it describes itself, and a directory of level 0 has no new field.
+- **A home looked at the cluster's level every two seconds,** when it purges. A slice from a group that had risen was ignored by one that had not, and
+  stayed sealed meanwhile. Now a home logs the level in the turn in which it hears of it.
+
 ## A wrong guess
 
 The first test expected all three replicas to stop at an unknown command. Only two do. Each leader stops as it commits the entry,

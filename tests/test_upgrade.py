@@ -12,8 +12,8 @@ from pathlib import Path
 
 import pytest
 from harness import (BAD_INPUT, BENCH, DONE, NO, PATIENCE_S, PATIENTLY, ROAMTREE, ROOT,
-                     assert_promises_kept, in_background, lines, request_id, save_history,
-                     wait_until)
+                     assert_promises_kept, in_background, lines, request_id, roamtree,
+                     save_history, wait_until)
 from load import Caller, contend_for_seats, under_load
 
 OLD_BIN = Path(os.environ.get("ROAMTREE_OLD_BIN", ROOT / "build" / "old" / "bin"))
@@ -172,6 +172,27 @@ def test_snapshots_pass_between_the_programs(new_fleet, sender, receiver):
         wiped.start()
         load.await_progress()
     assert "installed a snapshot" in wiped.log()
+
+
+def test_a_cluster_that_went_back_can_still_be_rescued(new_fleet, tmp_path):
+    """A rescue sends the directory, and over TLS an old server hangs up on a field that is new."""
+    certs = tmp_path / "certs"
+    roamtree("certs", "--dir", certs)
+    fleet = new_fleet(3, {"--credentials": certs / "server"}, program=OLD,
+                      prepare=lambda fleet: setattr(fleet, "credentials", certs / "operator"))
+    fleet("put", "kept", "old", *PATIENTLY)
+    held_back, lost, _ = fleet.servers
+    for program in (NEW, OLD):
+        for server in fleet.servers:
+            server.stop()
+            server.program = program
+            server.start(*(["--feature-level", "0"] if (server, program) == (held_back, NEW) else []))
+            fleet.await_health()
+
+    fleet.kill(held_back, lost)
+    fleet.await_status(lambda status: not any(group["leader"] for group in status["groups"]))
+    fleet("rescue", "--lost", f"{held_back},{lost}", "--accept-data-loss", *PATIENTLY)
+    assert fleet("get", "kept", *PATIENTLY).stdout == "old\n"
 
 
 def test_the_old_program_is_shut_out_afterwards(fleet):

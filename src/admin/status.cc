@@ -116,7 +116,8 @@ void Summary::add_server(const pb::Directory::Server& listed, const pb::ServerSt
                                                          .up = answer != nullptr,
                                                          .draining = listed.draining(),
                                                          .safe_to_stop = true});
-  server.feature_level = (answer != nullptr ? answer->server() : listed).feature_level();
+  server.feature_level =
+      answer != nullptr ? answer->server().feature_level() : status_.feature_level;
   if (answer == nullptr) return;
   for (const pb::Outage& outage : answer->outages()) {
     outages_[{GroupId{outage.group()}, id}].push_back(outage);

@@ -20,7 +20,7 @@ struct ClusterStatus {
     std::string zone;
     bool up = false;
     bool draining = false;
-    // The newest that it offers.
+    // The newest that it offers. The cluster's, if it is down.
     uint32_t feature_level = 0;
     // Every group that it is in would carry on without it.
     bool safe_to_stop = false;

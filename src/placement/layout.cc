@@ -104,6 +104,7 @@ pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server>
   RT_CHECK(count_machines(directory) >= kReplicas);
   directory.set_feature_level(
       std::ranges::min(servers, {}, &pb::Directory::Server::feature_level).feature_level());
+  for (pb::Directory::Server& server : *directory.mutable_servers()) server.clear_feature_level();
 
   Layout layout(directory, groups_per_server, anybody);
   layout.grow();

@@ -178,7 +178,6 @@ void Planner::admit_servers(pb::Directory& next) const {
     }
     server->set_machine(present.self.machine());
     server->set_zone(present.self.zone());
-    server->set_feature_level(present.self.feature_level());
   }
 }
 
