@@ -22,6 +22,8 @@ const Bound kLedgerRowsPerPurge{"retry records in a purge", 2000, /*least=*/1};
 // A slice that did not fit in a packet could be neither adopted nor refused, and would stay sealed.
 // So its sessions may take this fraction of their bound at most, which is usually 4 MiB.
 constexpr size_t kSlicesPerSessionBound = 8;
+// After a reset, the records of a wrong time may keep this fraction of their bound at most.
+constexpr uint64_t kWrongRecordsDivisor = 4;
 // More than a group can have used in the part of its log that a rescue forgets.
 constexpr uint64_t kForgottenVersions = uint64_t{1} << 40;
 
@@ -140,8 +142,7 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, Ruling& ruling) {
     case pb::Command::kFeatureLevel:
       return raise_level(FeatureLevel{command.feature_level()});
     case pb::Command::kResetTime:
-      time_.reset(command.time_ms());
-      return true;
+      return reset_time(command.time_ms(), edit);
     case pb::Command::kAudit:
     case pb::Command::BODY_NOT_SET:
       break;
@@ -163,6 +164,25 @@ bool Group::raise_level(FeatureLevel level) {
   if (level_ >= kResettableTime) {
     time_.begin_noting_dates(/*has_records=*/has_old_records(kLatestExpiryMs));
   }
+  return true;
+}
+
+// Records that were dated by the wrong time stay until that time really comes, which may be in a
+// year. That is better than barring their dates, unless they would crowd out the new ones.
+bool Group::reset_time(uint64_t now_ms, tree::Edit& edit) {
+  if (!time_.can_go_back_to(now_ms)) return true;
+  const auto is_crowded = [](Usage usage) {
+    return usage.used > usage.limit / kWrongRecordsDivisor;
+  };
+  const bool has_only_wrong_records = now_ms <= time_.horizon_ms();
+  if (has_only_wrong_records && (is_crowded(session_usage()) || is_crowded(ledger_usage()))) {
+    if (!edit.drop(ledger_)) return false;
+    RT_REACHED("time: a reset dropped all retry records");
+    ledger_ = edit.create({});
+    sessions_ = {};
+    time_.bar_all_used();
+  }
+  time_.reset(now_ms);
   return true;
 }
 

@@ -77,6 +77,7 @@ class Group {
   bool run(const pb::Command& command, tree::Edit& edit, Ruling& ruling);
   bool begin(const pb::Charter& charter, tree::Edit& edit);
   bool raise_level(FeatureLevel level);
+  bool reset_time(uint64_t now_ms, tree::Edit& edit);
   bool write(const pb::Command::KeyWrite& logged, tree::Edit& edit, Ruling& ruling);
   bool seal(const pb::Command::Seal& seal, tree::Edit& edit);
   bool adopt(GroupId source, const pb::Slice& slice, tree::Edit& edit);

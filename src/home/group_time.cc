@@ -36,7 +36,6 @@ void GroupTime::restore(const pb::SavedGroup& saved) {
 }
 
 void GroupTime::reset(uint64_t now_ms) {
-  if (!notes_dates_ || now_ms == 0 || now_ms >= now_ms_) return;
   RT_REACHED("time: a group's time was set back");
   DateSet forgotten = used_.through(horizon_ms());
   now_ms_ = now_ms;

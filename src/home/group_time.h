@@ -20,8 +20,7 @@
 // takes writes again at once.
 //
 // Invariants:
-//  - Every ID that has been run on a key held here, by whichever group, has its date among the
-//  used.
+//  - The date of every ID that any group has run on a key held here is among the used.
 //  - If its record is gone, that date is at or before the horizon, or is barred for that key.
 //  - No ID with such a date is run. So no write is ever run twice, whatever the clocks do.
 //
@@ -60,8 +59,13 @@ class GroupTime {
   }
   // For a command that could not be applied yet, and has changed nothing else.
   void undo_advance(uint64_t before_ms) { now_ms_ = before_ms; }
-  // Goes back to this time. Does nothing unless dates are being noted.
+  bool can_go_back_to(uint64_t now_ms) const {
+    return notes_dates_ && now_ms != 0 && now_ms < now_ms_;
+  }
+  // Goes back to this time, which must be one that it can go back to.
   void reset(uint64_t now_ms);
+  // For a group that has dropped all its retry records.
+  void bar_all_used() { bar(KeyRange{}, used_); }
 
   // Whether an ID of this date may have been run on this key, and its record purged.
   bool is_too_old(std::string_view key, uint64_t date_ms) const;

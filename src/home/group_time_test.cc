@@ -97,6 +97,34 @@ TEST_P(GroupTimeTest, ANewIdMayBeDatedBeyondALongBar) {
   EXPECT_EQ(a.write("k", put(kStartMs + kDayMs)).status, pb::Reply::ID_FROM_FUTURE);
 }
 
+TEST_P(GroupTimeTest, AResetKeepsAFewRecordsOfTheWrongTime) {
+  raise_both();
+  a.clock_ms = kStartMs + kDayMs;
+  const pb::Write recent = put(a.clock_ms);
+  a.write("k", recent);
+  reset_time(a, kStartMs);
+  EXPECT_EQ(a.write("k", recent).status, pb::Reply::DONE);
+  EXPECT_EQ(a.write("k", put(kStartMs + kDayMs)).status, pb::Reply::ID_FROM_FUTURE);
+}
+
+TEST_P(GroupTimeTest, AResetFreesAGroupThatIsFullOfRecordsOfTheWrongTime) {
+  pb::Charter charter;
+  charter.set_node_bytes(256);
+  charter.set_retention_ms(kRetentionMs);
+  charter.set_session_bytes(32 << 10);
+  charter.set_ledger_bytes(256 << 10);
+  TestGroup full(kFirstGroup, charter);
+  full.clock_ms = kStartMs + kDayMs;
+  const pb::Write first = put(full.clock_ms);
+  full.write("k", first);
+  while (full.write("k", put(full.clock_ms)).status == pb::Reply::DONE) ASSERT_LT(serial, 10'000);
+
+  reset_time(full, kStartMs);
+  EXPECT_EQ(full.write("k", put(kStartMs)).status, pb::Reply::DONE);
+  purge_at(full, kStartMs + kDayMs);
+  EXPECT_EQ(full.write("k", first).status, pb::Reply::ID_TOO_OLD);
+}
+
 TEST_P(GroupTimeTest, WhatWasRunBeforeTheUpgradeIsNotRunAgain) {
   const pb::Write early = put(kStartMs + kMinuteMs);
   a.write("k", early);
