@@ -72,7 +72,8 @@ def test_many_holds_go_without_being_read(new_cluster):
 
 @pytest.mark.sanitized
 def test_holds_under_load_while_homes_fail(new_fleet):
-    fleet = new_fleet()
+    # Otherwise the server would hide the jump of its clock from its groups.
+    fleet = new_fleet(flags={"--clock-jump-wait": 0})
     calls = []
 
     def await_expiries():
