@@ -33,6 +33,11 @@ monotonic clock runs on and a restart believes what it finds.
 It ignores jumps backwards too. Otherwise the return from a brief jump back would look like a jump ahead, and the clock would be slow for ten minutes. But that alone would prolong a wrong time that
 a server started with, and a rolling restart could then make two such servers a majority. So a jump *to the time that most other servers tell* is followed at once.
 
+That was not enough for machines that start a day behind and are corrected by their time daemon, as a review showed with two stories (`WrongAtBoot.*`). The median included the server's own former time, so with one of
+three servers dead it outvoted the only witness, and holds outlived their end; now it only breaks a tie. And after a power cut to all there is no witness, so holds were refused while every system clock was
+right, a state that lasts the whole ten minutes. But the groups' logged times survive a power cut, so a jump from behind all of them is followed too. Behind *any* of them would let one group's wrong time excuse a wrong jump.
+Asking the kernel whether its clock is synchronised would also cover servers that start ahead, but our systemd unit forbids that call (`ProtectClock`). Waiting no longer than the server has been up would leave a new server unguarded.
+
 ## What must be remembered
 
 The horizon says "anything older may have been purged". After a jump of a day that claims a day of dates which nobody has used yet. What was really purged is far less.
@@ -63,6 +68,7 @@ The simulator resets times at random moments with none of the command's checks, 
 ## Wrong guesses, and what is left
 
 - **That a wrong time does harm only by travelling.** The first story of a spread still lost its hold: its branch was a sliver, and was given back *to* the group that was ahead. So such a group now declines slices.
-- Records that were dated by a wrong time stay until it really comes. Dropping them at a reset would bar every date of the episode, however short it was. They count towards [the group's bounds](retry-bounds.md), so about a hundred
-  thousand clients that each wrote once under a wrong year would fill one for that year.
+- Records that were dated by a wrong time stay until it really comes. Dropping them at a reset would bar every date of the episode, however short it was. But they count towards [the group's bounds](retry-bounds.md), and a group that
+  is ahead purges nothing, so a review filled one and found that it still refused every write after the reset. A reset now drops all records if they take over a quarter of a bound, and otherwise none. Dropping only the
+  future ones would need a scan of the ledger, and after a reset by more than the retention time there are no others worth keeping. Records that have moved to a right group still stay.
 - A hold that was taken under a wrong time keeps its expiry time. Nothing tells it from a hold that was meant to be long.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/probes.h"
 
 namespace roamtree::server {
@@ -19,6 +21,20 @@ constexpr milliseconds kCheckInterval = 100ms;
 constexpr Duration kLongestReading = 10ms;
 
 int64_t in_seconds(auto length) { return std::chrono::round<std::chrono::seconds>(length).count(); }
+
+// The clock that is in question only breaks a tie.
+WallTime median_of(std::vector<WallTime> others, WallTime own) {
+  if (others.size() % 2 == 0) others.push_back(own);
+  std::ranges::sort(others);
+  return others[others.size() / 2];
+}
+
+// One group may have logged a wrong time, so only a clock that is behind them all counts as slow.
+bool catches_up_with(const std::vector<WallTime>& groups, WallTime from, WallTime to) {
+  if (groups.empty()) return false;
+  const WallTime earliest = std::ranges::min(groups);
+  return from + kLargestStep < earliest && earliest < to + kLargestStep;
+}
 
 }  // namespace
 
@@ -53,12 +69,16 @@ milliseconds GuardedClock::ignored_jump() const {
 
 void GuardedClock::follow_jump() { believe(read_both()); }
 
-void GuardedClock::follow_jump_if_shared(absl::FunctionRef<WallTime()> others) {
+void GuardedClock::follow_jump_if_correction(absl::FunctionRef<Witnesses()> ask) {
   if (!jumped_at_ || now() < compare_at_) return;
   compare_at_ = now() + kCheckInterval;
-  const WallTime theirs = others();
+  const Witnesses witnesses = ask();
   const Reading reading = read_both();
-  if (std::chrono::abs(reading.wall - theirs) < kLargestStep) believe(reading);
+  const WallTime former = expected_at(reading.at);
+  if (std::chrono::abs(reading.wall - median_of(witnesses.servers, former)) < kLargestStep ||
+      catches_up_with(witnesses.groups, former, reading.wall)) {
+    believe(reading);
+  }
 }
 
 GuardedClock::Reading GuardedClock::read_both() const {

@@ -3,7 +3,7 @@
 // A hold that a wrong time has ended cannot be brought back, and a mistaken step of the system's
 // clock is usually mended within moments. So when the system's wall clock leaves the course of the
 // monotonic one, in either direction, this one carries on by the monotonic clock. It follows the
-// jump only once that has lasted for `patience`, or most other servers tell the new time, or the
+// jump only once that has lasted for `patience`, or witnesses show it to be a correction, or the
 // operator says so. Steps of up to a second are followed at once, and so is the time at the start.
 //
 // See home/group_time.h for what depends on the wall clock. For one thread only.
@@ -12,6 +12,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <vector>
 
 #include "base/clock.h"
 
@@ -19,6 +20,14 @@ namespace roamtree::server {
 
 class GuardedClock final : public Clock {
  public:
+  // What a server knows of the time apart from its own clock.
+  struct Witnesses {
+    // The wall clocks of the other servers that it hears.
+    std::vector<WallTime> servers;
+    // The times that its groups have logged, of those that have logged any.
+    std::vector<WallTime> groups;
+  };
+
   // With no patience, this is the system's clock.
   GuardedClock(const Clock& system, Duration patience);
 
@@ -28,8 +37,9 @@ class GuardedClock final : public Clock {
   // How far ahead of this clock the system's is, or behind if negative. Zero unless it has jumped.
   std::chrono::milliseconds ignored_jump() const;
   void follow_jump();
-  // Follows it if the system's clock agrees with `others`. Cheap enough to call in every turn.
-  void follow_jump_if_shared(absl::FunctionRef<WallTime()> others);
+  // Follows it if it leads to the other servers' time, or away from a time that is behind every
+  // group's. Machines that start with a wrong clock need that. Cheap enough to call in every turn.
+  void follow_jump_if_correction(absl::FunctionRef<Witnesses()> ask);
 
  private:
   // Of both of the system's clocks, at one moment.

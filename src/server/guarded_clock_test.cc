@@ -30,6 +30,9 @@ class GuardedClockTest : public testing::Test {
     const WallTime told = clock.wall();
     return told - system.right_time();
   }
+  void show(const GuardedClock::Witnesses& witnesses) {
+    clock.follow_jump_if_correction([&] { return witnesses; });
+  }
 
   SystemClock system;
   GuardedClock clock{system, 10min};
@@ -62,9 +65,22 @@ TEST_F(GuardedClockTest, FollowsASmallStepAtOnce) {
 TEST_F(GuardedClockTest, FollowsAJumpToTheOthersTime) {
   system.error = 24h;
   EXPECT_EQ(error_after(1s), 0ms);
-  clock.follow_jump_if_shared([&] { return system.right_time(); });
+  show({});
   EXPECT_EQ(error_after(1s), 0ms);
-  clock.follow_jump_if_shared([&] { return system.wall() - 20ms; });
+  show({.servers = {system.right_time(), system.wall()}});
+  EXPECT_EQ(error_after(1s), 0ms);
+  show({.servers = {system.wall() - 20ms}});
+  EXPECT_EQ(error_after(1s), 24h);
+}
+
+TEST_F(GuardedClockTest, FollowsAJumpFromBehindEveryGroupsTime) {
+  system.error = 24h;
+  EXPECT_EQ(error_after(1s), 0ms);
+  show({.groups = {system.right_time(), system.wall()}});
+  EXPECT_EQ(error_after(1s), 0ms);
+  show({.groups = {system.wall() + 1h}});
+  EXPECT_EQ(error_after(1s), 0ms);
+  show({.groups = {system.wall() - 1h, system.wall()}});
   EXPECT_EQ(error_after(1s), 24h);
 }
 

@@ -144,7 +144,7 @@ Instant Server::turn() {
   if (fatal_error()) return kNever;
   operations_this_turn_ = 0;
   control_link_ = kNoLink;
-  clock_.follow_jump_if_shared([this] { return mailroom_.median_wall_clock(); });
+  clock_.follow_jump_if_correction([this] { return witnesses_of_time(); });
   replicas_.apply();
   salvage_.turn();
   // Those who choose relays and carriers go by lag, and a slow network makes callers wait as well.
@@ -171,6 +171,19 @@ bool Server::move_range(const KeyRange& range, GroupId target) {
 void Server::reset_time() {
   clock_.follow_jump();
   homes_.reset_time();
+}
+
+GuardedClock::Witnesses Server::witnesses_of_time() const {
+  GuardedClock::Witnesses witnesses;
+  for (const PeerId server : directory_.servers()) {
+    const std::optional<WallTime> time = mailroom_.wall_clock_of(server);
+    if (time && server != mailroom_.self()) witnesses.servers.push_back(*time);
+  }
+  for (const replica::Replica* replica : replicas_.replicas()) {
+    const uint64_t time_ms = home::group_of(*replica).time().now_ms();
+    if (time_ms != 0) witnesses.groups.push_back(from_unix_ms(time_ms));
+  }
+  return witnesses;
 }
 
 void Server::describe_self(const pb::StatusQuery& query, pb::ServerStatus& status) {

@@ -74,6 +74,7 @@ class Server final : public Process {
   void receive_control(LinkId from, const pb::Packet& packet);
   void admit(PeerId sender, pb::Continuation& continuation, bool backlogged);
   bool has_room_in_turn();
+  GuardedClock::Witnesses witnesses_of_time() const;
   void describe_self(const pb::StatusQuery& query, pb::ServerStatus& status);
 
   const ServerSettings settings_;

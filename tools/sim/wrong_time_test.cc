@@ -157,5 +157,49 @@ TEST_F(WrongTime, TheOperatorHasEveryServerFollowACorrectionAtOnce) {
   expect_a_hold_to_last_its_time("seat 1");
 }
 
+// Machines that start with their clocks far behind, until a time daemon corrects them.
+class WrongAtBoot : public testing::Test {
+ protected:
+  void SetUp() override {
+    found(cluster);
+    ASSERT_TRUE(alice.put("seat", "free").ok());
+  }
+
+  void boot_behind(SimulatedServer& server) {
+    server.cut_power();
+    cluster.set_wall_error(server.host(), -24h);
+    server.start();
+  }
+  void correct_the_clocks() {
+    cluster.wait(10s);
+    for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 0s);
+    cluster.wait(2s);
+  }
+  void expect_a_hold_to_last_its_time() {
+    ASSERT_EQ(alice.insert("hold", "alice", {.ttl = 2s}).outcome, Outcome::kDone);
+    cluster.wait(1900ms);
+    EXPECT_EQ(alice.get("hold").value, "alice");
+    cluster.wait(250ms);
+    EXPECT_EQ(alice.get("hold").outcome, Outcome::kNo);
+  }
+
+  Cluster cluster{{.servers = 3, .server = {.clock_jump_wait = 10min}}};
+  SimulatedClient& alice = cluster.add_client();
+};
+
+TEST_F(WrongAtBoot, OneIsCorrectedAtOnceThoughAnotherIsDead) {
+  cluster.servers()[0].kill();
+  cluster.wait(10s);
+  boot_behind(cluster.servers()[1]);
+  correct_the_clocks();
+  expect_a_hold_to_last_its_time();
+}
+
+TEST_F(WrongAtBoot, AllAreCorrectedAtOnceAfterAPowerCut) {
+  for (SimulatedServer& server : cluster.servers()) boot_behind(server);
+  correct_the_clocks();
+  expect_a_hold_to_last_its_time();
+}
+
 }  // namespace
 }  // namespace roamtree::sim
