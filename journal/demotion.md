@@ -62,6 +62,9 @@ A drain is also more patient: it no longer removes a live voter from a group who
   {A, B, C, D}, but C can remove A and commit that with D.
 - **A demotion binds before it is committed.** If B answers heartbeats but its disk is hung, or it has a long copy to finish, then demoting a C that is paused for 3 s
   would stop the group until B is mended. So the leader first commits an empty entry without C (`Demotion.WaitsWhileAnotherVotersDiskIsHung`).
+- **A member that always lags stayed demoted for as long as the load lasted.** Promotion asked for all that was committed 120 ms before, which a distant member or a slow disk never has.
+  So one short absence left the group unable to survive any crash, where before it had survived one. That test exists so that a new voter does not hold up commits, and a third voter
+  cannot: the quorum is two either way. Such a member is now promoted once it has recovered and acknowledges the leader's log at any point (`Demotion.EndsUnderLoadThoughTheMemberIsAlwaysBehind`).
 - **Silence is counted in heartbeats sent,** so a leader that was itself paused demotes nobody.
 - **2 s** leaves room within the 5 s promised for an election, and for one more change of leader, which starts the count again. A needless demotion costs five small entries.
 - **The membership says who is demoted.** Otherwise the next leader could not tell such a learner from a newcomer; a repair would drop it before its replacement had a copy; and in a cluster

@@ -37,6 +37,7 @@ The last two look ahead by one election and one lost disk, which keeps budgets s
 
 - Time. There are no pre-votes, transfers or reads, and a leader holds a lease until a later one is elected. A stale read is not looked for.
 - Messages. A request and its reply are one step, at any time or never. What was said is remembered and acted on later, which is where the races are; but there are no nonces or stamps to get wrong.
+- Delays in drawing conclusions. A leader commits, and a survey ends, at the first moment that it could. An earlier commit only obliges more, and a later conclusion is the same as later answers.
 - Most of the disk. Only a leader's own entries are ever unsynced. A log is sent whole, except to a new replica. An old disk holds a prefix of the present log, never an abandoned branch.
 - Generations are one bit for each process: whether it ignores the twin. There is one twin, which had recovered, and it never restarts.
 - The directory is never stale, and learners are not in the log.

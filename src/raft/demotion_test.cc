@@ -66,6 +66,18 @@ TEST_F(Demotion, EndsWithinThreeBeatsOfTheMembersReturn) {
   expect_write_survives();
 }
 
+TEST_F(Demotion, EndsUnderLoadThoughTheMemberIsAlwaysBehind) {
+  group[C].sync_time = 200ms;
+  group.isolate(C);
+  await_demotion_of(C);
+  group.heal();
+  for (const Instant end = group.now() + 10s; group.now() < end; group.run_for(10ms)) {
+    ASSERT_TRUE(raft(A).propose("load"));
+  }
+  group[A].crash();
+  EXPECT_TRUE(group.await_leader() && group.commit("on B and C"));
+}
+
 TEST_F(Demotion, IsFinishedAndUndoneByTheNextLeader) {
   group.isolate(C);
   ASSERT_TRUE(group.run_until([&] { return raft(B).membership().leaving == C; }));

@@ -164,10 +164,19 @@ bool Leader::add_learner(PeerId peer) {
   return true;
 }
 
+// A demoted member may be one that always lags under load. If its vote does not enlarge the quorum
+// it can hold nobody up, and the group survives no failure until it has that vote back.
+bool Leader::is_fit_to_vote(const Progress& learner) const {
+  const Membership& membership = state_.log.membership();
+  const MemberStatus status = status_of(learner, state_.now);
+  const bool may_lag = membership.is_demoted(learner.id()) && membership.voters.size() % 2 == 0;
+  return may_lag ? status.live && learner.counted_match() > Index{0} : status.up_to_date;
+}
+
 bool Leader::promote(PeerId learner) {
   Membership membership = state_.log.membership();
   if (!membership_is_settled() || std::erase(membership.learners, learner) == 0) return false;
-  if (!status_of(*tracker_.find(learner), state_.now).up_to_date) return false;
+  if (!is_fit_to_vote(*tracker_.find(learner))) return false;
   std::erase(membership.demoted, learner);
   membership.joining = learner;
   change_membership(membership);

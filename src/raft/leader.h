@@ -1,7 +1,7 @@
 // One term's leadership: commitment, the lease, changes of membership, and handing over.
 //
 // The caller decides who the members are. The leader makes two changes by itself: it demotes a
-// silent voter to a learner, and promotes it again as soon as it is up to date. Meanwhile every
+// silent voter to a learner, and promotes it again as soon as it is back. Meanwhile every
 // commit is on the disks of the voters that remain, so one that restarts need not wait for the
 // silent member (journal/demotion.md).
 #pragma once
@@ -61,6 +61,7 @@ class Leader {
   bool may_change_membership() const;
   // It has appended the entry that completes its own removal or demotion.
   bool has_left() const;
+  bool is_fit_to_vote(const Progress& learner) const;
   void promote_demoted_learner();
   void demote_silent_voter();
   bool begin_removal(PeerId voter, Membership membership);

@@ -84,7 +84,7 @@ class Raft {
 
   // Each is refused unless `membership_is_settled`, and during a transfer.
   bool add_learner(PeerId peer);
-  // Refused unless the learner is up to date.
+  // Refused unless the learner is up to date, or was demoted and would not enlarge the quorum.
   bool promote(PeerId learner, Instant now);
   // Refused if no live quorum would be left, or only one voter. A leader that removes itself steps
   // down afterwards. To transfer first saves an election timeout.
