@@ -62,6 +62,13 @@ At first each replica forgot its earliest entry beyond 64. That is safe, and see
 that only a rescue could end. New addresses come when a member has died. So a healthy member was superseded just when it could not recover, and `--trust-disk` no longer counted for it.
 Now the leader chooses whom to forget, when it changes the membership, and spares the members (`Generations.OfMembersAreKept...`).
 
+## A rescue forgets generations too
+
+A copy that is revived from a backup, or salvaged without its log, does not know of its address's later starts. The servers that were given up do, and when they came back they told it that it was superseded.
+It stood by and waited for them, while they had discarded their replicas and waited for it: every group stopped (`Rescue.FromABackupIsNotDisturbed...`).
+Ignoring the tables of earlier eras would not do, since an empty replica belongs to no era yet and would pass them on. So generations follow the era, as terms and epochs do:
+entering one raises the table's floor above all that came before.
+
 ## Tests
 
 Each rule was taken out in turn, with 299 seeds of the chaos test in `src/raft`:

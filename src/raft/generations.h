@@ -15,6 +15,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/era.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "proto/raft.pb.h"
@@ -34,6 +35,9 @@ constexpr bool is_credible(Generation generation) { return raw(generation) < uin
 
 class Generations {
  public:
+  // Supersedes every process of an earlier era, whose starts a rescue may have forgotten.
+  static Generations at_start_of(Era era);
+
   Generation of(PeerId peer) const;
   bool empty() const { return *this == Generations{}; }
   // Above all that this table has ever held. The step is random, so that two clones of one disk do

@@ -26,8 +26,9 @@ Raft::Raft(Start start, const Settings& settings, Random& random, Instant now)
       deadline_(now) {
   state_.lost_log_end = start.lost_log_end;
   if ((start.trust_disk || planted(Bug::kVoteWithOldDisk)) && state_.is_established()) {
-    // It has fenced nobody off, so it goes on as the process that last ran on this disk.
-    if (generation() == kNoGeneration) state_.begin_generation();
+    // It has fenced nobody off, so it goes on as the process that last ran on this disk. A
+    // salvaged disk, which begins an era, has had none.
+    if (generation() == kNoGeneration || state_.is_superseded()) state_.begin_generation();
     finish_recovery(Follower(state_));
   } else {
     state_.begin_generation();
@@ -445,8 +446,8 @@ bool Raft::revive(Era later, std::string command, Instant now) {
   if (later <= era() || state_.log.empty()) return false;
   if (is_leader() || state_.now < state_.promised_until) return false;
   owed_vote_.reset();
-  state_.begin_generation();
   state_.enter_term(Term{first_of(later)});
+  state_.begin_generation();
   state_.set_established(true);
   const pb::Membership alone = to_proto(Membership{.voters = {state_.self}});
   state_.log.append({term(), EntryKind::kCommand, std::move(command)});

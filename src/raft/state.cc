@@ -22,6 +22,7 @@ State::State(PeerId id, Saved saved, const Settings& chosen, Random& chance, Ins
   RT_CHECK(settings.heartbeat > 0s && settings.election_min <= settings.election_max);
   // A snapshot can reach the disk before the term that it was received in.
   if (log.last().term > term()) enter_term(log.last().term);
+  supersede_earlier_eras();
   if (log.empty()) set_established(false);
 }
 
@@ -29,6 +30,7 @@ void State::enter_term(Term later) {
   RT_CHECK(later > term());
   hard_state_.term = later;
   hard_state_.voted_for = kNobody;
+  supersede_earlier_eras();
   hard_state_write_ = next_write();
 }
 
@@ -43,6 +45,8 @@ void State::set_established(bool established) {
   hard_state_.established = established;
   hard_state_write_ = next_write();
 }
+
+void State::supersede_earlier_eras() { learn(Generations::at_start_of(era_of(raw(term())))); }
 
 void State::begin_generation() {
   generation_ = generations().draw_next(random);

@@ -72,6 +72,7 @@ class State {
   };
 
   WriteId next_write() const { return WriteId{raw(last_write_) + 1}; }
+  void supersede_earlier_eras();
   void save_generations();
   void attach_generations();
 

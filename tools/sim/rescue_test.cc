@@ -111,6 +111,27 @@ TEST(Rescue, ChangesNothingUnlessItIsNeededAndAccepted) {
   EXPECT_EQ(story.cluster.status().era, Era{0});
 }
 
+TEST(Rescue, FromABackupIsNotDisturbedByServersThatRememberLaterStarts) {
+  Disaster story(3);
+  SimulatedServer& survivor = story.last_member_of(kFirstGroup);
+  ASSERT_TRUE(story.alice.put("seat", "alice").ok());
+  story.cluster.wait(1s);
+  const store::Drive backup = survivor.drive;
+  for (int start = 0; start < 10; ++start) {
+    survivor.kill();
+    survivor.start();
+    ASSERT_EQ(story.cluster.wait_until_healthy(), "");
+  }
+  story.lose_all_but(survivor, kFirstGroup);
+  survivor.cut_power();
+  survivor.drive = backup;
+  survivor.start();
+  story.cluster.wait(2s);
+
+  ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
+  story.expect_to_last({{"seat", "alice"}});
+}
+
 TEST(Rescue, AClientsCopyOfAForgottenLeafIsNeverTakenForCurrent) {
   Disaster story(3);
   SimulatedServer& survivor = story.last_member_of(kFirstGroup);
