@@ -98,5 +98,6 @@ With it, 1,500 seeds passed, with 509 twins, and so did 5,000 of the chaos test.
 - **A copy of a running process,** memory and all, has the same generation, and makes no start.
 - **`--trust-disk`** asks nobody, so it fences nobody. It keeps the generation on the disk, so a twin that is fenced stays so.
 - **A superseded process and a recovering one wait for each other,** until the other machine is back or the operator restarts the first. A start that lost its disk in mid-claim could supersede a healthy process
-  in the same way, by a late packet. The chaos test has not shown that.
+  in the same way, by a late packet. The chaos test has not shown that, but a story does, with no late packet: only a demoted member hears of the start, and tells of it while the other voter is restarting
+  (`Twin.IsImaginedFromStarts...`). Nothing is lost, and a restart ends it. Believing only voters would mend it, but would weaken the fence where it is weakest, with two voters.
 - **A hung disk** now keeps a voter from answering. Before, the other two could recover and serve without it.

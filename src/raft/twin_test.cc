@@ -241,6 +241,30 @@ TEST_F(Twin, GainsNothingByTheOperatorsTrust) {
 }
 
 // A server may be rolled back to a program of feature level 0, which knows of no generations.
+// A known limit, with no twin at all. Starts that B has forgotten look like another machine's.
+TEST_F(Twin, IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart) {
+  group.separate(A, C);
+  ASSERT_TRUE(group.run_until([&] { return raft(B).membership().is_learner(C); }));
+  ASSERT_TRUE(group.commit("precious"));
+  const Saved yesterday = group[B].disk;
+  group.separate(A, B);
+  for (int start = 0; start < 5; ++start) {
+    group.restart_with(B, group[B].disk);
+    group.run_for(100ms);
+  }
+  group.heal();
+  group.isolate(C);
+  group.restart_with(B, yesterday);
+  ASSERT_TRUE(catches_up(B));
+
+  group.heal();
+  group.restart_with(A, group[A].disk);
+  ASSERT_TRUE(group.run_until([&] { return raft(B).is_superseded(); }));
+  EXPECT_FALSE(group.await_leader(10s));
+  group.restart_with(B, group[B].disk);
+  expect_write_survives(B);
+}
+
 TEST_F(Twin, AMessageWithNoGenerationIsHeeded) {
   pb::RaftMessage message;
   message.set_term(raw(next(raft(A).term())));
