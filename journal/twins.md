@@ -62,6 +62,10 @@ At first each replica forgot its earliest entry beyond 64. That is safe, and see
 that only a rescue could end. New addresses come when a member has died. So a healthy member was superseded just when it could not recover, and `--trust-disk` no longer counted for it.
 Now the leader chooses whom to forget, when it changes the membership, and spares the members (`Generations.OfMembersAreKept...`).
 
+That spared only the members that were *listed*. A server that had been forgotten and then joined was known by the floor alone, and rose with it at a later change. When that change was the demotion of a dead member,
+one of the two voters that were left was superseded, and waited for the dead one. Six seeds of 32,000 ended so, all with the bound shrunk to 0. They looked like an empty disk that failed to excuse a demoted member,
+but a superseded replica is only reported like an empty one, and recovery was right to wait. Trimming now lists every member before it raises the floor (`Generations.OfAMemberThatWasOnceForgotten...`). The [model](model-check.md) has no floor, so it could not have found this.
+
 ## A rescue forgets generations too
 
 A copy that is revived from a backup, or salvaged without its log, does not know of its address's later starts. The servers that were given up do, and when they came back they told it that it was superseded.

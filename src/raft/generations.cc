@@ -54,6 +54,9 @@ void Generations::trim(size_t most, const std::vector<PeerId>& spared) {
   for (const auto& [peer, generation] : latest_) {
     if (std::ranges::count(spared, peer) == 0) others.emplace_back(generation, peer);
   }
+  if (others.size() <= most) return;
+  // One for whom the floor stands would rise with it, and so be superseded.
+  for (PeerId peer : spared) latest_.try_emplace(peer, floor_);
   std::ranges::sort(others, std::greater{});
   for (; others.size() > most; others.pop_back()) {
     floor_ = std::max(floor_, others.back().first);

@@ -47,7 +47,8 @@ class Generations {
   // Each returns whether that was news.
   bool raise(PeerId peer, Generation generation);
   bool merge(const Generations& other);
-  // Forgets the earliest entries until only `most` are left, not counting those of `spared`.
+  // Forgets the earliest entries until only `most` are left, not counting those of `spared`,
+  // whose generations stay as they are.
   void trim(size_t most, const std::vector<PeerId>& spared = {});
 
   bool operator==(const Generations&) const = default;

@@ -301,6 +301,35 @@ TEST(Generations, OfMembersAreKeptHoweverManyOthersComeAndGo) {
   EXPECT_EQ(group.referee.elections(), 1);
 }
 
+// A server that was forgotten before it joined is known only by the floor, and must not rise too.
+TEST(Generations, OfAMemberThatWasOnceForgottenIsKeptThroughADemotion) {
+  Group group(1, {.max_former_members = 0});
+  ASSERT_TRUE(group.found({A, B, C}));
+  Raft& leader = group.raft(A);
+  const auto eventually = [&](auto change) {
+    return group.run_until([&] { return leader.membership_is_settled() && change(); }) &&
+           group.run_until([&] { return leader.membership_is_settled(); });
+  };
+  group[D].set_hint({{A, B, C, D}});
+  group.start(D);
+  group.run_for(1s);
+  ASSERT_TRUE(eventually([&] { return leader.add_learner(E); }));
+  ASSERT_TRUE(eventually([&] { return leader.remove(E); }));
+  ASSERT_EQ(Generation{to_proto(leader.generations()).floor()}, group.raft(D).generation());
+
+  ASSERT_TRUE(eventually([&] { return leader.add_learner(D); }));
+  ASSERT_TRUE(eventually([&] { return leader.promote(D, group.now()); }));
+  // C leaves with a later generation than D's, and the demotion of B is what forgets it.
+  group[C].crash();
+  group.start(C);
+  group.run_for(1s);
+  ASSERT_TRUE(eventually([&] { return leader.remove(C); }));
+  group[B].crash();
+  group.run_for(5s);
+  EXPECT_FALSE(group.raft(D).is_superseded());
+  EXPECT_TRUE(group.commit("on A and D"));
+}
+
 TEST(Generations, NeverFallThoughTheTableIsTrimmedAndMerged) {
   Random random(1);
   std::vector<Generations> tables(3);
@@ -311,7 +340,10 @@ TEST(Generations, NeverFallThoughTheTableIsTrimmedAndMerged) {
     table.merge(other);
     const PeerId starter{1 + random.below(8)};
     ASSERT_TRUE(table.raise(starter, table.draw_next(random)));
-    table.trim(3, {PeerId{1 + random.below(8)}});
+    const PeerId spared{1 + random.below(8)};
+    const Generation of_spared = table.of(spared);
+    table.trim(3, {spared});
+    ASSERT_EQ(table.of(spared), of_spared);
     ASSERT_LE(to_proto(table).peers_size(), 4);
     for (uint64_t peer = 1; peer <= 8; ++peer) {
       ASSERT_GE(table.of(PeerId{peer}), std::max(before.of(PeerId{peer}), other.of(PeerId{peer})));
