@@ -19,7 +19,7 @@ Reading for other places that delete found four more:
 | A file in which LMDB had crashed was truncated, to give its space back | It is truncated when it leaves the quarantine |
 | After a hole in the shared log, every group's later entries, though the hole usually holds none of most groups' | Records that carry on from a replica's log or checkpoint are appended again. Raft's log matching makes that safe |
 | Two damaged replicas were refilled from a third that was behind, and the group forgot committed writes in silence | The empty replica remembers where its predecessor's log ended, and waits |
-| A replica that a rescue had overtaken, which has the only copy of the writes that the rescue lost | It goes to `orphans`, unless its group has moved away meanwhile |
+| A replica that a rescue had overtaken, which has the only copy of the writes that the rescue lost | It goes to `orphans`. If its group has moved away meanwhile, the directory tells it the group's era |
 
 The wait applies only if another voter has lost something too. A first version always waited, which is harmless among three voters, since the other two elect a leader of a later term.
 Among [two](demotion.md) it would never end.
@@ -40,8 +40,8 @@ Group 0 is simply begun again, since a rescue writes its directory and all its r
 Applying the log to a repaired tree is not quite the same as to the original:
 
 - An insert into a lost leaf would succeed where its caller had been told that it lost. Conditional writes to absent keys there are skipped. Plain puts are kept.
-- Writes under the `fetch` policy are conditional on a leaf's version, and the repair uses up versions, so nearly all of them would fail. An attempt is taken
-  to have failed if a later one with its ID names a later version. One that failed and was never retried takes effect.
+- Writes under the `fetch` policy are conditional on a leaf's version, and the repair uses up versions, so nearly all of them would fail. So a leader
+  names the entries that failed in the next write that it logs, and the rest are taken to have passed.
 - A seal is refused if its slice has too many pages, and new inner nodes could tip that either way. No test has met it.
 
 ## Reading a damaged file
@@ -79,6 +79,17 @@ a hole, the renewal of the log, the search for unreached leaves and the two rule
 - Once members had [generations](twins.md), half the salvages hung. The installed replica asks nobody, and so drew a generation below one that its peers had heard from the
   empty replica before it. It now starts from that replica's table.
 - The folder for the operator was first called `lost+found`, which is taken: a data directory is usually a mount point.
+
+A review found five more defects. Each is a story in `Salvage.*` that failed first.
+
+- The first rule for `fetch` writes was a guess: an attempt had failed if a later one with its ID named a later version. But so does the retry of a write that
+  *succeeded*. The salvage moved such a write to the place of its retry, where it undid an acknowledged write in a sound leaf. Logging the failures replaced the guess.
+- The empty replica's table of generations was not enough, since it had never heard from the lost servers. When one returned, it told the only voter that it was
+  superseded, and the group stopped. A salvaged replica's generation now comes from its era, as its terms and versions do.
+- A lost server whose groups had all moved away deleted its replicas, even that of a group which had begun again with none of its keys. It still does so if the group
+  itself has left the directory.
+- Rows filled from a copy that was behind lost acknowledged writes, and the command named no range.
+- After a power cut between the two steps of setting a replica aside, one slot held only entries. A rescue then made room by overwriting the other, which held the store.
 
 ## What remains
 

@@ -96,6 +96,13 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
                            base.answer->last_index() + 1, end.index);
   }
   lost_ = walk::to_ranges(base.answer->lost());
+  if (not_current_.empty()) {
+    not_current_ = lost_;
+    for (const Copy* donor : ranked) {
+      if (donor->usable_end() < base.usable_end()) break;
+      not_current_ = difference_of(not_current_, walk::to_ranges(donor->answer->sound()));
+    }
+  }
   for (const Copy* donor : ranked) {
     const KeyRanges offered = intersection_of(lost_, walk::to_ranges(donor->answer->sound()));
     if (!offered.empty() && !is_trial_) {

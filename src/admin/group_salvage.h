@@ -30,10 +30,12 @@ class GroupSalvage {
 
   // The group has been revived, or a trial run knows what that would lose.
   bool is_done() const { return is_done_; }
-  // These two hold once it is done. A phrase such as "on ADDR, from a damaged copy".
+  // These three hold once it is done. A phrase such as "on ADDR, from a damaged copy".
   const std::string& source() const { return source_; }
   // The keys that the group holds and that no copy has.
   const KeyRanges& lost() const { return lost_; }
+  // The keys that only copies which were behind have. They may lack their latest writes.
+  KeyRanges stale() const { return difference_of(not_current_, lost_); }
 
  private:
   struct Copy {
@@ -60,6 +62,8 @@ class GroupSalvage {
   bool is_done_ = false;
   std::string source_;
   KeyRanges lost_;
+  // The keys that none of the furthest copies had, before any was filled.
+  KeyRanges not_current_;
 };
 
 }  // namespace roamtree::admin

@@ -158,6 +158,9 @@ class RescueTask final : public AdminTask {
       for (const KeyRange& range : salvage.lost()) {
         lines += fmt::format("    It would lose the keys {}.\n", in_words(range));
       }
+      for (const KeyRange& range : salvage.stale()) {
+        lines += fmt::format("    The keys {} would come from an older copy.\n", in_words(range));
+      }
     }
     return lines;
   }
@@ -169,6 +172,10 @@ class RescueTask final : public AdminTask {
       for (const KeyRange& range : salvage.lost()) {
         lines += fmt::format("\nLOST: the keys {}, except any put since the last checkpoint.",
                              in_words(range));
+      }
+      for (const KeyRange& range : salvage.stale()) {
+        lines +=
+            fmt::format("\nSTALE: the keys {} came from a copy that was behind.", in_words(range));
       }
     }
     for (const KeyRange& range : unclaimed_) {

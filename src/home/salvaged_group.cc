@@ -6,7 +6,6 @@
 #include <functional>
 
 #include "base/serialize.h"
-#include "store/bytes.h"
 #include "tree/rows.h"
 #include "tree/salvage.h"
 
@@ -31,37 +30,19 @@ void adopt_unreached_leaves(const store::DamagedStore& store,
   }
 }
 
-std::string request_of(const pb::Command::KeyWrite& logged) {
-  const pb::Write& write = logged.write();
-  std::string request = logged.key() + write.caller_id();
-  store::put(request, write.session_id().session());
-  store::put(request, write.session_id().sequence());
-  return request;
-}
-
-// A write may be conditional on the version of its leaf, which a repaired group cannot judge. But a
-// client whose leaf had changed fetches it and tries again. So an attempt is taken to have failed
-// if the next one with its request ID names a later version or none, and otherwise to have passed.
-std::vector<bool> find_attempts_on_stale_leaves(std::span<const pb::Command> commands) {
-  std::vector<bool> stale(commands.size());
-  absl::flat_hash_map<std::string, size_t> next_attempts;
-  for (size_t index = commands.size(); index-- > 0;) {
-    if (!commands[index].has_write()) continue;
-    const pb::Write& write = commands[index].write().write();
-    const auto [next, is_last] =
-        next_attempts.try_emplace(request_of(commands[index].write()), index);
-    const pb::NodeVersion& next_leaf = commands[next->second].write().write().leaf();
-    stale[index] = write.has_leaf() && !is_last &&
-                   (next_leaf.version() == 0 || next_leaf.version() > write.leaf().version() ||
-                    stale[next->second]);
-    next->second = index;
+// A write may be conditional on the version of its leaf, which a repaired group cannot judge. So
+// the leader names those that failed in the next write that it logs.
+absl::flat_hash_set<uint64_t> conflicts_among(const SalvagedGroup::Commands& commands) {
+  absl::flat_hash_set<uint64_t> conflicts;
+  for (const auto& [index, command] : commands) {
+    conflicts.insert(command.write().conflicts().begin(), command.write().conflicts().end());
   }
-  return stale;
+  return conflicts;
 }
 
 }  // namespace
 
-bool SalvagedGroup::recover(std::string_view saved, std::span<const pb::Command> commands) {
+bool SalvagedGroup::recover(std::string_view saved, const Commands& commands) {
   if (!state_.ParseFromArray(saved.data(), static_cast<int>(saved.size()))) return false;
   return (state_.ledger().root() == 0 || repair_branches()) && replay(commands);
 }
@@ -90,13 +71,12 @@ bool SalvagedGroup::repair_branches() {
   return true;
 }
 
-bool SalvagedGroup::replay(std::span<const pb::Command> commands) {
+bool SalvagedGroup::replay(const Commands& commands) {
   Group group(id_, *this, serialize(state_));
-  const std::vector<bool> stale = find_attempts_on_stale_leaves(commands);
-  for (size_t index = 0; index < commands.size(); ++index) {
-    pb::Command command = commands[index];
+  const absl::flat_hash_set<uint64_t> conflicts = conflicts_among(commands);
+  for (auto [index, command] : commands) {
     if (command.has_write() && was_repaired_) {
-      if (stale[index] || depends_on_a_lost_row(group, command.write())) continue;
+      if (conflicts.contains(index) || depends_on_a_lost_row(group, command.write())) continue;
       command.mutable_write()->mutable_write()->clear_leaf();
     }
     if (!apply(group, command)) return false;

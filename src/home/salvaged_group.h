@@ -11,8 +11,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -25,6 +25,8 @@ namespace roamtree::home {
 
 class SalvagedGroup final : private tree::NodeSource {
  public:
+  // By the indexes of their entries.
+  using Commands = std::map<uint64_t, pb::Command>;
   // What a new checkpoint must hold.
   struct Image {
     std::string saved;
@@ -38,7 +40,7 @@ class SalvagedGroup final : private tree::NodeSource {
   SalvagedGroup(GroupId id, const store::DamagedStore* store) : id_(id), store_(store) {}
 
   // Call it first, if there is a store. `saved` is as for a Group.
-  [[nodiscard]] bool recover(std::string_view saved, std::span<const pb::Command> commands);
+  [[nodiscard]] bool recover(std::string_view saved, const Commands& commands);
 
   const KeyRanges& lost() const { return lost_; }
   // The rest of the keys that the group holds.
@@ -61,7 +63,7 @@ class SalvagedGroup final : private tree::NodeSource {
   pb::SavedBranch* branch_at(std::string_view key);
 
   bool repair_branches();
-  bool replay(std::span<const pb::Command> commands);
+  bool replay(const Commands& commands);
   bool apply(Group& group, const pb::Command& command);
   bool depends_on_a_lost_row(const Group& group, const pb::Command::KeyWrite& logged);
   // Returns the number of rows.

@@ -86,6 +86,7 @@ void Writer::log(pb::Continuation& continuation, Instant now) {
     seat_.context.outages.note_refusal(seat_.replica, continuation, pb::Outage::LOG_FULL, now);
     return seat_.context.turn_away(continuation, pb::Reply::OVERLOADED);
   }
+  logged.clear_conflicts();
   seat_.context.counters.writes++;
   seat_.leases.note_write(now);
   if (continuation.write().has_leaf()) contention_.logged(continuation);
@@ -94,6 +95,7 @@ void Writer::log(pb::Continuation& continuation, Instant now) {
 }
 
 void Writer::applied(replica::LogIndex index, Ruling& ruling) {
+  if (ruling.status == pb::Reply::LEAF_CHANGED) command_.mutable_write()->add_conflicts(raw(index));
   logged_.take(index, [&](LoggedWrites::Entry& logged) { conclude(logged, ruling); });
 }
 

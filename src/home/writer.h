@@ -47,7 +47,7 @@ class Writer {
   WaitingRoom& waiting_;
   LoggedWrites logged_;
   Contention contention_;
-  // Reused, so that a write allocates little.
+  // Reused, so that a write allocates little. Conflicts gather in it until the next is logged.
   pb::Command command_;
 };
 

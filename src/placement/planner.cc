@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/era.h"
 #include "base/features.h"
 #include "base/probes.h"
 #include "base/serialize.h"
@@ -159,6 +160,7 @@ void Planner::record_progress(pb::Directory& next) const {
     // A leader with an older directory may be steering toward other members than these.
     if (led->directory_version == next.version() && led->report.settled() &&
         std::ranges::is_permutation(led->report.voters(), group.members())) {
+      if (!group.leaving().empty()) group.set_era(raw(era_of(led->report.term())));
       group.clear_leaving();
     }
   }

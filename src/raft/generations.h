@@ -33,6 +33,10 @@ inline constexpr size_t kMaxGenerations = 64;
 // No group has this many starts. Believing it would leave no room above.
 constexpr bool is_credible(Generation generation) { return raw(generation) < uint64_t{1} << 63; }
 
+// For a replica that begins an era with no table. Eras count seconds, so this is above all earlier
+// generations unless the group has had a start every two seconds since its last rescue.
+constexpr Generation first_generation_of(Era era) { return Generation{first_of(era) / 4}; }
+
 class Generations {
  public:
   // Supersedes every process of an earlier era, whose starts a rescue may have forgotten.

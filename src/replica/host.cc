@@ -112,14 +112,15 @@ void Host::withdraw(GroupId group, const std::string& why) {
   rebuild(group, tenants_.at(group), {store::Status::kDamaged, why});
 }
 
-void Host::restore(GroupId group, store::Quarantine::Work write_store) {
+void Host::restore(GroupId group, Era era, store::Quarantine::Work write_store) {
   RT_CHECK(find(group)->is_empty());
   if (!failure_.ok()) return;
   std::vector<PeerId> members = tenants_.at(group).hint().members;
-  // It will ask nobody, so it must begin above every generation that its peers have heard from
-  // here.
+  // It will ask nobody, so it must begin above every generation that anybody has heard from here.
+  // That includes the lost servers, which may return.
   raft::Generations generations = find(group)->generations();
-  generations.raise(context_.mailroom.self(), generations.draw_next(context_.random));
+  generations.raise(context_.mailroom.self(), std::max(generations.draw_next(context_.random),
+                                                       raft::first_generation_of(era)));
   close(group);
   destroy_store(group);
   create(group, std::move(members), /*may_found=*/false);

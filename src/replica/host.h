@@ -54,9 +54,10 @@ class Host {
   void destroy(GroupId group);
   // Puts an open replica into quarantine, as if it were damaged.
   void withdraw(GroupId group, const std::string& why);
-  // Replaces an open, empty replica by one that trusts the store which `write_store` gives it. That
-  // is run by the disk's Quarantine. If it fails, the replica is empty again.
-  void restore(GroupId group, store::Quarantine::Work write_store);
+  // Replaces an open, empty replica by one that trusts the store, of a new era, which
+  // `write_store` gives it. That is run by the disk's Quarantine. If it fails, the replica is empty
+  // again.
+  void restore(GroupId group, Era era, store::Quarantine::Work write_store);
 
   // May take bytes out of the message.
   void receive(PeerId from, pb::ReplicaMessage& message);

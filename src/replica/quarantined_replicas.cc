@@ -47,12 +47,16 @@ void QuarantinedReplicas::add(GroupId group, const ReplayedLog& log) {
 }
 
 // A replica that is damaged again before it has caught up holds only what its peers gave it. So
-// when the slots are full, the copy that had got least far makes room.
+// when the slots are full, the copy that had got least far makes room. Of two that had got
+// equally far, one may have no checkpoint, if a crash came between its entries and its store.
 store::QuarantineId QuarantinedReplicas::choose_slot(GroupId group) {
+  const auto worth = [&](store::QuarantineId id) {
+    return std::pair(copies_[id].end, copies_[id].committed);
+  };
   store::QuarantineId poorest{group, 0};
   for (store::QuarantineId id = poorest; id.slot < store::Quarantine::kSlots; ++id.slot) {
     if (!copies_.contains(id)) return id;
-    if (copies_[id].end <= copies_[poorest].end) poorest = id;
+    if (worth(id) <= worth(poorest)) poorest = id;
   }
   if (copies_[poorest].is_foreign) remove(poorest, Fate::kLeaveToOperator);
   return poorest;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/era.h"
 #include "base/probes.h"
 #include "home/member.h"
 #include "placement/layout.h"
@@ -93,10 +94,22 @@ void Custodian::create_replicas() {
 void Custodian::destroy_replicas() {
   for (const GroupId group : host_.groups()) {
     if (charges_.contains(group)) continue;
+    if (has_missed_a_rescue(group)) {
+      // The next tick finds an empty replica, and leaves the quarantined one to the operator.
+      host_.withdraw(group, "A rescue has carried on from another server's copy.");
+      continue;
+    }
     RT_REACHED("steward: a replica that had moved away was deleted");
     spdlog::info("Deleting the replica of group {}, which has moved away.", raw(group));
     host_.destroy(group);
   }
+}
+
+bool Custodian::has_missed_a_rescue(GroupId group) const {
+  const replica::Replica* replica = host_.find(group);
+  const pb::Directory::Group* listed = placement::find_group(directory_.get(), group);
+  return replica != nullptr && listed != nullptr && !replica->is_empty() &&
+         era_of(raw(replica->term())) < Era{listed->era()};
 }
 
 // Never to a member that is to be removed, which would only hand the group back.

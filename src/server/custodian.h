@@ -42,6 +42,7 @@ class Custodian {
 
   void create_replicas();
   void destroy_replicas();
+  bool has_missed_a_rescue(GroupId group) const;
   bool stand_aside(replica::Replica& replica, Charge& charge);
   void return_leadership(replica::Replica& replica, Charge& charge);
 

@@ -15,11 +15,13 @@ namespace {
 constexpr size_t kRowBytesPerAnswer = 256 << 10;
 
 // Nothing if one cannot be applied by this program.
-std::optional<std::vector<pb::Command>> commands_of(const std::vector<raft::Entry>& entries) {
-  std::vector<pb::Command> commands;
+std::optional<home::SalvagedGroup::Commands> commands_after(
+    raft::Index index, const std::vector<raft::Entry>& entries) {
+  home::SalvagedGroup::Commands commands;
   for (const raft::Entry& entry : entries) {
+    ++index;
     if (!raft::is_command(entry.kind)) continue;
-    pb::Command& command = commands.emplace_back();
+    pb::Command& command = commands[raw(index)];
     if (!command.ParseFromString(entry.data) || !home::Group::knows(command)) return std::nullopt;
   }
   return commands;
@@ -70,7 +72,8 @@ class SalvageService::Salvage {
   void examine() {
     remains_ = replica::Remains::read(quarantine_, id_, cluster_);
     end_ = remains_.usable_end();
-    const auto commands = commands_of(std::exchange(remains_.entries, {}));
+    const auto commands =
+        commands_after(remains_.checkpoint.raft.last.index, std::exchange(remains_.entries, {}));
     group_.emplace(id_.group, remains_.store.get());
     if (!commands || !group_->recover(remains_.checkpoint.machine, *commands)) group_.reset();
   }
@@ -162,7 +165,7 @@ void SalvageService::install(const pb::SalvageRequest& request, std::shared_ptr<
     spdlog::warn(R"(Group {} gives up the keys from "{}" to "{}".)", raw(group),
                  escape(range.low()), escape(range.high()));
   }
-  host_.restore(group,
+  host_.restore(group, Era{request.era()},
                 [salvage = std::move(salvage), step, charter = charter_, self = mailroom_.self()] {
                   return salvage->write_store(step, charter, self);
                 });

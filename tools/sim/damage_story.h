@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -57,5 +58,68 @@ class Site {
   // What the cluster should hold.
   std::map<std::string, std::string> rows;
 };
+
+class DamagedSite : public Site {
+ public:
+  explicit DamagedSite(uint64_t seed = 1) : Site(seed) { fill(200); }
+
+  // What is written from now on is only in the logs.
+  void stop_checkpoints() {
+    kill_all();
+    for (SimulatedServer& server : servers) server.settings.replica.checkpoint_age = 1h;
+    start_all();
+  }
+
+  // Spoils the node of this level that covers the key, and returns its fences.
+  static KeyRange rot(SimulatedServer& server, const std::string& key, uint32_t level = 0) {
+    store::Drive::Store& store = server.drive.stores[kFirstGroup];
+    for (const auto& [id, node] : store.nodes) {
+      if (node->level() != level || !node->covers(Position{key}) || node->count() == 0) continue;
+      store.rotten = id;
+      return {std::string(node->low()), std::string(node->high())};
+    }
+    ADD_FAILURE() << "No node holds " << key;
+    return {};
+  }
+
+  // The first server is left, and the others are lost.
+  void start_the_last() {
+    lost = {servers[1].address(), servers[2].address()};
+    servers[0].start();
+  }
+
+  admin::AdminResult rescue(bool accept_data_loss = true) {
+    cluster.wait(2s);
+    return cluster.rescue({.lost = lost, .accept_data_loss = accept_data_loss});
+  }
+
+  void forget(const KeyRange& range) {
+    std::erase_if(rows, [&](const auto& row) { return range.contains(row.first); });
+  }
+
+  // Also after new writes, and with the lost servers back on empty disks.
+  void expect_to_last() {
+    for (SimulatedServer& server : servers) {
+      if (server.running()) continue;
+      server.drive = {};
+      server.start();
+    }
+    expect_every_row();
+    for (const char* key : {"a", "k100", "k100a", "z"}) put(key, "afterwards");
+    cluster.wait(2s);
+    kill_all();
+    start_all();
+    expect_every_row();
+    EXPECT_EQ(cluster.status().keys, rows.size());
+    for (SimulatedServer& server : servers)
+      EXPECT_THAT(server.drive.quarantine, testing::IsEmpty());
+  }
+
+  std::vector<std::string> lost;
+};
+
+inline std::string in_words(const KeyRange& range) {
+  return fmt::format(R"(keys from "{}" to "{}")", range.low, range.high);
+}
 
 }  // namespace roamtree::sim

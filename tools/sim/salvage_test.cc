@@ -1,0 +1,135 @@
+// Salvages that meet something else: a retry, an old copy, a power cut, or a server that returns.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sim/damage_story.h"
+
+namespace roamtree::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+TEST(Salvage, ARetryDoesNotUndoALaterWrite) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  SimulatedClient& bob = site.cluster.add_client(Policy::kFetch);
+  WriteOptions options;
+  options.request_id = site.cluster.new_request_id();
+  ASSERT_TRUE(bob.put("k010", "earlier", options).ok());
+  site.put("k010", "later");
+  ASSERT_TRUE(site.cluster.add_client(Policy::kFetch).put("k010", "earlier", options).ok());
+  site.cluster.wait(1s);
+  site.kill_all();
+  site.forget(site.rot(site.servers[0], "k100"));
+  site.start_the_last();
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  EXPECT_EQ(site.alice.get("k010").value, "later");
+}
+
+TEST(Salvage, WritersThatRacedForALeafKeepTheirOrder) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  std::vector<SimulatedClient*> rivals;
+  for (int count = 0; count < 6; count++) {
+    rivals.push_back(&site.cluster.add_client(Policy::kFetch));
+  }
+  for (int row = 0; row < 20; row++) {
+    const std::string key = fmt::format("k{:03}", row);
+    size_t open = rivals.size();
+    for (size_t rival = 0; rival < rivals.size(); rival++) {
+      rivals[rival]->begin({.kind = check::Kind::kPut, .key = key, .value = std::to_string(rival)},
+                           [&](const check::Call&) { open--; });
+    }
+    ASSERT_TRUE(site.cluster.wait_until([&] { return open == 0; }));
+    site.rows[key] = site.alice.get(key).value.value_or("");
+  }
+  site.cluster.wait(1s);
+  site.kill_all();
+  site.forget(site.rot(site.servers[0], "k100"));
+  site.start_the_last();
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  site.expect_to_last();
+}
+
+// Two servers lose the same leaf, which the third has from before its last write.
+KeyRange damage_all_but_a_laggard(DamagedSite& site, size_t laggard) {
+  site.servers[laggard].kill();
+  site.put("k100", "missed");
+  site.cluster.wait(2s);
+  KeyRange leaf;
+  for (const size_t step : {1, 2}) site.servers[(laggard + step) % 3].kill();
+  for (const size_t step : {1, 2}) leaf = site.rot(site.servers[(laggard + step) % 3], "k100");
+  return leaf;
+}
+
+TEST(Salvage, NamesTheKeysThatComeFromAnOlderCopy) {
+  for (size_t laggard = 0; laggard < 3; laggard++) {
+    SCOPED_TRACE(laggard);
+    DamagedSite site;
+    const KeyRange leaf = damage_all_but_a_laggard(site, laggard);
+    site.start_all();
+    const admin::AdminResult result = site.rescue();
+    ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+    EXPECT_THAT(result.message, HasSubstr("STALE: the " + in_words(leaf)));
+    site.rows["k100"] = "old";
+    site.expect_to_last();
+  }
+}
+
+// A power cut has left the entries of one slot without their store, which then took the other slot.
+TEST(Salvage, AFullQuarantineKeepsTheCopyThatHasAStore) {
+  DamagedSite site;
+  site.servers[2].kill();
+  site.put("k010", "missed");
+  site.cluster.wait(2s);
+  for (const size_t server : {0, 1}) site.servers[server].kill();
+  for (const size_t server : {0, 1}) {
+    site.rot(site.servers[server], "k100");
+    site.servers[server].start();
+    site.cluster.wait(1s);
+    site.servers[server].kill();
+    auto& slots = site.servers[server].drive.quarantine;
+    slots[{kFirstGroup, 1}] = slots.at({kFirstGroup, 0});
+    slots[{kFirstGroup, 0}].store = {};
+  }
+  site.start_all();
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  EXPECT_EQ(site.alice.get("k010").value, "missed");
+}
+
+// It remembers a later generation of the survivor than the survivor's empty replica had drawn.
+TEST(Salvage, ALostServerThatReturnsDoesNotStopTheGroup) {
+  DamagedSite site;
+  for (int start = 0; start < 5; start++) {
+    site.stop_checkpoints();
+    ASSERT_EQ(site.cluster.wait_until_healthy(), "");
+  }
+  site.kill_all();
+  site.rot(site.servers[0], "k100");
+  site.start_the_last();
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  site.servers[1].start();
+  site.cluster.wait(10s);
+  EXPECT_EQ(site.alice.get("k010").value, "old");
+}
+
+TEST(Salvage, ALostServerKeepsItsCopyOfAGroupThatHasMovedAway) {
+  DamagedSite site;
+  site.kill_all();
+  site.servers[0].drive.stores.erase(kFirstGroup);
+  site.start_the_last();
+  ASSERT_THAT(site.rescue().message, HasSubstr("NONE OF ITS KEYS"));
+  for (int count = 0; count < 3; count++) site.cluster.add_server();
+  ASSERT_EQ(site.cluster.wait_until_healthy(30min), "");
+  // Or else it would tell the lost server of the new era.
+  ASSERT_EQ(site.cluster.drain(site.servers[0]), "");
+
+  site.servers[1].start();
+  site.cluster.wait(1min);
+  EXPECT_EQ(site.servers[1].drive.orphans.count(kFirstGroup), 1);
+  EXPECT_THAT(site.servers[0].drive.orphans, IsEmpty());
+}
+
+}  // namespace
+}  // namespace roamtree::sim
