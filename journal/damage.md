@@ -80,7 +80,7 @@ a hole, the renewal of the log, the search for unreached leaves and the two rule
   empty replica before it. It now starts from that replica's table.
 - The folder for the operator was first called `lost+found`, which is taken: a data directory is usually a mount point.
 
-A review found five more defects. Each is a story in `Salvage.*` that failed first.
+A review found six more defects. Each is a story in `Salvage.*` that failed first.
 
 - The first rule for `fetch` writes was a guess: an attempt had failed if a later one with its ID named a later version. But so does the retry of a write that
   *succeeded*. The salvage moved such a write to the place of its retry, where it undid an acknowledged write in a sound leaf. Logging the failures replaced the guess.
@@ -90,6 +90,7 @@ A review found five more defects. Each is a story in `Salvage.*` that failed fir
   itself has left the directory.
 - Rows filled from a copy that was behind lost acknowledged writes, and the command named no range.
 - After a power cut between the two steps of setting a replica aside, one slot held only entries. A rescue then made room by overwriting the other, which held the store.
+- A rescue set the sound replicas aside one in each survey. In a small group the others refilled each before the next, for ever. It now sets all aside at once.
 
 ## What remains
 

@@ -77,6 +77,27 @@ TEST(Salvage, NamesTheKeysThatComeFromAnOlderCopy) {
   }
 }
 
+// The laggard's log reaches back to the first entry, so it refills an emptied replica at once.
+TEST(Salvage, IsNotOutrunByReplicasThatRefillEachOther) {
+  for (size_t laggard = 0; laggard < 3; laggard++) {
+    SCOPED_TRACE(laggard);
+    DamagedSite site;
+    site.cluster.isolate({&site.servers[laggard].host()});
+    site.put("k010", "missed");
+    site.cluster.wait(2s);
+    for (const size_t step : {1, 2}) site.servers[(laggard + step) % 3].kill();
+    for (const size_t step : {1, 2}) {
+      site.rot(site.servers[(laggard + step) % 3], "k100");
+      site.servers[(laggard + step) % 3].start();
+    }
+    site.cluster.heal();
+    site.cluster.wait(5s);
+    const admin::AdminResult result = site.rescue();
+    ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+    site.expect_to_last();
+  }
+}
+
 // A power cut has left the entries of one slot without their store, which then took the other slot.
 TEST(Salvage, AFullQuarantineKeepsTheCopyThatHasAStore) {
   DamagedSite site;
