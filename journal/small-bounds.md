@@ -55,6 +55,13 @@ of one node at a time, would each break something. Neither did.
 Even so, one seed in 500 failed. It had keys of a kilobyte in nodes of 165 bytes, a cache of 3 KB and a waiting room for one.
 It answered 469 of its 522 last writes in ten seconds, steadily, and rightly refused the rest as too many.
 
-Raising the least values until that stopped would have hidden what they are for, and a longer limit would have hidden outages. So in a run with small bounds,
-a call whose ten seconds run out is made again if another was answered within the last second. A stuck call fails as before, once the others are done.
-What such a run no longer notices is an outage of some keys that ends while the other keys' calls are still being answered.
+The test was wrong: it demanded that a home serve hundreds of calls at once when it had been told to admit one. Raising the least values until that
+stopped would have hidden what they are for, and a longer limit would have hidden outages.
+
+The first remedy was to make a call again if its time ran out while others were being answered. A review found that too lax. It applied to every run that shrank
+any bound at all, and it forgave a key that was refused for the whole ten seconds. Now no call is repeated, each keeps its limit, and one refusal fails the run.
+Only as many are open at a time as a home admits, and only in runs that shrink a bound on admission.
+
+That was first taken to mean the waiting room alone, and 1 of 1,000 seeds failed. Its homes logged one write at a time. They answered some of its 522 writes in every second,
+but soon only 6 to 25, and refused 38 as too many. So the bounds in bytes count too. The price is that those runs end without a burst of calls, and that a call which begins later
+gives its key longer to recover.

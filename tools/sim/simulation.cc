@@ -22,7 +22,6 @@ using check::Kind;
 constexpr Duration kRecoveryLimit = 120s;
 // For each call to a cluster that has recovered.
 constexpr Duration kCallLimit = 10s;
-constexpr Duration kLongestGapInAnswers = 1s;
 constexpr std::array kOutcomeNames = {"done", "no", "bad input", "refused", "unknown"};
 
 // In any replica, and also in a branch that is sealed.
@@ -39,13 +38,6 @@ bool stores_holds(SimulatedServer& server) {
 std::string misdated(const Row& row) {
   return fmt::format("Key {} has lost or gained an expiry time.", row.key);
 }
-
-// Calls that must all be answered.
-struct Demand {
-  size_t waiting = 0;
-  Instant answered_at{};
-  std::string failure;
-};
 
 // Each stage returns what went wrong, or "".
 class Simulation {
@@ -127,7 +119,7 @@ class Simulation {
       const ScanOptions everything{.reverse = reverse, .timeout = kCallLimit};
       calls.push_back({.kind = Kind::kScan, .scan = everything, .final = true});
     }
-    return demand_answers(calls);
+    return demand_answers(std::move(calls));
   }
 
   std::string check_promises() {
@@ -145,7 +137,7 @@ class Simulation {
       for (const Row& row : call.rows) holds.insert(row.value);
     }
     const auto last_scan = std::ranges::find_if(cluster_.history().calls, [](const Call& call) {
-      return call.final && call.kind == Kind::kScan && !call.scan.reverse && call.result.ok();
+      return call.final && call.kind == Kind::kScan && !call.scan.reverse;
     });
     std::set<std::string> ending;
     WallTime latest = cluster_.right_time();
@@ -178,7 +170,7 @@ class Simulation {
       calls.push_back({.kind = Kind::kPut, .key = key, .value = "last"});
     }
     const size_t checked = cluster_.history().calls.size();
-    std::string failure = demand_answers(calls);
+    std::string failure = demand_answers(std::move(calls));
     // They would make the final reads of a saved history not final.
     cluster_.history().calls.resize(checked);
     return failure;
@@ -186,31 +178,30 @@ class Simulation {
 
   std::string verify() { return cluster_.verify(); }
 
-  // Through the clients that lived through the faults, with whatever they have cached.
-  std::string demand_answers(const std::vector<Call>& calls) {
-    Demand demand{.waiting = calls.size()};
-    for (const Call& call : calls) begin(call, demand);
-    const bool returned = cluster_.wait_until([&] { return demand.waiting == 0; }, kRecoveryLimit);
-    return returned ? demand.failure : "A call outlived its deadline.";
-  }
-
-  // Small bounds can leave a cluster too slow to answer hundreds of calls within one limit. There,
-  // a call whose time runs out while others are still being answered is made again. One that is
-  // stuck still fails, once the others are done.
-  void begin(const Call& request, Demand& demand) {
-    const auto returned = [this, &request, &demand](const Call& call) {
-      if (call.result.ok() || call.result.outcome == Outcome::kNo) {
-        demand.answered_at = call.end;
-      } else if (!model_.small_bounds.empty() && call.end - call.start >= kCallLimit &&
-                 call.end - demand.answered_at < kLongestGapInAnswers) {
-        return begin(request, demand);
-      } else if (demand.failure.empty()) {
-        demand.failure = fmt::format("A healthy cluster did not answer: {}\n{}", describe(call),
-                                     call.result.message);
-      }
-      demand.waiting--;
+  // Through the clients that lived through the faults, with whatever they have cached. Each call is
+  // made once, and as many are open at a time as a home is set to admit, which is usually all.
+  std::string demand_answers(std::vector<Call> calls) {
+    const size_t most_open = calls_admitted_at_once(model_, calls.front().kind == Kind::kPut);
+    std::string failure;
+    size_t open = 0;
+    const auto returned = [&](const Call& call) {
+      open--;
+      if (call.result.ok() || call.result.outcome == Outcome::kNo || !failure.empty()) return;
+      failure = fmt::format("A healthy cluster did not answer: {}\n{}", describe(call),
+                            call.result.message);
     };
-    cluster_.world().random.pick(cluster_.clients()).begin(request, returned, kCallLimit);
+    const Instant deadline = cluster_.now() + kRecoveryLimit;
+    const auto wait_until_fewer_than = [&](size_t count) {
+      return open < count ||
+             cluster_.wait_until([&] { return open < count; }, deadline - cluster_.now());
+    };
+    for (Call& call : calls) {
+      if (!wait_until_fewer_than(most_open)) break;
+      open++;
+      cluster_.world().random.pick(cluster_.clients()).begin(std::move(call), returned, kCallLimit);
+    }
+    const bool all_returned = wait_until_fewer_than(1);
+    return all_returned || !failure.empty() ? failure : "A call outlived its deadline.";
   }
 
   Report report(std::string failure) {

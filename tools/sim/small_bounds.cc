@@ -15,6 +15,8 @@ namespace {
 const std::vector<double> kSharesShrunk = {0, 0.05, 0.2, 0.5};
 // A bound that is shrunk gets from its least value to about this many times as much.
 constexpr double kSpread = 8;
+// About what a home counts for an operation with a short key and value.
+constexpr size_t kSmallCallBytes = 512;
 
 class Shrinker {
  public:
@@ -122,6 +124,16 @@ FaultModel with_small_bounds(FaultModel model) {
     bound->set(value);
   }
   return model;
+}
+
+size_t calls_admitted_at_once(const FaultModel& model, bool are_writes) {
+  const auto calls_within = [&](const std::string& name, size_t per_call) {
+    const auto bound = model.small_bounds.find(name);
+    return bound != model.small_bounds.end() ? 1 + (bound->second - 1) / per_call : SIZE_MAX;
+  };
+  return std::min({calls_within("home.max_waiting", 1),
+                   calls_within("home.max_waiting_bytes", kSmallCallBytes),
+                   are_writes ? calls_within("home.max_logged_bytes", kSmallCallBytes) : SIZE_MAX});
 }
 
 }  // namespace roamtree::sim

@@ -11,4 +11,8 @@ namespace roamtree::sim {
 // gets its usual value.
 FaultModel with_small_bounds(FaultModel model);
 
+// How many calls a home can have waiting, or writes in its log, if those bounds have been shrunk.
+// Otherwise there is no limit.
+size_t calls_admitted_at_once(const FaultModel& model, bool are_writes);
+
 }  // namespace roamtree::sim
