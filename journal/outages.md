@@ -27,7 +27,7 @@ So both of the last two, in [one class](../src/home/outage_tracker.h), with the 
 
 - **What is watched.** By branch, one stuck leaf is hidden by its neighbours' successes. By key, callers that never repeat a key show nothing. So a watch begins as the
   branch, and each success cuts off the part beyond it. The traffic does the bisection, and the result is the range to name.
-- **Whose fault it is.** Only three things are noted: a time-out at a home after at least 25 ms, a refusal by the log or the ledger, which all callers share, and a route
+- **Whose fault it is.** Only three things are noted: a time-out at a home after at least 25 ms, a refusal by the log or the retry records that any caller would have met, and a route
   that leads to a group without the key. A bad request ID, a session over its share and an invented epoch are never noted.
 - **Followers time obstacles too,** since a seal and the group's time are replicated. So an outage keeps its age when the leader changes. Only a leader's word is shown.
 - **The caller's error.** One refused fetch fails many calls, so the client keeps outages by range and not by call.
@@ -40,3 +40,5 @@ So both of the last two, in [one class](../src/home/outage_tracker.h), with the 
   Putting off the loser's time-out gave 2 of 400, which is no evidence of a cure, and was dropped. The readings were needless and are gone, but that election can still be slow.
 - A story that stranded one small slice found two outages. The target had adopted the slice, judged it too small to keep, and sealed it for the way back.
 - The simulator's runs end with a healthy cluster, and some no longer did: the workload had filled a shrunken ledger, and `status` now said so. It was right, so that one cause is excused there.
+- A group with no room for sessions was to be seen in its state, by whether the smallest record would fit. A review showed that real sessions stop just short of that, since their keys
+  are not empty: every new client was refused, and `status` said healthy. The refusal of a session that holds no records is now noted too.

@@ -12,6 +12,15 @@ KeyRange keys_written_by(const pb::Continuation& write) {
   return {write.key(), walk::is_load(write) ? "" : write.key() + '\0'};
 }
 
+// If such a write finds no room for its retry record, neither would another caller's. The ledger's
+// room is shared, but a session is also charged for the records that it holds already.
+bool needs_only_usual_room(const pb::Continuation& continuation, const Group& group) {
+  const pb::Write& write = continuation.write();
+  return write.has_caller_id() ||
+         group.sessions().bytes_needed(write.session_id(), continuation.key()) ==
+             group.sessions().bytes_needed({}, continuation.key());
+}
+
 }  // namespace
 
 bool Writer::write(pb::Continuation& continuation, const Holding& holding, Instant now) {
@@ -104,8 +113,7 @@ void Writer::conclude(LoggedWrites::Entry& logged, Ruling& ruling) {
   seat_.context.recorder.note_commit(seat_.context.clock.now() - logged.at);
   if (continuation.write().has_leaf()) contention_.applied(continuation);
   if (walk::is_load(continuation)) spreader_.applied(continuation);
-  // The ledger's room is shared, so the next caller would be refused this write too.
-  if (ruling.status == pb::Reply::OVERLOADED && continuation.write().has_caller_id()) {
+  if (ruling.status == pb::Reply::OVERLOADED && needs_only_usual_room(continuation, seat_.group)) {
     seat_.context.outages.note_refusal(seat_.replica, continuation, pb::Outage::RETRY_RECORDS_FULL,
                                        logged.at);
   }

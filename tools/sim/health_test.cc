@@ -178,6 +178,21 @@ TEST(Outage, OfAGroupWithNoRoomForRetryRecordsEndsWhenTheyAreDropped) {
   EXPECT_TRUE(cluster.status().healthy());
 }
 
+// A session of the empty key would still fit, so the group's state alone does not show this.
+TEST(Outage, OfAGroupWithNoRoomForAnotherSession) {
+  Cluster cluster({.server = {.home = {.session_bytes = 64 << 10}}});
+  found(cluster);
+  SimulatedClient& alice = cluster.add_client();
+  const std::string key(100, 'k');
+  Result last = alice.put(key, "");
+  for (int sessions = 0; last.ok() && sessions < 2000; sessions++) {
+    alice.restart();
+    last = alice.put(key, "", {.timeout = 3s});
+  }
+  ASSERT_EQ(last.outcome, Outcome::kRefused);
+  EXPECT_TRUE(names_key(only_outage(cluster, pb::Outage::RETRY_RECORDS_FULL), key));
+}
+
 // Nothing looks for this cause. Leases are set absurdly long, and a holder goes away with one.
 TEST(Outage, WithACauseThatNobodyForesawIsNarrowedToItsKeys) {
   ClusterSettings settings = generous_with_leases();
