@@ -36,7 +36,15 @@ those entries has got further, and the evacuation stops.
 Probation was first absolute, and a dead server counted as heard for its first second. With `--repair-after 2` that second was enough: `test_a_lost_server_is_replaced`
 killed a server, started it again as the only one left to repair onto, and waited in vain. That second is now discounted, and probation gives way when a lost replica has nowhere else to go.
 
+## What a review found
+
+- **A change of leader during a long copy** had the receiver replaced. The former leader goes on sending, and the new one, whose offers are refused, saw no progress.
+  A refusal now says how much of the other transfer is stored.
+- **A leader that could send no copy** was never suspected. Newcomers were put on probation in turn, and after 15 minutes seven groups were still on two replicas.
+  Now another member is made leader half way through a newcomer's wait. If the newcomer was at fault after all, that costs one hand-over.
+- **A group that lost its leader** kept its last verdict, which renewed a probation for as long as that lasted. Only groups that are led now accuse anybody.
+
 ## What is left
 
-A leader that cannot read its own store stalls each newcomer that needs a copy from it, and they are put on probation in turn, though none loses another replica.
+A leader that cannot read its store, but keeps its transfer alive, should still cost one newcomer its probation before the next leader can send. That has no test.
 Lost large packets are tested only in the simulator, which blocks the link behind one as TCP would.

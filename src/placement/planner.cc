@@ -130,6 +130,7 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
     raise_feature_level(next);
     const std::set<PeerId> lost = find_lost(next);
     forget(next, lost);
+    change_suspect_leaders(next);
     const auto is_trusted = [&](PeerId server) {
       return census_.is_present(server) && !stalls_.is_on_probation(server);
     };
@@ -230,6 +231,19 @@ void Planner::forget(pb::Directory& next, const std::set<PeerId>& lost) const {
         server.draining() ? settings_.forget_drained_after : settings_.forget_after;
     return !holding.contains(id) && !census_.is_present(id) && census_.silence_of(id) >= patience;
   });
+}
+
+// A group is led by the first of its members, as soon as that one is up to date.
+void Planner::change_suspect_leaders(pb::Directory& next) const {
+  for (pb::Directory::Group& group : *next.mutable_groups()) {
+    if (!stalls_.must_change_leader(group)) continue;
+    const Census::Group& led = *census_.led(GroupId{group.id()});
+    auto& members = *group.mutable_members();
+    const auto heir = std::ranges::find_if(members, [&](uint64_t member) {
+      return PeerId{member} != led.leader && std::ranges::count(led.report.in_step(), member) != 0;
+    });
+    if (heir != members.end()) std::iter_swap(members.begin(), heir);
+  }
 }
 
 void Planner::replace_members(pb::Directory& next, Layout& layout, const std::set<PeerId>& lost,

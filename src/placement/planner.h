@@ -43,6 +43,7 @@ class Planner {
   void mark_draining(pb::Directory& next);
   std::set<PeerId> find_lost(const pb::Directory& next) const;
   void forget(pb::Directory& next, const std::set<PeerId>& lost) const;
+  void change_suspect_leaders(pb::Directory& next) const;
   void replace_members(pb::Directory& next, Layout& layout, const std::set<PeerId>& lost,
                        Transfers& transfers) const;
   void even_out_replicas(const pb::Directory& next, Layout& layout, Transfers& transfers);

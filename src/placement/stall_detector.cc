@@ -39,7 +39,7 @@ void StallDetector::update(const pb::Directory& directory) {
   const Duration passed = std::min(now - std::exchange(updated_at_, now), 2 * census_.period());
   for (const pb::Directory::Group& group : directory.groups()) {
     const Census::Group* led = census_.led(GroupId{group.id()});
-    if (led != nullptr && group.founded()) observe(group, led->report, passed);
+    if (led != nullptr && group.founded()) observe(group, *led, passed);
   }
   std::erase_if(servers_, [&](const auto& entry) {
     return now - std::max(entry.second.advanced_at, entry.second.probation_ends) >
@@ -53,6 +53,8 @@ void StallDetector::update(const pb::Directory& directory) {
   const Duration least_heard =
       patience / kHeardShareDivisor + census_.period() * settings_.missed_reports;
   for (const pb::Directory::Group& group : directory.groups()) {
+    // What a former leader saw may long have changed.
+    if (census_.led(GroupId{group.id()}) == nullptr) continue;
     for (const auto& [member, replica] : replicas_[GroupId{group.id()}]) {
       if (replica.stalled_for >= patience && replica.heard_for >= least_heard &&
           census_.is_heard(member)) {
@@ -63,14 +65,15 @@ void StallDetector::update(const pb::Directory& directory) {
 }
 
 // A leader of an older version reports no progress, so none of its members is judged.
-void StallDetector::observe(const pb::Directory::Group& group, const pb::ReplicaReport& report,
+void StallDetector::observe(const pb::Directory::Group& group, const Census::Group& led,
                             Duration passed) {
   std::map<PeerId, Replica>& replicas = replicas_[GroupId{group.id()}];
   std::map<PeerId, Replica> before = std::exchange(replicas, {});
-  for (const pb::MemberProgress& progress : report.progress()) {
+  for (const pb::MemberProgress& progress : led.report.progress()) {
     if (std::ranges::count(group.members(), progress.server()) == 0) continue;
     const PeerId member{progress.server()};
     Replica& replica = replicas[member] = before[member];
+    if (replica.stalled_for == 0s) replica.stalled_under = led.leader;
     replica.stalled_for += passed;
     if (census_.is_heard(member)) replica.heard_for += passed;
     if (!replica.observe(progress)) continue;
@@ -111,6 +114,16 @@ void StallDetector::give_up(const pb::Directory::Group& group, PeerId member,
 bool StallDetector::must_replace(GroupId group, PeerId member) const {
   return is_on_probation(member) &&
          (servers_.at(member).has_failed || given_up_.contains({group, member}));
+}
+
+bool StallDetector::must_change_leader(const pb::Directory::Group& group) const {
+  const Census::Group* led = census_.led(GroupId{group.id()});
+  const auto replicas = replicas_.find(GroupId{group.id()});
+  if (led == nullptr || group.leaving().empty() || replicas == replicas_.end()) return false;
+  return std::ranges::any_of(replicas->second, [&](const auto& entry) {
+    const Replica& replica = entry.second;
+    return replica.stalled_under == led->leader && replica.heard_for >= settings_.repair_after / 2;
+  });
 }
 
 bool StallDetector::is_on_probation(PeerId id) const {

@@ -9,6 +9,9 @@
 // in any group meanwhile, all its replicas are replaced. Each replacement adds entries to a log,
 // and the first of them that the server stores ends that.
 //
+// A copy has two ends, and either may be at fault. So half way through a newcomer's wait, another
+// member is made leader.
+//
 // Three things keep this from making matters worse:
 //  - Any progress counts, however slow. Neither overload nor a long copy is a stall.
 //  - Members are measured against what is committed. A group that commits nothing blames nobody.
@@ -35,6 +38,8 @@ class StallDetector {
   void update(const pb::Directory& directory);
   bool must_replace(GroupId group, PeerId member) const;
   bool is_on_probation(PeerId server) const;
+  // Whether the group's leader may be the reason why its newcomer gets no copy.
+  bool must_change_leader(const pb::Directory::Group& group) const;
 
  private:
   struct Replica {
@@ -51,6 +56,8 @@ class StallDetector {
     // Counted only while the group has a leader, and the second while the server is heard as well.
     Duration stalled_for{};
     Duration heard_for{};
+    // Who led the group when the stall began.
+    PeerId stalled_under = kNobody;
   };
   struct Server {
     Instant advanced_at{};
@@ -59,7 +66,7 @@ class StallDetector {
     bool has_failed = false;
   };
 
-  void observe(const pb::Directory::Group& group, const pb::ReplicaReport& report, Duration passed);
+  void observe(const pb::Directory::Group& group, const Census::Group& led, Duration passed);
   bool is_trouble_widespread(const pb::Directory& directory) const;
   void give_up(const pb::Directory::Group& group, PeerId member, const Replica& replica);
 

@@ -106,6 +106,13 @@ TEST_F(StallDetectorTest, PutsNoServerOnProbationForDyingHoweverShortTheWait) {
   EXPECT_FALSE(detector.is_on_probation(victim));
 }
 
+TEST_F(StallDetectorTest, HoldsNothingAgainstAMemberOfAGroupThatNobodyLeads) {
+  run_for(31s, victim_at([] { return 0; }));
+  silent = PeerId{find_group(directory, kFirstGroup)->members(0)};
+  run_for(6min, victim_at([] { return 0; }));
+  EXPECT_FALSE(detector.is_on_probation(victim));
+}
+
 TEST_F(StallDetectorTest, WaitsTenTimesAsLongWhileManyServersStall) {
   const Script last_members_stall = [this](GroupId group, pb::MemberProgress& progress) {
     if (progress.server() != find_group(directory, group)->members(2)) return;

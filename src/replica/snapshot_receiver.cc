@@ -9,10 +9,12 @@
 
 namespace roamtree::replica {
 
-void SnapshotReceiver::send_ended(Context& context, GroupId group, PeerId to, uint64_t transfer) {
+void SnapshotReceiver::send_ended(Context& context, GroupId group, PeerId to, uint64_t transfer,
+                                  uint64_t stored) {
   pb::SnapshotAck& ack = *context.message_to(to, group).mutable_snapshot_ack();
   ack.set_transfer(transfer);
   ack.set_ended(true);
+  ack.set_stored(stored);
 }
 
 SnapshotReceiver::SnapshotReceiver(Context& context, GroupId group, store::NodeStore& store,

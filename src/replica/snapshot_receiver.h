@@ -23,7 +23,9 @@ namespace roamtree::replica {
 class SnapshotReceiver {
  public:
   // Tells a sender that its transfer is over, or will not begin.
-  static void send_ended(Context& context, GroupId group, PeerId to, uint64_t transfer);
+  // A refusal says how many chunks of the transfer that is in its way have been `stored`.
+  static void send_ended(Context& context, GroupId group, PeerId to, uint64_t transfer,
+                         uint64_t stored = 0);
 
   SnapshotReceiver(Context& context, GroupId group, store::NodeStore& store, PeerId from,
                    const pb::SnapshotOffer& offer, Trouble trouble);
@@ -41,6 +43,7 @@ class SnapshotReceiver {
   bool is_stalled(Instant now) const { return now >= heard_at_ + settings_.patience; }
   bool has_failed(Instant now) const { return failed_ || now >= heard_at_ + settings_.max_silence; }
 
+  uint64_t stored() const { return writing_.empty() ? received_ : *writing_.begin(); }
   bool can_install() const { return !is_installed() && last_ && stored() > *last_; }
   void install(store::Done<store::Result<store::Checkpoint>> done);
   void set_installed() { writer_.reset(); }
@@ -52,7 +55,6 @@ class SnapshotReceiver {
   bool is_done() const { return is_installed() && spooled_ == 0 && writing_.empty(); }
 
  private:
-  uint64_t stored() const { return writing_.empty() ? received_ : *writing_.begin(); }
   void store(pb::SnapshotChunk chunk);
   void written(uint64_t sequence, const store::Status& status);
   bool succeeded(const store::Status& status);

@@ -37,7 +37,6 @@ class SnapshotSender {
   // What the peer has received will bring it up to this entry. It needs the later ones from here.
   LogIndex delivered_through() const { return delivered_through_; }
   bool is_stalled(Instant now) const { return now >= heard_at_ + settings_.patience; }
-  uint64_t stored_chunks() const { return stored_; }
   bool has_ended() const { return ended_; }
   void end() { ended_ = true; }
 

@@ -26,7 +26,9 @@ void Snapshots::receive(PeerId from, pb::ReplicaMessage& message, Instant now) {
     if (receiver_ && receiver_->is(from, chunk.transfer())) return receiver_->receive(chunk, now);
     SnapshotReceiver::send_ended(context_, group_, from, chunk.transfer());
   } else if (const auto sender = senders_.find(from); sender != senders_.end()) {
-    if (message.has_snapshot_ack()) sender->second.receive(message.snapshot_ack(), now);
+    if (!message.has_snapshot_ack()) return;
+    stored_by_[from] = message.snapshot_ack().stored();
+    sender->second.receive(message.snapshot_ack(), now);
   }
 }
 
@@ -42,7 +44,8 @@ void Snapshots::consider(PeerId from, const pb::SnapshotOffer& offer, Instant no
   // A replica that has seen no term has yet to learn its era. After that it can have no other.
   const bool is_kin = raft_.term() != Term{0} && Era{offer.era()} == raft_.era();
   if (busy || !is_kin || !is_useful(LogIndex{offer.index()})) {
-    return SnapshotReceiver::send_ended(context_, group_, from, offer.transfer());
+    return SnapshotReceiver::send_ended(context_, group_, from, offer.transfer(),
+                                        receiver_ ? receiver_->stored() : 0);
   }
   if (receiver_) give_up_receiving();
   receiver_.emplace(context_, group_, store_, from, offer, trouble_);
@@ -92,8 +95,8 @@ bool Snapshots::is_sending_to(PeerId peer) const {
 }
 
 uint64_t Snapshots::chunks_stored_by(PeerId peer) const {
-  const auto sender = senders_.find(peer);
-  return sender != senders_.end() ? sender->second.stored_chunks() : 0;
+  const auto stored = stored_by_.find(peer);
+  return stored != stored_by_.end() ? stored->second : 0;
 }
 
 std::optional<LogIndex> Snapshots::oldest_needed(Instant now) const {

@@ -25,7 +25,7 @@ class Snapshots {
   // Ends the transfers that have been silent for a while, rather than wait for them to go on.
   void drop_stalled(Instant now);
   bool is_sending_to(PeerId peer) const;
-  // How much of the snapshot that it is being sent is on the peer's disk.
+  // How much of a snapshot the peer last said was on its disk. A former leader may be sending it.
   uint64_t chunks_stored_by(PeerId peer) const;
   // Those who are taking a snapshot, or have just done so, want the entries after this one.
   std::optional<LogIndex> oldest_needed(Instant now) const;
@@ -56,6 +56,7 @@ class Snapshots {
   Trouble trouble_;
 
   std::map<PeerId, SnapshotSender> senders_;
+  std::map<PeerId, uint64_t> stored_by_;
   Instant just_sent_until_{};
   std::optional<SnapshotReceiver> receiver_;
   bool installing_ = false;

@@ -57,6 +57,23 @@ class StalledMember : public testing::TestWithParam<int> {
     EXPECT_FALSE(write_until([&] { return cluster.directory().version() != version; }, length));
   }
 
+  // The victim loses its disk, and its snapshot takes about 100 s.
+  void begin_a_long_copy() {
+    for (int row = 0; row < 200; row++) {
+      ASSERT_TRUE(alice.put(fmt::format("seat{}", row), std::string(8000, 'v')).ok());
+    }
+    for (SimulatedServer& server : cluster.servers()) {
+      server.kill();
+      server.settings.replica.snapshot.bytes_per_s = 16 << 10;
+      server.start();
+    }
+    ASSERT_EQ(cluster.wait_until_healthy(), "");
+    cluster.wait(5s);
+    victim->kill();
+    victim->drive = {};
+    victim->start();
+  }
+
   Cluster cluster{settings()};
   SimulatedClient& alice = cluster.add_client();
   GroupId group{};
@@ -104,23 +121,36 @@ TEST_P(StalledMember, ThatLosesLargePacketsIsReplacedWhereTheyAreNeeded) {
 }
 
 TEST_P(StalledMember, IsNotOneThatReceivesALongCopy) {
-  for (int row = 0; row < 200; row++) {
-    ASSERT_TRUE(alice.put(fmt::format("seat{}", row), std::string(8000, 'v')).ok());
-  }
-  for (SimulatedServer& server : cluster.servers()) {
-    server.kill();
-    server.settings.replica.snapshot.bytes_per_s = 16 << 10;
-    server.start();
-  }
-  ASSERT_EQ(cluster.wait_until_healthy(), "");
-  cluster.wait(5s);
-  victim->kill();
-  victim->drive = {};
-  victim->start();
+  begin_a_long_copy();
   expect_no_change_of_members_for(70s);
   ASSERT_FALSE(victim->has_caught_up(group));
   expect_no_change_of_members_for(60s);
   EXPECT_TRUE(victim->has_caught_up(group));
+}
+
+TEST_P(StalledMember, IsNotOneThatReceivesALongCopyFromAFormerLeader) {
+  begin_a_long_copy();
+  expect_no_change_of_members_for(10s);
+  SimulatedServer& sender = cluster.leader_of(group);
+  sender.set_disk_behaviour({.min_latency = 200ms, .max_latency = 300ms});
+  ASSERT_TRUE(write_until([&] { return !sender.serves(group); }, 20s));
+  ASSERT_FALSE(victim->has_caught_up(group));
+  expect_no_change_of_members_for(120s);
+  EXPECT_TRUE(victim->has_caught_up(group));
+}
+
+TEST_P(StalledMember, IsRepairedThoughItsLeaderCanSendNoCopy) {
+  for (int row = 0; row < 20; row++) {
+    ASSERT_TRUE(alice.put(fmt::format("seat{}", row), std::string(8000, 'v')).ok());
+  }
+  cluster.wait(5s);
+  victim->cut_power();
+  cluster.wait(5s);
+  const std::string leader = cluster.leader_of(group).address();
+  cluster.intercept(
+      [&](const Message& m) { return m.from == leader && m.replication().has_snapshot_chunk(); });
+  EXPECT_TRUE(write_until([&] { return !holds_anything(*victim); }, 3min))
+      << cluster.status().to_text();
 }
 
 TEST_P(StalledMember, IsNotOneThatIsAlwaysFarBehind) {
