@@ -83,3 +83,8 @@ on the gateway's one thread, so a page now ends after 2 million.
 
 Time is shared between links, so a host with many gets many shares, and a link's first packet is read before its cost is known. The bounds are separate,
 and their sum is more than `--memory-mib`.
+
+## A third starvation
+
+Four of 32,000 new seeds could not found a cluster. Their packets were so small that an operator's two messages travelled apart, and with no time for control
+messages only the first of a turn was ever taken. The nth packet from a link now has one chance in n of having a message taken anyway. That costs a flood only a logarithm.

@@ -78,6 +78,9 @@ moving, and moves are writes too: the groups logged 8 MB/s.
 **A test that was rescaled.** The story of a link that is only slow first used 10 KB/s, of which Raft's own messages took two fifths. They grew to two thirds, and it
 missed its deadline, though nothing was sent twice. At 100 KB/s its whole store fitted in one window, so a review added a second story of sixteen chunks, with the first one's slack.
 
+**Entries behind nodes.** Three of 32,000 new seeds never finished a copy, on a fast link with a low bound on the rate. The window filled with chunks of nodes that waited
+for their turn, and the entries behind them were compacted away. A sender now waits for the rate before it reads nodes, so entries leave at once.
+
 ## What remains
 
 - A copy begins again if either server restarts, or after 60 s of silence. Resuming would need the saved nodes and the spool to be durable.

@@ -76,13 +76,13 @@ Instant SnapshotSender::flush(Instant now) {
     succeeded({store::Status::kAbandoned, "Entries were written faster than they could be sent."});
   }
   if (ended_) return kNever;
-  read_ahead();
+  read_ahead(now);
   if (now >= ask_again_at_) {
     ask_again(now);
     ask_again_at_ = now + settings_.resend_after;
   }
-  const Instant next_chunk_at = send_chunks(now);
-  return std::min(next_chunk_at, ask_again_at_);
+  const Instant next_nodes_at = may_read_at_ > now ? may_read_at_ : kNever;
+  return std::min({send_chunks(now), next_nodes_at, ask_again_at_});
 }
 
 bool SnapshotSender::succeeded(const store::Status& status) {
@@ -98,19 +98,21 @@ bool SnapshotSender::succeeded(const store::Status& status) {
 }
 
 // After the last node only full chunks are sent, so that the receiver can come to the end of them.
-void SnapshotSender::read_ahead() {
+void SnapshotSender::read_ahead(Instant now) {
   if (!packed_through_) return;
   while (!reading_ && received_ + chunks_.size() < stored_ + settings_.window_chunks) {
     const size_t entry_bytes = peer_takes_entries_ ? raft_.bytes_after(*packed_through_) -
                                                          raft_.bytes_after(raft_.commit_index())
                                                    : 0;
     if (read_all_ && entry_bytes < settings_.chunk_bytes) return;
-    make_chunk(entry_bytes);
+    const bool with_nodes = entry_bytes < settings_.chunk_bytes && now >= may_read_at_;
+    if (entry_bytes == 0 && !with_nodes) return;
+    make_chunk(entry_bytes, with_nodes);
   }
 }
 
 // `entry_bytes` of committed entries are waiting.
-void SnapshotSender::make_chunk(size_t entry_bytes) {
+void SnapshotSender::make_chunk(size_t entry_bytes, bool with_nodes) {
   PendingChunk chunk;
   chunk.message.set_transfer(offer_.transfer());
   chunk.message.set_sequence(received_ + chunks_.size());
@@ -121,7 +123,7 @@ void SnapshotSender::make_chunk(size_t entry_bytes) {
                                            *chunk.message.mutable_entries());
   }
   chunk.entries_through = *packed_through_;
-  if (entry_bytes >= settings_.chunk_bytes) return chunks_.push_back(std::move(chunk));
+  if (!with_nodes) return chunks_.push_back(std::move(chunk));
 
   reading_ = true;
   reader_->next(settings_.chunk_bytes - entry_bytes,
@@ -129,6 +131,7 @@ void SnapshotSender::make_chunk(size_t entry_bytes) {
                   if (!succeeded(nodes.status)) return;
                   reading_ = false;
                   read_all_ = nodes.value.last;
+                  pay_for(nodes.value.bytes.size());
                   chunk.message.set_bytes(std::move(nodes.value.bytes));
                   chunk.message.set_last(read_all_);
                   chunks_.push_back(std::move(chunk));
@@ -142,10 +145,6 @@ Instant SnapshotSender::send_chunks(Instant now) {
       return now + kBacklogPause;
     }
     PendingChunk& chunk = chunks_[next_to_send_ - received_];
-    if (!turn_at_) turn_at_ = book_turn(chunk.message.bytes().size(), now);
-    if (*turn_at_ > now) return *turn_at_;
-    turn_at_.reset();
-
     if (next_to_send_ == received_) ask_again_at_ = now + settings_.resend_after;
     chunk.next_probe = probes_ + 1;
     *context_.message_to(to_, group_).mutable_snapshot_chunk() = chunk.message;
@@ -153,13 +152,12 @@ Instant SnapshotSender::send_chunks(Instant now) {
   return kNever;
 }
 
-// Turns are booked ahead, so a server's senders share its rate and none is starved.
-Instant SnapshotSender::book_turn(size_t node_bytes, Instant now) {
-  if (node_bytes == 0) return now;
+// A server's senders pay into one account in turn, so they share its rate and none is starved.
+void SnapshotSender::pay_for(size_t node_bytes) {
   Instant& paid_until = context_.snapshots_paid_until;
-  const Instant turn_at = std::max(paid_until, now - kMaxCredit);
-  paid_until = turn_at + Duration(1s) * node_bytes / settings_.bytes_per_s;
-  return turn_at;
+  paid_until = std::max(paid_until, context_.clock.now() - kMaxCredit) +
+               Duration(1s) * node_bytes / settings_.bytes_per_s;
+  may_read_at_ = paid_until;
 }
 
 // A probe also keeps both sides patient while chunks wait for a disk or for their turn.

@@ -51,10 +51,10 @@ class SnapshotSender {
   void open_store();
   bool succeeded(const store::Status& status);
   void resend_if_lost(const pb::SnapshotAck& ack);
-  void read_ahead();
-  void make_chunk(size_t entry_bytes);
+  void read_ahead(Instant now);
+  void make_chunk(size_t entry_bytes, bool with_nodes);
   Instant send_chunks(Instant now);
-  Instant book_turn(size_t node_bytes, Instant now);
+  void pay_for(size_t node_bytes);
   void ask_again(Instant now);
 
   Context& context_;
@@ -79,8 +79,8 @@ class SnapshotSender {
   uint64_t stored_ = 0;
   uint64_t received_ = 0;
   uint64_t next_to_send_ = 0;
-  // When the bound on the rate lets the next chunk go.
-  std::optional<Instant> turn_at_;
+  // When the bound on the rate lets more nodes be read. Entries never wait for it.
+  Instant may_read_at_{};
 
   uint64_t probes_ = 0;
   Instant heard_at_;

@@ -83,6 +83,17 @@ TEST_F(SnapshotTest, TheBoundOnItsRateDoesNotApplyToTheWrites) {
   EXPECT_EQ(given_up.times(), 0);
 }
 
+// A window of nodes takes eight seconds at this rate, and the sender keeps two seconds of writes.
+TEST_F(SnapshotTest, WritesDoNotQueueBehindNodesThatWaitForTheRate) {
+  cluster.settings.snapshot.chunk_bytes = 100'000;
+  cluster.settings.snapshot.bytes_per_s = 50'000;
+  cluster.settings.checkpoint_bytes = cluster.settings.max_catch_up_bytes = 10'000;
+  cluster.settings.tail_bytes = 10'000;
+  found_and_wipe();
+  ASSERT_TRUE(repairs_under_writes(10'000, 40s));
+  EXPECT_EQ(given_up.times(), 0);
+}
+
 TEST_F(SnapshotTest, SeveralFromOneServerShareItsRateAndAllFinish) {
   groups = {GroupId{1}, GroupId{2}, GroupId{3}};
   cluster.settings.snapshot.bytes_per_s = 200'000;

@@ -1,7 +1,5 @@
 #include "server/server.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <functional>
 
@@ -39,6 +37,7 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
                store::Disk& disk)
     : settings_(settings),
       clock_(clock, settings.clock_jump_wait),
+      random_(random),
       mailroom_(network, clock_, server_id(settings.steward.address), settings.steward.address,
                 settings.mail),
       directory_(mailroom_),
@@ -79,13 +78,13 @@ void Server::receive(LinkId from, std::string_view bytes) {
   }
 }
 
-// Whoever repeats a batch of messages repeats it in the same order. So each packet is begun at a
-// different place, or those at the end could be the ones to be ignored every time.
+// Whoever repeats a batch of messages repeats it in the same order, perhaps in several packets. So
+// each packet is begun at a random place, and the nth from a link in one turn has one chance in n
+// of having a message taken whatever the time. Otherwise the same ones could be ignored every time.
 void Server::receive_control(LinkId from, const pb::Packet& packet) {
   const PeerId sender{packet.sender()};
   const int count = packet.control_size();
-  const uint64_t number = packet.number();
-  const auto first = static_cast<int>(XXH3_64bits(&number, sizeof number) % count);
+  const auto first = static_cast<int>(random_.below(count));
   const auto take = [&](int step) {
     steward_.receive(sender, packet.control((first + step) % count));
     mailroom_.encode_control(sender);
@@ -95,8 +94,9 @@ void Server::receive_control(LinkId from, const pb::Packet& packet) {
   // first message is usually its only one, and is taken without a look at the clock.
   if (std::exchange(control_link_, from) != from) {
     control_time_ = {};
-    take(step++);
+    control_packets_ = 0;
   }
+  if (random_.below(++control_packets_) == 0) take(step++);
   for (; step < count; step++) {
     if (control_time_ >= settings_.max_control_time) {
       RT_REACHED("bound: time for a link's control messages in a turn");

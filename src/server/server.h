@@ -79,6 +79,7 @@ class Server final : public Process {
 
   const ServerSettings settings_;
   GuardedClock clock_;
+  Random& random_;
   net::Mailroom mailroom_;
   walk::Directory directory_;
   replica::Host replicas_;
@@ -91,6 +92,7 @@ class Server final : public Process {
   // The last link to bring a control message in this turn, and how long its messages have taken.
   LinkId control_link_ = kNoLink;
   Duration control_time_{};
+  uint64_t control_packets_ = 0;
 };
 
 }  // namespace roamtree::server

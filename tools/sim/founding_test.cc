@@ -1,6 +1,7 @@
 // Stories of servers that found a cluster, and of an operator who repeats an `init` that failed.
 #include <gmock/gmock.h>
 
+#include "base/bound.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -143,6 +144,18 @@ TEST(Founders, NoRunOfInitsAndPowerCutsMakesTwoClusters) {
       EXPECT_EQ(cluster_of(server), cluster_of(cluster.servers()[0]));
     }
   }
+}
+
+// Each message travels alone, and a server has time only for the first that a link brings in a
+// turn.
+TEST(Founding, NoRepeatedRequestIsIgnoredEveryTime) {
+  const Bound& packet =
+      **std::ranges::find(Bound::all(), std::string_view("bound: bytes in a packet"), &Bound::name);
+  packet.set(packet.least());
+  Cluster cluster({.server = {.max_control_time = 0s}});
+  cluster.world().fabric.conditions().most_delay = cluster.world().fabric.conditions().least_delay;
+  EXPECT_EQ(cluster.init(), "");
+  packet.set(packet.usual());
 }
 
 }  // namespace
