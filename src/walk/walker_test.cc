@@ -259,17 +259,21 @@ TEST_F(WalkerTest, OnlySoManyWaitForFetches) {
 }
 
 TEST_F(WalkerTest, OnlySoManyBytesWaitForFetches) {
+  Walker cold({}, clock, random, mailroom, directory, this, nullptr);
+  cold.routes().learn({}, {kFirstGroup, 1});
+  const auto walk = [&](pb::Continuation continuation) {
+    cold.walk(continuation);
+    cold.turn();
+  };
   pb::Continuation large = lookup(1, "a");
   large.mutable_write()->mutable_value()->resize(WalkerSettings().max_waiting_bytes);
-  start(large);
-  start(lookup(2, "a"));
-  turn();
+  walk(large);
+  walk(lookup(2, "a"));
   EXPECT_THAT(outcomes, ElementsAre(Pair(2, pb::Reply::OVERLOADED)));
 
   clock.elapsed += 1s;
-  turn();
-  start(lookup(3, "a"));
-  turn();
+  cold.turn();
+  walk(lookup(3, "a"));
   EXPECT_FALSE(outcomes.contains(3));
 }
 
