@@ -1,7 +1,6 @@
 // Stories of servers that found a cluster, and of an operator who repeats an `init` that failed.
 #include <gmock/gmock.h>
 
-#include "base/bound.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -146,16 +145,22 @@ TEST(Founders, NoRunOfInitsAndPowerCutsMakesTwoClusters) {
   }
 }
 
-// Each message travels alone, and a server has time only for the first that a link brings in a
-// turn.
-TEST(Founding, NoRepeatedRequestIsIgnoredEveryTime) {
-  const Bound& packet =
-      **std::ranges::find(Bound::all(), std::string_view("bound: bytes in a packet"), &Bound::name);
-  packet.set(packet.least());
+// The server has no time for more than one control message from a link in a turn.
+TEST(Founding, ARequestThatAlwaysComesSecondIsNotIgnoredEveryTime) {
   Cluster cluster({.server = {.max_control_time = 0s}});
-  cluster.world().fabric.conditions().most_delay = cluster.world().fabric.conditions().least_delay;
-  EXPECT_EQ(cluster.init(), "");
-  packet.set(packet.usual());
+  server::Server& server = cluster.servers()[0].process();
+  pb::Packet query;
+  query.set_sender(2);
+  pb::Packet init = query;
+  query.add_control()->mutable_status_query();
+  init.add_control()->mutable_init_request();
+  for (int round = 0; round < 100; round++) {
+    for (const pb::Packet& packet : {query, init}) {
+      server.receive(LinkId{1 << 30}, packet.SerializeAsString());
+    }
+    cluster.wait(100ms);
+  }
+  EXPECT_TRUE(server.directory().known());
 }
 
 }  // namespace
