@@ -53,11 +53,15 @@ listens to afterwards has them too. The sender need not lead, so a copy outlasts
 | So did the memory for catching up | One group took it all | The group that keeps least is served first |
 | Entries were kept for a member that had answered within 550 ms | On a full link, groups were sent a second snapshot just after their first | Any packet from that server within 2 s counts |
 | Each chunk's [gentle sync](checkpoints.md#out-of-the-logs-way) stepped through the whole file | A copy slowed as it grew | A chunk is synced at once |
+| Entries queued behind nodes that waited for their turn | At a low rate the sender's log moved on meanwhile, and the copy began again for ever | Nodes wait outside the window, and entries go without them |
+| A copy that ended early kept the turn it had booked | Each new attempt waited longer than the last | The turn is given back |
 
 The planner, steering and recovery put no time limit on a copy.
 
 The fourth and fifth were not foreseen. The fourth hid behind a test that could not fail: a receiver that was replaced by a new offer was not counted as having
-given up. The fifth showed only on real processes.
+given up. The fifth showed only on real processes. The last two were found by seed 2001871, with 38 KB/s for nodes and 1.3 KB for catching up. Giving
+the turn back was tried alone first, and that seed still failed. Sending every entry at once was tried next, and failed the directed test: the likely
+reason is that each small chunk is replayed with a read of its own. So entries go alone only when they fill a chunk, or a quarter of the memory for catching up.
 
 ## Measured
 
@@ -79,7 +83,7 @@ moving, and moves are writes too: the groups logged 8 MB/s.
 missed its deadline, though nothing was sent twice. At 100 KB/s its whole store fitted in one window, so a review added a second story of sixteen chunks, with the first one's slack.
 
 **Entries behind nodes.** Three of 32,000 new seeds never finished a copy, on a fast link with a low bound on the rate. The window filled with chunks of nodes that waited
-for their turn, and the entries behind them were compacted away. A sender now waits for the rate before it reads nodes, so entries leave at once.
+for their turn, and the entries behind them were compacted away. The nodes now wait outside the window (see the table above).
 
 ## What remains
 

@@ -15,6 +15,9 @@ constexpr Duration kBacklogPause = 2ms;
 // Time in which nothing was sent counts towards the rate up to here, so that a late turn can catch
 // up without a long burst.
 constexpr Duration kMaxCredit = 5ms;
+// Entries wait to fill a chunk, since each is replayed with a read of its own, but only until they
+// take this fraction of what the sender may keep of its log.
+constexpr size_t kCatchUpDivisor = 4;
 
 }  // namespace
 
@@ -32,6 +35,12 @@ SnapshotSender::SnapshotSender(Context& context, GroupId group, store::NodeStore
       delivered_through_(LogIndex{offer_.index()}),
       heard_at_(context.clock.now()) {
   offer_.set_transfer(context.random.next());
+}
+
+// Gives back an unused turn, or transfers that end early would put off all later ones without
+// bound.
+SnapshotSender::~SnapshotSender() {
+  if (nodes_) context_.snapshots_paid_until -= time_for(*nodes_);
 }
 
 void SnapshotSender::receive(const pb::SnapshotAck& ack, Instant now) {
@@ -76,13 +85,13 @@ Instant SnapshotSender::flush(Instant now) {
     succeeded({store::Status::kAbandoned, "Entries were written faster than they could be sent."});
   }
   if (ended_) return kNever;
-  read_ahead(now);
+  fill_window(now);
   if (now >= ask_again_at_) {
     ask_again(now);
     ask_again_at_ = now + settings_.resend_after;
   }
-  const Instant next_nodes_at = may_read_at_ > now ? may_read_at_ : kNever;
-  return std::min({send_chunks(now), next_nodes_at, ask_again_at_});
+  const Instant next_chunk_at = send_chunks(now);
+  return std::min(next_chunk_at, ask_again_at_);
 }
 
 bool SnapshotSender::succeeded(const store::Status& status) {
@@ -97,45 +106,65 @@ bool SnapshotSender::succeeded(const store::Status& status) {
   return false;
 }
 
-// After the last node only full chunks are sent, so that the receiver can come to the end of them.
-void SnapshotSender::read_ahead(Instant now) {
+size_t SnapshotSender::waiting_entry_bytes() const {
+  if (!peer_takes_entries_) return 0;
+  return raft_.bytes_after(*packed_through_) - raft_.bytes_after(raft_.commit_index());
+}
+
+// While nodes wait for their turn, entries go without them. After the
+// last node only full chunks are sent, so that the receiver can come to the end of them.
+void SnapshotSender::fill_window(Instant now) {
   if (!packed_through_) return;
-  while (!reading_ && received_ + chunks_.size() < stored_ + settings_.window_chunks) {
-    const size_t entry_bytes = peer_takes_entries_ ? raft_.bytes_after(*packed_through_) -
-                                                         raft_.bytes_after(raft_.commit_index())
-                                                   : 0;
-    if (read_all_ && entry_bytes < settings_.chunk_bytes) return;
-    const bool with_nodes = entry_bytes < settings_.chunk_bytes && now >= may_read_at_;
-    if (entry_bytes == 0 && !with_nodes) return;
-    make_chunk(entry_bytes, with_nodes);
+  while (received_ + chunks_.size() < stored_ + settings_.window_chunks) {
+    const size_t entry_bytes = waiting_entry_bytes();
+    if (entry_bytes >= settings_.chunk_bytes) {
+      add_chunk();
+    } else if (!nodes_) {
+      if (!reading_ && !read_all_) read_nodes(settings_.chunk_bytes - entry_bytes);
+      return;
+    } else if (nodes_->due <= now) {
+      pb::SnapshotChunk& chunk = add_chunk();
+      chunk.set_bytes(std::move(nodes_->bytes));
+      chunk.set_last(read_all_);
+      nodes_.reset();
+    } else {
+      if (entry_bytes > context_.settings.max_catch_up_bytes / kCatchUpDivisor) add_chunk();
+      return;
+    }
   }
 }
 
-// `entry_bytes` of committed entries are waiting.
-void SnapshotSender::make_chunk(size_t entry_bytes, bool with_nodes) {
-  PendingChunk chunk;
+pb::SnapshotChunk& SnapshotSender::add_chunk() {
+  const uint64_t sequence = received_ + chunks_.size();
+  PendingChunk& chunk = chunks_.emplace_back();
   chunk.message.set_transfer(offer_.transfer());
-  chunk.message.set_sequence(received_ + chunks_.size());
+  chunk.message.set_sequence(sequence);
   chunk.message.set_bytes("");
-  if (entry_bytes > 0) {
+  if (waiting_entry_bytes() > 0) {
     chunk.message.set_term(raw(raft_.term()));
     packed_through_ = raft_.pack_committed(*packed_through_, settings_.chunk_bytes,
                                            *chunk.message.mutable_entries());
   }
   chunk.entries_through = *packed_through_;
-  if (!with_nodes) return chunks_.push_back(std::move(chunk));
+  return chunk.message;
+}
 
+// Turns are booked ahead, so a server's senders share its rate and none is starved.
+void SnapshotSender::read_nodes(size_t max_bytes) {
   reading_ = true;
-  reader_->next(settings_.chunk_bytes - entry_bytes,
-                [this, chunk = std::move(chunk)](store::Result<store::Chunk> nodes) mutable {
-                  if (!succeeded(nodes.status)) return;
-                  reading_ = false;
-                  read_all_ = nodes.value.last;
-                  pay_for(nodes.value.bytes.size());
-                  chunk.message.set_bytes(std::move(nodes.value.bytes));
-                  chunk.message.set_last(read_all_);
-                  chunks_.push_back(std::move(chunk));
-                });
+  reader_->next(max_bytes, [this](store::Result<store::Chunk> read) {
+    if (!succeeded(read.status)) return;
+    reading_ = false;
+    read_all_ = read.value.last;
+    Instant& paid_until = context_.snapshots_paid_until;
+    const Instant due = std::max(paid_until, context_.clock.now() - kMaxCredit);
+    nodes_ = Nodes{std::move(read.value.bytes), due};
+    paid_until = due + time_for(*nodes_);
+  });
+}
+
+Duration SnapshotSender::time_for(const Nodes& nodes) const {
+  return Duration(1s) * nodes.bytes.size() / settings_.bytes_per_s;
 }
 
 Instant SnapshotSender::send_chunks(Instant now) {
@@ -149,15 +178,7 @@ Instant SnapshotSender::send_chunks(Instant now) {
     chunk.next_probe = probes_ + 1;
     *context_.message_to(to_, group_).mutable_snapshot_chunk() = chunk.message;
   }
-  return kNever;
-}
-
-// A server's senders pay into one account in turn, so they share its rate and none is starved.
-void SnapshotSender::pay_for(size_t node_bytes) {
-  Instant& paid_until = context_.snapshots_paid_until;
-  paid_until = std::max(paid_until, context_.clock.now() - kMaxCredit) +
-               Duration(1s) * node_bytes / settings_.bytes_per_s;
-  may_read_at_ = paid_until;
+  return nodes_ && nodes_->due > now ? nodes_->due : kNever;
 }
 
 // A probe also keeps both sides patient while chunks wait for a disk or for their turn.

@@ -7,14 +7,16 @@
 // entries that have been sent, the transfer ends.
 //
 // It reads nothing until the peer has accepted, and holds at most a window of chunks. It yields to
-// a link's backlog, and its nodes to the server's bound on the rate. A chunk is sent again only
-// when a later probe has been answered, so a link that is merely slow carries nothing twice.
+// a link's backlog. Its nodes also yield to the server's bound on the rate, and no entry waits
+// behind them meanwhile. A chunk is sent again only when a later probe has been answered, so a link
+// that is merely slow carries nothing twice.
 #pragma once
 
 #include <cstdint>
 #include <deque>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "raft/raft.h"
 #include "replica/context.h"
@@ -28,6 +30,9 @@ class SnapshotSender {
   // `offer` describes the store's checkpoint. The transfer is named here.
   SnapshotSender(Context& context, GroupId group, store::NodeStore& store, const raft::Raft& raft,
                  pb::SnapshotOffer offer, PeerId to, Trouble trouble);
+  SnapshotSender(const SnapshotSender&) = delete;
+  SnapshotSender& operator=(const SnapshotSender&) = delete;
+  ~SnapshotSender();
 
   void receive(const pb::SnapshotAck& ack, Instant now);
   // Sends what it may. Returns when to call it again, unless the disk or the peer answers first.
@@ -41,6 +46,12 @@ class SnapshotSender {
   void end() { ended_ = true; }
 
  private:
+  // Read, and waiting until the bound on the rate lets them go.
+  struct Nodes {
+    std::string bytes;
+    Instant due;
+  };
+
   struct PendingChunk {
     pb::SnapshotChunk message;
     LogIndex entries_through{};
@@ -51,10 +62,13 @@ class SnapshotSender {
   void open_store();
   bool succeeded(const store::Status& status);
   void resend_if_lost(const pb::SnapshotAck& ack);
-  void read_ahead(Instant now);
-  void make_chunk(size_t entry_bytes, bool with_nodes);
+  size_t waiting_entry_bytes() const;
+  void fill_window(Instant now);
+  // With the entries that are waiting, and no nodes.
+  pb::SnapshotChunk& add_chunk();
+  void read_nodes(size_t max_bytes);
+  Duration time_for(const Nodes& nodes) const;
   Instant send_chunks(Instant now);
-  void pay_for(size_t node_bytes);
   void ask_again(Instant now);
 
   Context& context_;
@@ -79,8 +93,7 @@ class SnapshotSender {
   uint64_t stored_ = 0;
   uint64_t received_ = 0;
   uint64_t next_to_send_ = 0;
-  // When the bound on the rate lets more nodes be read. Entries never wait for it.
-  Instant may_read_at_{};
+  std::optional<Nodes> nodes_;
 
   uint64_t probes_ = 0;
   Instant heard_at_;

@@ -94,6 +94,33 @@ TEST_F(SnapshotTest, WritesDoNotQueueBehindNodesThatWaitForTheRate) {
   EXPECT_EQ(given_up.times(), 0);
 }
 
+// While one chunk of nodes waits for its turn, more is written than the sender keeps.
+TEST_F(SnapshotTest, EntriesDoNotWaitBehindNodesThatWaitForTheirTurn) {
+  cluster.settings.snapshot.chunk_bytes = 200'000;
+  cluster.settings.snapshot.bytes_per_s = 50'000;
+  cluster.settings.max_catch_up_bytes = 20'000;
+  found_and_wipe();
+  ASSERT_TRUE(repairs_under_writes(40'000, 60s));
+  EXPECT_EQ(given_up.times(), 0);
+}
+
+TEST_F(SnapshotTest, ThoseThatEndedEarlyDoNotDelayTheNext) {
+  constexpr size_t kBytesPerS = 20'000;
+  cluster.settings.snapshot.chunk_bytes = 5 * kBytesPerS;
+  cluster.settings.snapshot.bytes_per_s = kBytesPerS;
+  found_and_wipe();
+  for (int restarts = 0; restarts < 20; ++restarts) {
+    cluster.run_for(1s);
+    cluster.kill(kWiped);
+    cluster.drive(kWiped) = {};
+    cluster.start(kWiped);
+    cluster.host(kWiped).create(kGroup, cluster.ids(kThree), false);
+  }
+  ASSERT_EQ(installed.times(), 0);
+  EXPECT_TRUE(cluster.run_until([&] { return installed.times() > 0; },
+                                Duration(1s) * kStoreBytes / kBytesPerS + 15s));
+}
+
 TEST_F(SnapshotTest, SeveralFromOneServerShareItsRateAndAllFinish) {
   groups = {GroupId{1}, GroupId{2}, GroupId{3}};
   cluster.settings.snapshot.bytes_per_s = 200'000;
