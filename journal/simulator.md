@@ -16,6 +16,9 @@ what it has found. The options below were weighed by argument; only the results 
   of the run, and a cluster that is down gives no wrong answers.
 - **One casualty at a time, judged from inside.** A disk fault is over when the server's replicas
   have left recovery. Asking `status` instead would need a quiet cluster, which is rare among faults.
+  Twice that ended too soon. The planner gave a replica to a server that was lost a moment before, and another member was then wiped (seed 2021146), so
+  no casualty is now taken while a group names a lost server. And an old disk brought back a replica that had moved away, for which the operator
+  then vouched with `--trust-disk` (2019349), so the fault now lasts until such replicas are gone too.
 - **Two faults are aimed.** One builds the hard case of an old disk step by step. The other waits
   for a write to be in flight before it cuts the power: with cuts at random times, 1,500 seeds never
   tore the log's tail.

@@ -59,7 +59,7 @@ void Nemesis::stop() {
 void Nemesis::strike() {
   scheduler_.after(random.between(0s, 2 * model.mean_fault_gap), [this] {
     if (stopped_ || model.faults.empty()) return;
-    if (casualty_ != nullptr && casualty_is_over()) casualty_ = nullptr;
+    review_casualty();
     strike_with(random.pick(model.faults));
     strike();
   });
@@ -165,17 +165,29 @@ SimulatedServer* Nemesis::claim_casualty() {
 bool Nemesis::claim_casualty(SimulatedServer& server) {
   if (casualty_ != nullptr) return false;
   // Read now: what the server knows of its own groups is about to be lost.
-  cluster.directory();
+  for (const pb::Directory::Group& group : cluster.directory().groups()) {
+    // The planner may have given a replica to a lost server before it noticed the loss.
+    for (const SimulatedServer& other : cluster.servers()) {
+      if (caretaker.is_gone(other) && names(group, other.id())) return false;
+    }
+  }
   spdlog::info("{} is the casualty", server.address());
   casualty_ = &server;
   return true;
+}
+
+void Nemesis::review_casualty() {
+  if (casualty_ != nullptr && casualty_is_over()) casualty_ = nullptr;
 }
 
 bool Nemesis::casualty_is_over() {
   if (damage_is_hidden) return false;
   if (!casualty_->running() && !caretaker.is_gone(*casualty_)) return false;
   return std::ranges::all_of(cluster.directory().groups(), [&](const auto& group) {
-    return !names(group, casualty_->id()) || casualty_->has_caught_up(GroupId{group.id()});
+    const GroupId id{group.id()};
+    // An old disk brings back replicas that have moved away, and --trust-disk would cover them too.
+    const bool is_involved = names(group, casualty_->id()) || casualty_->status_of(id).has_value();
+    return !is_involved || casualty_->has_caught_up(id);
   });
 }
 

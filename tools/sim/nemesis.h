@@ -2,7 +2,8 @@
 //
 // It stays within the promises. An acknowledged write is on two disks, so only one server at a time
 // is the *casualty*, whose disk is old, empty, damaged or gone. That lasts until every group which
-// names the server has caught it up or replaced it. All other faults strike freely.
+// names the server, or has a replica on it, has caught it up or let it go. All other faults strike
+// freely.
 #pragma once
 
 #include <map>
@@ -48,9 +49,12 @@ class Nemesis {
   void crash(SimulatedServer& server);
   void restart_later(SimulatedServer& server);
 
-  // Both fail if there is a casualty already. The first takes any running server.
+  // Both fail if there is a casualty already, or a group names a server that is gone. The first
+  // takes any running server.
   SimulatedServer* claim_casualty();
   bool claim_casualty(SimulatedServer& server);
+  // Lets the casualty go if its time is over. Done before each fault.
+  void review_casualty();
   const SimulatedServer* casualty() const { return casualty_; }
   // Its drive as it was some seconds ago; empty if it was never backed up.
   const store::Drive& backup_of(const SimulatedServer& server) { return backups_[server.id()]; }
