@@ -5,9 +5,13 @@ import subprocess
 import sys
 from xml.etree import ElementTree
 
-from harness import BUILD, ROOT, free_ports
+from harness import BENCH, BUILD, ROOT, free_ports
 
 POLICIES = ["fetch", "route", "adaptive", "adaptive+no-leases+no-cuts"]
+
+
+def words_in(plot):
+    return set(ElementTree.parse(plot).getroot().itertext())
 
 
 def test_the_comparison_tables_and_draws_every_policy_that_it_ran(tmp_path):
@@ -22,4 +26,14 @@ def test_the_comparison_tables_and_draws_every_policy_that_it_ran(tmp_path):
     assert list(rows) == POLICIES
     assert float(rows["route"]["leased_reads"]) == float(rows[POLICIES[-1]]["leased_reads"]) == 0
     assert float(rows["fetch"]["ships"]) < float(rows["route"]["ships"])
-    assert set(POLICIES) <= set(ElementTree.parse(tmp_path / "server_us.svg").getroot().itertext())
+    assert set(POLICIES) <= words_in(tmp_path / "server_us.svg")
+
+
+def test_a_report_draws_its_run(new_cluster, tmp_path):
+    flags = ["--cluster", new_cluster(3).addresses, "--keys", "40000"]
+    subprocess.run([BENCH, "load", *flags], check=True)
+    with open(tmp_path / "it's.json", "w") as out:
+        subprocess.run([BENCH, "run", *flags, "--rate", "1000", "--seconds", "2", "--json"], stdout=out)
+    subprocess.run([BENCH, "report", tmp_path / "it's.json"], check=True)
+    assert {"offered", "served", "lookup", "in flight"} <= words_in(tmp_path / "it's-timeline.svg")
+    assert "write" in words_in(tmp_path / "it's-latency.svg")

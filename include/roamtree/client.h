@@ -44,19 +44,6 @@ enum class Outcome {
 // How an operation reaches a node that is somewhere else. See docs/policies.md.
 enum class Policy { kAdaptive, kFetch, kShip, kRoute, kStatic, kRepeat };
 
-// What makes copies of leaves cheap. Each can be turned off, to measure what it adds.
-struct Mechanisms {
-  // A quiet leaf is read with no message at all. If this client then stops, others' writes to the
-  // leaf wait for up to a fifth of a second.
-  bool leases = true;
-  // One message checks many leaves.
-  bool shared_checks = true;
-  // A check waits for the answer to the one before, and gathers more reads.
-  bool paced_checks = true;
-  // A changed leaf comes as the rows that changed.
-  bool patches = true;
-};
-
 std::optional<Policy> parse_policy(std::string_view name);
 std::string_view name_of(Policy policy);
 
@@ -184,11 +171,14 @@ struct ClientOptions {
   // If false, the client starts no thread. It then belongs to one thread, and makes progress only
   // inside run_until and the blocking calls.
   bool own_thread = true;
-  Mechanisms mechanisms;
   // For a cluster that uses TLS: a folder from `roamtree certs`. If it cannot be used, every call
   // ends in kBadInput and says why.
   std::string credentials;
 };
+
+namespace client {
+struct Experiments;
+}
 
 class Client {
  public:
@@ -228,6 +218,9 @@ class Client {
 
  private:
   class Impl;
+  friend client::Experiments;
+  explicit Client(std::unique_ptr<Impl> impl);
+
   std::unique_ptr<Impl> impl_;
 };
 

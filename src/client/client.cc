@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "client/engine.h"
+#include "client/experiments.h"
 #include "net/event_loop.h"
 
 namespace roamtree {
@@ -143,7 +144,7 @@ class Runner {
 // locks may be held, and its sockets and its session are still its maker's.
 class Client::Impl {
  public:
-  explicit Impl(ClientOptions options) : setup_(std::move(options)), runner_(new Runner(setup_)) {}
+  explicit Impl(Setup setup) : setup_(std::move(setup)), runner_(new Runner(setup_)) {}
   ~Impl() {
     if (Runner* runner = runner_; !runner->is_inherited()) delete runner;
   }
@@ -161,7 +162,14 @@ class Client::Impl {
   std::atomic<Runner*> runner_;
 };
 
-Client::Client(ClientOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}
+Client client::Experiments::make_client(ClientOptions options, walk::Mechanisms mechanisms) {
+  Setup setup(std::move(options));
+  setup.engine.walker.checks.use = mechanisms;
+  return Client(std::make_unique<Client::Impl>(std::move(setup)));
+}
+
+Client::Client(ClientOptions options) : Client(std::make_unique<Impl>(Setup(std::move(options)))) {}
+Client::Client(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 Client::~Client() = default;
 Client::Client(Client&&) noexcept = default;
 Client& Client::operator=(Client&&) noexcept = default;

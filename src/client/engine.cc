@@ -33,7 +33,6 @@ constexpr Duration kLongestPace = 10ms;
 walk::WalkerSettings walker_settings(const EngineSettings& settings) {
   walk::WalkerSettings walker = settings.walker;
   walker.cache_bytes = settings.options.cache_bytes;
-  walker.checks.use = settings.options.mechanisms;
   return walker;
 }
 

@@ -20,6 +20,7 @@
 #include "roamtree/client.h"
 #include "walk/counters.h"
 #include "walk/history.h"
+#include "walk/mechanisms.h"
 #include "walk/node_cache.h"
 
 namespace roamtree::walk {

@@ -1,20 +1,22 @@
-// Latencies in microseconds, to within 1.6%. Histograms merge without loss.
+// Latencies in microseconds, to within 1.5%. Histograms merge without loss.
 #pragma once
 
 #include <algorithm>
-#include <bit>
+#include <boost/histogram/axis/regular.hpp>
+#include <boost/histogram/histogram.hpp>
+#include <boost/histogram/unlimited_storage.hpp>
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
-#include <vector>
+#include <tuple>
 
 namespace roamtree::bench {
 
 class Histogram {
  public:
+  Histogram();
+
   void add(uint64_t us) {
-    const size_t bucket = bucket_of(us);
-    if (bucket >= counts_.size()) counts_.resize(bucket + 1);
-    ++counts_[bucket];
+    bins_(static_cast<double>(us));
     max_us_ = std::max(max_us_, us);
   }
   void merge(const Histogram& other);
@@ -28,16 +30,10 @@ class Histogram {
   friend void from_json(const nlohmann::json& json, Histogram& histogram);
 
  private:
-  // Each doubling is divided into 2^kPrecisionBits buckets.
-  static constexpr int kPrecisionBits = 6;
+  using Axis = boost::histogram::axis::regular<double, boost::histogram::axis::transform::log,
+                                               boost::histogram::axis::null_type>;
 
-  static size_t bucket_of(uint64_t us) {
-    const int shift = std::max<int>(std::bit_width(us), kPrecisionBits + 1) - (kPrecisionBits + 1);
-    return (shift << kPrecisionBits) + (us >> shift);
-  }
-  static uint64_t top_of(size_t bucket);
-
-  std::vector<uint64_t> counts_;
+  boost::histogram::histogram<std::tuple<Axis>, boost::histogram::unlimited_storage<>> bins_;
   uint64_t max_us_ = 0;
 };
 

@@ -1,4 +1,4 @@
-// Line charts, as SVG.
+// Line charts, which gnuplot draws.
 #pragma once
 
 #include <string>
@@ -24,7 +24,7 @@ struct Chart {
   std::vector<Series> series;
 };
 
-// The charts one above the other.
-std::string to_svg(const std::vector<Chart>& charts);
+// Writes an SVG file with the charts one above the other. False if that, or gnuplot, failed.
+bool draw(const std::vector<Chart>& charts, const std::string& path);
 
 }  // namespace roamtree::bench

@@ -108,11 +108,14 @@ Chart search_chart(Run run) {
 void write_plot(const std::filesystem::path& path, const std::vector<Chart>& charts) {
   std::error_code ignored;
   std::filesystem::create_directories(path.parent_path(), ignored);
-  if (!(std::ofstream(path) << to_svg(charts) << std::flush)) {
+  if (!std::ofstream(path)) {
     throw Failure(Outcome::kBadInput,
                   fmt::format("Cannot write {}. Choose another --plots.", path.string()));
   }
-  fmt::print(stderr, "wrote {}\n", path.string());
+  if (draw(charts, path)) return fmt::print(stderr, "wrote {}\n", path.string());
+  // The table is the result, and a machine that only measures may have no gnuplot.
+  std::filesystem::remove(path, ignored);
+  fmt::print(stderr, "Could not draw {}; check that gnuplot is installed.\n", path.string());
 }
 
 }  // namespace

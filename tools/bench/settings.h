@@ -8,6 +8,7 @@
 #include "bench/workload.h"
 #include "cli/failure.h"
 #include "roamtree/client.h"
+#include "walk/mechanisms.h"
 
 namespace roamtree::bench {
 
@@ -36,6 +37,7 @@ struct Settings {
   // One of system_names(). Of the client's options, a peer heeds only the addresses and time-out.
   std::string system = "roamtree";
   ClientOptions client{.own_thread = false};
+  walk::Mechanisms mechanisms;
   WorkloadSettings workload;
   Shape shape = Shape::kSmall;
   Part part;

@@ -1,5 +1,7 @@
 #include "bench/target.h"
 
+#include "client/experiments.h"
+
 #ifdef ROAMTREE_PEERS
 #include "bench/peers/etcd.h"
 #include "bench/peers/redis.h"
@@ -13,7 +15,8 @@ constexpr Duration kWaitStep = 200us;
 
 class Roamtree final : public Target {
  public:
-  explicit Roamtree(const ClientOptions& options) : client_(options) {}
+  explicit Roamtree(const Settings& settings)
+      : client_(client::Experiments::make_client(settings.client, settings.mechanisms)) {}
 
   void start(Request request, Callback done) override {
     auto& [verb, key, value, to, limit, timeout] = request;
@@ -91,7 +94,7 @@ std::unique_ptr<Target> connect(const Settings& settings) {
   if (settings.system == "etcd") return connect_to_etcd(settings);
   if (settings.system == "redis") return connect_to_redis(settings);
 #endif
-  return std::make_unique<Roamtree>(settings.client);
+  return std::make_unique<Roamtree>(settings);
 }
 
 }  // namespace roamtree::bench

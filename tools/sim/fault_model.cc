@@ -182,8 +182,8 @@ void draw_copying(Dice dice, FaultModel& model) {
                                 .reads_per_patch = static_cast<float>(dice.maybe(0.1, 2)),
                                 .reads_per_recall = static_cast<float>(dice.maybe(0.1, 2))};
     client.walker.checks.spacing = dice.time(1ms, 30ms);
-    client.options.mechanisms = {dice.chance(0.9), dice.chance(0.9), dice.chance(0.9),
-                                 dice.chance(0.9)};
+    client.walker.checks.use = {dice.chance(0.9), dice.chance(0.9), dice.chance(0.9),
+                                dice.chance(0.9)};
   }
 }
 
@@ -271,7 +271,7 @@ void draw_races(Dice& dice, FaultModel& model) {
   // The first client keeps its own policy.
   for (client::EngineSettings& client : std::span(model.clients).subspan(1)) {
     client.options.policy = policy;
-    client.options.mechanisms.leases = dice.chance(0.3);
+    client.walker.checks.use.leases = dice.chance(0.3);
     client.patience = std::max(client.patience, 2 * model.most_lag);
   }
   home::Settings& home = model.cluster.server.home;

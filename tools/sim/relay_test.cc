@@ -50,7 +50,7 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
     settings.server.home.crowd_packets_per_s = 20;
     settings.server.home.shared_reads_per_s = 1;
     settings.server.walker.shared_reads.least_reads = 1;
-    settings.client.options.mechanisms.leases = false;
+    settings.client.walker.checks.use.leases = false;
     if (!GetParam()) settings.server.home.advice_reads_per_s = 1e9;
     return settings;
   }

@@ -16,7 +16,7 @@ bool has_findings(const Message& message) { return message.reply().has_findings(
 // up while a story holds its answer back.
 ClusterSettings with_checked_copies() {
   ClusterSettings settings = generous_with_leases();
-  settings.client.options.mechanisms.leases = false;
+  settings.client.walker.checks.use.leases = false;
   settings.client.patience = 2s;
   settings.client.walker.checks.spacing = 1s;
   return settings;
