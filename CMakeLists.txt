@@ -13,8 +13,8 @@ include(cmake/layers.cmake)
 
 # From the bottom up. A layer may use only those before it.
 foreach(layer
-    src/base proto src/activity src/tree src/net src/store src/raft src/replica src/walk src/home
-    src/placement src/client src/admin src/server src/monitor src/gateway src/cli
+    src/base proto src/tree src/net src/store src/raft src/replica src/routing src/walk src/group
+    src/balance src/home src/client src/admin src/control src/server src/monitor src/gateway src/cli
     tools/check tools/model tools/sim tools/bench tools/fuzz)
   add_subdirectory(${layer})
 endforeach()

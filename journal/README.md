@@ -94,7 +94,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | Turn, pace | One round of a process's event loop, and [the time between two](pacing.md) |
 | Directory, planner | The list of servers and groups; and the leader of group 0, which [edits it](placement.md) |
 | Route, epoch | Which group owns a range of keys; of two routes, the one with the higher epoch is right |
-| Slice, seal, adoption | The part of a branch that [moves](../src/home/mover.h); its source's log entry that stops serving it, and its target's that begins to |
+| Slice, seal, adoption | The part of a branch that [moves](../src/home/move/mover.h); its source's log entry that stops serving it, and its target's that begins to |
 | Hold | A row with [a time to live](expiry.md) |
 | Check, patch, lease | Three ways to [keep a copy of a leaf current](fetch-or-ship.md) |
 | Lane, lobby | Where calls wait: [at the client](overload.md) for a busy group, and at a server for an election |

@@ -10,7 +10,7 @@ its run changes with the code.
 - **Cause:** a server that leaves a fetch unanswered is passed over until it is heard from. If that
   was the planner's server and the two shared no group, it never was. Reports went to the other
   members of group 0, which only pointed back at it.
-- **Fix (6aed97b):** being named as a leader ends the suspicion. Tested in `walk/directory_test.cc`.
+- **Fix (6aed97b):** being named as a leader ends the suspicion. Tested in `routing/directory_test.cc`.
 
 ## A client that met no trouble lost the cluster
 

@@ -3,7 +3,7 @@
 **Decision.** A group keeps at most 32 MiB of session records and 2 GiB of ledger. A session may hold a quarter of what is still free,
 and a write that would exceed that is answered "overloaded" when it is applied. No record is dropped to make room. A client keeps
 writes to a stuck group in a session of their own, so that other groups can go on forgetting.
-[`retry_records.h`](../src/home/retry_records.h) has the invariants. It stands, and amends [retries](retries.md).
+[`retry_records.h`](../src/group/retry_records.h) has the invariants. It stands, and amends [retries](retries.md).
 
 ## The problem
 

@@ -33,7 +33,7 @@ In the simulator, at a round trip of 2 ms, no call takes 100 ms during a rolling
 Such a client's retry did go to another member, which passed it on. But the reply named the home, which
 lifted the suspicion, so the next call went there again. In the simulator a put and a get then took 403 ms
 together (573 ms under `fetch`). Now only a packet from the home ends a detour
-([walk/detours.h](../src/walk/detours.h)), and they take under 100 ms (`OutOfReach.*`). The calls that meet the cut
+([routing/detours.h](../src/routing/detours.h)), and they take under 100 ms (`OutOfReach.*`). The calls that meet the cut
 wait under a second, once (`Outage.AHomeThatOnlyClients...`).
 
 **A wrong first version** probed every suspected home ten times a second. A server cannot refuse a probe as it can an

@@ -7,7 +7,7 @@ cold nodes wait for that disk, its checkpoints fall behind until writes are refu
 |---|---|
 | The planner moves leaders, by reports | Needs the planner, which may be on the slow machine, and changes the directory for what may pass in seconds |
 | A leader compares its commit times with its followers' | An overloaded leader looks slow too, and overload follows the group wherever it goes |
-| **A server measures its own waiting, apart from its work** | Chosen: [`server/fitness.h`](../src/server/fitness.h) |
+| **A server measures its own waiting, apart from its work** | Chosen: [`control/slow_server_detector.h`](../src/control/slow_server_detector.h) |
 
 Twenty times a second a server notes how long its disk is taking and, unless it has used half a core, how late it woke. If a quarter of the last 40 reach 20 ms,
 and stay so for 0.6 s, it hands each group to a member that waits a quarter as long. A healthy server sends nothing for this.

@@ -3,7 +3,7 @@
 **Decision.** A member is judged by its progress as its leader sees it, and not by whether its server speaks. Leaders report each member's place in the
 log and in its snapshot. The planner replaces a replica that has neither been caught up nor got further for 30 s, and gives its server nothing for five
 minutes. If that server got no further in any group, it loses all its replicas. Any progress counts, so neither overload nor a long copy starts
-a repair. The rule is in [one class](../src/placement/stall_detector.h), which does no I/O.
+a repair. The rule is in [one class](../src/balance/stall_detector.h), which does no I/O.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The tail of an appended range
 
-Keys that are being appended cannot be spread. [Their home follows them](../src/home/tail.h), leaves them where they are, and gives away the rest.
+Keys that are being appended cannot be spread. [Their home follows them](../src/balance/tail.h), leaves them where they are, and gives away the rest.
 
 The runs are single ones, on 20 cores of a Xeon whose other 12 ran builds and tests: 12 servers, 100 clients unless stated, and a round trip of 2 ms.
 A p99 is in ms, for reads / writes.
@@ -39,7 +39,7 @@ The home's profile at its limit is flat: applying entries 25%, sending 19%, taki
 
 ## Not built
 
-- **Handing the tail on, as [a load is](../src/home/load_spreader.h),** so that its rows are written once. Each time, every caller would wait out a move and then find its route stale.
+- **Handing the tail on, as [a load is](../src/home/move/load_spreader.h),** so that its rows are written once. Each time, every caller would wait out a move and then find its route stale.
   Giving away settled rows delays nobody.
 - **Moving the tail off a slow server.** Its home lends whatever else is hot, and callers leave a relay that lags, so the tail gets a server to itself. But if that machine is a slow one, it stays there.
 - **More than one tail for each home.** Only the busiest is followed, and only upwards.

@@ -21,7 +21,7 @@ ID. A home always descends from the root of the branch that holds the key, which
 hot lookup, and returns whichever node is there now. An inner copy is then purely a hint: it tells a
 caller which of its operations can share one fetch.
 
-**A copy of a top leaf is unpacked into a map of routes** (`walk/routes.h`), in which the highest
+**A copy of a top leaf is unpacked into a map of routes** (`routing/routes.h`), in which the highest
 epoch wins for each key. The first plan was to patch the cached node with each correction. That fails
 in two ways: a fetched copy that is older than the patches undoes them, and a client holding the top
 leaf from the cluster's first second would grow it without bound. With the map, copies and corrections

@@ -4,7 +4,7 @@
 A group notes the dates of the request IDs that it has run. Those dates travel with a slice, and its time no longer does.
 For the same reason `roamtree reset-time` can set a group's time back, and no write runs twice.
 A group that is ahead takes no slices, and serves writes other than holds meanwhile.
-The story and its invariants are in [`home/group_time.h`](../src/home/group_time.h).
+The story and its invariants are in [`group/group_time.h`](../src/group/group_time.h).
 
 ## The problem
 

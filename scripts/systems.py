@@ -12,7 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
-PATIENCE_S = 300
+TIMEOUT_S = 300
 MEMORY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
 
@@ -34,7 +34,7 @@ def data_folder():
 
 
 def wait_until(condition):
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError("A server did not become ready.")
@@ -105,7 +105,7 @@ class Roamtree(System):
 
     def settle(self):
         """A load outruns the balancer. Waits until no server's keys have changed for a while."""
-        before, deadline = None, time.monotonic() + PATIENCE_S
+        before, deadline = None, time.monotonic() + TIMEOUT_S
         while (keys := self._keys()) != before and time.monotonic() < deadline:
             before = keys
             time.sleep(2)

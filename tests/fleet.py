@@ -8,7 +8,7 @@ import signal
 import struct
 import subprocess
 
-from harness import (BUILD, DONE, PATIENCE_S, ROAMTREE, free_ports, process_state, roamtree,
+from harness import (BUILD, DONE, TIMEOUT_S, ROAMTREE, free_ports, process_state, roamtree,
                      wait_until)
 
 SHIM = BUILD / "tests" / "libshim.so"
@@ -70,7 +70,7 @@ class Server:
 
     def await_exit(self):
         """For a server that is expected to stop by itself. Returns its exit code."""
-        code = self.process.wait(PATIENCE_S)
+        code = self.process.wait(TIMEOUT_S)
         self.process = None
         assert "Sanitizer" not in self.log(), self.log()
         return code
@@ -148,7 +148,7 @@ class Fleet:
         for server in self.servers:
             server.start()
         wait_until(lambda: all("Serving" in server.log() for server in self.servers))
-        self("init", "--timeout", PATIENCE_S)
+        self("init", "--timeout", TIMEOUT_S)
         self.await_health()
 
     def running(self):
@@ -201,7 +201,7 @@ class Fleet:
 
     def home_of(self, key):
         """Whoever answers for the key just now."""
-        path = self("explain", "get", key, "--policy", "ship", "--timeout", PATIENCE_S, expect=None)
+        path = self("explain", "get", key, "--policy", "ship", "--timeout", TIMEOUT_S, expect=None)
         return self.at(re.findall(r"127\.0\.0\.1:\d+", path.stdout)[-1])
 
     def stop(self):
@@ -210,6 +210,6 @@ class Fleet:
             server.resume()
             server.process.send_signal(signal.SIGINT)
         for server in self.running():
-            server.process.wait(PATIENCE_S)
+            server.process.wait(TIMEOUT_S)
         for server in self.running():
             assert server.await_exit() == DONE, server.log()

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import redis
-from harness import DONE, PATIENCE_S, ROAMTREE, free_ports, wait_until
+from harness import DONE, TIMEOUT_S, ROAMTREE, free_ports, wait_until
 
 
 class Error(str):
@@ -25,7 +25,7 @@ class Wire:
     """One connection, which never retries or reconnects. Calling it runs a command."""
 
     def __init__(self, port, source="127.0.0.1", tls=None):
-        self.socket = socket.create_connection(("127.0.0.1", port), PATIENCE_S, (source, 0))
+        self.socket = socket.create_connection(("127.0.0.1", port), TIMEOUT_S, (source, 0))
         if tls:
             self.socket = tls.wrap_socket(self.socket, server_hostname="127.0.0.1")
         self.replies = self.socket.makefile("rb")
@@ -89,18 +89,18 @@ class Gateway:
 
     def close(self):
         self.process.terminate()
-        assert self.process.wait(PATIENCE_S) == DONE, self.log.read_text()
+        assert self.process.wait(TIMEOUT_S) == DONE, self.log.read_text()
 
     def wire(self, **options):
         return Wire(self.port, **options)
 
     def redis(self, **options):
-        return redis.Redis("127.0.0.1", self.port, socket_timeout=PATIENCE_S, **options)
+        return redis.Redis("127.0.0.1", self.port, socket_timeout=TIMEOUT_S, **options)
 
     def tool(self, program, *arguments, stdin=""):
         """Runs one of Redis's own programs against it."""
         return subprocess.run([program, "-p", str(self.port), *map(str, arguments)], input=stdin,
-                              capture_output=True, text=True, timeout=PATIENCE_S)
+                              capture_output=True, text=True, timeout=TIMEOUT_S)
 
     def peak_memory_mib(self):
         status = Path(f"/proc/{self.process.pid}/status").read_text()

@@ -24,8 +24,8 @@ POLICIES = ["adaptive", "fetch", "ship", "route", "static", "repeat"]
 MAX_KEY_BYTES = 1024
 MAX_VALUE_BYTES = 16384
 # Only so that a hang ends. Nothing should come near it, even on a loaded machine.
-PATIENCE_S = 120
-PATIENTLY = ("--timeout", PATIENCE_S)
+TIMEOUT_S = 120
+PATIENTLY = ("--timeout", TIMEOUT_S)
 
 
 def roamtree(*arguments, expect=DONE, stdin="", cluster=None, credentials=None,
@@ -34,7 +34,7 @@ def roamtree(*arguments, expect=DONE, stdin="", cluster=None, credentials=None,
     environment = {**os.environ, "ROAMTREE_CLUSTER": cluster or "",
                    "ROAMTREE_CREDENTIALS": str(credentials or "")}
     result = subprocess.run([program, *map(str, arguments)], input=stdin, env=environment,
-                            capture_output=True, text=True, timeout=PATIENCE_S)
+                            capture_output=True, text=True, timeout=TIMEOUT_S)
     assert expect in (None, result.returncode), f"exit code {result.returncode}: {result.stderr}"
     return result
 
@@ -48,7 +48,7 @@ def assert_one_sentence(result, *words):
 
 
 def wait_until(condition):
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not condition():
         assert time.monotonic() < deadline, "waited in vain"
         time.sleep(0.02)

@@ -12,7 +12,7 @@ import ssl
 import struct
 import subprocess
 
-from harness import PATIENCE_S, ROOT, roamtree
+from harness import TIMEOUT_S, ROOT, roamtree
 
 ROLES = ["read-only", "read-write", "operator", "server"]
 GREETING = b"roamtree" + struct.pack("<II", 2, 0)
@@ -79,7 +79,7 @@ def tls_context(credentials, side=ssl.PROTOCOL_TLS_CLIENT):
 
 def connect(address, source="127.0.0.1"):
     host, port = address.split(":")
-    return socket.create_connection((host, int(port)), PATIENCE_S, (source, 0))
+    return socket.create_connection((host, int(port)), TIMEOUT_S, (source, 0))
 
 
 class Link:
@@ -148,7 +148,7 @@ class Link:
     def call(self, continuation):
         """Repeats it until there is a result, as a client would, and returns that packet."""
         while True:
-            self.send(f"continuations {{ call: 1 patience_ms: 60000 {continuation} }}")
+            self.send(f"continuations {{ call: 1 timeout_ms: 60000 {continuation} }}")
             reply = self.await_words("replies")
             if not re.search("UNAVAILABLE|OVERLOADED|IN_DOUBT", reply):
                 return reply

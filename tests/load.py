@@ -16,7 +16,7 @@ import threading
 import time
 
 from fleet import shimmed
-from harness import (BENCH, DONE, NO, PATIENCE_S, ROAMTREE, assert_promises_kept, request_id,
+from harness import (BENCH, DONE, NO, TIMEOUT_S, ROAMTREE, assert_promises_kept, request_id,
                      save_history, wait_until)
 
 OUTCOMES = ["done", "no", "bad_input", "refused", "unknown"]
@@ -59,7 +59,7 @@ class Caller:
             words += ["--ttl", str(fields["ttl_ms"] / 1000)]
         start = time.monotonic_ns()
         result = subprocess.run([self.program, *words], env=self.environment, capture_output=True,
-                                text=True, timeout=PATIENCE_S + timeout_s)
+                                text=True, timeout=TIMEOUT_S + timeout_s)
         assert result.returncode in range(len(OUTCOMES)), result.stderr
         assert OUTCOMES[result.returncode] != "bad_input", result.stderr
         if result.stdout:
@@ -108,7 +108,7 @@ class Load:
         self.stop = threading.Event()
 
     def start(self, cleanup):
-        subprocess.run(self.command("load", "--timeout", PATIENCE_S), check=True)
+        subprocess.run(self.command("load", "--timeout", TIMEOUT_S), check=True)
         self.bench = cleanup.enter_context(subprocess.Popen(
             self.command("run", "--clients", 2, "--rate", RATE, "--seconds", 900, "--warmup", 0,
                          "--timeout", 3, "--sample", 0.25, "--history", self.bench_history,
@@ -153,8 +153,8 @@ class Load:
         for future in self.futures:
             future.result()
         for key in CALLERS_KEYS:
-            assert self.callers[0].call("get", key, timeout_s=PATIENCE_S, final=True) in (DONE, NO)
-        self.report = json.loads(self.bench.communicate(timeout=2 * PATIENCE_S)[0])
+            assert self.callers[0].call("get", key, timeout_s=TIMEOUT_S, final=True) in (DONE, NO)
+        self.report = json.loads(self.bench.communicate(timeout=2 * TIMEOUT_S)[0])
         assert self.report["wrong_answers"] == 0, self.report["examples"]
 
         # Apart, because the benchmark's history says that keys may start with a value.
@@ -173,4 +173,4 @@ def under_load(fleet, **programs):
         fleet.await_health()
         load.await_progress()
         load.finish()
-    fleet("verify", "--timeout", PATIENCE_S)
+    fleet("verify", "--timeout", TIMEOUT_S)

@@ -4,7 +4,7 @@ import subprocess
 import time
 
 import pytest
-from harness import (BAD_INPUT, NO, PATIENCE_S, REFUSED, ROAMTREE, assert_one_sentence, lines,
+from harness import (BAD_INPUT, NO, TIMEOUT_S, REFUSED, ROAMTREE, assert_one_sentence, lines,
                      roamtree, wait_until)
 from load import CALLERS_KEYS, bench, under_load
 
@@ -32,14 +32,14 @@ def test_a_backup_moves_rows_and_expiry_times_to_another_cluster(new_cluster, tm
     assert new("dump").stdout == old("dump").stdout
     assert new("ttl", "row 00000").stdout == "never\n"
     most_left = ends_by - time.time()
-    assert most_left - PATIENCE_S < float(new("ttl", "long").stdout) < most_left + 0.01
+    assert most_left - TIMEOUT_S < float(new("ttl", "long").stdout) < most_left + 0.01
 
 
 def test_a_backup_under_load_can_be_piped_and_misses_no_key_that_stayed(new_fleet, new_cluster):
     fleet, copy = new_fleet(), new_cluster()
     with under_load(fleet) as load:
         with subprocess.Popen([ROAMTREE, "backup", "-", "--cluster", fleet.addresses, "--timeout",
-                               str(PATIENCE_S)], stdout=subprocess.PIPE) as backup:
+                               str(TIMEOUT_S)], stdout=subprocess.PIPE) as backup:
             # The pipe is full long before the scan is over.
             saved = backup.stdout.read(100_000)
             victim = fleet.busiest()

@@ -6,7 +6,7 @@ import socket
 import struct
 
 import pytest
-from harness import (BAD_INPUT, MAX_KEY_BYTES, MAX_VALUE_BYTES, NO, PATIENCE_S, REFUSED,
+from harness import (BAD_INPUT, MAX_KEY_BYTES, MAX_VALUE_BYTES, NO, TIMEOUT_S, REFUSED,
                      assert_one_sentence, free_ports, lines, roamtree, wait_until)
 from hostile import GREETING
 
@@ -110,7 +110,7 @@ BAD_STREAMS = {
 
 
 def send_and_await_close(port, stream):
-    with socket.create_connection(("127.0.0.1", port), timeout=PATIENCE_S) as connection:
+    with socket.create_connection(("127.0.0.1", port), timeout=TIMEOUT_S) as connection:
         assert connection.recv(len(GREETING), socket.MSG_WAITALL) == GREETING
         # The server may hang up at any point.
         with contextlib.suppress(OSError):

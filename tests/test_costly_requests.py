@@ -19,14 +19,14 @@ CHEAP_MESSAGES = {
     "directory": ("control { directory_query {} }", True),
     "nothing": ("continuations {}", True),
     "recall": ("recalls {}", True),
-    "top node": ("continuations { fetch { top: true level: 255 } patience_ms: 9999 }", True),
-    "scan": ("continuations { scan {} patience_ms: 9999 }", True),
-    "check": ('continuations { key: "a" check { leaves { key: "a" } } patience_ms: 9999 }', True),
+    "top node": ("continuations { fetch { top: true level: 255 } timeout_ms: 9999 }", True),
+    "scan": ("continuations { scan {} timeout_ms: 9999 }", True),
+    "check": ('continuations { key: "a" check { leaves { key: "a" } } timeout_ms: 9999 }', True),
     # No route has so high an epoch, so these wait for one.
-    "long trace": ('continuations { key: "a" policy: 2 epoch: 999999 patience_ms: 9999 trace { '
+    "long trace": ('continuations { key: "a" policy: 2 epoch: 999999 timeout_ms: 9999 trace { '
                    + "steps {} " * 250 + "} }", True),
     "status": ("control { status_query { activity { seconds: 180 keys_per_second: 999 } } }", False),
-    "inspection": ("continuations { inspect {} patience_ms: 9999 }", False),
+    "inspection": ("continuations { inspect {} timeout_ms: 9999 }", False),
     "audit": ("".join(f"control {{ audit_query {{ group: 1 nonce: {n} }} }}" for n in (1, 2)), False),
 }
 
@@ -79,7 +79,7 @@ def test_idle_links_leave_descriptors_for_the_disk_and_the_http_port(new_fleet):
 
     with contextlib.ExitStack() as held:
         for number in range(1100):
-            # Those for which there is no room are turned away, or left waiting.
+            # Those for which there is no room are rejected, or left waiting.
             link = held.enter_context(connect(target.address, f"127.0.2.{1 + number % 4}"))
             with contextlib.suppress(ConnectionError):
                 link.sendall(GREETING)

@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from harness import (BAD_INPUT, BENCH, NO, PATIENCE_S, assert_one_sentence, assert_promises_kept,
+from harness import (BAD_INPUT, BENCH, NO, TIMEOUT_S, assert_one_sentence, assert_promises_kept,
                      in_background, request_id, save_history, wait_until)
 from load import Caller, contend_for_seats, under_load
 
@@ -35,7 +35,7 @@ def test_a_hold_ends_by_itself_and_no_sooner(cluster, key, policy):
 
 def test_a_hold_is_extended_and_then_kept(cluster, key):
     cluster("insert", key, "alice", "--ttl", HOUR_S)
-    assert HOUR_S - PATIENCE_S < seconds_left(cluster, key) <= HOUR_S
+    assert HOUR_S - TIMEOUT_S < seconds_left(cluster, key) <= HOUR_S
     cluster("put", key, "alice", "--if-value", "alice", "--ttl", 2 * HOUR_S)
     assert cluster("insert", key, "bob", "--ttl", 1, expect=NO).stdout == "alice\n"
     assert seconds_left(cluster, key) > HOUR_S

@@ -8,7 +8,7 @@ import subprocess
 import pytest
 import redis
 from gateway import encode
-from harness import PATIENCE_S, ROOT, lines
+from harness import TIMEOUT_S, ROOT, lines
 
 
 def test_redis_cli(cluster, gateway, key):
@@ -33,7 +33,7 @@ def test_redis_cli_at_a_terminal_takes_its_help_from_the_gateway(gateway, tmp_pa
     environment = {**os.environ, "TERM": "dumb", "HOME": str(tmp_path)}
     os.write(ours, b"help delifeq\nquit\n")
     result = subprocess.run(["redis-cli", "-p", str(gateway.port)], stdin=theirs, env=environment,
-                            capture_output=True, text=True, timeout=PATIENCE_S, check=True)
+                            capture_output=True, text=True, timeout=TIMEOUT_S, check=True)
     assert "only if it holds this value" in result.stdout
 
 
@@ -82,7 +82,7 @@ def test_phpredis_scans_every_key_though_it_keeps_a_cursor_in_a_signed_integer(c
     cluster("load", "-", stdin=lines((each.encode(), b"v") for each in keys))
     output = subprocess.check_output(
         ["php", ROOT / "tests" / "phpredis_client.php", str(gateway.port), key], text=True,
-        timeout=PATIENCE_S)
+        timeout=TIMEOUT_S)
     assert output.splitlines() == keys
 
 
@@ -95,5 +95,5 @@ def test_ioredis(cluster, new_gateway, tmp_path, version, least_node):
     module = ROOT / "build" / "node" / "node_modules" / f"ioredis{version}"
     output = subprocess.check_output(
         ["node", ROOT / "tests" / "ioredis_client.js", module, str(gateway.port),
-         f"ioredis{version}/", "sesame"], timeout=PATIENCE_S)
+         f"ioredis{version}/", "sesame"], timeout=TIMEOUT_S)
     assert output == b"OK\n"

@@ -7,7 +7,7 @@ import time
 
 import pytest
 from gateway import Error
-from harness import (PATIENCE_S, assert_promises_kept, in_background, request_id, save_history,
+from harness import (TIMEOUT_S, assert_promises_kept, in_background, request_id, save_history,
                      wait_until)
 
 # Few enough that clients meet on them.
@@ -132,7 +132,7 @@ def test_kills_under_load_through_the_gateway(new_cluster, new_gateway, tmp_path
 
     last = (["RT.RANGE", "", "", 1000], {"op": "scan", "final": True},
             lambda rows: {"outcome": "done", "rows": rows})
-    buyers[0].exchange(new_gateway(cluster, "--timeout", PATIENCE_S).wire(), [last])
+    buyers[0].exchange(new_gateway(cluster, "--timeout", TIMEOUT_S).wire(), [last])
     print(collections.Counter(call["outcome"] for call in history))
     assert_promises_kept(save_history(history, tmp_path / "history"))
 
@@ -159,8 +159,8 @@ def test_a_gateway_refuses_while_its_cluster_is_down_and_then_serves(new_cluster
     cluster = new_cluster()
     cluster.kill(0, 1, 2)
     wire = new_gateway(cluster, "--timeout", 1).wire()
-    # One timeout for them all, or this would outlast the test's patience.
-    replies = wire.pipeline(*[("SET", "seat", "alice")] * 2 * PATIENCE_S)
+    # One timeout for them all, or this would outlast the test's timeout.
+    replies = wire.pipeline(*[("SET", "seat", "alice")] * 2 * TIMEOUT_S)
     assert {reply.code for reply in replies} == {"REFUSED"}
     assert wire("PING") == "PONG"
     cluster.up()

@@ -11,7 +11,7 @@ from harness import (BAD_INPUT, MAX_VALUE_BYTES, NO, assert_one_sentence, free_p
                      wait_until)
 
 # A connection that the gateway ends may be noticed at any step.
-TURNED_AWAY = (ConnectionError, ssl.SSLError)
+REJECTED = (ConnectionError, ssl.SSLError)
 
 
 @pytest.fixture
@@ -88,7 +88,7 @@ def test_real_clients_over_tls_to_a_cluster_with_tls(new_cluster, new_gateway, p
     assert client.mget(["seat"] * 1000) == [b"a" * MAX_VALUE_BYTES] * 1000
     assert gateway.tool("redis-cli", "--tls", "--cacert", own / "ca.pem", "-a", "open sesame",
                         "DEL", "seat").stdout == "1\n"
-    with pytest.raises(TURNED_AWAY + (KeyError, UnicodeDecodeError)):
+    with pytest.raises(REJECTED + (KeyError, UnicodeDecodeError)):
         gateway.wire()("AUTH", "open sesame")
 
     # It can lend no more than it has.
@@ -101,7 +101,7 @@ def test_real_clients_over_tls_to_a_cluster_with_tls(new_cluster, new_gateway, p
 def test_client_certificates(cluster, new_gateway, certs, tmp_path, key):
     gateway = new_gateway(cluster, "--tls", certs / "gateway", "--client-certificates")
     for holder in (None, make_certs(tmp_path / "others") / "read-write"):
-        with pytest.raises(TURNED_AWAY):
+        with pytest.raises(REJECTED):
             gateway.wire(tls=tls(certs, holder))("SET", key, "mallory")
 
     writer = gateway.wire(tls=tls(certs, certs / "read-write"))

@@ -5,7 +5,7 @@ import shutil
 import time
 
 import pytest
-from harness import DONE, NO, PATIENCE_S, PATIENTLY, REFUSED, UNKNOWN, request_id, wait_until
+from harness import DONE, NO, TIMEOUT_S, PATIENTLY, REFUSED, UNKNOWN, request_id, wait_until
 from load import Caller, under_load
 from switchboard import OUTSIDE
 
@@ -52,7 +52,7 @@ def test_partitions(new_fleet, way):
             home = fleet.home_of("a")
             stranded = Caller(fleet, load.calls, SHIM_SOURCE=home.source)
             assert stranded.call("put", "a", f"before-{stranded.number}",
-                                 timeout_s=PATIENCE_S) == DONE
+                                 timeout_s=TIMEOUT_S) == DONE
             minority = [home.source]
             majority = [OUTSIDE] + [other.source for other in fleet.servers if other is not home]
             if way != "cannot_hear":
@@ -71,7 +71,7 @@ def test_partitions(new_fleet, way):
                                "start": start + int(LEASE_S * 1e9), "end": time.monotonic_ns()})
 
             fleet.switchboard.heal()
-            assert stranded.call(*write, timeout_s=PATIENCE_S) == DONE
+            assert stranded.call(*write, timeout_s=TIMEOUT_S) == DONE
             fleet.await_health()
 
 
@@ -142,7 +142,7 @@ def test_a_wrong_wall_clock(new_fleet, error_s):
             fleet("get", "a-old", *PATIENTLY, expect=NO)
             # A client on that machine has the wrong time too.
             neighbour = Caller(fleet, load.calls, SHIM_DIALS=home.dials)
-            assert neighbour.call("put", "a", f"by-{neighbour.number}", timeout_s=PATIENCE_S) == DONE
+            assert neighbour.call("put", "a", f"by-{neighbour.number}", timeout_s=TIMEOUT_S) == DONE
 
         home = fleet.home_of("a-seat")
         home.set_dials(wall_error_s=error_s)

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import (BAD_INPUT, PATIENCE_S, ROOT, assert_one_sentence, free_ports, roamtree,
+from harness import (BAD_INPUT, TIMEOUT_S, ROOT, assert_one_sentence, free_ports, roamtree,
                      wait_until)
 from load import bench
 from web import get
@@ -35,7 +35,7 @@ def total(pages, series):
 
 def connect(page):
     address = urllib.parse.urlsplit(page)
-    return socket.create_connection((address.hostname, address.port), timeout=PATIENCE_S)
+    return socket.create_connection((address.hostname, address.port), timeout=TIMEOUT_S)
 
 
 def promtool(*arguments, stdin=None):

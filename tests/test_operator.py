@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import time
 
-from harness import (BAD_INPUT, DONE, PATIENCE_S, REFUSED, ROAMTREE, assert_one_sentence,
+from harness import (BAD_INPUT, DONE, TIMEOUT_S, REFUSED, ROAMTREE, assert_one_sentence,
                      free_ports, lines, process_state, roamtree, wait_until)
 
 
@@ -85,7 +85,7 @@ def test_servers_started_by_hand_wait_for_init(tmp_path):
     finally:
         for server in servers:
             server.terminate()
-    assert [server.wait(PATIENCE_S) for server in servers] == [DONE] * 3
+    assert [server.wait(TIMEOUT_S) for server in servers] == [DONE] * 3
 
 
 def test_a_server_is_added_and_another_drained(new_cluster):

@@ -5,7 +5,7 @@ import shlex
 import subprocess
 
 import pytest
-from harness import BAD_INPUT, BUILD, DONE, PATIENCE_S, ROOT, free_ports
+from harness import BAD_INPUT, BUILD, DONE, TIMEOUT_S, ROOT, free_ports
 
 
 def run(*command):
@@ -81,7 +81,7 @@ def test_the_debian_package(package, tmp_path):
                           "--http", "off"])
         for address in addresses[1:]]
     try:
-        cluster = ["--cluster", addresses[0], "--timeout", str(PATIENCE_S),
+        cluster = ["--cluster", addresses[0], "--timeout", str(TIMEOUT_S),
                    "--credentials", tmp_path / "certs/operator"]
         run(command[0], "init", *cluster)
         run(command[0], "put", "k", "v", *cluster)
@@ -89,5 +89,5 @@ def test_the_debian_package(package, tmp_path):
     finally:
         for server in servers:
             server.terminate()
-    assert [server.wait(PATIENCE_S) for server in servers] == [DONE] * 3
+    assert [server.wait(TIMEOUT_S) for server in servers] == [DONE] * 3
     assert (package / "var/lib/roamtree/identity").exists()

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from harness import BENCH, BUILD, PATIENCE_S, ROOT, free_ports
+from harness import BENCH, BUILD, TIMEOUT_S, ROOT, free_ports
 
 sys.path.append(str(ROOT / "scripts"))
 
@@ -20,7 +20,7 @@ KEYS = 40_000
 def bench(command, name, system, *flags, keys=KEYS, expect=0):
     result = subprocess.run(
         [BENCH, command, "--json", "--system", name, "--cluster", ",".join(system.addresses),
-         *map(str, ["--keys", keys, "--timeout", PATIENCE_S, *flags])],
+         *map(str, ["--keys", keys, "--timeout", TIMEOUT_S, *flags])],
         capture_output=True, text=True)
     assert result.returncode == expect, result.stderr + result.stdout[:2000]
     return json.loads(result.stdout or "null")

@@ -46,14 +46,14 @@ MESSAGES = {
     "ControlMessage.roll_call": ("server", "control { roll_call { nonce: 1 } }", None),
     "ControlMessage.roll_answer": ("server", "control { roll_answer {} }", None),
     "ControlMessage.report": ("server", "control { report {} }", None),
-    "ControlMessage.guidance": ("server", "control { guidance {} }", None),
+    "ControlMessage.planner_advice": ("server", "control { planner_advice {} }", None),
     "ControlMessage.not_planner": ("server", "control { not_planner {} }", None),
     "ControlMessage.init_request": ("operator", "control { init_request {} }", "verdict"),
     "ControlMessage.drain_request": ("operator", "control { drain_request {} }", "verdict"),
     "ControlMessage.reset_time": ("operator", "control { reset_time {} }", None),
     "ControlMessage.status_query": ("operator", "control { status_query {} }", "server_status"),
     "ControlMessage.audit_query": ("operator", "control { audit_query {} }", "audit_answer"),
-    "Continuation.inspect": ("operator", "continuations { patience_ms: 60000 inspect {} }", "replies"),
+    "Continuation.inspect": ("operator", "continuations { timeout_ms: 60000 inspect {} }", "replies"),
 }
 
 
@@ -130,7 +130,7 @@ def test_a_client_cannot_have_a_reply_sent_to_another(locked, key, what):
     home, group = locked.home_of(key)
     victim, server = locked.link("server", home), locked.link("server", home)
     text = {"Packet.replies": "replies { findings { leaves { lease_us: 200000 } }",
-            "Continuation.path": f'continuations {{ key: "{key}" group: {group} patience_ms: 60000'}[what]
+            "Continuation.path": f'continuations {{ key: "{key}" group: {group} timeout_ms: 60000'}[what]
     text += f" call: 77 path: {victim.sender} }}"
     for role in ROLES[:-1]:
         assert_forbidden(locked, role, text, what, home)
@@ -183,7 +183,7 @@ def test_a_client_cannot_give_up_anothers_lease(new_cluster):
         home, group = locked.home_of("k")
         other = locked.link(forger, home)
         holder, writer = locked.link("ann", home, sender=other.sender), locked.link("read-write", home)
-        shipped = f"continuations {{ group: {group} patience_ms: 60000"
+        shipped = f"continuations {{ group: {group} timeout_ms: 60000"
         check = holder.encode(f'{shipped} key: "k" check {{ leaves {{ key: "k" wants_lease: true }} }} }}')
         put = writer.encode(f"{shipped} {write('k', 'v')} }}")
         envelope = other.encode("")[8:]
@@ -226,7 +226,7 @@ def test_a_clients_clock_moves_no_time(new_cluster):
         lies = [protoc("encode", f"sender: {other} wall_ms: {next_year_ms} feature_level: 1".encode())
                 for other in others]
         writer.write(b"".join(map(frame, lies)) + writer.encode(
-            f"continuations {{ group: {group} patience_ms: 60000 {write('k', 'v')} }}"))
+            f"continuations {{ group: {group} timeout_ms: 60000 {write('k', 'v')} }}"))
         return groups_time_ms() >= next_year_ms
 
     wait_until(has_moved)

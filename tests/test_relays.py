@@ -15,7 +15,7 @@ def test_a_relay_answers_a_hot_leafs_reads_itself_and_never_with_an_old_value(lo
     # An adaptive caller would be told to copy so seldom written a leaf for itself.
     policy = POLICIES.index("route")
     read = f'key: "{key}" policy: {policy} group: {group} relay_to: {server_id(home)}'
-    burst = link.encode(f"continuations {{ call: 1 patience_ms: 60000 {read} }}" * BURST)
+    burst = link.encode(f"continuations {{ call: 1 timeout_ms: 60000 {read} }}" * BURST)
 
     def shared_reads():
         servers = locked.cluster.status()["servers"]

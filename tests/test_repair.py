@@ -1,7 +1,7 @@
 """Under load, a cluster replaces lost servers, uses new ones, and keeps replicas apart."""
 
 import pytest
-from harness import DONE, PATIENCE_S, assert_one_sentence
+from harness import DONE, TIMEOUT_S, assert_one_sentence
 from load import under_load
 
 QUICK_REPAIR = {"--repair-after": 2}
@@ -59,7 +59,7 @@ def test_a_drained_server_holds_nothing(new_fleet):
     fleet = new_fleet(4)
     with under_load(fleet) as load:
         leaver = fleet.busiest()
-        fleet("drain", leaver.address, "--timeout", PATIENCE_S)
+        fleet("drain", leaver.address, "--timeout", TIMEOUT_S)
         status = fleet.await_health()
         assert is_in_no_group(leaver, status) and report_on(leaver, status)["safe_to_stop"]
         fleet.await_status(lambda status: not list(leaver.disk.glob("nodes/*")))

@@ -5,14 +5,14 @@ import subprocess
 import time
 
 import pytest
-from harness import BUILD, MAX_VALUE_BYTES, NO, PATIENCE_S
+from harness import BUILD, MAX_VALUE_BYTES, NO, TIMEOUT_S
 from hostile import Link
 
 
 @pytest.mark.parametrize("mode", ["own_thread", "no_thread"])
 def test_a_client_made_before_a_fork(cluster, key, mode):
     subprocess.run([BUILD / "tests" / "forking_client", cluster.servers[0]["address"], key, mode],
-                   check=True, timeout=PATIENCE_S)
+                   check=True, timeout=TIMEOUT_S)
     assert cluster("scan", "--from", key, "--to", key + "~").stdout.count("\n") == 5 * 50 + 2
 
 
@@ -28,7 +28,7 @@ def test_a_writer_that_acknowledges_nothing_is_refused_and_others_are_not(new_cl
 
     statuses = []
     for first in range(1, 1001, 100):
-        link.send(" ".join(f"continuations {{ call: {call} patience_ms: 60000 {insert(7, call)} }}"
+        link.send(" ".join(f"continuations {{ call: {call} timeout_ms: 60000 {insert(7, call)} }}"
                            for call in range(first, first + 100)))
         while len(statuses) < first + 99:
             statuses += re.findall(r"status: (\w+)", link.receive())

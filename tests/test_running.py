@@ -8,7 +8,7 @@ import subprocess
 import threading
 
 import pytest
-from harness import (BAD_INPUT, DONE, PATIENCE_S, REFUSED, ROAMTREE, assert_one_sentence,
+from harness import (BAD_INPUT, DONE, TIMEOUT_S, REFUSED, ROAMTREE, assert_one_sentence,
                      free_ports, roamtree)
 from load import under_load
 
@@ -26,7 +26,7 @@ def test_the_settings_file_sets_what_the_flags_do_not(tmp_path):
                           stderr=subprocess.PIPE, text=True) as server:
         first_line = server.stderr.readline()
         server.terminate()
-        assert server.wait(PATIENCE_S) == DONE
+        assert server.wait(TIMEOUT_S) == DONE
     assert f"Serving as {address} from {tmp_path}/a #1." in first_line
 
 
@@ -52,7 +52,7 @@ def test_bad_settings(tmp_path, case):
 
 @pytest.mark.parametrize("servers", [3, 5])
 def test_a_rolling_restart_fails_no_operation(new_fleet, servers):
-    fleet = new_fleet(servers, {"--stop-wait": PATIENCE_S})
+    fleet = new_fleet(servers, {"--stop-wait": TIMEOUT_S})
     with under_load(fleet) as load:
         # Nothing waits for the last one to catch up, but the next one's stop.
         for server in fleet.servers:
@@ -64,7 +64,7 @@ def test_a_rolling_restart_fails_no_operation(new_fleet, servers):
 
 
 def test_a_stop_waits_while_the_server_is_needed_until_a_second_signal(new_fleet):
-    fleet = new_fleet(3, {"--stop-wait": PATIENCE_S})
+    fleet = new_fleet(3, {"--stop-wait": TIMEOUT_S})
     dead, needed, _ = fleet.servers
     dead.kill()
     needed.process.terminate()
@@ -143,14 +143,14 @@ def test_a_rescue_of_a_lost_majority(new_fleet):
     fleet = new_fleet()
     first, second, survivor = fleet.servers
     fleet("put", "kept", "old")
-    fleet("verify", "--timeout", PATIENCE_S)
+    fleet("verify", "--timeout", TIMEOUT_S)
     survivor.kill()
     fleet("put", "forgotten", "old")
     fleet.kill(first, second)
     survivor.start()
     fleet.await_status(lambda status: any(s["replicas"] == len(status["groups"]) for s in status["servers"]))
 
-    rescue = ["rescue", "--lost", f"{first},{second}", "--timeout", PATIENCE_S]
+    rescue = ["rescue", "--lost", f"{first},{second}", "--timeout", TIMEOUT_S]
     assert "CAN LOSE ACKNOWLEDGED WRITES" in fleet(*rescue, expect=BAD_INPUT).stderr
     fleet("get", "kept", "--timeout", 1, expect=REFUSED)
     fleet(*rescue, "--accept-data-loss")
@@ -164,4 +164,4 @@ def test_a_rescue_of_a_lost_majority(new_fleet):
     fleet.await_health()
     survivor.kill()
     assert fleet("dump").stdout == rows
-    fleet("verify", "--timeout", PATIENCE_S)
+    fleet("verify", "--timeout", TIMEOUT_S)

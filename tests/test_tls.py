@@ -9,7 +9,7 @@ import subprocess
 import urllib.request
 
 import pytest
-from harness import (BAD_INPUT, NO, PATIENCE_S, POLICIES, REFUSED, ROAMTREE, assert_one_sentence,
+from harness import (BAD_INPUT, NO, TIMEOUT_S, POLICIES, REFUSED, ROAMTREE, assert_one_sentence,
                      free_ports, roamtree)
 from hostile import GREETING, ROLES, HungUp, Link, tls_context
 from load import under_load
@@ -102,7 +102,7 @@ def test_the_status_page_asks_the_other_servers_over_tls(locked):
     context.load_cert_chain(*(locked.certs / "operator" / name for name in ("cert.pem", "key.pem")))
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
                                          urllib.request.HTTPSHandler(context=context))
-    overview = opener.open(page + "cluster.json", timeout=PATIENCE_S).read().decode()
+    overview = opener.open(page + "cluster.json", timeout=TIMEOUT_S).read().decode()
     assert all(address in overview for address in locked.addresses)
 
 
@@ -149,7 +149,7 @@ def test_only_a_server_can_pose_as_one(locked, role):
     poser = locked.issue(role, f"posing-{role}", "--host", "127.0.0.1")
     with socket.create_server(("127.0.0.1", 0)) as listener, \
             concurrent.futures.ThreadPoolExecutor() as pool:
-        listener.settimeout(PATIENCE_S)
+        listener.settimeout(TIMEOUT_S)
         pool.submit(locked, "read-only", "get", "k", "--timeout", 2, "--cluster",
                     f"127.0.0.1:{listener.getsockname()[1]}", expect=REFUSED)
         try:

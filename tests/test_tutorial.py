@@ -7,7 +7,7 @@ import signal
 import subprocess
 import threading
 
-from harness import BUILD, PATIENCE_S, ROOT, free_ports, roamtree
+from harness import BUILD, TIMEOUT_S, ROOT, free_ports, roamtree
 
 TUTORIAL = (ROOT / "docs" / "tutorial.md").read_text()
 PROMPT = "(the command has returned)"
@@ -31,7 +31,7 @@ def new_shell():
     """It ends with all its jobs, which also ends a wait for output that never comes."""
     with subprocess.Popen(["bash"], cwd=ROOT, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                           stderr=subprocess.STDOUT, text=True, start_new_session=True) as shell:
-        watchdog = threading.Timer(PATIENCE_S, os.killpg, (shell.pid, signal.SIGKILL))
+        watchdog = threading.Timer(TIMEOUT_S, os.killpg, (shell.pid, signal.SIGKILL))
         watchdog.start()
         try:
             yield shell

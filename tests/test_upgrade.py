@@ -11,7 +11,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from harness import (BAD_INPUT, BENCH, DONE, NO, PATIENCE_S, PATIENTLY, ROAMTREE, ROOT,
+from harness import (BAD_INPUT, BENCH, DONE, NO, TIMEOUT_S, PATIENTLY, ROAMTREE, ROOT,
                      assert_promises_kept, in_background, lines, request_id, roamtree,
                      save_history, wait_until)
 from load import Caller, contend_for_seats, under_load
@@ -86,12 +86,12 @@ class Upgrade:
             for op, value, outcome in [("insert", "first", DONE), ("insert", "second", NO),
                                        ("delete", None, DONE)]:
                 write = (op, key, value, request_id())
-                assert client.call(*write, timeout_s=PATIENCE_S) == outcome
+                assert client.call(*write, timeout_s=TIMEOUT_S) == outcome
                 if op == "insert":
                     self.answered_writes.append((write, outcome))
         for write, outcome in self.answered_writes:
             client = self.clients[0].random.choice(self.clients)
-            assert client.call(*write, timeout_s=PATIENCE_S) == outcome
+            assert client.call(*write, timeout_s=TIMEOUT_S) == outcome
 
     def finish(self):
         assert_promises_kept(save_history(self.calls, self.fleet.directory / "upgrade.jsonl"))
@@ -119,7 +119,7 @@ def contents_of(disk):
 @pytest.fixture
 def fleet(new_fleet):
     """Four old servers, so that some groups are all new while others are still mixed."""
-    fleet = new_fleet(4, {"--stop-wait": PATIENCE_S, "--memory-mib": 192}, program=OLD)
+    fleet = new_fleet(4, {"--stop-wait": TIMEOUT_S, "--memory-mib": 192}, program=OLD)
     fleet.program = NEW
     return fleet
 
@@ -155,7 +155,7 @@ def test_an_upgrade_with_a_roll_back(fleet, bench, is_rebuilt):
 @pytest.mark.parametrize("sender, receiver", [(OLD, NEW), (NEW, OLD)], ids=["to-new", "to-old"])
 def test_snapshots_pass_between_the_programs(new_fleet, sender, receiver):
     # With so little memory, the logs are soon compacted.
-    fleet = new_fleet(3, {"--stop-wait": PATIENCE_S, "--memory-mib": 192}, program=OLD)
+    fleet = new_fleet(3, {"--stop-wait": TIMEOUT_S, "--memory-mib": 192}, program=OLD)
     *others, wiped = fleet.servers
     rows = lines((b"a-bulk/%05d" % row, b"v" * 16_000) for row in range(3000))
     fleet("load", "-", *PATIENTLY, stdin=rows)

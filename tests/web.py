@@ -3,7 +3,7 @@
 import urllib.error
 import urllib.request
 
-from harness import PATIENCE_S
+from harness import TIMEOUT_S
 
 
 def get(url, context=None, **request):
@@ -11,7 +11,7 @@ def get(url, context=None, **request):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
                                          urllib.request.HTTPSHandler(context=context))
     try:
-        with opener.open(urllib.request.Request(url, **request), timeout=PATIENCE_S) as response:
+        with opener.open(urllib.request.Request(url, **request), timeout=TIMEOUT_S) as response:
             return response.status, response.read().decode()
     except urllib.error.HTTPError as error:
         return error.code, error.read().decode()

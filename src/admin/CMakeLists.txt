@@ -1,1 +1,1 @@
-roamtree_layer(admin USES roamtree_client roamtree_placement nlohmann_json::nlohmann_json)
+roamtree_layer(admin USES roamtree_client nlohmann_json::nlohmann_json)

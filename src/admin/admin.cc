@@ -59,14 +59,14 @@ struct Admin::Job {
   Job(Admin& admin, Done when_done)
       : links(admin.network_),
         engine_links(admin.network_),
-        mailroom(links, admin.clock_, PeerId{admin.random_.nonzero()}),
-        survey(admin.settings_, admin.clock_, mailroom),
-        context{admin.settings_, admin.clock_, admin.random_, mailroom, survey},
+        transport(links, admin.clock_, PeerId{admin.random_.nonzero()}),
+        survey(admin.settings_, admin.clock_, transport),
+        context{admin.settings_, admin.clock_, admin.random_, transport, survey},
         done(std::move(when_done)) {}
 
   Links links;
   Links engine_links;
-  net::Mailroom mailroom;
+  net::Transport transport;
   Survey survey;
   const AdminTask::Context context;
   std::unique_ptr<AdminTask> task;
@@ -125,7 +125,7 @@ void Admin::reset_time(Done done) {
 void Admin::receive(LinkId from, std::string_view bytes) {
   if (job_ == nullptr) return;
   if (job_->engine_links.owns(from)) return job_->engine->receive(from, bytes);
-  const pb::Packet* packet = job_->links.owns(from) ? job_->mailroom.open(from, bytes) : nullptr;
+  const pb::Packet* packet = job_->links.owns(from) ? job_->transport.open(from, bytes) : nullptr;
   if (packet == nullptr) return;
   for (const pb::ControlMessage& message : packet->control()) {
     job_->survey.receive(PeerId{packet->sender()}, message);
@@ -136,7 +136,7 @@ void Admin::receive(LinkId from, std::string_view bytes) {
 void Admin::link_closed(LinkId link, bool ever_connected) {
   if (job_ == nullptr) return;
   if (job_->engine_links.closed(link)) job_->engine->link_closed(link, ever_connected);
-  if (job_->links.closed(link)) job_->mailroom.link_closed(link);
+  if (job_->links.closed(link)) job_->transport.link_closed(link);
 }
 
 Instant Admin::turn() {
@@ -158,7 +158,7 @@ Instant Admin::turn() {
   const bool hopeless = job.task->needs_cluster() && job.survey.found_no_cluster();
   if (!result && (hopeless || now >= job.task->deadline())) result = job.task->give_up();
   if (!result) {
-    job.mailroom.flush();
+    job.transport.flush();
     return std::min({job.ask_at, engine_due, job.task->deadline()});
   }
   result->status = std::move(job.status);

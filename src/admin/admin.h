@@ -27,7 +27,7 @@ struct AdminSettings {
   // An unanswered question is repeated this often.
   Duration retry_period = 100ms;
   // A server that is connected but silent for this long is shown as down.
-  Duration answer_patience = 1s;
+  Duration answer_timeout = 1s;
   // An operator's or a server's, for the functions that block. Null for a cluster without TLS.
   std::shared_ptr<const net::TlsContext> tls;
 };

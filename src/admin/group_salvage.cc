@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "base/serialize.h"
-#include "walk/routes.h"
+#include "routing/routes.h"
 
 namespace roamtree::admin {
 
@@ -96,19 +96,19 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
     source_ += fmt::format(" that LACKS THE WRITES in entries {} to {}",
                            base.answer->last_index() + 1, end.index);
   }
-  lost_ = walk::to_ranges(base.answer->lost());
+  lost_ = routing::to_ranges(base.answer->lost());
   if (not_current_.empty()) {
     not_current_ = lost_;
     for (const Copy* donor : ranked) {
       if (donor->usable_end() < base.usable_end()) break;
-      not_current_ = difference_of(not_current_, walk::to_ranges(donor->answer->sound()));
+      not_current_ = difference_of(not_current_, routing::to_ranges(donor->answer->sound()));
     }
   }
   for (const Copy* donor : ranked) {
-    const KeyRanges offered = intersection_of(lost_, walk::to_ranges(donor->answer->sound()));
+    const KeyRanges offered = intersection_of(lost_, routing::to_ranges(donor->answer->sound()));
     if (!offered.empty() && !is_trial_) {
       *request_to(donor->listed.server, donor->listed.slot).mutable_read() =
-          walk::to_routes({offered.front()})[0];
+          routing::to_routes({offered.front()})[0];
       return;
     }
     lost_ = difference_of(lost_, offered);
@@ -118,9 +118,9 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
 }
 
 pb::SalvageRequest& GroupSalvage::request_to(const std::string& server, uint32_t slot) const {
-  net::Mailroom& mailroom = context_.mailroom;
+  net::Transport& transport = context_.transport;
   pb::SalvageRequest& request =
-      *mailroom.to(mailroom.introduce(server)).add_control()->mutable_salvage_request();
+      *transport.to(transport.introduce(server)).add_control()->mutable_salvage_request();
   request.set_group(raw(group_));
   request.set_slot(slot);
   request.set_era(raw(era_));

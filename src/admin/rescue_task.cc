@@ -16,8 +16,8 @@
 #include "admin/group_salvage.h"
 #include "admin/task.h"
 #include "base/keys.h"
-#include "placement/settlement.h"
-#include "walk/routes.h"
+#include "balance/settlement.h"
+#include "routing/routes.h"
 
 namespace roamtree::admin {
 namespace {
@@ -198,8 +198,8 @@ class RescueTask final : public AdminTask {
     }
     // A new group may have taken a branch meanwhile. A survey that begins now will show it.
     if (std::exchange(were_all_frozen_, all_frozen) && all_frozen) {
-      settlements_ = placement::settle(frozen_);
-      unclaimed_ = walk::to_ranges(settlements_->at(kFirstGroup).emptied());
+      settlements_ = balance::settle(frozen_);
+      unclaimed_ = routing::to_ranges(settlements_->at(kFirstGroup).emptied());
     }
   }
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <set>
 
-#include "placement/layout.h"
+#include "balance/layout.h"
 #include "tree/node.h"
 
 namespace roamtree::admin {
@@ -177,10 +177,10 @@ void Summary::add_group(const pb::Directory::Group& listed) {
     }
   }
   group.healthy_replicas = healthy.size();
-  if (healthy.size() < placement::kReplicas) status_.under_replicated.push_back(group.id);
-  const size_t majority = std::max(report.voters_size(), placement::kReplicas) / 2 + 1;
+  if (healthy.size() < balance::kReplicas) status_.under_replicated.push_back(group.id);
+  const size_t majority = std::max(report.voters_size(), balance::kReplicas) / 2 + 1;
   for (const auto& [server, replica] : replicas) {
-    if (placement::names(listed, server) && healthy.size() - healthy.count(server) < majority) {
+    if (balance::names(listed, server) && healthy.size() - healthy.count(server) < majority) {
       status_.servers[places_.at(server)].safe_to_stop = false;
     }
   }

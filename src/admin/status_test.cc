@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "placement/testing.h"
+#include "balance/testing.h"
 
 namespace roamtree::admin {
 namespace {
@@ -16,10 +16,10 @@ using testing::HasSubstr;
 // Two teams of three, where every replica holds ten keys and the wanted leaders lead.
 class StatusTest : public testing::Test {
  protected:
-  StatusTest() : directory(placement::found_cluster(0xabc, placement::make_servers(6), 1)) {
+  StatusTest() : directory(balance::found_cluster(0xabc, balance::make_servers(6), 1)) {
     for (pb::Directory::Group& group : *directory.mutable_groups()) {
       group.set_founded(true);
-      for (const PeerId member : placement::members_of(group)) {
+      for (const PeerId member : balance::members_of(group)) {
         pb::ReplicaReport& replica = *answers[member].add_replicas();
         replica.set_group(group.id());
         replica.set_rows(10);

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "placement/layout.h"
+#include "balance/layout.h"
 
 namespace roamtree::admin {
 
-Survey::Survey(const AdminSettings& settings, const Clock& clock, net::Mailroom& mailroom)
-    : settings_(settings), clock_(clock), mailroom_(mailroom), began_(clock.now()) {}
+Survey::Survey(const AdminSettings& settings, const Clock& clock, net::Transport& transport)
+    : settings_(settings), clock_(clock), transport_(transport), began_(clock.now()) {}
 
 void Survey::receive(PeerId from, const pb::ControlMessage& message) {
   if (message.has_server_status() && asked_at_) {
@@ -19,10 +19,10 @@ void Survey::receive(PeerId from, const pb::ControlMessage& message) {
   } else if (message.has_directory_answer()) {
     if (!message.directory_answer().initialised()) uninitialised_.insert(from);
     const pb::Directory& offered = message.directory_answer().directory();
-    if (offered.version() <= directory_.version() || !placement::is_well_formed(offered)) return;
+    if (offered.version() <= directory_.version() || !balance::is_well_formed(offered)) return;
     directory_ = offered;
     newest_version_ = std::max(newest_version_, offered.version());
-    mailroom_.set_cluster(offered.cluster());
+    transport_.set_cluster(offered.cluster());
     ask_for_statuses();
   }
 }
@@ -37,7 +37,7 @@ void Survey::ask_for_activity(uint32_t seconds, uint32_t most_keys) {
 void Survey::ask() {
   if (found_cluster()) return ask_for_statuses();
   for (const std::string& address : settings_.cluster) {
-    ask_for_directory(mailroom_.introduce(address));
+    ask_for_directory(transport_.introduce(address));
   }
 }
 
@@ -46,10 +46,10 @@ std::optional<ClusterStatus> Survey::conclude() {
   bool complete = directory_.version() == newest_version_;
   for (const pb::Directory::Server& server : directory_.servers()) {
     const PeerId id = server_id(server.address());
-    if (mailroom_.is_down(id)) unreachable_.insert(id);
+    if (transport_.is_down(id)) unreachable_.insert(id);
     complete = complete && (answers_.contains(id) || unreachable_.contains(id));
   }
-  const Instant due = std::min(*asked_at_ + settings_.answer_patience, first_due_);
+  const Instant due = std::min(*asked_at_ + settings_.answer_timeout, first_due_);
   if (!complete && clock_.now() < due) return std::nullopt;
   asked_at_.reset();
   first_due_ = kNever;
@@ -60,11 +60,11 @@ std::optional<ClusterStatus> Survey::conclude() {
 bool Survey::found_no_cluster() const {
   return !found_cluster() && !uninitialised_.empty() &&
          (uninitialised_.size() >= settings_.cluster.size() ||
-          clock_.now() >= began_ + settings_.answer_patience);
+          clock_.now() >= began_ + settings_.answer_timeout);
 }
 
 void Survey::ask_for_directory(PeerId server) {
-  mailroom_.to(server).add_control()->mutable_directory_query()->set_known_version(
+  transport_.to(server).add_control()->mutable_directory_query()->set_known_version(
       directory_.version());
 }
 
@@ -80,8 +80,8 @@ void Survey::ask_for_statuses() {
                                                   std::max(directory_.servers_size(), 1));
   }
   for (const pb::Directory::Server& server : directory_.servers()) {
-    const PeerId id = mailroom_.introduce(server.address());
-    if (!answers_.contains(id)) *mailroom_.to(id).add_control()->mutable_status_query() = query;
+    const PeerId id = transport_.introduce(server.address());
+    if (!answers_.contains(id)) *transport_.to(id).add_control()->mutable_status_query() = query;
   }
 }
 

@@ -6,13 +6,13 @@
 #include <set>
 
 #include "admin/admin.h"
-#include "net/mailroom.h"
+#include "net/transport.h"
 
 namespace roamtree::admin {
 
 class Survey {
  public:
-  Survey(const AdminSettings& settings, const Clock& clock, net::Mailroom& mailroom);
+  Survey(const AdminSettings& settings, const Clock& clock, net::Transport& transport);
 
   void receive(PeerId from, const pb::ControlMessage& message);
   // From now on, also asks for the last so many seconds, with at most so many keys from them all.
@@ -33,7 +33,7 @@ class Survey {
 
   const AdminSettings& settings_;
   const Clock& clock_;
-  net::Mailroom& mailroom_;
+  net::Transport& transport_;
   uint32_t activity_seconds_ = 0;
   uint32_t most_keys_per_second_ = 0;
   pb::Directory directory_;

@@ -22,7 +22,7 @@ class InitTask final : public AdminTask {
     const std::vector<std::string>& servers = context_.settings.cluster;
     if (context_.survey.found_cluster() || servers.empty()) return;
     const Instant now = context_.clock.now();
-    if (now - heard_at_ > context_.settings.answer_patience) {
+    if (now - heard_at_ > context_.settings.answer_timeout) {
       founder_ = (founder_ + 1) % servers.size();
       heard_at_ = now;
     }
@@ -117,7 +117,7 @@ AdminResult AdminTask::give_up() const {
   if (context_.survey.found_no_cluster()) {
     return {Outcome::kRefused, "These servers belong to no cluster yet; run `roamtree init`."};
   }
-  if (std::string refusal = context_.mailroom.last_refusal(); !refusal.empty()) {
+  if (std::string refusal = context_.transport.last_refusal(); !refusal.empty()) {
     return {Outcome::kRefused, std::move(refusal)};
   }
   return {Outcome::kRefused, fmt::format("No server answers at {}; check that one is running "
@@ -130,7 +130,7 @@ void AdminTask::finish(Outcome outcome, std::string message) {
 }
 
 pb::ControlMessage& AdminTask::message_to(const std::string& address) const {
-  return *context_.mailroom.to(context_.mailroom.introduce(address)).add_control();
+  return *context_.transport.to(context_.transport.introduce(address)).add_control();
 }
 
 std::unique_ptr<AdminTask> init_task(const AdminTask::Context& context) {

@@ -8,7 +8,7 @@
 
 #include "admin/admin.h"
 #include "admin/survey.h"
-#include "net/mailroom.h"
+#include "net/transport.h"
 
 namespace roamtree::client {
 class Engine;
@@ -22,7 +22,7 @@ class AdminTask {
     const AdminSettings& settings;
     const Clock& clock;
     Random& random;
-    net::Mailroom& mailroom;
+    net::Transport& transport;
     const Survey& survey;
   };
 

@@ -30,7 +30,7 @@ class VerifyTask final : public AdminTask {
  private:
   struct Audit {
     uint64_t nonce = 0;
-    Duration patience{};
+    Duration timeout{};
     Instant begin_again_at{};
     std::map<PeerId, pb::AuditAnswer> answers;
   };
@@ -105,7 +105,7 @@ void VerifyTask::begin_audits() {
   for (const auto& [group, replicas] : replicas_) {
     if (kAuditsAtOnce.is_reached_by(audits_.size())) return;
     if (audited_.contains(group) || audits_.contains(group)) continue;
-    audits_[group].patience = context_.settings.answer_patience;
+    audits_[group].timeout = context_.settings.answer_timeout;
     ask_replicas(group, audits_[group]);
   }
   if (!audits_.empty()) return;
@@ -127,8 +127,8 @@ void VerifyTask::ask_replicas(GroupId group, Audit& audit) {
   // The entry may have been lost with a leader, or skipped by a replica that took a snapshot.
   if (context_.clock.now() >= audit.begin_again_at) {
     audit.nonce = context_.random.nonzero();
-    audit.patience *= 2;
-    audit.begin_again_at = context_.clock.now() + audit.patience;
+    audit.timeout *= 2;
+    audit.begin_again_at = context_.clock.now() + audit.timeout;
     audit.answers.clear();
   }
   for (const std::string& address : replicas_[group]) {
@@ -164,7 +164,7 @@ bool VerifyTask::compare(GroupId group, const Audit& audit) {
     } else if (answer->second.digest() != first.digest()) {
       finish(Outcome::kNo,
              fmt::format("The replicas of group {} on {} and {} differ at entry {}.", raw(group),
-                         context_.mailroom.address_of(first_server), address, first.index()));
+                         context_.transport.address_of(first_server), address, first.index()));
     }
   }
   return true;

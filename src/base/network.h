@@ -41,7 +41,7 @@ class Network {
   virtual void favour(LinkId /*link*/) {}
   // Whom the packet being delivered on this link is from. Null on a network without certificates,
   // where everybody is believed.
-  virtual const Badge* badge_of(LinkId /*link*/) const { return nullptr; }
+  virtual const Principal* principal_of(LinkId /*link*/) const { return nullptr; }
   // Empty, or a sentence on why the last link that was dialled could not agree on certificates.
   virtual std::string last_refusal() const { return ""; }
 };

@@ -14,7 +14,7 @@ enum class Role { kReadOnly, kReadWrite, kOperator, kServer };
 std::string_view name_of(Role role);
 std::optional<Role> parse_role(std::string_view name);
 
-struct Badge {
+struct Principal {
   Role role = Role::kReadOnly;
   // Any number of processes may share one.
   std::string name;

@@ -21,7 +21,7 @@ namespace roamtree::cli {
 namespace {
 
 // For a server to finish the writes that it has begun.
-constexpr Duration kStopPatience = 10s;
+constexpr Duration kStopTimeout = 10s;
 constexpr Duration kPollPeriod = 5ms;
 
 struct ProcessStatus {
@@ -78,7 +78,7 @@ void signal_all(std::span<const Daemon> daemons, int signal) {
 }
 
 bool await_all_gone(std::span<const Daemon> daemons) {
-  const auto deadline = std::chrono::steady_clock::now() + kStopPatience;
+  const auto deadline = std::chrono::steady_clock::now() + kStopTimeout;
   while (std::ranges::any_of(daemons, is_there)) {
     if (std::chrono::steady_clock::now() > deadline) return false;
     std::this_thread::sleep_for(kPollPeriod);

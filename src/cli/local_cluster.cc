@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 constexpr int kDefaultServers = 3;
 constexpr int kDefaultBasePort = 7400;
 // How long one question to the cluster may keep us from noticing that a server has failed.
-constexpr Duration kQuestionPatience = 3s;
+constexpr Duration kQuestionTimeout = 3s;
 constexpr Duration kPollPeriod = 20ms;
 constexpr const char* kCredentialsFlag = "--credentials";
 
@@ -210,7 +210,7 @@ class LocalCluster {
 
   admin::AdminResult ask() {
     const admin::AdminSettings settings{
-        .cluster = addresses_, .timeout = kQuestionPatience, .tls = tls_};
+        .cluster = addresses_, .timeout = kQuestionTimeout, .tls = tls_};
     if (roster_.initialised) return admin::cluster_status(settings);
     admin::AdminResult result = admin::init_cluster(settings);
     roster_.initialised = result.outcome == Outcome::kDone;

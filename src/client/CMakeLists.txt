@@ -1,1 +1,1 @@
-roamtree_layer(client USES roamtree_activity roamtree_walk)
+roamtree_layer(client USES roamtree_balance roamtree_walk)

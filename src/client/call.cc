@@ -39,8 +39,8 @@ class ResultCall : public Call {
     return Next::kFinish;
   }
 
-  void count_down(const Contact& contact) override {
-    if (result_.expires_at) result_.ttl = contact.time_until(*result_.expires_at);
+  void count_down(const Discovery& discovery) override {
+    if (result_.expires_at) result_.ttl = discovery.time_until(*result_.expires_at);
   }
 
   void finish(Outcome outcome, std::string message) override {
@@ -284,12 +284,12 @@ class LoadCall final : public ResultCall {
 
 class ExplainCall final : public LookupCall {
  public:
-  ExplainCall(std::string key, const net::Mailroom& mailroom, std::function<void(Explanation)> done)
+  ExplainCall(std::string key, const net::Transport& transport, std::function<void(Explanation)> done)
       : LookupCall(std::move(key),
                    [this, done = std::move(done)](Result result) {
                      done({std::move(result), std::move(path_)});
                    }),
-        mailroom_(mailroom) {}
+        transport_(transport) {}
 
   void describe(pb::Continuation& continuation) const override {
     LookupCall::describe(continuation);
@@ -314,7 +314,7 @@ class ExplainCall final : public LookupCall {
       path_.push_back(
           {.node = node_name(step),
            .group = step.group(),
-           .where = process == mailroom_.self() ? "client" : mailroom_.address_of(process),
+           .where = process == transport_.self() ? "client" : transport_.address_of(process),
            .move = move_name(step.move()),
            .why = step.why()});
     }
@@ -342,7 +342,7 @@ class ExplainCall final : public LookupCall {
     }
   }
 
-  const net::Mailroom& mailroom_;
+  const net::Transport& transport_;
   std::vector<Step> path_;
 };
 
@@ -391,9 +391,9 @@ std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, Clien
   return std::make_unique<LoadCall>(std::move(rows), chunk_bytes, std::move(done));
 }
 
-std::unique_ptr<Call> explain_call(std::string key, const net::Mailroom& mailroom,
+std::unique_ptr<Call> explain_call(std::string key, const net::Transport& transport,
                                    std::function<void(Explanation)> done) {
-  return std::make_unique<ExplainCall>(std::move(key), mailroom, std::move(done));
+  return std::make_unique<ExplainCall>(std::move(key), transport, std::move(done));
 }
 
 std::unique_ptr<Call> inspect_call(std::string from,

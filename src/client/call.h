@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "client/contact.h"
-#include "net/mailroom.h"
+#include "client/discovery.h"
+#include "net/transport.h"
 #include "proto/walk.pb.h"
 #include "roamtree/client.h"
 #include "walk/reading.h"
@@ -48,7 +48,7 @@ class Call {
   // For a lookup or a scan: answers the present request from copies, as far as there are any.
   virtual Next read(walk::LeafAt /*leaf_at*/, const pb::Trace* /*trace*/) { return Next::kNothing; }
   // Just before `finish`: works out how long what it found has left to live.
-  virtual void count_down(const Contact& /*contact*/) {}
+  virtual void count_down(const Discovery& /*contact*/) {}
   virtual void finish(Outcome outcome, std::string message) = 0;
 };
 
@@ -57,8 +57,8 @@ std::unique_ptr<Call> write_call(pb::Write::Kind kind, std::string key, std::str
                                  WriteOptions options, Client::Callback done);
 std::unique_ptr<Call> scan_call(ScanOptions options, Client::Callback done);
 std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, Client::Callback done);
-// The mailroom puts names to the servers on the path.
-std::unique_ptr<Call> explain_call(std::string key, const net::Mailroom& mailroom,
+// The transport puts names to the servers on the path.
+std::unique_ptr<Call> explain_call(std::string key, const net::Transport& transport,
                                    std::function<void(Explanation)> done);
 std::unique_ptr<Call> inspect_call(std::string from,
                                    std::function<void(Result, pb::Inspection)> done);

@@ -1,6 +1,6 @@
 #include "client/call_report.h"
 
-#include "activity/latencies.h"
+#include "balance/latencies.h"
 #include "walk/continuation.h"
 
 namespace roamtree::client {
@@ -22,16 +22,16 @@ CallReport::Kind CallReport::kind_of(const pb::Continuation& continuation) {
 void CallReport::note(Kind kind, Outcome outcome, Duration took) {
   if (kind == Kind::kOther) return;
   has_news_ = true;
-  if (kind == Kind::kLookup) activity::note(*calls_.mutable_lookups(), took);
-  if (kind == Kind::kScan) activity::note(*calls_.mutable_scans(), took);
-  if (kind == Kind::kWrite) activity::note(*calls_.mutable_writes(), took);
+  if (kind == Kind::kLookup) balance::note(*calls_.mutable_lookups(), took);
+  if (kind == Kind::kScan) balance::note(*calls_.mutable_scans(), took);
+  if (kind == Kind::kWrite) balance::note(*calls_.mutable_writes(), took);
   if (outcome == Outcome::kRefused) calls_.set_refused(calls_.refused() + 1);
   if (outcome == Outcome::kUnknown) calls_.set_unknown(calls_.unknown() + 1);
 }
 
-void CallReport::send_if_due(net::Mailroom& mailroom, Instant now) {
+void CallReport::send_if_due(net::Transport& transport, Instant now) {
   if (!has_news_ || now < due_) return;
-  pb::Packet* packet = mailroom.any_outgoing(now - kLongestSilence);
+  pb::Packet* packet = transport.any_outgoing(now - kLongestSilence);
   if (packet == nullptr) return;
   *packet->mutable_calls() = std::exchange(calls_, {});
   has_news_ = false;

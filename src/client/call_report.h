@@ -5,7 +5,7 @@
 #pragma once
 
 #include "base/clock.h"
-#include "net/mailroom.h"
+#include "net/transport.h"
 #include "roamtree/client.h"
 
 namespace roamtree::client {
@@ -17,8 +17,8 @@ class CallReport {
   static Kind kind_of(const pb::Continuation& continuation);
 
   void note(Kind kind, Outcome outcome, Duration took);
-  // Just before the mailroom's flush.
-  void send_if_due(net::Mailroom& mailroom, Instant now);
+  // Just before the transport's flush.
+  void send_if_due(net::Transport& transport, Instant now);
 
  private:
   pb::Calls calls_;

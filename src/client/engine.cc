@@ -9,13 +9,13 @@
 namespace roamtree::client {
 namespace {
 
-// The first unanswered attempts span an election, whose winner should be found at once. Patience
+// The first unanswered attempts span an election, whose winner should be found at once. AttemptTimeout
 // doubles with each one after those, up to so many times the first.
 constexpr int kBriskSilences = 5;
 constexpr int kMostDoublings = 2;
 // A chunk of a load is thousands of rows, and may queue behind many others.
-constexpr int kLoadPatience = 5;
-// A call that has gone unanswered, or been turned away so often, looks again at which group owns
+constexpr int kLoadTimeoutFactor = 5;
+// A call that has gone unanswered, or been rejected so often, looks again at which group owns
 // its key.
 constexpr int kRefusalsPerRouteCheck = 6;
 // A cluster that is merely busy says something more often than this.
@@ -42,11 +42,11 @@ Engine::Engine(EngineSettings settings, Network& network, const Clock& clock, Ra
     : settings_(std::move(settings)),
       clock_(clock),
       random_(random),
-      mailroom_(network, clock, PeerId{random.nonzero()}),
-      directory_(mailroom_),
-      contact_(settings_.options.cluster, clock, random, mailroom_, directory_),
-      walker_(walker_settings(settings_), clock, random, mailroom_, directory_, this, nullptr),
-      sessions_(random, contact_) {}
+      transport_(network, clock, PeerId{random.nonzero()}),
+      directory_(transport_),
+      discovery_(settings_.options.cluster, clock, random, transport_, directory_),
+      walker_(walker_settings(settings_), clock, random, transport_, directory_, this, nullptr),
+      sessions_(random, discovery_) {}
 
 Engine::~Engine() = default;
 
@@ -84,7 +84,7 @@ void Engine::load(std::vector<Row> rows, Timeout timeout, Callback done) {
 
 void Engine::explain_get(std::string key, ReadOptions options,
                          std::function<void(Explanation)> done) {
-  start(explain_call(std::move(key), mailroom_, std::move(done)), options.timeout);
+  start(explain_call(std::move(key), transport_, std::move(done)), options.timeout);
 }
 
 void Engine::inspect(std::string from, ReadOptions options,
@@ -93,13 +93,13 @@ void Engine::inspect(std::string from, ReadOptions options,
 }
 
 void Engine::abandon_calls() {
-  while (flights_.size() > 0) {
-    for (const uint64_t serial : flights_.serials()) give_up(*flights_.find(serial));
+  while (pending_calls_.size() > 0) {
+    for (const uint64_t serial : pending_calls_.serials()) give_up(*pending_calls_.find(serial));
   }
 }
 
 ClientCounters Engine::counters() const {
-  const net::Traffic& traffic = mailroom_.traffic();
+  const net::Traffic& traffic = transport_.traffic();
   return {.packets_sent = traffic.packets_sent,
           .packets_received = traffic.packets_received,
           .bytes_sent = traffic.bytes_sent,
@@ -113,7 +113,7 @@ ClientCounters Engine::counters() const {
 }
 
 void Engine::receive(LinkId from, std::string_view bytes) {
-  pb::Packet* packet = mailroom_.open(from, bytes);
+  pb::Packet* packet = transport_.open(from, bytes);
   if (packet == nullptr) return link_closed(from, true);
   directory_.heard_from(PeerId{packet->sender()});
   if (packet->leaving()) directory_.suspect(PeerId{packet->sender()});
@@ -132,20 +132,20 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   for (pb::ControlMessage& message : *packet->mutable_control()) {
     if (!message.has_directory_answer()) continue;
     const bool was_known = directory_.known();
-    contact_.receive(*message.mutable_directory_answer());
-    if (!was_known && directory_.known()) starting_ = flights_.serials();
+    discovery_.receive(*message.mutable_directory_answer());
+    if (!was_known && directory_.known()) starting_ = pending_calls_.serials();
   }
 }
 
 void Engine::link_closed(LinkId link, bool ever_connected) {
-  mailroom_.link_closed(link);
+  transport_.link_closed(link);
   walker_.link_closed(link);
-  for (const uint64_t serial : flights_.serials()) {
-    Flight& flight = *flights_.find(serial);
-    if (!ever_connected) flight.write.rule_out(&OpenWrite::Doubt::link, link);
-    if (!flight.sent_to || flight.sent_to->link != link) continue;
-    directory_.suspect(flight.sent_to->server);
-    back_off(flight);
+  for (const uint64_t serial : pending_calls_.serials()) {
+    PendingCall& pending = *pending_calls_.find(serial);
+    if (!ever_connected) pending.write.rule_out(&OpenWrite::Doubt::link, link);
+    if (!pending.sent_to || pending.sent_to->link != link) continue;
+    directory_.suspect(pending.sent_to->server);
+    back_off(pending);
   }
 }
 
@@ -153,7 +153,7 @@ Instant Engine::turn() {
   const Instant now = clock_.now();
   const WallTime wall = clock_.wall();
   if (sleep_detector_.has_slept(now, wall)) take_new_identity();
-  while (Flight* flight = flights_.due(now)) timer_fired(*flight);
+  while (PendingCall* pending = pending_calls_.due(now)) timer_fired(*pending);
   // A turn that comes a little early for the pace is better than the next, a whole turn late.
   const Instant start_at = started_at_ + pace_ * 3 / 4;
   const bool starts = now >= start_at && !starting_.empty();
@@ -167,322 +167,322 @@ Instant Engine::turn() {
   } while (starts && !starting_.empty() && !kMostRoundsPerTurn.is_reached_by(++rounds));
 
   if (!starting_.empty()) wake = std::min(wake, start_at);
-  wake = std::min(wake, contact_.turn());
+  wake = std::min(wake, discovery_.turn());
   if (lanes_.has_room_for_queued()) wake = now;
-  report_.send_if_due(mailroom_, now);
-  wake = std::min(wake, mailroom_.flush());
+  report_.send_if_due(transport_, now);
+  wake = std::min(wake, transport_.flush());
   large_bytes_this_turn_ = 0;
-  wake = std::min(wake, flights_.next_due());
-  sleep_detector_.note_turn(now, wall, flights_.size() > 0 ? std::max(wake, now) : now);
+  wake = std::min(wake, pending_calls_.next_due());
+  sleep_detector_.note_turn(now, wall, pending_calls_.size() > 0 ? std::max(wake, now) : now);
   return wake;
 }
 
 void Engine::take_new_identity() {
   RT_REACHED("client: a new identity was drawn after a sleep");
   random_ = Random(random_.next() ^ settings_.entropy());
-  mailroom_.set_self(PeerId{random_.nonzero()});
+  transport_.set_self(PeerId{random_.nonzero()});
   sessions_.skip_numbers();
 }
 
 void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
-  Flight& flight = flights_.add(std::move(call));
-  flight.timeout = std::min<Duration>(timeout.value_or(settings_.options.timeout), 24h * 365);
-  flight.deadline = clock_.now() + flight.timeout;
-  starting_.push_back(flight.serial);
+  PendingCall& pending = pending_calls_.add(std::move(call));
+  pending.timeout = std::min<Duration>(timeout.value_or(settings_.options.timeout), 24h * 365);
+  pending.deadline = clock_.now() + pending.timeout;
+  starting_.push_back(pending.serial);
 }
 
 void Engine::launch_waiting() {
   for (const uint64_t serial : std::exchange(starting_, {})) {
-    if (Flight* flight = flights_.find(serial)) launch(*flight);
+    if (PendingCall* pending = pending_calls_.find(serial)) launch(*pending);
   }
 }
 
-void Engine::launch(Flight& flight) {
-  if (!settings_.objection.empty()) return finish(flight, Outcome::kBadInput, settings_.objection);
-  if (std::string objection = flight.call->objection(); !objection.empty()) {
-    return finish(flight, Outcome::kBadInput, std::move(objection));
+void Engine::launch(PendingCall& pending) {
+  if (!settings_.objection.empty()) return finish(pending, Outcome::kBadInput, settings_.objection);
+  if (std::string objection = pending.call->objection(); !objection.empty()) {
+    return finish(pending, Outcome::kBadInput, std::move(objection));
   }
-  if (flight.call->is_vacuous()) return finish(flight, Outcome::kDone, "");
-  if (!directory_.known()) return flights_.set_timer(flight, flight.deadline);
-  contact_.keep_fresh();
-  begin_request(flight);
+  if (pending.call->is_vacuous()) return finish(pending, Outcome::kDone, "");
+  if (!directory_.known()) return pending_calls_.set_timer(pending, pending.deadline);
+  discovery_.keep_fresh();
+  begin_request(pending);
 }
 
-void Engine::begin_request(Flight& flight) {
-  sessions_.close(flight.write);
-  flight.silences = 0;
-  flight.refusals = 0;
-  flight.first_attempt = flight.attempt + 1;
-  attempt(flight);
+void Engine::begin_request(PendingCall& pending) {
+  sessions_.close(pending.write);
+  pending.silences = 0;
+  pending.refusals = 0;
+  pending.first_attempt = pending.attempt + 1;
+  attempt(pending);
 }
 
-void Engine::attempt(Flight& flight) {
-  if (++flight.attempt > flight.first_attempt && !flight.queued) retries_++;
-  flight.queued = false;
-  leave_lane(flight);
-  flight.backing_off = false;
-  if (flight.call->wants_request_id() && flight.may_be_redated()) {
-    if (!contact_.is_sure_of_time()) return back_off(flight);
-    flight.call->set_request_id(
-        make_request_id(flight.write.home_time.value_or(contact_.cluster_time()), random_));
+void Engine::attempt(PendingCall& pending) {
+  if (++pending.attempt > pending.first_attempt && !pending.queued) retries_++;
+  pending.queued = false;
+  leave_lane(pending);
+  pending.backing_off = false;
+  if (pending.call->wants_request_id() && pending.may_be_redated()) {
+    if (!discovery_.is_sure_of_time()) return back_off(pending);
+    pending.call->set_request_id(
+        make_request_id(pending.write.home_time.value_or(discovery_.cluster_time()), random_));
   }
   continuation_.Clear();
-  flight.call->describe(continuation_);
-  flight.kind = CallReport::kind_of(continuation_);
+  pending.call->describe(continuation_);
+  pending.kind = CallReport::kind_of(continuation_);
   if (!settings_.may_write && continuation_.has_write()) {
-    return finish(flight, Outcome::kBadInput,
+    return finish(pending, Outcome::kBadInput,
                   "These credentials are read-only; use some with the role read-write.");
   }
-  continuation_.set_call(flight.on_wire());
+  continuation_.set_call(pending.on_wire());
   continuation_.set_policy(raw(settings_.options.policy));
   const Instant now = clock_.now();
   const auto destination = [&] {
-    const std::optional<walk::Owner> owner = walker_.routes().find(Position{continuation_.key()});
+    const std::optional<routing::Owner> owner = walker_.routes().find(Position{continuation_.key()});
     return owner ? std::optional(owner->group) : std::nullopt;
   };
   if (continuation_.has_write() && !continuation_.write().has_caller_id() &&
-      !sessions_.identify(flight.write, destination, now, *continuation_.mutable_write())) {
-    return back_off(flight);
+      !sessions_.identify(pending.write, destination, now, *continuation_.mutable_write())) {
+    return back_off(pending);
   }
 
-  Duration patience =
-      settings_.patience * (1 << std::clamp(flight.silences - kBriskSilences, 0, kMostDoublings));
-  if (walk::is_load(continuation_)) patience *= kLoadPatience;
-  patience = std::clamp(flight.deadline - now, Duration(0), patience);
-  continuation_.set_patience_ms(std::chrono::ceil<std::chrono::milliseconds>(patience).count());
-  flights_.set_timer(flight, now + patience);
+  Duration attempt_timeout =
+      settings_.attempt_timeout * (1 << std::clamp(pending.silences - kBriskSilences, 0, kMostDoublings));
+  if (walk::is_load(continuation_)) attempt_timeout *= kLoadTimeoutFactor;
+  attempt_timeout = std::clamp(pending.deadline - now, Duration(0), attempt_timeout);
+  continuation_.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(attempt_timeout).count());
+  pending_calls_.set_timer(pending, now + attempt_timeout);
   // Only the key's home corrects a route, and a wrong route may never lead there.
   const bool doubts_route =
-      flight.silences > 0 || (flight.refusals + 1) % kRefusalsPerRouteCheck == 0;
-  if (doubts_route && !flight.overloaded && settings_.options.policy != Policy::kShip) {
+      pending.silences > 0 || (pending.refusals + 1) % kRefusalsPerRouteCheck == 0;
+  if (doubts_route && !pending.overloaded && settings_.options.policy != Policy::kShip) {
     walker_.refresh_routes_at(walk::position_of(continuation_));
   }
   walker_.walk(continuation_);
 }
 
 bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
-  Flight* flight = flights_.find_on_wire(continuation.call());
-  if (flight == nullptr || flight->attempt_of(continuation.call()) != flight->attempt) return false;
+  PendingCall* pending = pending_calls_.find_on_wire(continuation.call());
+  if (pending == nullptr || pending->attempt_of(continuation.call()) != pending->attempt) return false;
   // A scan that is partly read from copies may be shipped twice in one attempt.
-  leave_lane(*flight);
+  leave_lane(*pending);
   const GroupId group{continuation.group()};
   const Instant now = clock_.now();
-  if (!lanes_.enter(group, {flight->serial, flight->attempt}, now)) {
-    flight->queued = true;
-    sessions_.release_if_unused(flight->write);
-    flights_.set_timer(*flight, flight->deadline);
+  if (!lanes_.enter(group, {pending->serial, pending->attempt}, now)) {
+    pending->queued = true;
+    sessions_.release_if_unused(pending->write);
+    pending_calls_.set_timer(*pending, pending->deadline);
     return false;
   }
-  flight->sent_to = {group, server, mailroom_.connect(server), now, continuation.has_write()};
+  pending->sent_to = {group, server, transport_.connect(server), now, continuation.has_write()};
   if (!continuation.has_write()) return true;
 
   const size_t bytes = continuation.write().value().size() + continuation.write().if_value().size();
   if (bytes > kSmallWriteBytes) {
-    if (large_bytes_this_turn_ + mailroom_.backlog(server) > settings_.max_unsent_bytes) {
+    if (large_bytes_this_turn_ + transport_.backlog(server) > settings_.max_unsent_bytes) {
       RT_REACHED("bound: a client's unsent bytes");
-      flight->overloaded = true;
-      back_off(*flight);
+      pending->overloaded = true;
+      back_off(*pending);
       return false;
     }
     large_bytes_this_turn_ += bytes;
   }
-  flight->write.note_sent(group, {flight->attempt, flight->sent_to->link});
+  pending->write.note_sent(group, {pending->attempt, pending->sent_to->link});
   return true;
 }
 
 bool Engine::is_retry(uint64_t call) {
-  const Flight* flight = flights_.find_on_wire(call);
-  return flight == nullptr || flight->silences > 0 || (flight->refusals > 0 && !flight->overloaded);
+  const PendingCall* pending = pending_calls_.find_on_wire(call);
+  return pending == nullptr || pending->silences > 0 || (pending->refusals > 0 && !pending->overloaded);
 }
 
 void Engine::deliver(pb::Reply& reply) {
-  Flight* flight = flights_.find_on_wire(reply.call());
-  if (flight == nullptr || flight->attempt_of(reply.call()) < flight->first_attempt) return;
-  if (flight->sent_to && reply.status() != pb::Reply::UNAVAILABLE) {
+  PendingCall* pending = pending_calls_.find_on_wire(reply.call());
+  if (pending == nullptr || pending->attempt_of(reply.call()) < pending->first_attempt) return;
+  if (pending->sent_to && reply.status() != pb::Reply::UNAVAILABLE) {
     const bool congested = reply.congested() || reply.status() == pb::Reply::OVERLOADED;
-    if (reply.relayed() && reply.call() == flight->on_wire() && !flight->sent_to->is_write) {
-      lanes_.note_relayed_read(heard_at_ - flight->sent_to->at, heard_at_);
+    if (reply.relayed() && reply.call() == pending->on_wire() && !pending->sent_to->is_write) {
+      lanes_.note_relayed_read(heard_at_ - pending->sent_to->at, heard_at_);
     }
-    lanes_.answered(flight->sent_to->group, congested, heard_at_);
+    lanes_.answered(pending->sent_to->group, congested, heard_at_);
   }
   switch (reply.status()) {
     case pb::Reply::DONE:
     case pb::Reply::NO:
-      return answered(*flight, reply);
+      return answered(*pending, reply);
     case pb::Reply::MALFORMED:
-      return finish(*flight, Outcome::kBadInput,
+      return finish(*pending, Outcome::kBadInput,
                     "The server could not read the request; use a client of its version.");
     case pb::Reply::ID_REUSED:
-      return finish(*flight, Outcome::kBadInput,
+      return finish(*pending, Outcome::kBadInput,
                     "That request ID was used for a different write to this key; use a new one.");
     case pb::Reply::ID_TOO_OLD:
-      if (reply.acknowledged() && reply.call() == flight->on_wire() && flight->write.session) {
-        flight->write.session->is_shared = true;
+      if (reply.acknowledged() && reply.call() == pending->on_wire() && pending->write.session) {
+        pending->write.session->is_shared = true;
       }
-      if (flight->write.is_undated()) return take_home_time(*flight, reply);
-      // The library's own ID gets a new date once every attempt has been turned away.
-      if (flight->has_own_id()) return turned_away(*flight, reply);
-      return fail(*flight, Outcome::kUnknown,
+      if (pending->write.is_undated()) return take_home_time(*pending, reply);
+      // The library's own ID gets a new date once every attempt has been rejected.
+      if (pending->has_own_id()) return rejected(*pending, reply);
+      return fail(*pending, Outcome::kUnknown,
                   "The request ID is too old to recognise; read the key to see what it holds.");
     default:
-      return turned_away(*flight, reply);
+      return rejected(*pending, reply);
   }
 }
 
-void Engine::take_home_time(Flight& flight, const pb::Reply& reply) {
-  sessions_.take_home_time(flight.write, reply);
-  if (is_too_late(flight, clock_.now())) return back_off(flight);
-  attempt(flight);
+void Engine::take_home_time(PendingCall& pending, const pb::Reply& reply) {
+  sessions_.take_home_time(pending.write, reply);
+  if (is_too_late(pending, clock_.now())) return back_off(pending);
+  attempt(pending);
 }
 
-void Engine::answered(Flight& flight, pb::Reply& reply) {
-  if (reply.has_advice()) walker_.history().note_round_trip(heard_at_ - flight.began_at());
-  const Call::Next next = flight.call->take(reply);
+void Engine::answered(PendingCall& pending, pb::Reply& reply) {
+  if (reply.has_advice()) walker_.history().note_round_trip(heard_at_ - pending.began_at());
+  const Call::Next next = pending.call->take(reply);
   if (next == Call::Next::kNothing) return;
   if (next == Call::Next::kFinish) {
-    return finish(flight, reply.status() == pb::Reply::DONE ? Outcome::kDone : Outcome::kNo, "");
+    return finish(pending, reply.status() == pb::Reply::DONE ? Outcome::kDone : Outcome::kNo, "");
   }
   const Instant now = clock_.now();
-  flight.deadline = now + flight.timeout;
-  if (next == Call::Next::kRequest) return begin_request(flight);
+  pending.deadline = now + pending.timeout;
+  if (next == Call::Next::kRequest) return begin_request(pending);
   // The scan has gone on to a home that this client did not choose.
-  leave_lane(flight);
-  flights_.set_timer(flight, std::min(now + settings_.patience, flight.deadline));
+  leave_lane(pending);
+  pending_calls_.set_timer(pending, std::min(now + settings_.attempt_timeout, pending.deadline));
 }
 
 bool Engine::read(uint64_t call, walk::LeafAt leaf_at, const pb::Trace* trace) {
-  Flight* flight = flights_.find_on_wire(call);
-  if (flight == nullptr || flight->attempt_of(call) < flight->first_attempt) return true;
-  const Call::Next next = flight->call->read(leaf_at, trace);
+  PendingCall* pending = pending_calls_.find_on_wire(call);
+  if (pending == nullptr || pending->attempt_of(call) < pending->first_attempt) return true;
+  const Call::Next next = pending->call->read(leaf_at, trace);
   if (next == Call::Next::kNothing) return false;
   if (next == Call::Next::kRequest) {
     // Not at once: the walker is busy, and over leased leaves the calls would nest without end.
-    flight->deadline = clock_.now() + flight->timeout;
-    starting_.push_back(flight->serial);
+    pending->deadline = clock_.now() + pending->timeout;
+    starting_.push_back(pending->serial);
   } else {
-    finish(*flight, next == Call::Next::kFinish ? Outcome::kDone : Outcome::kNo, "");
+    finish(*pending, next == Call::Next::kFinish ? Outcome::kDone : Outcome::kNo, "");
   }
   return true;
 }
 
 bool Engine::restate(uint64_t call, pb::Continuation& continuation) {
-  const Flight* flight = flights_.find_on_wire(call);
-  if (flight == nullptr || flight->attempt_of(call) != flight->attempt) return false;
-  flight->call->describe(continuation);
+  const PendingCall* pending = pending_calls_.find_on_wire(call);
+  if (pending == nullptr || pending->attempt_of(call) != pending->attempt) return false;
+  pending->call->describe(continuation);
   return true;
 }
 
-void Engine::turned_away(Flight& flight, const pb::Reply& reply) {
-  const uint64_t which = flight.attempt_of(reply.call());
+void Engine::rejected(PendingCall& pending, const pb::Reply& reply) {
+  const uint64_t which = pending.attempt_of(reply.call());
   if (reply.status() != pb::Reply::IN_DOUBT)
-    flight.write.rule_out(&OpenWrite::Doubt::attempt, which);
-  if (which != flight.attempt) return;
+    pending.write.rule_out(&OpenWrite::Doubt::attempt, which);
+  if (which != pending.attempt) return;
 
-  flight.overloaded = reply.status() == pb::Reply::OVERLOADED;
-  if (reply.status() == pb::Reply::LEAF_CHANGED && clock_.now() < flight.deadline) {
-    return attempt(flight);
+  pending.overloaded = reply.status() == pb::Reply::OVERLOADED;
+  if (reply.status() == pb::Reply::LEAF_CHANGED && clock_.now() < pending.deadline) {
+    return attempt(pending);
   }
-  // The group's time is not the cluster's, or has a date barred (home/group_time.h).
-  if (reply.time_ms() != 0 && flight.may_be_redated()) {
-    contact_.refresh();
-    return take_home_time(flight, reply);
+  // The group's time is not the cluster's, or has a date barred (group/group_time.h).
+  if (reply.time_ms() != 0 && pending.may_be_redated()) {
+    discovery_.refresh();
+    return take_home_time(pending, reply);
   }
-  if (reply.status() == pb::Reply::ID_FROM_FUTURE && !flight.may_be_redated() &&
-      flight.write.in_doubt.empty()) {
-    return finish(flight, Outcome::kBadInput,
+  if (reply.status() == pb::Reply::ID_FROM_FUTURE && !pending.may_be_redated() &&
+      pending.write.in_doubt.empty()) {
+    return finish(pending, Outcome::kBadInput,
                   "The request ID is dated in the future; check the clock that made it.");
   }
-  if (!flight.overloaded) {
-    if (flight.sent_to) directory_.pass_over(flight.sent_to->group, flight.sent_to->server);
-    contact_.refresh();
+  if (!pending.overloaded) {
+    if (pending.sent_to) directory_.pass_over(pending.sent_to->group, pending.sent_to->server);
+    discovery_.refresh();
   }
-  back_off(flight);
+  back_off(pending);
 }
 
 void Engine::call_from_queues() {
   const Instant now = clock_.now();
   while (const std::optional<Lanes::Ticket> ticket = lanes_.next(now)) {
-    Flight* flight = flights_.find(ticket->serial);
-    if (flight == nullptr || !flight->queued || flight->attempt != ticket->attempt) continue;
+    PendingCall* pending = pending_calls_.find(ticket->serial);
+    if (pending == nullptr || !pending->queued || pending->attempt != ticket->attempt) continue;
     if (!ticket->hopeless) {
-      if (!is_too_late(*flight, now)) attempt(*flight);
-    } else if (flight->write.in_doubt.empty() && !flight->call->is_bulk()) {
-      flight->overloaded = true;
-      give_up(*flight);
+      if (!is_too_late(*pending, now)) attempt(*pending);
+    } else if (pending->write.in_doubt.empty() && !pending->call->is_bulk()) {
+      pending->overloaded = true;
+      give_up(*pending);
     } else {
-      flight->overloaded = true;
-      back_off(*flight);
+      pending->overloaded = true;
+      back_off(*pending);
     }
   }
 }
 
-void Engine::leave_lane(Flight& flight) {
-  if (flight.sent_to) lanes_.leave(flight.sent_to->group);
-  flight.sent_to.reset();
+void Engine::leave_lane(PendingCall& pending) {
+  if (pending.sent_to) lanes_.leave(pending.sent_to->group);
+  pending.sent_to.reset();
 }
 
 // An attempt with no time left for its answer could turn a clean refusal into "unknown".
-bool Engine::is_too_late(const Flight& flight, Instant at) const {
-  return flight.deadline - at < std::min(settings_.patience, flight.timeout / 4);
+bool Engine::is_too_late(const PendingCall& pending, Instant at) const {
+  return pending.deadline - at < std::min(settings_.attempt_timeout, pending.timeout / 4);
 }
 
-void Engine::back_off(Flight& flight) {
-  const Duration longest = std::min(settings_.min_backoff * (1 << std::min(flight.refusals++, 16)),
+void Engine::back_off(PendingCall& pending) {
+  const Duration longest = std::min(settings_.min_backoff * (1 << std::min(pending.refusals++, 16)),
                                     settings_.max_backoff);
   const Instant again = clock_.now() + random_.between(longest / 2, longest);
-  leave_lane(flight);
-  sessions_.release_if_unused(flight.write);
-  flight.backing_off = true;
-  flights_.set_timer(flight, is_too_late(flight, again) ? flight.deadline : again);
+  leave_lane(pending);
+  sessions_.release_if_unused(pending.write);
+  pending.backing_off = true;
+  pending_calls_.set_timer(pending, is_too_late(pending, again) ? pending.deadline : again);
 }
 
-void Engine::timer_fired(Flight& flight) {
-  if (clock_.now() >= flight.deadline) return give_up(flight);
-  if (!flight.backing_off) {
+void Engine::timer_fired(PendingCall& pending) {
+  if (clock_.now() >= pending.deadline) return give_up(pending);
+  if (!pending.backing_off) {
     RT_REACHED("client: an attempt went unanswered");
-    flight.silences++;
-    if (flight.sent_to) {
+    pending.silences++;
+    if (pending.sent_to) {
       // One that answers others is passed over only when it has failed this call twice.
-      const PeerId server = flight.sent_to->server;
-      if (mailroom_.silence_of(server) > settings_.patience / 2) {
+      const PeerId server = pending.sent_to->server;
+      if (transport_.silence_of(server) > settings_.attempt_timeout / 2) {
         directory_.suspect(server);
-      } else if (flight.silences > 1) {
-        directory_.pass_over(flight.sent_to->group, server);
+      } else if (pending.silences > 1) {
+        directory_.pass_over(pending.sent_to->group, server);
       }
     }
-    contact_.refresh();
+    discovery_.refresh();
   }
-  attempt(flight);
+  attempt(pending);
 }
 
-void Engine::give_up(Flight& flight) {
-  if (!flight.write.in_doubt.empty()) {
-    return fail(flight, Outcome::kUnknown,
+void Engine::give_up(PendingCall& pending) {
+  if (!pending.write.in_doubt.empty()) {
+    return fail(pending, Outcome::kUnknown,
                 "No answer came in time, so the write may or may not have taken effect.");
   }
-  if (!directory_.known()) return finish(flight, Outcome::kRefused, contact_.trouble());
+  if (!directory_.known()) return finish(pending, Outcome::kRefused, discovery_.trouble());
   // The client's own queues also fill when nobody is there to empty them.
   const bool hears_cluster = clock_.now() - heard_at_ < kDeadSilence;
-  fail(flight, Outcome::kRefused,
-       flight.overloaded && hears_cluster
+  fail(pending, Outcome::kRefused,
+       pending.overloaded && hears_cluster
            ? "The cluster is overloaded; try again later."
            : "The key's home is unavailable; see `roamtree status`, and try again.");
 }
 
-void Engine::fail(Flight& flight, Outcome outcome, std::string message) {
-  if (const std::string outage = outages_.describe_for(*flight.call, flight.began_at());
+void Engine::fail(PendingCall& pending, Outcome outcome, std::string message) {
+  if (const std::string outage = outages_.describe_for(*pending.call, pending.began_at());
       !outage.empty()) {
     message += ' ' + outage;
   }
-  finish(flight, outcome, std::move(message));
+  finish(pending, outcome, std::move(message));
 }
 
-void Engine::finish(Flight& flight, Outcome outcome, std::string message) {
-  report_.note(flight.kind, outcome, clock_.now() - flight.began_at());
-  leave_lane(flight);
-  sessions_.close(flight.write);
-  flight.call->count_down(contact_);
-  flights_.remove(flight)->finish(outcome, std::move(message));
+void Engine::finish(PendingCall& pending, Outcome outcome, std::string message) {
+  report_.note(pending.kind, outcome, clock_.now() - pending.began_at());
+  leave_lane(pending);
+  sessions_.close(pending.write);
+  pending.call->count_down(discovery_);
+  pending_calls_.remove(pending)->finish(outcome, std::move(message));
 }
 
 }  // namespace roamtree::client

@@ -12,13 +12,13 @@
 #include "base/network.h"
 #include "base/random.h"
 #include "client/call.h"
-#include "client/contact.h"
-#include "client/flights.h"
+#include "client/discovery.h"
+#include "client/pending_calls.h"
 #include "client/lanes.h"
 #include "client/recent_outages.h"
 #include "client/session.h"
 #include "client/sleep_detector.h"
-#include "net/mailroom.h"
+#include "net/transport.h"
 #include "roamtree/client.h"
 #include "walk/walker.h"
 
@@ -32,7 +32,7 @@ struct EngineSettings {
   std::string objection;
   // How long a first attempt may go unanswered. Far above the p99 of a busy cluster, and short
   // enough that a retry finds a new home within a second of the old one's loss.
-  Duration patience = 200ms;
+  Duration attempt_timeout = 200ms;
   // The pause after a refusal doubles from the first to the second.
   Duration min_backoff = 4ms;
   Duration max_backoff = 100ms;
@@ -66,8 +66,8 @@ class Engine final : public Process, private walk::Caller {
 
   // Ends every call as if its deadline had come.
   void abandon_calls();
-  PeerId id() const { return mailroom_.self(); }
-  size_t calls_in_flight() const { return flights_.size(); }
+  PeerId id() const { return transport_.self(); }
+  size_t calls_in_flight() const { return pending_calls_.size(); }
   ClientCounters counters() const;
 
   void receive(LinkId from, std::string_view packet) override;
@@ -80,36 +80,36 @@ class Engine final : public Process, private walk::Caller {
   void start(std::unique_ptr<Call> call, Timeout timeout);
   void take_new_identity();
   void launch_waiting();
-  void launch(Flight& flight);
-  void begin_request(Flight& flight);
-  void attempt(Flight& flight);
-  void take_home_time(Flight& flight, const pb::Reply& reply);
+  void launch(PendingCall& pending);
+  void begin_request(PendingCall& pending);
+  void attempt(PendingCall& pending);
+  void take_home_time(PendingCall& pending, const pb::Reply& reply);
   bool may_ship(const pb::Continuation& continuation, PeerId server) override;
   void deliver(pb::Reply& reply) override;
   bool is_retry(uint64_t call) override;
   bool read(uint64_t call, walk::LeafAt leaf_at, const pb::Trace* trace) override;
   bool restate(uint64_t call, pb::Continuation& continuation) override;
-  void answered(Flight& flight, pb::Reply& reply);
-  void turned_away(Flight& flight, const pb::Reply& reply);
+  void answered(PendingCall& pending, pb::Reply& reply);
+  void rejected(PendingCall& pending, const pb::Reply& reply);
   void call_from_queues();
-  void leave_lane(Flight& flight);
-  bool is_too_late(const Flight& flight, Instant at) const;
-  void back_off(Flight& flight);
-  void timer_fired(Flight& flight);
-  void give_up(Flight& flight);
+  void leave_lane(PendingCall& pending);
+  bool is_too_late(const PendingCall& pending, Instant at) const;
+  void back_off(PendingCall& pending);
+  void timer_fired(PendingCall& pending);
+  void give_up(PendingCall& pending);
   // Ends a call that has no result, and tells of the outage that it met, if any.
-  void fail(Flight& flight, Outcome outcome, std::string message);
-  void finish(Flight& flight, Outcome outcome, std::string message);
+  void fail(PendingCall& pending, Outcome outcome, std::string message);
+  void finish(PendingCall& pending, Outcome outcome, std::string message);
 
   const EngineSettings settings_;
   const Clock& clock_;
   Random& random_;
-  net::Mailroom mailroom_;
-  walk::Directory directory_;
-  Contact contact_;
+  net::Transport transport_;
+  routing::Directory directory_;
+  Discovery discovery_;
   walk::Walker walker_;
   Lanes lanes_{settings_.lanes};
-  Flights flights_{settings_.patience / 2};
+  PendingCalls pending_calls_{settings_.attempt_timeout / 2};
   Sessions sessions_;
   SleepDetector sleep_detector_;
   CallReport report_;

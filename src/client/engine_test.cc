@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "tree/rows.h"
-#include "walk/testing.h"
+#include "routing/testing.h"
 
 namespace roamtree::client {
 namespace {
@@ -14,7 +14,7 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
-using Sent = walk::ScriptedNetwork::Sent;
+using Sent = routing::ScriptedNetwork::Sent;
 using Keys = std::vector<std::string>;
 
 // What the client's own clock says at first.
@@ -40,7 +40,7 @@ class EngineTest : public ::testing::Test {
     pb::DirectoryAnswer& answer = *packet.add_control()->mutable_directory_answer();
     answer.set_initialised(true);
     answer.set_time_ms(time_ms);
-    *answer.mutable_directory() = walk::directory_of({"a:1", "b:1"});
+    *answer.mutable_directory() = routing::directory_of({"a:1", "b:1"});
     receive(LinkId{1}, packet);
   }
 
@@ -59,7 +59,7 @@ class EngineTest : public ::testing::Test {
     return network.take().at(0);
   }
 
-  // Lets time pass until the call ends, with every further attempt turned away.
+  // Lets time pass until the call ends, with every further attempt rejected.
   Outcome outcome() {
     for (engine.turn(); !result; engine.turn()) {
       for (const Sent& attempt : network.take()) answer(attempt, pb::Reply::UNAVAILABLE);
@@ -105,9 +105,9 @@ class EngineTest : public ::testing::Test {
   }
 
   std::optional<Result> result;
-  walk::ManualClock clock;
+  routing::ManualClock clock;
   Random random{1};
-  walk::ScriptedNetwork network;
+  routing::ScriptedNetwork network;
   Engine engine{{.options = {.cluster = {"a:1"}, .timeout = kTimeout, .policy = Policy::kShip},
                  .max_unsent_bytes = 3 * kMaxValueBytes},
                 network,
@@ -125,7 +125,7 @@ const pb::SessionId& id_of(const Sent& attempt) {
   return attempt.continuation.write().session_id();
 }
 
-TEST_F(EngineTest, AWriteIsRefusedIfEveryAttemptWasTurnedAway) {
+TEST_F(EngineTest, AWriteIsRefusedIfEveryAttemptWasRejected) {
   engine.put("k", "v", {}, keep());
   answer(next_attempt(), pb::Reply::OVERLOADED);
   answer(next_attempt(), pb::Reply::LEAF_CHANGED);
@@ -176,7 +176,7 @@ TEST_F(EngineTest, RetriesKeepTheirIdAndTheFirstResultToComeIsTheAnswer) {
   EXPECT_EQ(outcome(), Outcome::kNo);
 }
 
-TEST_F(EngineTest, PatienceGrowsOnlyOnceAnElectionWouldHaveEnded) {
+TEST_F(EngineTest, AttemptTimeoutGrowsOnlyOnceAnElectionWouldHaveEnded) {
   engine.get("k", {.timeout = 10s}, keep());
   for (const Duration due : {0ms, 200ms, 400ms, 600ms, 800ms, 1000ms, 1200ms, 1600ms, 2400ms}) {
     next_attempt();
@@ -197,7 +197,7 @@ TEST_F(EngineTest, AnIdIsAcknowledgedOnlyOnceAllBeforeItHaveEnded) {
   EXPECT_EQ(id_of(put()).acknowledged(), id_of(third).sequence());
 }
 
-TEST_F(EngineTest, AWriteThatIsOnlyEverTurnedAwayHoldsBackNoAcknowledgement) {
+TEST_F(EngineTest, AWriteThatIsOnlyEverRejectedHoldsBackNoAcknowledgement) {
   engine.put("k", "v", {}, keep());
   const Sent first = next_attempt();
   answer(first, pb::Reply::OVERLOADED);
@@ -227,7 +227,7 @@ TEST_F(EngineTest, AnIdFromAWrongClockIsDatedAfreshUnlessItMayHaveRun) {
   EXPECT_EQ(outcome(), Outcome::kUnknown);
 }
 
-TEST_F(EngineTest, SoIsOneWhoseEarlierAttemptIsTurnedAwayLast) {
+TEST_F(EngineTest, SoIsOneWhoseEarlierAttemptIsRejectedLast) {
   engine.put("k", "v", {}, keep());
   const Sent first = next_attempt();
   answer(next_attempt(), pb::Reply::ID_TOO_OLD);

@@ -34,7 +34,7 @@ bool Sessions::identify(OpenWrite& write, Destination destination, Instant now,
                         pb::Write& attempt) {
   // Once an attempt is in doubt its date is fixed, and a wrong one would leave it so for good.
   if (write.in_doubt.empty()) {
-    if (!write.home_time && !contact_.is_sure_of_time()) return false;
+    if (!write.home_time && !discovery_.is_sure_of_time()) return false;
     release_if_unused(write);
     write.uses_session = true;
     write.session = &choose_session(destination, now);
@@ -53,7 +53,7 @@ bool Sessions::identify(OpenWrite& write, Destination destination, Instant now,
 
 WallTime Sessions::choose_date(const OpenWrite& write) const {
   if (write.home_time) return *write.home_time;
-  return contact_.is_time_disputed() ? OpenWrite::kUndated : contact_.cluster_time();
+  return discovery_.is_time_disputed() ? OpenWrite::kUndated : discovery_.cluster_time();
 }
 
 Session& Sessions::choose_session(Destination destination, Instant now) {
@@ -80,8 +80,8 @@ Session& Sessions::choose_session(Destination destination, Instant now) {
 void Sessions::take_home_time(OpenWrite& write, const pb::Reply& reply) {
   RT_REACHED("client: a write asked its home for the time");
   // A server of an older version does not say.
-  write.home_time = reply.time_ms() != 0 ? from_unix_ms(reply.time_ms()) : contact_.cluster_time();
-  contact_.home_said(*write.home_time);
+  write.home_time = reply.time_ms() != 0 ? from_unix_ms(reply.time_ms()) : discovery_.cluster_time();
+  discovery_.home_said(*write.home_time);
 }
 
 void Sessions::close(OpenWrite& write) {

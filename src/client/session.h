@@ -18,7 +18,7 @@
 #include <optional>
 
 #include "base/network.h"
-#include "client/contact.h"
+#include "client/discovery.h"
 #include "proto/walk.pb.h"
 
 namespace roamtree::client {
@@ -69,7 +69,7 @@ class Sessions {
   // The group that a write will probably go to. It is asked only while some session is held up.
   using Destination = absl::FunctionRef<std::optional<GroupId>()>;
 
-  Sessions(Random& random, Contact& contact) : random_(random), contact_(contact) {}
+  Sessions(Random& random, Discovery& discovery) : random_(random), discovery_(discovery) {}
 
   // Puts the write's ID in an attempt. False if it must wait until the cluster's time is known.
   bool identify(OpenWrite& write, Destination destination, Instant now, pb::Write& attempt);
@@ -88,7 +88,7 @@ class Sessions {
   Session& choose_session(Destination destination, Instant now);
 
   Random& random_;
-  Contact& contact_;
+  Discovery& discovery_;
   // Oldest first. A list, since open writes point into it.
   std::list<Session> sessions_;
 };

@@ -9,12 +9,12 @@ constexpr Duration kLinger = 1s;
 
 }  // namespace
 
-Connection::Connection(Stream stream, std::string host, Commons& commons, uint64_t id,
+Connection::Connection(Stream stream, std::string host, SharedState& shared_state, uint64_t id,
                        StartCall start, Instant now)
     : stream_(std::move(stream)),
       host_(std::move(host)),
-      conversation_(commons, id, std::move(start)),
-      patience_(commons.settings.patience),
+      conversation_(shared_state, id, std::move(start)),
+      idle_timeout_(shared_state.settings.idle_timeout),
       opened_at_(now) {}
 
 void Connection::note_event(uint32_t epoll_events) {
@@ -64,9 +64,9 @@ void Connection::write(Instant now) {
 bool Connection::is_overdue(Instant now) const {
   if (!stream_) return false;
   const bool is_stranger = !stream_->is_established() || !conversation_.is_authenticated();
-  if (is_stranger && now - opened_at_ > patience_) return true;
+  if (is_stranger && now - opened_at_ > idle_timeout_) return true;
   if (!waiting_since_) return false;
-  return now - *waiting_since_ > (stream_->has_output_ended() ? kLinger : patience_);
+  return now - *waiting_since_ > (stream_->has_output_ended() ? kLinger : idle_timeout_);
 }
 
 void Connection::drop() {

@@ -30,7 +30,7 @@ bool is_same_secret(std::string_view guess, std::string_view secret) {
 }
 
 void log_in(std::string_view user, std::string_view guess, Context& context) {
-  const std::string& password = context.commons.settings.password;
+  const std::string& password = context.shared_state.settings.password;
   if (password.empty()) {
     throw Rejection(
         "ERR AUTH <password> called without any password configured for the default "

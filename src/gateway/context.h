@@ -22,8 +22,8 @@ struct Counters {
 };
 
 // One for the gateway.
-struct Commons {
-  Commons(Settings chosen, Random random)
+struct SharedState {
+  SharedState(Settings chosen, Random random)
       : settings(std::move(chosen)), cursors(settings.cursors, random) {}
 
   const Settings settings;
@@ -35,13 +35,13 @@ struct Commons {
 // One for each connection. A command changes it when it is read, so that the change holds for just
 // those that were sent after it.
 struct Context {
-  Commons& commons;
+  SharedState& shared_state;
   uint64_t id = 0;
   Protocol protocol = Protocol::kResp2;
-  Overlap overlap = commons.settings.overlap;
+  Overlap overlap = shared_state.settings.overlap;
   std::string name;
 
-  bool authenticated = commons.settings.password.empty();
+  bool authenticated = shared_state.settings.password.empty();
   int wrong_passwords = 0;
   // By the role in the client's certificate.
   bool read_only = false;

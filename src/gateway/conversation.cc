@@ -30,8 +30,8 @@ size_t bytes_of(const Words& words) {
 
 }  // namespace
 
-Conversation::Conversation(Commons& commons, uint64_t id, StartCall start)
-    : context_{.commons = commons, .id = id}, start_(std::move(start)) {}
+Conversation::Conversation(SharedState& shared_state, uint64_t id, StartCall start)
+    : context_{.shared_state = shared_state, .id = id}, start_(std::move(start)) {}
 
 void Conversation::receive(std::string_view bytes) {
   reader_.feed(bytes);
@@ -39,8 +39,8 @@ void Conversation::receive(std::string_view bytes) {
 }
 
 void Conversation::complete(Ticket ticket, Result result) {
-  context_.commons.counters.calls_refused += result.outcome == Outcome::kRefused;
-  context_.commons.counters.calls_unknown += result.outcome == Outcome::kUnknown;
+  context_.shared_state.counters.calls_refused += result.outcome == Outcome::kRefused;
+  context_.shared_state.counters.calls_unknown += result.outcome == Outcome::kUnknown;
   pipeline_.complete(ticket, std::move(result));
 }
 
@@ -82,7 +82,7 @@ void Conversation::read_commands() {
     std::optional<Words> words = reader_.next(allowance(context_).command_bytes);
     starved_ = !words;
     if (starved_) break;
-    context_.commons.counters.commands++;
+    context_.shared_state.counters.commands++;
     const size_t bytes = bytes_of(*words);
     pipeline_.add(plan(std::move(*words), context_), bytes);
   }

@@ -17,7 +17,7 @@ namespace roamtree::gateway {
 
 class Conversation {
  public:
-  Conversation(Commons& commons, uint64_t id, StartCall start);
+  Conversation(SharedState& shared_state, uint64_t id, StartCall start);
   // Its jobs point to its context.
   Conversation(const Conversation&) = delete;
 
@@ -60,7 +60,7 @@ class Conversation {
   // The reader holds no whole command.
   bool starved_ = true;
   bool input_ended_ = false;
-  Pipeline pipeline_{context_.commons.rows};
+  Pipeline pipeline_{context_.shared_state.rows};
   std::string output_;
   size_t consumed_ = 0;
 };

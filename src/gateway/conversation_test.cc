@@ -49,14 +49,14 @@ class ConversationTest : public testing::Test {
     std::string key;
   };
   std::vector<Running> calls;
-  Commons commons{{}, Random(1)};
-  Conversation conversation{commons, 1, [this](Ticket ticket, const Call& call) {
+  SharedState shared_state{{}, Random(1)};
+  Conversation conversation{shared_state, 1, [this](Ticket ticket, const Call& call) {
                               calls.push_back({ticket, call.key + call.scan.from});
                             }};
 };
 
 TEST_F(ConversationTest, WhileOthersHaveSpentTheBudgetOfRowsOnlyOneKeyIsReadAtATime) {
-  commons.rows.used = commons.rows.limit;
+  shared_state.rows.used = shared_state.rows.limit;
   send("GET a\nGET b\nMGET c d\n");
   EXPECT_THAT(running(), ElementsAre("a"));
   answer("a");
@@ -64,11 +64,11 @@ TEST_F(ConversationTest, WhileOthersHaveSpentTheBudgetOfRowsOnlyOneKeyIsReadAtAT
   EXPECT_THAT(running(), IsEmpty());
   EXPECT_TRUE(conversation.waits_for_budget());
 
-  commons.rows.used = 0;
+  shared_state.rows.used = 0;
   conversation.advance();
   answer("c");
   answer("d");
-  EXPECT_EQ(commons.rows.used, 0);
+  EXPECT_EQ(shared_state.rows.used, 0);
 }
 
 TEST_F(ConversationTest, APageThatIsCostlyToMatchEndsEarlyAndTheNextGoesOnFromThere) {

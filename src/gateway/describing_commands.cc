@@ -32,14 +32,14 @@ struct Section {
   std::string lines;
 };
 
-std::vector<Section> sections(const Commons& commons) {
-  const Counters& counters = commons.counters;
+std::vector<Section> sections(const SharedState& shared_state) {
+  const Counters& counters = shared_state.counters;
   return {
       {"Server", fmt::format("redis_version:{}\r\nredis_mode:standalone\r\nserver_name:roamtree\r\n"
                              "roamtree_version:{}\r\n",
                              kRedisVersion, ROAMTREE_VERSION)},
       {"Clients", fmt::format("connected_clients:{}\r\nmaxclients:{}\r\n", counters.connected,
-                              commons.settings.max_connections)},
+                              shared_state.settings.max_connections)},
       {"Persistence", "loading:0\r\n"},
       {"Stats", fmt::format("total_connections_received:{}\r\nrejected_connections:{}\r\n"
                             "total_commands_processed:{}\r\nrefused_calls:{}\r\n"
@@ -140,7 +140,7 @@ std::string answer_command(Arguments& arguments, Protocol protocol) {
 Job info(Arguments& arguments, Context& context) {
   const std::vector<std::string> names = take_names(arguments);
   std::string text;
-  for (const Section& section : sections(context.commons)) {
+  for (const Section& section : sections(context.shared_state)) {
     const auto asks_for_it = [&](std::string_view name) {
       return is_word(name, section.title) || name == "all" || name == "everything" ||
              name == "default";
@@ -156,7 +156,7 @@ Job config(Arguments& arguments, Context& context) {
   const std::vector<std::string> patterns = take_names(arguments);
   std::string pairs;
   size_t count = 0;
-  for (const auto& parameter : parameters(context.commons.settings)) {
+  for (const auto& parameter : parameters(context.shared_state.settings)) {
     const auto asks_for_it = [&](std::string_view pattern) {
       return matches(pattern, parameter.first);
     };

@@ -38,17 +38,17 @@ std::optional<std::string> check_settings(const Settings& settings) {
 }  // namespace
 
 Gateway::Gateway(Settings settings, ClientOptions cluster)
-    : commons_(std::move(settings), Random::from_entropy()),
+    : shared_state_(std::move(settings), Random::from_entropy()),
       read_buffer_(kReadBytes),
       call_timeout_(cluster.timeout),
       client_(std::move(cluster)) {}
 
 std::optional<std::string> Gateway::listen() {
-  if (auto problem = check_settings(commons_.settings)) return problem;
-  auto tls = make_tls_context(commons_.settings);
+  if (auto problem = check_settings(shared_state_.settings)) return problem;
+  auto tls = make_tls_context(shared_state_.settings);
   if (const auto* problem = std::get_if<std::string>(&tls)) return *problem;
   tls_ = std::get<TlsContext>(tls);
-  auto listener = net::listen_on(commons_.settings.listen);
+  auto listener = net::listen_on(shared_state_.settings.listen);
   if (const auto* problem = std::get_if<std::string>(&listener)) return *problem;
   listener_ = std::get<net::Descriptor>(std::move(listener));
   if (!poller_.watch(listener_, kListenerTag)) return "The kernel has no room for another socket.";
@@ -89,7 +89,7 @@ void Gateway::wait() {
 void Gateway::accept_waiting() {
   for (int accepts = 0; accepts < kMostAcceptsPerTurn; accepts++) {
     net::Endpoint from;
-    net::Descriptor socket = net::accept_from(listener_, from, commons_.settings.patience);
+    net::Descriptor socket = net::accept_from(listener_, from, shared_state_.settings.idle_timeout);
     // Also if descriptors have run out. The next sweep tries again.
     may_accept_ = socket || errno == ECONNABORTED;
     if (!socket) return;
@@ -98,7 +98,7 @@ void Gateway::accept_waiting() {
       admit(std::move(socket), std::move(host));
       continue;
     }
-    commons_.counters.connections_rejected++;
+    shared_state_.counters.connections_rejected++;
     // To say it through TLS would cost a handshake, which is what a flood of them is after.
     if (!tls_) Stream(std::move(socket), tls_).write("-ERR max number of clients reached\r\n");
   }
@@ -107,20 +107,20 @@ void Gateway::accept_waiting() {
 bool Gateway::has_room_for(const std::string& host) const {
   const auto found = connections_by_host_.find(host);
   const size_t from_host = found == connections_by_host_.end() ? 0 : found->second;
-  return connections_.size() < commons_.settings.max_connections &&
-         from_host < commons_.settings.max_connections_per_host;
+  return connections_.size() < shared_state_.settings.max_connections &&
+         from_host < shared_state_.settings.max_connections_per_host;
 }
 
 void Gateway::admit(net::Descriptor socket, std::string host) {
-  const uint64_t id = ++commons_.counters.connections;
+  const uint64_t id = ++shared_state_.counters.connections;
   if (!poller_.watch(socket, id)) return;
   connections_by_host_[host]++;
   const auto start_call = [this, id](Ticket ticket, Call call) {
     start(id, ticket, std::move(call));
   };
   connections_[id] = std::make_unique<Connection>(Stream(std::move(socket), tls_), std::move(host),
-                                                  commons_, id, start_call, clock_.now());
-  commons_.counters.connected = connections_.size();
+                                                  shared_state_, id, start_call, clock_.now());
+  shared_state_.counters.connected = connections_.size();
 }
 
 void Gateway::start(uint64_t connection, Ticket ticket, Call call) {
@@ -166,7 +166,7 @@ void Gateway::serve_due() {
   std::ranges::sort(due);
   due.erase(std::ranges::unique(due).begin(), due.end());
   const Instant now = clock_.now();
-  while (!queued_.empty() && !commons_.rows.is_spent()) {
+  while (!queued_.empty() && !shared_state_.rows.is_spent()) {
     const uint64_t id = queued_.front();
     queued_.pop_front();
     connections_.at(id)->is_queued = false;
@@ -184,12 +184,12 @@ void Gateway::serve(uint64_t id, Instant now) {
     queued_.push_back(id);
   }
   count_buffers(connection);
-  while (buffered_bytes_ > commons_.settings.max_buffered_bytes) drop_fullest();
+  while (buffered_bytes_ > shared_state_.settings.max_buffered_bytes) drop_fullest();
   if (!connection.is_finished()) return;
   if (connection.is_queued) std::erase(queued_, id);
   if (--connections_by_host_[connection.host()] == 0) connections_by_host_.erase(connection.host());
   connections_.erase(id);
-  commons_.counters.connected = connections_.size();
+  shared_state_.counters.connected = connections_.size();
 }
 
 void Gateway::count_buffers(Connection& connection) {

@@ -54,7 +54,7 @@ class Gateway {
   void drop_overdue();
   void wind_down();
 
-  Commons commons_;
+  SharedState shared_state_;
   TlsContext tls_;
   net::SystemClock clock_;
   net::Poller poller_;

@@ -42,10 +42,10 @@ Page take_page(Arguments& arguments) {
 }
 
 // The least key that the page may hold.
-std::string resume_from(std::string_view cursor, Commons& commons) {
+std::string resume_from(std::string_view cursor, SharedState& shared_state) {
   if (cursor == "0") return "";
-  if (const auto key = commons.cursors.last_key(cursor)) return successor_of(*key);
-  throw Rejection(commons.settings.cursors.are_long
+  if (const auto key = shared_state.cursors.last_key(cursor)) return successor_of(*key);
+  throw Rejection(shared_state.settings.cursors.are_long
                       ? "ERR invalid cursor: send it back digit for digit, or if this client "
                         "cannot, start the gateway without --long-cursors"
                       : "ERR invalid cursor: it is too old, or from another gateway or before a "
@@ -81,14 +81,14 @@ std::string render_rows(std::span<const Result> results) {
 Job scan(Arguments& arguments, Context& context) {
   const std::string cursor = arguments.take();
   const Page page = take_page(arguments);
-  const std::string from = resume_from(cursor, context.commons);
+  const std::string from = resume_from(cursor, context.shared_state);
   if (!page.wants_strings) return {.reply = reply::array(2) + reply::bulk("0") + reply::array(0)};
   const KeyRange range = range_of_pattern(page.pattern);
   const ScanOptions options{
       .from = std::max(from, range.low), .to = range.high, .limit = page.rows};
   return {.calls = {{.kind = Call::Kind::kScan, .scan = options}},
           .render = [page, &context](std::span<const Result> results) {
-            return render_page(results.front().rows, page, context.commons.cursors);
+            return render_page(results.front().rows, page, context.shared_state.cursors);
           }};
 }
 

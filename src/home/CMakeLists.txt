@@ -1,1 +1,1 @@
-roamtree_layer(home USES roamtree_activity roamtree_replica roamtree_walk)
+roamtree_layer(home SUBFOLDERS move USES roamtree_balance roamtree_group roamtree_replica)

@@ -4,14 +4,14 @@
 #include <cmath>
 #include <memory>
 
-#include "activity/recorder.h"
+#include "balance/activity_recorder.h"
 #include "base/clock.h"
 #include "base/random.h"
-#include "home/courier.h"
-#include "home/load.h"
+#include "home/move/move_channel.h"
+#include "balance/load.h"
 #include "home/outage_tracker.h"
 #include "home/settings.h"
-#include "net/mailroom.h"
+#include "net/transport.h"
 #include "proto/cluster.pb.h"
 #include "walk/walker.h"
 
@@ -25,7 +25,7 @@ struct Counters {
   uint64_t checks = 0;
   // Continuations and fetches that reached the top branch's home.
   uint64_t top_visits = 0;
-  uint64_t turned_away = 0;
+  uint64_t rejected = 0;
   uint64_t moves = 0;
   // Continuations that homes have taken, and the packets that they would take if none were relayed.
   uint64_t arrivals = 0;
@@ -36,18 +36,18 @@ struct Context {
   const Settings settings;
   const Clock& clock;
   Random& random;
-  net::Mailroom& mailroom;
+  net::Transport& transport;
   walk::Walker& walker;
-  Courier& courier;
-  const walk::Directory& directory;
+  MoveChannel& move_channel;
+  const routing::Directory& directory;
   // The planner's latest advice.
-  const pb::Guidance& guidance;
+  const pb::PlannerAdvice& planner_advice;
   OutageTracker& outages;
   Counters counters;
-  activity::Recorder recorder;
-  // In all waiting rooms. Shared, since a home's room may outlive this.
+  balance::Recorder recorder;
+  // In all wait queues. Shared, since a home's room may outlive this.
   const std::shared_ptr<size_t> waiting_bytes = std::make_shared<size_t>(0);
-  Load load;
+  balance::Load load;
   // The last turn took so long that callers should send less at once.
   bool congested = false;
   // When this turn must leave those that wait, and get on with its heartbeats.
@@ -55,13 +55,13 @@ struct Context {
   // When some home may next erase expired rows that no read waits for.
   Instant reap_at{};
 
-  // The setting's share of the time that is not lost to the handicap (placement/carriers.h).
+  // The setting's share of the time that is not lost to the handicap (balance/carriers.h).
   float crowded_busy_limit() const {
-    return std::lerp(settings.crowded_busy_limit, 1.0F, guidance.handicap());
+    return std::lerp(settings.crowded_busy_limit, 1.0F, planner_advice.handicap());
   }
 
-  void turn_away(const pb::Continuation& continuation, pb::Reply::Status status) {
-    counters.turned_away++;
+  void reject(const pb::Continuation& continuation, pb::Reply::Status status) {
+    counters.rejected++;
     walker.refuse(continuation, status);
   }
 };

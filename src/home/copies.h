@@ -9,16 +9,16 @@
 #include <vector>
 
 #include "home/patches.h"
-#include "home/reaper.h"
-#include "home/seat.h"
-#include "home/warmth.h"
+#include "home/expirer.h"
+#include "home/leadership.h"
+#include "home/leaf_rates.h"
 
 namespace roamtree::home {
 
 class Copies {
  public:
-  Copies(Seat& seat, Reaper& reaper)
-      : seat_(seat), reaper_(reaper), patches_(seat.context.settings.old_version_bytes) {}
+  Copies(Leadership& leadership, Expirer& expirer)
+      : leadership_(leadership), expirer_(expirer), patches_(leadership.context.settings.old_version_bytes) {}
 
   void note_write(const tree::Node& leaf, Instant now);
   // Adds to the reply to a shipped read whatever its caller's policy has a use for.
@@ -28,7 +28,7 @@ class Copies {
   // A check is a read: the caller has seen that this home may serve. False, with nothing sent, if
   // it must wait for its first leaf. `is_quiet` says that no write or move is under way in a range.
   using IsQuiet = absl::FunctionRef<bool(const KeyRange&)>;
-  bool check(const pb::Continuation& check, const Holding& holding, IsQuiet is_quiet, Instant now);
+  bool check(const pb::Continuation& check, const group::OwnedBranch& owned, IsQuiet is_quiet, Instant now);
 
  private:
   const tree::Node* find_leaf(Position at);
@@ -45,9 +45,9 @@ class Copies {
   bool is_worth_sharing(const tree::Node& leaf, Instant now);
   bool repeats(const pb::Continuation& read, const tree::Node& leaf);
 
-  Seat& seat_;
-  Reaper& reaper_;
-  Warmth warmth_;
+  Leadership& leadership_;
+  Expirer& expirer_;
+  LeafRates leaf_rates_;
   Patches patches_;
   // For the repeat policy: hashes of who has read which version. Empty until somebody uses it.
   std::vector<uint64_t> readings_;

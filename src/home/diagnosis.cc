@@ -2,22 +2,22 @@
 
 #include <fmt/format.h>
 
-#include "home/member.h"
+#include "home/group_state_machine.h"
 
 namespace roamtree::home {
 namespace {
 
 // A session that is refused for holding more than its share has only itself to blame.
-bool has_room_for_smallest_records(const Group& group) {
+bool has_room_for_smallest_records(const group::Group& group) {
   return group.level() < kBoundedRetryRecords ||
-         (has_room_in_ledger(group.ledger_usage(), 0) &&
-          has_room_for_session(group.session_usage(), group.sessions().bytes_needed({}, "")));
+         (group::has_room_in_request_id_table(group.request_id_table_usage(), 0) &&
+          group::has_room_for_session(group.session_usage(), group.sessions().bytes_needed({}, "")));
 }
 
 std::optional<Obstacle> diagnose_whole_group(const replica::Replica& replica,
                                              replica::LogIndex applied_before,
                                              WallTime cluster_time, Instant now) {
-  const Group& group = group_of(replica);
+  const group::Group& group = group_of(replica);
   const bool serves = replica.can_serve(now);
   if (replica.leads() && replica.applied_index() == applied_before) {
     if (applied_before < replica.commit_index()) return {{pb::Outage::DISK_STALLED, {}, !serves}};
@@ -34,34 +34,34 @@ std::optional<Obstacle> diagnose_whole_group(const replica::Replica& replica,
   return std::nullopt;
 }
 
-std::string followers_of(const replica::Replica& replica, const net::Mailroom& mailroom) {
+std::string followers_of(const replica::Replica& replica, const net::Transport& transport) {
   std::vector<std::string_view> addresses;
   for (const PeerId member : replica.members()) {
-    if (member != mailroom.self()) addresses.emplace_back(mailroom.address_of(member));
+    if (member != transport.self()) addresses.emplace_back(transport.address_of(member));
   }
   return fmt::format("{}", fmt::join(addresses, " and "));
 }
 
-uint64_t percent_used(Usage usage) { return 100 * usage.used / usage.limit; }
+uint64_t percent_used(group::Usage usage) { return 100 * usage.used / usage.limit; }
 
-GroupId target_of_move(const Group& group, const KeyRange& range) {
-  const Holding* holding = group.holdings().find(Position{range.low});
-  return holding != nullptr ? holding->sealed_for.value_or(group.id()) : group.id();
+GroupId target_of_move(const group::Group& group, const KeyRange& range) {
+  const group::OwnedBranch* owned = group.owned_branches().find(Position{range.low});
+  return owned != nullptr ? owned->sealed_for.value_or(group.id()) : group.id();
 }
 
 }  // namespace
 
 std::vector<Obstacle> diagnose(const replica::Replica& replica, replica::LogIndex applied_before,
                                WallTime cluster_time, Instant now) {
-  const Member& member = Member::of(replica);
-  const Holdings& holdings = member.group().holdings();
+  const GroupStateMachine& member = GroupStateMachine::of(replica);
+  const group::OwnedBranches& owned_branches = member.group().owned_branches();
   std::vector<Obstacle> obstacles;
   // Without group 0, keys are served by the routes that everybody holds already.
-  if (replica.group() == kTopGroup || holdings.all().empty()) return obstacles;
+  if (replica.group() == kTopGroup || owned_branches.all().empty()) return obstacles;
   if (auto obstacle = diagnose_whole_group(replica, applied_before, cluster_time, now)) {
     obstacles.push_back(std::move(*obstacle));
   }
-  for (const auto& [target, partner] : holdings.partners()) {
+  for (const auto& [target, partner] : owned_branches.partners()) {
     // Once the target is known to have the slice, operations are sent after it.
     const bool forwards = member.home() != nullptr && member.home()->mover().is_adopted_by(target);
     if (partner.sealed && !forwards) obstacles.push_back({pb::Outage::MOVE_STUCK, partner.sealed});
@@ -70,9 +70,9 @@ std::vector<Obstacle> diagnose(const replica::Replica& replica, replica::LogInde
 }
 
 void advise(const Obstacle& obstacle, const replica::Replica& replica,
-            const net::Mailroom& mailroom, pb::Outage& outage) {
-  const std::string& self = mailroom.address_of(mailroom.self());
-  const Group& group = group_of(replica);
+            const net::Transport& transport, pb::Outage& outage) {
+  const std::string& self = transport.address_of(transport.self());
+  const group::Group& group = group_of(replica);
   const auto say = [&](std::string_view reason, std::string_view remedy, const auto&... words) {
     outage.set_reason(fmt::format(fmt::runtime(reason), self, words...));
     outage.set_remedy(fmt::format(fmt::runtime(remedy), self, words...));
@@ -84,14 +84,14 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
     case pb::Outage::LOG_STALLED:
       return say("the group's leader, {0}, cannot get its log stored by a majority",
                  "Check the disks of {1}, and that large packets from {0} reach them.",
-                 followers_of(replica, mailroom));
+                 followers_of(replica, transport));
     case pb::Outage::DISK_STALLED:
       return say("the group's leader, {0}, is waiting for its disk",
                  "Check that disk. Stopping {0} lets another member take over.");
     case pb::Outage::LOG_FULL:
       return say("the group's leader, {0}, has too much that is not yet stored to take more",
                  "Write less, or check the disks of {0} and of {1}.",
-                 followers_of(replica, mailroom));
+                 followers_of(replica, transport));
     case pb::Outage::MOVE_STUCK:
       return say("they are moving to group {1}, which does not answer",
                  "See that group {1} has a leader and takes writes, and that {0} can reach its "
@@ -102,14 +102,14 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
           "the group's logged time is {1} s ahead of the servers' clocks, so a request ID "
           "that is dated now seems too old",
           "Correct any clock that is wrong, and run `roamtree reset-time`.",
-          (from_unix_ms(group.time().now_ms()) - mailroom.median_wall_clock()) / 1s);
+          (from_unix_ms(group.time().now_ms()) - transport.median_wall_clock()) / 1s);
     case pb::Outage::RETRY_RECORDS_FULL:
       return say(
           "the group has no room for more retry records: {1}% is used of the room for "
           "callers' own request IDs, and {2}% of that for clients' sessions",
           "Make fewer writes with request IDs of your own, or start fewer clients. Records "
           "are dropped after {3} s.",
-          percent_used(group.ledger_usage()), percent_used(group.session_usage()),
+          percent_used(group.request_id_table_usage()), percent_used(group.session_usage()),
           group.retention_ms() / 1000);
     case pb::Outage::NO_OWNER:
       return say("their route leads to this group, which does not hold them",

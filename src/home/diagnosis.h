@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/keys.h"
-#include "net/mailroom.h"
+#include "net/transport.h"
 #include "proto/walk.pb.h"
 #include "replica/replica.h"
 
@@ -32,6 +32,6 @@ std::vector<Obstacle> diagnose(const replica::Replica& replica, replica::LogInde
 
 // Fills in the outage's reason and remedy.
 void advise(const Obstacle& obstacle, const replica::Replica& replica,
-            const net::Mailroom& mailroom, pb::Outage& outage);
+            const net::Transport& transport, pb::Outage& outage);
 
 }  // namespace roamtree::home

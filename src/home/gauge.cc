@@ -51,7 +51,7 @@ void Gauge::measure(std::span<Home* const> homes, Instant now) {
     home->heat().end_round();
     work += home->heat().work();
   }
-  Load& load = context_.load;
+  balance::Load& load = context_.load;
   busy_in_round_ = std::min(busy / round_seconds_, 1.0F);
   load.busy = (load.busy + busy_in_round_) / 2;
   saturated_rounds_ = load.busy > kSaturated ? saturated_rounds_ + 1 : 0;
@@ -59,7 +59,7 @@ void Gauge::measure(std::span<Home* const> homes, Instant now) {
   load.lag_ms += (lag_ms - load.lag_ms) * std::min(round_seconds_ / kLagSeconds, 1.0F);
   load.work_per_s = (load.work_per_s + work / round_seconds_) / 2;
   load.relayed_per_s = (load.relayed_per_s + relayed / round_seconds_) / 2;
-  const uint64_t packets = context_.mailroom.traffic().packets_received;
+  const uint64_t packets = context_.transport.traffic().packets_received;
   load.work_per_packet =
       work / static_cast<float>(1 + packets - std::exchange(packets_before_, packets));
   load.promised_per_s *= kPromiseDecay;
@@ -69,9 +69,9 @@ void Gauge::judge_crowd() {
   const Counters before = std::exchange(counted_before_, context_.counters);
   const auto arrivals = static_cast<float>(context_.counters.arrivals - before.arrivals);
   const auto packets = static_cast<float>(context_.counters.bundles - before.bundles);
-  Load& load = context_.load;
+  balance::Load& load = context_.load;
   const float lenience = load.crowded ? kCrowdHysteresis : 1;
-  const auto is_idle = [&](const pb::Guidance::IdleGroup& idle) {
+  const auto is_idle = [&](const pb::PlannerAdvice::IdleGroup& idle) {
     return idle.work_per_s() < kIdleShare * load.work_per_s;
   };
   // A server that is busy already cannot afford as many.
@@ -81,10 +81,10 @@ void Gauge::judge_crowd() {
       lenience * callers >= static_cast<float>(context_.settings.crowd_callers) &&
       cost * lenience * packets > context_.settings.crowd_packets_per_s * round_seconds_ &&
       (arrivals < lenience * kFullPacket * packets || (load.crowded && is_saturated())) &&
-      (load.crowded || std::ranges::any_of(context_.guidance.idle_groups(), is_idle));
+      (load.crowded || std::ranges::any_of(context_.planner_advice.idle_groups(), is_idle));
   // Even a cold server shares its machine with one that has no time for its wake-ups.
-  if (load.crowded || !context_.guidance.carriers().empty()) {
-    context_.mailroom.keep_pace(context_.walker.relays().pace());
+  if (load.crowded || !context_.planner_advice.carriers().empty()) {
+    context_.transport.keep_pace(context_.walker.relays().pace());
   }
 }
 

@@ -1,5 +1,5 @@
-// Measures a server's load, round by round (home/load.h). If packets are the trouble, it asks
-// callers to come through relays (walk/relays.h).
+// Measures a server's load, round by round (balance/load.h). If packets are the trouble, it asks
+// callers to come through relays (routing/relays.h).
 #pragma once
 
 #include <bitset>

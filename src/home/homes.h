@@ -2,19 +2,19 @@
 #pragma once
 
 #include "home/context.h"
-#include "home/member.h"
-#include "home/shedder.h"
+#include "home/group_state_machine.h"
+#include "home/move/shedder.h"
 #include "replica/host.h"
 #include "walk/walker.h"
 
 namespace roamtree::home {
 
-class Homes final : private walk::Resident {
+class Homes final : private walk::LocalHomes {
  public:
-  // The replicas' machines must be Members. `guidance` is read afresh at each turn.
+  // The replicas' machines must be Members. `planner_advice` is read afresh at each turn.
   Homes(const Settings& settings, const walk::WalkerSettings& walker_settings, const Clock& clock,
-        Random& random, net::Mailroom& mailroom, walk::Directory& directory,
-        replica::Host& replicas, const pb::Guidance& guidance);
+        Random& random, net::Transport& transport, routing::Directory& directory,
+        replica::Host& replicas, const pb::PlannerAdvice& planner_advice);
 
   walk::Walker& walker() { return walker_; }
   void receive(PeerId from, pb::MoveMessage& message);
@@ -25,8 +25,8 @@ class Homes final : private walk::Resident {
 
   bool move_range(const KeyRange& range, GroupId target);
   void reset_time();
-  activity::Recorder& recorder() { return context_.recorder; }
-  const Load& load() const { return context_.load; }
+  balance::Recorder& recorder() { return context_.recorder; }
+  const balance::Load& load() const { return context_.load; }
   const Counters& counters() const { return context_.counters; }
   std::vector<pb::Outage> outages() const { return outages_.report(); }
 
@@ -40,13 +40,13 @@ class Homes final : private walk::Resident {
 
   replica::Host& replicas_;
   walk::Walker walker_;
-  Courier courier_;
+  MoveChannel move_channel_;
   OutageTracker outages_;
   Context context_;
   Gauge gauge_{context_};
   Shedder shedder_{context_, gauge_};
   // For groups that are between homes.
-  WaitingRoom lobby_{context_};
+  WaitQueue election_queue_{context_};
   Duration busy_before_{};
   uint64_t last_caller_ = 0;
   bool taken_ = false;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/probes.h"
-#include "walk/intervals.h"
+#include "base/intervals.h"
 
 namespace roamtree::home {
 namespace {
@@ -24,7 +24,7 @@ bool Leases::may_grant(Instant now) const {
 Duration Leases::grant(PeerId holder, const KeyRange& range, Instant latest_end, Instant now) {
   const Instant end = std::min(now + settings_.length, latest_end);
   if (end <= now || !may_grant(now) || banned_until_.contains(holder)) return {};
-  auto entry = walk::first_overlapping(ranges_, range.low, high_of);
+  auto entry = first_overlapping(ranges_, range.low, high_of);
   if (entry == ranges_.end() || !is_below(entry->first, range.high)) {
     const size_t bytes = kLeaseBytes + range.low.size() + range.high.size();
     entry = ranges_.emplace(range.low, Range{.high = range.high, .bytes_per_holder = bytes}).first;
@@ -40,7 +40,7 @@ Duration Leases::grant(PeerId holder, const KeyRange& range, Instant latest_end,
 
 bool Leases::recall(const KeyRange& range, Instant now) {
   bool none_left = true;
-  auto entry = walk::first_overlapping(ranges_, range.low, high_of);
+  auto entry = first_overlapping(ranges_, range.low, high_of);
   while (entry != ranges_.end() && is_below(entry->first, range.high)) {
     if (entry->second.recall == 0) {
       expire(entry->second, now);
@@ -85,7 +85,7 @@ Instant Leases::turn(Instant now) {
 void Leases::send_recalls(const std::string& low, Range& range) {
   range.recall = ++recalls_;
   for (const auto& [holder, end] : range.holders) {
-    pb::Recall& recall = *mailroom_.to(holder).add_recalls();
+    pb::Recall& recall = *transport_.to(holder).add_recalls();
     recall.set_group(raw(group_));
     recall.set_term(term_);
     recall.set_number(range.recall);

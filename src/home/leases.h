@@ -14,8 +14,8 @@
 
 #include "base/clock.h"
 #include "base/keys.h"
-#include "net/mailroom.h"
-#include "walk/rate.h"
+#include "net/transport.h"
+#include "base/decaying_rate.h"
 
 namespace roamtree::home {
 
@@ -39,11 +39,11 @@ struct LeaseSettings {
 class Leases {
  public:
   // A holder's clock may run slow by the share `drift_margin`.
-  Leases(const LeaseSettings& settings, double drift_margin, net::Mailroom& mailroom, GroupId group,
+  Leases(const LeaseSettings& settings, double drift_margin, net::Transport& transport, GroupId group,
          uint64_t term)
       : settings_(settings),
         drift_margin_(drift_margin),
-        mailroom_(mailroom),
+        transport_(transport),
         group_(group),
         term_(term) {}
 
@@ -76,7 +76,7 @@ class Leases {
 
   const LeaseSettings settings_;
   const double drift_margin_;
-  net::Mailroom& mailroom_;
+  net::Transport& transport_;
   const GroupId group_;
   const uint64_t term_;
 
@@ -84,7 +84,7 @@ class Leases {
   absl::btree_map<std::string, Range> ranges_;
   size_t bytes_ = 0;
   uint64_t recalls_ = 0;
-  walk::Rate writes_;
+  Rate writes_;
   Instant closed_until_{};
   absl::btree_map<PeerId, Instant> banned_until_;
   Instant sweep_at_{};

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "walk/testing.h"
+#include "routing/testing.h"
 
 namespace roamtree::home {
 namespace {
@@ -16,16 +16,16 @@ class LeasesTest : public testing::Test {
     return leases.grant(holder, range, kNever, clock.now());
   }
   bool recall(const KeyRange& range) { return leases.recall(range, clock.now()); }
-  pb::Recall last_recall_to(PeerId holder) { return *mailroom.to(holder).recalls().rbegin(); }
+  pb::Recall last_recall_to(PeerId holder) { return *transport.to(holder).recalls().rbegin(); }
   void wait(Duration length) {
     clock.elapsed += length;
     leases.turn(clock.now());
   }
 
-  walk::ManualClock clock;
-  walk::ScriptedNetwork network;
-  net::Mailroom mailroom{network, clock, PeerId{77}};
-  Leases leases{{.length = 200ms, .max_bytes = 3 * kLeaseBytes}, 0.25, mailroom, kFirstGroup, 5};
+  routing::ManualClock clock;
+  routing::ScriptedNetwork network;
+  net::Transport transport{network, clock, PeerId{77}};
+  Leases leases{{.length = 200ms, .max_bytes = 3 * kLeaseBytes}, 0.25, transport, kFirstGroup, 5};
 };
 
 TEST_F(LeasesTest, AHolderIsToldLessThanIsLeftOfTheHomesOwn) {

@@ -23,10 +23,10 @@ MemberClocks::Reading MemberClocks::read() const {
   Reading reading{.stale_at = context_.clock.now() + kRefreshInterval};
   const auto times = read_clocks(Err::kEarly);
   if (times.size() >= majority()) reading.earliest_ms = times[times.size() - majority()];
-  const net::Mailroom& mailroom = context_.mailroom;
+  const net::Transport& transport = context_.transport;
   for (const PeerId member : replica_.members()) {
-    if (mailroom.silence_of(member) >= kReadingLife) continue;
-    reading.lead = std::max(reading.lead, mailroom.clock_lead_over(member));
+    if (transport.silence_of(member) >= kReadingLife) continue;
+    reading.lead = std::max(reading.lead, transport.clock_lead_over(member));
   }
   return reading;
 }
@@ -47,9 +47,9 @@ uint64_t MemberClocks::median_ms() const {
 }
 
 bool MemberClocks::are_fresh() const {
-  const net::Mailroom& mailroom = context_.mailroom;
+  const net::Transport& transport = context_.transport;
   const size_t heard = std::ranges::count_if(replica_.members(), [&](PeerId member) {
-    return member == mailroom.self() || mailroom.silence_of(member) < kUsualSilence;
+    return member == transport.self() || transport.silence_of(member) < kUsualSilence;
   });
   return heard >= majority();
 }
@@ -57,11 +57,11 @@ bool MemberClocks::are_fresh() const {
 // How far another's clock has got since its last packet is reckoned by this server's monotonic one,
 // which may be off by the margin.
 absl::InlinedVector<uint64_t, 4> MemberClocks::read_clocks(Err side) const {
-  const net::Mailroom& mailroom = context_.mailroom;
+  const net::Transport& transport = context_.transport;
   absl::InlinedVector<uint64_t, 4> times;
   for (const PeerId member : replica_.members()) {
-    const Duration silence = member == mailroom.self() ? 0ns : mailroom.silence_of(member);
-    const std::optional<WallTime> time = mailroom.wall_clock_of(member);
+    const Duration silence = member == transport.self() ? 0ns : transport.silence_of(member);
+    const std::optional<WallTime> time = transport.wall_clock_of(member);
     if (!time || silence >= kReadingLife) continue;
     const double margin = replica_.drift_margin();
     const auto doubt =

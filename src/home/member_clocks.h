@@ -9,7 +9,7 @@
 //   latest_ms    If all clocks are right, it is no later than this. The home vouches for no hold
 //                that has ended by it, so old news shows no hold after its end.
 //
-// While a hold's end lies between the two, operations on it wait. See home/group_time.h for the
+// While a hold's end lies between the two, operations on it wait. See group/group_time.h for the
 // whole story of a group's time.
 #pragma once
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "home/member.h"
+#include "home/group_state_machine.h"
 #include "walk/continuation.h"
 
 namespace roamtree::home {
@@ -30,7 +30,7 @@ void add_range(const KeyRange& range, pb::Outage& outage) {
 void OutageTracker::check(Instant now) {
   if (now < check_at_) return;
   check_at_ = now + settings_.check_interval;
-  const WallTime cluster_time = mailroom_.median_wall_clock(now);
+  const WallTime cluster_time = transport_.median_wall_clock(now);
   std::map<GroupId, Examined> earlier = std::exchange(examined_, {});
   for (const replica::Replica* replica : replicas_.replicas()) {
     const Examined& before = earlier[replica->group()];
@@ -56,8 +56,8 @@ void OutageTracker::check(Instant now) {
 
 void OutageTracker::note_refusal(const replica::Replica& led, const pb::Continuation& operation,
                                  pb::Outage::Cause cause, Instant now) {
-  if (const Holding* holding = group_of(led).holdings().find(walk::position_of(operation))) {
-    watch(led.group(), operation, cause, holding->branch.range, now);
+  if (const group::OwnedBranch* owned = group_of(led).owned_branches().find(walk::position_of(operation))) {
+    watch(led.group(), operation, cause, owned->branch.range, now);
   }
 }
 
@@ -65,11 +65,11 @@ void OutageTracker::note_timeout(const replica::Replica& led, const pb::Continua
                                  Duration waited, Instant now) {
   // In the top branch, a caller can wait for a route of any epoch that it cares to make up.
   const bool awaits_route = led.group() == kTopGroup && !operation.fetch().top();
-  const Holding* holding = group_of(led).holdings().find(walk::position_of(operation));
-  if (waited < settings_.least_wait || awaits_route || holding == nullptr) return;
+  const group::OwnedBranch* owned = group_of(led).owned_branches().find(walk::position_of(operation));
+  if (waited < settings_.least_wait || awaits_route || owned == nullptr) return;
   const bool awaits_disk = led.nodes().loading_since() <= now - waited / 2;
   watch(led.group(), operation, awaits_disk ? pb::Outage::DISK_STALLED : pb::Outage::UNEXPLAINED,
-        holding->branch.range, now, waited);
+        owned->branch.range, now, waited);
 }
 
 void OutageTracker::note_dead_end(const replica::Replica& led, const pb::Continuation& operation,
@@ -137,7 +137,7 @@ pb::Outage OutageTracker::make_outage(const replica::Replica& replica,
   outage.set_writes(episode.obstacle.writes);
   outage.set_duration_ms((episode.last_seen - episode.first_seen) / 1ms);
   outage.set_cause(episode.obstacle.cause);
-  advise(episode.obstacle, replica, mailroom_, outage);
+  advise(episode.obstacle, replica, transport_, outage);
   return outage;
 }
 
@@ -148,8 +148,8 @@ std::vector<pb::Outage> OutageTracker::report() const {
     if (replica == nullptr) return;
     pb::Outage& outage = outages.emplace_back(make_outage(*replica, episode));
     if (episode.obstacle.range) return add_range(*episode.obstacle.range, outage);
-    for (const auto& [low, holding] : group_of(*replica).holdings().all()) {
-      add_range(holding.branch.range, outage);
+    for (const auto& [low, owned] : group_of(*replica).owned_branches().all()) {
+      add_range(owned.branch.range, outage);
     }
   };
   for (const auto& [group, examined] : examined_) {
@@ -165,10 +165,10 @@ void OutageTracker::explain(const pb::Continuation& operation, pb::Reply& refusa
   const auto explains = [&](GroupId group, const Episode& episode) {
     const replica::Replica* replica = reporter_of(group, episode);
     if (replica == nullptr || !stops(episode.obstacle, operation)) return false;
-    const Holding* holding = group_of(*replica).holdings().find(walk::position_of(operation));
-    if (!episode.obstacle.range && holding == nullptr) return false;
+    const group::OwnedBranch* owned = group_of(*replica).owned_branches().find(walk::position_of(operation));
+    if (!episode.obstacle.range && owned == nullptr) return false;
     *refusal.mutable_outage() = make_outage(*replica, episode);
-    add_range(episode.obstacle.range ? *episode.obstacle.range : holding->branch.range,
+    add_range(episode.obstacle.range ? *episode.obstacle.range : owned->branch.range,
               *refusal.mutable_outage());
     return true;
   };

@@ -27,9 +27,9 @@ namespace roamtree::home {
 
 class OutageTracker {
  public:
-  OutageTracker(const OutageSettings& settings, const net::Mailroom& mailroom,
+  OutageTracker(const OutageSettings& settings, const net::Transport& transport,
                 const replica::Host& replicas)
-      : settings_(settings), mailroom_(mailroom), replicas_(replicas) {}
+      : settings_(settings), transport_(transport), replicas_(replicas) {}
 
   // Examines the replicas, if that is due.
   void check(Instant now);
@@ -78,7 +78,7 @@ class OutageTracker {
   pb::Outage make_outage(const replica::Replica& replica, const Episode& episode) const;
 
   const OutageSettings settings_;
-  const net::Mailroom& mailroom_;
+  const net::Transport& transport_;
   const replica::Host& replicas_;
 
   Instant check_at_{};

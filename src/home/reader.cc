@@ -2,7 +2,7 @@
 
 #include "base/bound.h"
 #include "base/probes.h"
-#include "home/top.h"
+#include "group/top.h"
 #include "tree/inspect.h"
 #include "walk/reading.h"
 
@@ -20,14 +20,14 @@ constexpr uint64_t kShortScanRows = 256;
 
 }  // namespace
 
-bool Reader::look_up(pb::Continuation& continuation, const Holding& holding, Instant now) {
-  const tree::Node* leaf = descend(continuation, holding);
-  if (leaf == nullptr || reaper_.holds_back(*leaf, continuation.key())) return false;
-  seat_.context.counters.lookups++;
-  pb::Reply& reply = seat_.answer(continuation, holding);
+bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
+  const tree::Node* leaf = descend(continuation, owned);
+  if (leaf == nullptr || expirer_.holds_back(*leaf, continuation.key())) return false;
+  leadership_.context.counters.lookups++;
+  pb::Reply& reply = leadership_.answer(continuation, owned);
   walk::look_up(*leaf, continuation.key(), reply);
   if (planted(Bug::kExpireByOwnClock) &&
-      tree::has_expired(reply.expiry_ms(), to_unix_ms(seat_.context.clock.wall()))) {
+      tree::has_expired(reply.expiry_ms(), to_unix_ms(leadership_.context.clock.wall()))) {
     reply.set_status(pb::Reply::NO);
     reply.clear_value();
     reply.clear_expiry_ms();
@@ -36,27 +36,27 @@ bool Reader::look_up(pb::Continuation& continuation, const Holding& holding, Ins
   return true;
 }
 
-bool Reader::fetch(pb::Continuation& continuation, const Holding& holding, Instant now) {
+bool Reader::fetch(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
   const tree::Node* node =
-      if_readable(descend(continuation, holding, continuation.fetch().level()));
+      if_readable(descend(continuation, owned, continuation.fetch().level()));
   if (node == nullptr) return false;
-  pb::Reply& reply = seat_.answer(continuation, holding);
+  pb::Reply& reply = leadership_.answer(continuation, owned);
   if (!walk::is_version(continuation.fetch().held(), *node)) {
     reply.mutable_node()->assign(node->bytes());
   }
-  if (seat_.group.id() == kTopGroup) {
-    seat_.context.counters.top_visits++;
+  if (leadership_.group.id() == kTopGroup) {
+    leadership_.context.counters.top_visits++;
   } else {
-    seat_.context.counters.fetches++;
+    leadership_.context.counters.fetches++;
     if (node->is_leaf()) copies_.note_read(continuation, *node, reply, now);
   }
   return true;
 }
 
-bool Reader::inspect(pb::Continuation& continuation, const Holding& holding) {
-  const auto found = tree::inspect(seat_.replica.nodes(), holding.branch, continuation.key());
+bool Reader::inspect(pb::Continuation& continuation, const group::OwnedBranch& owned) {
+  const auto found = tree::inspect(leadership_.replica.nodes(), owned.branch, continuation.key());
   if (!found) return false;
-  pb::Inspection& inspection = *seat_.answer(continuation, holding).mutable_inspection();
+  pb::Inspection& inspection = *leadership_.answer(continuation, owned).mutable_inspection();
   inspection.set_next(found->next);
   inspection.set_rows(found->rows);
   inspection.set_leaves(found->leaves);
@@ -65,91 +65,91 @@ bool Reader::inspect(pb::Continuation& continuation, const Holding& holding) {
   return true;
 }
 
-bool Reader::scan(pb::Continuation& continuation, const Holding& holding, Instant now) {
-  const tree::Node* leaf = if_readable(descend(continuation, holding));
+bool Reader::scan(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
+  const tree::Node* leaf = if_readable(descend(continuation, owned));
   if (leaf == nullptr) {
-    read_ahead(continuation, holding);
+    read_ahead(continuation, owned);
     return false;
   }
-  seat_.context.counters.scans++;
-  pb::Reply& reply = seat_.answer(continuation, holding);
+  leadership_.context.counters.scans++;
+  pb::Reply& reply = leadership_.answer(continuation, owned);
   copies_.note_read(continuation, *leaf, reply, now);
 
   walk::Sweep sweep(continuation, *reply.mutable_chunk());
-  for (; leaf != nullptr; leaf = next_leaf(continuation, holding, *leaf)) {
+  for (; leaf != nullptr; leaf = next_leaf(continuation, owned, *leaf)) {
     if (!sweep.cross(*leaf)) return true;
-    if (continuation.scan().sent_bytes() >= seat_.context.settings.scan_window_bytes) {
+    if (continuation.scan().sent_bytes() >= leadership_.context.settings.scan_window_bytes) {
       RT_REACHED("bound: a scan's window");
       return true;
     }
   }
-  if (holding.branch.range.contains(walk::position_of(continuation))) {
+  if (owned.branch.range.contains(walk::position_of(continuation))) {
     reply.mutable_chunk()->set_continues(true);
-    read_ahead(continuation, holding);
+    read_ahead(continuation, owned);
     return false;
   }
   if (kLongestScanPath.is_reached_by(continuation.path_size())) return true;
   reply.mutable_chunk()->set_continues(true);
   continuation.mutable_scan()->set_sent_bytes(continuation.scan().sent_bytes() + kBranchBytes);
   walk::return_to_top(continuation);
-  seat_.context.walker.walk(continuation);
+  leadership_.context.walker.walk(continuation);
   return true;
 }
 
-bool Reader::route(pb::Continuation& continuation, const Holding& top) {
+bool Reader::route(pb::Continuation& continuation, const group::OwnedBranch& top) {
   const tree::Node* leaf = descend(continuation, top);
   if (leaf == nullptr) return false;
-  const walk::Owner owner = top::owner_at(*leaf, walk::position_of(continuation));
+  const routing::Owner owner = group::top::owner_at(*leaf, walk::position_of(continuation));
   // The move that it ran into will be recorded in a moment.
   if (owner.epoch <= continuation.epoch()) return false;
-  seat_.context.counters.top_visits++;
+  leadership_.context.counters.top_visits++;
   continuation.set_group(raw(owner.group));
   continuation.set_epoch(owner.epoch);
-  seat_.context.walker.walk(continuation);
+  leadership_.context.walker.walk(continuation);
   return true;
 }
 
-const tree::Node* Reader::descend(pb::Continuation& continuation, const Holding& holding,
+const tree::Node* Reader::descend(pb::Continuation& continuation, const group::OwnedBranch& owned,
                                   uint32_t level) {
   const Position at = walk::position_of(continuation);
   if (!continuation.has_trace()) {
-    return tree::descend(seat_.replica.nodes(), holding.branch, at, level);
+    return tree::descend(leadership_.replica.nodes(), owned.branch, at, level);
   }
   tree::Path path;
-  const tree::Node* found = tree::descend(seat_.replica.nodes(), holding.branch, at, level, &path);
+  const tree::Node* found = tree::descend(leadership_.replica.nodes(), owned.branch, at, level, &path);
   if (found == nullptr) return nullptr;
   for (const tree::Node* node : path) {
-    walk::trace(continuation, seat_.context.mailroom.self(), pb::Step::HOME, node->level(),
+    walk::trace(continuation, leadership_.context.transport.self(), pb::Step::HOME, node->level(),
                 "this server leads the node's group");
   }
   return found;
 }
 
 // Null at the branch's edge, or if the leaf cannot be read yet. There are no links to the left.
-const tree::Node* Reader::next_leaf(const pb::Continuation& continuation, const Holding& holding,
+const tree::Node* Reader::next_leaf(const pb::Continuation& continuation, const group::OwnedBranch& owned,
                                     const tree::Node& leaf) {
   const Position at = walk::position_of(continuation);
-  if (!holding.branch.range.contains(at)) return nullptr;
-  tree::NodeSource& nodes = seat_.replica.nodes();
-  return if_readable(at.before ? tree::descend(nodes, holding.branch, at)
+  if (!owned.branch.range.contains(at)) return nullptr;
+  tree::NodeSource& nodes = leadership_.replica.nodes();
+  return if_readable(at.before ? tree::descend(nodes, owned.branch, at)
                                : nodes.get(leaf.right()));
 }
 
 const tree::Node* Reader::if_readable(const tree::Node* node) {
-  return node == nullptr || (node->is_leaf() && reaper_.holds_back(*node)) ? nullptr : node;
+  return node == nullptr || (node->is_leaf() && expirer_.holds_back(*node)) ? nullptr : node;
 }
 
-void Reader::read_ahead(const pb::Continuation& continuation, const Holding& holding) {
+void Reader::read_ahead(const pb::Continuation& continuation, const group::OwnedBranch& owned) {
   const uint64_t limit = continuation.scan().limit();
   if (limit != 0 && limit <= kShortScanRows) return;
   const Position at = walk::position_of(continuation);
-  const tree::Node* parent = tree::descend(seat_.replica.nodes(), holding.branch, at, 1);
+  const tree::Node* parent = tree::descend(leadership_.replica.nodes(), owned.branch, at, 1);
   if (parent == nullptr || parent->is_leaf()) return;
   const size_t next = parent->child_index(at);
   const size_t first = at.before ? next - kLeavesReadAhead.clamp(next) : next;
   const size_t end = at.before ? next : next + kLeavesReadAhead.clamp(parent->count() - next);
   for (size_t index = first; index < end; index++) {
-    seat_.replica.nodes().get(parent->child_id(index));
+    leadership_.replica.nodes().get(parent->child_id(index));
   }
 }
 

@@ -5,34 +5,34 @@
 #pragma once
 
 #include "home/copies.h"
-#include "home/seat.h"
+#include "home/leadership.h"
 
 namespace roamtree::home {
 
 class Reader {
  public:
-  Reader(Seat& seat, Copies& copies, Reaper& reaper)
-      : seat_(seat), copies_(copies), reaper_(reaper) {}
+  Reader(Leadership& leadership, Copies& copies, Expirer& expirer)
+      : leadership_(leadership), copies_(copies), expirer_(expirer) {}
 
-  bool look_up(pb::Continuation& continuation, const Holding& holding, Instant now);
-  bool fetch(pb::Continuation& continuation, const Holding& holding, Instant now);
-  bool inspect(pb::Continuation& continuation, const Holding& holding);
+  bool look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+  bool fetch(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+  bool inspect(pb::Continuation& continuation, const group::OwnedBranch& owned);
   // A scan that has sent some rows and must then wait also returns false, with its cursor moved on.
-  bool scan(pb::Continuation& continuation, const Holding& holding, Instant now);
+  bool scan(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   // At the top branch's home: sends the continuation on to the group that owns its key.
-  bool route(pb::Continuation& continuation, const Holding& top);
+  bool route(pb::Continuation& continuation, const group::OwnedBranch& top);
 
  private:
-  const tree::Node* descend(pb::Continuation& continuation, const Holding& holding,
+  const tree::Node* descend(pb::Continuation& continuation, const group::OwnedBranch& owned,
                             uint32_t level = 0);
-  const tree::Node* next_leaf(const pb::Continuation& continuation, const Holding& holding,
+  const tree::Node* next_leaf(const pb::Continuation& continuation, const group::OwnedBranch& owned,
                               const tree::Node& leaf);
   const tree::Node* if_readable(const tree::Node* node);
-  void read_ahead(const pb::Continuation& continuation, const Holding& holding);
+  void read_ahead(const pb::Continuation& continuation, const group::OwnedBranch& owned);
 
-  Seat& seat_;
+  Leadership& leadership_;
   Copies& copies_;
-  Reaper& reaper_;
+  Expirer& expirer_;
 };
 
 }  // namespace roamtree::home

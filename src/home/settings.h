@@ -6,7 +6,7 @@
 
 #include "base/clock.h"
 #include "home/leases.h"
-#include "home/retry_records.h"
+#include "group/retry_records.h"
 
 namespace roamtree::home {
 
@@ -40,16 +40,16 @@ struct Settings {
   // These five are fixed for a group by its first home. A node of this size fills one LMDB page.
   uint32_t node_bytes = 4080;
   Duration retention = 10min;
-  uint64_t session_bytes = kUsualSessionBytes;
-  uint64_t ledger_bytes = kUsualLedgerBytes;
-  // Bounds the lists in which a group keeps its request IDs' dates (home/group_time.h).
+  uint64_t session_bytes = group::kUsualSessionBytes;
+  uint64_t request_id_table_bytes = group::kUsualRequestIdTableBytes;
+  // Bounds the lists in which a group keeps its request IDs' dates (group/group_time.h).
   uint32_t max_date_intervals = 32;
   // A group whose time is further ahead of its members' clocks than this is reported.
   Duration most_time_ahead = 1s;
   // A group takes no slice from one whose clocks are further behind its own time than this.
   Duration most_time_apart = 10s;
 
-  // An operation waits for a lease, a move or the disk for half its caller's patience, or this.
+  // An operation waits for a lease, a move or the disk for half its caller's timeout, or this.
   Duration max_wait = 1s;
   // Beyond this many waiting operations, a home says that it is overloaded.
   size_t max_waiting = 20'000;

@@ -12,9 +12,9 @@ KeyRange keys_written_by(const pb::Continuation& write) {
   return {write.key(), walk::is_load(write) ? "" : write.key() + '\0'};
 }
 
-// If such a write finds no room for its retry record, neither would another caller's. The ledger's
+// If such a write finds no room for its retry record, neither would another caller's. The request ID table's
 // room is shared, but a session is also charged for the records that it holds already.
-bool needs_only_usual_room(const pb::Continuation& continuation, const Group& group) {
+bool needs_only_usual_room(const pb::Continuation& continuation, const group::Group& group) {
   const pb::Write& write = continuation.write();
   return write.has_caller_id() ||
          group.sessions().bytes_needed(write.session_id(), continuation.key()) ==
@@ -23,20 +23,20 @@ bool needs_only_usual_room(const pb::Continuation& continuation, const Group& gr
 
 }  // namespace
 
-bool Writer::write(pb::Continuation& continuation, const Holding& holding, Instant now) {
-  if (!may_log(continuation, holding, now)) return false;
+bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
+  if (!may_log(continuation, owned, now)) return false;
 
   // A node that is missing now loads while the entry is being replicated.
   const Position at = walk::position_of(continuation);
-  const tree::Node* leaf = tree::descend(seat_.replica.nodes(), holding.branch, at);
-  if (reaper_.is_about_to_end(leaf, continuation.key())) {
+  const tree::Node* leaf = tree::descend(leadership_.replica.nodes(), owned.branch, at);
+  if (expirer_.is_about_to_end(leaf, continuation.key())) {
     RT_REACHED("expiry: a write waited for the group's time to reach its row's");
     return false;
   }
   if (leaf != nullptr) {
     if (is_sure_to_conflict(continuation, *leaf)) {
-      Ruling ruling{.status = pb::Reply::LEAF_CHANGED};
-      answer(continuation, ruling);
+      group::ApplyResult apply_result{.status = pb::Reply::LEAF_CHANGED};
+      answer(continuation, apply_result);
       return true;
     }
     if (continuation.write().has_leaf() && contention_.follows_own_write(continuation)) {
@@ -49,24 +49,24 @@ bool Writer::write(pb::Continuation& continuation, const Holding& holding, Insta
   return true;
 }
 
-bool Writer::may_log(const pb::Continuation& continuation, const Holding& holding, Instant now) {
-  if (!seat_.replica.takes_proposals()) return false;
-  if (logged_.bytes() >= seat_.context.settings.max_logged_bytes) {
+bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
+  if (!leadership_.replica.takes_proposals()) return false;
+  if (logged_.bytes() >= leadership_.context.settings.max_logged_bytes) {
     RT_REACHED("bound: logged writes");
     return false;
   }
   // An earlier attempt is about to be answered. A slow home that logged every retry would only get
   // slower.
   if (logged_.holds_attempt_at(continuation)) return false;
-  // The reaper can tell whether to wait for the group's time only once that hold is in its leaf.
-  if (logged_.has_outlasted_a_hold(continuation.key(), seat_.context.clock)) return false;
-  if (continuation.write().ttl_ms() != 0 && !seat_.clocks.are_fresh()) return false;
+  // The expirer can tell whether to wait for the group's time only once that hold is in its leaf.
+  if (logged_.has_outlasted_a_hold(continuation.key(), leadership_.context.clock)) return false;
+  if (continuation.write().ttl_ms() != 0 && !leadership_.clocks.are_fresh()) return false;
   // A load may hold rows with expiry times, which a wrong time would erase at once.
   const bool may_hold = continuation.write().ttl_ms() != 0 || walk::is_load(continuation);
-  if (may_hold && seat_.refuses_holds()) return false;
-  if (walk::is_load(continuation) && !spreader_.admits(continuation, holding)) return false;
+  if (may_hold && leadership_.refuses_holds()) return false;
+  if (walk::is_load(continuation) && !spreader_.admits(continuation, owned)) return false;
 
-  if (!seat_.leases.empty() && !seat_.leases.recall(keys_written_by(continuation), now)) {
+  if (!leadership_.leases.empty() && !leadership_.leases.recall(keys_written_by(continuation), now)) {
     RT_REACHED("lease: a write waited for a recall");
     return false;
   }
@@ -79,70 +79,70 @@ bool Writer::is_sure_to_conflict(const pb::Continuation& continuation,
                                  const tree::Node& leaf) const {
   const pb::Write& write = continuation.write();
   return write.has_leaf() && !walk::is_version(write.leaf(), leaf) && write.has_session_id() &&
-         !seat_.group.sessions().find(continuation.key(), write);
+         !leadership_.group.sessions().find(continuation.key(), write);
 }
 
 void Writer::log(pb::Continuation& continuation, Instant now) {
   pb::Command::KeyWrite& logged = *command_.mutable_write();
   logged.set_key(continuation.key());
   const bool is_dated = continuation.write().ttl_ms() != 0 && !planted(Bug::kCountTtlFromGroupTime);
-  logged.set_ttl_from_ms(is_dated ? seat_.clocks.median_ms() : 0);
+  logged.set_ttl_from_ms(is_dated ? leadership_.clocks.median_ms() : 0);
   // Lent to the command for a moment, so that its value is not copied.
   logged.mutable_write()->Swap(continuation.mutable_write());
-  const std::optional<replica::LogIndex> index = seat_.propose(command_);
+  const std::optional<replica::LogIndex> index = leadership_.propose(command_);
   logged.mutable_write()->Swap(continuation.mutable_write());
   if (!index) {
-    seat_.context.outages.note_refusal(seat_.replica, continuation, pb::Outage::LOG_FULL, now);
-    return seat_.context.turn_away(continuation, pb::Reply::OVERLOADED);
+    leadership_.context.outages.note_refusal(leadership_.replica, continuation, pb::Outage::LOG_FULL, now);
+    return leadership_.context.reject(continuation, pb::Reply::OVERLOADED);
   }
   logged.clear_conflicts();
-  seat_.context.counters.writes++;
-  seat_.leases.note_write(now);
+  leadership_.context.counters.writes++;
+  leadership_.leases.note_write(now);
   if (continuation.write().has_leaf()) contention_.logged(continuation);
   if (walk::is_load(continuation)) spreader_.logged(continuation);
   logged_.add({*index, std::move(continuation), now}, logged.ttl_from_ms());
 }
 
-void Writer::applied(replica::LogIndex index, Ruling& ruling) {
-  if (ruling.status == pb::Reply::LEAF_CHANGED) command_.mutable_write()->add_conflicts(raw(index));
-  logged_.take(index, [&](LoggedWrites::Entry& logged) { conclude(logged, ruling); });
+void Writer::applied(replica::LogIndex index, group::ApplyResult& apply_result) {
+  if (apply_result.status == pb::Reply::LEAF_CHANGED) command_.mutable_write()->add_conflicts(raw(index));
+  logged_.take(index, [&](LoggedWrites::Entry& logged) { conclude(logged, apply_result); });
 }
 
-void Writer::conclude(LoggedWrites::Entry& logged, Ruling& ruling) {
+void Writer::conclude(LoggedWrites::Entry& logged, group::ApplyResult& apply_result) {
   pb::Continuation& continuation = logged.continuation;
-  seat_.context.recorder.note_commit(seat_.context.clock.now() - logged.at);
+  leadership_.context.recorder.note_commit(leadership_.context.clock.now() - logged.at);
   if (continuation.write().has_leaf()) contention_.applied(continuation);
   if (walk::is_load(continuation)) spreader_.applied(continuation);
-  if (ruling.status == pb::Reply::OVERLOADED && needs_only_usual_room(continuation, seat_.group)) {
-    seat_.context.outages.note_refusal(seat_.replica, continuation, pb::Outage::RETRY_RECORDS_FULL,
+  if (apply_result.status == pb::Reply::OVERLOADED && needs_only_usual_room(continuation, leadership_.group)) {
+    leadership_.context.outages.note_refusal(leadership_.replica, continuation, pb::Outage::RETRY_RECORDS_FULL,
                                        logged.at);
   }
-  if (!ruling.owned) {
+  if (!apply_result.owned) {
     waiting_.add(continuation);
   } else {
-    answer(continuation, ruling);
+    answer(continuation, apply_result);
   }
 }
 
-void Writer::answer(const pb::Continuation& continuation, Ruling& ruling) {
+void Writer::answer(const pb::Continuation& continuation, group::ApplyResult& apply_result) {
   const Position at = walk::position_of(continuation);
-  const Holding& holding = *seat_.group.holdings().find(at);
-  pb::Reply& reply = seat_.answer(continuation, holding);
-  reply.set_status(ruling.status);
-  if (ruling.status == pb::Reply::DONE || ruling.status == pb::Reply::NO) {
-    seat_.context.outages.note_served(continuation);
+  const group::OwnedBranch& owned = *leadership_.group.owned_branches().find(at);
+  pb::Reply& reply = leadership_.answer(continuation, owned);
+  reply.set_status(apply_result.status);
+  if (apply_result.status == pb::Reply::DONE || apply_result.status == pb::Reply::NO) {
+    leadership_.context.outages.note_served(continuation);
   } else {
-    seat_.context.outages.explain(continuation, reply);
+    leadership_.context.outages.explain(continuation, reply);
   }
-  reply.set_acknowledged(ruling.acknowledged);
-  if (ruling.status == pb::Reply::ID_TOO_OLD || ruling.status == pb::Reply::ID_FROM_FUTURE) {
-    reply.set_time_ms(seat_.group.time().date_for_new_id(continuation.key()));
+  reply.set_acknowledged(apply_result.acknowledged);
+  if (apply_result.status == pb::Reply::ID_TOO_OLD || apply_result.status == pb::Reply::ID_FROM_FUTURE) {
+    reply.set_time_ms(leadership_.group.time().date_for_new_id(continuation.key()));
   }
-  if (ruling.result.has_value()) reply.mutable_value()->swap(*ruling.result.mutable_value());
-  reply.set_expiry_ms(ruling.result.expiry_ms());
-  if (ruling.status != pb::Reply::LEAF_CHANGED) return;
+  if (apply_result.result.has_value()) reply.mutable_value()->swap(*apply_result.result.mutable_value());
+  reply.set_expiry_ms(apply_result.result.expiry_ms());
+  if (apply_result.status != pb::Reply::LEAF_CHANGED) return;
   RT_REACHED("home: a write met a newer leaf than its caller had read");
-  const tree::Node* leaf = tree::descend(seat_.replica.nodes(), holding.branch, at);
+  const tree::Node* leaf = tree::descend(leadership_.replica.nodes(), owned.branch, at);
   if (leaf != nullptr && contention_.needs_copy(continuation, *leaf)) {
     reply.mutable_node()->assign(leaf->bytes());
   }
@@ -159,7 +159,7 @@ bool Writer::is_any_pending(const KeyRange& range) const {
 void Writer::resign() {
   for (const LoggedWrites::Entry& logged : logged_.all()) {
     RT_REACHED("home: deposed with a write in its log");
-    seat_.context.walker.refuse(logged.continuation, pb::Reply::IN_DOUBT);
+    leadership_.context.walker.refuse(logged.continuation, pb::Reply::IN_DOUBT);
   }
 }
 

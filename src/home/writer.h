@@ -6,25 +6,25 @@
 
 #include "home/contention.h"
 #include "home/copies.h"
-#include "home/load_spreader.h"
+#include "home/move/load_spreader.h"
 #include "home/logged_writes.h"
-#include "home/reaper.h"
-#include "home/seat.h"
-#include "home/waiting_room.h"
+#include "home/expirer.h"
+#include "home/leadership.h"
+#include "home/wait_queue.h"
 
 namespace roamtree::home {
 
 class Writer {
  public:
   // A write that a seal overtakes in the log goes back to `waiting`.
-  Writer(Seat& seat, Copies& copies, Reaper& reaper, LoadSpreader& spreader, WaitingRoom& waiting)
-      : seat_(seat), copies_(copies), reaper_(reaper), spreader_(spreader), waiting_(waiting) {}
+  Writer(Leadership& leadership, Copies& copies, Expirer& expirer, LoadSpreader& spreader, WaitQueue& waiting)
+      : leadership_(leadership), copies_(copies), expirer_(expirer), spreader_(spreader), waiting_(waiting) {}
 
   // The caller has checked that this home may serve, and that the branch is not sealed. False if
   // the write must wait.
-  bool write(pb::Continuation& continuation, const Holding& holding, Instant now);
+  bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   // For each entry of this home's term.
-  void applied(replica::LogIndex index, Ruling& ruling);
+  void applied(replica::LogIndex index, group::ApplyResult& apply_result);
   void end_turn() { contention_.end_turn(); }
   // Tells the callers of logged writes that their outcome is open.
   void resign();
@@ -34,17 +34,17 @@ class Writer {
   bool is_any_pending(const KeyRange& range) const;
 
  private:
-  bool may_log(const pb::Continuation& continuation, const Holding& holding, Instant now);
+  bool may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool is_sure_to_conflict(const pb::Continuation& continuation, const tree::Node& leaf) const;
   void log(pb::Continuation& continuation, Instant now);
-  void conclude(LoggedWrites::Entry& logged, Ruling& ruling);
-  void answer(const pb::Continuation& continuation, Ruling& ruling);
+  void conclude(LoggedWrites::Entry& logged, group::ApplyResult& apply_result);
+  void answer(const pb::Continuation& continuation, group::ApplyResult& apply_result);
 
-  Seat& seat_;
+  Leadership& leadership_;
   Copies& copies_;
-  Reaper& reaper_;
+  Expirer& expirer_;
   LoadSpreader& spreader_;
-  WaitingRoom& waiting_;
+  WaitQueue& waiting_;
   LoggedWrites logged_;
   Contention contention_;
   // Reused, so that a write allocates little. Conflicts gather in it until the next is logged.

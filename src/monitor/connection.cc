@@ -12,9 +12,9 @@ namespace {
 
 // A browser's request is under a thousand, but for the cookies of whatever else is on its host.
 constexpr size_t kMostRequestBytes = 16 << 10;
-constexpr Duration kRequestPatience = 5s;
+constexpr Duration kRequestTimeout = 5s;
 // The longest answer is several megabytes, and may go down a tunnel.
-constexpr Duration kAnswerPatience = 60s;
+constexpr Duration kAnswerTimeout = 60s;
 
 BIO* open(int socket, SSL_CTX* tls) {
   BIO* plain = BIO_new_socket(socket, BIO_NOCLOSE);
@@ -59,7 +59,7 @@ std::string Connection::read_head() {
       if (const size_t end = received.find("\n\r\n"); end != std::string::npos) {
         return received.substr(0, end);
       }
-    } else if (!wait(kRequestPatience)) {
+    } else if (!wait(kRequestTimeout)) {
       break;
     }
   }
@@ -70,7 +70,7 @@ ssize_t Connection::write(const char* bytes, size_t size) {
   for (size_t sent = 0; sent < size;) {
     if (size_t count = 0; BIO_write_ex(bio_.get(), bytes + sent, size - sent, &count) == 1) {
       sent += count;
-    } else if (!wait(kAnswerPatience)) {
+    } else if (!wait(kAnswerTimeout)) {
       return -1;
     }
   }

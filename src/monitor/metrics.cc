@@ -31,11 +31,11 @@ class Exposition {
   void histogram(const char* name, const char* help, const pb::Latencies& latencies,
                  Labels labels = {}) {
     auto& histogram = add(name, help, MetricType::Histogram, std::move(labels)).histogram;
-    histogram.sample_count = activity::count_of(latencies);
+    histogram.sample_count = balance::count_of(latencies);
     histogram.sample_sum = Duration(latencies.total_ns()) / 1.0s;
     uint64_t so_far = 0;
-    for (int bucket = 0; const Duration bound : activity::kBounds) {
-      so_far += activity::count_at(latencies.counts(), bucket++);
+    for (int bucket = 0; const Duration bound : balance::kBounds) {
+      so_far += balance::count_at(latencies.counts(), bucket++);
       histogram.bucket.push_back({so_far, std::chrono::duration<double>(bound).count()});
     }
     histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
@@ -72,7 +72,7 @@ constexpr auto kCounters = std::to_array<Renaming>({
     {"fetches", "roamtree_fetches_total", "Requests for one node, answered by its homes."},
     {"checks", "roamtree_version_checks_total", "Requests about copies, answered by its homes."},
     {"top_visits", "roamtree_top_visits_total", "Requests that reached the top branch's home."},
-    {"turned_away", "roamtree_turned_away_total", "Attempts that a home gave up on or refused."},
+    {"rejected", "roamtree_rejected_total", "Attempts that a home gave up on or refused."},
     {"shipped_on", "roamtree_shipped_on_total", "Continuations passed on towards their home."},
     {"relayed", "roamtree_relayed_total", "Continuations for which this server was the relay."},
     {"shared_reads", "roamtree_shared_reads_total",
@@ -83,26 +83,26 @@ constexpr auto kCounters = std::to_array<Renaming>({
      "Replicas that were put into quarantine, for damage or by a rescue."},
 });
 
-// In the order of activity::Way.
-constexpr std::array<const char*, activity::kWays> kWayNames = {
+// In the order of balance::Way.
+constexpr std::array<const char*, balance::kWays> kWayNames = {
     "fetched", "shipped_read", "shipped_write", "relayed_read", "relayed_write"};
 
-void add_traffic(const Vitals& vitals, Exposition& out) {
+void add_traffic(const ServerSnapshot& snapshot, Exposition& out) {
   for (const auto& [counter, metric, help] : kCounters) {
-    out.counter(metric, help, vitals.counters.at(counter));
+    out.counter(metric, help, snapshot.counters.at(counter));
   }
-  const pb::Tally& tally = vitals.tally;
-  for (int way = 0; way < activity::kWays; way++) {
+  const pb::Tally& tally = snapshot.tally;
+  for (int way = 0; way < balance::kWays; way++) {
     out.counter("roamtree_operations_total",
                 "Operations on this server's leaves, by how they came.",
-                activity::count_at(tally.operations(), way), {{"way", kWayNames.at(way)}});
+                balance::count_at(tally.operations(), way), {{"way", kWayNames.at(way)}});
   }
   for (int reason = 0; reason < pb::Handover::Reason_ARRAYSIZE; reason++) {
     out.counter("roamtree_moves_total", "Slices handed to other groups.",
-                activity::count_at(tally.handovers(), reason),
+                balance::count_at(tally.handovers(), reason),
                 {{"reason", absl::AsciiStrToLower(pb::Handover::Reason_Name(reason))}});
   }
-  out.gauge("roamtree_crowded", "Whether it asks callers to come through relays.", vitals.crowded);
+  out.gauge("roamtree_crowded", "Whether it asks callers to come through relays.", snapshot.crowded);
 }
 
 void add_latencies(const pb::Tally& tally, Exposition& out) {
@@ -125,10 +125,10 @@ void add_latencies(const pb::Tally& tally, Exposition& out) {
                 tally.turns());
 }
 
-void add_groups(const Vitals& vitals, Exposition& out) {
-  using Replica = Vitals::Replica;
+void add_groups(const ServerSnapshot& snapshot, Exposition& out) {
+  using Replica = ServerSnapshot::Replica;
   const auto for_each = [&](const char* name, const char* help, auto value_of) {
-    for (const Replica& replica : vitals.replicas) {
+    for (const Replica& replica : snapshot.replicas) {
       out.gauge(name, help, std::invoke(value_of, replica),
                 {{"group", std::to_string(raw(replica.group))}});
     }
@@ -154,11 +154,11 @@ void add_groups(const Vitals& vitals, Exposition& out) {
 
 // A member that hears no leader may only be cut off itself, so that cause is left to
 // roamtree_group_serving, which can be judged over all the members.
-void add_outages(const Vitals& vitals, Exposition& out) {
-  for (const Vitals::Replica& replica : vitals.replicas) {
+void add_outages(const ServerSnapshot& snapshot, Exposition& out) {
+  for (const ServerSnapshot::Replica& replica : snapshot.replicas) {
     uint64_t longest_ms = 0;
     std::string cause = "none";
-    for (const pb::Outage& outage : vitals.outages) {
+    for (const pb::Outage& outage : snapshot.outages) {
       if (GroupId{outage.group()} != replica.group || outage.cause() == pb::Outage::NO_LEADER ||
           outage.duration_ms() <= longest_ms) {
         continue;
@@ -173,16 +173,16 @@ void add_outages(const Vitals& vitals, Exposition& out) {
   }
 }
 
-void add_resources(const Vitals& vitals, const std::string& directory, Exposition& out) {
+void add_resources(const ServerSnapshot& snapshot, const std::string& directory, Exposition& out) {
   for (const auto& [state, bytes] :
-       {std::pair("clean", vitals.clean_bytes), {"dirty", vitals.dirty_bytes}}) {
+       {std::pair("clean", snapshot.clean_bytes), {"dirty", snapshot.dirty_bytes}}) {
     out.gauge("roamtree_cache_bytes", "Nodes in memory. Dirty ones await a checkpoint.", bytes,
               {{"state", state}});
   }
   out.gauge("roamtree_quarantined_replicas", "Set aside, and kept until they have been replaced.",
-            vitals.quarantined);
-  out.gauge("roamtree_log_bytes", "The part of the log that is still needed.", vitals.log_bytes);
-  out.gauge("roamtree_log_unsynced_bytes", "Logged, and not durable yet.", vitals.unsynced_bytes);
+            snapshot.quarantined);
+  out.gauge("roamtree_log_bytes", "The part of the log that is still needed.", snapshot.log_bytes);
+  out.gauge("roamtree_log_unsynced_bytes", "Logged, and not durable yet.", snapshot.unsynced_bytes);
 
   std::error_code failed;
   if (const auto space = std::filesystem::space(directory, failed); !failed) {
@@ -199,17 +199,17 @@ void add_resources(const Vitals& vitals, const std::string& directory, Expositio
 
 }  // namespace
 
-std::string metrics_of(const Vitals& vitals, const std::string& directory) {
+std::string metrics_of(const ServerSnapshot& snapshot, const std::string& directory) {
   Exposition out;
   out.gauge("roamtree_build_info", "Always 1.", 1, {{"version", ROAMTREE_VERSION}});
-  out.gauge("roamtree_ready", "What /readyz says.", vitals.obstacles().empty());
-  out.gauge("roamtree_draining", "Whether the operator is emptying this server.", vitals.draining);
-  out.gauge("roamtree_cluster_servers", "Servers in its directory.", vitals.cluster_servers);
-  add_traffic(vitals, out);
-  add_latencies(vitals.tally, out);
-  add_groups(vitals, out);
-  add_outages(vitals, out);
-  add_resources(vitals, directory, out);
+  out.gauge("roamtree_ready", "What /readyz says.", snapshot.obstacles().empty());
+  out.gauge("roamtree_draining", "Whether the operator is emptying this server.", snapshot.draining);
+  out.gauge("roamtree_cluster_servers", "Servers in its directory.", snapshot.cluster_servers);
+  add_traffic(snapshot, out);
+  add_latencies(snapshot.tally, out);
+  add_groups(snapshot, out);
+  add_outages(snapshot, out);
+  add_resources(snapshot, directory, out);
   return out.text();
 }
 

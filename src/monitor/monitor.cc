@@ -65,21 +65,21 @@ void Monitor::detach() {
 Answer Monitor::answer(const Request& request) {
   const std::string& path = request.path;
   if (path == "/metrics" || path == "/healthz" || path == "/readyz") {
-    return answer_from_vitals(path);
+    return answer_from_server_snapshot(path);
   }
   if (path == "/cluster.json") return answer_from_survey(request);
   return page_file(path);
 }
 
-Answer Monitor::answer_from_vitals(const std::string& path) {
-  const std::shared_future<Vitals> asked = ask_for_vitals();
+Answer Monitor::answer_from_server_snapshot(const std::string& path) {
+  const std::shared_future<ServerSnapshot> asked = ask_for_server_snapshot();
   // Killing a server that is replaying its log would only make it begin again.
   if (!asked.valid()) {
     return Answer::text(path == "/healthz" ? kOk : kUnavailable, "Starting or stopping.\n");
   }
-  if (asked.wait_for(settings_.patience) != std::future_status::ready) {
+  if (asked.wait_for(settings_.timeout) != std::future_status::ready) {
     return Answer::text(kUnavailable, fmt::format("The event loop has taken no turn for {} s.\n",
-                                                  settings_.patience / 1.0s));
+                                                  settings_.timeout / 1.0s));
   }
   if (path == "/healthz") return Answer::text(kOk, "Running.\n");
   if (path == "/metrics") {
@@ -104,16 +104,16 @@ Answer Monitor::answer_from_survey(const Request& request) {
 }
 
 // Those who ask while a request waits share it, so the loop has at most one to answer in a turn.
-std::shared_future<Vitals> Monitor::ask_for_vitals() {
+std::shared_future<ServerSnapshot> Monitor::ask_for_server_snapshot() {
   const std::scoped_lock lock(mutex_);
   if (loop_ == nullptr) return {};
-  if (vitals_.valid() && vitals_.wait_for(0s) != std::future_status::ready) return vitals_;
-  promise_ = std::make_shared<std::promise<Vitals>>();
-  vitals_ = promise_->get_future().share();
+  if (server_snapshot_.valid() && server_snapshot_.wait_for(0s) != std::future_status::ready) return server_snapshot_;
+  promise_ = std::make_shared<std::promise<ServerSnapshot>>();
+  server_snapshot_ = promise_->get_future().share();
   loop_->post([promise = promise_, server = server_, self = server_id(settings_.address)] {
-    promise->set_value(Vitals::of(*server, self));
+    promise->set_value(ServerSnapshot::of(*server, self));
   });
-  return vitals_;
+  return server_snapshot_;
 }
 
 }  // namespace roamtree::monitor

@@ -2,7 +2,7 @@
 // page. docs/monitoring.md says what each means.
 //
 // It all runs on other threads than the event loop's. The loop is asked only for a copy of its
-// vitals, one request at a time, and never waits for anything here.
+// snapshot, one request at a time, and never waits for anything here.
 #pragma once
 
 #include <future>
@@ -12,7 +12,7 @@
 #include <string>
 
 #include "monitor/http_server.h"
-#include "monitor/vitals.h"
+#include "monitor/server_snapshot.h"
 #include "monitor/watcher.h"
 #include "net/event_loop.h"
 
@@ -30,7 +30,7 @@ struct MonitorSettings {
   // Where its data is.
   std::string directory;
   // An event loop that takes no turn for this long is not healthy.
-  Duration patience = 2s;
+  Duration timeout = 2s;
 };
 
 class Monitor {
@@ -48,18 +48,18 @@ class Monitor {
 
  private:
   Answer answer(const Request& request);
-  Answer answer_from_vitals(const std::string& path);
+  Answer answer_from_server_snapshot(const std::string& path);
   Answer answer_from_survey(const Request& request);
   // Invalid unless a server is attached.
-  std::shared_future<Vitals> ask_for_vitals();
+  std::shared_future<ServerSnapshot> ask_for_server_snapshot();
 
   const MonitorSettings settings_;
   std::mutex mutex_;
   net::EventLoop* loop_ = nullptr;
   server::Server* server_ = nullptr;
   // Shared with the loop, which may end without keeping it.
-  std::shared_ptr<std::promise<Vitals>> promise_;
-  std::shared_future<Vitals> vitals_;
+  std::shared_ptr<std::promise<ServerSnapshot>> promise_;
+  std::shared_future<ServerSnapshot> server_snapshot_;
   Watcher watcher_;
   // Last, so that no request outlives the rest.
   HttpServer http_{[this](const Request& request) { return answer(request); }};

@@ -17,7 +17,7 @@ using testing::IsEmpty;
 
 TEST(Health, MeansThatTheLoopTakesTurnsOrHasYetToBegin) {
   const std::string directory = testing::TempDir() + "monitor-" + std::to_string(getpid());
-  Monitor monitor({.listen = "127.0.0.1:0", .address = "127.0.0.1:1", .patience = 500ms});
+  Monitor monitor({.listen = "127.0.0.1:0", .address = "127.0.0.1:1", .timeout = 500ms});
   ASSERT_EQ(monitor.listen(), std::nullopt);
   httplib::Client client(monitor.url().substr(0, monitor.url().size() - 1));
   EXPECT_EQ(client.Get("/healthz")->status, 200);
@@ -27,7 +27,7 @@ TEST(Health, MeansThatTheLoopTakesTurnsOrHasYetToBegin) {
   const auto disk =
       store::open_directory(directory, [&loop](store::Task task) { loop.post(std::move(task)); });
   Random random(1);
-  server::Server server({.steward = {.address = "127.0.0.1:1"}}, loop.network(), loop.clock(),
+  server::Server server({.control_plane = {.address = "127.0.0.1:1"}}, loop.network(), loop.clock(),
                         random, *disk.value);
   monitor.attach(loop, server);
   for (const char* path : {"/healthz", "/metrics"}) {
@@ -46,19 +46,19 @@ TEST(Health, MeansThatTheLoopTakesTurnsOrHasYetToBegin) {
 }
 
 TEST(Readiness, NeedsEveryReplicaCaughtUpAndLed) {
-  Vitals vitals;
-  EXPECT_THAT(vitals.obstacles(), ElementsAre(HasSubstr("no cluster")));
-  vitals.is_listed = true;
-  vitals.replicas = {
+  ServerSnapshot snapshot;
+  EXPECT_THAT(snapshot.obstacles(), ElementsAre(HasSubstr("no cluster")));
+  snapshot.is_listed = true;
+  snapshot.replicas = {
       {.group = GroupId{1}, .status = {.role = raft::Role::kLeader}, .serving = true},
       {.group = GroupId{2}, .status = {.role = raft::Role::kFollower, .leader = PeerId{7}}}};
-  EXPECT_THAT(vitals.obstacles(), IsEmpty());
+  EXPECT_THAT(snapshot.obstacles(), IsEmpty());
 
-  vitals.draining = true;
-  vitals.unopened = {GroupId{3}};
-  vitals.replicas[0].serving = false;
-  vitals.replicas[1].status.role = raft::Role::kRecovering;
-  EXPECT_THAT(vitals.obstacles(),
+  snapshot.draining = true;
+  snapshot.unopened = {GroupId{3}};
+  snapshot.replicas[0].serving = false;
+  snapshot.replicas[1].status.role = raft::Role::kRecovering;
+  EXPECT_THAT(snapshot.obstacles(),
               ElementsAre(HasSubstr("drained"), HasSubstr("3 is being opened"),
                           HasSubstr("no leader in group 1"), HasSubstr("2 is catching up")));
 }
@@ -73,9 +73,9 @@ class Overview : public testing::Test {
     activity.set_wall_ms((kNow + clock_error_s) * 1000);
     pb::Second& second = *activity.add_seconds();
     second.set_unix_time(kNow + clock_error_s - 1);
-    activity::count_at(*second.mutable_tally()->mutable_operations(), 1) = reads;
-    activity::KeySample sample;
-    sample.note(activity::Way::kShippedRead, "<\xff", reads);
+    balance::count_at(*second.mutable_tally()->mutable_operations(), 1) = reads;
+    balance::KeySample sample;
+    sample.note(balance::Way::kShippedRead, "<\xff", reads);
     second.set_keys(sample.take());
     return activity;
   }
@@ -106,7 +106,7 @@ TEST_F(Overview, SpendsItsKeysOnTheBusyServers) {
 TEST_F(Overview, TakesQuantilesOverAllServersTogether) {
   for (const auto& [count, took] : {std::pair(98, 1ms), {2, 50ms}}) {
     pb::Calls& calls = *add_server(1).mutable_seconds(0)->mutable_tally()->mutable_calls();
-    for (int call = 0; call < count; call++) activity::note(*calls.mutable_scans(), took);
+    for (int call = 0; call < count; call++) balance::note(*calls.mutable_scans(), took);
   }
   EXPECT_EQ(json()["seconds"][0]["scan"]["p99_ms"], 40);
 }

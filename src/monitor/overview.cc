@@ -10,7 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
-#include "activity/recorder.h"
+#include "balance/activity_recorder.h"
 
 namespace roamtree::monitor {
 namespace {
@@ -57,9 +57,9 @@ std::map<uint64_t, std::vector<Entry>> line_up(const admin::ClusterStatus& statu
 }
 
 Json describe(const pb::Latencies& latencies) {
-  return {{"count", activity::count_of(latencies)},
-          {"p50_ms", to_ms(activity::quantile(latencies, 0.5))},
-          {"p99_ms", to_ms(activity::quantile(latencies, 0.99))}};
+  return {{"count", balance::count_of(latencies)},
+          {"p50_ms", to_ms(balance::quantile(latencies, 0.5))},
+          {"p99_ms", to_ms(balance::quantile(latencies, 0.99))}};
 }
 
 Json describe(const pb::Handover& handover, const std::string& from) {
@@ -75,20 +75,20 @@ Json describe(const pb::Handover& handover, const std::string& from) {
 
 Json describe(const Entry& entry, size_t most_keys) {
   const pb::Tally& tally = entry.second->tally();
-  std::array<uint64_t, activity::kWays> operations{};
-  for (int way = 0; way < activity::kWays; way++) {
-    operations.at(way) = activity::count_at(tally.operations(), way);
+  std::array<uint64_t, balance::kWays> operations{};
+  for (int way = 0; way < balance::kWays; way++) {
+    operations.at(way) = balance::count_at(tally.operations(), way);
   }
-  std::array<std::vector<std::string>, activity::kWays> keys;
-  const std::string packed = activity::thin_out(entry.second->keys(), most_keys);
-  for (const auto& [way, key] : activity::unpack(packed)) {
+  std::array<std::vector<std::string>, balance::kWays> keys;
+  const std::string packed = balance::thin_out(entry.second->keys(), most_keys);
+  for (const auto& [way, key] : balance::unpack(packed)) {
     keys.at(raw(way)).push_back(absl::BytesToHexString(absl::string_view(key.data(), key.size())));
   }
   return {{"server", entry.server},
           {"operations", operations},
           {"keys", keys},
           {"busy_ms", tally.turns().total_ns() / 1'000'000},
-          {"commit_p99_ms", to_ms(activity::quantile(tally.commits(), 0.99))}};
+          {"commit_p99_ms", to_ms(balance::quantile(tally.commits(), 0.99))}};
 }
 
 Json describe(uint64_t time, const std::vector<Entry>& entries,
@@ -96,7 +96,7 @@ Json describe(uint64_t time, const std::vector<Entry>& entries,
   pb::Tally sum;
   double operations = 1;
   for (const Entry& entry : entries) {
-    activity::add(sum, entry.second->tally());
+    balance::add(sum, entry.second->tally());
     operations += entry.operations();
   }
   Json json = {{"time", time},

@@ -8,7 +8,7 @@
 #include <functional>
 #include <set>
 
-#include "activity/recorder.h"
+#include "balance/activity_recorder.h"
 #include "admin/survey.h"
 #include "monitor/overview.h"
 #include "net/event_loop.h"
@@ -24,8 +24,8 @@ constexpr Duration kLinger = 5s;
 constexpr uint32_t kMostKeysPerSurvey = 700'000;
 // Answers to a survey of minutes are large, and a server that is late with one is not down.
 constexpr uint32_t kShortSurveySeconds = 10;
-constexpr Duration kShortPatience = 1s;
-constexpr Duration kLongPatience = 2s;
+constexpr Duration kShortTimeout = 1s;
+constexpr Duration kLongTimeout = 2s;
 // The server's event loop comes first, on a machine that is short of cores.
 constexpr int kNiceness = 10;
 
@@ -38,9 +38,9 @@ class Watcher::Lookout final : private Process {
 
   Overview look(uint32_t seconds) {
     survey_.ask_for_activity(seconds, kMostKeysPerSurvey);
-    settings_.answer_patience = seconds <= kShortSurveySeconds ? kShortPatience : kLongPatience;
+    settings_.answer_timeout = seconds <= kShortSurveySeconds ? kShortTimeout : kLongTimeout;
     loop_.post([this] { ask_at_ = Instant{}; });
-    loop_.run_until(*this, loop_.clock().now() + settings_.answer_patience + 1s);
+    loop_.run_until(*this, loop_.clock().now() + settings_.answer_timeout + 1s);
 
     const std::optional<admin::ClusterStatus> status = std::exchange(status_, std::nullopt);
     if (!status) return nullptr;
@@ -53,14 +53,14 @@ class Watcher::Lookout final : private Process {
   void hang_up() {
     for (const LinkId link : std::exchange(links_, {})) {
       loop_.network().close(link);
-      mailroom_.link_closed(link);
+      transport_.link_closed(link);
     }
     loop_.network().flush();
   }
 
  private:
   void receive(LinkId from, std::string_view bytes) override {
-    const pb::Packet* packet = mailroom_.open(from, bytes);
+    const pb::Packet* packet = transport_.open(from, bytes);
     if (packet == nullptr) return;
     links_.insert(from);
     for (const pb::ControlMessage& message : packet->control()) {
@@ -70,24 +70,24 @@ class Watcher::Lookout final : private Process {
 
   void link_closed(LinkId link, bool /*ever_connected*/) override {
     links_.erase(link);
-    mailroom_.link_closed(link);
+    transport_.link_closed(link);
   }
 
   Instant turn() override {
     if (const Instant now = loop_.clock().now(); now >= ask_at_) {
-      ask_at_ = now + settings_.answer_patience / 2;
+      ask_at_ = now + settings_.answer_timeout / 2;
       survey_.ask();
     }
     status_ = survey_.found_no_cluster() ? admin::ClusterStatus() : survey_.conclude();
-    mailroom_.flush();
+    transport_.flush();
     if (status_) loop_.stop();
     return ask_at_;
   }
 
   admin::AdminSettings settings_;
   net::EventLoop loop_{{.pace = 0ms, .links = {.spares_descriptors = true, .tls = settings_.tls}}};
-  net::Mailroom mailroom_{loop_.network(), loop_.clock(), PeerId{Random::from_entropy().nonzero()}};
-  admin::Survey survey_{settings_, loop_.clock(), mailroom_};
+  net::Transport transport_{loop_.network(), loop_.clock(), PeerId{Random::from_entropy().nonzero()}};
+  admin::Survey survey_{settings_, loop_.clock(), transport_};
   // Those that have been answered on.
   std::set<LinkId> links_;
   Instant ask_at_{};
@@ -103,7 +103,7 @@ Watcher::Overview Watcher::look(uint32_t seconds) {
   std::unique_lock lock(mutex_);
   if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&Watcher::run, this));
   if (!order_) order_ = Order();
-  order_->seconds = std::max(order_->seconds, std::clamp(seconds, 1U, activity::kSecondsKept));
+  order_->seconds = std::max(order_->seconds, std::clamp(seconds, 1U, balance::kSecondsKept));
   const std::shared_future<Overview> result = order_->result;
   lock.unlock();
   ordered_.notify_one();

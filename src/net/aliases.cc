@@ -8,18 +8,18 @@
 
 namespace roamtree::net {
 
-void Aliases::apply(const Badge& badge, pb::Packet& packet) {
-  packet.set_sender(peer_.alias_of(badge, packet.sender()));
+void Aliases::apply(const Principal& principal, pb::Packet& packet) {
+  packet.set_sender(peer_.alias_of(principal, packet.sender()));
   for (pb::Continuation& continuation : *packet.mutable_continuations()) {
     if (!continuation.write().has_session_id()) continue;
     pb::SessionId& id = *continuation.mutable_write()->mutable_session_id();
-    id.set_session(session_.alias_of(badge, id.session()));
+    id.set_session(session_.alias_of(principal, id.session()));
   }
 }
 
-uint64_t Aliases::Latest::alias_of(const Badge& badge, uint64_t claimed) {
+uint64_t Aliases::Latest::alias_of(const Principal& principal, uint64_t claimed) {
   if (alias != 0 && claim == claimed) return alias;
-  const std::string text = fmt::format("{} {} {}", claimed, name_of(badge.role), badge.name);
+  const std::string text = fmt::format("{} {} {}", claimed, name_of(principal.role), principal.name);
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
   std::memcpy(&alias, digest.data(), sizeof(alias));

@@ -17,12 +17,12 @@ namespace roamtree::net {
 class Aliases {
  public:
   // Replaces every ID by which the packet's sender names itself.
-  void apply(const Badge& badge, pb::Packet& packet);
+  void apply(const Principal& principal, pb::Packet& packet);
 
  private:
   // An honest client makes only one claim of each kind, so one hash lasts as long as its link.
   struct Latest {
-    uint64_t alias_of(const Badge& badge, uint64_t claimed);
+    uint64_t alias_of(const Principal& principal, uint64_t claimed);
 
     uint64_t claim = 0;
     uint64_t alias = 0;

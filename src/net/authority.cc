@@ -141,11 +141,11 @@ void issue_credentials(const fs::path& authority, const Application& application
   const auto issuers_key = read<Key>(authority / kKeyFile, PEM_read_bio_PrivateKey);
   const Key key = make_key();
   const Certificate certificate = draft(*key, application.life);
-  add_to_subject(*certificate, NID_organizationalUnitName, name_of(application.badge.role));
-  add_to_subject(*certificate, NID_commonName, application.badge.name);
+  add_to_subject(*certificate, NID_organizationalUnitName, name_of(application.principal.role));
+  add_to_subject(*certificate, NID_commonName, application.principal.name);
   extend(*certificate, *issuer, NID_basic_constraints, "critical,CA:FALSE");
   extend(*certificate, *issuer, NID_key_usage, "critical,digitalSignature");
-  const bool listens = application.badge.role == Role::kServer || !application.hosts.empty();
+  const bool listens = application.principal.role == Role::kServer || !application.hosts.empty();
   extend(*certificate, *issuer, NID_ext_key_usage,
          listens ? "clientAuth,serverAuth" : "clientAuth");
   if (!application.hosts.empty()) {

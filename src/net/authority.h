@@ -14,7 +14,7 @@
 namespace roamtree::net {
 
 struct Application {
-  Badge badge;
+  Principal principal;
   // Names or numbers by which browsers and Redis clients may know it. Roamtree's links ignore them.
   std::vector<std::string> hosts;
   std::chrono::seconds life = std::chrono::days(365);

@@ -62,7 +62,7 @@ bool Link::read_encrypted(std::span<char> buffer) {
     // A dialler tells whoever asked for the link.
     if (accepted_ || connected_) abandon(tls_->fault());
     broken_ = true;
-  } else if (accepted_ && !greeted_ && tls_->badge()) {
+  } else if (accepted_ && !greeted_ && tls_->principal()) {
     greet();
   }
   return hung_up_ || bytes->size() == inbox.size();

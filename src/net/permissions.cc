@@ -32,11 +32,11 @@ constexpr Permission kPermissions[] = {
     {kOperator, "ControlMessage", "salvage_request"},
     {kServer, "ControlMessage", "salvage_answer"},
     {kOperator, "ControlMessage", "reset_time"},
-    {kServer, "ControlMessage", "hello directory_answer roll_call roll_answer report guidance"},
+    {kServer, "ControlMessage", "hello directory_answer roll_call roll_answer report advice"},
     {kServer, "ControlMessage", "not_planner verdict server_status audit_answer"},
     {kServer, "ControlMessage", "leaving spared slowness rescue_answer"},
 
-    {kReadOnly, "Continuation", "call key before group epoch policy patience_ms trace"},
+    {kReadOnly, "Continuation", "call key before group epoch policy timeout_ms trace"},
     {kReadOnly, "Continuation", "relay_to relayed scan fetch check"},
     {kReadWrite, "Continuation", "write"},
     {kOperator, "Continuation", "inspect"},

@@ -110,16 +110,16 @@ TEST(Permissions, NoSpellingGetsAWritePastTheScreen) {
 }
 
 TEST(Aliases, DependOnTheClaimAndTheHolderAlone) {
-  const auto alias = [](Aliases& aliases, const Badge& badge, uint64_t claim) {
+  const auto alias = [](Aliases& aliases, const Principal& principal, uint64_t claim) {
     pb::Packet packet;
     packet.set_sender(claim);
     packet.add_continuations()->mutable_write()->mutable_session_id()->set_session(claim);
-    aliases.apply(badge, packet);
+    aliases.apply(principal, packet);
     EXPECT_EQ(packet.sender() % 2, 0) << "A server could have this ID.";
     EXPECT_EQ(packet.continuations(0).write().session_id().session(), packet.sender());
     return packet.sender();
   };
-  const Badge ann{kReadWrite, "ann"};
+  const Principal ann{kReadWrite, "ann"};
   std::array<Aliases, 4> links;
   const uint64_t first = alias(links[0], ann, 1);
   EXPECT_NE(alias(links[0], ann, 3), first);

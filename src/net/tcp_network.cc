@@ -85,11 +85,11 @@ void TcpNetwork::favour(LinkId link) {
   if (Slot* slot = find(link)) favours_any_ = slot->favoured = true;
 }
 
-const Badge* TcpNetwork::badge_of(LinkId link) const {
+const Principal* TcpNetwork::principal_of(LinkId link) const {
   if (!settings_.tls) return nullptr;
   const Slot* slot = find(link);
   RT_CHECK(slot != nullptr);
-  return &slot->link.tls()->badge().value();
+  return &slot->link.tls()->principal().value();
 }
 
 void TcpNetwork::note(std::span<const epoll_event> events) {

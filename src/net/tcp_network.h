@@ -67,7 +67,7 @@ class TcpNetwork final : public Network {
   size_t backlog(LinkId link) const override;
   void close(LinkId link) override;
   void favour(LinkId link) override;
-  const Badge* badge_of(LinkId link) const override;
+  const Principal* principal_of(LinkId link) const override;
   std::string last_refusal() const override { return last_refusal_; }
   void keep_pace(Duration pace) override { pace_.keep(pace); }
   Duration wanted_pace() const override { return pace_.asked_of_clients(); }

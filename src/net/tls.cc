@@ -31,7 +31,7 @@ int check_role(int is_trusted, X509_STORE_CTX* chain) {
   return 0;
 }
 
-Badge badge_of(const X509& certificate) {
+Principal principal_of(const X509& certificate) {
   std::array<char, 256> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, name.data(),
                             name.size());
@@ -124,9 +124,9 @@ TlsSession::TlsSession(const TlsContext& context, Side side)
 std::string_view TlsSession::decrypt(std::string_view input, std::span<char> buffer) {
   RT_CHECK(buffer.size() >= input.size() + kRecordBytes);
   input_ = input;
-  if (!badge_ && fault_.empty()) shake_hands();
+  if (!principal_ && fault_.empty()) shake_hands();
   size_t filled = 0;
-  while (badge_ && fault_.empty() && !input_.empty()) {
+  while (principal_ && fault_.empty() && !input_.empty()) {
     // Or whatever a user's program left there would be taken for this link's failure.
     if (ERR_peek_error() != 0) ERR_clear_error();
     size_t bytes = 0;
@@ -157,7 +157,7 @@ void TlsSession::consume_output(size_t bytes) {
 void TlsSession::shake_hands() {
   ERR_clear_error();
   if (const int result = SSL_do_handshake(ssl_.get()); result != 1) return note_failure(result);
-  badge_ = badge_of(*SSL_get0_peer_certificate(ssl_.get()));
+  principal_ = principal_of(*SSL_get0_peer_certificate(ssl_.get()));
 }
 
 void TlsSession::note_failure(int result) {

@@ -51,14 +51,14 @@ class TlsSession {
   // Takes all of `input`, and returns what that completes, in `buffer`. The buffer must be
   // kRecordBytes longer than the input.
   std::string_view decrypt(std::string_view input, std::span<char> buffer);
-  // Adds to the output. Only once there is a badge.
+  // Adds to the output. Only once there is a principal.
   [[nodiscard]] bool encrypt(std::string_view bytes);
 
   std::string_view output() const { return output_; }
   void consume_output(size_t bytes);
 
   // The other side's, from the end of the handshake.
-  const std::optional<Badge>& badge() const { return badge_; }
+  const std::optional<Principal>& principal() const { return principal_; }
   // Empty, or what went wrong and what to do, worded to follow "because". Nothing is read after it.
   const std::string& fault() const { return fault_; }
 
@@ -71,7 +71,7 @@ class TlsSession {
   std::string_view input_;
   std::string output_;
   uint32_t writes_with_key_ = 0;
-  std::optional<Badge> badge_;
+  std::optional<Principal> principal_;
   std::string fault_;
 };
 

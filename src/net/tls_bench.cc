@@ -44,7 +44,7 @@ std::string typical_packet() {
     continuation.set_key("event7/seat12");
     continuation.set_group(17);
     continuation.set_epoch(300);
-    continuation.set_patience_ms(200);
+    continuation.set_timeout_ms(200);
   }
   pb::Write& write = *packet.mutable_continuations(0)->mutable_write();
   write.set_kind(pb::Write::INSERT);
@@ -65,12 +65,12 @@ BENCHMARK(parse);
 
 void screen_parse_and_alias(benchmark::State& state) {
   const std::string bytes = typical_packet();
-  const Badge badge{Role::kReadWrite, "ann"};
+  const Principal principal{Role::kReadWrite, "ann"};
   pb::Packet packet;
   Aliases aliases;
   for ([[maybe_unused]] auto round : state) {
-    if (find_forbidden(badge.role, bytes) || !parse(bytes, packet)) std::abort();
-    aliases.apply(badge, packet);
+    if (find_forbidden(principal.role, bytes) || !parse(bytes, packet)) std::abort();
+    aliases.apply(principal, packet);
   }
 }
 BENCHMARK(screen_parse_and_alias);

@@ -19,14 +19,14 @@ struct Tls : testing::Test {
 
 TEST_F(Tls, EachSideLearnsWhoTheOtherIs) {
   const SessionPair link(*reader, *server);
-  EXPECT_EQ(link.dialler.badge().value().role, Role::kServer);
-  EXPECT_EQ(link.acceptor.badge().value().role, Role::kReadOnly);
-  EXPECT_EQ(link.acceptor.badge().value().name, "ann");
+  EXPECT_EQ(link.dialler.principal().value().role, Role::kServer);
+  EXPECT_EQ(link.acceptor.principal().value().role, Role::kReadOnly);
+  EXPECT_EQ(link.acceptor.principal().value().name, "ann");
 }
 
 TEST_F(Tls, OnlyAServerMayBeDialled) {
   const SessionPair link(*reader, *authority.context(Role::kOperator));
-  EXPECT_FALSE(link.dialler.badge());
+  EXPECT_FALSE(link.dialler.principal());
   EXPECT_THAT(link.dialler.fault(), HasSubstr("its certificate is not acceptable"));
 }
 
@@ -81,9 +81,9 @@ TEST_F(Tls, UselessCredentialsAreNamedWhenTheyAreLoaded) {
   const auto problem = [](const std::filesystem::path& folder, Role needed = Role::kReadOnly) {
     return std::get<std::string>(TlsContext::load(folder, needed));
   };
-  const Badge ann{Role::kReadWrite, "ann"};
+  const Principal ann{Role::kReadWrite, "ann"};
   EXPECT_THAT(problem("/nowhere"), HasSubstr("/nowhere/ca.pem: No such file"));
-  EXPECT_THAT(problem(authority.issue({.badge = ann, .life = -1s})), HasSubstr("has expired"));
+  EXPECT_THAT(problem(authority.issue({.principal = ann, .life = -1s})), HasSubstr("has expired"));
   EXPECT_THAT(problem(authority.issue({ann}), Role::kServer), HasSubstr("the role read-write"));
 
   const TestAuthority other;

@@ -1,4 +1,4 @@
-// A few replicas under every fault at once, watched by the referee. Afterwards they must recover by
+// A few replicas under every fault at once, watched by the safety checker. Afterwards they must recover by
 // themselves. RAFT_SEEDS=first:count runs other seeds than the usual ones.
 #include <gtest/gtest.h>
 
@@ -61,14 +61,14 @@ class Chaos {
       disturb();
       if (twins_ == Twins::kYes && random_.chance(0.3)) disturb_twins();
       work_for(random_.between(0ms, random_.chance(0.3) ? 10ms : longest_gap));
-      if (!group_.referee.violation().empty()) return group_.referee.violation();
+      if (!group_.safety_checker.violation().empty()) return group_.safety_checker.violation();
     }
     const bool recovered = recovers();
-    if (!group_.referee.violation().empty()) return group_.referee.violation();
+    if (!group_.safety_checker.violation().empty()) return group_.safety_checker.violation();
     return recovered ? "" : "the group did not recover";
   }
 
-  const Referee& referee() const { return group_.referee; }
+  const SafetyChecker& safety_checker() const { return group_.safety_checker; }
 
  private:
   void work_for(Duration duration) {
@@ -321,8 +321,8 @@ TEST(Chaos, BreaksNothingAndIsRecoveredFrom) {
     for (const Twins twins : {Twins::kNo, Twins::kYes}) {
       Chaos chaos(seed, twins);
       EXPECT_EQ(chaos.run(), "") << "seed " << seed << (twins == Twins::kYes ? ", with twins" : "");
-      commits += chaos.referee().committed_commands().size();
-      elections += chaos.referee().elections();
+      commits += chaos.safety_checker().committed_commands().size();
+      elections += chaos.safety_checker().elections();
     }
     EXPECT_EQ(Chaos(seed, draw_short_queues(seed)).run(), "")
         << "seed " << seed << ", with short queues";
@@ -346,7 +346,7 @@ TEST(Chaos, CatchesPlantedBugs) {
     for (uint64_t seed = 0; seed < kUsualSeeds; ++seed) {
       Chaos chaos(seed, bug == Bug::kHeedSupersededProcess ? Twins::kYes : Twins::kNo);
       chaos.run();
-      caught += chaos.referee().violation().empty() ? 0 : 1;
+      caught += chaos.safety_checker().violation().empty() ? 0 : 1;
     }
     std::cout << "bug " << raw(bug) << " was caught by " << caught << " seeds\n";
     EXPECT_GT(caught, 0);

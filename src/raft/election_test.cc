@@ -70,7 +70,7 @@ TEST(FailOver, SplitsItsVoteOnlyOnceThoughTheTwoAreSlowAndInStep) {
     const Term term = group.raft(A).term();
     group[A].crash();
     group.weather = {.min_delay = 100ms, .max_delay = 100ms};
-    for (PeerId heir : {B, C}) group.deliver(A, heir, order_to_stand(term));
+    for (PeerId successor : {B, C}) group.deliver(A, successor, order_to_stand(term));
     ASSERT_TRUE(group.await_leader());
     EXPECT_EQ(group.raft(group.leader()).term(), next(next(term))) << "seed " << seed;
   }
@@ -116,18 +116,18 @@ TEST_F(Election, AndItsFollowersNeedNotWaitOutASecondSilence) {
       group.run_until([&] { return group.leader() == B || group.leader() == C; }, one_silence));
 }
 
-TEST_F(Election, AnHeirThatHasMissedEntriesCostsOnlyThatSecondSilence) {
-  PeerId heir = kNobody;
+TEST_F(Election, AnSuccessorThatHasMissedEntriesCostsOnlyThatSecondSilence) {
+  PeerId successor = kNobody;
   group.cut(B, A);
   group.cut(C, A);
   group.filter = [&](PeerId from, PeerId to, const pb::RaftMessage& sent) {
-    if (sent.has_timeout_now()) heir = to;
+    if (sent.has_timeout_now()) successor = to;
     return from != A || to != B || sent.append().entries().packed().empty();
   };
   raft(A).propose("only C gets this");
   const Duration two_silences = 2 * group.settings.election_max + group.settings.heartbeat;
   EXPECT_TRUE(group.run_until([&] { return group.leader() == C; }, two_silences));
-  EXPECT_EQ(heir, B);
+  EXPECT_EQ(successor, B);
 }
 
 // The order spares its holder the pre-vote, and lets it ask for votes inside a lease.
@@ -196,11 +196,11 @@ TEST_F(Lease, EndsBeforeAnotherLeaderIsElectedEvenOnASlowClock) {
     ASSERT_EQ(tight.leader(), A);
     tight.isolate(A);
     ASSERT_TRUE(tight.run_until([&] { return tight.leader() == B || tight.leader() == C; }));
-    EXPECT_EQ(tight.referee.violation(), "");
+    EXPECT_EQ(tight.safety_checker.violation(), "");
   }
 }
 
-TEST_F(Lease, EndsBeforeADeafLeaderOnASlowClockNamesItsHeir) {
+TEST_F(Lease, EndsBeforeADeafLeaderOnASlowClockNamesItsSuccessor) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     Group tight(seed, {.election_min = 300ms, .election_max = 300ms});
     tight[A].clock_rate = 1 - tight.settings.drift_margin;
@@ -209,7 +209,7 @@ TEST_F(Lease, EndsBeforeADeafLeaderOnASlowClockNamesItsHeir) {
     tight.cut(B, A);
     tight.cut(C, A);
     ASSERT_TRUE(tight.run_until([&] { return tight.leader() == B || tight.leader() == C; }));
-    EXPECT_EQ(tight.referee.violation(), "");
+    EXPECT_EQ(tight.safety_checker.violation(), "");
   }
 }
 

@@ -25,12 +25,12 @@ class Follower {
   Instant deadline() const { return std::min(silence_.deadline(), reply_by_); }
   bool has_timed_out();
   // Waits a whole election timeout from `start`.
-  void wait_from(Instant start) { silence_.restart(start + patience_); }
+  void wait_from(Instant start) { silence_.restart(start + election_timeout_); }
   void time_out_at(Instant deadline) { silence_.restart(deadline); }
 
  private:
   State& state_;
-  const Duration patience_;
+  const Duration election_timeout_;
   Silence silence_;
 
   PeerId leader_ = kNobody;

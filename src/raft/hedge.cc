@@ -23,7 +23,7 @@ void Hedge::update() {
     if (timed_->index <= log.synced()) timed_.reset();
   }
   if (!timed_ && log.commit() < log.last_index()) timed_ = {log.last_index(), state_.now};
-  if (!timed_ || state_.now < timed_->since + patience()) return;
+  if (!timed_ || state_.now < timed_->since + timeout()) return;
   if (!is_on()) {
     RT_REACHED("raft: a late commit called on the spares");
     timed_->is_sample = false;
@@ -32,10 +32,10 @@ void Hedge::update() {
 }
 
 Instant Hedge::deadline() const {
-  return timed_ ? std::max(timed_->since + patience(), on_until_) : kNever;
+  return timed_ ? std::max(timed_->since + timeout(), on_until_) : kNever;
 }
 
-Duration Hedge::patience() const {
+Duration Hedge::timeout() const {
   return std::clamp(2 * usual_, state_.settings.min_hedge_delay, state_.settings.max_hedge_delay);
 }
 

@@ -29,7 +29,7 @@ class Hedge {
     bool is_sample = true;
   };
 
-  Duration patience() const;
+  Duration timeout() const;
 
   const State& state_;
   std::optional<Timed> timed_;

@@ -137,8 +137,8 @@ void Leader::urge_successor(bool beat) {
 void Leader::abdicate() {
   RT_CHECK(state_.now >= lease_end_);
   const auto is_voter = [&](PeerId peer) { return state_.log.membership().is_voter(peer); };
-  const auto heir = std::ranges::find_if(tracker_.all(), is_voter, &Progress::id);
-  if (heir != tracker_.all().end()) state_.send(heir->id()).mutable_timeout_now();
+  const auto successor = std::ranges::find_if(tracker_.all(), is_voter, &Progress::id);
+  if (successor != tracker_.all().end()) state_.send(successor->id()).mutable_timeout_now();
 }
 
 // ---- Membership ----

@@ -74,7 +74,7 @@ TEST_F(Nonsense, AtTheEndsOfTheNumbersChangesNothing) {
   EXPECT_LE(raft(A).lease_end(), lease_end + group.settings.heartbeat);
   EXPECT_TRUE(group.commit("still here"));
   EXPECT_TRUE(catches_up(B));
-  EXPECT_EQ(group.referee.elections(), 1);
+  EXPECT_EQ(group.safety_checker.elections(), 1);
 }
 
 }  // namespace

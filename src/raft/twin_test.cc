@@ -298,7 +298,7 @@ TEST(Generations, OfMembersAreKeptHoweverManyOthersComeAndGo) {
     EXPECT_NE(group.raft(id).role(), Role::kRecovering);
     EXPECT_LE(to_proto(group[id].disk.hard_state.generations).peers_size(), 6);
   }
-  EXPECT_EQ(group.referee.elections(), 1);
+  EXPECT_EQ(group.safety_checker.elections(), 1);
 }
 
 // A server that was forgotten before it joined is known only by the floor, and must not rise too.

@@ -31,7 +31,7 @@ store::Result<Checkpoint> Checkpoint::parse(const store::Checkpoint& stored) {
     return store::Status{store::Status::kDamaged, "A checkpoint's description makes no sense."};
   }
   return Checkpoint{.raft = {raft::from_proto(blob.last()), *membership},
-                    .census = {stored.node_count, NodeId{blob.newest_node()}, blob.digest()},
+                    .node_totals = {stored.node_count, NodeId{blob.newest_node()}, blob.digest()},
                     .machine = std::move(*blob.mutable_machine()),
                     .cluster = blob.cluster(),
                     .group = group_of(blob),
@@ -53,8 +53,8 @@ std::string Checkpoint::blob(FeatureLevel level) const {
   blob.set_format(format_for(level));
   *blob.mutable_last() = raft::to_proto(raft.last);
   *blob.mutable_membership() = raft::to_proto(raft.membership);
-  blob.set_newest_node(raw(census.newest));
-  blob.set_digest(census.digest);
+  blob.set_newest_node(raw(node_totals.newest));
+  blob.set_digest(node_totals.digest);
   blob.set_machine(machine);
   blob.set_cluster(cluster);
   if (group) blob.set_group(raw(*group));

@@ -20,7 +20,7 @@ struct Checkpoint {
   std::string blob(FeatureLevel level = kFirstFeatureLevel) const;
 
   raft::SnapshotInfo raft;
-  Census census;
+  NodeTotals node_totals;
   std::string machine;
   // Whose it is. An older program wrote neither, and then only its nodes' IDs tell the group.
   uint64_t cluster = 0;

@@ -3,7 +3,7 @@
 
 #include "base/clock.h"
 #include "base/random.h"
-#include "net/mailroom.h"
+#include "net/transport.h"
 #include "replica/group_log.h"
 #include "replica/node_cache.h"
 #include "replica/settings.h"
@@ -15,16 +15,16 @@ namespace roamtree::replica {
 struct Context {
   // A new message in this turn's packet for `peer`.
   pb::ReplicaMessage& message_to(PeerId peer, GroupId group) {
-    pb::ReplicaMessage& message = *mailroom.to(peer).add_replication();
+    pb::ReplicaMessage& message = *transport.to(peer).add_replication();
     message.set_group(raw(group));
     return message;
   }
-  LogOwner log_owner() const { return {mailroom.cluster(), mailroom.self()}; }
+  LogOwner log_owner() const { return {transport.cluster(), transport.self()}; }
 
   const Settings settings;
   const Clock& clock;
   Random& random;
-  net::Mailroom& mailroom;
+  net::Transport& transport;
   const MachineFactory make_machine;
   store::Log log;
   NodeCache cache{settings.cache_bytes};

@@ -11,19 +11,19 @@
 namespace roamtree::replica {
 
 Host::Host(const Settings& settings, const Clock& clock, Random& random, store::Disk& disk,
-           net::Mailroom& mailroom, MachineFactory make_machine)
+           net::Transport& transport, MachineFactory make_machine)
     : disk_(disk),
       context_{.settings = settings,
                .clock = clock,
                .random = random,
-               .mailroom = mailroom,
+               .transport = transport,
                .make_machine = std::move(make_machine),
                .log = store::Log(disk, settings.log,
                                  [this](const store::Status& status) { log_synced(status); })} {
-  for (const GroupId group : disk_.list_stores()) tenants_[group].found_on_disk = true;
+  for (const GroupId group : disk_.list_stores()) slots_[group].found_on_disk = true;
   replay_log();
   if (!failure_.ok()) return;
-  for (auto& [group, tenant] : tenants_) open_store(group, tenant);
+  for (auto& [group, slot] : slots_) open_store(group, slot);
   for (const auto& [id, copy] : quarantined_.copies()) create(id.group, {}, /*may_found=*/false);
 }
 
@@ -35,8 +35,8 @@ void Host::replay_log() {
     if (status.code == store::Status::kDamaged) damage = status;
   };
   const auto replay = [&](GroupId group, store::LogPosition at, std::string_view record) {
-    const auto found = tenants_.find(group);
-    if (found != tenants_.end()) note(found->second.origin.log.add(at, record));
+    const auto found = slots_.find(group);
+    if (found != slots_.end()) note(found->second.origin.log.add(at, record));
   };
   std::map<GroupId, std::vector<std::string>> beyond_hole;
   note(context_.log.recover(replay, [&](GroupId group, auto /*position*/, std::string_view record) {
@@ -45,24 +45,24 @@ void Host::replay_log() {
   if (damage.ok()) return;
   RT_REACHED("replica: started from a damaged log");
   spdlog::warn("{} This server's replicas will catch up from their peers.", damage.sentence);
-  for (auto& [group, tenant] : tenants_) {
-    ReplayedLog& log = tenant.origin.log;
-    log.add_from_beyond_hole(beyond_hole[group], context_.log, group, context_.mailroom.self());
+  for (auto& [group, slot] : slots_) {
+    ReplayedLog& log = slot.origin.log;
+    log.add_from_beyond_hole(beyond_hole[group], context_.log, group, context_.transport.self());
     log.hard_state.established = false;
   }
   context_.log.flush();
 }
 
-void Host::open_store(GroupId group, Tenant& tenant) {
-  if (tenant.write_store) {
-    disk_.quarantine().run(group, std::exchange(tenant.write_store, nullptr),
+void Host::open_store(GroupId group, Slot& slot) {
+  if (slot.write_store) {
+    disk_.quarantine().run(group, std::exchange(slot.write_store, nullptr),
                            lifetime_.guard([this](const store::Status& status) {
                              fail_if_fatal(status);
                              if (!status.ok()) spdlog::warn("{}", status.sentence);
                            }));
   }
-  tenant.origin.store = disk_.open_store(group, [&tenant](const auto& stored) {
-    tenant.opened = stored.ok() ? Checkpoint::parse(stored.value) : stored.status;
+  slot.origin.store = disk_.open_store(group, [&slot](const auto& stored) {
+    slot.opened = stored.ok() ? Checkpoint::parse(stored.value) : stored.status;
   });
 }
 
@@ -73,32 +73,32 @@ Replica* Host::find(GroupId group) const {
 
 std::vector<GroupId> Host::groups() const {
   std::vector<GroupId> groups;
-  for (const auto& [group, tenant] : tenants_) groups.push_back(group);
+  for (const auto& [group, slot] : slots_) groups.push_back(group);
   return groups;
 }
 
 bool Host::has_started() const {
-  return std::ranges::none_of(tenants_, [](const auto& each) { return each.second.found_on_disk; });
+  return std::ranges::none_of(slots_, [](const auto& each) { return each.second.found_on_disk; });
 }
 
 void Host::create(GroupId group, std::vector<PeerId> members, bool may_found) {
   if (!failure_.ok()) return;
-  const auto [place, is_new] = tenants_.try_emplace(group);
+  const auto [place, is_new] = slots_.try_emplace(group);
   place->second.must_forget |= is_new;
   forget_records(group, place->second);
   place->second.set_hint({std::move(members), may_found});
 }
 
-void Host::Tenant::set_hint(raft::Hint hint) {
+void Host::Slot::set_hint(raft::Hint hint) {
   if (replica != nullptr) return replica->set_hint(std::move(hint));
   origin.hint = std::move(hint);
 }
 
 // They are the only copy of a damaged replica's last entries, until the quarantine has those.
-void Host::forget_records(GroupId group, Tenant& tenant) {
-  if (!tenant.must_forget || quarantined_.is_busy(group)) return;
-  tenant.must_forget = false;
-  tenant.forgotten_at = GroupLog::forget(context_.log, context_.log_owner(), group);
+void Host::forget_records(GroupId group, Slot& slot) {
+  if (!slot.must_forget || quarantined_.is_busy(group)) return;
+  slot.must_forget = false;
+  slot.forgotten_at = GroupLog::forget(context_.log, context_.log_owner(), group);
 }
 
 void Host::destroy(GroupId group) {
@@ -109,32 +109,32 @@ void Host::destroy(GroupId group) {
 }
 
 void Host::withdraw(GroupId group, const std::string& why) {
-  rebuild(group, tenants_.at(group), {store::Status::kDamaged, why});
+  rebuild(group, slots_.at(group), {store::Status::kDamaged, why});
 }
 
 void Host::restore(GroupId group, Era era, store::Quarantine::Work write_store) {
   RT_CHECK(find(group)->is_empty());
   if (!failure_.ok()) return;
-  std::vector<PeerId> members = tenants_.at(group).hint().members;
+  std::vector<PeerId> members = slots_.at(group).hint().members;
   // It will ask nobody, so it must begin above every generation that anybody has heard from here.
   // That includes the lost servers, which may return.
   raft::Generations generations = find(group)->generations();
-  generations.raise(context_.mailroom.self(), std::max(generations.draw_next(context_.random),
+  generations.raise(context_.transport.self(), std::max(generations.draw_next(context_.random),
                                                        raft::first_generation_of(era)));
   close(group);
   destroy_store(group);
   create(group, std::move(members), /*may_found=*/false);
-  Tenant& tenant = tenants_.at(group);
-  tenant.write_store = std::move(write_store);
-  tenant.origin.log.hard_state.generations = std::move(generations);
-  tenant.origin.is_salvaged = tenant.origin.log.hard_state.established = true;
+  Slot& slot = slots_.at(group);
+  slot.write_store = std::move(write_store);
+  slot.origin.log.hard_state.generations = std::move(generations);
+  slot.origin.is_salvaged = slot.origin.log.hard_state.established = true;
 }
 
 void Host::close(GroupId group) {
   scrubber_.forget(group);
   // A dying machine may look for replicas, and must not find its own.
   std::erase(open_, find(group));
-  tenants_.extract(group);
+  slots_.extract(group);
 }
 
 void Host::destroy_store(GroupId group) {
@@ -157,13 +157,13 @@ void Host::head_start() {
 }
 
 void Host::apply() {
-  quarantined_.start(context_.mailroom.cluster());
-  for (auto next = tenants_.begin(); next != tenants_.end() && failure_.ok();) {
-    auto& [group, tenant] = *next++;
-    if (tenant.replica == nullptr) {
-      go_on_opening(group, tenant);
-    } else if (!tenant.replica->trouble().ok()) {
-      rebuild(group, tenant, tenant.replica->trouble());
+  quarantined_.start(context_.transport.cluster());
+  for (auto next = slots_.begin(); next != slots_.end() && failure_.ok();) {
+    auto& [group, slot] = *next++;
+    if (slot.replica == nullptr) {
+      go_on_opening(group, slot);
+    } else if (!slot.replica->trouble().ok()) {
+      rebuild(group, slot, slot.replica->trouble());
     }
   }
   if (!failure_.ok()) return;
@@ -172,42 +172,42 @@ void Host::apply() {
   release_quarantined();
 }
 
-void Host::go_on_opening(GroupId group, Tenant& tenant) {
-  forget_records(group, tenant);
-  if (tenant.opened) fail_if_fatal(tenant.opened->status);
-  if (tenant.forgotten_at && context_.log.is_durable(*tenant.forgotten_at)) {
-    tenant.forgotten_at.reset();
-    return open_store(group, tenant);
+void Host::go_on_opening(GroupId group, Slot& slot) {
+  forget_records(group, slot);
+  if (slot.opened) fail_if_fatal(slot.opened->status);
+  if (slot.forgotten_at && context_.log.is_durable(*slot.forgotten_at)) {
+    slot.forgotten_at.reset();
+    return open_store(group, slot);
   }
   // A server whose identity is damaged cannot tell whose its files are until its peers have said.
-  const uint64_t cluster = context_.mailroom.cluster();
-  if (!tenant.opened || cluster == 0 || quarantined_.is_busy(group)) return;
-  if (tenant.origin.log.disown_unless(context_.log_owner())) {
+  const uint64_t cluster = context_.transport.cluster();
+  if (!slot.opened || cluster == 0 || quarantined_.is_busy(group)) return;
+  if (slot.origin.log.disown_unless(context_.log_owner())) {
     spdlog::warn("The log of group {} is damaged: another server wrote it.", raw(group));
   }
-  store::Status& status = tenant.opened->status;
-  if (status.ok()) status = tenant.opened->value.check_owner(cluster, group);
-  if (!status.ok()) return rebuild(group, tenant, status);
+  store::Status& status = slot.opened->status;
+  if (status.ok()) status = slot.opened->value.check_owner(cluster, group);
+  if (!status.ok()) return rebuild(group, slot, status);
 
-  tenant.origin.checkpoint = std::move(tenant.opened->value);
-  tenant.origin.lost_log_end = quarantined_.end_of(group);
-  tenant.opened.reset();
-  tenant.found_on_disk = false;
-  tenant.replica = std::make_unique<Replica>(context_, group, std::move(tenant.origin));
-  open_.insert(std::ranges::lower_bound(open_, group, {}, &Replica::group), tenant.replica.get());
+  slot.origin.checkpoint = std::move(slot.opened->value);
+  slot.origin.lost_log_end = quarantined_.end_of(group);
+  slot.opened.reset();
+  slot.found_on_disk = false;
+  slot.replica = std::make_unique<Replica>(context_, group, std::move(slot.origin));
+  open_.insert(std::ranges::lower_bound(open_, group, {}, &Replica::group), slot.replica.get());
 }
 
-void Host::rebuild(GroupId group, const Tenant& tenant, const store::Status& trouble) {
+void Host::rebuild(GroupId group, const Slot& slot, const store::Status& trouble) {
   fail_if_fatal(trouble);
   if (!failure_.ok()) return;
   RT_REACHED("replica: a damaged replica was discarded");
   spdlog::warn("{} The replica of group {} has been set aside, and will be rebuilt from its peers.",
                trouble.sentence, raw(group));
   // A log that is behind names members that are gone, and others would wait for those.
-  std::vector<PeerId> members = tenant.hint().members;
-  const Replica* replica = tenant.replica.get();
+  std::vector<PeerId> members = slot.hint().members;
+  const Replica* replica = slot.replica.get();
   const bool is_empty = replica != nullptr && replica->is_empty();
-  const ReplayedLog log = replica != nullptr ? replica->log_after_checkpoint() : tenant.origin.log;
+  const ReplayedLog log = replica != nullptr ? replica->log_after_checkpoint() : slot.origin.log;
   close(group);
   if (is_empty) {
     destroy_store(group);
@@ -233,7 +233,7 @@ Instant Host::flush() {
   for (Replica* replica : open_) replica->flush(now);
   const bool may_release_log = has_started() && !quarantined_.is_busy();
   Instant deadline = scrubber_.run(open_, now);
-  deadline = std::min(deadline, housekeeper_.run(open_, may_release_log, now));
+  deadline = std::min(deadline, checkpoint_scheduler_.run(open_, may_release_log, now));
   if (!std::exchange(had_head_start_, false)) {
     flush_log(now);
   } else if (context_.log.is_gathering()) {

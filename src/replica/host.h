@@ -4,7 +4,7 @@
 //   host.apply();
 //   ...                           // read from the replicas, and propose
 //   deadline = host.flush();
-//   mailroom.flush();
+//   transport.flush();
 //
 // Everything runs on the loop's thread, and a turn must follow whatever the disk calls back. A
 // Replica and its machine last until the next `apply` or `destroy`, or the end of the turn.
@@ -20,7 +20,7 @@
 #include <vector>
 
 #include "replica/context.h"
-#include "replica/housekeeper.h"
+#include "replica/checkpoint_scheduler.h"
 #include "replica/quarantined_replicas.h"
 #include "replica/replica.h"
 #include "replica/scrubber.h"
@@ -33,7 +33,7 @@ class Host {
   // Replays the log, which blocks, and begins to open every replica on the disk. `random` must not
   // repeat the draws of an earlier start.
   Host(const Settings& settings, const Clock& clock, Random& random, store::Disk& disk,
-       net::Mailroom& mailroom, MachineFactory make_machine);
+       net::Transport& transport, MachineFactory make_machine);
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 
@@ -42,7 +42,7 @@ class Host {
   // Those that are open, in order of group. `apply` and `destroy` change the list.
   const std::vector<Replica*>& replicas() const { return open_; }
   // These two include replicas that are being opened.
-  bool holds(GroupId group) const { return tenants_.contains(group); }
+  bool holds(GroupId group) const { return slots_.contains(group); }
   std::vector<GroupId> groups() const;
   // Every replica that was on the disk at the start has been opened or discarded.
   bool has_started() const;
@@ -87,7 +87,7 @@ class Host {
  private:
   // A replica at any stage: waiting for its predecessor to be safe in quarantine, then for
   // `forgotten_at`, then for its store, then open.
-  struct Tenant {
+  struct Slot {
     const raft::Hint& hint() const { return replica != nullptr ? replica->hint() : origin.hint; }
     void set_hint(raft::Hint hint);
 
@@ -106,10 +106,10 @@ class Host {
   void replay_log();
   void flush_log(Instant now);
   void log_synced(const store::Status& status);
-  void open_store(GroupId group, Tenant& tenant);
-  void go_on_opening(GroupId group, Tenant& tenant);
-  void forget_records(GroupId group, Tenant& tenant);
-  void rebuild(GroupId group, const Tenant& tenant, const store::Status& trouble);
+  void open_store(GroupId group, Slot& slot);
+  void go_on_opening(GroupId group, Slot& slot);
+  void forget_records(GroupId group, Slot& slot);
+  void rebuild(GroupId group, const Slot& slot, const store::Status& trouble);
   void close(GroupId group);
   void destroy_store(GroupId group);
   void release_quarantined();
@@ -118,13 +118,13 @@ class Host {
   store::Disk& disk_;
   store::Status failure_;
   Context context_;
-  Housekeeper housekeeper_{context_};
+  CheckpointScheduler checkpoint_scheduler_{context_};
   Scrubber scrubber_{context_};
   QuarantinedReplicas quarantined_{disk_.quarantine(),
                                    [this](const store::Status& status) { fail_if_fatal(status); }};
   uint64_t replicas_lost_ = 0;
   std::vector<Replica*> open_;
-  std::map<GroupId, Tenant> tenants_;
+  std::map<GroupId, Slot> slots_;
   bool had_head_start_ = false;
   // When the log's batch in flight, if any, was sent.
   Instant batch_sent_at_ = context_.clock.now();

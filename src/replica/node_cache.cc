@@ -18,7 +18,7 @@ constexpr size_t kFingerprintBytes = 48;
 // A queue this much longer than it need be is not worth a pass.
 const Bound kQueueSlack{"freed nodes in the eviction queue", 1024, /*least=*/0};
 // A cache that has starved an operation may grow to this: room for an inner node's leaves, or for a
-// slice and its ledger.
+// slice and its request ID table.
 constexpr size_t kOverdraftBytes = 16 << 20;
 // Longer than a client or a balancer waits before it tries again.
 constexpr Duration kOverdraftLength = 5s;

@@ -35,18 +35,18 @@ uint64_t scatter(NodeId id) {
 
 }  // namespace
 
-Pager::Pager(NodeCache& cache, store::NodeStore& store, const Census& census, Trouble trouble)
-    : cache_(cache), store_(store), trouble_(std::move(trouble)), census_(census) {}
+Pager::Pager(NodeCache& cache, store::NodeStore& store, const NodeTotals& node_totals, Trouble trouble)
+    : cache_(cache), store_(store), trouble_(std::move(trouble)), node_totals_(node_totals) {}
 
 Pager::~Pager() { clear(); }
 
 void Pager::commit(tree::Changes changes) {
-  const NodeId newest_before = census_.newest;
+  const NodeId newest_before = node_totals_.newest;
   for (tree::NodeRef& node : changes.written) {
     const NodeId id = node->id();
-    census_.node_count += id > newest_before ? 1 : 0;
-    census_.newest = std::max(census_.newest, id);
-    census_.digest += checksum_of(*node);
+    node_totals_.node_count += id > newest_before ? 1 : 0;
+    node_totals_.newest = std::max(node_totals_.newest, id);
+    node_totals_.digest += checksum_of(*node);
 
     Slot& slot = slots_[id];
     if (slot.state != State::kDirty) dirty_.push_back(id);
@@ -57,8 +57,8 @@ void Pager::commit(tree::Changes changes) {
     slot.used_in_turn = cache_.turn_;
   }
   for (const NodeId id : changes.freed) {
-    census_.node_count--;
-    census_.digest += scatter(id);
+    node_totals_.node_count--;
+    node_totals_.digest += scatter(id);
     freed_.push_back(id);
     if (const auto found = slots_.find(id); found != slots_.end()) {
       retire_image(found->second);
@@ -222,9 +222,9 @@ void Pager::suspend() {
   }
 }
 
-void Pager::reset(const Census& census) {
+void Pager::reset(const NodeTotals& node_totals) {
   clear();
-  census_ = census;
+  node_totals_ = node_totals;
   suspended_ = false;
   loads_completed_++;
 }

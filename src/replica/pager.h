@@ -25,7 +25,7 @@
 namespace roamtree::replica {
 
 // What a pager knows of all its nodes, in memory or not. It is saved with each checkpoint.
-struct Census {
+struct NodeTotals {
   uint64_t node_count = 0;
   // IDs only grow, so a node above this is new.
   NodeId newest = kNoNode;
@@ -34,7 +34,7 @@ struct Census {
 
 class Pager final : public tree::NodeSource {
  public:
-  Pager(NodeCache& cache, store::NodeStore& store, const Census& census, Trouble trouble);
+  Pager(NodeCache& cache, store::NodeStore& store, const NodeTotals& node_totals, Trouble trouble);
   Pager(const Pager&) = delete;
   Pager& operator=(const Pager&) = delete;
   ~Pager() override;
@@ -53,17 +53,17 @@ class Pager final : public tree::NodeSource {
   // Only for StateMachine::apply, and for the constructor of a new replica's machine.
   void commit(tree::Changes changes);
 
-  uint64_t node_count() const { return census_.node_count; }
+  uint64_t node_count() const { return node_totals_.node_count; }
   // A sum over every node ever written or freed, so the same on all replicas at the same index. It
   // covers the past too because a dropped branch's leaves are freed unread.
-  uint64_t digest() const { return census_.digest; }
+  uint64_t digest() const { return node_totals_.digest; }
   // When this has changed, whatever found a node missing should try again in the same turn.
   uint64_t loads_completed() const { return loads_completed_; }
   size_t dirty_bytes() const { return dirty_bytes_; }
 
   // ---- For the Replica ----
 
-  const Census& census() const { return census_; }
+  const NodeTotals& node_totals() const { return node_totals_; }
   // Asks the store for all that was missed since the last call.
   void start_loads(Instant now);
   // When the oldest running load began, or kNever.
@@ -81,7 +81,7 @@ class Pager final : public tree::NodeSource {
   // The store is as it was.
   void resume() { suspended_ = false; }
   // The store has been replaced: forgets every node, and resumes.
-  void reset(const Census& census);
+  void reset(const NodeTotals& node_totals);
 
  private:
   friend class NodeCache;
@@ -123,7 +123,7 @@ class Pager final : public tree::NodeSource {
   NodeCache& cache_;
   store::NodeStore& store_;
   Trouble trouble_;
-  Census census_;
+  NodeTotals node_totals_;
   absl::flat_hash_map<NodeId, Slot> slots_;
 
   // The first two may name nodes that have since been freed.

@@ -178,7 +178,7 @@ TEST_F(PagerTest, ANodeThatTheStoreLacksIsDamageUnlessItWasFreed) {
 }
 
 TEST_F(PagerTest, CountsNodesAndDigestsChangesWithoutReadingAny) {
-  Pager other(cache, store, pager.census(), nullptr);
+  Pager other(cache, store, pager.node_totals(), nullptr);
   const tree::Changes changes{.written = {node_holding(kA, "new"), node_holding(NodeId{4}, "new")},
                               .freed = {kB, kC}};
   pager.commit(changes);

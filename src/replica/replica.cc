@@ -7,7 +7,7 @@
 
 #include "base/bound.h"
 #include "base/probes.h"
-#include "replica/steering.h"
+#include "replica/reconfiguration.h"
 
 namespace roamtree::replica {
 namespace {
@@ -22,14 +22,14 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
       group_(group),
       hint_(origin.hint),
       store_(std::move(origin.store)),
-      raft_({.self = context.mailroom.self(),
+      raft_({.self = context.transport.self(),
              .saved = origin.log.take_after(origin.checkpoint.raft),
              .hint = origin.hint,
              .trust_disk = context.settings.trust_disk || origin.is_salvaged,
              .lost_log_end = origin.lost_log_end},
             context.settings.raft, context.random, context.clock.now()),
       log_(context.log, context.log_owner(), group, std::move(origin.log)),
-      pager_(context.cache, *store_, origin.checkpoint.census, trouble_reporter()),
+      pager_(context.cache, *store_, origin.checkpoint.node_totals, trouble_reporter()),
       snapshots_(context, group, *store_, raft_, trouble_reporter()),
       applied_(origin.checkpoint.raft.last.index) {
   note_checkpoint(applied_, origin.checkpoint.stored_bytes, origin.checkpoint.cluster != 0);
@@ -63,7 +63,7 @@ Status Replica::status() const {
 
 bool Replica::is_keeping_up() const {
   const size_t unapplied = raft_.bytes_after(applied_) - raft_.bytes_after(raft_.commit_index());
-  return !brakes_.accepting && !RT_REACHED_IF("bound: unapplied bytes",
+  return !backpressure_.accepting && !RT_REACHED_IF("bound: unapplied bytes",
                                               unapplied > context_.settings.max_unapplied_bytes);
 }
 
@@ -79,7 +79,7 @@ bool Replica::transfer_leadership(PeerId to) {
 void Replica::steer(std::span<const PeerId> wanted) {
   if (!leads()) return;
   take_step_towards(wanted, raft_, context_.clock.now(),
-                    [this](PeerId heir) { return transfer_leadership(heir); });
+                    [this](PeerId successor) { return transfer_leadership(successor); });
 }
 
 bool Replica::revive(Era era, std::string command) {
@@ -110,12 +110,12 @@ void Replica::apply(Instant now) {
 }
 
 bool Replica::can_report_syncs() const {
-  return log_.has_synced_write() && (!brakes_.accepting || leads());
+  return log_.has_synced_write() && (!backpressure_.accepting || leads());
 }
 
 bool Replica::can_apply() const {
   return applied_ < raft_.commit_index() && stalled_at_ != pager_.loads_completed() &&
-         !brakes_.applying && !snapshots_.is_installing();
+         !backpressure_.applying && !snapshots_.is_installing();
 }
 
 void Replica::apply_committed() {
@@ -171,7 +171,7 @@ void Replica::warn_if_superseded() {
   spdlog::warn(
       "Another process has taken this server's place in group {}, so this one must catch up again "
       "before it votes or answers. If two machines have the address {}, stop one of them.",
-      raw(group_), context_.mailroom.address_of(context_.mailroom.self()));
+      raw(group_), context_.transport.address_of(context_.transport.self()));
 }
 
 Instant Replica::deadline(Instant now) const {
@@ -210,17 +210,17 @@ void Replica::finish_installation() {
     return pager_.resume();
   }
   if (!installed.ok()) return report(installed.status);
-  const store::Status ownership = checkpoint.check_owner(context_.mailroom.cluster(), group_);
+  const store::Status ownership = checkpoint.check_owner(context_.transport.cluster(), group_);
   if (!ownership.ok()) return report(ownership);
   if (checkpoint.raft.last.index <= applied_) {
     return report({store::Status::kDamaged, "A snapshot was older than its sender said."});
   }
   RT_REACHED("replica: a snapshot was installed");
   spdlog::info("Group {} installed a snapshot of {} nodes, up to entry {}.", raw(group_),
-               checkpoint.census.node_count, raw(checkpoint.raft.last.index));
+               checkpoint.node_totals.node_count, raw(checkpoint.raft.last.index));
   snapshots_.installed();
   machine_.reset();
-  pager_.reset(checkpoint.census);
+  pager_.reset(checkpoint.node_totals);
   raft_.install_snapshot(checkpoint.raft);
   applied_ = checkpoint.raft.last.index;
   note_checkpoint(applied_, checkpoint.stored_bytes, checkpoint.cluster != 0);
@@ -243,9 +243,9 @@ bool Replica::can_checkpoint() const {
 void Replica::checkpoint() {
   store::Changes changes = pager_.freeze();
   const Checkpoint checkpoint{.raft = raft_.snapshot_info(applied_),
-                              .census = pager_.census(),
+                              .node_totals = pager_.node_totals(),
                               .machine = machine_->save(),
-                              .cluster = context_.mailroom.cluster(),
+                              .cluster = context_.transport.cluster(),
                               .group = group_};
   changes.blob = checkpoint.blob(machine_->feature_level());
   checkpointing_ = true;
@@ -297,7 +297,7 @@ LogIndex Replica::oldest_needed(Instant now) const {
   for (const raft::MemberStatus& member : raft_.members(now)) {
     // Any packet counts: on a slow link, this group's own answers may be seconds apart.
     const bool is_alive =
-        context_.mailroom.silence_of(member.id) < context_.settings.snapshot.patience;
+        context_.transport.silence_of(member.id) < context_.settings.snapshot.timeout;
     if (is_alive && !snapshots_.is_sending_to(member.id)) oldest = std::min(oldest, member.match);
   }
   return oldest;

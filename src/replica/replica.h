@@ -128,7 +128,7 @@ class Replica {
   // Damage becomes its `trouble`, and `done` is then never called.
   void scrub(size_t bytes, store::Done<store::ScrubStep> done);
 
-  // ---- For the Housekeeper, after `flush` ----
+  // ---- For the CheckpointScheduler, after `flush` ----
 
   // Committed entries that no checkpoint holds yet.
   size_t uncheckpointed_bytes() const;
@@ -145,13 +145,13 @@ class Replica {
   void rewrite_log() { log_.rewrite(raft_); }
 
   // How a replica is slowed down when the disk does not keep up.
-  struct Brakes {
+  struct Backpressure {
     // Apply nothing, so that no more nodes become dirty.
     bool applying = false;
     // Take no proposals and acknowledge no entries, so that the leader's window fills.
     bool accepting = false;
   };
-  void set_brakes(Brakes brakes) { brakes_ = brakes; }
+  void set_backpressure(Backpressure backpressure) { backpressure_ = backpressure; }
 
  private:
   Trouble trouble_reporter();
@@ -183,7 +183,7 @@ class Replica {
   LogIndex applied_{};
   // Pager::loads_completed when the next entry last found a node missing.
   std::optional<uint64_t> stalled_at_;
-  Brakes brakes_;
+  Backpressure backpressure_;
   bool was_superseded_ = false;
 
   LogIndex checkpointed_{};

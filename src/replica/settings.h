@@ -21,7 +21,7 @@ struct SnapshotSettings {
   // The sender asks this often what has arrived, while nothing is acknowledged.
   Duration resend_after = 100ms;
   // A transfer that has been silent for this long gives way to another, or to a rescue.
-  Duration patience = 2s;
+  Duration timeout = 2s;
   // Failing those it waits this long, so that a short outage does not waste a long copy.
   Duration max_silence = 60s;
 };

@@ -40,7 +40,7 @@ class SnapshotReceiver {
   // The snapshot includes at least this entry.
   LogIndex index() const { return index_; }
   // It may yet go on, but should not keep another sender waiting.
-  bool is_stalled(Instant now) const { return now >= heard_at_ + settings_.patience; }
+  bool is_stalled(Instant now) const { return now >= heard_at_ + settings_.timeout; }
   bool has_failed(Instant now) const { return failed_ || now >= heard_at_ + settings_.max_silence; }
 
   uint64_t stored() const { return writing_.empty() ? received_ : *writing_.begin(); }

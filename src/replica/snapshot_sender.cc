@@ -99,7 +99,7 @@ bool SnapshotSender::succeeded(const store::Status& status) {
   ended_ = true;
   if (status.code == store::Status::kAbandoned) {
     spdlog::warn("{} Group {} will begin its snapshot for {} again.", status.sentence, raw(group_),
-                 context_.mailroom.address_of(to_));
+                 context_.transport.address_of(to_));
   } else {
     trouble_(status);
   }
@@ -170,7 +170,7 @@ Duration SnapshotSender::time_for(const Nodes& nodes) const {
 Instant SnapshotSender::send_chunks(Instant now) {
   for (; next_to_send_ < received_ + chunks_.size(); ++next_to_send_) {
     if (RT_REACHED_IF("bound: a link's backlog before a snapshot",
-                      context_.mailroom.backlog(to_) > settings_.max_backlog_bytes)) {
+                      context_.transport.backlog(to_) > settings_.max_backlog_bytes)) {
       return now + kBacklogPause;
     }
     PendingChunk& chunk = chunks_[next_to_send_ - received_];

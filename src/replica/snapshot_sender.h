@@ -41,7 +41,7 @@ class SnapshotSender {
   bool is_accepted() const { return reader_ != nullptr; }
   // What the peer has received will bring it up to this entry. It needs the later ones from here.
   LogIndex delivered_through() const { return delivered_through_; }
-  bool is_stalled(Instant now) const { return now >= heard_at_ + settings_.patience; }
+  bool is_stalled(Instant now) const { return now >= heard_at_ + settings_.timeout; }
   bool has_ended() const { return ended_; }
   void end() { ended_ = true; }
 

@@ -130,7 +130,7 @@ TEST_F(SnapshotTest, SeveralFromOneServerShareItsRateAndAllFinish) {
   EXPECT_EQ(given_up.times(), 0);
 }
 
-// A chunk takes longer than the sender's patience, and thirty times the period of its probes.
+// A chunk takes longer than the sender's timeout, and thirty times the period of its probes.
 TEST_F(SnapshotTest, NothingIsSentTwiceOverALinkThatIsOnlySlow) {
   const Reached resent("replica: a snapshot's chunks were sent again");
   constexpr size_t kLinkBytesPerS = 100'000;

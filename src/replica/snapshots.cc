@@ -54,7 +54,7 @@ void Snapshots::consider(PeerId from, const pb::SnapshotOffer& offer, Instant no
 Instant Snapshots::flush(Instant now) {
   const Instant due = flush_senders(now);
   if (receiver_) flush_receiver(now);
-  return receiver_ ? std::min(due, now + context_.settings.snapshot.patience) : due;
+  return receiver_ ? std::min(due, now + context_.settings.snapshot.timeout) : due;
 }
 
 Instant Snapshots::flush_senders(Instant now) {
@@ -62,7 +62,7 @@ Instant Snapshots::flush_senders(Instant now) {
   for (auto& [peer, sender] : senders_) {
     due = std::min(due, sender.flush(now));
     if (!sender.has_ended()) continue;
-    if (sender.is_accepted()) just_sent_until_ = now + context_.settings.snapshot.patience;
+    if (sender.is_accepted()) just_sent_until_ = now + context_.settings.snapshot.timeout;
     raft_.snapshot_ended(peer, now);
   }
   std::erase_if(senders_, [](const auto& each) { return each.second.has_ended(); });

@@ -153,13 +153,13 @@ class TestCluster final : public Clock {
         : cluster(owner),
           self(server),
           disk(owner.drive(server), std::bind_front(&Process::after, this), owner.random),
-          mailroom(*this, owner, id(server), address(server)),
-          host(owner.settings, owner, owner.random, disk, mailroom,
+          transport(*this, owner, id(server), address(server)),
+          host(owner.settings, owner, owner.random, disk, transport,
                [&owner](Replica& replica, std::string_view saved) {
                  return std::make_unique<CellMachine>(replica, saved, owner.model(replica.group()));
                }) {
-      mailroom.set_cluster(1);
-      for (size_t other = 0; other < owner.size(); ++other) mailroom.introduce(address(other));
+      transport.set_cluster(1);
+      for (size_t other = 0; other < owner.size(); ++other) transport.introduce(address(other));
     }
 
     void after(Duration delay, store::Task task) {
@@ -181,7 +181,7 @@ class TestCluster final : public Clock {
     Instant next_turn = kNever;
     store::Lifetime lifetime;
     store::SimulatedDisk disk;
-    net::Mailroom mailroom;
+    net::Transport transport;
     Host host;
   };
   struct Server {
@@ -201,7 +201,7 @@ class TestCluster final : public Clock {
     }
     events_.emplace(arrival, [=, this] {
       if (!is_up(to)) return;
-      pb::Packet* packet = servers_[to].process->mailroom.open(LinkId{from + 1}, bytes);
+      pb::Packet* packet = servers_[to].process->transport.open(LinkId{from + 1}, bytes);
       for (auto& message : *packet->mutable_replication()) host(to).receive(id(from), message);
     });
   }
@@ -217,7 +217,7 @@ class TestCluster final : public Clock {
       turns++;
       process.host.apply();
       wake(process.self, process.host.flush());
-      process.mailroom.flush();
+      process.transport.flush();
     }));
   }
 

@@ -1,2 +1,2 @@
-roamtree_layer(server USES roamtree_home roamtree_placement
+roamtree_layer(server USES roamtree_control
                TEST_USES roamtree_admin roamtree_simulated_disk roamtree_world)

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "base/probes.h"
-#include "home/chores.h"
+#include "home/maintenance.h"
 #include "walk/continuation.h"
 
 namespace roamtree::server {
@@ -18,14 +18,14 @@ void mark_land(const replica::Host& host, pb::Activity& activity) {
   constexpr uint64_t kLandmarksPerGroup = 8;
   for (const replica::Replica* replica : host.replicas()) {
     if (!replica->leads() || replica->group() == kTopGroup) continue;
-    const home::Group& group = home::group_of(*replica);
+    const group::Group& group = home::group_of(*replica);
     const uint64_t enough_pages = group.pages() / kLandmarksPerGroup;
     uint64_t pages = 0;
-    for (const auto& [low, holding] : group.holdings().all()) {
-      pages += holding.branch.summary.pages;
+    for (const auto& [low, owned] : group.owned_branches().all()) {
+      pages += owned.branch.summary.pages;
       if (pages <= enough_pages) continue;
       pb::Landmark& landmark = *activity.add_landmarks();
-      landmark.set_key(low.substr(0, activity::KeySample::kMostKeyBytes));
+      landmark.set_key(low.substr(0, balance::KeySample::kMostKeyBytes));
       landmark.set_pages(std::exchange(pages, 0));
     }
   }
@@ -38,27 +38,27 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
     : settings_(settings),
       clock_(clock, settings.clock_jump_wait),
       random_(random),
-      mailroom_(network, clock_, server_id(settings.steward.address), settings.steward.address,
+      transport_(network, clock_, server_id(settings.control_plane.address), settings.control_plane.address,
                 settings.mail),
-      directory_(mailroom_),
-      replicas_(settings_.replica, clock, random, disk, mailroom_, home::Member::make),
-      steward_(settings_.steward, clock_, random, disk, mailroom_, replicas_, directory_),
-      salvage_(home::charter_for(settings_.home), disk.quarantine(), mailroom_, replicas_,
+      directory_(transport_),
+      replicas_(settings_.replica, clock, random, disk, transport_, home::GroupStateMachine::make),
+      control_plane_(settings_.control_plane, clock_, random, disk, transport_, replicas_, directory_),
+      salvage_(home::config_for(settings_.home), disk.quarantine(), transport_, replicas_,
                directory_),
-      homes_(settings_.home, settings_.walker, clock_, random, mailroom_, directory_, replicas_,
-             steward_.guidance()) {
-  steward_.set_describer(std::bind_front(&Server::describe_self, this));
+      homes_(settings_.home, settings_.walker, clock_, random, transport_, directory_, replicas_,
+             control_plane_.planner_advice()) {
+  control_plane_.set_describer(std::bind_front(&Server::describe_self, this));
 }
 
 void Server::receive(LinkId from, std::string_view bytes) {
   if (fatal_error()) return;
-  pb::Packet* packet = mailroom_.open(from, bytes);
+  pb::Packet* packet = transport_.open(from, bytes);
   if (packet == nullptr) return;
   const PeerId sender{packet->sender()};
   directory_.heard_from(sender);
   if (!packet->control().empty()) receive_control(from, *packet);
   // The rest is for members of a cluster, from those who know which.
-  if (packet->cluster() == 0 || packet->cluster() != mailroom_.cluster()) return;
+  if (packet->cluster() == 0 || packet->cluster() != transport_.cluster()) return;
   if (std::ranges::any_of(packet->control(), &pb::ControlMessage::has_reset_time)) reset_time();
   for (const pb::ControlMessage& message : packet->control()) {
     if (message.has_salvage_request()) salvage_.receive(sender, message.salvage_request());
@@ -72,7 +72,7 @@ void Server::receive(LinkId from, std::string_view bytes) {
   if (packet->has_calls()) homes_.recorder().note_calls(packet->calls());
   if (packet->continuations().empty()) return;
   const bool backlogged =
-      RT_REACHED_IF("bound: a caller's unread replies", mailroom_.is_backlogged(sender));
+      RT_REACHED_IF("bound: a caller's unread replies", transport_.is_backlogged(sender));
   for (pb::Continuation& continuation : *packet->mutable_continuations()) {
     admit(sender, continuation, backlogged);
   }
@@ -86,8 +86,8 @@ void Server::receive_control(LinkId from, const pb::Packet& packet) {
   const int count = packet.control_size();
   const auto first = static_cast<int>(random_.below(count));
   const auto take = [&](int step) {
-    steward_.receive(sender, packet.control((first + step) % count));
-    mailroom_.encode_control(sender);
+    control_plane_.receive(sender, packet.control((first + step) % count));
+    transport_.encode_control(sender);
   };
   int step = 0;
   // A link's packets arrive together, so one sum is enough to keep each link to its share. Its
@@ -132,7 +132,7 @@ bool Server::has_room_in_turn() {
 
 void Server::link_closed(LinkId link, bool /*ever_connected*/) {
   // A server keeps no watch on what it ships, so this is its only sign that a home has gone.
-  if (const PeerId lost = mailroom_.link_closed(link); lost != kNobody) directory_.suspect(lost);
+  if (const PeerId lost = transport_.link_closed(link); lost != kNobody) directory_.suspect(lost);
   homes_.walker().link_closed(link);
 }
 
@@ -148,19 +148,19 @@ Instant Server::turn() {
   replicas_.apply();
   salvage_.turn();
   // Those who choose relays and carriers go by lag, and a slow network makes callers wait as well.
-  home::Load load = homes_.load();
-  load.lag_ms += static_cast<float>(steward_.remoteness() / 1.0ms);
-  steward_.set_load(load);
-  mailroom_.set_lag(std::chrono::round<Duration>(load.lag_ms * 1.0ms));
-  Instant wake = steward_.turn();
+  balance::Load load = homes_.load();
+  load.lag_ms += static_cast<float>(control_plane_.remoteness() / 1.0ms);
+  control_plane_.set_load(load);
+  transport_.set_lag(std::chrono::round<Duration>(load.lag_ms * 1.0ms));
+  Instant wake = control_plane_.turn();
   wake = std::min(wake, homes_.turn());
   wake = std::min(wake, replicas_.flush());
-  return std::min(wake, mailroom_.flush());
+  return std::min(wake, transport_.flush());
 }
 
 std::optional<store::Status> Server::fatal_error() const {
   if (!replicas_.failure().ok()) return replicas_.failure();
-  if (!steward_.fatal_error().ok()) return steward_.fatal_error();
+  if (!control_plane_.fatal_error().ok()) return control_plane_.fatal_error();
   return std::nullopt;
 }
 
@@ -173,11 +173,11 @@ void Server::reset_time() {
   homes_.reset_time();
 }
 
-GuardedClock::Witnesses Server::witnesses_of_time() const {
-  GuardedClock::Witnesses witnesses;
+control::GuardedClock::Witnesses Server::witnesses_of_time() const {
+  control::GuardedClock::Witnesses witnesses;
   for (const PeerId server : directory_.servers()) {
-    const std::optional<WallTime> time = mailroom_.wall_clock_of(server);
-    if (time && server != mailroom_.self()) witnesses.servers.push_back(*time);
+    const std::optional<WallTime> time = transport_.wall_clock_of(server);
+    if (time && server != transport_.self()) witnesses.servers.push_back(*time);
   }
   for (const replica::Replica* replica : replicas_.replicas()) {
     const uint64_t time_ms = home::group_of(*replica).time().now_ms();
@@ -205,11 +205,11 @@ void Server::describe_self(const pb::StatusQuery& query, pb::ServerStatus& statu
 }
 
 std::vector<std::pair<std::string, double>> Server::counters() {
-  const net::Traffic& traffic = mailroom_.traffic();
+  const net::Traffic& traffic = transport_.traffic();
   const home::Counters& homes = homes_.counters();
   const walk::WalkerCounters& walker = homes_.walker().counters();
   return {
-      {"cpu_seconds", settings_.steward.cpu_seconds()},
+      {"cpu_seconds", settings_.control_plane.cpu_seconds()},
       {"busy_seconds", settings_.home.busy_time() / 1.0s},
       {"packets_sent", traffic.packets_sent},
       {"packets_received", traffic.packets_received},
@@ -221,7 +221,7 @@ std::vector<std::pair<std::string, double>> Server::counters() {
       {"fetches", homes.fetches},
       {"checks", homes.checks},
       {"top_visits", homes.top_visits},
-      {"turned_away", homes.turned_away},
+      {"rejected", homes.rejected},
       {"moves", homes.moves},
       {"shipped_on", walker.ships},
       {"relayed", walker.relayed},

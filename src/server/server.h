@@ -1,4 +1,4 @@
-// One server: its replicas, the homes among them, a walker, and the steward that keeps it in the
+// One server: its replicas, the homes among them, a walker, and the control plane that keeps it in the
 // cluster. It does no I/O of its own, so the program and the simulator run the same code.
 #pragma once
 
@@ -11,18 +11,18 @@
 #include "base/network.h"
 #include "base/random.h"
 #include "home/homes.h"
-#include "net/mailroom.h"
+#include "net/transport.h"
 #include "replica/host.h"
-#include "server/guarded_clock.h"
-#include "server/salvage_service.h"
-#include "server/steward.h"
+#include "control/guarded_clock.h"
+#include "control/salvage_service.h"
+#include "control/control_plane.h"
 #include "store/disk.h"
 #include "walk/walker.h"
 
 namespace roamtree::server {
 
 struct ServerSettings {
-  StewardSettings steward;
+  control::ControlSettings control_plane;
   replica::Settings replica;
   home::Settings home;
   walk::WalkerSettings walker;
@@ -34,7 +34,7 @@ struct ServerSettings {
   // because whoever needs an answer to one asks again.
   Duration max_control_time = 5ms;
   net::MailSettings mail;
-  // A jump of the wall clock is ignored until it has lasted this long (server/guarded_clock.h).
+  // A jump of the wall clock is ignored until it has lasted this long (control/guarded_clock.h).
   Duration clock_jump_wait = 10min;
   // The URL of its status page, for `roamtree status`.
   std::string page;
@@ -53,10 +53,10 @@ class Server final : public Process {
 
   // Once this is set, the server does nothing more, and its process should end with this sentence.
   std::optional<store::Status> fatal_error() const;
-  // A clean stop (server/departure.h). A turn must follow the first; the second ends the process.
-  void begin_stop() { steward_.departure().begin(); }
-  bool has_stopped() { return steward_.departure().is_complete(); }
-  bool is_stopping() { return steward_.departure().has_begun(); }
+  // A clean stop (control/graceful_shutdown.h). A turn must follow the first; the second ends the process.
+  void begin_stop() { control_plane_.graceful_shutdown().begin(); }
+  bool has_stopped() { return control_plane_.graceful_shutdown().is_complete(); }
+  bool is_stopping() { return control_plane_.graceful_shutdown().has_begun(); }
 
   // If this server is the home of range.low, begins to hand as much of the range as makes one slice
   // to `target`, and returns true. Homes decide such moves by themselves; tests force them.
@@ -65,26 +65,26 @@ class Server final : public Process {
   void reset_time();
   replica::Host& replicas() { return replicas_; }
   std::vector<std::pair<std::string, double>> counters();
-  const activity::Recorder& recorder() { return homes_.recorder(); }
+  const balance::Recorder& recorder() { return homes_.recorder(); }
   std::vector<pb::Outage> outages() const { return homes_.outages(); }
-  const home::Load& load() const { return homes_.load(); }
-  const walk::Directory& directory() const { return directory_; }
+  const balance::Load& load() const { return homes_.load(); }
+  const routing::Directory& directory() const { return directory_; }
 
  private:
   void receive_control(LinkId from, const pb::Packet& packet);
   void admit(PeerId sender, pb::Continuation& continuation, bool backlogged);
   bool has_room_in_turn();
-  GuardedClock::Witnesses witnesses_of_time() const;
+  control::GuardedClock::Witnesses witnesses_of_time() const;
   void describe_self(const pb::StatusQuery& query, pb::ServerStatus& status);
 
   const ServerSettings settings_;
-  GuardedClock clock_;
+  control::GuardedClock clock_;
   Random& random_;
-  net::Mailroom mailroom_;
-  walk::Directory directory_;
+  net::Transport transport_;
+  routing::Directory directory_;
   replica::Host replicas_;
-  Steward steward_;
-  SalvageService salvage_;
+  control::ControlPlane control_plane_;
+  control::SalvageService salvage_;
   home::Homes homes_;
   size_t operations_this_turn_ = 0;
   Instant admit_until_{};

@@ -13,8 +13,8 @@ namespace roamtree::store {
 
 class DirectLogFiles final : public LogFiles {
  public:
-  DirectLogFiles(Path directory, const Courier& courier)
-      : directory_(std::move(directory)), courier_(courier) {}
+  DirectLogFiles(Path directory, const CompletionQueue& completion_queue)
+      : directory_(std::move(directory)), completion_queue_(completion_queue) {}
 
   std::vector<FileId> list() override;
   Result<std::string> load(FileId file) override;
@@ -31,14 +31,14 @@ class DirectLogFiles final : public LogFiles {
   Status reserve_now(FileId file, uint64_t size) const;
 
   const Path directory_;
-  const Courier& courier_;
+  const CompletionQueue& completion_queue_;
 
   // The committer's own: the file it last wrote, and whether that was opened to sync.
   File tail_;
   std::optional<std::pair<FileId, bool>> tail_is_;
 
-  Workers committer_{"log-commit", 1, Urgency::kPrompt};
-  Workers preparer_{"log-prepare", 1, Urgency::kBackground};
+  Workers committer_{"log-commit", 1, ThreadPriority::kPrompt};
+  Workers preparer_{"log-prepare", 1, ThreadPriority::kBackground};
 };
 
 }  // namespace roamtree::store

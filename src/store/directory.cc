@@ -28,10 +28,10 @@ class Directory final : public Disk {
   Directory(Path path, File lock, Post post, const DirectorySettings& settings)
       : path_(std::move(path)),
         lock_(std::move(lock)),
-        courier_(std::move(post)),
-        log_files_(path_ / kLogFolder, courier_),
+        completion_queue_(std::move(post)),
+        log_files_(path_ / kLogFolder, completion_queue_),
         quarantine_(path_, stores_),
-        stores_(path_ / kNodesFolder, courier_, settings) {}
+        stores_(path_ / kNodesFolder, completion_queue_, settings) {}
 
   Status remove_drafts() const { return stores_.remove_drafts(); }
 
@@ -53,7 +53,7 @@ class Directory final : public Disk {
       if (status.ok()) status = draft.sync();
       return status.ok() ? rename_file(path_ / kIdentityDraft, path_ / kIdentityFile) : status;
     };
-    identity_writer_.run(courier_.errand(std::move(work), std::move(done)));
+    identity_writer_.run(completion_queue_.errand(std::move(work), std::move(done)));
   }
 
   std::vector<GroupId> list_stores() override { return stores_.list(); }
@@ -72,11 +72,11 @@ class Directory final : public Disk {
   // The threads end first, and the lock goes last.
   const Path path_;
   const File lock_;
-  const Courier courier_;
+  const CompletionQueue completion_queue_;
   DirectLogFiles log_files_;
   QuarantineFolder quarantine_;
   ThreadedStores stores_;
-  Workers identity_writer_{"identity", 1, Urgency::kPrompt};
+  Workers identity_writer_{"identity", 1, ThreadPriority::kPrompt};
 };
 
 // Durably, with any parents that are missing. `path` is absolute.

@@ -112,7 +112,7 @@ class ThreadedStores::Reader final : public CopyReader {
 
  private:
   Task errand(auto work, auto done) {
-    return stores_.courier_.errand(std::move(work), lifetime_.guard(std::move(done)));
+    return stores_.completion_queue_.errand(std::move(work), lifetime_.guard(std::move(done)));
   }
 
   ThreadedStores& stores_;
@@ -141,7 +141,7 @@ class ThreadedStores::Writer final : public CopyWriter {
       const Result<Changes> nodes = draft->decoder.add(chunk);
       return nodes.ok() ? spare_the_store(draft->file->commit(nodes.value)).status : nodes.status;
     };
-    run(stores_.courier_.errand(std::move(work), lifetime_.guard(std::move(done))));
+    run(stores_.completion_queue_.errand(std::move(work), lifetime_.guard(std::move(done))));
   }
 
   void install(Done<Result<Checkpoint>> done) override {
@@ -151,7 +151,7 @@ class ThreadedStores::Writer final : public CopyWriter {
       if (!copied.ok()) return copied;
       return spare_the_store(draft->slot->install(*draft->file, std::move(copied.value.blob)));
     };
-    run(stores_.courier_.errand(std::move(work), lifetime_.guard(std::move(done))));
+    run(stores_.completion_queue_.errand(std::move(work), lifetime_.guard(std::move(done))));
   }
 
  private:
@@ -192,7 +192,7 @@ class ThreadedStores::FileSpool final : public Spool {
       if (status.ok()) queue->places.push_back(place);
       return status;
     };
-    run(stores_.courier_.errand(std::move(work), lifetime_.guard(std::move(done))));
+    run(stores_.completion_queue_.errand(std::move(work), lifetime_.guard(std::move(done))));
   }
 
   void pop(Done<Result<std::string>> done) override {
@@ -203,7 +203,7 @@ class ThreadedStores::FileSpool final : public Spool {
       queue->places.pop_front();
       return record;
     };
-    run(stores_.courier_.errand(std::move(work), lifetime_.guard(std::move(done))));
+    run(stores_.completion_queue_.errand(std::move(work), lifetime_.guard(std::move(done))));
   }
 
  private:
@@ -262,7 +262,7 @@ class ThreadedStores::Store final : public NodeStore {
 
  private:
   Task errand(auto work, auto done) {
-    return stores_.courier_.errand(std::move(work), lifetime_.guard(std::move(done)));
+    return stores_.completion_queue_.errand(std::move(work), lifetime_.guard(std::move(done)));
   }
   void write(Task task) { stores_.writers_.run_in_order(raw(group_), std::move(task)); }
 
@@ -272,13 +272,13 @@ class ThreadedStores::Store final : public NodeStore {
   Lifetime lifetime_;
 };
 
-ThreadedStores::ThreadedStores(Path directory, const Courier& courier,
+ThreadedStores::ThreadedStores(Path directory, const CompletionQueue& completion_queue,
                                const DirectorySettings& settings)
     : directory_(std::move(directory)),
-      courier_(courier),
+      completion_queue_(completion_queue),
       settings_(settings),
-      readers_("store-read", settings.read_threads, Urgency::kPrompt),
-      writers_("store-write", settings.write_threads, Urgency::kBackground) {}
+      readers_("store-read", settings.read_threads, ThreadPriority::kPrompt),
+      writers_("store-write", settings.write_threads, ThreadPriority::kBackground) {}
 
 Status ThreadedStores::remove_drafts() const {
   for (const std::string_view suffix : {kDraftSuffix, kScratchSuffix}) {
@@ -312,7 +312,7 @@ Path ThreadedStores::path_of_store(GroupId group) const {
 }
 
 void ThreadedStores::run_in_lane(GroupId group, Quarantine::Work work, Done<Status> done) {
-  writers_.run_in_order(raw(group), courier_.errand(std::move(work), std::move(done)));
+  writers_.run_in_order(raw(group), completion_queue_.errand(std::move(work), std::move(done)));
 }
 
 }  // namespace roamtree::store

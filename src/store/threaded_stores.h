@@ -16,7 +16,7 @@ namespace roamtree::store {
 
 class ThreadedStores {
  public:
-  ThreadedStores(Path directory, const Courier& courier, const DirectorySettings& settings);
+  ThreadedStores(Path directory, const CompletionQueue& completion_queue, const DirectorySettings& settings);
 
   // Deletes the files that were being built when an earlier process ended.
   Status remove_drafts() const;
@@ -38,7 +38,7 @@ class ThreadedStores {
   class FileSpool;
 
   const Path directory_;
-  const Courier& courier_;
+  const CompletionQueue& completion_queue_;
   const DirectorySettings settings_;
   Workers readers_;
   Workers writers_;

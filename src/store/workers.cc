@@ -52,7 +52,7 @@ void Workers::run_first(uint64_t lane) {
 
 void Workers::work() {
   pthread_setname_np(pthread_self(), name_);
-  set_urgency(urgency_);
+  set_thread_priority(thread_priority_);
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_;

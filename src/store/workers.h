@@ -1,7 +1,7 @@
 // Threads that wait for the disk, so that the loop does not. Any thread may give them work.
 //
 // Asio's pool and strands would do the queueing, but it starts all its threads at once, and has no
-// way to name them or set their urgency. Most of an idle server's are never needed.
+// way to name them or set their thread priority. Most of an idle server's are never needed.
 #pragma once
 
 #include <condition_variable>
@@ -14,7 +14,7 @@
 
 #include "store/lifetime.h"
 #include "store/status.h"
-#include "store/urgency.h"
+#include "store/thread_priority.h"
 
 namespace roamtree::store {
 
@@ -22,8 +22,8 @@ namespace roamtree::store {
 class Workers {
  public:
   // Threads start when there is work that none is free for. `name` is what `top` shows.
-  Workers(const char* name, size_t max_threads, Urgency urgency)
-      : name_(name), max_threads_(max_threads), urgency_(urgency) {}
+  Workers(const char* name, size_t max_threads, ThreadPriority thread_priority)
+      : name_(name), max_threads_(max_threads), thread_priority_(thread_priority) {}
   // Finishes all the work that was given.
   ~Workers();
 
@@ -37,7 +37,7 @@ class Workers {
 
   const char* const name_;
   const size_t max_threads_;
-  const Urgency urgency_;
+  const ThreadPriority thread_priority_;
 
   std::mutex mutex_;
   std::condition_variable wake_;
@@ -50,9 +50,9 @@ class Workers {
 };
 
 // Carries outcomes from workers back to the loop, for as long as it lives. Outlives the workers.
-class Courier {
+class CompletionQueue {
  public:
-  explicit Courier(Post post) : post_(std::move(post)) {}
+  explicit CompletionQueue(Post post) : post_(std::move(post)) {}
 
   // A task that does `work`, and has the loop call `done` with what it returns.
   template <typename Work, typename Callback>

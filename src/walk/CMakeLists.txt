@@ -1,1 +1,1 @@
-roamtree_layer(walk USES roamtree_net roamtree_tree)
+roamtree_layer(walk USES roamtree_routing)

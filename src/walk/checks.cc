@@ -27,7 +27,7 @@ constexpr Duration kForgetting = 2us;
 void add_read(Check& check, size_t leaf, pb::Continuation& read, bool wants_lease) {
   check.leaves[leaf].reads++;
   check.leaves[leaf].wants_lease |= wants_lease;
-  check.patience_ms = std::max(check.patience_ms, read.patience_ms());
+  check.timeout_ms = std::max(check.timeout_ms, read.timeout_ms());
   check.reads.push_back({read.call(), leaf, std::unique_ptr<pb::Trace>(read.release_trace())});
 }
 
@@ -161,7 +161,7 @@ void Checks::settle(Check& check, const pb::Findings& findings, Instant now) {
     Check::Leaf& leaf = check.leaves[index];
     const Position at = leaf.position();
     leaf.node = vouched_for(check, index, finding);
-    if (leaf.node && !(Shelf::of(*leaf.node) == kLeaves && leaf.node->covers(at))) leaf.node = {};
+    if (leaf.node && !(TreeLevel::of(*leaf.node) == kLeaves && leaf.node->covers(at))) leaf.node = {};
     if (finding.kind() == pb::Finding::AS_EARLIER) continue;
     if (!leaf.node || finding.discard()) {
       cache_.erase(kLeaves, at);
@@ -208,7 +208,7 @@ void Checks::finish(std::unique_ptr<Check> check) {
   if (spare_.size() == kMostSpareChecks || check->reads.size() > kMostReadsInASpare) return;
   check->leaves.clear();
   check->reads.clear();
-  check->patience_ms = 0;
+  check->timeout_ms = 0;
   spare_.push_back(std::move(check));
 }
 

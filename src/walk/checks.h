@@ -63,7 +63,7 @@ struct Check {
   uint32_t policy = 0;
   std::vector<Leaf> leaves;
   std::vector<Read> reads;
-  uint32_t patience_ms = 0;
+  uint32_t timeout_ms = 0;
   Instant sent_at;
   uint64_t recalls_before = 0;
 };

@@ -6,8 +6,8 @@
 namespace roamtree::walk {
 
 Fetch* Fetches::find_shared(const Wanted& wanted) {
-  const Index& index = index_for(wanted.shelf);
-  const auto found = index.find({wanted.shelf, wanted.range.low});
+  const Index& index = index_for(wanted.tree_level);
+  const auto found = index.find({wanted.tree_level, wanted.range.low});
   return found == index.end() ? nullptr : find(found->second);
 }
 
@@ -19,7 +19,7 @@ Fetch* Fetches::find(uint64_t call) {
 uint64_t Fetches::add(Fetch fetch) {
   const uint64_t call = next_call_++;
   if (!fetch.check) {
-    index_for(fetch.wanted.shelf)[{fetch.wanted.shelf, fetch.wanted.range.low}] = call;
+    index_for(fetch.wanted.tree_level)[{fetch.wanted.tree_level, fetch.wanted.range.low}] = call;
   }
   by_call_.emplace(call, std::move(fetch));
   return call;
@@ -41,8 +41,8 @@ std::optional<Fetch> Fetches::take(uint64_t call) {
   if (fetch.check) return fetch;
   waiting_ -= fetch.waiting.size();
   waiting_bytes_ -= fetch.waiting_bytes;
-  Index& index = index_for(fetch.wanted.shelf);
-  const auto indexed = index.find({fetch.wanted.shelf, fetch.wanted.range.low});
+  Index& index = index_for(fetch.wanted.tree_level);
+  const auto indexed = index.find({fetch.wanted.tree_level, fetch.wanted.range.low});
   if (indexed != index.end() && indexed->second == call) index.erase(indexed);
   return fetch;
 }
@@ -65,9 +65,9 @@ std::vector<uint64_t> Fetches::overdue(Instant now) const {
   return calls;
 }
 
-Fetches::Index& Fetches::index_for(Shelf shelf) {
+Fetches::Index& Fetches::index_for(TreeLevel tree_level) {
   if (planted(Bug::kJoinSentFetch)) return hints_in_flight_;
-  return !shelf.top && shelf.level == 0 ? leaves_this_turn_ : hints_in_flight_;
+  return !tree_level.top && tree_level.level == 0 ? leaves_this_turn_ : hints_in_flight_;
 }
 
 }  // namespace roamtree::walk

@@ -22,10 +22,10 @@ namespace roamtree::walk {
 
 // A node, as its parent describes it.
 struct Wanted {
-  Shelf shelf;
+  TreeLevel tree_level;
   KeyRange range;
-  // The shelf of the copy that said so, if one did.
-  std::optional<Shelf> parent;
+  // The tree level of the copy that said so, if one did.
+  std::optional<TreeLevel> parent;
 };
 
 struct Fetch {
@@ -68,9 +68,9 @@ class Fetches {
   bool empty() const { return by_call_.empty(); }
 
  private:
-  using Index = absl::btree_map<std::pair<Shelf, std::string>, uint64_t>;
+  using Index = absl::btree_map<std::pair<TreeLevel, std::string>, uint64_t>;
 
-  Index& index_for(Shelf shelf);
+  Index& index_for(TreeLevel tree_level);
 
   uint64_t next_call_ = kCallBit;
   size_t waiting_ = 0;

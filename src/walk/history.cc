@@ -1,7 +1,7 @@
 #include "walk/history.h"
 
 #include "base/bound.h"
-#include "walk/intervals.h"
+#include "base/intervals.h"
 
 namespace roamtree::walk {
 namespace {

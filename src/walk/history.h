@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/keys.h"
-#include "walk/rate.h"
+#include "base/decaying_rate.h"
 
 namespace roamtree::walk {
 

@@ -2,7 +2,7 @@
 
 #include "base/bound.h"
 #include "walk/continuation.h"
-#include "walk/intervals.h"
+#include "base/intervals.h"
 
 namespace roamtree::walk {
 namespace {
@@ -17,26 +17,26 @@ size_t cost_of(const Copy& copy) { return copy.node->bytes().size() + kOverheadB
 
 }  // namespace
 
-Shelf Shelf::of(const tree::Node& node) {
+TreeLevel TreeLevel::of(const tree::Node& node) {
   return {.top = group_of(node.id()) == kTopGroup, .level = node.level()};
 }
 
-Copy* NodeCache::find(Shelf shelf, Position at) {
-  const auto level = shelves_.find(shelf);
-  return level == shelves_.end() ? nullptr : find_in(level->second, at);
+Copy* NodeCache::find(TreeLevel tree_level, Position at) {
+  const auto level = tree_levels_.find(tree_level);
+  return level == tree_levels_.end() ? nullptr : find_in(level->second, at);
 }
 
-const Copy* NodeCache::find_lowest(Shelf from, Position at) {
-  for (auto level = shelves_.lower_bound(from);
-       level != shelves_.end() && level->first.top == from.top; ++level) {
+const Copy* NodeCache::find_lowest(TreeLevel from, Position at) {
+  for (auto level = tree_levels_.lower_bound(from);
+       level != tree_levels_.end() && level->first.top == from.top; ++level) {
     if (const Copy* copy = find_in(level->second, at)) return copy;
   }
   return nullptr;
 }
 
-const Copy* NodeCache::find_highest(Shelf from, Position at) {
-  for (auto level = std::make_reverse_iterator(shelves_.upper_bound(from));
-       level != shelves_.rend() && level->first.top == from.top; ++level) {
+const Copy* NodeCache::find_highest(TreeLevel from, Position at) {
+  for (auto level = std::make_reverse_iterator(tree_levels_.upper_bound(from));
+       level != tree_levels_.rend() && level->first.top == from.top; ++level) {
     if (const Copy* copy = find_in(level->second, at)) return copy;
   }
   return nullptr;
@@ -44,7 +44,7 @@ const Copy* NodeCache::find_highest(Shelf from, Position at) {
 
 void NodeCache::insert(Copy copy) {
   const tree::Node& node = *copy.node;
-  Level& level = shelves_[Shelf::of(node)];
+  Level& level = tree_levels_[TreeLevel::of(node)];
   // Usually it is a version of a node that is here already.
   if (const auto same = find_interval(level, Position{node.low()}, high_of);
       same != level.end() && same->first == node.low() && high_of(same->second) == node.high()) {
@@ -63,12 +63,12 @@ void NodeCache::insert(Copy copy) {
 void NodeCache::evict() {
   while (bytes_ > capacity_bytes_ && kFewestCopies.is_exceeded_by(newest_first_.size())) {
     const tree::NodeRef oldest = newest_first_.back().node;
-    erase(Shelf::of(*oldest), Position{oldest->low()});
+    erase(TreeLevel::of(*oldest), Position{oldest->low()});
   }
 }
 
-void NodeCache::erase(Shelf shelf, Position at) {
-  Level& level = shelves_[shelf];
+void NodeCache::erase(TreeLevel tree_level, Position at) {
+  Level& level = tree_levels_[tree_level];
   const auto found = find_interval(level, at, high_of);
   if (found == level.end()) return;
   release(found->second);
@@ -76,7 +76,7 @@ void NodeCache::erase(Shelf shelf, Position at) {
 }
 
 void NodeCache::end_leases(std::string_view low, std::string_view high) {
-  Level& level = shelves_[kLeaves];
+  Level& level = tree_levels_[kLeaves];
   for (auto entry = first_overlapping(level, low, high_of);
        entry != level.end() && is_below(entry->first, high); ++entry) {
     entry->second->leased_until = {};

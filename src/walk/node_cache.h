@@ -17,15 +17,15 @@
 namespace roamtree::walk {
 
 // One level, of the top branch or of the branches below it.
-struct Shelf {
+struct TreeLevel {
   bool top = false;
   uint32_t level = 0;
 
-  static Shelf of(const tree::Node& node);
-  auto operator<=>(const Shelf&) const = default;
+  static TreeLevel of(const tree::Node& node);
+  auto operator<=>(const TreeLevel&) const = default;
 };
 
-inline constexpr Shelf kLeaves{.top = false, .level = 0};
+inline constexpr TreeLevel kLeaves{.top = false, .level = 0};
 
 struct Copy {
   tree::NodeRef node;
@@ -42,15 +42,15 @@ class NodeCache {
   explicit NodeCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   // Results last until the next change to the cache.
-  Copy* find(Shelf shelf, Position at);
-  // The lowest copy that covers `at`, on this shelf or one above it.
-  const Copy* find_lowest(Shelf from, Position at);
-  // The highest, on this shelf or one below it.
-  const Copy* find_highest(Shelf from, Position at);
+  Copy* find(TreeLevel tree_level, Position at);
+  // The lowest copy that covers `at`, on this tree level or one above it.
+  const Copy* find_lowest(TreeLevel from, Position at);
+  // The highest, on this tree level or one below it.
+  const Copy* find_highest(TreeLevel from, Position at);
 
   // Replaces the copies that it overlaps, and evicts those least recently used.
   void insert(Copy copy);
-  void erase(Shelf shelf, Position at);
+  void erase(TreeLevel tree_level, Position at);
   void end_leases(std::string_view low, std::string_view high);
   size_t bytes() const { return bytes_; }
 
@@ -65,7 +65,7 @@ class NodeCache {
   const size_t capacity_bytes_;
   size_t bytes_ = 0;
   std::list<Copy> newest_first_;
-  std::map<Shelf, Level> shelves_;
+  std::map<TreeLevel, Level> tree_levels_;
 };
 
 }  // namespace roamtree::walk

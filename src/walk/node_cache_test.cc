@@ -3,17 +3,17 @@
 #include <gtest/gtest.h>
 
 #include "tree/testing.h"
-#include "walk/testing.h"
+#include "routing/testing.h"
 
 namespace roamtree::walk {
 namespace {
 
-constexpr Shelf kLeaves{.top = false, .level = 0};
+constexpr TreeLevel kLeaves{.top = false, .level = 0};
 constexpr size_t kAmple = 1 << 20;
 
 TEST(NodeCache, FindsACopyByKeyOrByTheGapBeforeOne) {
   NodeCache cache(kAmple);
-  cache.insert({leaf_of({"f", "m"})});
+  cache.insert({routing::leaf_of({"f", "m"})});
   EXPECT_NE(cache.find(kLeaves, {"f"}), nullptr);
   EXPECT_EQ(cache.find(kLeaves, {"f", true}), nullptr);
   EXPECT_EQ(cache.find(kLeaves, {"m"}), nullptr);
@@ -24,9 +24,9 @@ TEST(NodeCache, FindsACopyByKeyOrByTheGapBeforeOne) {
 TEST(NodeCache, ACopyReplacesAllThatItOverlaps) {
   NodeCache cache(kAmple);
   for (const KeyRange& fences : {KeyRange{"", "f"}, {"f", "m"}, {"m", "t"}, {"t", ""}}) {
-    cache.insert({leaf_of(fences)});
+    cache.insert({routing::leaf_of(fences)});
   }
-  cache.insert({leaf_of({"g", "t"})});
+  cache.insert({routing::leaf_of({"g", "t"})});
   EXPECT_EQ(cache.find(kLeaves, {"f"}), nullptr);
   EXPECT_EQ(cache.find(kLeaves, {"p"})->node->low(), "g");
   for (const char* key : {"a", "g", "t"}) {
@@ -53,7 +53,7 @@ TEST(NodeCache, StaysWithinItsSizeByEvictingWhatWasUsedLeastRecently) {
   constexpr size_t kCapacity = 20'000;
   NodeCache cache(kCapacity);
   for (uint64_t n = 0; n < 1000; n++) {
-    cache.insert({leaf_of({tree::held_seat(n), tree::held_seat(n + 1)})});
+    cache.insert({routing::leaf_of({tree::held_seat(n), tree::held_seat(n + 1)})});
     ASSERT_NE(cache.find(kLeaves, {tree::held_seat(0)}), nullptr);
     ASSERT_LE(cache.bytes(), kCapacity);
   }

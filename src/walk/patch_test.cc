@@ -6,7 +6,7 @@
 
 #include "base/random.h"
 #include "tree/rows.h"
-#include "walk/testing.h"
+#include "routing/testing.h"
 
 namespace roamtree::walk {
 namespace {
@@ -36,17 +36,17 @@ TEST(Patch, GivesTheVeryBytesOfTheNewerLeaf) {
 }
 
 TEST(Patch, IsNotMadeAcrossASplitOrOfManyRows) {
-  EXPECT_FALSE(make_patch(*leaf_of({}, {"a", "b"}), *leaf_of({"", "m"}, {"a", "b"}, 2)));
+  EXPECT_FALSE(make_patch(*routing::leaf_of({}, {"a", "b"}), *routing::leaf_of({"", "m"}, {"a", "b"}, 2)));
   EXPECT_FALSE(
-      make_patch(*leaf_of({}, {"a", "b", "c", "d", "e"}), *leaf_of({}, {"f", "g", "h", "i"}, 2)));
+      make_patch(*routing::leaf_of({}, {"a", "b", "c", "d", "e"}), *routing::leaf_of({}, {"f", "g", "h", "i"}, 2)));
 }
 
 TEST(Patch, ChangesNoLeafButTheOneThatItWasMadeFrom) {
-  pb::Patch patch = *make_patch(*leaf_of({}, {"a", "z"}), *leaf_of({}, {"a", "b", "z"}, 2));
-  EXPECT_FALSE(apply_patch(*leaf_of({}, {"a", "c", "z"}), patch));
-  EXPECT_FALSE(apply_patch(*leaf_of({"m", ""}, {"m", "z"}), patch));
+  pb::Patch patch = *make_patch(*routing::leaf_of({}, {"a", "z"}), *routing::leaf_of({}, {"a", "b", "z"}, 2));
+  EXPECT_FALSE(apply_patch(*routing::leaf_of({}, {"a", "c", "z"}), patch));
+  EXPECT_FALSE(apply_patch(*routing::leaf_of({"m", ""}, {"m", "z"}), patch));
   patch.mutable_put()->pop_back();
-  EXPECT_FALSE(apply_patch(*leaf_of({}, {"a", "z"}), patch));
+  EXPECT_FALSE(apply_patch(*routing::leaf_of({}, {"a", "z"}), patch));
 }
 
 }  // namespace

@@ -23,9 +23,9 @@ class Caller {
 };
 
 // A server's homes, as its walker sees them.
-class Resident {
+class LocalHomes {
  public:
-  virtual ~Resident() = default;
+  virtual ~LocalHomes() = default;
   // Takes the continuation if this server leads its group.
   virtual bool take(pb::Continuation& continuation) = 0;
   // Whom to send it to if not. kNobody if this server is a member and knows of no leader.

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "base/probes.h"
-#include "walk/intervals.h"
+#include "base/intervals.h"
 
 namespace roamtree::walk {
 namespace {
@@ -12,7 +12,7 @@ namespace {
 // A leaf that has not been checked for this long has cooled.
 constexpr Duration kLeafLife = 1s;
 // By then every caller has tried again.
-constexpr Duration kPatience = 1s;
+constexpr Duration kTimeout = 1s;
 // So many rows may be erased between one check and the next.
 constexpr size_t kSpareRows = 4;
 // Above any number that the walker's own fetches will reach, with room to count.
@@ -49,7 +49,7 @@ pb::Continuation check_for(std::span<const pb::Continuation> reads, const tree::
   check.set_policy(raw(Policy::kAdaptive));
   for (const pb::Continuation& read : reads) {
     check.set_epoch(std::min(check.epoch(), read.epoch()));
-    check.set_patience_ms(std::max(check.patience_ms(), read.patience_ms()));
+    check.set_timeout_ms(std::max(check.timeout_ms(), read.timeout_ms()));
   }
   pb::Check::Leaf& asked = *check.mutable_check()->add_leaves();
   asked.set_key(first.key());
@@ -65,10 +65,10 @@ pb::Continuation check_for(std::span<const pb::Continuation> reads, const tree::
 }  // namespace
 
 SharedReads::SharedReads(const SharedReadSettings& settings, const Clock& clock, Random& random,
-                         net::Mailroom& mailroom, Shipper& shipper, WalkerCounters& counters)
+                         net::Transport& transport, Shipper& shipper, WalkerCounters& counters)
     : settings_(settings),
       clock_(clock),
-      mailroom_(mailroom),
+      transport_(transport),
       shipper_(shipper),
       counters_(counters),
       next_call_(kFirstCall | random.next() >> 3) {}
@@ -103,7 +103,7 @@ bool SharedReads::take(pb::Continuation& read) {
   if (leaf.gathered.empty()) {
     const PeerId home{read.relay_to()};
     if (!shipper_.can_relay_to(home)) return false;
-    leaf.due_at = mailroom_.last_sent_to(home) + shipper_.relays().gap();
+    leaf.due_at = transport_.last_sent_to(home) + shipper_.relays().gap();
   } else if (!goes_the_same_way(read, leaf.gathered[0])) {
     return false;
   }
@@ -139,9 +139,9 @@ void SharedReads::send(Leaf& leaf, Instant now) {
   }
   pb::Continuation check = check_for(leaf.gathered, leaf.copy.get());
   check.set_call(next_call_++);
-  mailroom_.post(PeerId{leaf.gathered[0].relay_to()}, 0ns, check);
+  transport_.post(PeerId{leaf.gathered[0].relay_to()}, 0ns, check);
   counters_.version_checks++;
-  sent_[check.call()] = {std::exchange(leaf.gathered, {}), leaf.copy, now + kPatience, bytes};
+  sent_[check.call()] = {std::exchange(leaf.gathered, {}), leaf.copy, now + kTimeout, bytes};
 }
 
 bool SharedReads::receive(const pb::Reply& reply) {
@@ -179,7 +179,7 @@ void SharedReads::answer(pb::Continuation& read, const tree::Node* leaf,
     RT_REACHED("relay: a read went beyond the leaf that was checked for it");
     return pass_on(read);
   }
-  if (leaf != nullptr && mailroom_.is_full()) {
+  if (leaf != nullptr && transport_.is_full()) {
     RT_REACHED("bound: a relay's answers in a turn");
     return pass_on(read);
   }

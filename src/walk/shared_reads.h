@@ -28,7 +28,7 @@ struct SharedReadSettings {
 class SharedReads {
  public:
   SharedReads(const SharedReadSettings& settings, const Clock& clock, Random& random,
-              net::Mailroom& mailroom, Shipper& shipper, WalkerCounters& counters);
+              net::Transport& transport, Shipper& shipper, WalkerCounters& counters);
 
   // A home has said that this leaf is worth it.
   void note_hot(const pb::Advice& leaf);
@@ -65,7 +65,7 @@ class SharedReads {
 
   const SharedReadSettings settings_;
   const Clock& clock_;
-  net::Mailroom& mailroom_;
+  net::Transport& transport_;
   Shipper& shipper_;
   WalkerCounters& counters_;
 

@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "tree/rows.h"
-#include "walk/testing.h"
+#include "routing/testing.h"
 #include "walk/walker.h"
 
 namespace roamtree::walk {
@@ -22,24 +22,24 @@ const PeerId kClient = server_id("client:1");
 constexpr size_t kMaxHeld = 30;
 constexpr size_t kMaxBytesPerTurn = 10'000;
 
-class SharedReadsTest : public ::testing::Test, protected Resident {
+class SharedReadsTest : public ::testing::Test, protected LocalHomes {
  protected:
   SharedReadsTest() {
-    directory.update(directory_of({"home:1", "other:1", "client:1"}));
+    directory.update(routing::directory_of({"home:1", "other:1", "client:1"}));
     restart();
   }
 
   void restart() {
     WalkerSettings settings;
     settings.shared_reads.max_held_bytes = kMaxHeld * (footprint(lookup("d")) + 4);
-    relay.emplace(settings, clock, random, mailroom, directory, nullptr,
-                  static_cast<Resident*>(this));
+    relay.emplace(settings, clock, random, transport, directory, nullptr,
+                  static_cast<LocalHomes*>(this));
     name_hot({"c", "t"});
   }
   void name_hot(const KeyRange& fences) {
     pb::Reply reply;
     reply.add_path(raw(kClient));
-    advise(*leaf_of(fences), 0, *reply.mutable_hot_leaf());
+    advise(*routing::leaf_of(fences), 0, *reply.mutable_hot_leaf());
     relay->receive(reply);
     turn();
     EXPECT_FALSE(std::exchange(network.replies, {}).at(0).has_hot_leaf());
@@ -51,7 +51,7 @@ class SharedReadsTest : public ::testing::Test, protected Resident {
     read.set_group(raw(kFirstGroup));
     read.set_epoch(5);
     read.set_policy(raw(Policy::kAdaptive));
-    read.set_patience_ms(200);
+    read.set_timeout_ms(200);
     read.set_relay_to(raw(kHome));
     read.add_path(raw(kClient));
     return read;
@@ -74,9 +74,9 @@ class SharedReadsTest : public ::testing::Test, protected Resident {
   Continuations turn() {
     clock.elapsed += 1ms;
     relay->turn();
-    mailroom.flush();
+    transport.flush();
     Continuations sent;
-    for (ScriptedNetwork::Sent& one : network.take()) sent.push_back(std::move(one.continuation));
+    for (routing::ScriptedNetwork::Sent& one : network.take()) sent.push_back(std::move(one.continuation));
     return sent;
   }
   pb::Continuation check_for(Continuations reads) {
@@ -112,13 +112,13 @@ class SharedReadsTest : public ::testing::Test, protected Resident {
     ASSERT_THAT(answers(), SizeIs(3));
   }
 
-  const tree::NodeRef leaf = leaf_of({"c", "t"}, {"d", "e", "f", "g", "h", "i", "j", "k"});
-  ManualClock clock;
+  const tree::NodeRef leaf = routing::leaf_of({"c", "t"}, {"d", "e", "f", "g", "h", "i", "j", "k"});
+  routing::ManualClock clock;
   Random random{1};
-  ScriptedNetwork network;
-  net::Mailroom mailroom{
+  routing::ScriptedNetwork network;
+  net::Transport transport{
       network, clock, server_id("relay:1"), "relay:1", {.max_mail_bytes = kMaxBytesPerTurn}};
-  Directory directory{mailroom};
+  routing::Directory directory{transport};
   std::optional<Walker> relay;
 
  private:
@@ -149,14 +149,14 @@ TEST_F(SharedReadsTest, ACheckThatHasLeftProvesNothingToALaterRead) {
   const Continuations second = turn();
   EXPECT_THAT(answers(), ElementsAre("d", "d", "d"));
 
-  answer(second.at(0), leaf_of({"c", "t"}, {}, 2));
+  answer(second.at(0), routing::leaf_of({"c", "t"}, {}, 2));
   turn();
   EXPECT_THAT(answers(), ElementsAre("-", "-", "-"));
 }
 
 TEST_F(SharedReadsTest, UnchangedSpeaksOfTheCopyThatWasAskedAbout) {
   const pb::Continuation late = check_for(lookups("d"));
-  answer(check_for(lookups("d")), leaf_of({"c", "t"}, {}, 2));
+  answer(check_for(lookups("d")), routing::leaf_of({"c", "t"}, {}, 2));
   const pb::Continuation check = check_for(lookups("d"));
   answer(late, leaf);
   turn();
@@ -170,7 +170,7 @@ TEST_F(SharedReadsTest, UnchangedSpeaksOfTheCopyThatWasAskedAbout) {
 TEST_F(SharedReadsTest, WhatDoesNotEndInTheCheckedLeafIsPassedOnWhole) {
   const Continuations beyond = {scan({"j"}, "", 3), scan({"d"}, "u"), scan({"f", true}, "b"),
                                 scan({"f", true}, "", 3), lookup("p")};
-  answer(check_for(beyond), leaf_of({"c", "m"}, {"d", "e", "j", "k"}));
+  answer(check_for(beyond), routing::leaf_of({"c", "m"}, {"d", "e", "j", "k"}));
   const Continuations sent = turn();
   EXPECT_THAT(answers(), IsEmpty());
   ASSERT_THAT(sent, SizeIs(beyond.size()));
@@ -201,7 +201,7 @@ TEST_F(SharedReadsTest, AnAnswerToAnEarlierLifeIsNotUsed) {
   turn();
   EXPECT_THAT(answers(), IsEmpty());
 
-  answer(check, leaf_of({"c", "t"}, {}, 2));
+  answer(check, routing::leaf_of({"c", "t"}, {}, 2));
   turn();
   EXPECT_THAT(answers(), ElementsAre("-", "-", "-"));
 }
@@ -249,11 +249,11 @@ TEST_F(SharedReadsTest, ATurnAnswersOnlySoManyBytesAndLeavesTheRestToTheHome) {
 TEST_F(SharedReadsTest, OneCallerCannotSpoilTheCheckForTheOthers) {
   Continuations reads = lookups("d");
   reads[0].set_epoch(UINT64_MAX);
-  reads[0].set_patience_ms(0);
+  reads[0].set_timeout_ms(0);
   reads[0].set_policy(raw(Policy::kShip));
   const pb::Continuation check = check_for(reads);
   EXPECT_EQ(check.epoch(), 5);
-  EXPECT_EQ(check.patience_ms(), 200);
+  EXPECT_EQ(check.timeout_ms(), 200);
   EXPECT_EQ(policy_of(check), Policy::kAdaptive);
 
   reads = lookups("d", 4);
@@ -267,7 +267,7 @@ TEST_F(SharedReadsTest, OneCallerCannotSpoilTheCheckForTheOthers) {
 TEST_F(SharedReadsTest, BothHalvesAreSharedAfterASplitThoughReadsNeverPause) {
   const pb::Continuation before = check_for(lookups("d"));
   arrive(lookups("d"));
-  answer(before, leaf_of({"c", "m"}, {"d"}));
+  answer(before, routing::leaf_of({"c", "m"}, {"d"}));
   turn();
   answers();
   name_hot({"c", "m"});

@@ -17,24 +17,24 @@ std::span<const uint64_t> path_of(const Message& message) {
 
 }  // namespace
 
-Shipper::Shipper(const Clock& clock, Random& random, net::Mailroom& mailroom, Directory& directory,
-                 Caller* caller, Resident* resident, Fetches& fetches, WalkerCounters& counters)
+Shipper::Shipper(const Clock& clock, Random& random, net::Transport& transport, routing::Directory& directory,
+                 Caller* caller, LocalHomes* local_homes, Fetches& fetches, WalkerCounters& counters)
     : clock_(clock),
       random_(random),
-      mailroom_(mailroom),
+      transport_(transport),
       directory_(directory),
       caller_(caller),
-      resident_(resident),
+      local_homes_(local_homes),
       fetches_(fetches),
       counters_(counters) {}
 
 void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
   PeerId server = next_server(continuation);
-  if (server == kNobody || mailroom_.is_down(server) ||
+  if (server == kNobody || transport_.is_down(server) ||
       kMostHops.is_reached_by(continuation.path_size())) {
     return refuse(continuation, pb::Reply::UNAVAILABLE);
   }
-  if (resident_ != nullptr && refuses_for_backlog(continuation, server)) return;
+  if (local_homes_ != nullptr && refuses_for_backlog(continuation, server)) return;
   if (caller_ != nullptr) detours_.prepare(continuation, server);
   if (const PeerId relay = relay_for(continuation); relay != kNobody && relay != server) {
     counters_.relayed++;
@@ -43,9 +43,9 @@ void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
   }
   if (continuation.path().empty() && !note_departure(continuation, server)) return;
   if (!continuation.has_fetch() && !continuation.has_check()) counters_.ships++;
-  trace(continuation, mailroom_.self(), pb::Step::SHIP, kRootLevel, why);
+  trace(continuation, transport_.self(), pb::Step::SHIP, kRootLevel, why);
   const Duration gap = continuation.relay_to() != 0 ? relays_.gap() : 0ns;
-  mailroom_.post(server, gap, continuation);
+  transport_.post(server, gap, continuation);
   continuation.Clear();
 }
 
@@ -75,23 +75,23 @@ bool Shipper::relay(pb::Continuation& continuation) {
   if (!can_relay_to(home)) return false;
   if (refuses_for_backlog(continuation, home)) return true;
   counters_.relayed++;
-  mailroom_.keep_pace(relays_.pace());
-  mailroom_.post(home, relays_.gap(), continuation);
+  transport_.keep_pace(relays_.pace());
+  transport_.post(home, relays_.gap(), continuation);
   return true;
 }
 
 // Callers must not fill a link between servers: heartbeats would wait behind their requests, and in
 // the end the link would be closed.
 bool Shipper::refuses_for_backlog(const pb::Continuation& continuation, PeerId server) {
-  if (!mailroom_.is_backlogged(server)) return false;
+  if (!transport_.is_backlogged(server)) return false;
   RT_REACHED("bound: operations on their way to another server");
   refuse(continuation, pb::Reply::OVERLOADED);
   return true;
 }
 
 bool Shipper::can_relay_to(PeerId home) const {
-  return home != mailroom_.self() && !mailroom_.address_of(home).empty() &&
-         !mailroom_.is_down(home);
+  return home != transport_.self() && !transport_.address_of(home).empty() &&
+         !transport_.is_down(home);
 }
 
 // For one of this process's own continuations. False if it is no longer wanted.
@@ -100,13 +100,13 @@ bool Shipper::note_departure(const pb::Continuation& continuation, PeerId server
   if (own == nullptr) return caller_ != nullptr && caller_->may_ship(continuation, server);
   own->group = GroupId{continuation.group()};
   own->server = server;
-  own->link = mailroom_.connect(server);
+  own->link = transport_.connect(server);
   return true;
 }
 
 PeerId Shipper::next_server(const pb::Continuation& continuation) {
   const GroupId group{continuation.group()};
-  if (resident_ != nullptr) return resident_->leader_of(group);
+  if (local_homes_ != nullptr) return local_homes_->leader_of(group);
   if (!continuation.fetch().top()) return directory_.leader_of(group);
   // Every client wants the root, so all the servers share that.
   const Fetch* own = fetches_.find(continuation.call());
@@ -136,27 +136,27 @@ pb::Reply& Shipper::answer(const pb::Continuation& continuation) {
 void Shipper::refuse(const pb::Continuation& continuation, pb::Reply::Status status) {
   pb::Reply& reply = answer(continuation);
   reply.set_status(status);
-  if (resident_ != nullptr) resident_->explain_refusal(continuation, reply);
+  if (local_homes_ != nullptr) local_homes_->explain_refusal(continuation, reply);
 }
 
 // Straight to the caller if there is a link, and otherwise back the way that the continuation came.
 pb::Reply& Shipper::reply_along(std::span<const uint64_t> path, bool retraces, Duration gap) {
-  if (path.empty() || PeerId{path[0]} == mailroom_.self()) return *own_replies_.Add();
-  if (path.size() == 1 || (!retraces && mailroom_.has_link(PeerId{path[0]}))) {
-    return mailroom_.reply_to(PeerId{path[0]}, gap);
+  if (path.empty() || PeerId{path[0]} == transport_.self()) return *own_replies_.Add();
+  if (path.size() == 1 || (!retraces && transport_.has_link(PeerId{path[0]}))) {
+    return transport_.reply_to(PeerId{path[0]}, gap);
   }
   RT_REACHED("walk: a reply went back the way it came");
   // If it has been here before, the loop since then is left out.
-  const auto end = std::ranges::find(path, raw(mailroom_.self()));
-  pb::Reply& reply = mailroom_.reply_to(PeerId{end[-1]}, gap);
+  const auto end = std::ranges::find(path, raw(transport_.self()));
+  pb::Reply& reply = transport_.reply_to(PeerId{end[-1]}, gap);
   reply.mutable_path()->Add(path.begin(), end - 1);
   return reply;
 }
 
 void Shipper::pass_back(pb::Reply& reply) {
   // The relay is the last server on the way back, and only its word on being busy counts.
-  const bool is_relay = reply.relayed() && reply.path_size() == 1 && resident_ != nullptr;
-  if (is_relay) reply.set_busy_relay(resident_->is_busy());
+  const bool is_relay = reply.relayed() && reply.path_size() == 1 && local_homes_ != nullptr;
+  if (is_relay) reply.set_busy_relay(local_homes_->is_busy());
   pb::Reply& onward = reply_along(path_of(reply), reply.relayed() || reply.has_leader(),
                                   is_relay ? relays_.gap() : 0ns);
   reply.mutable_path()->Swap(onward.mutable_path());

@@ -9,12 +9,12 @@
 #include <span>
 
 #include "base/random.h"
-#include "net/mailroom.h"
+#include "net/transport.h"
 #include "walk/counters.h"
-#include "walk/detours.h"
-#include "walk/directory.h"
+#include "routing/detours.h"
+#include "routing/directory.h"
 #include "walk/fetches.h"
-#include "walk/relays.h"
+#include "routing/relays.h"
 #include "walk/roles.h"
 
 namespace roamtree::walk {
@@ -23,8 +23,8 @@ class Shipper {
  public:
   using Replies = google::protobuf::RepeatedPtrField<pb::Reply>;
 
-  Shipper(const Clock& clock, Random& random, net::Mailroom& mailroom, Directory& directory,
-          Caller* caller, Resident* resident, Fetches& fetches, WalkerCounters& counters);
+  Shipper(const Clock& clock, Random& random, net::Transport& transport, routing::Directory& directory,
+          Caller* caller, LocalHomes* local_homes, Fetches& fetches, WalkerCounters& counters);
 
   // Towards the home of its group. `why` is for a trace.
   void ship(pb::Continuation& continuation, std::string_view why);
@@ -40,7 +40,7 @@ class Shipper {
   // must be empty. False if it still is.
   bool take_own_replies(Replies& replies);
 
-  Relays& relays() { return relays_; }
+  routing::Relays& relays() { return relays_; }
 
  private:
   PeerId next_server(const pb::Continuation& continuation);
@@ -52,15 +52,15 @@ class Shipper {
 
   const Clock& clock_;
   Random& random_;
-  net::Mailroom& mailroom_;
-  Directory& directory_;
+  net::Transport& transport_;
+  routing::Directory& directory_;
   Caller* const caller_;
-  Resident* const resident_;
+  LocalHomes* const local_homes_;
   Fetches& fetches_;
   WalkerCounters& counters_;
 
-  Relays relays_{random_, directory_};
-  Detours detours_{clock_, mailroom_, directory_};
+  routing::Relays relays_{random_, directory_};
+  routing::Detours detours_{clock_, transport_, directory_};
   Replies own_replies_;
 };
 

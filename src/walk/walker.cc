@@ -12,7 +12,7 @@ constexpr Duration kSweepInterval = 20ms;
 // A corrected route often has stale neighbours; after this many, their top leaf is fetched again.
 constexpr double kCorrectionsPerRefresh = 8;
 
-constexpr Shelf kTopLeaves{.top = true, .level = 0};
+constexpr TreeLevel kTopLeaves{.top = true, .level = 0};
 
 bool is_leased(const Copy& copy, Instant now) {
   if (planted(Bug::kSkipVersionCheck)) return true;
@@ -24,7 +24,7 @@ pb::Continuation stub_of(const Check& check, const Check::Read& read) {
   pb::Continuation continuation;
   continuation.set_call(read.call);
   continuation.set_policy(check.policy);
-  continuation.set_patience_ms(check.patience_ms);
+  continuation.set_timeout_ms(check.timeout_ms);
   if (read.trace) *continuation.mutable_trace() = *read.trace;
   return continuation;
 }
@@ -32,21 +32,21 @@ pb::Continuation stub_of(const Check& check, const Check::Read& read) {
 }  // namespace
 
 Walker::Walker(const WalkerSettings& settings, const Clock& clock, Random& random,
-               net::Mailroom& mailroom, Directory& directory, Caller* caller, Resident* resident)
+               net::Transport& transport, routing::Directory& directory, Caller* caller, LocalHomes* local_homes)
     : settings_(settings),
       clock_(clock),
       random_(random),
-      mailroom_(mailroom),
+      transport_(transport),
       directory_(directory),
       caller_(caller),
-      resident_(resident),
+      local_homes_(local_homes),
       cache_(settings.cache_bytes) {}
 
 void Walker::walk(pb::Continuation& continuation) {
   // The root's home goes by its copies as any server does, unless the policy keeps none.
   const bool uses_routes = is_in_top(continuation) && !continuation.fetch().top() &&
                            policy_of(continuation) != Policy::kShip;
-  if (resident_ != nullptr && !uses_routes && resident_->take(continuation)) return;
+  if (local_homes_ != nullptr && !uses_routes && local_homes_->take(continuation)) return;
   if (continuation.fetch().top()) return hand_out(continuation);
   if (is_in_top(continuation)) return cross_top(continuation);
   enter_branch(continuation);
@@ -57,7 +57,7 @@ void Walker::arrive(pb::Continuation& continuation) {
       (shared_reads_.take(continuation) || shipper_.relay(continuation))) {
     return;
   }
-  if (resident_->take(continuation)) return;
+  if (local_homes_->take(continuation)) return;
   // Its sender took this server for the home.
   if (!continuation.fetch().top() || continuation.fetch().from_home()) {
     continuation.set_detoured(true);
@@ -78,18 +78,18 @@ void Walker::cross_top(pb::Continuation& continuation) {
   if (choice.move == Move::kShip) return shipper_.ship(continuation, choice.why);
 
   const Position at = position_of(continuation);
-  const std::optional<Owner> owner = routes_.find(at);
+  const std::optional<routing::Owner> owner = routes_.find(at);
   if (!owner || owner->epoch <= continuation.epoch()) {
     return fetch(below_lowest_copy(kTopLeaves, at), continuation, choice.why);
   }
-  trace(continuation, mailroom_.self(), pb::Step::COPY, 0, "it names the key's group");
+  trace(continuation, transport_.self(), pb::Step::COPY, 0, "it names the key's group");
   continuation.set_group(raw(owner->group));
   continuation.set_epoch(owner->epoch);
   walk(continuation);
 }
 
 void Walker::enter_branch(pb::Continuation& continuation) {
-  if (resident_ != nullptr) return shipper_.ship(continuation, "this server is not the home");
+  if (local_homes_ != nullptr) return shipper_.ship(continuation, "this server is not the home");
   if (continuation.has_fetch() || continuation.has_check() || continuation.has_inspect() ||
       is_load(continuation)) {
     return shipper_.ship(continuation, "only the home can do this");
@@ -124,14 +124,14 @@ void Walker::use_leaf(pb::Continuation& continuation, Copy* copy, Choice choice,
     RT_REACHED("lease: a read needed no message");
     counters_.leased_reads++;
     copy->leased_reads++;
-    trace(continuation, mailroom_.self(), pb::Step::COPY, 0, "its home has leased it");
+    trace(continuation, transport_.self(), pb::Step::COPY, 0, "its home has leased it");
     return read_copy(continuation, *held);
   }
   if (checks_.waiting() >= settings_.max_waiting) {
     RT_REACHED("bound: reads waiting for checks");
     return refuse(continuation, pb::Reply::OVERLOADED);
   }
-  trace(continuation, mailroom_.self(), held ? pb::Step::CHECK : pb::Step::FETCH, 0, choice.why);
+  trace(continuation, transport_.self(), held ? pb::Step::CHECK : pb::Step::FETCH, 0, choice.why);
   if (!checks_.join(continuation, held, choice.move == Move::kLease)) {
     shipper_.ship(continuation, "enough leaves are being fetched from that home already");
   }
@@ -139,16 +139,16 @@ void Walker::use_leaf(pb::Continuation& continuation, Copy* copy, Choice choice,
 
 // Any server hands out its copies of the top branch, so that the root's home hears from few.
 void Walker::hand_out(pb::Continuation& continuation) {
-  if (resident_ == nullptr || continuation.fetch().from_home())
+  if (local_homes_ == nullptr || continuation.fetch().from_home())
     return shipper_.ship(continuation, "");
   const Position at = position_of(continuation);
-  const Shelf shelf{.top = true, .level = continuation.fetch().level()};
+  const TreeLevel tree_level{.top = true, .level = continuation.fetch().level()};
   const Copy* copy =
-      shelf.level == kRootLevel ? cache_.find_highest(shelf, at) : cache_.find(shelf, at);
+      tree_level.level == kRootLevel ? cache_.find_highest(tree_level, at) : cache_.find(tree_level, at);
   if (copy != nullptr && clock_.now() - copy->checked < settings_.handout_life) {
     return give_copy(continuation, *copy->node);
   }
-  fetch(below_lowest_copy(shelf, at), continuation, "");
+  fetch(below_lowest_copy(tree_level, at), continuation, "");
 }
 
 void Walker::read_copy(const pb::Continuation& continuation, const tree::Node& leaf) {
@@ -158,21 +158,21 @@ void Walker::read_copy(const pb::Continuation& continuation, const tree::Node& l
 }
 
 void Walker::give_copy(const pb::Continuation& continuation, const tree::Node& node) {
-  if (mailroom_.is_full()) return refuse(continuation, pb::Reply::OVERLOADED);
+  if (transport_.is_full()) return refuse(continuation, pb::Reply::OVERLOADED);
   pb::Reply& reply = answer(continuation);
   if (!is_version(continuation.fetch().held(), node)) reply.mutable_node()->assign(node.bytes());
 }
 
-// The highest node that is missing on the way down to a shelf.
-Wanted Walker::below_lowest_copy(Shelf from, Position at) {
+// The highest node that is missing on the way down to a tree level.
+Wanted Walker::below_lowest_copy(TreeLevel from, Position at) {
   const Copy* copy = cache_.find_lowest({from.top, from.level + 1}, at);
   if (copy == nullptr) {
     // The top branch has one root. Below it, a route tells whose root this is.
     const std::string_view low = from.top ? std::string_view() : routes_.start_of(at);
-    return {.shelf = {from.top, kRootLevel}, .range = {.low = std::string(low)}};
+    return {.tree_level = {from.top, kRootLevel}, .range = {.low = std::string(low)}};
   }
   const tree::Node& parent = *copy->node;
-  return {{from.top, parent.level() - 1}, parent.child_for(at).range, Shelf::of(parent)};
+  return {{from.top, parent.level() - 1}, parent.child_for(at).range, TreeLevel::of(parent)};
 }
 
 void Walker::fetch(const Wanted& wanted, pb::Continuation& continuation, std::string_view why) {
@@ -184,7 +184,7 @@ void Walker::fetch(const Wanted& wanted, pb::Continuation& continuation, std::st
   Fetch* fetch = fetches_.find_shared(wanted);
   if (fetch == nullptr) fetch = fetches_.find(send_fetch(wanted, continuation));
   const auto move = fetch->held ? pb::Step::CHECK : pb::Step::FETCH;
-  trace(continuation, mailroom_.self(), move, wanted.shelf.level, why);
+  trace(continuation, transport_.self(), move, wanted.tree_level.level, why);
   fetches_.wait(*fetch, continuation);
 }
 
@@ -194,19 +194,19 @@ uint64_t Walker::send_fetch(const Wanted& wanted, const pb::Continuation& first)
   request.set_key(first.key());
   request.set_before(first.before());
   request.set_policy(first.policy());
-  if (!wanted.shelf.top) {
+  if (!wanted.tree_level.top) {
     request.set_group(first.group());
     request.set_epoch(first.epoch());
   }
-  request.mutable_fetch()->set_top(wanted.shelf.top);
-  request.mutable_fetch()->set_level(wanted.shelf.level);
-  request.mutable_fetch()->set_from_home(resident_ != nullptr);
-  if (const Copy* copy = cache_.find(wanted.shelf, position_of(first))) {
+  request.mutable_fetch()->set_top(wanted.tree_level.top);
+  request.mutable_fetch()->set_level(wanted.tree_level.level);
+  request.mutable_fetch()->set_from_home(local_homes_ != nullptr);
+  if (const Copy* copy = cache_.find(wanted.tree_level, position_of(first))) {
     fetch.held = copy->node;
     set_version(*request.mutable_fetch()->mutable_held(), *copy->node);
   }
   if (fetch.held) counters_.version_checks++;
-  return await(std::move(fetch), first.patience_ms(), request);
+  return await(std::move(fetch), first.timeout_ms(), request);
 }
 
 void Walker::send_checks() {
@@ -214,15 +214,15 @@ void Walker::send_checks() {
   while (checks_.waiting() > 0) {
     std::unique_ptr<Check> check = checks_.take_due(clock_.now(), request);
     if (check == nullptr) return;
-    const uint32_t patience_ms = check->patience_ms;
-    await({.check = std::move(check)}, patience_ms, request);
+    const uint32_t timeout_ms = check->timeout_ms;
+    await({.check = std::move(check)}, timeout_ms, request);
   }
 }
 
 // Gives up before the caller does, so that the caller hears of it.
-uint64_t Walker::await(Fetch fetch, uint32_t callers_patience_ms, pb::Continuation& request) {
-  request.set_patience_ms(std::min(callers_patience_ms - callers_patience_ms / 4, kLongestFetchMs));
-  fetch.deadline = clock_.now() + std::chrono::milliseconds(request.patience_ms());
+uint64_t Walker::await(Fetch fetch, uint32_t callers_timeout_ms, pb::Continuation& request) {
+  request.set_timeout_ms(std::min(callers_timeout_ms - callers_timeout_ms / 4, kLongestFetchMs));
+  fetch.deadline = clock_.now() + std::chrono::milliseconds(request.timeout_ms());
   const uint64_t call = fetches_.add(std::move(fetch));
   request.set_call(call);
   walk(request);
@@ -246,7 +246,7 @@ void Walker::checked(std::unique_ptr<Check> check, const pb::Findings& findings)
 void Walker::send_on(const Check& check, const Check::Read& read) {
   pb::Continuation continuation = stub_of(check, read);
   if (!caller_->restate(read.call, continuation)) return;
-  const std::optional<Owner> owner = routes_.find(position_of(continuation));
+  const std::optional<routing::Owner> owner = routes_.find(position_of(continuation));
   if (check.leaves[read.leaf].node || !owner) return walk(continuation);
   RT_REACHED("walk: a home could not vouch for a leaf");
   continuation.set_group(raw(owner->group));
@@ -256,13 +256,13 @@ void Walker::send_on(const Check& check, const Check::Read& read) {
 
 void Walker::let_go(PeerId home, const pb::Recall& recall) {
   checks_.end_leases(recall);
-  *mailroom_.to(home).add_recalls() = recall;
+  *transport_.to(home).add_recalls() = recall;
 }
 
 void Walker::fetched(Fetch fetch, const tree::NodeRef& node) {
   const Wanted& wanted = fetch.wanted;
   const Position at{fetch.key, fetch.before};
-  if (!node || !node->covers(at) || node->level() > wanted.shelf.level) {
+  if (!node || !node->covers(at) || node->level() > wanted.tree_level.level) {
     return fetch_failed(std::move(fetch), pb::Reply::UNAVAILABLE);
   }
   if (node == fetch.held) keep(node);
@@ -279,11 +279,11 @@ void Walker::resume(pb::Continuation& continuation, const Fetch& fetch, const tr
   if (continuation.fetch().top() && node.level() <= continuation.fetch().level()) {
     return give_copy(continuation, node);
   }
-  if (fetch.wanted.shelf == kLeaves && !continuation.has_write()) {
+  if (fetch.wanted.tree_level == kLeaves && !continuation.has_write()) {
     return read_copy(continuation, node);
   }
-  if (Shelf::of(node) == kTopLeaves) {
-    const std::optional<Owner> owner = routes_.find(at);
+  if (TreeLevel::of(node) == kTopLeaves) {
+    const std::optional<routing::Owner> owner = routes_.find(at);
     // The top branch has yet to hear of the move that this continuation ran into.
     if (!owner || owner->epoch <= continuation.epoch()) {
       return refuse(continuation, pb::Reply::UNAVAILABLE);
@@ -299,9 +299,9 @@ void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
   }
   for (const pb::Continuation& continuation : fetch.waiting) {
     // While group 0 is away, an old copy of the top branch is better than none.
-    const Shelf shelf{.top = true, .level = continuation.fetch().level()};
+    const TreeLevel tree_level{.top = true, .level = continuation.fetch().level()};
     const Copy* copy = continuation.fetch().top()
-                           ? cache_.find_highest(shelf, position_of(continuation))
+                           ? cache_.find_highest(tree_level, position_of(continuation))
                            : nullptr;
     if (copy != nullptr) {
       give_copy(continuation, *copy->node);
@@ -371,14 +371,14 @@ void Walker::refresh_routes_at(Position at) {
   pb::Continuation nobodys;
   nobodys.mutable_key()->assign(at.key);
   nobodys.set_before(at.before);
-  nobodys.set_patience_ms(1000);
+  nobodys.set_timeout_ms(1000);
   Wanted wanted = below_lowest_copy(kTopLeaves, at);
-  wanted.shelf = kTopLeaves;
+  wanted.tree_level = kTopLeaves;
   if (fetches_.find_shared(wanted) == nullptr) send_fetch(wanted, nobodys);
 }
 
 void Walker::keep(const tree::NodeRef& node) {
-  if (Shelf::of(*node) == kTopLeaves) routes_.learn(*node);
+  if (TreeLevel::of(*node) == kTopLeaves) routes_.learn(*node);
   cache_.insert({.node = node, .checked = clock_.now()});
 }
 

@@ -5,20 +5,20 @@
 // will do? If neither, the policy chooses between fetching the node and shipping the continuation.
 //
 // A continuation is in one place at a time: the walker answers it, holds it or sends it on, and
-// never two of these. That is why an attempt that was turned away can never take effect.
+// never two of these. That is why an attempt that was rejected can never take effect.
 #pragma once
 
 #include "base/random.h"
-#include "net/mailroom.h"
+#include "net/transport.h"
 #include "walk/checks.h"
 #include "walk/continuation.h"
-#include "walk/directory.h"
+#include "routing/directory.h"
 #include "walk/fetches.h"
 #include "walk/history.h"
 #include "walk/node_cache.h"
 #include "walk/policy.h"
 #include "walk/roles.h"
-#include "walk/routes.h"
+#include "routing/routes.h"
 #include "walk/shared_reads.h"
 #include "walk/shipper.h"
 
@@ -40,9 +40,9 @@ struct WalkerSettings {
 
 class Walker {
  public:
-  // A client's walker has a caller, and a server's has a resident.
+  // A client's walker has a caller, and a server's has a local homes.
   Walker(const WalkerSettings& settings, const Clock& clock, Random& random,
-         net::Mailroom& mailroom, Directory& directory, Caller* caller, Resident* resident);
+         net::Transport& transport, routing::Directory& directory, Caller* caller, LocalHomes* local_homes);
 
   // Takes the continuation as far as it can go now. It may be moved from.
   void walk(pb::Continuation& continuation);
@@ -63,14 +63,14 @@ class Walker {
   void let_go(PeerId home, const pb::Recall& recall);
 
   void link_closed(LinkId link);
-  // Call last before the mailroom's flush.
+  // Call last before the transport's flush.
   Instant turn();
 
   // Fetches, in the background, the top leaf that covers a key.
   void refresh_routes_at(Position at);
-  Relays& relays() { return shipper_.relays(); }
+  routing::Relays& relays() { return shipper_.relays(); }
   History& history() { return history_; }
-  Routes& routes() { return routes_; }
+  routing::Routes& routes() { return routes_; }
   const WalkerCounters& counters() const { return counters_; }
 
  private:
@@ -81,7 +81,7 @@ class Walker {
   void read_copy(const pb::Continuation& continuation, const tree::Node& leaf);
   void give_copy(const pb::Continuation& continuation, const tree::Node& node);
 
-  Wanted below_lowest_copy(Shelf from, Position at);
+  Wanted below_lowest_copy(TreeLevel from, Position at);
   void fetch(const Wanted& wanted, pb::Continuation& continuation, std::string_view why);
   uint64_t send_fetch(const Wanted& wanted, const pb::Continuation& first);
   void fetched(Fetch fetch, const tree::NodeRef& node);
@@ -91,7 +91,7 @@ class Walker {
   void send_checks();
   void checked(std::unique_ptr<Check> check, const pb::Findings& findings);
   void send_on(const Check& check, const Check::Read& read);
-  uint64_t await(Fetch fetch, uint32_t callers_patience_ms, pb::Continuation& request);
+  uint64_t await(Fetch fetch, uint32_t callers_timeout_ms, pb::Continuation& request);
 
   void take_corrections(const pb::Reply& reply);
   tree::NodeRef learn(const pb::Reply& reply);
@@ -100,20 +100,20 @@ class Walker {
   const WalkerSettings settings_;
   const Clock& clock_;
   Random& random_;
-  net::Mailroom& mailroom_;
-  Directory& directory_;
+  net::Transport& transport_;
+  routing::Directory& directory_;
   Caller* const caller_;
-  Resident* const resident_;
+  LocalHomes* const local_homes_;
 
   WalkerCounters counters_;
-  Routes routes_;
+  routing::Routes routes_;
   NodeCache cache_;
   History history_;
   Checks checks_{settings_.checks, cache_, history_, counters_};
   Fetches fetches_;
-  Shipper shipper_{clock_, random_, mailroom_, directory_, caller_, resident_, fetches_, counters_};
+  Shipper shipper_{clock_, random_, transport_, directory_, caller_, local_homes_, fetches_, counters_};
   SharedReads shared_reads_{
-      settings_.shared_reads, clock_, random_, mailroom_, shipper_, counters_};
+      settings_.shared_reads, clock_, random_, transport_, shipper_, counters_};
   Instant next_sweep_{};
   Shipper::Replies delivering_;
 };

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "walk/testing.h"
+#include "routing/testing.h"
 
 namespace roamtree::walk {
 namespace {
@@ -18,11 +18,11 @@ class WalkerTest : public ::testing::Test, protected Caller {
  protected:
   // It begins with a route to every key, and a copy of the one leaf.
   WalkerTest() {
-    directory.update(directory_of({"a:1", "b:1"}));
+    directory.update(routing::directory_of({"a:1", "b:1"}));
     walker.routes().learn({}, {kFirstGroup, 1});
     pb::Reply copy;
     copy.set_call(Fetches::kCallBit | 999);
-    copy.mutable_node()->assign(leaf_of({}, {"a", "m"})->bytes());
+    copy.mutable_node()->assign(routing::leaf_of({}, {"a", "m"})->bytes());
     walker.receive(copy);
   }
 
@@ -31,7 +31,7 @@ class WalkerTest : public ::testing::Test, protected Caller {
     continuation.set_call(call);
     continuation.set_key(key);
     continuation.set_policy(raw(Policy::kFetch));
-    continuation.set_patience_ms(200);
+    continuation.set_timeout_ms(200);
     return continuation;
   }
   void start(pb::Continuation continuation) {
@@ -39,13 +39,13 @@ class WalkerTest : public ::testing::Test, protected Caller {
     walker.walk(continuation);
   }
 
-  std::vector<ScriptedNetwork::Sent> turn() {
+  std::vector<routing::ScriptedNetwork::Sent> turn() {
     walker.turn();
-    mailroom.flush();
+    transport.flush();
     return network.take();
   }
   // Without a node, says that the copy is current.
-  void answer(const ScriptedNetwork::Sent& fetch, const tree::NodeRef& node = {}) {
+  void answer(const routing::ScriptedNetwork::Sent& fetch, const tree::NodeRef& node = {}) {
     pb::Reply reply;
     reply.set_call(fetch.continuation.call());
     if (fetch.continuation.has_check()) {
@@ -60,12 +60,12 @@ class WalkerTest : public ::testing::Test, protected Caller {
 
   std::map<uint64_t, pb::Reply::Status> outcomes;
   uint64_t retried_call = 0;
-  ManualClock clock;
+  routing::ManualClock clock;
   Random random{1};
-  ScriptedNetwork network;
-  net::Mailroom mailroom{network, clock, PeerId{77}};
-  Directory directory{mailroom};
-  Walker walker{{.max_waiting = 3}, clock, random, mailroom, directory, this, nullptr};
+  routing::ScriptedNetwork network;
+  net::Transport transport{network, clock, PeerId{77}};
+  routing::Directory directory{transport};
+  Walker walker{{.max_waiting = 3}, clock, random, transport, directory, this, nullptr};
 
  private:
   bool may_ship(const pb::Continuation& /*continuation*/, PeerId /*server*/) override {
@@ -109,13 +109,13 @@ TEST_F(WalkerTest, ACheckThatHasLeftProvesNothingToALaterRead) {
   const auto second = turn();
   EXPECT_THAT(outcomes, ElementsAre(Pair(1, pb::Reply::DONE)));
 
-  answer(second.at(0), leaf_of({}, {"m"}, 2));
+  answer(second.at(0), routing::leaf_of({}, {"m"}, 2));
   turn();
   EXPECT_EQ(outcomes.at(2), pb::Reply::NO);
 }
 
 TEST_F(WalkerTest, ACrowdsCheckGoesThroughTheRelayUnlessOneOfItsReadsIsARetry) {
-  const bool is_a_the_relay = relay_pool(directory.get()).at(0) == server_id("a:1");
+  const bool is_a_the_relay = routing::relay_pool(directory.get()).at(0) == server_id("a:1");
   const PeerId home = server_id(is_a_the_relay ? "b:1" : "a:1");
   directory.note_leader(kFirstGroup, home, 1);
   walker.relays().note_crowded(kFirstGroup, clock.now());
@@ -133,7 +133,7 @@ TEST_F(WalkerTest, ACrowdsCheckGoesThroughTheRelayUnlessOneOfItsReadsIsARetry) {
 
 TEST_F(WalkerTest, OneCheckAsksAboutManyLeavesAndTheNextWaitsForItsAnswer) {
   start(lookup(1, "a"));
-  answer(turn().at(0), leaf_of({"", "g"}, {"a"}, 2));
+  answer(turn().at(0), routing::leaf_of({"", "g"}, {"a"}, 2));
   pb::Continuation beyond = lookup(3, "m");
   beyond.set_policy(raw(Policy::kStatic));
   start(lookup(2, "a"));
@@ -171,7 +171,7 @@ TEST_F(WalkerTest, ChecksGatherForLongerWhileTheirAnswersComeLate) {
 }
 
 TEST_F(WalkerTest, ABacklogOfReadsWithNoCopyDoesNotFetchTheSameLeavesOverAndOver) {
-  Walker cold({}, clock, random, mailroom, directory, this, nullptr);
+  Walker cold({}, clock, random, transport, directory, this, nullptr);
   cold.routes().learn({}, {kFirstGroup, 1});
   for (uint64_t call = 1; call <= 1000; call++) {
     pb::Continuation read = lookup(call, "a");
@@ -188,7 +188,7 @@ TEST_F(WalkerTest, UnchangedVouchesForTheCopyThatWasCheckedAndNotForTheOneNowCac
   const auto slow = turn();
   start(lookup(2, "a"));
   clock.elapsed += CheckSettings().spacing;
-  answer(turn().at(0), leaf_of({}, {"m"}, 2));
+  answer(turn().at(0), routing::leaf_of({}, {"m"}, 2));
   start(lookup(3, "a"));
   const auto check = turn();
   answer(slow.at(0));
@@ -201,7 +201,7 @@ TEST_F(WalkerTest, UnchangedVouchesForTheCopyThatWasCheckedAndNotForTheOneNowCac
 TEST_F(WalkerTest, AReadWhoseKeyWasSplitOffGoesOnToTheNewSibling) {
   start(lookup(1, "a"));
   start(lookup(2, "m"));
-  answer(turn().at(0), leaf_of({"", "g"}, {"a"}, 2));
+  answer(turn().at(0), routing::leaf_of({"", "g"}, {"a"}, 2));
   const auto next = turn();
   EXPECT_THAT(outcomes, ElementsAre(Pair(1, pb::Reply::DONE)));
   EXPECT_EQ(next.at(0).continuation.key(), "m");
@@ -219,14 +219,14 @@ TEST_F(WalkerTest, AScanOverCopiesGoesNoFurtherThanItsCallerAsks) {
   pb::Continuation scan = lookup(1, "a");
   scan.mutable_scan();
   start(scan);
-  answer(turn().at(0), leaf_of({"", "g"}, {"a"}, 2));
+  answer(turn().at(0), routing::leaf_of({"", "g"}, {"a"}, 2));
   EXPECT_THAT(turn(), IsEmpty());
   EXPECT_THAT(outcomes, SizeIs(1));
 }
 
 TEST_F(WalkerTest, ALostFetchIsGivenUpSoonHoweverPatientItsCallerIs) {
   pb::Continuation patient = lookup(1, "a");
-  patient.set_patience_ms(4'000'000'000);
+  patient.set_timeout_ms(4'000'000'000);
   start(patient);
   EXPECT_EQ(network.address_of(turn().at(0).link), "a:1");
   clock.elapsed += 3s;
@@ -238,7 +238,7 @@ TEST_F(WalkerTest, ALostFetchIsGivenUpSoonHoweverPatientItsCallerIs) {
 
 TEST_F(WalkerTest, ANodeThatIsNotTheOneAskedForAnswersNothing) {
   start(lookup(1, "a"));
-  answer(turn().at(0), leaf_of({"g", ""}));
+  answer(turn().at(0), routing::leaf_of({"g", ""}));
   EXPECT_TRUE(is_lookup(turn().at(0).continuation));
   EXPECT_THAT(outcomes, IsEmpty());
 }
@@ -247,7 +247,7 @@ TEST_F(WalkerTest, NorDoesAFetchedOneSendItsWaitersRoundAgain) {
   pb::Continuation continuation = lookup(1, "a");
   continuation.set_epoch(1);
   walker.back_up(continuation);
-  answer(turn().at(0), leaf_of({"g", ""}));
+  answer(turn().at(0), routing::leaf_of({"g", ""}));
   EXPECT_THAT(turn(), IsEmpty());
   EXPECT_THAT(outcomes, ElementsAre(Pair(1, pb::Reply::UNAVAILABLE)));
 }
@@ -259,7 +259,7 @@ TEST_F(WalkerTest, OnlySoManyWaitForFetches) {
 }
 
 TEST_F(WalkerTest, OnlySoManyBytesWaitForFetches) {
-  Walker cold({}, clock, random, mailroom, directory, this, nullptr);
+  Walker cold({}, clock, random, transport, directory, this, nullptr);
   cold.routes().learn({}, {kFirstGroup, 1});
   const auto walk = [&](pb::Continuation continuation) {
     cold.walk(continuation);
@@ -278,11 +278,11 @@ TEST_F(WalkerTest, OnlySoManyBytesWaitForFetches) {
 }
 
 TEST_F(WalkerTest, BackingUpNeedsARouteOfAHigherEpoch) {
-  const auto back_up = [&](uint64_t call, Owner recorded) {
+  const auto back_up = [&](uint64_t call, routing::Owner recorded) {
     pb::Continuation continuation = lookup(call, "a");
     continuation.set_epoch(1);
     walker.back_up(continuation);
-    answer(turn().at(0), top_leaf_for(recorded));
+    answer(turn().at(0), routing::top_leaf_for(recorded));
     return turn();
   };
   EXPECT_THAT(back_up(1, {kFirstGroup, 1}), IsEmpty());

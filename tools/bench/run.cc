@@ -7,11 +7,11 @@
 
 #include "bench/capacity.h"
 #include "bench/commands.h"
-#include "bench/crowd.h"
+#include "bench/client_processes.h"
 #include "bench/server_costs.h"
 #include "bench/summary.h"
 #include "bench/target.h"
-#include "bench/umpire.h"
+#include "bench/early_stop.h"
 #include "cli/terminal.h"
 
 namespace roamtree::bench {
@@ -55,18 +55,18 @@ void require_loaded(const Settings& settings) {
 }
 
 // Returns for how many seconds the stage was measured.
-uint32_t watch(Crowd& crowd, const Stage& stage, const Settings& settings) {
+uint32_t watch(ClientProcesses& client_processes, const Stage& stage, const Settings& settings) {
   cli::ProgressLine line(/*log_period=*/0s);
-  const auto total = [&](auto field) { return crowd.live_total(field); };
+  const auto total = [&](auto field) { return client_processes.live_total(field); };
   const uint64_t earlier_errors = total(&LiveCounts::errors);
-  Umpire umpire(stage.seconds, crowd.live());
+  EarlyStop early_stop(stage.seconds, client_processes.live());
   uint64_t served = total(&LiveCounts::served);
   uint64_t slow = total(&LiveCounts::slow);
   for (Instant at = stage.warmup_start + 1s; at <= stage.end(); at += 1s) {
     std::this_thread::sleep_until(at);
     if (std::filesystem::exists(settings.stop_file) ||
-        (settings.find_capacity && umpire.has_failed())) {
-      crowd.dismiss();
+        (settings.find_capacity && early_stop.has_failed())) {
+      client_processes.dismiss();
       return std::max<int64_t>((at - stage.start) / 1s, 1);
     }
     const uint64_t served_before = std::exchange(served, total(&LiveCounts::served));
@@ -104,7 +104,7 @@ class Conductor {
   explicit Conductor(const Settings& settings)
       : settings_(settings),
         history_(settings.history_path),
-        crowd_(settings, history_),
+        client_processes_(settings, history_),
         run_(describe_run(settings)) {}
 
   Run conduct() && {
@@ -128,15 +128,15 @@ class Conductor {
     const Duration ramp = settings_.ramp ? warmup * 2 / 3 : 0ns;
     const Stage stage{rate,     next_start_, next_start_ + warmup, seconds,
                       elapsed_, ramp,        settings_.surge};
-    crowd_.begin(stage);
+    client_processes_.begin(stage);
     std::promise<void> cut_short;
     std::future<Costs> server_costs = std::async(std::launch::async, [&] {
       if (settings_.part.index != 0 || !settings_.stop_file.empty()) return Costs();
       return measure_servers(settings_, stage.start, stage.end(), cut_short.get_future());
     });
-    const uint32_t lasted = watch(crowd_, stage, settings_);
+    const uint32_t lasted = watch(client_processes_, stage, settings_);
     if (lasted < seconds) cut_short.set_value();
-    run_.tally = crowd_.collect();
+    run_.tally = client_processes_.collect();
     run_.tally.server_costs = server_costs.get();
     run_.setup.rate = rate;
     run_.setup.seconds = seconds;
@@ -174,7 +174,7 @@ class Conductor {
 
   const Settings& settings_;
   const HistoryFile history_;
-  Crowd crowd_;
+  ClientProcesses client_processes_;
   Run run_;
   Instant next_start_;
   Duration elapsed_ = std::chrono::seconds(settings_.skip_seconds);

@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 #include "net/frame.h"
-#include "net/mailroom.h"
+#include "net/transport.h"
 
 namespace roamtree::net {
 namespace {
@@ -52,13 +52,13 @@ std::vector<std::string> read_packets(std::string_view stream, size_t piece_byte
 void open_and_answer(const std::vector<std::string>& packets) {
   NoNetwork network;
   const StoppedClock clock;
-  Mailroom mailroom(network, clock, server_id("here:1"), "here:1");
-  mailroom.set_cluster(1);
+  Transport transport(network, clock, server_id("here:1"), "here:1");
+  transport.set_cluster(1);
   for (const std::string& bytes : packets) {
-    const pb::Packet* packet = mailroom.open(LinkId{2 + bytes.size() % 2}, bytes);
-    if (packet != nullptr) mailroom.to(PeerId{packet->sender()}).MergeFrom(*packet);
-    mailroom.median_wall_clock();
-    mailroom.flush();
+    const pb::Packet* packet = transport.open(LinkId{2 + bytes.size() % 2}, bytes);
+    if (packet != nullptr) transport.to(PeerId{packet->sender()}).MergeFrom(*packet);
+    transport.median_wall_clock();
+    transport.flush();
   }
 }
 

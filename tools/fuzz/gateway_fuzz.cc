@@ -97,9 +97,9 @@ Result make_result(const Call& call, Random& random) {
 
 void converse(std::string_view stream, size_t piece_bytes, Settings settings, Random random) {
   const bool may_call = settings.password.empty() || stream.find(kPassword) != stream.npos;
-  Commons commons(std::move(settings), random);
+  SharedState shared_state(std::move(settings), random);
   std::vector<std::pair<Ticket, Call>> calls;
-  Conversation conversation(commons, 1, [&](Ticket ticket, Call call) {
+  Conversation conversation(shared_state, 1, [&](Ticket ticket, Call call) {
     RT_CHECK(may_call);
     calls.emplace_back(ticket, std::move(call));
   });
@@ -122,8 +122,8 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
   size_t replies = 0;
   for (std::string_view rest = output; !rest.empty(); replies++) skip_reply(rest);
   const bool had_fault = output.find("-ERR Protocol error") != output.npos;
-  RT_CHECK(replies == commons.counters.commands ||
-           (had_fault && replies == commons.counters.commands + 1));
+  RT_CHECK(replies == shared_state.counters.commands ||
+           (had_fault && replies == shared_state.counters.commands + 1));
 }
 
 }  // namespace

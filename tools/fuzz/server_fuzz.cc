@@ -50,7 +50,7 @@ class Forger {
     continuation.set_key(bytes());
     continuation.set_group(number());
     continuation.set_epoch(number());
-    continuation.set_patience_ms(number());
+    continuation.set_timeout_ms(number());
     if (rarely()) continuation.set_before(true);
     if (rarely()) continuation.set_detoured(true);
     if (rarely()) continuation.set_policy(number());

@@ -16,7 +16,7 @@ namespace {
 constexpr Duration kPollPause = 20ms;
 constexpr Duration kStatusPause = 250ms;
 // Many elections long.
-constexpr Duration kPatience = 60s;
+constexpr Duration kTimeout = 60s;
 
 std::string address_of_server(size_t number) { return fmt::format("server{}:1", number); }
 
@@ -45,15 +45,15 @@ SimulatedServer& Cluster::server(PeerId id) {
 
 SimulatedServer& Cluster::add_server(std::string zone) {
   server::ServerSettings settings = settings_.server;
-  settings.steward.address = address_of_server(servers_.size());
-  settings.steward.zone = std::move(zone);
-  settings.steward.join = addresses();
+  settings.control_plane.address = address_of_server(servers_.size());
+  settings.control_plane.zone = std::move(zone);
+  settings.control_plane.join = addresses();
   if (settings_.retention_spread > 1) {
     Duration& retention = settings.home.retention;
     retention = world_.random.between(
         retention, std::chrono::ceil<Duration>(retention * settings_.retention_spread));
   }
-  Host& machine = world_.fabric.add_host(settings.steward.address);
+  Host& machine = world_.fabric.add_host(settings.control_plane.address);
   SimulatedServer& server = servers_.emplace_back(world_, machine, std::move(settings));
   set_wall_error(machine, 0s);
   server.start();
@@ -63,7 +63,7 @@ SimulatedServer& Cluster::add_server(std::string zone) {
 SimulatedServer& Cluster::replace(SimulatedServer& server, store::Drive drive) {
   Host& machine = world_.fabric.add_twin(server.address());
   SimulatedServer& replacement = replacements_.emplace_back(world_, machine, server.settings);
-  replacement.settings.steward.join = addresses();
+  replacement.settings.control_plane.join = addresses();
   replacement.drive = std::move(drive);
   set_wall_error(machine, 0s);
   world_.fabric.give_address_to(machine);
@@ -177,7 +177,7 @@ std::vector<GroupId> Cluster::data_groups() {
 GroupId Cluster::owner_of(const std::string& key) {
   if (!observer_) {
     const ClientOptions options{
-        .cluster = addresses(), .timeout = kPatience, .policy = Policy::kShip};
+        .cluster = addresses(), .timeout = kTimeout, .policy = Policy::kShip};
     observer_.emplace(world_, history_, 0, client::EngineSettings{.options = options});
   }
   const Explanation found = observer_->explain_get(key);
@@ -186,7 +186,7 @@ GroupId Cluster::owner_of(const std::string& key) {
 }
 
 SimulatedServer& Cluster::leader_of(GroupId group) {
-  for (const Instant end = now() + kPatience;; wait(kPollPause)) {
+  for (const Instant end = now() + kTimeout;; wait(kPollPause)) {
     RT_CHECK(now() < end);
     for (SimulatedServer& server : servers_) {
       if (server.serves(group)) return server;
@@ -205,7 +205,7 @@ bool Cluster::begin_move(const KeyRange& range, GroupId target) {
 
 std::string Cluster::move(const KeyRange& range, GroupId target) {
   const std::string first_key = range.low.empty() ? std::string(1, '\0') : range.low;
-  for (const Instant end = now() + kPatience; owner_of(first_key) != target; wait(kPollPause)) {
+  for (const Instant end = now() + kTimeout; owner_of(first_key) != target; wait(kPollPause)) {
     if (now() >= end) {
       return fmt::format("\"{}\" never reached group {}.", escape(range.low), raw(target));
     }

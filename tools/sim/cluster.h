@@ -18,7 +18,7 @@
 #include <vector>
 
 #include "check/history.h"
-#include "placement/layout.h"
+#include "balance/layout.h"
 #include "sim/interceptor.h"
 #include "sim/simulated_admin.h"
 #include "sim/simulated_client.h"
@@ -40,7 +40,7 @@ struct ClusterSettings {
   client::EngineSettings client;
 };
 
-using placement::names;
+using balance::names;
 
 class Cluster {
  public:

@@ -2,7 +2,7 @@
 // must end, keys must be served, and repairs must go on.
 #include <gtest/gtest.h>
 
-#include "home/member.h"
+#include "home/group_state_machine.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -39,8 +39,8 @@ class CutLink : public testing::TestWithParam<std::tuple<size_t, Cut>> {
     SimulatedServer& other = cluster.leader_of(asked);
     ASSERT_NE(&home, &other);
     const auto is_sealed = [&] {
-      const home::Group& state = home::group_of(*home.process().replicas().find(source));
-      return state.holdings().partner(target).sealed.has_value();
+      const group::Group& state = home::group_of(*home.process().replicas().find(source));
+      return state.owned_branches().partner(target).sealed.has_value();
     };
     Trap& offers = cluster.intercept(is_offer);
     ASSERT_TRUE(cluster.begin_move({"s", "t"}, target));

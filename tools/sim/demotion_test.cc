@@ -17,7 +17,7 @@ constexpr Duration kPromisedDelay = 5s;
 std::vector<SimulatedServer*> members_by_rank(Cluster& cluster) {
   const GroupId group = cluster.owner_of("seat");
   std::vector<SimulatedServer*> members{&cluster.leader_of(group)};
-  for (const PeerId member : placement::members_of(cluster.listing_of(group))) {
+  for (const PeerId member : balance::members_of(cluster.listing_of(group))) {
     if (member != members[0]->id()) members.push_back(&cluster.server(member));
   }
   return members;
@@ -39,7 +39,7 @@ using OneDeadAndARestart = testing::TestWithParam<std::tuple<size_t, Rank, Rank,
 TEST_P(OneDeadAndARestart, NeedsNoOperatorAndLosesNothing) {
   const auto [servers, dies, restarts, restart] = GetParam();
   ClusterSettings settings{.servers = servers};
-  settings.server.steward.placement.repair_after = 1h;
+  settings.server.control_plane.placement.repair_after = 1h;
   Cluster cluster(settings);
   found(cluster);
   SimulatedClient& alice = cluster.add_client();
@@ -124,7 +124,7 @@ TEST_F(Demoted, StatusSaysThatBothOthersAreNeeded) {
 
 TEST_F(Demoted, ItVotesAgainAtOnceWithoutThePlanner) {
   Trap& planner =
-      cluster.intercept([](const Message& message) { return message.control().has_guidance(); });
+      cluster.intercept([](const Message& message) { return message.control().has_planner_advice(); });
   cluster.wait(2s);
   c.host().resume();
   cluster.wait(500ms);

@@ -140,11 +140,11 @@ bool forget_on_half_a_majority(Nemesis& nemesis) {
     if (nemesis.stopped() || !a->running() || !b->running() || !nemesis.claim_casualty(*b)) return;
     nemesis.crash(*a);
     nemesis.after(4 * nemesis.model.raft().election_max + nemesis.draw_length(),
-                  [&nemesis, a] { nemesis.caretaker.restart(*a); });
+                  [&nemesis, a] { nemesis.simulated_operator.restart(*a); });
     nemesis.crash(*b);
     b->drive = backup;
     b->drive.cut_power(nemesis.random);
-    nemesis.caretaker.restart(*b);
+    nemesis.simulated_operator.restart(*b);
   });
   return true;
 }
@@ -159,13 +159,13 @@ bool forget_while_another_is_demoted(Nemesis& nemesis) {
   const Duration length = raft.demote_after + nemesis.random.between(0s, 2 * raft.election_max);
   nemesis.crash(*c);
   nemesis.after(length + 4 * raft.election_max + nemesis.draw_length(),
-                [&nemesis, c] { nemesis.caretaker.restart(*c); });
+                [&nemesis, c] { nemesis.simulated_operator.restart(*c); });
   nemesis.after(length, [&nemesis, b, backup = b->drive] {
     if (nemesis.stopped() || !b->running() || !nemesis.claim_casualty(*b)) return;
     nemesis.crash(*b);
     b->drive = nemesis.random.chance(0.5) ? backup : store::Drive{};
     b->drive.cut_power(nemesis.random);
-    nemesis.caretaker.restart(*b);
+    nemesis.simulated_operator.restart(*b);
   });
   return true;
 }

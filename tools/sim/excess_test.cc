@@ -68,7 +68,7 @@ INSTANTIATE_TEST_SUITE_P(, SlowHome, testing::Bool());
 
 TEST_P(SlowHome, DoesNotLogEveryRetryOfTheWritesThatItIsBehindWith) {
   ClusterSettings settings;
-  settings.client.patience = 20ms;
+  settings.client.attempt_timeout = 20ms;
   Cluster cluster(settings);
   ASSERT_EQ(cluster.init(), "");
   SimulatedClient& alice = cluster.add_client(settings.client);
@@ -144,7 +144,7 @@ class Babbler {
     made.set_group(random_.chance(0.9) ? random_.below(3) : number());
     made.set_epoch(number());
     made.set_policy(random_.below(4));
-    made.set_patience_ms(number());
+    made.set_timeout_ms(number());
     made.set_detoured(random_.chance(0.5));
     while (random_.chance(0.2)) made.add_path(number());
     if (random_.chance(0.2)) made.mutable_trace();

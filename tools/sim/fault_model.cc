@@ -68,7 +68,7 @@ replica::Settings draw_replica(Dice& dice) {
   replica.snapshot.chunk_bytes = dice.count(256, 128 * kKiB);
   replica.snapshot.window_chunks = dice.count(2, 8);
   replica.snapshot.bytes_per_s = dice.count(32 * kKiB, 48 * kMiB);
-  replica.snapshot.patience = dice.time(500ms, 2s);
+  replica.snapshot.timeout = dice.time(500ms, 2s);
   replica.snapshot.max_silence = dice.time(2s, 60s);
   replica.cache_bytes = dice.count(16 * kKiB, 4 * kMiB);
   replica.apply_entries_per_turn = dice.count(1, 1024);
@@ -93,7 +93,7 @@ home::Settings draw_home(Dice& dice) {
   if (dice.chance(0.85)) home.node_bytes = dice.count(160, 1000);
   if (dice.chance(0.7)) home.retention = dice.time(4s, 30s);
   if (dice.chance(0.3)) home.session_bytes = dice.count(80 * kKiB, 256 * kKiB);
-  if (dice.chance(0.3)) home.ledger_bytes = dice.count(64 * kKiB, kMiB);
+  if (dice.chance(0.3)) home.request_id_table_bytes = dice.count(64 * kKiB, kMiB);
   home.max_wait = dice.time(10ms, 300ms);
   home.max_waiting = dice.count(4, 1000);
   home.scan_window_bytes = dice.count(100, 64 * kKiB);
@@ -105,20 +105,20 @@ home::Settings draw_home(Dice& dice) {
   return home;
 }
 
-server::StewardSettings draw_steward(Dice& dice) {
-  server::StewardSettings steward;
-  steward.tick = dice.time(30ms, 100ms);
-  steward.gossip_period = dice.time(300ms, 2s);
-  steward.leader_patience = dice.time(300ms, 3s);
-  steward.placement.groups_per_server = dice.count(1, 3);
-  steward.placement.report_period = dice.time(100ms, 400ms);
-  steward.placement.repair_after = dice.time(1s, 10s);
-  steward.placement.outage_patience = static_cast<int>(dice.count(1, 3));
-  steward.placement.forget_after = dice.time(10s, 1h);
-  steward.placement.copies_in = static_cast<int>(dice.count(1, 3));
-  steward.placement.slack_pages = dice.count(2, 64);
-  steward.placement.max_order_pages = dice.count(8, 256);
-  return steward;
+control::ControlSettings draw_control_plane(Dice& dice) {
+  control::ControlSettings control_plane;
+  control_plane.tick = dice.time(30ms, 100ms);
+  control_plane.gossip_period = dice.time(300ms, 2s);
+  control_plane.hand_over_delay = dice.time(300ms, 3s);
+  control_plane.placement.groups_per_server = dice.count(1, 3);
+  control_plane.placement.report_period = dice.time(100ms, 400ms);
+  control_plane.placement.repair_after = dice.time(1s, 10s);
+  control_plane.placement.outage_multiplier = static_cast<int>(dice.count(1, 3));
+  control_plane.placement.forget_after = dice.time(10s, 1h);
+  control_plane.placement.copies_in = static_cast<int>(dice.count(1, 3));
+  control_plane.placement.slack_pages = dice.count(2, 64);
+  control_plane.placement.max_order_pages = dice.count(8, 256);
+  return control_plane;
 }
 
 walk::WalkerSettings draw_walker(Dice& dice) {
@@ -136,7 +136,7 @@ client::EngineSettings draw_client(Dice& dice) {
   client.options.policy = dice.one_of<Policy>({walk::kPolicies.begin(), walk::kPolicies.end()});
   client.options.timeout = dice.time(100ms, 3s);
   client.options.cache_bytes = client.walker.cache_bytes;
-  client.patience = dice.time(20ms, 300ms);
+  client.attempt_timeout = dice.time(20ms, 300ms);
   client.load_chunk_bytes = dice.count(200, 128 * kKiB);
   return client;
 }
@@ -144,7 +144,7 @@ client::EngineSettings draw_client(Dice& dice) {
 ClusterSettings draw_cluster(Dice& dice, uint64_t seed) {
   ClusterSettings cluster{.seed = seed, .servers = dice.count(3, 6)};
   cluster.zones = dice.one_of<size_t>({0, 0, 2, 3});
-  cluster.server.steward = draw_steward(dice);
+  cluster.server.control_plane = draw_control_plane(dice);
   cluster.server.replica = draw_replica(dice);
   cluster.server.home = draw_home(dice);
   cluster.server.walker = draw_walker(dice);
@@ -205,7 +205,7 @@ void draw_time(Dice& dice, server::ServerSettings& server) {
 }
 
 void draw_health(Dice dice, server::ServerSettings& server) {
-  server.steward.placement.probation = dice.time(500ms, 20s);
+  server.control_plane.placement.probation = dice.time(500ms, 20s);
   server.home.outages = {.threshold = dice.time(500ms, 2s),
                          .check_interval = dice.time(20ms, 200ms),
                          .least_wait = dice.time(1ms, 25ms),
@@ -272,7 +272,7 @@ void draw_races(Dice& dice, FaultModel& model) {
   for (client::EngineSettings& client : std::span(model.clients).subspan(1)) {
     client.options.policy = policy;
     client.walker.checks.use.leases = dice.chance(0.3);
-    client.patience = std::max(client.patience, 2 * model.most_lag);
+    client.attempt_timeout = std::max(client.attempt_timeout, 2 * model.most_lag);
   }
   home::Settings& home = model.cluster.server.home;
   if (policy == Policy::kFetch) {
@@ -343,13 +343,13 @@ FaultModel FaultModel::draw(uint64_t seed) {
   model.disk.cached_chance = Dice(seed + 2).maybe(0.1, 1);
   model.cluster.server.replica.raft.spare_batch_bytes = Dice(seed + 3).count(100, 64 * kKiB);
   model.cluster.server.home.max_waiting_bytes = Dice(seed + 4).count(64 * kKiB, 32 * kMiB);
-  model.cluster.server.steward.slow_delay = Dice(seed + 5).time(2ms, 40ms);
+  model.cluster.server.control_plane.slow_delay = Dice(seed + 5).time(2ms, 40ms);
   model.most_pace = dice.time(10us, 5ms);
   model.stall_chance = dice.maybe(1e-6, 1e-4);
   model.longest_stall = dice.time(10ms, 1s);
 
   draw_load(dice, model.cluster.server.home);
-  model.cluster.server.steward.placement.carriers.least_hot_work_per_s = 0;
+  model.cluster.server.control_plane.placement.carriers.least_hot_work_per_s = 0;
   for (client::EngineSettings& client : model.clients) client.lanes = draw_lanes(dice);
   model.founding_faults = draw_founding_faults(dice);
   if (dice.chance(0.15)) model.workload.most_load_rows = model.workload.keys;

@@ -2,7 +2,7 @@
 #include <ranges>
 
 #include "base/features.h"
-#include "home/member.h"
+#include "home/group_state_machine.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -14,13 +14,13 @@ class FeatureLevelStory : public testing::Test {
 
   static ClusterSettings held_back() {
     ClusterSettings settings{.servers = 4};
-    settings.server.steward.feature_level = kFirstFeatureLevel;
+    settings.server.control_plane.feature_level = kFirstFeatureLevel;
     return settings;
   }
 
   void restart(SimulatedServer& server, FeatureLevel offered) {
     server.kill();
-    server.settings.steward.feature_level = offered;
+    server.settings.control_plane.feature_level = offered;
     server.start();
     ASSERT_EQ(cluster.wait_until_healthy(), "");
   }
@@ -75,7 +75,7 @@ TEST_F(FeatureLevelStory, AllGroupsRiseTogether) {
   SimulatedServer& last = cluster.servers()[3];
   last.kill();
   cluster.wait(3s);
-  last.settings.steward.feature_level = kNewestFeatureLevel;
+  last.settings.control_plane.feature_level = kNewestFeatureLevel;
   last.start();
 
   const auto ids = status.groups | std::views::transform(&admin::ClusterStatus::Group::id);

@@ -125,7 +125,7 @@ TEST(Outage, OutlivesItsLeader) {
   // The target's home is on neither of the servers that will lead the source.
   const GroupId source = cluster.owner_of("seat");
   const pb::Directory::Group listed = cluster.listing_of(source);
-  SimulatedServer& heir = cluster.server(PeerId{listed.members(1)});
+  SimulatedServer& successor = cluster.server(PeerId{listed.members(1)});
   SimulatedServer& third = cluster.server(PeerId{listed.members(2)});
   const std::vector<GroupId> groups = cluster.data_groups();
   const GroupId target = *std::ranges::find_if(groups, [&](GroupId g) { return third.serves(g); });
@@ -134,8 +134,8 @@ TEST(Outage, OutlivesItsLeader) {
   ASSERT_TRUE(cluster.wait_for(outcomes));
   cluster.wait(5s);
 
-  ASSERT_TRUE(home.process().replicas().find(source)->transfer_leadership(heir.id()));
-  ASSERT_TRUE(cluster.wait_until([&] { return heir.serves(source); }));
+  ASSERT_TRUE(home.process().replicas().find(source)->transfer_leadership(successor.id()));
+  ASSERT_TRUE(cluster.wait_until([&] { return successor.serves(source); }));
   EXPECT_GT(only_outage(cluster, pb::Outage::MOVE_STUCK).duration_ms(), 4800);
 }
 
@@ -162,7 +162,7 @@ TEST(Outage, OfAGroupWhoseTimeIsAheadStopsWritesOnly) {
 }
 
 TEST(Outage, OfAGroupWithNoRoomForRetryRecordsEndsWhenTheyAreDropped) {
-  Cluster cluster({.server = {.home = {.ledger_bytes = 16 << 10}}});
+  Cluster cluster({.server = {.home = {.request_id_table_bytes = 16 << 10}}});
   found(cluster);
   SimulatedClient& alice = cluster.add_client();
   const auto put = [&] {
@@ -232,7 +232,7 @@ class UncachedCluster : public testing::Test {
     settings.server.replica.cache_bytes = 0;
     settings.server.replica.checkpoint_age = 200ms;
     // Or a home would hand its group to a member whose disk is no better.
-    settings.server.steward.slow_delay = 1h;
+    settings.server.control_plane.slow_delay = 1h;
     return settings;
   }
 
@@ -266,7 +266,7 @@ TEST_F(UncachedCluster, HasAnOutageWhileItsDisksReadNothing) {
 
 TEST_F(UncachedCluster, HasNoOutageForACallerThatWillNotWaitForTheDisk) {
   SimulatedClient& hasty = cluster.clients().front();
-  hasty.settings.patience = 4ms;
+  hasty.settings.attempt_timeout = 4ms;
   hasty.restart();
   ASSERT_TRUE(hasty.get("seat").ok());
   set_disks({.hung = true});
@@ -280,7 +280,7 @@ TEST(Outage, OfARouteThatLeadsNowhere) {
   found(cluster);
   pb::Command misroute;
   const GroupId stranger = group_other_than({cluster.owner_of("seat")}, cluster);
-  *misroute.mutable_route() = walk::make_route({"s", "t"}, {stranger, 100});
+  *misroute.mutable_route() = routing::make_route({"s", "t"}, {stranger, 100});
   replica::Replica& top = *cluster.leader_of(kTopGroup).process().replicas().find(kTopGroup);
   ASSERT_TRUE(top.propose(misroute.SerializeAsString()));
   cluster.wait(2s);

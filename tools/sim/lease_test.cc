@@ -17,7 +17,7 @@ bool is_grant(const Message& message) {
 ClusterSettings with_long_leases() {
   ClusterSettings settings = generous_with_leases();
   settings.server.home.leases.length = 1h;
-  settings.client.patience = 2s;
+  settings.client.attempt_timeout = 2s;
   return settings;
 }
 
@@ -102,7 +102,7 @@ TEST_F(LeaseStory, AWriteWaitsOutAHolderThatIsDeafAndHasASlowClock) {
 }
 
 TEST_F(LeaseStory, ALeaseEndsBeforeTheNextHomeBegins) {
-  SimulatedClient& impatient = cluster.add_client({.patience = 20ms, .max_backoff = 4ms});
+  SimulatedClient& impatient = cluster.add_client({.attempt_timeout = 20ms, .max_backoff = 4ms});
   ASSERT_EQ(impatient.get("seat").value, "old");
   ASSERT_TRUE(alice_gets_a_lease());
   cluster.isolate({&home->host(), &alice.host()});

@@ -22,7 +22,7 @@ class Leaver : public testing::Test {
     newcomer = &cluster.add_server();
     ASSERT_TRUE(cluster.wait_until([&] { return !listed().leaving().empty(); }));
     replaced = &cluster.server(PeerId{listed().leaving(0)});
-    for (const PeerId member : placement::members_of(listed())) {
+    for (const PeerId member : balance::members_of(listed())) {
       if (member != newcomer->id()) staying.push_back(&cluster.server(member));
     }
     if (staying[1]->serves(kFirstGroup)) std::swap(staying[0], staying[1]);

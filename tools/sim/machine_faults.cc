@@ -38,7 +38,7 @@ bool stop_cleanly(Nemesis& nemesis) {
   // The restart may come first, and then cuts the stop short.
   nemesis.later([&nemesis, server] {
     if (server->is_stopping()) server->kill();
-    nemesis.caretaker.restart(*server);
+    nemesis.simulated_operator.restart(*server);
   });
   return true;
 }
@@ -96,7 +96,7 @@ bool crash_client(Nemesis& nemesis) {
 
 bool add_server(Nemesis& nemesis) {
   if (!may_add_server(nemesis)) return false;
-  nemesis.cluster.add_server(nemesis.random.pick(nemesis.cluster.servers()).settings.steward.zone);
+  nemesis.cluster.add_server(nemesis.random.pick(nemesis.cluster.servers()).settings.control_plane.zone);
   return true;
 }
 
@@ -104,7 +104,7 @@ bool drain_server(Nemesis& nemesis) {
   if (!may_add_server(nemesis)) return false;
   SimulatedServer* server = nemesis.running_server();
   return server != nullptr && server != nemesis.casualty() &&
-         nemesis.caretaker.begin_drain(*server);
+         nemesis.simulated_operator.begin_drain(*server);
 }
 
 bool lose_server(Nemesis& nemesis) {
@@ -112,7 +112,7 @@ bool lose_server(Nemesis& nemesis) {
   SimulatedServer* server = nemesis.claim_casualty();
   if (server == nullptr) return false;
   server->cut_power();
-  nemesis.caretaker.write_off(*server);
+  nemesis.simulated_operator.write_off(*server);
   return true;
 }
 
@@ -130,7 +130,7 @@ void wake_twin(Nemesis& nemesis, SimulatedServer& twin, Duration length) {
   twin.host().resume();
   if (twin.running() && nemesis.random.chance(0.3)) {
     nemesis.crash(twin);
-    nemesis.caretaker.restart(twin);
+    nemesis.simulated_operator.restart(twin);
   }
   std::vector<Host*> side = nemesis.cluster.hosts();
   std::erase_if(side, [&](const Host* host) {
@@ -150,7 +150,7 @@ void end_twins(Nemesis& nemesis, SimulatedServer& twin, SimulatedServer& replace
   nemesis.cluster.world().fabric.give_address_to(twin.host());
   nemesis.cluster.world().fabric.let_twins_dial_out(false);
   nemesis.damage_is_hidden = false;
-  nemesis.caretaker.restart(twin);
+  nemesis.simulated_operator.restart(twin);
 }
 
 // A machine is given up for dead and replaced at its address, and then wakes. Of the two disks one

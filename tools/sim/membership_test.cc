@@ -25,7 +25,7 @@ TEST_P(Story, AMoveIsRecordedThoughItsServerKeepsARemovedReplicaOfTheTopBranch) 
   Trap& planner = cluster.intercept([&](const Message& message) {
     const bool replicates_top = message.packet.replication_size() > 0 &&
                                 GroupId{message.replication().group()} == kTopGroup;
-    return message.to == home.address() && (replicates_top || message.control().has_guidance());
+    return message.to == home.address() && (replicates_top || message.control().has_planner_advice());
   });
   cluster.add_server();
   cluster.wait(1s);
@@ -56,7 +56,7 @@ TEST_P(Story, NobodyWaitsForAnElectionAtAReplicaThatHasBeenRemoved) {
       cluster.wait_until([&] { return !names(cluster.listing_of(group), home.id()); }, 2min));
   // Without the planner's word it deletes nothing.
   Trap& planner = cluster.intercept([&](const Message& message) {
-    return message.to == home.address() && message.control().has_guidance();
+    return message.to == home.address() && message.control().has_planner_advice();
   });
   home.start();
   cluster.wait(100ms);
@@ -90,7 +90,7 @@ TEST_P(Story, AnIdleClientFindsTheClusterThroughAServerThatHadLeftIt) {
 
   replace({1, 2, 4});
   cluster.servers()[3].drive = {};
-  cluster.servers()[3].settings.steward.join = cluster.addresses();
+  cluster.servers()[3].settings.control_plane.join = cluster.addresses();
   cluster.servers()[3].start();
   EXPECT_EQ(alice.call({.kind = check::Kind::kGet, .key = "seat"}, 60s).value, "alice");
 }

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "base/probes.h"
-#include "home/member.h"
+#include "home/group_state_machine.h"
 #include "sim/cluster.h"
 
 namespace roamtree::sim {
@@ -141,7 +141,7 @@ class ModelTest : public testing::TestWithParam<std::tuple<Policy, uint32_t /*no
   uint32_t top_branch_level() {
     const replica::Replica& top =
         *cluster.leader_of(kTopGroup).process().replicas().find(kTopGroup);
-    return home::group_of(top).holdings().find(Position{})->branch.root_level;
+    return home::group_of(top).owned_branches().find(Position{})->branch.root_level;
   }
 
   void step(bool filling) {

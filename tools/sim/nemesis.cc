@@ -22,11 +22,11 @@ Faults all_faults() {
   return faults;
 }
 
-Nemesis::Nemesis(const FaultModel& drawn, Cluster& victim, Workload& load, Caretaker& keeper)
+Nemesis::Nemesis(const FaultModel& drawn, Cluster& victim, Workload& load, SimulatedOperator& keeper)
     : model(drawn),
       cluster(victim),
       workload(load),
-      caretaker(keeper),
+      simulated_operator(keeper),
       random(victim.world().random.next()),
       scheduler_(victim.world().scheduler) {}
 
@@ -154,7 +154,7 @@ void Nemesis::crash(SimulatedServer& server) {
 }
 
 void Nemesis::restart_later(SimulatedServer& server) {
-  later([this, &server] { caretaker.restart(server); });
+  later([this, &server] { simulated_operator.restart(server); });
 }
 
 SimulatedServer* Nemesis::claim_casualty() {
@@ -182,7 +182,7 @@ void Nemesis::review_casualty() {
 
 bool Nemesis::casualty_is_over() {
   if (damage_is_hidden) return false;
-  if (!casualty_->running() && !caretaker.is_gone(*casualty_)) return false;
+  if (!casualty_->running() && !simulated_operator.is_gone(*casualty_)) return false;
   return std::ranges::all_of(cluster.directory().groups(), [&](const auto& group) {
     const GroupId id{group.id()};
     // An old disk brings back replicas that have moved away, and --trust-disk would cover them too.

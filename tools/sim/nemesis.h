@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "sim/caretaker.h"
+#include "sim/simulated_operator.h"
 #include "sim/cluster.h"
 #include "sim/fault_model.h"
 #include "sim/faults.h"
@@ -21,7 +21,7 @@ namespace roamtree::sim {
 
 class Nemesis {
  public:
-  Nemesis(const FaultModel& drawn, Cluster& victim, Workload& load, Caretaker& keeper);
+  Nemesis(const FaultModel& drawn, Cluster& victim, Workload& load, SimulatedOperator& keeper);
 
   // Before `start`, for the moments in which the cluster is created.
   void harass_founders();
@@ -62,7 +62,7 @@ class Nemesis {
   const FaultModel& model;
   Cluster& cluster;
   Workload& workload;
-  Caretaker& caretaker;
+  SimulatedOperator& simulated_operator;
   Random random;
   // While a client is stranded no server is added, since it would not be cut off from the newcomer.
   int strandings = 0;

@@ -195,7 +195,7 @@ TEST_P(Crowd, ThatHasWaitedOutARestartKeepsNoGroupFromItsLeader) {
 }
 
 TEST_P(Crowd, NorDoesOneThatIsWaitingAtTheServersForAnElection) {
-  gather({.patience = 4s});
+  gather({.attempt_timeout = 4s});
   // With the third gone, the election cannot do without the server at which the crowd waits.
   std::deque<SimulatedServer>& servers = cluster.servers();
   servers[2].kill();

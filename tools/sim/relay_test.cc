@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/testing.h"
-#include "walk/relays.h"
+#include "routing/relays.h"
 
 namespace roamtree::sim {
 namespace {
@@ -57,7 +57,7 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
 
   void SetUp() override {
     found(cluster);
-    relay = &cluster.server(walk::relay_pool(cluster.directory()).at(0));
+    relay = &cluster.server(routing::relay_pool(cluster.directory()).at(0));
     for (const GroupId group : cluster.data_groups()) {
       if (&cluster.home_of("seat") != relay) break;
       if (&cluster.leader_of(group) == relay) continue;

@@ -302,7 +302,7 @@ TEST(Rescue, ALostServersSnapshotIsRefusedByAReplicaOfTheNewEra) {
   ClusterSettings settings;
   settings.server.replica.checkpoint_age = 200ms;
   settings.server.replica.tail_bytes = 1;
-  settings.server.replica.snapshot.patience = 1h;
+  settings.server.replica.snapshot.timeout = 1h;
   Disaster story(settings);
   Cluster& cluster = story.cluster;
   SimulatedServer& survivor = story.last_member_of(kFirstGroup);

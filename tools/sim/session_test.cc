@@ -1,11 +1,11 @@
 // What a client's sessions cost the servers, and what becomes of a client that is copied.
-#include "home/member.h"
+#include "home/group_state_machine.h"
 #include "sim/story.h"
 
 namespace roamtree::sim {
 namespace {
 
-const home::Group& state_of(GroupId group, Cluster& cluster) {
+const group::Group& state_of(GroupId group, Cluster& cluster) {
   return home::group_of(*cluster.leader_of(group).process().replicas().find(group));
 }
 

@@ -28,8 +28,8 @@ constexpr std::array kOutcomeNames = {"done", "no", "bad input", "refused", "unk
 bool stores_holds(SimulatedServer& server) {
   if (!server.running()) return false;
   for (const replica::Replica* replica : server.process().replicas().replicas()) {
-    for (const auto& [low, holding] : home::group_of(*replica).holdings().all()) {
-      if (holding.branch.summary.earliest_expiry != tree::kNoExpiry) return true;
+    for (const auto& [low, owned] : home::group_of(*replica).owned_branches().all()) {
+      if (owned.branch.summary.earliest_expiry != tree::kNoExpiry) return true;
     }
   }
   return false;
@@ -47,8 +47,8 @@ class Simulation {
         model_(with_small_bounds(FaultModel::draw(seed))),
         cluster_(model_.cluster),
         workload_(cluster_, model_.workload),
-        caretaker_(cluster_),
-        nemesis_(model_, cluster_, workload_, caretaker_) {}
+        simulated_operator_(cluster_),
+        nemesis_(model_, cluster_, workload_, simulated_operator_) {}
 
   Report run() {
     if (options_.verbosity > 0) {
@@ -102,11 +102,11 @@ class Simulation {
     if (!cluster_.wait_until([&] { return workload_.idle(); }, kRecoveryLimit)) {
       return "A call outlived its deadline.";
     }
-    if (!cluster_.wait_until([&] { return caretaker_.draining() == nullptr; }, kRecoveryLimit)) {
-      return fmt::format("{} was never drained.\n{}", caretaker_.draining()->address(),
+    if (!cluster_.wait_until([&] { return simulated_operator_.draining() == nullptr; }, kRecoveryLimit)) {
+      return fmt::format("{} was never drained.\n{}", simulated_operator_.draining()->address(),
                          cluster_.status().to_text());
     }
-    // A ledger that the workload has filled stays full for as long as request IDs are kept.
+    // A request ID table that the workload has filled stays full for as long as request IDs are kept.
     return cluster_.wait_until_healthy(kRecoveryLimit, pb::Outage::RETRY_RECORDS_FULL);
   }
 
@@ -212,8 +212,8 @@ class Simulation {
                   .faults = nemesis_.struck(),
                   .probes = Probe::counts()};
     report.faults.insert(world.fabric.mishaps().begin(), world.fabric.mishaps().end());
-    report.faults["restart with --trust-disk"] = caretaker_.disks_trusted();
-    report.faults["empty server at a lost one's address"] = caretaker_.addresses_reused();
+    report.faults["restart with --trust-disk"] = simulated_operator_.disks_trusted();
+    report.faults["empty server at a lost one's address"] = simulated_operator_.addresses_reused();
     for (const Call& call : cluster_.history().calls) {
       report.calls[kOutcomeNames.at(static_cast<size_t>(call.result.outcome))]++;
     }
@@ -224,7 +224,7 @@ class Simulation {
   const FaultModel model_;
   Cluster cluster_;
   Workload workload_;
-  Caretaker caretaker_;
+  SimulatedOperator simulated_operator_;
   Nemesis nemesis_;
   bool checked_ = false;
 };

@@ -19,7 +19,7 @@ class SlowServer : public testing::TestWithParam<uint64_t> {
     settings.server.replica.cache_bytes = 0;
     settings.server.replica.checkpoint_age = 200ms;
     // Or the cache would make room for a lookup that has given up, and the disk be read no more.
-    settings.client.patience = 1s;
+    settings.client.attempt_timeout = 1s;
     settings.server.home.busy_time = [this] { return overworked ? busy_time += 1s : busy_time; };
     return settings;
   }
@@ -105,7 +105,7 @@ TEST_P(SlowServer, IsNoneOfThemIfAllAreFarApart) {
   slowest_call_during(10s);
   EXPECT_EQ(home->process().replicas().find(group)->term(), term);
 
-  // So nobody is under suspicion, and each would do as an heir.
+  // So nobody is under suspicion, and each would do as a successor.
   home->set_disk_behaviour({.min_latency = 100ms, .max_latency = 200ms});
   slowest_call_during(3s);
   EXPECT_NE(&cluster.home_of("seat"), home);

@@ -100,9 +100,9 @@ void shrink_server(Shrinker& shrink, server::ServerSettings& server) {
   shrink("server.max_admission_time", server.max_admission_time, 0s);
   shrink("server.max_control_time", server.max_control_time, 0s);
   shrink("mail.max_backlog_bytes", server.mail.max_backlog_bytes, 0);
-  shrink("placement.forget_after", server.steward.placement.forget_after, 1s);
-  shrink("placement.copies_out", server.steward.placement.copies_out, 1);
-  shrink("placement.max_order_pages", server.steward.placement.max_order_pages, 1);
+  shrink("placement.forget_after", server.control_plane.placement.forget_after, 1s);
+  shrink("placement.copies_out", server.control_plane.placement.copies_out, 1);
+  shrink("placement.max_order_pages", server.control_plane.placement.max_order_pages, 1);
 }
 
 void shrink_client(Shrinker& shrink, client::EngineSettings& client) {

@@ -17,7 +17,7 @@ bool has_findings(const Message& message) { return message.reply().has_findings(
 ClusterSettings with_checked_copies() {
   ClusterSettings settings = generous_with_leases();
   settings.client.walker.checks.use.leases = false;
-  settings.client.patience = 2s;
+  settings.client.attempt_timeout = 2s;
   settings.client.walker.checks.spacing = 1s;
   return settings;
 }
@@ -58,7 +58,7 @@ TEST_F(StaleReadStory, AReadDoesNotJoinAFetchThatHasLeft) {
   SimulatedClient& alice = cluster.add_client(Policy::kFetch);
   read_behind_a_late_answer(alice, [](const Message& message) {
     const tree::NodeRef node = tree::Node::parse(message.reply().node());
-    return node && walk::Shelf::of(*node) == walk::kLeaves;
+    return node && walk::TreeLevel::of(*node) == walk::kLeaves;
   });
 }
 

@@ -14,7 +14,7 @@ class StalledMember : public testing::TestWithParam<int> {
   static ClusterSettings settings() {
     ClusterSettings settings{.servers = 6};
     // So that the rows stay in one group, and a member that lacks any needs a snapshot.
-    settings.server.steward.placement.slack_pages = 1 << 20;
+    settings.server.control_plane.placement.slack_pages = 1 << 20;
     settings.server.replica.tail_bytes = 0;
     settings.server.replica.checkpoint_age = 1s;
     settings.server.replica.snapshot.chunk_bytes = 16 << 10;

@@ -10,7 +10,7 @@ namespace {
 // So that one order is for more than a tail's branch holds.
 ClusterSettings with_large_orders() {
   ClusterSettings settings;
-  settings.server.steward.placement.slack_pages = 200;
+  settings.server.control_plane.placement.slack_pages = 200;
   return settings;
 }
 

@@ -9,7 +9,7 @@ import * as panels from './panels.js';
 
 // Each survey goes back over a few seconds that are known, for the sake of servers that were late.
 const OVERLAP_SECONDS = 3;
-const PATIENCE_MS = 30000;
+const TIMEOUT_MS = 30000;
 // A shorter drag is a click.
 const LEAST_DRAG_PIXELS = 6;
 
@@ -46,7 +46,7 @@ async function survey() {
   const unseen = Math.ceil((Date.now() - surveyedAt) / 1000) + OVERLAP_SECONDS;
   const askedAt = Date.now();
   const response = await fetch(`cluster.json?seconds=${Math.min(unseen, SECONDS_KEPT)}`,
-    { signal: AbortSignal.timeout(PATIENCE_MS) });
+    { signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!response.ok) throw new Error((await response.text()).trim());
   const found = await response.json();
   if (view.paused) return 1000;

@@ -101,7 +101,7 @@ void Group::step() {
   for (auto* machines : {&servers_, &twins_}) {
     for (auto& [id, server] : *machines) {
       if (server.raft && !server.paused) turn(server);
-      referee.inspect(server, now_);
+      safety_checker.inspect(server, now_);
     }
   }
 }
@@ -113,11 +113,11 @@ void Group::turn(Server& server) {
 
   Effects effects = raft.poll(server.clock(now_));
   if (effects.write) {
-    referee.saw_write(server, *effects.write);
+    safety_checker.saw_write(server, *effects.write);
     server.begin_write(*effects.write, now_);
   }
   for (Outgoing& outgoing : effects.messages) send(server, std::move(outgoing));
-  while (server.applied < raft.commit_index()) referee.saw_applied(server, ++server.applied);
+  while (server.applied < raft.commit_index()) safety_checker.saw_applied(server, ++server.applied);
   for (PeerId peer : effects.snapshots_needed) {
     ++snapshots_sent;
     launch({server.id, peer, raft.snapshot_info(server.applied)});

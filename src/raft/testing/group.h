@@ -1,11 +1,11 @@
-// For tests: a few servers, the network between them, and a referee, a millisecond at a time.
+// For tests: a few servers, the network between them, and a safety checker, a millisecond at a time.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <set>
 
-#include "raft/testing/referee.h"
+#include "raft/testing/safety_checker.h"
 #include "raft/testing/server.h"
 
 namespace roamtree::raft::testing {
@@ -36,7 +36,7 @@ class Group {
   Random random;
   Weather weather;
   Filter filter;
-  Referee referee;
+  SafetyChecker safety_checker;
   size_t snapshots_sent = 0;
 
   // A server that has not been mentioned yet is down, and empty.
@@ -95,7 +95,7 @@ class Group {
   Instant now_{1h};
   std::map<PeerId, Server> servers_;
   std::map<PeerId, Server> twins_;
-  // Kept, so that the referee never sees another machine in their memory.
+  // Kept, so that the safety checker never sees another machine in their memory.
   std::multimap<PeerId, Server> former_twins_;
   std::map<std::pair<PeerId, PeerId>, Reach> routes_;
   std::multimap<Instant, InFlight> network_;

@@ -1,4 +1,4 @@
-// For tests: the setting that most stories begin in. A leads B and C, and a referee watches.
+// For tests: the setting that most stories begin in. A leads B and C, and a safety checker watches.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -17,11 +17,11 @@ class Story : public ::testing::Test {
     ASSERT_EQ(group.leader(), A);
     group.run_for(100ms);
   }
-  void TearDown() override { EXPECT_EQ(group.referee.violation(), ""); }
+  void TearDown() override { EXPECT_EQ(group.safety_checker.violation(), ""); }
 
   Raft& raft(PeerId id) { return group.raft(id); }
   bool is_recovering(PeerId id) { return raft(id).role() == Role::kRecovering; }
-  std::vector<std::string> history() const { return group.referee.committed_commands(); }
+  std::vector<std::string> history() const { return group.safety_checker.committed_commands(); }
 
   bool catches_up(PeerId id) {
     return group.await_leader() && group.run_until([&] {

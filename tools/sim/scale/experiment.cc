@@ -29,7 +29,7 @@ class Experiment {
   }
 
   void run(absl::FunctionRef<void(Phase)> ended) {
-    const placement::Settings placement;
+    const balance::Settings placement;
     cluster_.wait(5s);
     ended(measure("idle", 4s));
     for (size_t i = 0; i < kClientsPerServer * cluster_.servers().size(); i++) {

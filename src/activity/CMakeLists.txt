@@ -1,1 +1,0 @@
-roamtree_layer(activity USES roamtree_base roamtree_proto)

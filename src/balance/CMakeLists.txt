@@ -1,0 +1,1 @@
+roamtree_layer(balance USES roamtree_routing)

@@ -1,0 +1,52 @@
+// One server's memory of what it did in each of the last few hundred seconds, and in all.
+//
+// It is always on, so that somebody who looks after an incident still sees it. In return it sends
+// nothing unasked, wants no turn of its own, and holds about 3 MB at the very most. Runs on the
+// server's one thread.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "balance/key_sample.h"
+#include "balance/latencies.h"
+#include "base/clock.h"
+#include "proto/activity.pb.h"
+#include "proto/walk.pb.h"
+
+namespace roamtree::balance {
+
+inline constexpr uint32_t kSecondsKept = 180;
+
+class Recorder {
+ public:
+  // It has reached the home of a branch.
+  void note_arrival(const pb::Continuation& continuation);
+  void note_commit(Duration took) { note(*current_.mutable_tally()->mutable_commits(), took); }
+  void note_calls(const pb::Calls& calls) {
+    add(*current_.mutable_tally()->mutable_calls(), calls);
+  }
+  void note_handover(pb::Handover handover);
+  // `now` is the clock's latest reading, and `worked` the length of the turn before.
+  void note_turn(const Clock& clock, Instant now, Duration worked);
+
+  // Up to the last second that has ended.
+  const pb::Tally& totals() const { return totals_; }
+  // Has no seconds if too many have been asked for lately.
+  pb::Activity answer(const pb::ActivityQuery& query, WallTime now);
+
+ private:
+  void note_operations(Way way, std::string_view key, uint32_t count);
+  void end_second();
+
+  pb::Second current_;
+  std::array<uint64_t, kWays> operations_{};
+  KeySample sample_;
+  Instant current_ends_{};
+
+  std::deque<pb::Second> past_;
+  pb::Tally totals_;
+  size_t seconds_handed_out_ = 0;
+};
+
+}  // namespace roamtree::balance

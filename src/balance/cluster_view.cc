@@ -1,0 +1,69 @@
+#include "balance/cluster_view.h"
+
+#include <algorithm>
+
+#include "base/probes.h"
+#include "balance/layout.h"
+
+namespace roamtree::balance {
+namespace {
+
+// Whatever a report says, figures can be sorted.
+float sane(float figure) { return figure > 0 ? figure : 0; }
+
+}  // namespace
+
+ClusterView::ClusterView(const Settings& settings, Instant now)
+    : settings_(settings), now_(now), listening_since_(now), period_(settings.report_period) {}
+
+void ClusterView::hear(const pb::Report& report, const pb::Directory& directory, Instant now) {
+  const PeerId from = server_id(report.server().address());
+  if (present_.size() >= kMaxServers && !is_present(from)) return;
+  present_[from] = {.self = report.server(),
+                    .busy = sane(report.busy()),
+                    .work_per_s = sane(report.work_per_s()),
+                    .lag_ms = sane(report.lag_ms()),
+                    .crowded = report.crowded(),
+                    .reported_at = now};
+  alive_at_[from] = now;
+
+  for (const pb::ReplicaReport& replica : report.groups()) {
+    const GroupId id{replica.group()};
+    const pb::Directory::Group* listed = find_group(directory, id);
+    if (listed == nullptr) continue;
+    if (const Group* known = led(id); known && replica.term() < known->report.term()) continue;
+    groups_[id] = {from, replica, report.directory_version(), now};
+    for (const uint64_t member : replica.in_step()) {
+      if (names(*listed, PeerId{member})) alive_at_[PeerId{member}] = now;
+    }
+  }
+}
+
+void ClusterView::advance(const pb::Directory& directory, Instant now) {
+  period_ = settings_.period_for(directory.servers_size());
+  if (now - now_ > freshness()) {
+    RT_REACHED("planner: the planner was away, and starts its count of silence again");
+    listening_since_ = now;
+  }
+  now_ = now;
+  absl::erase_if(present_,
+                 [&](const auto& entry) { return now - entry.second.reported_at > freshness(); });
+}
+
+Duration ClusterView::silence_of(PeerId server) const {
+  const auto alive = alive_at_.find(server);
+  if (alive == alive_at_.end()) return now_ - listening_since_;
+  return now_ - std::max(alive->second, listening_since_);
+}
+
+const ClusterView::Group* ClusterView::led(GroupId id) const {
+  const Group* group = last_heard(id);
+  return group != nullptr && now_ - group->reported_at <= freshness() ? group : nullptr;
+}
+
+const ClusterView::Group* ClusterView::last_heard(GroupId id) const {
+  const auto group = groups_.find(id);
+  return group == groups_.end() ? nullptr : &group->second;
+}
+
+}  // namespace roamtree::balance

@@ -1,0 +1,66 @@
+// What the planner has heard from the servers. It starts empty under each new planner, and silence
+// is counted only while the planner was there to listen.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "balance/settings.h"
+#include "proto/cluster.pb.h"
+
+namespace roamtree::balance {
+
+class ClusterView {
+ public:
+  struct Server {
+    pb::Directory::Server self;
+    float busy = 0;
+    float work_per_s = 0;
+    float lag_ms = 0;
+    bool crowded = false;
+    Instant reported_at{};
+  };
+  struct Group {
+    PeerId leader = kNobody;
+    pb::ReplicaReport report;
+    // Of the leader's directory.
+    uint64_t directory_version = 0;
+    Instant reported_at{};
+  };
+
+  ClusterView(const Settings& settings, Instant now);
+
+  void hear(const pb::Report& report, const pb::Directory& directory, Instant now);
+  // Every question below is answered as of the last call.
+  void advance(const pb::Directory& directory, Instant now);
+
+  Instant now() const { return now_; }
+  Duration period() const { return period_; }
+  // Whether every server that is up has had time to report.
+  bool is_complete() const { return now_ - listening_since_ >= freshness(); }
+
+  // The servers that have reported lately, whether or not the directory lists them.
+  const absl::btree_map<PeerId, Server>& present() const { return present_; }
+  bool is_present(PeerId server) const { return present_.contains(server); }
+  // How long since it reported, or a leader said that it was keeping up.
+  Duration silence_of(PeerId server) const;
+  bool is_heard(PeerId server) const { return silence_of(server) <= freshness(); }
+  // Null unless the group has a leader that reported lately.
+  const Group* led(GroupId group) const;
+  // The last report, however old; null if there was none.
+  const Group* last_heard(GroupId group) const;
+
+ private:
+  Duration freshness() const { return period_ * settings_.missed_reports; }
+
+  const Settings& settings_;
+  Instant now_;
+  Instant listening_since_;
+  Duration period_;
+  absl::btree_map<PeerId, Server> present_;
+  absl::btree_map<PeerId, Instant> alive_at_;
+  absl::btree_map<GroupId, Group> groups_;
+};
+
+}  // namespace roamtree::balance

@@ -1,0 +1,166 @@
+#include "balance/data_balancer.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include "base/probes.h"
+#include "routing/relays.h"
+
+namespace roamtree::balance {
+namespace {
+
+// How many light groups, and how many idle ones, each server is told of.
+constexpr size_t kHandful = 4;
+// In lookups a second: more than cold traffic makes, and small beside a hot home's.
+constexpr float kRelayStrain = 10'000;
+
+// Handfuls are drawn from the best quarter, so that all the homes do not pick the same few.
+template <typename T>
+std::vector<T> best_quarter(std::vector<T> sorted) {
+  sorted.resize(std::min(sorted.size(), std::max(kHandful, sorted.size() / 4)));
+  return sorted;
+}
+
+uint64_t excess(uint64_t a, uint64_t b) { return a > b ? a - b : 0; }
+
+}  // namespace
+
+DataBalancer::DataBalancer(const Settings& settings, const ClusterView& cluster_view, Random& random)
+    : settings_(settings), cluster_view_(cluster_view), random_(random) {}
+
+void DataBalancer::plan(const pb::Directory& directory) {
+  for (auto entry = orders_.begin(); entry != orders_.end();) {
+    if (!has_ended(entry->second)) {
+      ++entry;
+      continue;
+    }
+    engaged_until_[entry->first] = cluster_view_.now();
+    engaged_until_[GroupId{entry->second.order.to_group()}] = cluster_view_.now();
+    entry = orders_.erase(entry);
+  }
+
+  std::vector<Sized> open = measure(directory);
+  lightest_ = best_quarter(open);
+  if (cluster_view_.is_complete()) give_orders(open);
+  idlest_ = idlest_of(std::move(open), directory);
+}
+
+// A machine's servers share its network, so they are ranked together and only the idlest is
+// offered. Its group is always the same, so that its hot slices share their entries' trips.
+std::vector<DataBalancer::Sized> DataBalancer::idlest_of(std::vector<Sized> open,
+                                                 const pb::Directory& directory) const {
+  std::map<std::string_view, float> strain;
+  for (const auto& [id, server] : cluster_view_.present()) {
+    strain[server.self.machine()] += server.work_per_s * server.busy;
+  }
+  // A surge finds the relays still idle, but they will not stay so.
+  for (const PeerId relay : routing::relay_pool(directory)) {
+    const auto server = cluster_view_.present().find(relay);
+    if (server != cluster_view_.present().end()) strain[server->second.self.machine()] += kRelayStrain;
+  }
+  std::ranges::sort(open, {}, [&](const Sized& sized) {
+    return std::tuple(strain[sized.machine], sized.machine, sized.work_per_s, sized.group);
+  });
+  open.erase(std::ranges::unique(open, {}, &Sized::machine).begin(), open.end());
+  return best_quarter(std::move(open));
+}
+
+pb::PlannerAdvice DataBalancer::advise(const pb::Report& report) {
+  pb::PlannerAdvice planner_advice;
+  planner_advice.set_mean_pages(mean_pages_);
+  for (const pb::ReplicaReport& led : report.groups()) {
+    const auto entry = orders_.find(GroupId{led.group()});
+    if (entry != orders_.end()) *planner_advice.add_orders() = entry->second.order;
+  }
+  for (const Sized& light : draw_from(lightest_)) planner_advice.add_light_groups(raw(light.group));
+  for (const Sized& idle : draw_from(idlest_)) {
+    pb::PlannerAdvice::IdleGroup& listed = *planner_advice.add_idle_groups();
+    listed.set_group(raw(idle.group));
+    listed.set_work_per_s(idle.work_per_s);
+  }
+  return planner_advice;
+}
+
+std::vector<DataBalancer::Sized> DataBalancer::measure(const pb::Directory& directory) {
+  std::vector<Sized> open;
+  uint64_t total_pages = 0;
+  uint64_t measured = 0;
+  for (const pb::Directory::Group& group : directory.groups()) {
+    const GroupId id{group.id()};
+    const ClusterView::Group* heard = cluster_view_.last_heard(id);
+    if (id == kTopGroup || !group.founded() || heard == nullptr) continue;
+    total_pages += heard->report.pages();
+    measured++;
+    const auto home = cluster_view_.present().find(heard->leader);
+    // A group that is copying itself to a new member has enough to do.
+    if (!cluster_view_.led(id) || home == cluster_view_.present().end() || !group.leaving().empty()) continue;
+    open.push_back(
+        {id, heard->report.pages(), home->second.self.machine(), home->second.work_per_s});
+  }
+  mean_pages_ = measured == 0 ? 0 : total_pages / measured;
+  std::ranges::stable_sort(open, {}, &Sized::pages);
+  return open;
+}
+
+bool DataBalancer::has_ended(Order& order) const {
+  const ClusterView::Group* from = cluster_view_.led(GroupId{order.order.from_group()});
+  const ClusterView::Group* to = cluster_view_.led(GroupId{order.order.to_group()});
+  if (from == nullptr || to == nullptr) return true;
+  // Traffic changes both sizes meanwhile, and may hide the move from either one.
+  const uint64_t moved = std::max(excess(order.from_pages, from->report.pages()),
+                                  excess(to->report.pages(), order.to_pages));
+  // Homes cut between leaves and pack what they move, so an order is never met to the page.
+  if (moved * 4 >= order.order.pages() * 3) return true;
+  if (moved > order.moved_pages) {
+    order.moved_pages = moved;
+    order.moved_at = cluster_view_.now();
+  }
+  return cluster_view_.now() - order.moved_at > cluster_view_.period() * settings_.order_life_reports;
+}
+
+void DataBalancer::give_orders(std::vector<Sized> open) {
+  std::erase_if(open, [&](const Sized& sized) {
+    const auto engaged = engaged_until_.find(sized.group);
+    return engaged != engaged_until_.end() &&
+           cluster_view_.led(sized.group)->reported_at <= engaged->second;
+  });
+  for (size_t pair = 0; pair < open.size() / 2; pair++) {
+    const Sized& light = open[pair];
+    const Sized& heavy = open[open.size() - 1 - pair];
+    const uint64_t pages = pages_to_give(heavy.pages, light.pages);
+    if (pages == 0) break;
+    RT_REACHED("planner: a heavy group was ordered to give to a light one");
+    Order& given = orders_[heavy.group];
+    given = {.from_pages = heavy.pages, .to_pages = light.pages, .moved_at = cluster_view_.now()};
+    given.order.set_from_group(raw(heavy.group));
+    given.order.set_to_group(raw(light.group));
+    given.order.set_pages(pages);
+    // Random, because the next planner knows nothing of this one's.
+    given.order.set_serial(random_.nonzero());
+    engaged_until_[heavy.group] = kNever;
+    engaged_until_[light.group] = kNever;
+  }
+}
+
+// Never more than half the difference, so every order brings the two closer and the orders end.
+uint64_t DataBalancer::pages_to_give(uint64_t heavy, uint64_t light) const {
+  if (heavy <= mean_pages_ || light > mean_pages_) return 0;
+  const uint64_t over = heavy - mean_pages_;
+  const uint64_t under = mean_pages_ - light;
+  const auto share = static_cast<double>(mean_pages_) * settings_.size_tolerance;
+  if (std::max(over, under) <= static_cast<uint64_t>(share) + settings_.slack_pages) return 0;
+  const uint64_t worthwhile = std::max(std::min(over, under), settings_.slack_pages);
+  return std::min({worthwhile, (heavy - light) / 2, settings_.max_order_pages});
+}
+
+std::vector<DataBalancer::Sized> DataBalancer::draw_from(std::vector<Sized>& pool) {
+  std::vector<Sized> drawn;
+  for (size_t next = 0; next < std::min(kHandful, pool.size()); next++) {
+    std::swap(pool[next], pool[next + random_.below(pool.size() - next)]);
+    drawn.push_back(pool[next]);
+  }
+  return drawn;
+}
+
+}  // namespace roamtree::balance

@@ -1,0 +1,311 @@
+#include "balance/layout.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <string>
+#include <tuple>
+
+#include "base/check.h"
+
+namespace roamtree::balance {
+namespace {
+
+bool anybody(PeerId /*server*/) { return true; }
+
+Members members_except(const pb::Directory::Group& group, PeerId server) {
+  Members others = members_of(group);
+  std::erase(others, server);
+  return others;
+}
+
+// Reorders servers to take one from each domain in turn, keeping their order within a domain.
+template <typename Domain>
+void deal(std::vector<pb::Directory::Server>& servers, Domain domain) {
+  std::map<std::string, int> dealt;
+  std::map<std::pair<int, std::string>, pb::Directory::Server> hands;
+  for (const pb::Directory::Server& server : servers) {
+    const std::string& name = std::invoke(domain, server);
+    hands.emplace(std::pair(dealt[name]++, name), server);
+  }
+  servers.clear();
+  for (auto& [place, server] : hands) servers.push_back(std::move(server));
+}
+
+}  // namespace
+
+Members members_of(const pb::Directory::Group& group) {
+  Members members;
+  for (const uint64_t member : group.members()) members.push_back(PeerId{member});
+  return members;
+}
+
+bool names(const pb::Directory::Group& group, PeerId server) {
+  return std::ranges::count(group.members(), raw(server)) != 0 ||
+         std::ranges::count(group.leaving(), raw(server)) != 0;
+}
+
+const pb::Directory::Group* find_group(const pb::Directory& directory, GroupId id) {
+  const auto& groups = directory.groups();
+  const auto found = std::partition_point(groups.begin(), groups.end(),
+                                          [&](const auto& group) { return group.id() < raw(id); });
+  return found != groups.end() && found->id() == raw(id) ? &*found : nullptr;
+}
+
+const pb::Directory::Server* find_server(const pb::Directory& directory, PeerId id) {
+  for (const pb::Directory::Server& server : directory.servers()) {
+    if (server_id(server.address()) == id) return &server;
+  }
+  return nullptr;
+}
+
+bool is_well_formed(const pb::Directory& directory) {
+  std::set<uint64_t> servers;
+  for (const pb::Directory::Server& server : directory.servers()) {
+    if (server.address().empty() || !servers.insert(raw(server_id(server.address()))).second) {
+      return false;
+    }
+  }
+  const auto is_listed = [&](uint64_t server) { return servers.contains(server); };
+  int64_t previous = -1;
+  for (const pb::Directory::Group& group : directory.groups()) {
+    const std::set<uint64_t> members(group.members().begin(), group.members().end());
+    if (group.id() <= previous || group.members_size() != kReplicas ||
+        members.size() != kReplicas || !std::ranges::all_of(members, is_listed) ||
+        !std::ranges::all_of(group.leaving(), is_listed)) {
+      return false;
+    }
+    previous = group.id();
+  }
+  return directory.cluster() != 0 && directory.version() != 0 &&
+         find_group(directory, kTopGroup) != nullptr && previous <= directory.last_group();
+}
+
+int count_machines(const pb::Directory& directory) {
+  std::set<std::string_view> machines;
+  for (const pb::Directory::Server& server : directory.servers()) {
+    if (!server.draining()) machines.insert(server.machine());
+  }
+  return static_cast<int>(machines.size());
+}
+
+// A new cluster grows from nothing by the rules that it will live by, with no waiting for copies.
+pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server> servers,
+                            size_t groups_per_server) {
+  // Neighbours in this order are apart, so they fall into teams of three with nobody left over.
+  std::ranges::sort(servers, {}, &pb::Directory::Server::address);
+  deal(servers, &pb::Directory::Server::machine);
+  deal(servers, &pb::Directory::Server::zone);
+
+  pb::Directory directory;
+  directory.set_cluster(cluster);
+  directory.set_version(1);
+  directory.mutable_servers()->Assign(servers.begin(), servers.end());
+  RT_CHECK(count_machines(directory) >= kReplicas);
+  directory.set_feature_level(
+      std::ranges::min(servers, {}, &pb::Directory::Server::feature_level).feature_level());
+  for (pb::Directory::Server& server : *directory.mutable_servers()) server.clear_feature_level();
+
+  Layout layout(directory, groups_per_server, anybody);
+  layout.grow();
+  for (pb::Directory::Group& group : *directory.mutable_groups()) group.set_founded(true);
+  for (bool moved = true; moved;) {
+    moved = false;
+    for (const PeerId taker : layout.emptiest_first()) {
+      while (const auto move = layout.move_to(taker)) {
+        layout.apply(*move);
+        move->group->clear_leaving();
+        moved = true;
+      }
+    }
+  }
+  layout.spread_leaders();
+  for (pb::Directory::Group& group : *directory.mutable_groups()) group.set_founded(false);
+
+  // As far as can be from group 1, which will be busy handing out its keys.
+  auto& groups = *directory.mutable_groups();
+  pb::Directory::Group top = *groups.rbegin();
+  top.set_id(raw(kTopGroup));
+  groups.Add(std::move(top));
+  std::rotate(groups.pointer_begin(), groups.pointer_end() - 1, groups.pointer_end());
+  return directory;
+}
+
+Layout::Layout(pb::Directory& directory, size_t groups_per_server, Filter present)
+    : directory_(directory), groups_per_server_(static_cast<int>(groups_per_server)) {
+  // A machine is in one zone, whatever its later servers say.
+  std::map<std::string_view, std::string_view> zone_of;
+  for (const pb::Directory::Server& listed : directory.servers()) {
+    std::string_view& zone = zone_of[listed.machine()];
+    if (zone.empty()) zone = listed.zone();
+  }
+  // A zone that has gone dark still counts: doubling up in another is the operator's decision.
+  std::set<std::string_view> zones;
+  for (const pb::Directory::Server& listed : directory.servers()) {
+    if (!listed.draining()) zones.insert(zone_of[listed.machine()]);
+  }
+  zones.erase("");
+
+  std::map<std::pair<std::string_view, std::string_view>, int> domains;
+  for (const pb::Directory::Server& listed : directory.servers()) {
+    const std::string_view zone = zones.size() >= kReplicas ? zone_of[listed.machine()] : "";
+    const std::string_view machine = zone.empty() ? std::string_view(listed.machine()) : "";
+    const PeerId id = server_id(listed.address());
+    Server& server = servers_[id];
+    server.domain = domains.emplace(std::pair(zone, machine), domains.size()).first->second;
+    server.draining = listed.draining();
+    server.usable = !listed.draining() && present(id);
+    if (server.usable) usable_.push_back(id);
+  }
+  for (const pb::Directory::Group& group : directory.groups()) count(group, +1);
+}
+
+std::vector<PeerId> Layout::emptiest_first() const {
+  std::vector<PeerId> sorted = usable_;
+  std::ranges::stable_sort(sorted, {}, [&](PeerId server) { return replicas_on(server); });
+  return sorted;
+}
+
+bool Layout::is_misplaced(const pb::Directory::Group& group, PeerId member) const {
+  for (const uint64_t earlier : group.members()) {
+    if (PeerId{earlier} == member) break;
+    if (!are_apart(PeerId{earlier}, member)) return true;
+  }
+  return false;
+}
+
+std::optional<Layout::Move> Layout::move_from(pb::Directory::Group& group, PeerId member,
+                                              Filter free) const {
+  const PeerId host = best_host(members_except(group, member), 1,
+                                [&](PeerId server) { return server != member && free(server); });
+  if (host == kNobody) return std::nullopt;
+  return Move{&group, member, host};
+}
+
+std::optional<Layout::Move> Layout::move_to(PeerId taker) const {
+  const Server& to = servers_.at(taker);
+  std::optional<Move> best;
+  std::tuple<int, int, bool> best_merit;
+  for (pb::Directory::Group& group : *directory_.mutable_groups()) {
+    if (GroupId{group.id()} == kTopGroup) continue;
+    for (const uint64_t member : group.members()) {
+      const PeerId giver{member};
+      const Server& from = servers_.at(giver);
+      if (from.replicas < to.replicas + 2 || !is_at_rest(group)) continue;
+      const Members others = members_except(group, giver);
+      if (!can_join(taker, others)) continue;
+      // Giving up its loosest tie undoes a repair, when the server that was replaced returns.
+      const bool hands_over_lead = member == group.members(0);
+      const std::tuple merit(from.replicas,
+                             ties_between(taker, others) - ties_between(giver, others),
+                             hands_over_lead == (from.leads > to.leads));
+      if (best && merit <= best_merit) continue;
+      best = Move{&group, giver, taker};
+      best_merit = merit;
+    }
+  }
+  return best;
+}
+
+void Layout::apply(const Move& move) {
+  pb::Directory::Group& group = *move.group;
+  count(group, -1);
+  std::ranges::replace(*group.mutable_members(), raw(move.from), raw(move.to));
+  auto& leaving = *group.mutable_leaving();
+  leaving.erase(std::remove(leaving.begin(), leaving.end(), raw(move.to)), leaving.end());
+  leaving.Add(raw(move.from));
+  count(group, +1);
+}
+
+void Layout::grow() {
+  const auto& groups = directory_.groups();
+  const auto held = std::ranges::count_if(
+      groups, [](const auto& group) { return GroupId{group.id()} != kTopGroup; });
+  int missing = groups_per_server_ * static_cast<int>(usable_.size()) - static_cast<int>(held);
+  while (missing > 0) {
+    // All the groups that a server is given at once share their followers.
+    const int batch = std::min(missing, groups_per_server_);
+    Members members = {
+        std::ranges::min(usable_, {}, [&](PeerId server) { return servers_.at(server).leads; })};
+    while (members.size() < kReplicas) {
+      members.push_back(best_host(members, batch, anybody));
+      if (members.back() == kNobody) return;
+    }
+    for (int made = 0; made < batch; made++) {
+      directory_.set_last_group(directory_.last_group() + 1);
+      pb::Directory::Group& group = *directory_.add_groups();
+      group.set_id(directory_.last_group());
+      for (const PeerId member : members) group.add_members(raw(member));
+      count(group, +1);
+    }
+    missing -= batch;
+  }
+}
+
+void Layout::spread_leaders() {
+  const auto leads = [&](uint64_t server) { return servers_.at(PeerId{server}).leads; };
+  for (bool swapped = true; swapped;) {
+    swapped = false;
+    for (pb::Directory::Group& group : *directory_.mutable_groups()) {
+      if (GroupId{group.id()} == kTopGroup || !is_at_rest(group)) continue;
+      auto& members = *group.mutable_members();
+      const auto idlest = std::ranges::min_element(members, {}, leads);
+      if (leads(members[0]) < leads(*idlest) + 2) continue;
+      count(group, -1);
+      std::iter_swap(members.begin(), idlest);
+      count(group, +1);
+      swapped = true;
+    }
+  }
+}
+
+bool Layout::are_apart(PeerId a, PeerId b) const {
+  return servers_.at(a).domain != servers_.at(b).domain;
+}
+
+bool Layout::can_join(PeerId server, const Members& others) const {
+  return std::ranges::all_of(others, [&](PeerId other) { return are_apart(server, other); });
+}
+
+int Layout::ties_between(PeerId server, const Members& others) const {
+  const auto& ties = servers_.at(server).ties;
+  int shared = 0;
+  for (const PeerId other : others) {
+    if (const auto tie = ties.find(other); tie != ties.end()) shared += tie->second;
+  }
+  return shared;
+}
+
+bool Layout::is_at_rest(const pb::Directory::Group& group) const {
+  const auto usable = [&](uint64_t member) { return servers_.at(PeerId{member}).usable; };
+  return group.founded() && group.leaving().empty() && std::ranges::all_of(group.members(), usable);
+}
+
+PeerId Layout::best_host(const Members& others, int count, Filter free) const {
+  const int share = kReplicas * groups_per_server_;
+  PeerId best = kNobody;
+  std::tuple<int, int, int> best_cost;
+  for (const PeerId server : usable_) {
+    if (!can_join(server, others) || !free(server)) continue;
+    const int held = replicas_on(server);
+    const std::tuple cost(std::max(0, held + count - share), -ties_between(server, others), held);
+    if (best != kNobody && cost >= best_cost) continue;
+    best = server;
+    best_cost = cost;
+  }
+  return best;
+}
+
+void Layout::count(const pb::Directory::Group& group, int sign) {
+  if (GroupId{group.id()} == kTopGroup) return;
+  servers_.at(PeerId{group.members(0)}).leads += sign;
+  for (const uint64_t member : group.members()) {
+    Server& server = servers_.at(PeerId{member});
+    server.replicas += sign;
+    for (const uint64_t peer : group.members()) {
+      if (peer != member) server.ties[PeerId{peer}] += sign;
+    }
+  }
+}
+
+}  // namespace roamtree::balance

@@ -1,0 +1,98 @@
+// Which servers hold which groups: a directory, indexed for choosing and open to edits.
+//
+// Every choice weighs the same things in the same order: replicas of a group stay apart; servers
+// hold equally many; and a server has few distinct peers, so that its replication batches well.
+// Group 0 holds no records and counts toward nobody's share. See journal/placement.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "proto/cluster.pb.h"
+
+namespace roamtree::balance {
+
+inline constexpr int kReplicas = 3;
+
+// Servers, in the directory's order of preference.
+using Members = std::vector<PeerId>;
+
+Members members_of(const pb::Directory::Group& group);
+// Whether the server should hold a replica, for good or until it has been removed.
+bool names(const pb::Directory::Group& group, PeerId server);
+// Null if the directory has none such.
+const pb::Directory::Group* find_group(const pb::Directory& directory, GroupId id);
+const pb::Directory::Server* find_server(const pb::Directory& directory, PeerId id);
+// Whether the functions here can be trusted with it: for directories that come from outside.
+bool is_well_formed(const pb::Directory& directory);
+// How many machines have a server that is not draining.
+int count_machines(const pb::Directory& directory);
+
+// The directory of a new cluster, whose servers must span kReplicas machines.
+pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server> servers,
+                            size_t groups_per_server);
+
+class Layout {
+ public:
+  using Filter = absl::FunctionRef<bool(PeerId)>;
+  struct Move {
+    pb::Directory::Group* group;
+    PeerId from;
+    PeerId to;
+  };
+
+  // Edits go straight into `directory`. Only servers that are `present` are given anything.
+  Layout(pb::Directory& directory, size_t groups_per_server, Filter present);
+
+  int replicas_on(PeerId server) const { return servers_.at(server).replicas; }
+  bool is_draining(PeerId server) const { return servers_.at(server).draining; }
+  // Those that are present and not draining, the fewest replicas first.
+  std::vector<PeerId> emptiest_first() const;
+
+  // Whether a member shares its machine or zone with one that comes before it.
+  bool is_misplaced(const pb::Directory::Group& group, PeerId member) const;
+  // The best of the `free` servers to take over a member's replica.
+  std::optional<Move> move_from(pb::Directory::Group& group, PeerId member, Filter free) const;
+  // The best replica for `taker` to take from a server that holds at least two more.
+  std::optional<Move> move_to(PeerId taker) const;
+
+  // The old member stays on as `leaving`; the new one takes its place in the order.
+  void apply(const Move& move);
+  // Adds groups until there are `groups_per_server` for each usable server.
+  void grow();
+  // Reorders members so that no server is to lead two more groups than a follower of its.
+  void spread_leaders();
+
+ private:
+  struct Server {
+    // What it fails with: its zone if there are three, or else its machine.
+    int domain = 0;
+    bool draining = false;
+    bool usable = false;
+    int replicas = 0;
+    int leads = 0;
+    // How many groups it shares with each peer.
+    absl::flat_hash_map<PeerId, int> ties;
+  };
+
+  bool are_apart(PeerId a, PeerId b) const;
+  bool can_join(PeerId server, const Members& others) const;
+  int ties_between(PeerId server, const Members& others) const;
+  bool is_at_rest(const pb::Directory::Group& group) const;
+  // The best server to hold `count` more replicas beside `others`, or kNobody.
+  PeerId best_host(const Members& others, int count, Filter free) const;
+  // Counts a group in (+1) or out (-1).
+  void count(const pb::Directory::Group& group, int sign);
+
+  pb::Directory& directory_;
+  const int groups_per_server_;
+  absl::flat_hash_map<PeerId, Server> servers_;
+  // In the directory's order, which breaks ties.
+  std::vector<PeerId> usable_;
+};
+
+}  // namespace roamtree::balance

@@ -1,0 +1,303 @@
+#include "balance/planner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/era.h"
+#include "base/features.h"
+#include "base/probes.h"
+#include "base/serialize.h"
+
+namespace roamtree::balance {
+namespace {
+
+// Why a server cannot be drained, or "".
+std::string objection_to_drain(const std::string& address, pb::Directory directory) {
+  auto& servers = *directory.mutable_servers();
+  const auto server = std::ranges::find(servers, address, &pb::Directory::Server::address);
+  if (server == servers.end()) {
+    return fmt::format("{} is not in this cluster; give an address that `roamtree status` lists.",
+                       address);
+  }
+  server->set_draining(true);
+  if (count_machines(directory) >= kReplicas) return "";
+  return fmt::format("Draining {} would leave fewer than three machines; add a server first.",
+                     address);
+}
+
+std::set<PeerId> holders(const pb::Directory& directory) {
+  std::set<PeerId> holding;
+  for (const pb::Directory::Group& group : directory.groups()) {
+    for (const uint64_t member : group.members()) holding.insert(PeerId{member});
+    for (const uint64_t member : group.leaving()) holding.insert(PeerId{member});
+  }
+  return holding;
+}
+
+bool can_replace_all(const std::set<PeerId>& lost, pb::Directory& directory,
+                     Layout::Filter usable) {
+  if (lost.empty()) return true;
+  const Layout layout(directory, 0, usable);
+  for (pb::Directory::Group& group : *directory.mutable_groups()) {
+    for (const PeerId member : members_of(group)) {
+      if (lost.contains(member) && !layout.move_from(group, member, usable)) return false;
+    }
+  }
+  return true;
+}
+
+template <typename Repeated, typename Predicate>
+void erase_where(Repeated& items, Predicate unwanted) {
+  items.erase(std::remove_if(items.begin(), items.end(), unwanted), items.end());
+}
+
+}  // namespace
+
+// The replicas that are on their way to new members. Only so many may be, at each end.
+class Planner::Transfers {
+ public:
+  Transfers(const Settings& settings, const ClusterView& cluster_view, const pb::Directory& directory)
+      : settings_(settings), cluster_view_(cluster_view) {
+    for (const pb::Directory::Group& group : directory.groups()) {
+      const ClusterView::Group* led = cluster_view.led(GroupId{group.id()});
+      if (led == nullptr || group.leaving().empty()) continue;
+      for (const PeerId member : members_of(group)) {
+        const bool votes = std::ranges::count(led->report.voters(), raw(member)) != 0;
+        if (!votes && cluster_view.is_present(member)) begin(group, member);
+      }
+    }
+  }
+
+  // Only a leader can change its group's members, so a group without one is left as it is.
+  bool can_send(const pb::Directory::Group& group) {
+    const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
+    return group.founded() && led != nullptr && sending_[led->leader] < settings_.copies_out;
+  }
+  bool can_receive(PeerId server) const {
+    const auto receiving = receiving_.find(server);
+    return receiving == receiving_.end() || receiving->second < settings_.copies_in;
+  }
+  void begin(const pb::Directory::Group& group, PeerId target) {
+    sending_[cluster_view_.led(GroupId{group.id()})->leader]++;
+    receiving_[target]++;
+  }
+
+ private:
+  const Settings& settings_;
+  const ClusterView& cluster_view_;
+  std::map<PeerId, int> sending_;
+  std::map<PeerId, int> receiving_;
+};
+
+Planner::Planner(const Settings& settings, Random& random, Instant now)
+    : settings_(settings), cluster_view_(settings, now), data_balancer_(settings, cluster_view_, random) {}
+
+pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& directory, Instant now) {
+  cluster_view_.hear(report, directory, now);
+  pb::PlannerAdvice planner_advice = data_balancer_.advise(report);
+  carriers_.advise(server_id(report.server().address()), planner_advice);
+  planner_advice.set_directory_version(directory.version());
+  return planner_advice;
+}
+
+pb::Verdict Planner::drain(const std::string& address, const pb::Directory& directory) {
+  pb::Verdict verdict;
+  verdict.set_reason(objection_to_drain(address, directory));
+  if (!verdict.reason().empty()) {
+    verdict.set_kind(pb::Verdict::REFUSED);
+  } else if (find_server(directory, server_id(address))->draining()) {
+    verdict.set_kind(pb::Verdict::DONE);
+  } else {
+    to_drain_.insert(address);
+  }
+  return verdict;
+}
+
+std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Instant now) {
+  cluster_view_.advance(directory, now);
+  stalls_.update(directory);
+  data_balancer_.plan(directory);
+  carriers_.plan(directory);
+
+  pb::Directory next = directory;
+  record_progress(next);
+  admit_servers(next);
+  mark_draining(next);
+  // Until then, a server may seem absent only because its report is on the way.
+  if (cluster_view_.is_complete()) {
+    raise_feature_level(next);
+    const std::set<PeerId> lost = find_lost(next);
+    forget(next, lost);
+    change_suspect_leaders(next);
+    const auto is_trusted = [&](PeerId server) {
+      return cluster_view_.is_present(server) && !stalls_.is_on_probation(server);
+    };
+    // A server on probation is still better than none.
+    const bool can_choose = can_replace_all(lost, next, is_trusted);
+    Layout layout(next, settings_.groups_per_server, [&](PeerId server) {
+      return can_choose ? is_trusted(server) : cluster_view_.is_present(server);
+    });
+    Transfers transfers(settings_, cluster_view_, next);
+    replace_members(next, layout, lost, transfers);
+    layout.grow();
+    even_out_replicas(next, layout, transfers);
+    layout.spread_leaders();
+  }
+  if (serialize(next) == serialize(directory)) return std::nullopt;
+  next.set_version(directory.version() + 1);
+  return next;
+}
+
+void Planner::record_progress(pb::Directory& next) const {
+  for (pb::Directory::Group& group : *next.mutable_groups()) {
+    const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
+    if (led == nullptr) continue;
+    // Until all have caught up, losing one could stop it for good; so it stays free to be dropped.
+    if (GroupId{group.id()} <= kFirstGroup || led->report.in_step_size() >= kReplicas) {
+      group.set_founded(true);
+    }
+    // A leader with an older directory may be steering toward other members than these.
+    if (led->directory_version == next.version() && led->report.settled() &&
+        std::ranges::is_permutation(led->report.voters(), group.members())) {
+      if (!group.leaving().empty()) group.set_era(raw(era_of(led->report.term())));
+      group.clear_leaving();
+    }
+  }
+}
+
+void Planner::admit_servers(pb::Directory& next) const {
+  std::map<PeerId, pb::Directory::Server*> listed;
+  for (pb::Directory::Server& server : *next.mutable_servers()) {
+    listed[server_id(server.address())] = &server;
+  }
+  for (const auto& [id, present] : cluster_view_.present()) {
+    pb::Directory::Server*& server = listed[id];
+    if (server == nullptr) {
+      RT_REACHED("planner: a new server was admitted");
+      server = next.add_servers();
+      server->set_address(present.self.address());
+    }
+    server->set_machine(present.self.machine());
+    server->set_zone(present.self.zone());
+  }
+}
+
+// A server that is away may come back with an older program, so it holds the level back for as long
+// as it is in any group.
+void Planner::raise_feature_level(pb::Directory& next) const {
+  uint32_t offered = raw(kNewestFeatureLevel);
+  for (const auto& [id, present] : cluster_view_.present()) {
+    offered = std::min(offered, present.self.feature_level());
+  }
+  if (offered > next.feature_level() &&
+      std::ranges::all_of(holders(next), [&](PeerId id) { return cluster_view_.is_present(id); })) {
+    next.set_feature_level(offered);
+  }
+}
+
+// Judged again one by one: two drains that are each safe may not be safe together.
+void Planner::mark_draining(pb::Directory& next) {
+  for (const std::string& address : std::exchange(to_drain_, {})) {
+    if (!objection_to_drain(address, next).empty()) continue;
+    std::ranges::find(*next.mutable_servers(), address, &pb::Directory::Server::address)
+        ->set_draining(true);
+  }
+}
+
+std::set<PeerId> Planner::find_lost(const pb::Directory& next) const {
+  std::set<PeerId> lost = holders(next);
+  const size_t holding = lost.size();
+  std::erase_if(lost, [&](PeerId server) { return cluster_view_.is_present(server); });
+  const bool outage = lost.size() * 3 > holding;
+  const Duration timeout = settings_.repair_after * (outage ? settings_.outage_multiplier : 1);
+  std::erase_if(lost, [&](PeerId server) { return cluster_view_.silence_of(server) < timeout; });
+  return lost;
+}
+
+void Planner::forget(pb::Directory& next, const std::set<PeerId>& lost) const {
+  // Nothing is sent to a group before it is founded, so one that cannot start can simply go.
+  erase_where(*next.mutable_groups(), [&](const pb::Directory::Group& group) {
+    const auto is_lost = [&](uint64_t member) { return lost.contains(PeerId{member}); };
+    return !group.founded() && GroupId{group.id()} > kFirstGroup &&
+           std::ranges::any_of(group.members(), is_lost);
+  });
+  // A drained server is kept while it runs, or it would be admitted again as a new one.
+  const std::set<PeerId> holding = holders(next);
+  erase_where(*next.mutable_servers(), [&](const pb::Directory::Server& server) {
+    const PeerId id = server_id(server.address());
+    const Duration timeout =
+        server.draining() ? settings_.forget_drained_after : settings_.forget_after;
+    return !holding.contains(id) && !cluster_view_.is_present(id) && cluster_view_.silence_of(id) >= timeout;
+  });
+}
+
+// A group is led by the first of its members, as soon as that one is up to date.
+void Planner::change_suspect_leaders(pb::Directory& next) const {
+  for (pb::Directory::Group& group : *next.mutable_groups()) {
+    if (!stalls_.must_change_leader(group)) continue;
+    const ClusterView::Group& led = *cluster_view_.led(GroupId{group.id()});
+    auto& members = *group.mutable_members();
+    const auto successor = std::ranges::find_if(members, [&](uint64_t member) {
+      return PeerId{member} != led.leader && std::ranges::count(led.report.in_step(), member) != 0;
+    });
+    if (successor != members.end()) std::iter_swap(members.begin(), successor);
+  }
+}
+
+void Planner::replace_members(pb::Directory& next, Layout& layout, const std::set<PeerId>& lost,
+                              Transfers& transfers) const {
+  const auto replace_where = [&](auto unwanted) {
+    for (pb::Directory::Group& group : *next.mutable_groups()) {
+      for (const PeerId member : members_of(group)) {
+        if (!unwanted(group, member) || !transfers.can_send(group)) continue;
+        const auto move = layout.move_from(
+            group, member, [&](PeerId server) { return transfers.can_receive(server); });
+        if (!move) continue;
+        RT_REACHED("planner: a member was replaced");
+        layout.apply(*move);
+        transfers.begin(group, move->to);
+      }
+    }
+  };
+  // Repairs come first, and may overtake a move whose target has been lost.
+  replace_where([&](const auto& group, PeerId member) {
+    return lost.contains(member) || stalls_.must_replace(GroupId{group.id()}, member);
+  });
+  // A rescue leaves a group short of voters, and the operator has given up the absent ones. One
+  // that has been demoted since is waited for as usual.
+  replace_where([&](const auto& group, PeerId member) {
+    const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
+    return led != nullptr && led->report.has_rescue() && led->report.voters_size() < kReplicas &&
+           !cluster_view_.is_present(member) &&
+           std::ranges::count(led->report.voters(), raw(member)) == 0 &&
+           std::ranges::count(led->report.demoted(), raw(member)) == 0;
+  });
+  replace_where([&](const auto& group, PeerId member) {
+    return group.leaving().empty() &&
+           (layout.is_draining(member) || layout.is_misplaced(group, member));
+  });
+}
+
+void Planner::even_out_replicas(const pb::Directory& next, Layout& layout, Transfers& transfers) {
+  const std::vector<PeerId> takers = layout.emptiest_first();
+  if (takers.empty() || known_even_ == std::pair(next.version(), takers)) return;
+  const int most = layout.replicas_on(takers.back());
+  // Only the emptiest that can take anything do, or replicas would reach them by way of others.
+  std::optional<int> fewest;
+  for (const PeerId taker : takers) {
+    const int held = layout.replicas_on(taker);
+    if (held + 2 > most || (fewest && held > *fewest + 1)) break;
+    const auto move = layout.move_to(taker);
+    if (!move) continue;
+    if (!fewest) fewest = held;
+    if (!transfers.can_receive(taker) || !transfers.can_send(*move->group)) continue;
+    RT_REACHED("planner: a server took a replica toward its share");
+    layout.apply(*move);
+    transfers.begin(*move->group, taker);
+  }
+  if (!fewest) known_even_ = {next.version(), takers};
+}
+
+}  // namespace roamtree::balance

@@ -1,0 +1,62 @@
+// Decides, from the servers' reports, how the directory should change and where data should go.
+//
+// It does no I/O and remembers nothing that matters: a plan is a new directory, which counts only
+// once group 0 has logged it, and the next planner carries on from that. It edits the members that
+// a group should have; the group's leader brings Raft's membership into line.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/random.h"
+#include "balance/carriers.h"
+#include "balance/cluster_view.h"
+#include "balance/layout.h"
+#include "balance/data_balancer.h"
+#include "balance/settings.h"
+#include "balance/stall_detector.h"
+
+namespace roamtree::balance {
+
+class Planner {
+ public:
+  // `settings` and `random` must outlive it.
+  Planner(const Settings& settings, Random& random, Instant now);
+
+  // In every call, `directory` is the one that group 0 holds.
+  pb::PlannerAdvice hear(const pb::Report& report, const pb::Directory& directory, Instant now);
+  // Pending until a plan that marks the server as draining has been logged.
+  pb::Verdict drain(const std::string& address, const pb::Directory& directory);
+  // Call once a report period. Returns the next directory, if anything should change.
+  std::optional<pb::Directory> plan(const pb::Directory& directory, Instant now);
+
+ private:
+  class Transfers;
+
+  // The steps of a plan, in order.
+  void record_progress(pb::Directory& next) const;
+  void admit_servers(pb::Directory& next) const;
+  void raise_feature_level(pb::Directory& next) const;
+  void mark_draining(pb::Directory& next);
+  std::set<PeerId> find_lost(const pb::Directory& next) const;
+  void forget(pb::Directory& next, const std::set<PeerId>& lost) const;
+  void change_suspect_leaders(pb::Directory& next) const;
+  void replace_members(pb::Directory& next, Layout& layout, const std::set<PeerId>& lost,
+                       Transfers& transfers) const;
+  void even_out_replicas(const pb::Directory& next, Layout& layout, Transfers& transfers);
+
+  const Settings& settings_;
+  ClusterView cluster_view_;
+  StallDetector stalls_{settings_, cluster_view_};
+  DataBalancer data_balancer_;
+  Carriers carriers_{settings_.carriers, cluster_view_};
+  std::set<std::string> to_drain_;
+  // A directory's version and the servers present, for which no move would even anything out.
+  // Where zones are unequal, finding that out again means trying every server with every group.
+  std::pair<uint64_t, std::vector<PeerId>> known_even_;
+};
+
+}  // namespace roamtree::balance

@@ -1,0 +1,384 @@
+#include "balance/planner.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "balance/testing.h"
+
+namespace roamtree::balance {
+namespace {
+
+// Servers and groups that do as the planner says, taking their time, and whose reports lag.
+class PlannerTest : public testing::Test {
+ protected:
+  struct Group {
+    Members voters;
+    uint64_t pages = 0;
+    Instant copied_at = kNever;
+    pb::PlannerAdvice::Order order;
+  };
+
+  void start(const std::vector<pb::Directory::Server>& servers) {
+    directory = found_cluster(1, servers, settings.groups_per_server);
+    for (const auto& server : servers) up[server_id(server.address())] = server;
+    run_for(5s);
+    ASSERT_TRUE(is_at_rest());
+  }
+
+  void run_for(Duration time) {
+    for (const Instant end = now + time; now < end;) step();
+  }
+
+  // Returns how long it took.
+  Duration run_until(const std::function<bool()>& done) {
+    const Instant began = now;
+    while (!done() && now < began + 20min) step();
+    EXPECT_TRUE(done());
+    return now - began;
+  }
+
+  // Until the directory has stayed the same for a while.
+  void settle() {
+    for (uint64_t version = 0;
+         std::exchange(version, directory.version()) != directory.version();) {
+      ASSERT_LT(now, Instant(3h));
+      run_for(copy_time + 5s);
+    }
+    EXPECT_TRUE(is_at_rest());
+  }
+
+  bool is_at_rest() const {
+    return std::ranges::all_of(directory.groups(), [](const auto& group) {
+      return group.founded() && group.leaving().empty();
+    });
+  }
+
+  bool holds_anything(PeerId server) const {
+    return std::ranges::any_of(directory.groups(),
+                               [&](const auto& group) { return names(group, server); });
+  }
+
+  PeerId server_at(int place) const { return server_id(directory.servers(place).address()); }
+  pb::Directory::Server stop(PeerId server) { return up.extract(server).mapped(); }
+  void run(const pb::Directory::Server& server) { up[server_id(server.address())] = server; }
+  pb::Verdict::Kind drain(PeerId server) {
+    return planner->drain(find_server(directory, server)->address(), directory).kind();
+  }
+
+  // The fullest server's pages over the mean.
+  double imbalance() const {
+    std::map<PeerId, double> held;
+    double total = 0;
+    for (const auto& [id, group] : groups) {
+      for (const PeerId voter : group.voters) held[voter] += static_cast<double>(group.pages);
+      total += static_cast<double>(group.pages * group.voters.size());
+    }
+    double most = 0;
+    for (const auto& [server, pages] : held) most = std::max(most, pages);
+    return most / (total / static_cast<double>(held.size()));
+  }
+
+  void step() {
+    now += settings.period_for(directory.servers_size());
+    auto& reports = on_their_way.emplace_back();
+    for (const auto& [id, server] : up) {
+      *reports[id].mutable_server() = server;
+      reports[id].set_directory_version(directory.version());
+    }
+    for (const auto& listed : directory.groups()) step_group(listed, reports);
+    for (; on_their_way.size() > lag; on_their_way.pop_front()) {
+      for (const auto& [id, report] : on_their_way.front()) {
+        if (!unheard.contains(id)) obey(planner->hear(report, directory, now));
+      }
+    }
+    if (auto next = planner->plan(directory, now)) {
+      ASSERT_EQ(next->version(), directory.version() + 1);
+      ASSERT_TRUE(is_well_formed(*next));
+      directory = std::move(*next);
+    }
+  }
+
+  void step_group(const pb::Directory::Group& listed, std::map<PeerId, pb::Report>& reports) {
+    Group& group = groups[listed.id()];
+    const Members wanted = members_of(listed);
+    const auto is_up = [&](PeerId server) { return up.contains(server); };
+    const bool all_up = std::ranges::all_of(wanted, is_up);
+    if (group.voters.empty() && all_up) group.voters = wanted;
+    if (std::ranges::count_if(group.voters, is_up) < 2) return;
+    for (const PeerId voter : group.voters) ASSERT_TRUE(names(listed, voter));
+
+    if (std::ranges::is_permutation(group.voters, wanted) || now >= group.copied_at) {
+      copies += now >= group.copied_at;
+      group.voters = wanted;
+      group.copied_at = kNever;
+    } else {
+      group.copied_at = all_up ? std::min(group.copied_at, now + copy_time) : kNever;
+    }
+    const uint64_t moved = std::min({group.order.pages(), group.pages, kSlicePages});
+    group.order.set_pages(group.order.pages() - moved);
+    group.pages -= moved;
+    groups[group.order.to_group()].pages += moved;
+    pages_moved += moved;
+
+    pb::ReplicaReport& report = *reports[*std::ranges::find_if(group.voters, is_up)].add_groups();
+    report.set_group(listed.id());
+    report.set_pages(group.pages);
+    report.set_settled(true);
+    for (const PeerId voter : group.voters) {
+      report.add_voters(raw(voter));
+      if (is_up(voter)) report.add_in_step(raw(voter));
+    }
+  }
+
+  void obey(pb::PlannerAdvice heard) {
+    for (const auto& order : heard.orders()) {
+      pb::PlannerAdvice::Order& current = groups[order.from_group()].order;
+      if (order.serial() != current.serial()) current = order;
+    }
+    planner_advice = std::move(heard);
+  }
+
+  static constexpr uint64_t kSlicePages = 512;
+  Settings settings;
+  Random random{1};
+  Instant now{};
+  std::optional<Planner> planner{std::in_place, settings, random, now};
+  pb::Directory directory;
+  std::map<PeerId, pb::Directory::Server> up;
+  std::set<PeerId> unheard;
+  std::map<uint32_t, Group> groups;
+  std::deque<std::map<PeerId, pb::Report>> on_their_way;
+  size_t lag = 1;
+  Duration copy_time = 2s;
+  pb::PlannerAdvice planner_advice;
+  int copies = 0;
+  uint64_t pages_moved = 0;
+};
+
+TEST_F(PlannerTest, LeavesAHealthyClusterAndABriefAbsenceAlone) {
+  start(make_servers(12));
+  const uint64_t version = directory.version();
+  const auto server = stop(server_at(0));
+  run_for(25s);
+  run(server);
+  run_for(2min);
+  EXPECT_EQ(directory.version(), version);
+}
+
+TEST_F(PlannerTest, RepairsAFleetServerInTimeAndUndoesItOnItsReturn) {
+  // A twelfth of 1.5 GB, at 4 MB/s.
+  copy_time = 31s;
+  start(make_servers(120, 2));
+  const PeerId lost = server_at(7);
+  const auto server = stop(lost);
+  const Duration took = run_until([&] { return !holds_anything(lost); });
+  RecordProperty("seconds", static_cast<int>(took / 1s));
+  EXPECT_LT(took, 5min);
+  EXPECT_EQ(copies, 12);
+  EXPECT_EQ(range_of(Shares(directory).replicas), std::pair(12, 13));
+  EXPECT_TRUE(are_apart(directory, &pb::Directory::Server::machine));
+
+  run(server);
+  settle();
+  EXPECT_EQ(copies, 24);
+  EXPECT_EQ(Shares(directory).most_peers(), 2);
+  EXPECT_EQ(range_of(Shares(directory).leads), std::pair(4, 4));
+}
+
+TEST_F(PlannerTest, PacesCopies) {
+  start(make_servers(6));
+  const PeerId lost = server_at(0);
+  stop(lost);
+  run_until([&] {
+    std::map<PeerId, int> receiving;
+    for (const auto& listed : directory.groups()) {
+      for (const PeerId member : members_of(listed)) {
+        receiving[member] += std::ranges::count(groups[listed.id()].voters, member) == 0;
+      }
+    }
+    EXPECT_LE(range_of(receiving).second, settings.copies_in);
+    return !holds_anything(lost);
+  });
+}
+
+TEST_F(PlannerTest, ChoosesAgainWhenTheTargetOfARepairIsLostToo) {
+  start(make_servers(9));
+  const PeerId first = server_at(0);
+  stop(first);
+  run_until([&] { return !is_at_rest(); });
+  const auto changing = std::ranges::find_if(
+      directory.groups(), [](const auto& group) { return !group.leaving().empty(); });
+  Members newcomers = members_of(*changing);
+  for (const PeerId voter : groups[changing->id()].voters) std::erase(newcomers, voter);
+  stop(newcomers.at(0));
+  run_until([&] { return !holds_anything(first) && !holds_anything(newcomers[0]); });
+}
+
+TEST_F(PlannerTest, WaitsLongerWhenManyVanishAtOnce) {
+  start(make_servers(12));
+  const uint64_t version = directory.version();
+  for (const int place : {0, 3, 6, 9, 10}) stop(server_at(place));
+  run_for(4min);
+  EXPECT_EQ(directory.version(), version);
+  run_until([&] { return !holds_anything(server_at(0)); });
+  // That group has lost its majority, and only its own members can bring it back.
+  EXPECT_TRUE(holds_anything(server_at(9)));
+}
+
+TEST_F(PlannerTest, CountsNoSilenceThatItWasNotThereToHear) {
+  start(make_servers(6));
+  const uint64_t version = directory.version();
+  stop(server_at(0));
+  now += 10min;
+  run_for(25s);
+  planner.emplace(settings, random, now);
+  run_for(25s);
+  EXPECT_EQ(directory.version(), version);
+  run_for(10s);
+  EXPECT_GT(directory.version(), version);
+}
+
+TEST_F(PlannerTest, KeepsAServerThatOnlyThePlannerCannotHear) {
+  start(make_servers(6));
+  unheard.insert(server_at(0));
+  run_for(2min);
+  EXPECT_EQ(copies, 0);
+}
+
+TEST_F(PlannerTest, DoesNotDoubleUpInAZoneUntilTheLostOneIsDrained) {
+  start(make_servers(6, 1, 3));
+  const PeerId one = server_at(0);
+  const PeerId other = server_at(3);
+  ASSERT_EQ(stop(one).zone(), stop(other).zone());
+  run_for(2min);
+  EXPECT_EQ(copies, 0);
+  drain(one);
+  drain(other);
+  run_until([&] { return directory.servers_size() == 4; });
+}
+
+TEST_F(PlannerTest, GivesNewServersTheirShare) {
+  const auto servers = make_servers(14);
+  start({servers.begin(), servers.begin() + 9});
+  for (size_t count = 10; count <= servers.size(); count++) {
+    const int before = copies;
+    run(servers[count - 1]);
+    settle();
+    const Shares shares(directory);
+    EXPECT_EQ(shares.replicas.size(), count);
+    EXPECT_EQ(range_of(shares.replicas), std::pair(12, 12));
+    EXPECT_GE(range_of(shares.leads).first, 3);
+    EXPECT_LE(copies - before, 8);
+  }
+}
+
+TEST_F(PlannerTest, DropsANewGroupThatCannotBeFounded) {
+  const auto servers = make_servers(4);
+  start({servers.begin(), servers.begin() + 3});
+  run(servers[3]);
+  step();
+  stop(server_id(servers[3].address()));
+  run_until([&] { return directory.groups_size() == 17; });
+  run_until([&] { return directory.groups_size() == 13; });
+  run(servers[3]);
+  settle();
+  EXPECT_EQ(find_group(directory, GroupId{13}), nullptr);
+  EXPECT_EQ(directory.groups_size(), 17);
+}
+
+TEST_F(PlannerTest, SeparatesServersThatTurnOutToShareAMachine) {
+  start(make_servers(6));
+  up[server_at(0)].set_machine(directory.servers(1).machine());
+  settle();
+  EXPECT_GT(copies, 0);
+  EXPECT_TRUE(are_apart(directory, &pb::Directory::Server::machine));
+}
+
+TEST_F(PlannerTest, DrainsAServerAndForgetsItOnceItHasStopped) {
+  start(make_servers(4));
+  const PeerId drained = server_at(0);
+  EXPECT_EQ(planner->drain("nowhere:1", directory).kind(), pb::Verdict::REFUSED);
+  EXPECT_EQ(drain(drained), pb::Verdict::PENDING);
+  EXPECT_EQ(drain(server_at(1)), pb::Verdict::PENDING);
+  step();
+  EXPECT_EQ(drain(drained), pb::Verdict::DONE);
+  EXPECT_EQ(drain(server_at(1)), pb::Verdict::REFUSED);
+  run_until([&] { return !holds_anything(drained); });
+  run_for(2min);
+  EXPECT_FALSE(holds_anything(drained));
+  EXPECT_EQ(range_of(Shares(directory).leads), std::pair(5, 6));
+  stop(drained);
+  EXPECT_LT(run_until([&] { return find_server(directory, drained) == nullptr; }), 1min);
+}
+
+TEST_F(PlannerTest, RemembersADrainThroughARestartHoweverQuickItsRepairs) {
+  settings.repair_after = 1s;
+  start(make_servers(4));
+  const PeerId drained = server_at(0);
+  drain(drained);
+  run_until([&] { return !holds_anything(drained); });
+  const pb::Directory::Server stopped = stop(drained);
+  run_for(10s);
+  run(stopped);
+  run_for(1min);
+  EXPECT_FALSE(holds_anything(drained));
+}
+
+TEST_F(PlannerTest, ForgetsALongDeadServer) {
+  settings.forget_after = 3min;
+  start(make_servers(4));
+  stop(server_at(0));
+  EXPECT_GE(run_until([&] { return directory.servers_size() == 3; }), 3min - 1s);
+}
+
+TEST_F(PlannerTest, SpreadsOneFullGroupWithoutMovingAnythingTwice) {
+  start(make_servers(12));
+  for (const size_t reports_behind : {0, 1, 3}) {
+    lag = reports_behind;
+    pages_moved = 0;
+    groups[1].pages += 150'000;
+    run_for(4min);
+    RecordProperty(fmt::format("pages_moved_at_lag_{}", lag), static_cast<int>(pages_moved));
+    EXPECT_LT(imbalance(), 1.1);
+    EXPECT_LT(pages_moved, 150'000 * 1.05);
+    pages_moved = 0;
+    run_for(1min);
+    EXPECT_EQ(pages_moved, 0);
+  }
+}
+
+TEST_F(PlannerTest, LeavesSmallDifferencesAlone) {
+  start(make_servers(3));
+  groups[1].pages = 30;
+  run_for(10s);
+  EXPECT_EQ(pages_moved, 0);
+  groups[1].pages = 200;
+  run_for(30s);
+  EXPECT_LE(groups[1].pages, 16 + 1 + settings.slack_pages);
+}
+
+TEST_F(PlannerTest, OffersTheLightestGroupsAtRandom) {
+  settings.slack_pages = 1000;
+  start(make_servers(12));
+  for (uint32_t id = 1; id <= 48; id++) groups[id].pages = id * 2;
+  run_for(1s);
+  std::set<uint32_t> offered;
+  for (int round = 0; round < 50; round++) {
+    step();
+    offered.insert(planner_advice.light_groups().begin(), planner_advice.light_groups().end());
+  }
+  EXPECT_EQ(planner_advice.mean_pages(), 49);
+  EXPECT_EQ(offered, std::set<uint32_t>({1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}));
+}
+
+TEST_F(PlannerTest, RepairsAThousandServers) {
+  start(make_servers(1000, 2, 5));
+  const PeerId lost = server_at(500);
+  stop(lost);
+  EXPECT_LT(run_until([&] { return !holds_anything(lost); }), 2min);
+  EXPECT_TRUE(are_apart(directory, &pb::Directory::Server::zone));
+}
+
+}  // namespace
+}  // namespace roamtree::balance

@@ -1,0 +1,74 @@
+// The planner's timers and sizes.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace roamtree::balance {
+
+// Bounds every table of servers. Ten times the largest cluster that the planner is tested on.
+inline constexpr size_t kMaxServers = 10000;
+
+struct CarrierSettings {
+  // There are carriers for this long after any server last said that it was crowded.
+  Duration memory = 5s;
+  // This often, one may be added or retired.
+  Duration review_interval = 2s;
+  // The share of its time that the median carrier should be working. The rest is for surges.
+  float least_busy = 0.45F;
+  float most_busy = 0.65F;
+  // In lookups a second: over ten times what a cold server does at the reference peak.
+  float least_hot_work_per_s = 30'000;
+  float harmless_lag_ms = 1.5F;
+  // One that was retired is the last to be chosen again for this long.
+  Duration rest = 60s;
+};
+
+struct Settings {
+  CarrierSettings carriers;
+
+  // With three replicas each, this puts a server in about a dozen groups.
+  size_t groups_per_server = 4;
+
+  // How often a server reports, and the planner plans, in a small cluster.
+  Duration report_period = 200ms;
+  // The period stretches with the cluster, so that the planner hears no more than this.
+  size_t max_reports_per_s = 500;
+  // A server that has missed this many reports is given nothing new.
+  int missed_reports = 5;
+
+  // Longer than a restart takes, and short against the five minutes allowed for a repair.
+  Duration repair_after = 30s;
+  // If over a third of the servers are silent at once, the network is the likelier culprit, and
+  // the planner waits this many times longer.
+  int outage_multiplier = 10;
+  // A server that answered while one of its replicas stalled is given no other for this long.
+  Duration probation = 5min;
+  // A silent server that holds nothing leaves the directory after this long.
+  Duration forget_after = 1h;
+  // So does a drained one. If it comes back later it is new, and is given replicas; so this must
+  // outlast the news, on its way to the operator, that it is safe to stop.
+  Duration forget_drained_after = 30s;
+  // How many replicas a server may be receiving, and sending, at once.
+  int copies_in = 1;
+  int copies_out = 2;
+
+  // A group may differ from the mean size by this share, plus the slack, and be left alone.
+  double size_tolerance = 0.08;
+  uint64_t slack_pages = 32;
+  // 32 MiB: enough to keep a home busy from one report to the next.
+  uint64_t max_order_pages = 8192;
+  // An order that has had no effect after this many report periods is withdrawn.
+  int order_life_reports = 25;
+
+  // The report period for a cluster of this size.
+  Duration period_for(size_t servers) const {
+    return std::max(report_period, Duration(1s) * static_cast<int64_t>(servers) /
+                                       static_cast<int64_t>(max_reports_per_s));
+  }
+};
+
+}  // namespace roamtree::balance

@@ -1,0 +1,15 @@
+// After a rescue has revived groups from copies that may be behind, a key may have two owners or
+// none. Given what every group holds while no branch can move, this gives each key exactly one.
+#pragma once
+
+#include <map>
+
+#include "base/ids.h"
+#include "proto/cluster.pb.h"
+
+namespace roamtree::balance {
+
+// One for each group in `frozen`, and one for group 0 with all the routes.
+std::map<GroupId, pb::Settlement> settle(const std::map<GroupId, pb::RescueAnswer>& frozen);
+
+}  // namespace roamtree::balance

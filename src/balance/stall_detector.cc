@@ -1,0 +1,134 @@
+#include "balance/stall_detector.h"
+
+#include <algorithm>
+
+#include "base/probes.h"
+#include "balance/layout.h"
+
+namespace roamtree::balance {
+namespace {
+
+// Making up lost ground is progress too, but not for a server that loses it again and again, as one
+// does whose disk fills up half way through each copy.
+constexpr int kMostSetbacks = 3;
+// A server must have been heard for this fraction of a stall. One that is restarted over and over
+// is seldom heard, but one that has just come back from a long absence deserves time to catch up.
+constexpr int kHeardShareDivisor = 4;
+
+}  // namespace
+
+bool StallDetector::Replica::observe(const pb::MemberProgress& progress) {
+  const Position position(progress.match(), progress.stored_chunks());
+  const Position before = std::exchange(last, position);
+  const bool is_record = position > furthest;
+  if (is_record || progress.caught_up()) {
+    furthest = position;
+    setbacks = 0;
+  } else if (position < before) {
+    setbacks++;
+  }
+  if (is_record || progress.caught_up() || (position > before && setbacks <= kMostSetbacks)) {
+    stalled_for = heard_for = {};
+  }
+  return is_record;
+}
+
+void StallDetector::update(const pb::Directory& directory) {
+  const Instant now = cluster_view_.now();
+  // The planner's own absence is nobody's stall.
+  const Duration passed = std::min(now - std::exchange(updated_at_, now), 2 * cluster_view_.period());
+  for (const pb::Directory::Group& group : directory.groups()) {
+    const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
+    if (led != nullptr && group.founded()) observe(group, *led, passed);
+  }
+  std::erase_if(servers_, [&](const auto& entry) {
+    return now - std::max(entry.second.advanced_at, entry.second.probation_ends) >
+           settings_.forget_after;
+  });
+
+  given_up_.clear();
+  const Duration timeout =
+      settings_.repair_after * (is_trouble_widespread(directory) ? settings_.outage_multiplier : 1);
+  // One that has died still counts as heard for its first few missed reports.
+  const Duration least_heard =
+      timeout / kHeardShareDivisor + cluster_view_.period() * settings_.missed_reports;
+  for (const pb::Directory::Group& group : directory.groups()) {
+    // What a former leader saw may long have changed.
+    if (cluster_view_.led(GroupId{group.id()}) == nullptr) continue;
+    for (const auto& [member, replica] : replicas_[GroupId{group.id()}]) {
+      if (replica.stalled_for >= timeout && replica.heard_for >= least_heard &&
+          cluster_view_.is_heard(member)) {
+        give_up(group, member, replica);
+      }
+    }
+  }
+}
+
+// A leader of an older version reports no progress, so none of its members is judged.
+void StallDetector::observe(const pb::Directory::Group& group, const ClusterView::Group& led,
+                            Duration passed) {
+  std::map<PeerId, Replica>& replicas = replicas_[GroupId{group.id()}];
+  std::map<PeerId, Replica> before = std::exchange(replicas, {});
+  for (const pb::MemberProgress& progress : led.report.progress()) {
+    if (std::ranges::count(group.members(), progress.server()) == 0) continue;
+    const PeerId member{progress.server()};
+    Replica& replica = replicas[member] = before[member];
+    if (replica.stalled_for == 0s) replica.stalled_under = led.leader;
+    replica.stalled_for += passed;
+    if (cluster_view_.is_heard(member)) replica.heard_for += passed;
+    if (!replica.observe(progress)) continue;
+    servers_[member].advanced_at = cluster_view_.now();
+    servers_[member].has_failed = false;
+  }
+}
+
+bool StallDetector::is_trouble_widespread(const pb::Directory& directory) const {
+  std::set<PeerId> members;
+  std::set<PeerId> troubled;
+  for (const pb::Directory::Group& group : directory.groups()) {
+    for (const PeerId member : members_of(group)) {
+      members.insert(member);
+      if (!cluster_view_.is_heard(member)) troubled.insert(member);
+    }
+  }
+  for (const auto& [group, replicas] : replicas_) {
+    for (const auto& [member, replica] : replicas) {
+      if (replica.stalled_for >= settings_.repair_after / 2) troubled.insert(member);
+    }
+  }
+  return troubled.size() * 3 > members.size();
+}
+
+void StallDetector::give_up(const pb::Directory::Group& group, PeerId member,
+                            const Replica& replica) {
+  RT_REACHED("planner: a replica stalled on a server that answers");
+  given_up_.emplace(GroupId{group.id()}, member);
+  Server& server = servers_[member];
+  server.probation_ends = cluster_view_.now() + settings_.probation;
+  // A newcomer that gets no copy may have its leader to blame.
+  if (group.leaving().empty() && cluster_view_.now() - server.advanced_at >= replica.stalled_for / 2) {
+    server.has_failed = true;
+  }
+}
+
+bool StallDetector::must_replace(GroupId group, PeerId member) const {
+  return is_on_probation(member) &&
+         (servers_.at(member).has_failed || given_up_.contains({group, member}));
+}
+
+bool StallDetector::must_change_leader(const pb::Directory::Group& group) const {
+  const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
+  const auto replicas = replicas_.find(GroupId{group.id()});
+  if (led == nullptr || group.leaving().empty() || replicas == replicas_.end()) return false;
+  return std::ranges::any_of(replicas->second, [&](const auto& entry) {
+    const Replica& replica = entry.second;
+    return replica.stalled_under == led->leader && replica.heard_for >= settings_.repair_after / 2;
+  });
+}
+
+bool StallDetector::is_on_probation(PeerId id) const {
+  const auto server = servers_.find(id);
+  return server != servers_.end() && cluster_view_.now() < server->second.probation_ends;
+}
+
+}  // namespace roamtree::balance

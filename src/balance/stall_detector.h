@@ -1,0 +1,81 @@
+// Finds the replicas that must be replaced though their servers answer.
+//
+// A server whose disk is hung or full, or that loses its large packets, goes on reporting. So a
+// member is judged by what its leader sees of it. It is *stalled* while it is neither caught up nor
+// getting further, in the log or in a snapshot. One that stays so for `repair_after` is replaced,
+// and its server is put on probation, during which it is given no replica.
+//
+// A group that takes no writes cannot show that a disk is hung. So if the server has got no further
+// in any group meanwhile, all its replicas are replaced. Each replacement adds entries to a log,
+// and the first of them that the server stores ends that.
+//
+// A copy has two ends, and either may be at fault. So half way through a newcomer's wait, another
+// member is made leader.
+//
+// Three things keep this from making matters worse:
+//  - Any progress counts, however slow. Neither overload nor a long copy is a stall.
+//  - Members are measured against what is committed. A group that commits nothing blames nobody.
+//  - If over a third of the servers are in trouble at once, the wait is as long as in an outage.
+//
+// Servers that are silent are left to the planner's own rule. Like the cluster view, this starts empty
+// under each new planner.
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "balance/cluster_view.h"
+
+namespace roamtree::balance {
+
+class StallDetector {
+ public:
+  StallDetector(const Settings& settings, const ClusterView& cluster_view)
+      : settings_(settings), cluster_view_(cluster_view), updated_at_(cluster_view.now()) {}
+
+  // Call after each ClusterView::advance. The rest is answered as of then.
+  void update(const pb::Directory& directory);
+  bool must_replace(GroupId group, PeerId member) const;
+  bool is_on_probation(PeerId server) const;
+  // Whether the group's leader may be the reason why its newcomer gets no copy.
+  bool must_change_leader(const pb::Directory::Group& group) const;
+
+ private:
+  struct Replica {
+    // An index in the log, and then the stored chunks of a snapshot.
+    using Position = std::pair<uint64_t, uint64_t>;
+
+    // Returns whether it has got further than ever before.
+    bool observe(const pb::MemberProgress& progress);
+
+    Position last;
+    Position furthest;
+    // How often it has fallen back, by a restart or a copy begun again, since it was furthest.
+    int setbacks = 0;
+    // Counted only while the group has a leader, and the second while the server is heard as well.
+    Duration stalled_for{};
+    Duration heard_for{};
+    // Who led the group when the stall began.
+    PeerId stalled_under = kNobody;
+  };
+  struct Server {
+    Instant advanced_at{};
+    Instant probation_ends{};
+    // It has stored nothing since well before one of its replicas was given up.
+    bool has_failed = false;
+  };
+
+  void observe(const pb::Directory::Group& group, const ClusterView::Group& led, Duration passed);
+  bool is_trouble_widespread(const pb::Directory& directory) const;
+  void give_up(const pb::Directory::Group& group, PeerId member, const Replica& replica);
+
+  const Settings& settings_;
+  const ClusterView& cluster_view_;
+  Instant updated_at_;
+  std::map<GroupId, std::map<PeerId, Replica>> replicas_;
+  std::map<PeerId, Server> servers_;
+  std::set<std::pair<GroupId, PeerId>> given_up_;
+};
+
+}  // namespace roamtree::balance

@@ -1,0 +1,142 @@
+#include "client/discovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/bound.h"
+#include "base/probes.h"
+
+namespace roamtree::client {
+namespace {
+
+// Calls wait for the first answer, but not for later ones.
+constexpr Duration kFirstDiscoveryPause = 100ms;
+constexpr Duration kRefreshPause = 500ms;
+// One small packet each way, and shorter than it takes to replace a server.
+constexpr Duration kRoutinePause = 1s;
+// Small against the time for which request IDs are kept.
+constexpr Duration kClockTolerance = 1s;
+// A few pauses, so that a busy client with a wrong clock never waits.
+constexpr Duration kDisputedTimeLife = 250ms;
+const Bound kMostFormerServers{"former servers that a client remembers", 1000, /*least=*/0};
+
+}  // namespace
+
+Discovery::Discovery(const std::vector<std::string>& addresses, const Clock& clock, Random& random,
+                 net::Transport& transport, routing::Directory& directory)
+    : addresses_(addresses),
+      clock_(clock),
+      random_(random),
+      transport_(transport),
+      directory_(directory),
+      next_address_(random.below(addresses.size() + 1)) {}
+
+void Discovery::receive(pb::DirectoryAnswer& answer) {
+  if (!answer.initialised()) {
+    heard_uninitialised_ = true;
+    return;
+  }
+  if (answer.directory().version() > directory_.get().version()) {
+    const std::vector<PeerId> before = directory_.servers();
+    directory_.update(std::move(*answer.mutable_directory()));
+    transport_.set_cluster(directory_.get().cluster());
+    remember_those_gone(before);
+  }
+  time_when_answered_ = from_unix_ms(answer.time_ms());
+  answered_at_ = clock_.now();
+  if (std::chrono::abs(time_when_answered_ - clock_.wall()) < kClockTolerance) home_ahead_by_ = {};
+  time_in_doubt_ = false;
+  unanswered_ = 0;
+  wanted_ = !directory_.known();
+}
+
+void Discovery::remember_those_gone(const std::vector<PeerId>& servers) {
+  for (const PeerId server : servers) {
+    if (std::ranges::count(directory_.servers(), server) != 0) continue;
+    std::erase(former_servers_, server);
+    former_servers_.push_back(server);
+    if (kMostFormerServers.is_exceeded_by(former_servers_.size())) {
+      former_servers_.erase(former_servers_.begin());
+    }
+  }
+}
+
+Instant Discovery::turn() {
+  if (addresses_.empty() || (!std::exchange(in_use_, false) && !wanted_)) return kNever;
+  const Instant now = clock_.now();
+  if (!wanted_) {
+    if (now < asked_at_ + kRoutinePause) return kNever;
+    // Not one of the given addresses, which all clients share, unless this goes unanswered.
+    wanted_ = true;
+    ask(directory_.any_server(random_), now);
+  }
+  const bool calls_wait = !directory_.known() || time_in_doubt_;
+  const Duration pause = calls_wait ? kFirstDiscoveryPause : kRefreshPause;
+  const bool waiting = last_asked_ != kNobody && now < asked_at_ + pause;
+  const bool hopeless = !directory_.known() && transport_.is_down(last_asked_);
+  if (waiting && !hopeless) return asked_at_ + pause;
+
+  ask(choose_server(), now);
+  return now + pause;
+}
+
+PeerId Discovery::choose_server() {
+  PeerId server = kNobody;
+  if (random_.chance(0.5)) {
+    server = directory_.any_server(random_);
+  } else if (!former_servers_.empty() && unanswered_ > 1 && random_.chance(0.5)) {
+    server = random_.pick(former_servers_);
+  }
+  for (size_t tried = 0; tried < addresses_.size() && transport_.is_down(server); tried++) {
+    server = transport_.introduce(addresses_[next_address_++ % addresses_.size()]);
+  }
+  return server;
+}
+
+void Discovery::ask(PeerId server, Instant now) {
+  if (server == kNobody) return;
+  pb::DirectoryQuery& query = *transport_.to(server).add_control()->mutable_directory_query();
+  query.set_known_version(directory_.get().version());
+  last_asked_ = server;
+  asked_at_ = now;
+  unanswered_++;
+}
+
+WallTime Discovery::cluster_time() const {
+  return time_when_answered_ +
+         std::chrono::duration_cast<std::chrono::milliseconds>(clock_.now() - answered_at_);
+}
+
+std::chrono::milliseconds Discovery::time_until(WallTime time) const {
+  const WallTime told = cluster_time();
+  const WallTime own = clock_.wall();
+  const WallTime now = own > told && own - told < kClockTolerance ? own : told;
+  return std::max(time, now) - now;
+}
+
+bool Discovery::is_sure_of_time() {
+  if (std::chrono::abs(cluster_time() - clock_.wall()) < kClockTolerance) return true;
+  wanted_ = time_in_doubt_ = true;
+  if (clock_.now() - answered_at_ < kDisputedTimeLife) return true;
+  RT_REACHED("client: a write waited for the time, which its own clock disputed");
+  return false;
+}
+
+bool Discovery::is_time_disputed() const {
+  const auto ahead_by = cluster_time() - clock_.wall();
+  return std::chrono::abs(ahead_by) >= kClockTolerance &&
+         std::chrono::abs(ahead_by - home_ahead_by_) >= kClockTolerance;
+}
+
+std::string Discovery::trouble() const {
+  if (heard_uninitialised_) return "The cluster has not been created yet; run `roamtree init`.";
+  if (std::string refusal = transport_.last_refusal(); !refusal.empty()) return refusal;
+  return fmt::format(
+      "No server answered at {}; check the address, that the cluster is up, and whether it needs "
+      "credentials.",
+      fmt::join(addresses_, ","));
+}
+
+}  // namespace roamtree::client

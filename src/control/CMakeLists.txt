@@ -1,0 +1,1 @@
+roamtree_layer(control USES roamtree_home TEST_USES roamtree_world)

@@ -1,0 +1,112 @@
+#include "control/control_plane.h"
+
+#include "control/rescue.h"
+
+namespace roamtree::control {
+
+ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, Random& random,
+                 store::Disk& disk, net::Transport& transport, replica::Host& host,
+                 routing::Directory& directory)
+    : settings_(settings),
+      clock_(clock),
+      transport_(transport),
+      host_(host),
+      directory_(directory),
+      identity_(disk, settings.address),
+      gossip_(settings_, clock, random, identity_, transport, directory),
+      founding_(settings_, clock, random, transport, directory, identity_, gossip_),
+      graceful_shutdown_(settings_, clock, transport, host),
+      slow_server_detector_(settings_, clock, transport, host),
+      replica_reconciler_(settings_, clock, host, directory, graceful_shutdown_, slow_server_detector_),
+      planner_(settings_, clock, random, host, directory, gossip_),
+      reporter_(settings_, clock, transport, host, directory, planner_) {}
+
+void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
+  if (!fatal_error().ok()) return;
+  switch (message.body_case()) {
+    case pb::ControlMessage::kHello:
+      return gossip_.receive(from, message.hello());
+    case pb::ControlMessage::kDirectoryQuery:
+      return gossip_.receive(from, message.directory_query());
+    case pb::ControlMessage::kDirectoryAnswer:
+      return gossip_.receive(from, message.directory_answer());
+    case pb::ControlMessage::kRollCall:
+      return founding_.receive(from, message.roll_call());
+    case pb::ControlMessage::kRollAnswer:
+      return founding_.receive(from, message.roll_answer());
+    case pb::ControlMessage::kReport:
+      return receive(from, message.report());
+    case pb::ControlMessage::kPlannerAdvice:
+      gossip_.catch_up(from, message.planner_advice().directory_version());
+      return reporter_.receive(message.planner_advice());
+    case pb::ControlMessage::kNotPlanner:
+      return reporter_.receive(from, message.not_planner());
+    case pb::ControlMessage::kLeaving:
+      return graceful_shutdown_.receive(from, message.leaving());
+    case pb::ControlMessage::kSpared:
+      return graceful_shutdown_.receive(from, message.spared());
+    case pb::ControlMessage::kSlowness:
+      return slow_server_detector_.receive(from, message.slowness());
+    case pb::ControlMessage::kInitRequest:
+      *answer(from).mutable_verdict() = founding_.request(message.init_request());
+      return;
+    case pb::ControlMessage::kDrainRequest:
+      *answer(from).mutable_verdict() = planner_.drain(message.drain_request().address());
+      return;
+    case pb::ControlMessage::kRescue:
+      *answer(from).mutable_rescue_answer() = take_rescue_step(message.rescue(), host_);
+      return;
+    case pb::ControlMessage::kStatusQuery:
+      *answer(from).mutable_server_status() = status(message.status_query());
+      return;
+    case pb::ControlMessage::kAuditQuery:
+      *answer(from).mutable_audit_answer() = replica_reconciler_.audit(message.audit_query());
+      return;
+    default:
+      return;
+  }
+}
+
+void ControlPlane::receive(PeerId from, const pb::Report& report) {
+  const PeerId reporter = server_id(report.server().address());
+  if (reporter == from) {
+    if (report.indirect() && !planner_.is_taken()) return reporter_.pass_on(report);
+    answer(from) = planner_.hear(report);
+  } else if (report.indirect()) {
+    pb::ControlMessage heard = planner_.hear(report);
+    if (!heard.has_planner_advice()) return;
+    heard.mutable_planner_advice()->set_reporter(raw(reporter));
+    answer(from) = std::move(heard);
+  }
+}
+
+Instant ControlPlane::turn() {
+  const Instant now = clock_.now();
+  if (now >= tick_at_) {
+    const Instant due = std::exchange(tick_at_, now + settings_.tick);
+    if (fatal_error().ok()) tick(due);
+  }
+  last_turn_ = now;
+  return std::min(tick_at_, graceful_shutdown_.turn());
+}
+
+void ControlPlane::tick(Instant due) {
+  gossip_.tick(reporter_.directory_is_current());
+  founding_.tick();
+  if (!directory_.known()) return;
+  slow_server_detector_.tick(due, last_turn_, reporter_.load().busy);
+  planner_.tick();
+  reporter_.tick();
+  replica_reconciler_.tick(reporter_.directory_is_current() && !identity_.is_saving());
+}
+
+pb::ServerStatus ControlPlane::status(const pb::StatusQuery& query) const {
+  pb::ServerStatus status;
+  *status.mutable_server() = settings_.self();
+  status.set_directory_version(directory_.get().version());
+  for (replica::Replica* replica : host_.replicas()) *status.add_replicas() = describe(*replica);
+  if (describer_) describer_(query, status);
+  return status;
+}
+
+}  // namespace roamtree::control

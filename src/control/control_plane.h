@@ -1,0 +1,71 @@
+// A server's part in running the cluster: it finds the others, keeps the directory, makes the
+// server's replicas match it, reports to the planner, and runs the planner while this server leads
+// group 0. Nothing here is on the request path.
+//
+// Runs on the server's one thread. It stamps the transport with the cluster, and is the only writer
+// of the routing::Directory's pb::Directory.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <utility>
+
+#include "control/replica_reconciler.h"
+#include "control/graceful_shutdown.h"
+#include "control/slow_server_detector.h"
+#include "control/founding.h"
+#include "control/gossip.h"
+#include "control/identity.h"
+#include "control/planner_runner.h"
+#include "control/reporter.h"
+#include "control/settings.h"
+
+namespace roamtree::control {
+
+class ControlPlane {
+ public:
+  // Adds what the rest of the server has to say of itself.
+  using Describe = std::function<void(const pb::StatusQuery&, pb::ServerStatus&)>;
+
+  ControlPlane(const ControlSettings& settings, const Clock& clock, Random& random, store::Disk& disk,
+          net::Transport& transport, replica::Host& host, routing::Directory& directory);
+
+  void receive(PeerId from, const pb::ControlMessage& message);
+  // May propose, so it belongs between the host's `apply` and `flush`.
+  // Returns when it next has something to do, and costs one comparison until then.
+  Instant turn();
+
+  Duration remoteness() const { return slow_server_detector_.remoteness(); }
+  // The planner's latest advice; empty while there is no planner.
+  const pb::PlannerAdvice& planner_advice() const { return reporter_.planner_advice(); }
+  void set_load(const balance::Load& load) { reporter_.set_load(load); }
+  void set_describer(Describe describer) { describer_ = std::move(describer); }
+  // Unless ok, why this server must stop. Look after construction and after each turn.
+  const store::Status& fatal_error() const { return gossip_.fatal_error(); }
+  GracefulShutdown& graceful_shutdown() { return graceful_shutdown_; }
+
+ private:
+  void receive(PeerId from, const pb::Report& report);
+  void tick(Instant due);
+  pb::ServerStatus status(const pb::StatusQuery& query) const;
+  pb::ControlMessage& answer(PeerId asker) { return *transport_.to(asker).add_control(); }
+
+  const ControlSettings settings_;
+  const Clock& clock_;
+  net::Transport& transport_;
+  replica::Host& host_;
+  const routing::Directory& directory_;
+  Identity identity_;
+  Gossip gossip_;
+  Founding founding_;
+  GracefulShutdown graceful_shutdown_;
+  SlowServerDetector slow_server_detector_;
+  ReplicaReconciler replica_reconciler_;
+  PlannerRunner planner_;
+  Reporter reporter_;
+  Describe describer_;
+  Instant tick_at_{};
+  Instant last_turn_{};
+};
+
+}  // namespace roamtree::control

@@ -1,0 +1,203 @@
+#include "control/gossip.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/bound.h"
+#include "balance/layout.h"
+
+namespace roamtree::control {
+namespace {
+
+// A long --join list is tried a few at a time, so that its servers do not all connect to all.
+const Bound kGreetingsPerTick{"greetings in a tick", 4, /*least=*/1};
+// A server that is out of touch tries no more than this many of the directory's servers, and of the
+// --join addresses: while group 0 has no leader all are out of touch, and links stay open.
+const Bound kMostContacts{"contacts that are greeted in turn", 16, /*least=*/3};
+// In units of join_timeout. A roll call relies on being remembered for as long as it lasts.
+constexpr int kHeardLife = 10;
+
+}  // namespace
+
+Gossip::Gossip(const ControlSettings& settings, const Clock& clock, Random& random,
+               Identity& identity, net::Transport& transport, routing::Directory& directory)
+    : settings_(settings),
+      clock_(clock),
+      random_(random),
+      transport_(transport),
+      directory_(directory),
+      identity_(identity) {
+  for (const std::string& address : settings.join) {
+    if (address != settings.address && std::ranges::count(join_, address) == 0) {
+      join_.push_back(address);
+    }
+  }
+  if (const auto stored = identity_.load()) {
+    use(*stored);
+    doubt_until_ = clock.now() + settings.join_timeout;
+  }
+}
+
+void Gossip::receive(PeerId from, const pb::Hello& hello) {
+  if (server_id(hello.server().address()) != from || from == transport_.self()) return;
+  if (!hello.is_answer()) {
+    pb::Hello& answer = hello_to(from);
+    answer.set_dialled(hello.dialled());
+    answer.set_is_answer(true);
+  } else if (std::ranges::count(join_, hello.dialled()) != 0) {
+    check_join_server(hello);
+  }
+  if (hello.cluster() == 0) note_heard(hello.server().address());
+  if (!directory_.known() || hello.cluster() == transport_.cluster()) {
+    catch_up(from, hello.directory_version());
+  }
+}
+
+void Gossip::receive(PeerId from, const pb::DirectoryQuery& query) {
+  pb::DirectoryAnswer& answer = *transport_.to(from).add_control()->mutable_directory_answer();
+  answer.set_initialised(directory_.known());
+  answer.set_time_ms(to_unix_ms(transport_.median_wall_clock()));
+  if (directory_.get().version() > query.known_version()) {
+    *answer.mutable_directory() = directory_.get();
+  }
+}
+
+void Gossip::receive(PeerId from, const pb::DirectoryAnswer& answer) {
+  may_ask_at_ = {};
+  const pb::Directory& offered = answer.directory();
+  if (offered.version() <= directory_.get().version() || !balance::is_well_formed(offered)) {
+    return;
+  }
+  // A stray greeting does not draw a new server into a cluster that it was not meant for.
+  if (directory_.known() || join_servers_.contains(from) ||
+      balance::find_server(offered, transport_.self()) != nullptr) {
+    adopt(offered);
+  }
+}
+
+void Gossip::tick(bool directory_is_current) {
+  const Instant now = clock_.now();
+  std::erase_if(heard_, [&](const auto& entry) {
+    return now - entry.second > settings_.join_timeout * kHeardLife;
+  });
+  if (!directory_.known() || now < doubt_until_) {
+    for (size_t sent = 0; sent < kGreetingsPerTick.clamp(join_.size()); sent++) {
+      greet(join_[next_join_++ % join_.size()]);
+    }
+  }
+  if (directory_.known() && now >= gossip_at_) {
+    gossip_at_ = now + settings_.gossip_period;
+    const std::vector<std::string> near = neighbours();
+    if (!near.empty()) greet(random_.pick(near));
+    if (!directory_is_current) greet_next_contact();
+  }
+}
+
+void Gossip::adopt(const pb::Directory& directory) {
+  if (directory.feature_level() > raw(kNewestFeatureLevel)) {
+    fatal_error_ = {store::Status::kFatal,
+                    "This cluster uses features of a newer roamtree; upgrade this server."};
+  } else if (!directory_.known()) {
+    if (std::exchange(joining_, true)) return;
+    identity_.save(directory, [this, directory] {
+      spdlog::info("Joined cluster {:016x}.", directory.cluster());
+      use(directory);
+    });
+  } else if (directory.cluster() == transport_.cluster() &&
+             directory.version() > directory_.get().version()) {
+    if (directory.feature_level() > directory_.get().feature_level()) {
+      // The disk must turn older programs away before anything of the new level is written on it.
+      return identity_.save(directory, [this, directory] { use(directory); });
+    }
+    identity_.save(directory);
+    use(directory);
+  }
+}
+
+void Gossip::catch_up(PeerId server, uint64_t version) {
+  if (version <= directory_.get().version() || clock_.now() < may_ask_at_) return;
+  // Several neighbours bring the same news, and a directory may be large.
+  may_ask_at_ = clock_.now() + settings_.tick;
+  transport_.to(server).add_control()->mutable_directory_query()->set_known_version(
+      directory_.get().version());
+}
+
+void Gossip::note_heard(const std::string& address) {
+  if (identity_.is_claimed()) return;
+  if (heard_.size() < balance::kMaxServers || heard_.contains(address)) {
+    heard_[address] = clock_.now();
+  }
+}
+
+const store::Status& Gossip::fatal_error() const {
+  return fatal_error_.ok() ? identity_.fatal_error() : fatal_error_;
+}
+
+void Gossip::use(const pb::Directory& directory) {
+  transport_.set_cluster(directory.cluster());
+  transport_.require_feature_level(FeatureLevel{directory.feature_level()});
+  directory_.update(directory);
+  for (const std::string& address : neighbours()) greet(address);
+}
+
+void Gossip::check_join_server(const pb::Hello& answer) {
+  if (join_servers_.size() < join_.size()) {
+    join_servers_.insert(server_id(answer.server().address()));
+  }
+  if (clock_.now() >= doubt_until_ || answer.cluster() == 0) return;
+  if (answer.cluster() == transport_.cluster()) {
+    doubt_until_ = {};
+    return;
+  }
+  // One address in the list may have passed to another cluster without this server being wrong.
+  foreign_join_.insert(answer.dialled());
+  if (foreign_join_.size() * 2 <= join_.size()) return;
+  fatal_error_ = {
+      store::Status::kFatal,
+      fmt::format(
+          "This data directory belongs to another cluster than {} does; correct --join, or use an "
+          "empty directory.",
+          answer.dialled())};
+}
+
+// An old directory's neighbours may all have gone, and nobody greets an unlisted server.
+void Gossip::greet_next_contact() {
+  std::vector<std::string> contacts(join_.begin(),
+                                    join_.begin() + kMostContacts.clamp(join_.size()));
+  for (size_t step = 1; step <= kMostContacts.clamp(directory_.servers().size()); step++) {
+    if (address_after(step) != settings_.address) contacts.push_back(address_after(step));
+  }
+  if (!contacts.empty()) greet(contacts[next_contact_++ % contacts.size()]);
+}
+
+void Gossip::greet(const std::string& address) {
+  hello_to(transport_.introduce(address)).set_dialled(address);
+}
+
+pb::Hello& Gossip::hello_to(PeerId server) {
+  pb::Hello& hello = *transport_.to(server).add_control()->mutable_hello();
+  *hello.mutable_server() = settings_.self();
+  hello.set_cluster(transport_.cluster());
+  hello.set_directory_version(directory_.get().version());
+  return hello;
+}
+
+// The servers 1, 2, 4, 8... places on in the directory: news reaches everybody in a logarithmic
+// number of steps, over few connections.
+std::vector<std::string> Gossip::neighbours() const {
+  std::vector<std::string> near;
+  for (size_t step = 1; step < directory_.servers().size(); step *= 2) {
+    near.push_back(address_after(step));
+  }
+  return near;
+}
+
+const std::string& Gossip::address_after(size_t steps) const {
+  const std::vector<PeerId>& servers = directory_.servers();
+  const size_t place = std::ranges::find(servers, transport_.self()) - servers.begin();
+  return directory_.get().servers(static_cast<int>((place + steps) % servers.size())).address();
+}
+
+}  // namespace roamtree::control

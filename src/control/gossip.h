@@ -1,0 +1,79 @@
+// How a server finds its cluster and keeps its directory fresh, with or without group 0.
+//
+// Servers greet each other with the version that they hold, and whoever is behind asks for the
+// newer one. A directory is made only by a founding or by group 0's log, so the highest version is
+// always right. A server belongs to a cluster only once its disk says so, and then for good.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "net/transport.h"
+#include "control/identity.h"
+#include "control/settings.h"
+#include "routing/directory.h"
+
+namespace roamtree::control {
+
+class Gossip {
+ public:
+  // Loads the identity, which blocks.
+  Gossip(const ControlSettings& settings, const Clock& clock, Random& random, Identity& identity,
+         net::Transport& transport, routing::Directory& directory);
+
+  void receive(PeerId from, const pb::Hello& hello);
+  void receive(PeerId from, const pb::DirectoryQuery& query);
+  void receive(PeerId from, const pb::DirectoryAnswer& answer);
+  // Unless the planner has lately vouched for the directory, looks further afield for a newer one.
+  void tick(bool directory_is_current);
+
+  // Takes a directory if it is newer. The first that a server takes decides its cluster.
+  void adopt(const pb::Directory& directory);
+  // Asks `server` for its directory if that version is newer.
+  void catch_up(PeerId server, uint64_t version);
+
+  // The --join addresses, but for this server's own.
+  const std::vector<std::string>& join() const { return join_; }
+  // While the server is free: the others that it has lately heard from.
+  const std::map<std::string, Instant>& heard() const { return heard_; }
+  void note_heard(const std::string& address);
+  const store::Status& fatal_error() const;
+
+ private:
+  void use(const pb::Directory& directory);
+  void check_join_server(const pb::Hello& answer);
+  void greet_next_contact();
+  void greet(const std::string& address);
+  pb::Hello& hello_to(PeerId server);
+  std::vector<std::string> neighbours() const;
+  // Of the server that many places on from this one in the directory, which is a ring.
+  const std::string& address_after(size_t steps) const;
+
+  const ControlSettings& settings_;
+  const Clock& clock_;
+  Random& random_;
+  net::Transport& transport_;
+  routing::Directory& directory_;
+  Identity& identity_;
+
+  std::vector<std::string> join_;
+  size_t next_join_ = 0;
+  // Who has answered at the --join addresses.
+  std::set<PeerId> join_servers_;
+  // Until then, a server that started with a cluster's disk checks that --join leads there too.
+  Instant doubt_until_{};
+  std::set<std::string> foreign_join_;
+  store::Status fatal_error_;
+
+  std::map<std::string, Instant> heard_;
+  // The first directory is on its way to the disk.
+  bool joining_ = false;
+  Instant may_ask_at_{};
+  Instant gossip_at_{};
+  size_t next_contact_ = 0;
+};
+
+}  // namespace roamtree::control

@@ -1,0 +1,124 @@
+#include "control/graceful_shutdown.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probes.h"
+#include "control/peers.h"
+
+namespace roamtree::control {
+namespace {
+
+// A hand-over takes two or three round trips, and clients wait for it.
+constexpr Duration kStep = 10ms;
+// A server that has said nothing for so many steps has gone.
+constexpr Duration kSilence = 50 * kStep;
+// Long enough for a client to hear that it should turn elsewhere, and for its answers to pass.
+constexpr Duration kLinger = 100ms;
+
+}  // namespace
+
+GracefulShutdown::GracefulShutdown(const ControlSettings& settings, const Clock& clock, net::Transport& transport,
+                     replica::Host& host)
+    : settings_(settings), clock_(clock), transport_(transport), host_(host) {}
+
+void GracefulShutdown::begin() {
+  if (began_at_ == kNever) began_at_ = step_at_ = clock_.now();
+}
+
+Instant GracefulShutdown::turn() {
+  if (step_at_ == kNever) return kNever;
+  const Instant now = clock_.now();
+  if (now < step_at_) return step_at_;
+  step_at_ = now + kStep;
+  announce();
+  for (replica::Replica* replica : host_.replicas()) {
+    if (replica->takes_proposals()) hand_over(*replica);
+  }
+  if (ends_at_ != kNever) return step_at_;
+
+  if (const std::vector<GroupId> in_need = groups_in_need(); !in_need.empty()) {
+    if (now < began_at_ + settings_.stop_timeout) return step_at_;
+    spdlog::warn("Stopping although {} of this server's groups may have no majority without it.",
+                 in_need.size());
+  }
+  transport_.set_leaving();
+  ends_at_ = now + kLinger;
+  return step_at_;
+}
+
+void GracefulShutdown::announce() {
+  for (const PeerId fellow : peers_of(transport_.self(), host_)) {
+    transport_.to(fellow).add_control()->mutable_leaving();
+  }
+}
+
+void GracefulShutdown::hand_over(replica::Replica& replica) {
+  const replica::Status status = replica.status();
+  for (const raft::MemberStatus& member : status.members) {
+    if (!member.up_to_date || !status.membership.is_voter(member.id)) continue;
+    if (!is_staying(member.id) || !replica.transfer_leadership(member.id)) continue;
+    RT_REACHED("departure: a group was handed over");
+    return;
+  }
+}
+
+// A group that everybody else has left too cannot be helped by staying.
+std::vector<GroupId> GracefulShutdown::groups_in_need() const {
+  std::vector<GroupId> in_need;
+  for (const replica::Replica* replica : host_.replicas()) {
+    const std::vector<PeerId>& voters = replica->members();
+    const bool counts = std::ranges::count(voters, transport_.self()) != 0 &&
+                        replica->status().role != raft::Role::kRecovering;
+    const auto word = spared_.find(replica->leader());
+    const bool is_spared = word != spared_.end() &&
+                           std::ranges::count(word->second.groups(), raw(replica->group())) != 0;
+    if (counts && !is_spared &&
+        std::ranges::any_of(voters, [&](PeerId voter) { return is_staying(voter); })) {
+      in_need.push_back(replica->group());
+    }
+  }
+  return in_need;
+}
+
+void GracefulShutdown::receive(PeerId from, const pb::Leaving& /*leaving*/) {
+  if (transport_.address_of(from).empty()) return;
+  const Instant now = clock_.now();
+  others_[from] = {.since = std::min(leaving_since(from), now), .heard_at = now};
+  pb::Spared& answer = *transport_.to(from).add_control()->mutable_spared();
+  for (const replica::Replica* replica : host_.replicas()) {
+    if (replica->can_serve() && can_spare(*replica, from)) answer.add_groups(raw(replica->group()));
+  }
+}
+
+void GracefulShutdown::receive(PeerId from, const pb::Spared& spared) {
+  if (began_at_ != kNever && !transport_.address_of(from).empty()) spared_[from] = spared;
+}
+
+// Of two that would leave, the one that asked first may.
+bool GracefulShutdown::can_spare(const replica::Replica& replica, PeerId leaver) const {
+  const replica::Status status = replica.status();
+  const size_t remaining = std::ranges::count_if(status.members, [&](const auto& member) {
+    return member.up_to_date && status.membership.is_voter(member.id) &&
+           std::pair(leaving_since(member.id), member.id) >
+               std::pair(leaving_since(leaver), leaver);
+  });
+  return remaining >= status.membership.quorum();
+}
+
+// Followers never speak to each other, so silence counts only from when this server first asked.
+bool GracefulShutdown::is_staying(PeerId server) const {
+  const Duration silence = std::min(transport_.silence_of(server), clock_.now() - began_at_);
+  return !is_leaving(server) && silence < kSilence;
+}
+
+Instant GracefulShutdown::leaving_since(PeerId server) const {
+  if (server == transport_.self()) return began_at_;
+  const auto other = others_.find(server);
+  if (other == others_.end() || clock_.now() - other->second.heard_at > kSilence) return kNever;
+  return other->second.since;
+}
+
+}  // namespace roamtree::control

@@ -1,0 +1,58 @@
+// What a server keeps on disk about itself: its address and the last directory that it saw, which
+// names the cluster; or, before that, who set out to found one. See docs/formats/identity.md.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/features.h"
+#include "proto/cluster.pb.h"
+#include "store/disk.h"
+#include "store/lifetime.h"
+
+namespace roamtree::control {
+
+class Identity {
+ public:
+  Identity(store::Disk& disk, std::string address);
+
+  // Blocks. Nothing if the disk is no cluster's, or is damaged, or there is a fatal error.
+  std::optional<pb::Directory> load();
+  // Whether the disk has ever been a cluster's, even if it can no longer say whose.
+  bool is_claimed() const { return claimed_; }
+  // One write runs at a time. A save that is still waiting is dropped for a later one.
+  void save(const pb::Directory& directory, std::function<void()> saved = nullptr);
+
+  // Those that are on the disk. They mean nothing once it is claimed.
+  const std::set<std::string>& founders() const { return founders_; }
+  // Does nothing if the disk is claimed or is being written, so ask until `founders` has them.
+  void add_founders(std::set<std::string> founders);
+
+  bool is_saving() const { return writing_; }
+
+  const store::Status& fatal_error() const { return fatal_error_; }
+
+ private:
+  struct Write {
+    std::string bytes;
+    std::function<void()> saved;
+  };
+
+  void write(pb::Identity identity, std::function<void()> saved);
+  void write_next();
+
+  store::Disk& disk_;
+  const std::string address_;
+  // Rises with the cluster's feature level, so that older programs refuse the disk.
+  uint32_t format_ = format_for(kFirstFeatureLevel);
+  bool claimed_ = false;
+  std::set<std::string> founders_;
+  bool writing_ = false;
+  std::optional<Write> waiting_;
+  store::Status fatal_error_;
+  store::Lifetime lifetime_;
+};
+
+}  // namespace roamtree::control

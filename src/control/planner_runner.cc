@@ -1,0 +1,67 @@
+#include "control/planner_runner.h"
+
+#include "home/group_state_machine.h"
+
+namespace roamtree::control {
+
+PlannerRunner::PlannerRunner(const ControlSettings& settings, const Clock& clock, Random& random,
+                         replica::Host& host, const routing::Directory& directory, Gossip& gossip)
+    : settings_(settings),
+      clock_(clock),
+      random_(random),
+      host_(host),
+      directory_(directory),
+      gossip_(gossip) {}
+
+void PlannerRunner::tick() {
+  replica::Replica* top = host_.find(kTopGroup);
+  if (top == nullptr || !top->leads() || top->term() != term_) planner_.reset();
+  if (top == nullptr) return;
+  const pb::Directory& logged = home::group_of(*top).directory();
+  gossip_.adopt(logged);
+  if (!top->can_serve()) return;
+
+  const Instant now = clock_.now();
+  if (!planner_) {
+    planner_.emplace(settings_.placement, random_, now);
+    term_ = top->term();
+    proposed_ = {};
+  }
+  if (top->applied_index() < proposed_ || now < plan_at_) return;
+  // A new cluster's first directory comes from its founding.
+  if (logged.version() == 0) return propose(*top, directory_.get());
+  plan_at_ = now + settings_.placement.period_for(logged.servers_size());
+  if (const auto next = planner_->plan(logged, now)) propose(*top, *next);
+}
+
+pb::ControlMessage PlannerRunner::hear(const pb::Report& report) {
+  pb::ControlMessage answer;
+  if (const pb::Directory* logged = logged_directory()) {
+    *answer.mutable_planner_advice() = planner_->hear(report, *logged, clock_.now());
+    return answer;
+  }
+  pb::NotPlanner& refusal = *answer.mutable_not_planner();
+  if (const replica::Replica* top = host_.find(kTopGroup)) {
+    refusal.set_leader(raw(top->leader()));
+    refusal.set_term(raw(top->term()));
+  }
+  return answer;
+}
+
+pb::Verdict PlannerRunner::drain(const std::string& address) {
+  const pb::Directory* logged = logged_directory();
+  return logged != nullptr ? planner_->drain(address, *logged) : pb::Verdict();
+}
+
+const pb::Directory* PlannerRunner::logged_directory() const {
+  replica::Replica* top = host_.find(kTopGroup);
+  if (!planner_ || top == nullptr || top->term() != term_ || !top->can_serve()) return nullptr;
+  const pb::Directory& logged = home::group_of(*top).directory();
+  return logged.version() != 0 ? &logged : nullptr;
+}
+
+void PlannerRunner::propose(replica::Replica& top, const pb::Directory& directory) {
+  proposed_ = top.propose(home::directory_command(directory)).value_or(proposed_);
+}
+
+}  // namespace roamtree::control

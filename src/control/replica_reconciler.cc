@@ -1,0 +1,156 @@
+#include "control/replica_reconciler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/era.h"
+#include "base/probes.h"
+#include "home/group_state_machine.h"
+#include "balance/layout.h"
+
+namespace roamtree::control {
+namespace {
+
+// A leader that keeps losing its group waits up to 2^4 times the usual timeout for it.
+constexpr int kMostDoublings = 4;
+
+bool is_up_to_date(const replica::Replica& replica, PeerId peer) {
+  return std::ranges::any_of(replica.status().members, [&](const auto& member) {
+    return member.id == peer && member.up_to_date;
+  });
+}
+
+}  // namespace
+
+ReplicaReconciler::ReplicaReconciler(const ControlSettings& settings, const Clock& clock, replica::Host& host,
+                     const routing::Directory& directory, const GracefulShutdown& graceful_shutdown,
+                     const SlowServerDetector& slow_server_detector)
+    : settings_(settings),
+      clock_(clock),
+      host_(host),
+      directory_(directory),
+      graceful_shutdown_(graceful_shutdown),
+      slow_server_detector_(slow_server_detector),
+      self_(server_id(settings.address)) {}
+
+void ReplicaReconciler::tick(bool directory_is_current) {
+  if (version_ != directory_.get().version()) create_replicas();
+  // Until a store has been opened, it may be another group's or another cluster's.
+  if (directory_is_current && host_.has_started()) destroy_replicas();
+  for (auto& [group, charge] : charges_) {
+    replica::Replica* replica = host_.find(group);
+    if (replica == nullptr || !replica->takes_proposals()) {
+      charge.fit_since = kNever;
+      continue;
+    }
+    if (directory_is_current) replica->steer(charge.members);
+    if (stand_aside(*replica, charge)) continue;
+    if (charge.members.front() != self_) return_leadership(*replica, charge);
+  }
+}
+
+pb::AuditAnswer ReplicaReconciler::audit(const pb::AuditQuery& query) {
+  pb::AuditAnswer answer;
+  answer.set_group(query.group());
+  replica::Replica* replica = host_.find(GroupId{query.group()});
+  const auto charge = charges_.find(GroupId{query.group()});
+  if (replica == nullptr || charge == charges_.end()) return answer;
+
+  const auto& last = home::GroupStateMachine::of(*replica).last_audit();
+  if (last.nonce == query.nonce()) {
+    answer.set_nonce(last.nonce);
+    answer.set_index(last.index);
+    answer.set_digest(last.digest);
+    answer.set_problem(last.problem);
+  } else if (charge->second.audit_proposed != query.nonce() &&
+             clock_.now() >= charge->second.may_audit_at &&
+             replica->propose(home::audit_command(query.nonce()))) {
+    charge->second.audit_proposed = query.nonce();
+    charge->second.may_audit_at = clock_.now() + settings_.tick;
+  }
+  return answer;
+}
+
+void ReplicaReconciler::create_replicas() {
+  version_ = directory_.get().version();
+  std::map<GroupId, Charge> before = std::exchange(charges_, {});
+  for (const pb::Directory::Group& group : directory_.get().groups()) {
+    if (!balance::names(group, self_)) continue;
+    const GroupId id{group.id()};
+    Charge& charge = charges_[id] = std::move(before[id]);
+    std::vector<PeerId> members = balance::members_of(group);
+    if (charge.members != members) charge.fit_since = kNever;
+    charge.members = members;
+    // An empty replica refers others to these, and one that is leaving may hold the only good log.
+    if (group.founded()) {
+      for (const uint64_t leaver : group.leaving()) members.push_back(PeerId{leaver});
+    }
+    if (std::ranges::count(members, self_) == 0) members.push_back(self_);
+    host_.create(id, std::move(members), !group.founded());
+  }
+}
+
+void ReplicaReconciler::destroy_replicas() {
+  for (const GroupId group : host_.groups()) {
+    if (charges_.contains(group)) continue;
+    if (has_missed_a_rescue(group)) {
+      // The next tick finds an empty replica, and leaves the quarantined one to the operator.
+      host_.withdraw(group, "A rescue has carried on from another server's copy.");
+      continue;
+    }
+    RT_REACHED("control: a replica that had moved away was deleted");
+    spdlog::info("Deleting the replica of group {}, which has moved away.", raw(group));
+    host_.destroy(group);
+  }
+}
+
+bool ReplicaReconciler::has_missed_a_rescue(GroupId group) const {
+  const replica::Replica* replica = host_.find(group);
+  const pb::Directory::Group* listed = balance::find_group(directory_.get(), group);
+  return replica != nullptr && listed != nullptr && !replica->is_empty() &&
+         era_of(raw(replica->term())) < Era{listed->era()};
+}
+
+// Never to a member that is to be removed, which would only hand the group back.
+bool ReplicaReconciler::stand_aside(replica::Replica& replica, Charge& charge) {
+  for (const PeerId successor : charge.members) {
+    if (!slow_server_detector_.is_much_fitter(successor) || graceful_shutdown_.is_leaving(successor)) continue;
+    const Instant now = clock_.now();
+    if (now < charge.may_stand_aside_at || !is_up_to_date(replica, successor)) continue;
+    if (!replica.transfer_leadership(successor)) continue;
+    RT_REACHED("control: a slow server handed a group over");
+    spdlog::warn(
+        "Handing group {} over, since this server often waits {} ms for its disk, its network or a "
+        "core; check its machine.",
+        raw(replica.group()), slow_server_detector_.delay() / 1ms);
+    charge.may_stand_aside_at = now + settings_.hand_over_delay;
+    return true;
+  }
+  return false;
+}
+
+void ReplicaReconciler::return_leadership(replica::Replica& replica, Charge& charge) {
+  const PeerId wanted = charge.members.front();
+  if (graceful_shutdown_.is_leaving(wanted) || slow_server_detector_.is_unfit(wanted) ||
+      !is_up_to_date(replica, wanted)) {
+    charge.fit_since = kNever;
+    return;
+  }
+  const Instant now = clock_.now();
+  charge.fit_since = std::min(charge.fit_since, now);
+  if (now - charge.handed_over_at > settings_.hand_over_delay * (2 << kMostDoublings)) {
+    charge.recent_handovers = 0;
+  }
+  // A hand-over in the middle of a surge would send all that waits here round again, or else
+  // leave the group without a leader for several of the other server's long turns.
+  const bool is_surge = slow_server_detector_.is_saturated(self_) || slow_server_detector_.is_saturated(wanted);
+  const int doublings = is_surge ? kMostDoublings : charge.recent_handovers;
+  if (now - charge.fit_since < settings_.hand_over_delay * (1 << doublings)) return;
+  if (!replica.transfer_leadership(wanted)) return;
+  RT_REACHED("control: leadership was returned to the wanted leader");
+  charge.handed_over_at = now;
+  charge.recent_handovers = std::min(charge.recent_handovers + 1, kMostDoublings);
+}
+
+}  // namespace roamtree::control

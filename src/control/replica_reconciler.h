@@ -1,0 +1,61 @@
+// Makes this server's replicas, and the groups that it leads, match the directory.
+//
+// Creating a replica is harmless, and any copy of the directory will do for that. Deleting one, or
+// changing a group's members, waits until the planner has said that the copy is the newest: an old
+// one, from an old disk or a lagging peer, would undo what came after it. They also wait until the
+// copy is on the disk, so that no restart makes a deleted replica again from an older one.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "replica/host.h"
+#include "control/graceful_shutdown.h"
+#include "control/slow_server_detector.h"
+#include "control/settings.h"
+#include "routing/directory.h"
+
+namespace roamtree::control {
+
+class ReplicaReconciler {
+ public:
+  ReplicaReconciler(const ControlSettings& settings, const Clock& clock, replica::Host& host,
+            const routing::Directory& directory, const GracefulShutdown& graceful_shutdown, const SlowServerDetector& slow_server_detector);
+
+  void tick(bool directory_is_current);
+  pb::AuditAnswer audit(const pb::AuditQuery& query);
+
+ private:
+  // A group that the directory wants here.
+  struct Charge {
+    std::vector<PeerId> members;
+    // Since when the wanted leader has kept up with this server's lead.
+    Instant fit_since = kNever;
+    Instant handed_over_at{};
+    int recent_handovers = 0;
+    Instant may_stand_aside_at{};
+    uint64_t audit_proposed = 0;
+    // An audit costs every replica a pass over the group's state, so one is logged in a tick at
+    // most.
+    Instant may_audit_at{};
+  };
+
+  void create_replicas();
+  void destroy_replicas();
+  bool has_missed_a_rescue(GroupId group) const;
+  bool stand_aside(replica::Replica& replica, Charge& charge);
+  void return_leadership(replica::Replica& replica, Charge& charge);
+
+  const ControlSettings& settings_;
+  const Clock& clock_;
+  replica::Host& host_;
+  const routing::Directory& directory_;
+  const GracefulShutdown& graceful_shutdown_;
+  const SlowServerDetector& slow_server_detector_;
+  const PeerId self_;
+  // The version of the directory that `charges_` was drawn from.
+  uint64_t version_ = 0;
+  std::map<GroupId, Charge> charges_;
+};
+
+}  // namespace roamtree::control

@@ -1,0 +1,143 @@
+#include "control/reporter.h"
+
+#include <algorithm>
+
+#include "base/probes.h"
+#include "home/group_state_machine.h"
+
+namespace roamtree::control {
+namespace {
+
+// After this many reports without an answer, another member of group 0 is tried.
+constexpr int kMostUnanswered = 2;
+
+}  // namespace
+
+pb::ReplicaReport describe(replica::Replica& replica) {
+  const replica::Status status = replica.status();
+  const group::Group& group = home::group_of(replica);
+  pb::ReplicaReport report;
+  report.set_group(raw(replica.group()));
+  report.set_term(raw(status.term));
+  report.set_serving(replica.can_serve());
+  report.set_feature_level(raw(group.level()));
+  report.set_pages(group.pages());
+  report.set_rows(group.rows());
+  report.set_branches(group.branch_count());
+  report.set_next_expiry_ms(group.earliest_expiry_ms());
+  if (const home::Home* home = home::GroupStateMachine::of(replica).home(); home && report.serving()) {
+    report.set_time_ahead_ms(home->time_ahead().count());
+  }
+  for (const PeerId voter : status.membership.voters) report.add_voters(raw(voter));
+  for (const PeerId member : status.membership.demoted) report.add_demoted(raw(member));
+  report.set_settled(status.settled && status.membership.learners.empty());
+  for (const raft::MemberStatus& member : status.members) {
+    if (member.up_to_date) report.add_in_step(raw(member.id));
+    pb::MemberProgress& progress = *report.add_progress();
+    progress.set_server(raw(member.id));
+    progress.set_caught_up(member.live && member.match >= status.committed);
+    progress.set_match(raw(member.match));
+    progress.set_stored_chunks(replica.snapshot_chunks_stored_by(member.id));
+  }
+  report.set_recovering(status.role == raft::Role::kRecovering);
+  for (const PeerId member : status.waiting_for) report.add_waiting_for(raw(member));
+  report.set_refilling(!status.established);
+  report.set_superseded(status.superseded);
+  report.set_last_term(raw(status.last.term));
+  report.set_last_index(raw(status.last.index));
+  if (group.rescue().era() != 0) *report.mutable_rescue() = group.rescue();
+  return report;
+}
+
+Reporter::Reporter(const ControlSettings& settings, const Clock& clock, net::Transport& transport,
+                   replica::Host& host, routing::Directory& directory, PlannerRunner& local_planner)
+    : settings_(settings),
+      clock_(clock),
+      transport_(transport),
+      host_(host),
+      directory_(directory),
+      local_planner_(local_planner) {}
+
+void Reporter::tick() {
+  const Instant now = clock_.now();
+  if (now >= planner_advice_ends_) planner_advice_.Clear();
+  if (now < report_at_) return;
+  report_at_ = now + period();
+  if (local_planner_.is_taken()) return receive(local_planner_.hear(compose()).planner_advice());
+  send(compose());
+}
+
+void Reporter::receive(const pb::PlannerAdvice& planner_advice) {
+  const PeerId reporter{planner_advice.reporter()};
+  if (reporter == kNobody) {
+    unanswered_ = 0;
+    without_planner_advice_ = 0;
+  } else if (reporter != transport_.self()) {
+    RT_REACHED("planner: advice went back by a member of group 0");
+    *transport_.to(reporter).add_control()->mutable_planner_advice() = planner_advice;
+    return;
+  }
+  planner_advice_ = planner_advice;
+  planner_advice_ends_ = clock_.now() + period() * settings_.placement.missed_reports;
+}
+
+void Reporter::pass_on(const pb::Report& report) {
+  const replica::Replica* top = host_.find(kTopGroup);
+  if (top == nullptr || top->leads() || top->leader() == kNobody) return;
+  *transport_.to(top->leader()).add_control()->mutable_report() = report;
+}
+
+void Reporter::receive(PeerId from, const pb::NotPlanner& refusal) {
+  unanswered_ = 0;
+  directory_.pass_over(kTopGroup, from);
+  if (PeerId{refusal.leader()} != kNobody) {
+    directory_.note_leader(kTopGroup, PeerId{refusal.leader()}, refusal.term());
+  }
+}
+
+bool Reporter::directory_is_current() const {
+  return planner_advice_.directory_version() != 0 &&
+         planner_advice_.directory_version() <= directory_.get().version();
+}
+
+pb::Report Reporter::compose() const {
+  pb::Report report;
+  *report.mutable_server() = settings_.self();
+  report.set_directory_version(directory_.get().version());
+  report.set_busy(load_.busy);
+  report.set_work_per_s(load_.expected_per_s());
+  report.set_lag_ms(load_.lag_ms);
+  report.set_crowded(load_.crowded);
+  for (replica::Replica* replica : host_.replicas()) {
+    if (replica->can_serve()) *report.add_groups() = describe(*replica);
+  }
+  return report;
+}
+
+void Reporter::send(pb::Report report) {
+  if (unanswered_ >= kMostUnanswered) {
+    directory_.pass_over(kTopGroup, directory_.leader_of(kTopGroup));
+    unanswered_ = 0;
+  }
+  if (const replica::Replica* top = host_.find(kTopGroup); top && top->leader() != kNobody) {
+    directory_.note_leader(kTopGroup, top->leader(), raw(top->term()));
+  }
+  const PeerId planner = directory_.leader_of(kTopGroup);
+  if (without_planner_advice_++ >= kMostUnanswered) send_indirectly(report, planner);
+  if (planner == kNobody) return;
+  unanswered_++;
+  *transport_.to(planner).add_control()->mutable_report() = std::move(report);
+}
+
+void Reporter::send_indirectly(pb::Report report, PeerId planner) {
+  std::vector<PeerId> others = directory_.members_of(kTopGroup);
+  std::erase_if(others,
+                [&](PeerId member) { return member == planner || member == transport_.self(); });
+  if (others.empty()) return;
+  std::ranges::sort(others);
+  report.set_indirect(true);
+  const PeerId via = others[without_planner_advice_ % others.size()];
+  *transport_.to(via).add_control()->mutable_report() = std::move(report);
+}
+
+}  // namespace roamtree::control

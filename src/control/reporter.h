@@ -1,0 +1,59 @@
+// Tells the planner about the groups that this server leads, and keeps its answer.
+//
+// A group is repaired only if its leader and the planner hear each other, and that must not depend
+// on the link between the two. So while reports go unanswered, a copy of each goes through another
+// member of group 0, and the answer comes back the same way.
+#pragma once
+
+#include "balance/load.h"
+#include "net/transport.h"
+#include "replica/host.h"
+#include "control/planner_runner.h"
+#include "routing/directory.h"
+
+namespace roamtree::control {
+
+pb::ReplicaReport describe(replica::Replica& replica);
+
+class Reporter {
+ public:
+  Reporter(const ControlSettings& settings, const Clock& clock, net::Transport& transport,
+           replica::Host& host, routing::Directory& directory, PlannerRunner& local_planner);
+
+  void tick();
+  // Passes on one that is for another server.
+  void receive(const pb::PlannerAdvice& planner_advice);
+  // Sends another server's report to the planner, if this server knows who that is.
+  void pass_on(const pb::Report& report);
+  void receive(PeerId from, const pb::NotPlanner& refusal);
+
+  void set_load(const balance::Load& load) { load_ = load; }
+  const balance::Load& load() const { return load_; }
+  // Empty once the planner has left several reports unanswered.
+  const pb::PlannerAdvice& planner_advice() const { return planner_advice_; }
+  // Whether the planner has lately said that there is no newer directory than this server's.
+  bool directory_is_current() const;
+
+ private:
+  pb::Report compose() const;
+  void send(pb::Report report);
+  void send_indirectly(pb::Report report, PeerId planner);
+  Duration period() const { return settings_.placement.period_for(directory_.servers().size()); }
+
+  const ControlSettings& settings_;
+  const Clock& clock_;
+  net::Transport& transport_;
+  replica::Host& host_;
+  routing::Directory& directory_;
+  PlannerRunner& local_planner_;
+
+  balance::Load load_;
+  Instant report_at_{};
+  // Reports since the last direct answer from the server that they go to, and from any planner.
+  int unanswered_ = 0;
+  size_t without_planner_advice_ = 0;
+  pb::PlannerAdvice planner_advice_;
+  Instant planner_advice_ends_{};
+};
+
+}  // namespace roamtree::control

@@ -1,0 +1,60 @@
+#include "control/rescue.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/serialize.h"
+#include "home/group_state_machine.h"
+#include "balance/layout.h"
+
+namespace roamtree::control {
+namespace {
+
+std::string command_for(const pb::Rescue& step) {
+  pb::Command command;
+  *command.mutable_rescue() = step;
+  return serialize(command);
+}
+
+void revive(const pb::Rescue& step, replica::Replica& replica) {
+  if (replica.group() == kTopGroup && !balance::is_well_formed(step.revive().directory())) return;
+  if (!replica.revive(Era{step.era()}, command_for(step))) return;
+  spdlog::warn("The operator has revived group {} from this copy alone; writes may be lost.",
+               step.group());
+}
+
+pb::RescueAnswer testify(const group::Group& group) {
+  pb::RescueAnswer answer;
+  answer.set_group(raw(group.id()));
+  *answer.mutable_state() = group.rescue();
+  if (group.id() == kTopGroup || !group.rescue().frozen()) return answer;
+  for (const auto& [low, owned] : group.owned_branches().all()) {
+    pb::RescueAnswer::Claim& claim = *answer.add_claims();
+    claim.set_low(low);
+    claim.set_high(owned.branch.range.high);
+    claim.set_epoch(owned.epoch);
+    if (!owned.sealed_for) continue;
+    claim.mutable_move()->set_group(raw(*owned.sealed_for));
+    claim.mutable_move()->set_number(group.owned_branches().partner(*owned.sealed_for).last_sent);
+  }
+  for (const auto& [source, partner] : group.owned_branches().partners()) {
+    if (!partner.last_received.has_route()) continue;
+    pb::RescueAnswer::Move& adopted = *answer.add_adopted();
+    adopted.set_group(raw(source));
+    adopted.set_number(partner.last_received.number());
+  }
+  return answer;
+}
+
+}  // namespace
+
+pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host) {
+  replica::Replica* replica = host.find(GroupId{step.group()});
+  if (replica == nullptr) return {};
+  if (step.has_revive()) revive(step, *replica);
+  const group::Group& group = home::group_of(*replica);
+  if (!replica->can_serve() || !group.has_begun()) return {};
+  if (!step.has_revive() && group.awaits(step)) replica->propose(command_for(step));
+  return testify(group);
+}
+
+}  // namespace roamtree::control

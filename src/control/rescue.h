@@ -1,0 +1,13 @@
+// A server's part in `roamtree rescue` (admin/rescue_task.cc). It keeps no state: each step is
+// logged, counts once, and is asked for again until the answer shows that it was applied.
+#pragma once
+
+#include "proto/cluster.pb.h"
+#include "replica/host.h"
+
+namespace roamtree::control {
+
+// Only the group's home fills in the answer.
+pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host);
+
+}  // namespace roamtree::control

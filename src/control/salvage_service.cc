@@ -1,0 +1,198 @@
+#include "control/salvage_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "control/salvaged_group.h"
+#include "routing/routes.h"
+
+namespace roamtree::control {
+namespace {
+
+// Far below the limit on a packet, and few enough round trips for a whole group.
+constexpr size_t kRowBytesPerAnswer = 256 << 10;
+
+// Nothing if one cannot be applied by this program.
+std::optional<SalvagedGroup::Commands> commands_after(
+    raft::Index index, const std::vector<raft::Entry>& entries) {
+  SalvagedGroup::Commands commands;
+  for (const raft::Entry& entry : entries) {
+    ++index;
+    if (!raft::is_command(entry.kind)) continue;
+    pb::Command& command = commands[raw(index)];
+    if (!command.ParseFromString(entry.data) || !group::Group::knows(command)) return std::nullopt;
+  }
+  return commands;
+}
+
+}  // namespace
+
+// One copy, or none for a group that begins again. All but the constructor and `lacks_just` block.
+class SalvageService::Salvage {
+ public:
+  Salvage(store::Quarantine& quarantine, store::QuarantineId id, uint64_t cluster)
+      : quarantine_(quarantine), id_(id), cluster_(cluster) {}
+
+  pb::SalvageAnswer serve(const pb::SalvageRequest& request) {
+    if (remains_.store == nullptr) examine();
+    pb::SalvageAnswer answer;
+    if (group_ && request.has_fill() && !group_->fill(request.fill())) group_.reset();
+    if (group_ && request.has_read()) read({request.read().low(), request.read().high()}, answer);
+    if (!group_) return answer;
+    answer.set_last_term(raw(end_.term));
+    answer.set_last_index(raw(end_.index));
+    *answer.mutable_sound() = routing::to_routes(group_->sound());
+    *answer.mutable_lost() = routing::to_routes(group_->lost());
+    return answer;
+  }
+
+  bool lacks_just(const KeyRanges& lost) const { return group_ && group_->lost() == lost; }
+
+  // The checkpoint is already of the new era, and names one voter. So whatever crashes, no replica
+  // of the old era takes it for its own history, and it takes none of theirs.
+  store::Status write_store(const pb::Command& step, const pb::Config& config, PeerId self) {
+    if (!group_) group_.emplace(id_.group, nullptr);
+    std::optional<SalvagedGroup::Image> image = group_->revive(step, config);
+    if (!image) return {store::Status::kDamaged, "A node that was sound can no longer be read."};
+    const raft::Term term{first_of(Era{step.rescue().era()})};
+    const replica::Checkpoint checkpoint{
+        .raft = {.last = {term, end_.index + 1}, .membership = {.voters = {self}}},
+        .node_totals = {.node_count = image->nodes.size(), .newest = image->newest_node},
+        .machine = std::move(image->saved),
+        .cluster = cluster_,
+        .group = id_.group};
+    return quarantine_.write_store(id_.group, image->nodes,
+                                   std::bind_front(&SalvagedGroup::read, &*group_),
+                                   checkpoint.blob(image->level));
+  }
+
+ private:
+  void examine() {
+    remains_ = replica::Remains::read(quarantine_, id_, cluster_);
+    end_ = remains_.usable_end();
+    const auto commands =
+        commands_after(remains_.checkpoint.raft.last.index, std::exchange(remains_.entries, {}));
+    group_.emplace(id_.group, remains_.store.get());
+    if (!commands || !group_->recover(remains_.checkpoint.machine, *commands)) group_.reset();
+  }
+
+  void read(const KeyRange& range, pb::SalvageAnswer& answer) {
+    if (!is_below(range.low, range.high)) return;
+    if (intersection_of(group_->sound(), {range}) != KeyRanges{range}) return;
+    std::optional<pb::SalvagedRows> rows = group_->rows_in(range, kRowBytesPerAnswer);
+    if (!rows) return group_.reset();
+    *answer.mutable_rows() = std::move(*rows);
+  }
+
+  store::Quarantine& quarantine_;
+  const store::QuarantineId id_;
+  const uint64_t cluster_;
+  replica::Remains remains_;
+  raft::LogPosition end_;
+  // Empty if nothing can be made of the copy.
+  std::optional<SalvagedGroup> group_;
+};
+
+SalvageService::SalvageService(pb::Config config, store::Quarantine& quarantine,
+                               net::Transport& transport, replica::Host& host,
+                               const routing::Directory& directory)
+    : config_(std::move(config)),
+      quarantine_(quarantine),
+      transport_(transport),
+      host_(host),
+      directory_(directory) {}
+
+void SalvageService::receive(PeerId from, const pb::SalvageRequest& request) {
+  const GroupId group{request.group()};
+  if (!host_.holds(group)) return;
+  const replica::Replica* replica = host_.find(group);
+  if (replica == nullptr) return answer(from, request).set_busy(true);
+  // A request that comes late must not undo its own rescue, nor stop a group that has recovered.
+  if (era_of(raw(replica->term())) >= Era{request.era()} || replica->can_serve()) return;
+
+  if (request.has_withdraw()) {
+    if (!replica->is_empty()) host_.withdraw(group, "A rescue is combining this group's copies.");
+  } else if (request.install().blank()) {
+    install(request, std::make_shared<Salvage>(quarantine_, store::QuarantineId{group},
+                                               transport_.cluster()));
+  } else {
+    work_on_copy(from, request);
+  }
+}
+
+void SalvageService::work_on_copy(PeerId from, const pb::SalvageRequest& request) {
+  const store::QuarantineId id{GroupId{request.group()}, request.slot()};
+  const auto copy = host_.quarantined().copies().find(id);
+  if (copy == host_.quarantined().copies().end()) return;
+  const uint64_t serial = copy->second.serial;
+  Job& job = jobs_[serial];
+  if (job.is_busy) return answer(from, request).set_busy(true);
+  if (!job.salvage) job.salvage = std::make_shared<Salvage>(quarantine_, id, transport_.cluster());
+  if (request.has_install() && job.salvage->lacks_just(routing::to_ranges(request.install().lost()))) {
+    return install(request, job.salvage);
+  }
+
+  job.is_busy = true;
+  const auto outcome = std::make_shared<pb::SalvageAnswer>();
+  auto work = [salvage = job.salvage, request, outcome] {
+    *outcome = salvage->serve(request);
+    return store::Status{};
+  };
+  auto done = [this, from, request, serial, outcome](const store::Status& /*status*/) {
+    if (const auto found = jobs_.find(serial); found != jobs_.end()) found->second.is_busy = false;
+    answer(from, request).MergeFrom(*outcome);
+  };
+  quarantine_.run(id.group, std::move(work), lifetime_.guard(std::move(done)));
+}
+
+void SalvageService::install(const pb::SalvageRequest& request, std::shared_ptr<Salvage> salvage) {
+  const GroupId group{request.group()};
+  if (!host_.find(group)->is_empty()) return;
+  if (directory_.get().version() < request.install().directory_version()) return;
+  std::erase_if(jobs_, [&](const auto& each) { return each.second.salvage == salvage; });
+
+  pb::Command step;
+  step.mutable_rescue()->set_group(raw(group));
+  step.mutable_rescue()->set_era(request.era());
+  pb::Rescue::Revive& revive = *step.mutable_rescue()->mutable_revive();
+  if (group == kTopGroup) *revive.mutable_directory() = directory_.get();
+
+  spdlog::warn("The operator is reviving group {} from {}; writes may be lost.", raw(group),
+               request.install().blank() ? "nothing" : "a damaged copy");
+  for (const pb::Route& range : request.install().lost()) {
+    spdlog::warn(R"(Group {} gives up the keys from "{}" to "{}".)", raw(group),
+                 escape(range.low()), escape(range.high()));
+  }
+  host_.restore(group, Era{request.era()},
+                [salvage = std::move(salvage), step, config = config_, self = transport_.self()] {
+                  return salvage->write_store(step, config, self);
+                });
+}
+
+void SalvageService::turn() {
+  std::erase_if(jobs_, [&](const auto& job) {
+    return std::ranges::none_of(host_.quarantined().copies(),
+                                [&](const auto& copy) { return copy.second.serial == job.first; });
+  });
+}
+
+void SalvageService::describe(pb::ServerStatus& status) const {
+  for (const auto& [id, copy] : host_.quarantined().copies()) {
+    pb::QuarantinedCopy& described = *status.add_quarantined();
+    described.set_group(raw(id.group));
+    described.set_slot(id.slot);
+    described.set_last_term(raw(copy.end.term));
+    described.set_last_index(raw(copy.end.index));
+  }
+}
+
+pb::SalvageAnswer& SalvageService::answer(PeerId to, const pb::SalvageRequest& request) {
+  pb::SalvageAnswer& answer = *transport_.to(to).add_control()->mutable_salvage_answer();
+  answer.set_group(request.group());
+  answer.set_slot(request.slot());
+  return answer;
+}
+
+}  // namespace roamtree::control

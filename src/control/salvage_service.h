@@ -1,0 +1,51 @@
+// A server's part in salvaging a group for `roamtree rescue` (admin/group_salvage.h).
+//
+// The work on a copy blocks, so the disk's Quarantine runs it, one piece at a time for each copy.
+// Until a copy is installed, all of it happens in memory and changes no file: a server that
+// restarts simply examines its copies again.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "net/transport.h"
+#include "proto/group.pb.h"
+#include "replica/host.h"
+#include "routing/directory.h"
+
+namespace roamtree::control {
+
+class SalvageService {
+ public:
+  // `config` is for a group that must begin again from nothing.
+  SalvageService(pb::Config config, store::Quarantine& quarantine, net::Transport& transport,
+                 replica::Host& host, const routing::Directory& directory);
+
+  void receive(PeerId from, const pb::SalvageRequest& request);
+  // Frees the memory of copies that have left the quarantine.
+  void turn();
+  void describe(pb::ServerStatus& status) const;
+
+ private:
+  class Salvage;
+  struct Job {
+    // Only the Quarantine's work may touch it while `is_busy`.
+    std::shared_ptr<Salvage> salvage;
+    bool is_busy = false;
+  };
+
+  void work_on_copy(PeerId from, const pb::SalvageRequest& request);
+  void install(const pb::SalvageRequest& request, std::shared_ptr<Salvage> salvage);
+  pb::SalvageAnswer& answer(PeerId to, const pb::SalvageRequest& request);
+
+  const pb::Config config_;
+  store::Quarantine& quarantine_;
+  net::Transport& transport_;
+  replica::Host& host_;
+  const routing::Directory& directory_;
+  // By the copies' serial numbers.
+  std::map<uint64_t, Job> jobs_;
+  store::Lifetime lifetime_;
+};
+
+}  // namespace roamtree::control

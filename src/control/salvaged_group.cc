@@ -1,0 +1,222 @@
+#include "control/salvaged_group.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "base/serialize.h"
+#include "tree/rows.h"
+#include "tree/salvage.h"
+
+namespace roamtree::control {
+namespace {
+
+// Leaves that nothing reaches could be the rows' or the request ID table's, whose keys look alike. They can
+// be told apart only if one of the two has lost no inner node. The request ID table is last in `branches`.
+void adopt_unreached_leaves(const store::DamagedStore& store,
+                            std::span<tree::DamagedBranch> branches) {
+  const bool rows_lack_leaves = std::ranges::any_of(branches.first(branches.size() - 1),
+                                                    &tree::DamagedBranch::has_hidden_leaves);
+  if (rows_lack_leaves == branches.back().has_hidden_leaves()) return;
+  absl::flat_hash_set<NodeId> reached;
+  for (const tree::DamagedBranch& branch : branches) {
+    reached.insert(branch.reached().begin(), branch.reached().end());
+  }
+  for (const NodeId id : store.ids()) {
+    const tree::NodeRef node = reached.contains(id) ? tree::NodeRef() : store.read(id);
+    if (!node || !node->is_leaf()) continue;
+    for (tree::DamagedBranch& branch : branches) branch.adopt(*node);
+  }
+}
+
+// A write may be conditional on the version of its leaf, which a repaired group cannot judge. So
+// the leader names those that failed in the next write that it logs.
+absl::flat_hash_set<uint64_t> conflicts_among(const SalvagedGroup::Commands& commands) {
+  absl::flat_hash_set<uint64_t> conflicts;
+  for (const auto& [index, command] : commands) {
+    conflicts.insert(command.write().conflicts().begin(), command.write().conflicts().end());
+  }
+  return conflicts;
+}
+
+}  // namespace
+
+bool SalvagedGroup::recover(std::string_view saved, const Commands& commands) {
+  if (!state_.ParseFromArray(saved.data(), static_cast<int>(saved.size()))) return false;
+  return (state_.request_id_table().root() == 0 || repair_branches()) && replay(commands);
+}
+
+bool SalvagedGroup::repair_branches() {
+  std::vector<pb::SavedBranch*> saved;
+  for (auto& owned : *state_.mutable_owned_branches()) saved.push_back(owned.mutable_branch());
+  saved.push_back(state_.mutable_request_id_table());
+
+  const auto read_node = std::bind_front(&SalvagedGroup::read, this);
+  std::vector<tree::DamagedBranch> branches;
+  for (const pb::SavedBranch* each : saved) branches.emplace_back(read_node, group::restore_branch(*each));
+  adopt_unreached_leaves(*store_, branches);
+
+  for (size_t index = 0; index < branches.size(); ++index) {
+    if (branches[index].is_whole()) continue;
+    was_repaired_ = true;
+    tree::Workspace nodes(*this, counters(), state_.config().node_bytes());
+    const std::optional<tree::Branch> rebuilt = branches[index].rebuild(read_node, nodes);
+    if (!rebuilt) return false;
+    group::save_branch(*rebuilt, *saved[index]);
+    commit(nodes.changes());
+    if (saved[index] == &state_.request_id_table()) continue;
+    for (const KeyRange& range : branches[index].lost()) append(lost_, range);
+  }
+  return true;
+}
+
+bool SalvagedGroup::replay(const Commands& commands) {
+  group::Group group(id_, *this, serialize(state_));
+  const absl::flat_hash_set<uint64_t> conflicts = conflicts_among(commands);
+  for (auto [index, command] : commands) {
+    if (command.has_write() && was_repaired_) {
+      if (conflicts.contains(index) || depends_on_a_lost_row(group, command.write())) continue;
+      command.mutable_write()->mutable_write()->clear_leaf();
+    }
+    if (!apply(group, command)) return false;
+    if (!command.has_end_move() && !command.has_rescue()) continue;
+    // Keys that have been given away are no longer this group's loss.
+    state_.ParseFromString(group.save());
+    lost_ = intersection_of(lost_, held());
+  }
+  return state_.ParseFromString(group.save());
+}
+
+bool SalvagedGroup::apply(group::Group& group, const pb::Command& command) {
+  const std::optional<group::Effect> effect = group.apply(command);
+  if (effect) commit(effect->changes);
+  return effect.has_value();
+}
+
+// To run such a write on no row could make an insert succeed whose caller was told that it lost.
+bool SalvagedGroup::depends_on_a_lost_row(const group::Group& group, const pb::Command::KeyWrite& logged) {
+  const pb::Write& write = logged.write();
+  const bool is_conditional =
+      write.kind() == pb::Write::INSERT || write.has_if_value() || write.if_present();
+  if (!is_conditional || !contains_key(lost_, logged.key())) return false;
+  const Position at{logged.key()};
+  const tree::Node* leaf = tree::descend(*this, group.owned_branches().find(at)->branch, at);
+  return leaf == nullptr || !leaf->find(logged.key());
+}
+
+std::optional<pb::SalvagedRows> SalvagedGroup::rows_in(const KeyRange& range, size_t bytes) {
+  const pb::SavedBranch* saved = branch_at(range.low);
+  if (saved == nullptr) return std::nullopt;
+  const tree::Branch branch = group::restore_branch(*saved);
+  const std::string_view end = lower_high(range.high, branch.range.high);
+
+  pb::SalvagedRows found;
+  tree::RowWriter writer(*found.mutable_rows());
+  std::string cursor = range.low;
+  do {
+    const tree::Node* leaf = tree::descend(*this, branch, Position{cursor});
+    if (leaf == nullptr) return std::nullopt;
+    writer.add_leaf(*leaf, cursor, end, tree::Direction::kForwards);
+    cursor = lower_high(leaf->high(), end);
+  } while (cursor != end && found.rows().size() < bytes);
+  lent_.clear();
+  found.mutable_range()->set_low(range.low);
+  found.mutable_range()->set_high(cursor);
+  return found;
+}
+
+bool SalvagedGroup::fill(const pb::SalvagedRows& rows) {
+  const KeyRange range{rows.range().low(), rows.range().high()};
+  if (!is_below(range.low, range.high) || !tree::count_sorted_rows(rows.rows())) return true;
+  for (tree::RowReader reader(rows.rows()); const std::optional<tree::Row> row = reader.next();) {
+    if (!range.contains(row->key) || !contains_key(lost_, row->key)) continue;
+    pb::SavedBranch& saved = *branch_at(row->key);
+    tree::Branch branch = group::restore_branch(saved);
+    tree::Edit edit(*this, counters(), state_.config().node_bytes());
+    tree::Path path;
+    const tree::Node* leaf = tree::descend(edit, branch, Position{row->key}, 0, &path);
+    if (leaf == nullptr || (!leaf->find(row->key) && !edit.put(branch, path, *row))) return false;
+    group::save_branch(branch, saved);
+    commit(edit.finish());
+  }
+  lost_ = difference_of(lost_, {range});
+  return true;
+}
+
+std::optional<SalvagedGroup::Image> SalvagedGroup::revive(const pb::Command& step,
+                                                          const pb::Config& config) {
+  group::Group group(id_, *this, serialize(state_));
+  const bool had_begun = group.has_begun();
+  pb::Command begin;
+  *begin.mutable_begin() = config;
+  if (!apply(group, begin) || !apply(group, step)) return std::nullopt;
+  state_.ParseFromString(group.save());
+  // The first group begins with every key. Without them, the rescue finds and names what is lost.
+  if (!had_begun && id_ != kTopGroup) state_.clear_owned_branches();
+
+  Image image{.level = group.level(), .newest_node = NodeId{state_.next_node() - 1}};
+  uint64_t rows = 0;
+  for (const pb::SavedGroup::OwnedBranch& owned : state_.owned_branches()) {
+    const std::optional<uint64_t> below = list_nodes(NodeId{owned.branch().root()}, image.nodes);
+    if (!below) return std::nullopt;
+    rows += *below;
+  }
+  if (!list_nodes(NodeId{state_.request_id_table().root()}, image.nodes)) return std::nullopt;
+  std::ranges::sort(image.nodes);
+  if (id_ != kTopGroup) state_.set_rows(rows);
+  image.saved = serialize(state_);
+  return image;
+}
+
+std::optional<uint64_t> SalvagedGroup::list_nodes(NodeId top, std::vector<NodeId>& ids) const {
+  const tree::NodeRef node = read(top);
+  if (!node) return std::nullopt;
+  ids.push_back(top);
+  if (node->is_leaf()) return node->count();
+  uint64_t rows = 0;
+  for (size_t index = 0; index < node->count(); ++index) {
+    const std::optional<uint64_t> below = list_nodes(node->child_id(index), ids);
+    if (!below) return std::nullopt;
+    rows += *below;
+  }
+  return rows;
+}
+
+tree::NodeRef SalvagedGroup::read(NodeId id) const {
+  if (const auto found = changed_.find(id); found != changed_.end()) return found->second;
+  return store_ != nullptr ? store_->read(id) : tree::NodeRef();
+}
+
+const tree::Node* SalvagedGroup::get(NodeId id) {
+  tree::NodeRef& node = lent_[id];
+  if (!node) node = read(id);
+  return node.get();
+}
+
+void SalvagedGroup::commit(const tree::Changes& changes) {
+  for (const tree::NodeRef& node : changes.written) changed_[node->id()] = node;
+  for (const NodeId id : changes.freed) changed_.erase(id);
+  state_.set_next_node(changes.counters.next_node);
+  state_.set_next_version(changes.counters.next_version);
+  lent_.clear();
+}
+
+KeyRanges SalvagedGroup::held() const {
+  KeyRanges ranges;
+  for (const pb::SavedGroup::OwnedBranch& owned : state_.owned_branches()) {
+    append(ranges, {owned.branch().low(), owned.branch().high()});
+  }
+  return ranges;
+}
+
+pb::SavedBranch* SalvagedGroup::branch_at(std::string_view key) {
+  for (pb::SavedGroup::OwnedBranch& owned : *state_.mutable_owned_branches()) {
+    if (Position{key}.within(owned.branch().low(), owned.branch().high())) {
+      return owned.mutable_branch();
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace roamtree::control

@@ -1,0 +1,1 @@
+roamtree_layer(group USES roamtree_walk)

@@ -1,0 +1,123 @@
+#include "group/group_time.h"
+
+#include <algorithm>
+
+#include "base/probes.h"
+
+namespace roamtree::group {
+namespace {
+
+// An ID dated further ahead would have to be remembered for too long.
+constexpr uint64_t kMostFutureMs = 10 * 60 * 1000;
+// For a group whose configuration is from before there was such a setting.
+constexpr size_t kDefaultMaxIntervals = 32;
+
+}  // namespace
+
+void GroupTime::save(pb::SavedGroup& saved) const {
+  saved.set_time_ms(now_ms_);
+  if (!notes_dates_) return;
+  used_.save(*saved.mutable_used_dates());
+  for (const Bar& bar : bars_) {
+    pb::SavedGroup::Bar& entry = *saved.add_bars();
+    entry.set_low(bar.keys.low);
+    entry.set_high(bar.keys.high);
+    bar.dates.save(*entry.mutable_dates());
+  }
+}
+
+void GroupTime::restore(const pb::SavedGroup& saved) {
+  now_ms_ = saved.time_ms();
+  notes_dates_ = saved.has_used_dates();
+  used_ = DateSet(saved.used_dates(), max_intervals());
+  for (const pb::SavedGroup::Bar& entry : saved.bars()) {
+    bars_.push_back({{entry.low(), entry.high()}, DateSet(entry.dates(), max_intervals())});
+  }
+}
+
+void GroupTime::reset(uint64_t now_ms) {
+  RT_REACHED("time: a group's time was set back");
+  DateSet forgotten = used_.through(horizon_ms());
+  now_ms_ = now_ms;
+  bar(KeyRange{}, std::move(forgotten));
+}
+
+bool GroupTime::is_too_old(std::string_view key, uint64_t date_ms) const {
+  const auto forbids = [&](const Bar& bar) {
+    return bar.dates.contains(date_ms) && bar.keys.contains(key);
+  };
+  return date_ms <= horizon_ms() || std::ranges::any_of(bars_, forbids);
+}
+
+bool GroupTime::is_too_new(std::string_view key, uint64_t date_ms) const {
+  return date_ms > now_ms_ + kMostFutureMs && date_ms > date_for_new_id(key) + kMostFutureMs;
+}
+
+uint64_t GroupTime::date_for_new_id(std::string_view key) const {
+  DateSet barred;
+  for (const Bar& bar : bars_) {
+    if (bar.keys.contains(key)) barred.add(bar.dates, SIZE_MAX);
+  }
+  return barred.first_absent_from(now_ms_);
+}
+
+void GroupTime::drop_old_bars() {
+  std::erase_if(bars_, [&](const Bar& bar) { return !bar.dates.has_any_after(horizon_ms()); });
+}
+
+void GroupTime::begin_noting_dates(bool has_records) {
+  if (std::exchange(notes_dates_, true) || config_.retention_ms() == 0) return;
+  used_.add(0, has_records ? now_ms_ + kMostFutureMs : horizon_ms(), max_intervals());
+}
+
+void GroupTime::export_to(pb::Slice& slice) const {
+  slice.set_time_ms(now_ms_);
+  if (!notes_dates_) return;
+  const KeyRange keys{slice.low(), slice.high()};
+  DateSet forgotten = used_.through(horizon_ms());
+  for (const Bar& bar : bars_) {
+    if (bar.keys.overlaps(keys)) forgotten.add(bar.dates, max_intervals());
+  }
+  used_.save(*slice.mutable_used_dates());
+  forgotten.save(*slice.mutable_forgotten_dates());
+}
+
+void GroupTime::import_from(const pb::Slice& slice) {
+  if (!notes_dates_) {
+    advance(slice.time_ms());
+    return;
+  }
+  DateSet used(slice.used_dates(), max_intervals());
+  DateSet forgotten(slice.forgotten_dates(), max_intervals());
+  if (!slice.has_used_dates()) {
+    used.add(0, slice.time_ms() + kMostFutureMs, max_intervals());
+    forgotten = used.through(horizon_at(slice.time_ms()));
+  }
+  used_.add(used, max_intervals());
+  bar({slice.low(), slice.high()}, std::move(forgotten));
+}
+
+size_t GroupTime::max_intervals() const {
+  return config_.max_date_intervals() != 0 ? config_.max_date_intervals() : kDefaultMaxIntervals;
+}
+
+// There are no more bars than a set has intervals. Beyond that, two neighbours become one.
+void GroupTime::bar(KeyRange keys, DateSet dates) {
+  drop_old_bars();
+  if (!dates.has_any_after(horizon_ms()) || planted(Bug::kBarNoDates)) return;
+  RT_REACHED("time: dates ahead of the horizon were barred");
+  const auto low_of = [](const Bar& bar) -> const std::string& { return bar.keys.low; };
+  const auto place = std::ranges::upper_bound(bars_, keys.low, {}, low_of);
+  const auto added = bars_.insert(place, {std::move(keys), std::move(dates)});
+  if (bars_.size() <= max_intervals()) return;
+  RT_REACHED("time: two bars became one");
+  const auto left = added == bars_.begin() ? added : added - 1;
+  const Bar& right = left[1];
+  if (lower_high(left->keys.high, right.keys.high) == left->keys.high) {
+    left->keys.high = right.keys.high;
+  }
+  left->dates.add(right.dates, max_intervals());
+  bars_.erase(left + 1);
+}
+
+}  // namespace roamtree::group

@@ -1,0 +1,16 @@
+// What a write does to a branch, once it is known to be owned here and never to have run before.
+#pragma once
+
+#include <optional>
+
+#include "proto/group.pb.h"
+#include "tree/edit.h"
+
+namespace roamtree::group {
+
+// `path` leads to the key's leaf, and `now_ms` is the group's time. A row that has expired by then
+// counts as absent, and is erased even if the write loses. Empty if a node is missing.
+std::optional<pb::WriteResult> perform(const pb::Command::KeyWrite& logged, const tree::Path& path,
+                                       uint64_t now_ms, tree::Edit& edit, tree::Branch& branch);
+
+}  // namespace roamtree::group

@@ -1,0 +1,65 @@
+#include "group/request_id_table.h"
+
+#include "base/serialize.h"
+#include "group/retry_records.h"
+#include "group/splice.h"
+
+namespace roamtree::group::request_id_table {
+namespace {
+
+constexpr size_t kFingerprintBytes = sizeof(uint64_t);
+
+// A zero byte becomes 0 1, so that 0 0 can end the key and the order of keys is kept.
+std::string escaped(std::string_view key) {
+  std::string bytes;
+  for (const char byte : key) {
+    bytes.push_back(byte);
+    if (byte == '\0') bytes.push_back('\1');
+  }
+  return bytes;
+}
+
+std::string fingerprint_bytes(const pb::Write& write) {
+  std::string bytes(kFingerprintBytes, '\0');
+  tree::put_fixed(bytes.data(), fingerprint(write));
+  return bytes;
+}
+
+}  // namespace
+
+std::string row_key(std::string_view key, std::string_view caller_id) {
+  return escaped(key).append(2, '\0').append(caller_id);
+}
+
+std::string written_key(std::string_view row_key) {
+  std::string key;
+  for (size_t at = 0; at < row_key.size(); at++) {
+    const char byte = row_key[at];
+    if (byte == '\0' && (++at == row_key.size() || row_key[at] == '\0')) break;
+    key.push_back(byte);
+  }
+  return key;
+}
+
+KeyRange rows_for(const KeyRange& keys) { return {escaped(keys.low), escaped(keys.high)}; }
+
+std::string row_value(const pb::Write& write, const pb::WriteResult& result) {
+  return fingerprint_bytes(write) + serialize(result);
+}
+
+bool read_result(std::string_view row_value, const pb::Write& write, pb::WriteResult& result) {
+  if (!row_value.starts_with(fingerprint_bytes(write))) return false;
+  row_value.remove_prefix(kFingerprintBytes);
+  return result.ParseFromArray(row_value.data(), static_cast<int>(row_value.size()));
+}
+
+bool erase(tree::Edit& edit, tree::Branch& request_id_table, const KeyRange& keys) {
+  const KeyRange rows = rows_for(keys);
+  const std::optional<Pieces> pieces = cut_out(edit, request_id_table, rows);
+  if (!pieces || !edit.drop(pieces->middle)) return false;
+  const auto whole = rejoin(edit, {pieces->left, edit.create(rows), pieces->right});
+  if (whole) request_id_table = *whole;
+  return whole.has_value();
+}
+
+}  // namespace roamtree::group::request ID table

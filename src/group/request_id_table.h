@@ -1,0 +1,30 @@
+// The results of writes made under callers' own request IDs (see retry_records.h).
+//
+// Nobody acknowledges those, so each is kept for the whole retention time, and there may be more
+// than fit in memory. They are rows of a second tree, the request ID table, which sorts them by the key that
+// was written, so that they can move with it, and expires them like any other rows.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/keys.h"
+#include "proto/move.pb.h"
+#include "tree/edit.h"
+
+namespace roamtree::group::request_id_table {
+
+std::string row_key(std::string_view key, std::string_view caller_id);
+// The key whose write a request ID table row records.
+std::string written_key(std::string_view row_key);
+// Where the rows for a range of keys are.
+KeyRange rows_for(const KeyRange& keys);
+
+std::string row_value(const pb::Write& write, const pb::WriteResult& result);
+// False if the row records some other request than this one.
+bool read_result(std::string_view row_value, const pb::Write& write, pb::WriteResult& result);
+
+// Erases the rows for a range of keys. False if a node is missing.
+[[nodiscard]] bool erase(tree::Edit& edit, tree::Branch& request_id_table, const KeyRange& keys);
+
+}  // namespace roamtree::group::request ID table

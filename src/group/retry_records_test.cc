@@ -1,0 +1,140 @@
+#include "group/retry_records.h"
+
+#include "group/testing.h"
+
+namespace roamtree::group {
+namespace {
+
+constexpr auto kPut = pb::Write::PUT;
+constexpr auto kInsert = pb::Write::INSERT;
+constexpr uint64_t kLimit = 1 << 20;
+
+pb::Config small_bounds() {
+  pb::Config config;
+  config.set_node_bytes(4080);
+  config.set_retention_ms(kRetentionMs);
+  config.set_session_bytes(kLimit);
+  config.set_request_id_table_bytes(kLimit);
+  return config;
+}
+
+pb::Write in_session(uint64_t session, pb::Write write) {
+  write.mutable_session_id()->set_session(session);
+  return write;
+}
+
+// The key "large" holds a value of the largest size, which each insert of it gets as its result.
+class RetryRecordsTest : public ::testing::Test {
+ protected:
+  RetryRecordsTest() {
+    group.write("large", caller_write(kPut, std::string(kMaxValueBytes, 'x'), 0));
+  }
+
+  // Inserts that lose and are never acknowledged, until one is refused. Returns its number.
+  static uint64_t hoard(TestGroup& in, uint64_t session, const std::string& key = "large") {
+    for (uint64_t sequence = 2; sequence < kLimit / kMaxValueBytes * 2; sequence++) {
+      const ApplyResult apply_result =
+          in.write(key, in_session(session, session_write(kInsert, "", sequence, 1)));
+      if (apply_result.status == pb::Reply::OVERLOADED) return sequence;
+    }
+    ADD_FAILURE() << "The session was never refused.";
+    return 0;
+  }
+
+  pb::Reply::Status write(const std::string& key, const pb::Write& write) {
+    return group.write(key, write).status;
+  }
+
+  TestGroup group{kFirstGroup, small_bounds()};
+};
+
+TEST_F(RetryRecordsTest, ASessionThatAcknowledgesNothingIsRefusedAndOthersAreNot) {
+  for (uint64_t session = 10; session < 60; session++) {
+    hoard(group, session);
+    ASSERT_LT(group->sessions().bytes(), kLimit);
+    EXPECT_EQ(write("seat", session_write(kPut, "v", session, session)), pb::Reply::DONE);
+  }
+}
+
+TEST_F(RetryRecordsTest, ARefusedWriteHasNoEffectButARetryIsStillAnswered) {
+  const uint64_t refused = hoard(group, 1);
+  EXPECT_EQ(write("large", session_write(kPut, "new", refused, 1)), pb::Reply::OVERLOADED);
+  const ApplyResult retry = group.write("large", session_write(kInsert, "", 2, 1));
+  EXPECT_EQ(retry.status, pb::Reply::NO);
+  EXPECT_EQ(retry.result.value(), group.get("large"));
+}
+
+TEST_F(RetryRecordsTest, AFullSessionCanEndItsOldestWriteAndThenGoOn) {
+  const uint64_t refused = hoard(group, 1);
+  EXPECT_EQ(write("large", session_write(kInsert, "", 1, 1)), pb::Reply::NO);
+  // Even if this is refused, what it acknowledges is dropped.
+  write("large", session_write(kInsert, "", refused + 1, refused));
+  EXPECT_EQ(write("large", session_write(kInsert, "", refused + 2, refused)), pb::Reply::NO);
+}
+
+TEST_F(RetryRecordsTest, NewSessionsAreBoundedTooUntilOldOnesArePurged) {
+  const std::string key(kMaxKeyBytes, 'k');
+  uint64_t session = 1;
+  while (write(key, in_session(session, session_write(kPut, "v", 1, 1))) == pb::Reply::DONE) {
+    ASSERT_LT(++session, kLimit / kMaxKeyBytes);
+  }
+  group.clock_ms += kRetentionMs;
+  group.purge();
+  EXPECT_EQ(group->sessions().bytes(), 0);
+  EXPECT_EQ(write(key, session_write(kPut, "v", 1, 1, group.clock_ms)), pb::Reply::DONE);
+}
+
+TEST_F(RetryRecordsTest, TheRequestIdTableRefusesLargeRecordsFirstAndInTheEndAll) {
+  uint64_t serial = 0;
+  while (write("large", caller_write(kInsert, "", ++serial)) == pb::Reply::NO) {
+    ASSERT_LT(serial, kLimit / kMaxValueBytes);
+  }
+  while (write("small", caller_write(kPut, "", ++serial)) == pb::Reply::DONE) {
+    ASSERT_LT(serial, kLimit / 16);
+  }
+  EXPECT_GT(serial, kLimit / 1000);
+  EXPECT_LE(group->request_id_table_usage().used, kLimit + 4 * tree::kPageBytes);
+  EXPECT_EQ(write("large", caller_write(kInsert, "", 1)), pb::Reply::NO);
+  EXPECT_EQ(write("seat", session_write(kPut, "v", 1, 1)), pb::Reply::DONE);
+}
+
+TEST_F(RetryRecordsTest, MovesDoNotPileRecordsUpBeyondTheBound) {
+  TestGroup target{GroupId{2}, small_bounds()};
+  for (uint64_t session = 10; session < 30; session++) {
+    const std::string key = "k" + std::to_string(session);
+    write(key, in_session(session, session_write(kPut, std::string(kMaxValueBytes, 'x'), 1, 1)));
+    for (uint64_t sequence = 2; sequence < 8; sequence++) {
+      write(key, in_session(session, session_write(kInsert, "", sequence, 1)));
+    }
+    if (group.seal({key, key + "~"}, target->id()))
+      group.apply(target.adopt(group.offer(target->id())));
+    EXPECT_NE(group.serves(key), target.serves(key));
+  }
+  EXPECT_GT(target->sessions().bytes(), kLimit);
+  EXPECT_LT(target->sessions().bytes(), kLimit + kLimit / 4);
+}
+
+TEST_F(RetryRecordsTest, ARecordAnswersNoOtherRequestWithItsNumberEvenAfterAMove) {
+  const pb::Write first = session_write(kInsert, "alice", 1, 1);
+  EXPECT_EQ(write("a", first), pb::Reply::DONE);
+  EXPECT_EQ(write("b", first), pb::Reply::DONE);
+  EXPECT_EQ(group.get("b"), "alice");
+
+  TestGroup target{GroupId{2}};
+  group.move({"a", "c"}, target);
+  EXPECT_EQ(target.write("a", session_write(kInsert, "bob", 1, 1)).status, pb::Reply::NO);
+  EXPECT_EQ(target.write("a", session_write(kInsert, "alice", 1, 1, kStartMs + 1)).status,
+            pb::Reply::NO);
+  EXPECT_EQ(target.write("a", first).status, pb::Reply::DONE);
+}
+
+TEST(RetryRecords, ARecordFromBeforeAnUpgradeStillAnswersItsRetry) {
+  TestGroup group{kFirstGroup, 1, kRetentionMs, kFirstFeatureLevel};
+  const pb::Write insert = session_write(kInsert, "alice", 1, 1);
+  group.write("seat", insert);
+  group.raise_to(kBoundedRetryRecords);
+  EXPECT_EQ(group.write("seat", insert).status, pb::Reply::DONE);
+}
+
+}  // namespace
+}  // namespace roamtree::group

@@ -1,0 +1,189 @@
+#include "group/sessions.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "group/retry_records.h"
+
+namespace roamtree::group {
+namespace {
+
+// What each takes besides its keys and values. Replicas must agree, so these are no sizeof.
+constexpr uint64_t kBytesPerSession = 160;
+constexpr uint64_t kBytesPerRecord = 80;
+
+}  // namespace
+
+Sessions::Record::Record(std::string_view key, const pb::WriteResult& result)
+    : bytes_(key.size() + result.ByteSizeLong()), key_size_(key.size()) {
+  char* encoding = std::ranges::copy(key, bytes_.data()).out;
+  result.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(encoding));
+}
+
+pb::WriteResult Sessions::Record::result() const {
+  pb::WriteResult result;
+  RT_CHECK(result.ParseFromArray(bytes_.data() + key_size_, static_cast<int>(size() - key_size_)));
+  return result;
+}
+
+uint64_t Sessions::Session::bytes() const {
+  return kBytesPerSession + written.low.size() + written.high.size() + record_bytes;
+}
+
+void Sessions::Session::widen(const KeyRange& keys) {
+  if (keys.low < written.low) written.low = keys.low;
+  if (lower_high(written.high, keys.high) == written.high) written.high = keys.high;
+}
+
+void Sessions::Session::add(Request request, Record record) {
+  highest = std::max(highest, request.first);
+  const size_t count = records.size();
+  const size_t size = record.size();
+  records.try_emplace(records.end(), request, std::move(record));
+  if (records.size() > count) record_bytes += kBytesPerRecord + size;
+}
+
+void Sessions::Session::advance(uint64_t mark) {
+  acknowledged = std::max(acknowledged, mark);
+  auto kept = records.begin();
+  for (; kept != records.end() && kept->first.first < acknowledged; ++kept) {
+    record_bytes -= kBytesPerRecord + kept->second.size();
+  }
+  records.erase(records.begin(), kept);
+}
+
+void Sessions::Session::forget(const KeyRange& keys) {
+  absl::erase_if(records, [&](const auto& entry) {
+    if (!keys.contains(entry.second.key())) return false;
+    record_bytes -= kBytesPerRecord + entry.second.size();
+    return true;
+  });
+}
+
+template <typename Change>
+void Sessions::change(Session& session, Change how) {
+  bytes_ -= session.bytes();
+  how();
+  bytes_ += session.bytes();
+}
+
+std::optional<pb::WriteResult> Sessions::find(std::string_view key, const pb::Write& write) const {
+  const pb::SessionId& id = write.session_id();
+  const auto session = sessions_.find(id.session());
+  if (session == sessions_.end() || id.sequence() > session->second.highest) return std::nullopt;
+  const auto& records = session->second.records;
+  auto record = records.find({id.sequence(), fingerprint(key, write)});
+  if (record == records.end()) record = records.find({id.sequence(), kAnyRequest});
+  if (record == records.end()) return std::nullopt;
+  return record->second.result();
+}
+
+bool Sessions::is_acknowledged(const pb::SessionId& id) const {
+  const auto session = sessions_.find(id.session());
+  return session != sessions_.end() && id.sequence() < session->second.acknowledged;
+}
+
+void Sessions::acknowledge(const pb::SessionId& id) {
+  const auto found = sessions_.find(id.session());
+  if (found == sessions_.end()) return;
+  change(found->second, [&] { found->second.advance(id.acknowledged()); });
+}
+
+void Sessions::record(const pb::SessionId& id, uint64_t fingerprint, std::string_view key,
+                      const pb::WriteResult& result) {
+  const auto known = sessions_.find(id.session());
+  Session& session = known != sessions_.end() && known->second.written.contains(key)
+                         ? known->second
+                         : writer_of(id.session(), {std::string(key), std::string(key) + '\0'});
+  change(session, [&] {
+    session.add({id.sequence(), fingerprint}, {key, result});
+    session.advance(id.acknowledged());
+    session.newest_ms = std::max(session.newest_ms, id.created_ms());
+  });
+}
+
+uint64_t Sessions::bytes_needed(const pb::SessionId& id, std::string_view key) const {
+  // The key may become both ends of what the session has written.
+  const uint64_t alone = kBytesPerSession + kBytesPerRecord + 3 * key.size();
+  const auto found = sessions_.find(id.session());
+  if (found == sessions_.end() || id.sequence() <= id.acknowledged()) return alone;
+  return alone + found->second.record_bytes;
+}
+
+Sessions::Session& Sessions::writer_of(uint64_t id, const KeyRange& keys) {
+  const auto [place, is_new] = sessions_.try_emplace(id, Session{.written = keys});
+  Session& session = place->second;
+  if (is_new) bytes_ += session.bytes();
+  change(session, [&] { session.widen(keys); });
+  return session;
+}
+
+void Sessions::export_to(List& list, const KeyRange& range) const {
+  for (const auto& [id, session] : sessions_) {
+    if (!session.written.overlaps(range)) continue;
+    pb::Session& exported = *list.Add();
+    exported.set_low(session.written.low);
+    exported.set_high(session.written.high);
+    exported.set_id(id);
+    exported.set_acknowledged(session.acknowledged);
+    exported.set_newest_ms(session.newest_ms);
+    for (const auto& [request, record] : session.records) {
+      if (!range.contains(record.key())) continue;
+      pb::Session::Record& copy = *exported.add_records();
+      copy.set_sequence(request.first);
+      copy.set_fingerprint(request.second);
+      copy.mutable_key()->assign(record.key());
+      *copy.mutable_result() = record.result();
+    }
+  }
+  // Every replica must save the same bytes.
+  std::sort(list.pointer_begin(), list.pointer_end(),
+            [](const pb::Session* a, const pb::Session* b) { return a->id() < b->id(); });
+}
+
+size_t Sessions::export_bytes(const KeyRange& range) const {
+  // A session's or a record's numbers, tags and lengths.
+  constexpr size_t kOverheadBytes = 48;
+  size_t bytes = 0;
+  for (const auto& [id, session] : sessions_) {
+    if (!session.written.overlaps(range)) continue;
+    bytes += kOverheadBytes + session.written.low.size() + session.written.high.size();
+    for (const auto& [request, record] : session.records) {
+      if (!range.contains(record.key())) continue;
+      bytes += kOverheadBytes + record.size();
+    }
+  }
+  return bytes;
+}
+
+void Sessions::import_from(const List& list) {
+  for (const pb::Session& imported : list) {
+    Session& session = writer_of(imported.id(), {imported.low(), imported.high()});
+    change(session, [&] {
+      for (const pb::Session::Record& record : imported.records()) {
+        session.add({record.sequence(), record.fingerprint()}, {record.key(), record.result()});
+      }
+      session.advance(imported.acknowledged());
+      session.newest_ms = std::max(session.newest_ms, imported.newest_ms());
+    });
+  }
+}
+
+void Sessions::forget_records(const KeyRange& range) {
+  for (auto& entry : sessions_) change(entry.second, [&] { entry.second.forget(range); });
+}
+
+bool Sessions::any_silent_since(uint64_t time_ms) const {
+  return std::ranges::any_of(sessions_,
+                             [&](const auto& entry) { return entry.second.newest_ms <= time_ms; });
+}
+
+void Sessions::forget_silent_since(uint64_t time_ms) {
+  absl::erase_if(sessions_, [&](const auto& entry) {
+    if (entry.second.newest_ms > time_ms) return false;
+    bytes_ -= entry.second.bytes();
+    return true;
+  });
+}
+
+}  // namespace roamtree::group

@@ -1,0 +1,71 @@
+#include "group/slice.h"
+
+#include "group/request_id_table.h"
+#include "tree/rows.h"
+
+namespace roamtree::group {
+namespace {
+
+bool pack_rows(tree::NodeSource& nodes, NodeId id, const KeyRange& range, tree::RowWriter& rows) {
+  const tree::Node* node = nodes.get(id);
+  if (node == nullptr) return false;
+  if (node->is_leaf()) {
+    return rows.add_leaf(*node, range.low, range.high, tree::Direction::kForwards);
+  }
+  bool complete = true;
+  for (size_t index = 0; index < node->count(); index++) {
+    const tree::Child child = node->child_at(index);
+    if (child.range.overlaps(range)) complete &= pack_rows(nodes, child.id, range, rows);
+  }
+  return complete;
+}
+
+}  // namespace
+
+std::optional<KeyRange> measure_slice(const Group& group, tree::NodeSource& nodes,
+                                      const KeyRange& range, uint64_t pages) {
+  const OwnedBranch& owned = *group.owned_branches().find(Position{range.low});
+  const std::string request_id_table_low = request_id_table::rows_for(range).low;
+  const auto by_rows = tree::key_pages_away(nodes, owned.branch, Position{range.low}, pages);
+  const auto by_request_id_table = tree::key_pages_away(nodes, group.request_id_table(), Position{request_id_table_low}, pages);
+  if (!by_rows || !by_request_id_table) return std::nullopt;
+  const std::string request_id_table_high = request_id_table::written_key(*by_request_id_table);
+  return KeyRange{range.low,
+                  std::string(lower_high(range.high, lower_high(*by_rows, request_id_table_high)))};
+}
+
+std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& nodes,
+                                      const KeyRange& range) {
+  const OwnedBranch& owned = *group.owned_branches().find(Position{range.low});
+  PackedSlice packed;
+  pb::Slice& slice = packed.slice;
+  tree::RowWriter rows(*slice.mutable_rows());
+  tree::RowWriter request_id_table_rows(*slice.mutable_request_id_table_rows());
+  const bool has_rows = pack_rows(nodes, owned.branch.root, range, rows);
+  const bool has_request_id_table =
+      pack_rows(nodes, group.request_id_table().root, request_id_table::rows_for(range), request_id_table_rows);
+  if (!has_rows || !has_request_id_table) return std::nullopt;
+
+  packed.rows = rows.count();
+  slice.set_low(range.low);
+  slice.set_high(range.high);
+  slice.set_epoch(owned.epoch + 1);
+  slice.set_feature_level(raw(group.level()));
+  slice.set_lent(owned.lent);
+  group.time().export_to(slice);
+  slice.set_retention_ms(group.retention_ms());
+  group.sessions().export_to(*slice.mutable_sessions(), range);
+  return packed;
+}
+
+bool is_movable(const KeyRange& range) {
+  return is_below(range.low, range.high) && range.low.size() <= kMaxKeyBytes &&
+         range.high.size() <= kMaxKeyBytes;
+}
+
+bool is_well_formed(const pb::Slice& slice) {
+  return is_movable({slice.low(), slice.high()}) && tree::count_sorted_rows(slice.rows()) &&
+         tree::count_sorted_rows(slice.request_id_table_rows());
+}
+
+}  // namespace roamtree::group

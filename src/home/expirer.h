@@ -1,0 +1,70 @@
+// Erases the rows whose time to live has run out.
+//
+// A row is there until a logged command erases it. No read ever takes a clock's word that a row is
+// gone, so one that was seen gone cannot come back, whatever clocks and leaders do. Clocks decide
+// only when the command is logged, and whether an operation should wait.
+//
+// Inner nodes know the earliest expiry below them, so only leaves with work in them are visited,
+// and a group with no such row pays one comparison a turn. Erasing is a write like any other: the
+// leases on its leaves end first, and none is granted while it is in the log.
+#pragma once
+
+#include <vector>
+
+#include "home/leadership.h"
+
+namespace roamtree::home {
+
+class Expirer {
+ public:
+  explicit Expirer(Leadership& leadership) : leadership_(leadership) {}
+
+  // True if a read must wait because a row of the leaf is long overdue, as after an outage or in a
+  // backlog. That leaf then goes first.
+  bool holds_back(const tree::Node& leaf) {
+    const uint64_t earliest = leaf.summary().earliest_expiry;
+    return earliest != tree::kNoExpiry && hurry_if_overdue(leaf, earliest);
+  }
+  // A lookup waits for its own row only. A leaf that is emptied is merged with its neighbour, so to
+  // wait for the leaf may be to wait for a long run of them.
+  bool holds_back(const tree::Node& leaf, std::string_view key) {
+    if (leaf.summary().earliest_expiry == tree::kNoExpiry) return false;
+    const std::optional<tree::Row> row = leaf.find(key);
+    return row && row->expiry != tree::kNoExpiry && hurry_if_overdue(leaf, row->expiry);
+  }
+  // True if a write must wait because its row's time has come, but the group's time, by which the
+  // write will be judged, lags. The leaf is null if it is not in memory.
+  bool is_about_to_end(const tree::Node* leaf, std::string_view key);
+  // When a lease on the leaf should end at the latest, so that it will need no recall.
+  Instant latest_lease_end(const tree::Node& leaf, Instant now);
+  bool is_erasing(const KeyRange& range) const;
+  Instant turn(Instant now);
+
+ private:
+  bool hurry_if_overdue(const tree::Node& leaf, uint64_t expiry);
+  bool is_in_log() const { return !leadership_.has_applied(logged_at_); }
+  // What a command that is logged now will be judged by.
+  uint64_t time_ms() const {
+    return std::max(leadership_.group.time().now_ms(), leadership_.clocks.earliest_ms());
+  }
+  uint64_t latest_ms(Duration tolerance) const {
+    return std::max(leadership_.group.time().now_ms(), leadership_.clocks.latest_ms(tolerance));
+  }
+  // The same for reads, which a fast clock must leave a quarter of their grace.
+  uint64_t latest_read_ms() const { return latest_ms(leadership_.context.settings.expiry.grace * 3 / 4); }
+  void sweep(std::vector<KeyRange>& leaves, Instant now);
+  void erase(std::vector<KeyRange> leaves, Instant now);
+
+  Leadership& leadership_;
+  // The leaves that reads wait for. No more than one entry takes.
+  std::vector<KeyRange> awaited_;
+  // The latest entry, and its leaves. There is one in the log at a time.
+  replica::LogIndex logged_at_{};
+  std::vector<KeyRange> erasing_;
+  // A backlog is cleared in passes. If each entry began at the first leaf, it would take the few
+  // rows that had expired there since the last, and never reach the rest.
+  std::string cursor_;
+  Instant rest_until_{};
+};
+
+}  // namespace roamtree::home

@@ -1,0 +1,83 @@
+#include "home/group_state_machine.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "base/check.h"
+#include "base/serialize.h"
+
+namespace roamtree::home {
+
+GroupStateMachine::GroupStateMachine(replica::Replica& replica, std::string_view saved)
+    : replica_(replica), group_(replica.group(), replica.nodes(), saved) {}
+
+std::unique_ptr<replica::StateMachine> GroupStateMachine::make(replica::Replica& replica,
+                                                    std::string_view saved) {
+  return std::make_unique<GroupStateMachine>(replica, saved);
+}
+
+bool GroupStateMachine::apply(replica::LogIndex index, replica::Term term, std::string_view command) {
+  parse(command);
+  if (!group::Group::knows(command_)) {
+    replica_.report(
+        {store::Status::kFatal,
+         fmt::format("Entry {} of group {} needs a newer roamtree; upgrade this server.",
+                     raw(index), raw(group_.id()))});
+    return false;
+  }
+  std::optional<group::Effect> effect = group_.apply(command_);
+  if (!effect) return false;
+  replica_.nodes().commit(std::move(effect->changes));
+  if (command_.has_audit()) audit(command_.audit(), index);
+  if (home_ != nullptr) home_->applied(index, term, effect->apply_result);
+  return true;
+}
+
+void GroupStateMachine::prefetch(std::string_view command) {
+  parse(command);
+  if (command_.has_write()) group_.prefetch(command_.write().key(), command_.write().write());
+}
+
+Home* GroupStateMachine::update_home(Context& context) {
+  if (home_ != nullptr && !home_->is_in_office()) {
+    std::vector<pb::Continuation> waiting = std::exchange(home_, nullptr)->resign();
+    for (pb::Continuation& continuation : waiting) context.walker.walk(continuation);
+  }
+  if (home_ == nullptr && replica_.leads()) {
+    home_ = std::make_unique<Home>(context, replica_, group_);
+  }
+  return home_.get();
+}
+
+void GroupStateMachine::parse(std::string_view command) {
+  RT_CHECK(command_.ParseFromArray(command.data(), static_cast<int>(command.size())));
+}
+
+void GroupStateMachine::audit(uint64_t nonce, replica::LogIndex index) {
+  const std::string saved = group_.save();
+  const uint64_t stored = replica_.nodes().node_count();
+  last_audit_ = {
+      .nonce = nonce,
+      .index = raw(index),
+      .digest = XXH3_64bits_withSeed(saved.data(), saved.size(), replica_.nodes().digest())};
+  if (stored != group_.node_count()) {
+    last_audit_.problem =
+        fmt::format("It stores {} nodes, but its branches have {}.", stored, group_.node_count());
+  }
+}
+
+const group::Group& group_of(const replica::Replica& replica) { return GroupStateMachine::of(replica).group(); }
+
+std::string directory_command(const pb::Directory& directory) {
+  pb::Command command;
+  *command.mutable_directory() = directory;
+  return serialize(command);
+}
+
+std::string audit_command(uint64_t nonce) {
+  pb::Command command;
+  command.set_audit(nonce);
+  return serialize(command);
+}
+
+}  // namespace roamtree::home

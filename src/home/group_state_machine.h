@@ -1,0 +1,65 @@
+// One replica's state machine: its Group, and the Home that serves it while the replica leads.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "group/group.h"
+#include "home/home.h"
+#include "replica/replica.h"
+
+namespace roamtree::home {
+
+// What a replica held when it applied an audit. Replicas that applied the same one must agree.
+struct Audit {
+  uint64_t nonce = 0;
+  uint64_t index = 0;
+  uint64_t digest = 0;
+  // A sentence if nodes have leaked or gone missing, or "".
+  std::string problem;
+};
+
+class GroupStateMachine final : public replica::StateMachine {
+ public:
+  GroupStateMachine(replica::Replica& replica, std::string_view saved);
+  // A replica::MachineFactory. `of` needs a replica whose machine was made by it.
+  static std::unique_ptr<StateMachine> make(replica::Replica& replica, std::string_view saved);
+  static GroupStateMachine& of(replica::Replica& replica) { return static_cast<GroupStateMachine&>(replica.machine()); }
+  static const GroupStateMachine& of(const replica::Replica& replica) {
+    return static_cast<const GroupStateMachine&>(replica.machine());
+  }
+
+  bool apply(replica::LogIndex index, replica::Term term, std::string_view command) override;
+  void prefetch(std::string_view command) override;
+  bool prepare_to_hand_over() override { return !home_ || home_->prepare_to_hand_over(); }
+  std::string save() const override { return group_.save(); }
+  FeatureLevel feature_level() const override { return group_.level(); }
+
+  const group::Group& group() const { return group_; }
+  // Null unless the replica led at the last turn.
+  const Home* home() const { return home_.get(); }
+  const Audit& last_audit() const { return last_audit_; }
+
+  // Opens or closes the home, if the replica has begun or ceased to lead. Null unless it leads.
+  Home* update_home(Context& context);
+
+ private:
+  void parse(std::string_view command);
+  void audit(uint64_t nonce, replica::LogIndex index);
+
+  replica::Replica& replica_;
+  group::Group group_;
+  std::unique_ptr<Home> home_;
+  Audit last_audit_;
+  // Reused, so that applying allocates little.
+  pb::Command command_;
+};
+
+const group::Group& group_of(const replica::Replica& replica);
+
+// Commands for the control plane to propose. A directory is taken only if its version is the next.
+std::string directory_command(const pb::Directory& directory);
+std::string audit_command(uint64_t nonce);
+
+}  // namespace roamtree::home

@@ -1,0 +1,36 @@
+// Spreads bulk loads over the groups as they arrive, so that their rows are written once.
+//
+// A sorted load pours into one gap between rows. When this group has had its share, the gap is
+// moved to a lighter one, which costs no more than a leaf, and the rest of the load follows it
+// there.
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "home/move/mover.h"
+
+namespace roamtree::home {
+
+class LoadSpreader {
+ public:
+  LoadSpreader(Leadership& leadership, Mover& mover) : leadership_(leadership), mover_(mover) {}
+
+  // False if the chunk should wait, mostly because it is about to be sent elsewhere.
+  bool admits(const pb::Continuation& chunk, const group::OwnedBranch& owned);
+  void logged(const pb::Continuation& chunk);
+  void applied(const pb::Continuation& chunk);
+
+ private:
+  bool hand_on(const pb::Continuation& chunk, const group::OwnedBranch& owned);
+
+  Leadership& leadership_;
+  Mover& mover_;
+  // Logged since a load was last handed on, and logged but not yet applied.
+  uint64_t streak_bytes_ = 0;
+  uint64_t pending_bytes_ = 0;
+  // The latest chunks that were to be handed on. If one is seen again, its move came to nothing.
+  std::deque<std::string> tried_;
+};
+
+}  // namespace roamtree::home

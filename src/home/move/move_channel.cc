@@ -1,0 +1,65 @@
+#include "home/move/move_channel.h"
+
+#include <algorithm>
+
+#include "base/probes.h"
+
+namespace roamtree::home {
+
+// One that has been removed hears of no leader, and stays until the planner has been reached.
+const replica::Replica* MoveChannel::member_of(GroupId group) const {
+  const replica::Replica* replica = replicas_.find(group);
+  const bool belongs =
+      replica != nullptr && (replica->leads() || directory_.lists(group, transport_.self()));
+  return belongs ? replica : nullptr;
+}
+
+PeerId MoveChannel::leader_of(GroupId group) const {
+  const replica::Replica* member = member_of(group);
+  return member != nullptr ? member->leader() : directory_.leader_of(group);
+}
+
+pb::MoveMessage& MoveChannel::ask(const replica::Replica& from, GroupId to, size_t repeats) {
+  const PeerId leader = leader_of(to);
+  if (leader == transport_.self()) return post(from, to, leader);
+  std::vector<PeerId> members = directory_.members_of(to);
+  std::erase(members, transport_.self());
+  std::erase(members, leader);
+  // The directory's order changes with every answer, and might never come round to one of them.
+  std::ranges::sort(members);
+  if (leader != kNobody || members.empty()) members.insert(members.begin(), leader);
+  return post(from, to, members[repeats % members.size()]);
+}
+
+pb::MoveMessage& MoveChannel::answer(const replica::Replica& from, const ReturnPath& path) {
+  if (path.via != PeerId{path.asker.server()}) RT_REACHED("move: an answer went back by a member");
+  return post(from, GroupId{path.asker.group()}, path.via);
+}
+
+void MoveChannel::received(const pb::MoveMessage& message) {
+  const pb::Leader& sender = message.sender();
+  directory_.note_leader(GroupId{sender.group()}, PeerId{sender.server()}, sender.term());
+}
+
+void MoveChannel::forward(pb::MoveMessage& message) {
+  const PeerId leader = leader_of(GroupId{message.to_group()});
+  if (message.forwarded() || leader == kNobody || leader == transport_.self()) return;
+  message.set_forwarded(true);
+  transport_.to(leader).add_moves()->Swap(&message);
+}
+
+pb::MoveMessage& MoveChannel::post(const replica::Replica& from, GroupId to, PeerId server) {
+  pb::MoveMessage& message =
+      server == transport_.self() ? local_.emplace_back() : *transport_.to(server).add_moves();
+  message.set_to_group(raw(to));
+  describe_leader(from, *message.mutable_sender());
+  return message;
+}
+
+void describe_leader(const replica::Replica& replica, pb::Leader& leader) {
+  leader.set_group(raw(replica.group()));
+  leader.set_server(raw(replica.leader()));
+  leader.set_term(raw(replica.term()));
+}
+
+}  // namespace roamtree::home

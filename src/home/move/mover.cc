@@ -1,0 +1,258 @@
+#include "home/move/mover.h"
+
+#include <algorithm>
+
+#include "base/probes.h"
+#include "base/serialize.h"
+#include "group/slice.h"
+
+namespace roamtree::home {
+namespace {
+
+// How many times a question is repeated before an unsealed move is given up.
+constexpr int kMostQuestions = 3;
+
+pb::Handover::Reason reason_for(const Purpose& purpose) {
+  if (!purpose.lent) return pb::Handover::BALANCE;
+  if (purpose.burden.gathering()) return pb::Handover::GATHERED;
+  return purpose.burden.work_per_s() > 0 ? pb::Handover::HOT : pb::Handover::COOLED;
+}
+
+}  // namespace
+
+void Mover::Move::enter(Stage next) {
+  stage = next;
+  ask_at = Instant{};
+  questions = 0;
+  logged_at.reset();
+}
+
+// A target that has to be asked again may be away, and no slice is kept waiting for that.
+bool Mover::Move::holds_operations() const {
+  const bool is_under_way = stage == Stage::kSealing || (stage == Stage::kAsking && questions <= 1);
+  return stage == Stage::kOffering || (purpose.urgent && is_under_way);
+}
+
+bool Mover::begin(const KeyRange& range, GroupId target, const Purpose& purpose) {
+  const group::OwnedBranch* owned_branch = leadership_.group.owned_branches().find(Position{range.low});
+  if (!resumed_ || owned_branch == nullptr || !is_below(range.low, range.high) || is_moving_to(target) ||
+      target == leadership_.group.id() || target == kTopGroup || leadership_.group.id() == kTopGroup) {
+    return false;
+  }
+  if (is_leaving(Position{range.low})) return false;
+  const KeyRange owned =
+      short_of_moves({range.low, std::string(lower_high(range.high, owned_branch->branch.range.high))});
+  const Instant give_up_at =
+      leadership_.context.clock.now() + kMostQuestions * leadership_.context.settings.move_retry;
+  moves_.emplace(target, Move{.range = owned, .purpose = purpose, .give_up_at = give_up_at});
+  return true;
+}
+
+std::optional<KeyRange> Mover::reach(const std::string& key) const {
+  const group::OwnedBranch* owned_branch = leadership_.group.owned_branches().find(Position{key});
+  const std::string low(fence_before(key));
+  if (owned_branch == nullptr || !owned_branch->branch.range.contains(low) || is_leaving(Position{low})) {
+    return std::nullopt;
+  }
+  const std::optional<std::string> high = tree::key_pages_away(
+      leadership_.replica.nodes(), owned_branch->branch, Position{low}, leadership_.context.settings.slice_pages);
+  if (!high) return std::nullopt;
+  return short_of_moves({low, *high});
+}
+
+// As much of a range as comes before the first move in it.
+KeyRange Mover::short_of_moves(KeyRange range) const {
+  for (const auto& [target, move] : moves_) {
+    if (range.low < move.range.low && range.contains(move.range.low)) range.high = move.range.low;
+  }
+  return range;
+}
+
+std::string_view Mover::fence_before(const std::string& key) const {
+  const group::OwnedBranch* owned_branch = leadership_.group.owned_branches().find(Position{key});
+  if (owned_branch == nullptr) return {};
+  const tree::Node* leaf = tree::descend(leadership_.replica.nodes(), owned_branch->branch, Position{key});
+  return leaf == nullptr ? std::string_view() : leaf->low();
+}
+
+void Mover::receive(const pb::MoveMessage& message) {
+  const GroupId sender{message.sender().group()};
+  for (auto& [target, move] : moves_) {
+    if (move.stage == Stage::kAsking && sender == target && message.has_agree()) {
+      move.enter(message.agree() ? Stage::kAgreed : Stage::kOver);
+    } else if (move.stage == Stage::kOffering && sender == target && move.questions > 0 &&
+               message.has_outcome() && message.outcome().number() == partner(target).last_sent) {
+      move.outcome = message.outcome();
+      move.enter(move.outcome.has_route() ? Stage::kRecording : Stage::kEnding);
+      if (move.outcome.has_route()) leadership_.context.walker.routes().learn(move.outcome.route());
+    } else if (move.stage == Stage::kRecording && message.has_recorded() &&
+               serialize(message.recorded()) == serialize(move.outcome.route())) {
+      move.enter(Stage::kEnding);
+    }
+  }
+}
+
+Instant Mover::turn(Instant now) {
+  // The rescue's settlement will end them all.
+  if (leadership_.group.rescue().frozen()) {
+    moves_.clear();
+    resumed_ = false;
+    return kNever;
+  }
+  // Once it can serve, a home has applied all that earlier ones logged.
+  if (!resumed_ && leadership_.replica.can_serve(now)) {
+    resumed_ = true;
+    for (const auto& [target, state] : leadership_.group.owned_branches().partners()) {
+      if (!state.sealed) continue;
+      RT_REACHED("move: a new home finished its predecessor's move");
+      moves_.emplace(target, Move{.range = *state.sealed, .stage = Stage::kOffering});
+    }
+  }
+
+  Instant wake = kNever;
+  for (auto& [target, move] : moves_) {
+    for (std::optional<Stage> before; before != move.stage;) {
+      before = move.stage;
+      advance(target, move, now);
+    }
+    const bool held = std::exchange(move.held_operations, move.holds_operations());
+    has_news_ |= held && !move.held_operations;
+    const Instant again = move.ask_at > now ? move.ask_at : now + leadership_.context.settings.move_retry;
+    wake = std::min(wake, again);
+  }
+  std::erase_if(moves_, [](const auto& move) { return move.second.stage == Stage::kOver; });
+  return wake;
+}
+
+bool Mover::is_leaving(Position at) const {
+  return std::ranges::any_of(moves_,
+                             [&](const auto& move) { return move.second.range.contains(at); });
+}
+
+bool Mover::is_held(Position at) const {
+  return std::ranges::any_of(moves_, [&](const auto& entry) {
+    return entry.second.held_operations && entry.second.range.contains(at);
+  });
+}
+
+bool Mover::is_lending() const {
+  return std::ranges::any_of(moves_, [](const auto& entry) {
+    const Move& move = entry.second;
+    return move.purpose.burden.work_per_s() > 0 && move.stage < Stage::kRecording;
+  });
+}
+
+bool Mover::is_any_leaving(const KeyRange& range) const {
+  return std::ranges::any_of(moves_,
+                             [&](const auto& move) { return move.second.range.overlaps(range); });
+}
+
+bool Mover::is_adopted_by(GroupId target) const {
+  const auto move = moves_.find(target);
+  return move != moves_.end() && move->second.outcome.has_route();
+}
+
+void Mover::advance(GroupId target, Move& move, Instant now) {
+  if (move.stage < Stage::kSealing && now >= move.give_up_at) {
+    if (move.stage == Stage::kMeasuring) leadership_.replica.nodes().note_abandoned_wait();
+    return move.enter(Stage::kOver);
+  }
+  switch (move.stage) {
+    case Stage::kMeasuring:
+      return measure(move);
+    case Stage::kAsking:
+      if (now < move.ask_at) return;
+      move.purpose.burden.set_source_time_ms(leadership_.clocks.median_ms());
+      *ask(target, move, now).mutable_ask() = move.purpose.burden;
+      return;
+    case Stage::kAgreed:
+      return seal(target, move);
+    case Stage::kSealing:
+      if (!leadership_.has_applied(*move.logged_at)) return;
+      return move.enter(partner(target).sealed ? Stage::kOffering : Stage::kOver);
+    case Stage::kOffering:
+      return offer(target, move, now);
+    case Stage::kRecording:
+      if (now >= move.ask_at) *ask(kTopGroup, move, now).mutable_record() = move.outcome.route();
+      return;
+    case Stage::kEnding:
+      return end(target, move);
+    case Stage::kOver:
+      return;
+  }
+}
+
+void Mover::measure(Move& move) {
+  tree::NodeSource& nodes = leadership_.replica.nodes();
+  const auto range =
+      group::measure_slice(leadership_.group, nodes, move.range, leadership_.context.settings.slice_pages);
+  if (!range) return;
+  if (!is_below(range->low, range->high)) return move.enter(Stage::kOver);
+  move.range = *range;
+  if (group::pack_slice(leadership_.group, nodes, move.range)) move.enter(Stage::kAsking);
+}
+
+void Mover::seal(GroupId target, Move& move) {
+  if (!leadership_.leases.recall(move.range, leadership_.context.clock.now())) {
+    RT_REACHED("lease: a seal waited for a recall");
+    return;
+  }
+  pb::Command command;
+  pb::Command::Seal& seal = *command.mutable_seal();
+  seal.set_target(raw(target));
+  seal.set_low(move.range.low);
+  seal.set_high(move.range.high);
+  seal.set_lent(move.purpose.lent);
+  seal.set_max_pages(leadership_.context.settings.max_slice_growth * leadership_.context.settings.slice_pages);
+  if (const auto index = leadership_.propose(command)) {
+    move.enter(Stage::kSealing);
+    move.logged_at = index;
+  }
+}
+
+void Mover::offer(GroupId target, Move& move, Instant now) {
+  if (now < move.ask_at) return;
+  std::optional<group::PackedSlice> packed = group::pack_slice(leadership_.group, leadership_.replica.nodes(), move.range);
+  if (!packed) return;
+  move.rows = packed->rows;
+  move.pages = leadership_.group.owned_branches().find(Position{move.range.low})->branch.summary.pages;
+  packed->slice.set_number(partner(target).last_sent);
+  *ask(target, move, now).mutable_offer() = std::move(packed->slice);
+}
+
+void Mover::end(GroupId target, Move& move) {
+  if (!move.logged_at) {
+    pb::Command command;
+    command.mutable_end_move()->set_target(raw(target));
+    command.mutable_end_move()->set_rows(move.rows);
+    *command.mutable_end_move()->mutable_outcome() = move.outcome;
+    move.logged_at = leadership_.propose(command);
+  } else if (leadership_.has_applied(*move.logged_at)) {
+    if (move.outcome.has_route()) {
+      record(target, move);
+      departures_.push_back({target, move.range, move.pages});
+    }
+    move.enter(Stage::kOver);
+  }
+}
+
+void Mover::record(GroupId target, const Move& move) {
+  Context& context = leadership_.context;
+  pb::Handover handover;
+  handover.set_low(move.range.low);
+  handover.set_high(move.range.high);
+  handover.set_from_group(raw(leadership_.group.id()));
+  handover.set_to_group(raw(target));
+  handover.set_to_server(context.transport.address_of(context.move_channel.leader_of(target)));
+  handover.set_rows(move.rows);
+  handover.set_reason(reason_for(move.purpose));
+  context.recorder.note_handover(std::move(handover));
+  context.counters.moves++;
+}
+
+pb::MoveMessage& Mover::ask(GroupId group, Move& move, Instant now) {
+  move.ask_at = now + leadership_.context.settings.move_retry;
+  return leadership_.context.move_channel.ask(leadership_.replica, group, move.questions++);
+}
+
+}  // namespace roamtree::home

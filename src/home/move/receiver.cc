@@ -1,0 +1,108 @@
+#include "home/move/receiver.h"
+
+#include <algorithm>
+
+#include "base/probes.h"
+#include "group/slice.h"
+
+namespace roamtree::home {
+namespace {
+
+// No key has two routes of one epoch.
+bool is_same(const pb::Route& a, const pb::Route& b) {
+  return a.epoch() == b.epoch() && a.low() == b.low() && a.high() == b.high();
+}
+
+}  // namespace
+
+void Receiver::receive(PeerId from, pb::MoveMessage& message) {
+  if (!leadership_.group.has_begun() || !leadership_.replica.can_serve() || leadership_.group.rescue().frozen()) {
+    return;
+  }
+  const ReturnPath path{message.sender(), from};
+  if (leadership_.group.id() == kTopGroup) {
+    if (message.has_record()) record(path, message.record());
+  } else if (message.has_ask()) {
+    answer(path).set_agree(agrees_to(message.ask()));
+  } else if (message.has_offer()) {
+    consider(path, *message.mutable_offer());
+  }
+}
+
+void Receiver::turn() {
+  std::erase_if(adoptions_, [&](const auto& entry) {
+    const auto& [source, adoption] = entry;
+    const pb::MoveOutcome& outcome = leadership_.group.owned_branches().partner(source).last_received;
+    if (outcome.number() < adoption.number) return false;
+    *answer(adoption.path).mutable_outcome() = outcome;
+    return true;
+  });
+  while (!recordings_.empty() && leadership_.has_applied(recordings_.begin()->first)) {
+    const Recording& recording = recordings_.begin()->second;
+    *answer(recording.path).mutable_recorded() = recording.route;
+    recordings_.erase(recordings_.begin());
+  }
+}
+
+bool Receiver::agrees_to(const pb::Burden& burden) {
+  if (is_ahead_of(burden.source_time_ms())) {
+    RT_REACHED("time: a group that was ahead declined a slice");
+    return false;
+  }
+  if (!(burden.work_per_s() > 0)) return true;
+  balance::Load& load = leadership_.context.load;
+  if (!load.would_take(burden)) return false;
+  load.promised_per_s += burden.work_per_s();
+  if (burden.has_backlog()) {
+    load.catching_up_until = leadership_.context.clock.now() + leadership_.context.settings.catching_up;
+  }
+  return true;
+}
+
+// The slice's holds would end early here.
+bool Receiver::is_ahead_of(uint64_t source_ms) const {
+  const uint64_t own_ms = std::max(leadership_.group.time().now_ms(), leadership_.clocks.earliest_ms());
+  return source_ms != 0 && own_ms > source_ms + leadership_.context.settings.most_time_apart / 1ms;
+}
+
+void Receiver::consider(const ReturnPath& path, pb::Slice& slice) {
+  const GroupId source{path.asker.group()};
+  const uint64_t number = slice.number();
+  const uint64_t settled = leadership_.group.owned_branches().partner(source).last_received.number();
+  const auto proposed = adoptions_.find(source);
+  const uint64_t newest = proposed == adoptions_.end() ? settled : proposed->second.number;
+  if (number < newest) {
+    RT_REACHED("move: an offer came after its move was over");
+    return;
+  }
+  if (number > newest) {
+    // The source will offer it again, and by then this group's level will have risen too.
+    if (!group::is_well_formed(slice) || slice.feature_level() > raw(leadership_.group.level())) return;
+    pb::Command command;
+    command.mutable_adopt()->set_source(raw(source));
+    command.mutable_adopt()->mutable_slice()->Swap(&slice);
+    if (!leadership_.propose(command)) return;
+  }
+  adoptions_[source] = {path, number};
+}
+
+void Receiver::record(const ReturnPath& path, const pb::Route& route) {
+  if (route.low().size() > kMaxKeyBytes || route.high().size() > kMaxKeyBytes) return;
+  // If each repeat of a question were logged, a backlog would feed itself.
+  for (auto& [index, pending] : recordings_) {
+    if (pending.path.asker.group() != path.asker.group() || !is_same(pending.route, route))
+      continue;
+    RT_REACHED("move: a route was already on its way into the top branch");
+    pending.path = path;
+    return;
+  }
+  pb::Command command;
+  *command.mutable_route() = route;
+  if (const auto index = leadership_.propose(command)) recordings_[*index] = {path, route};
+}
+
+pb::MoveMessage& Receiver::answer(const ReturnPath& path) {
+  return leadership_.context.move_channel.answer(leadership_.replica, path);
+}
+
+}  // namespace roamtree::home

@@ -1,0 +1,161 @@
+#include "home/move/shedder.h"
+
+#include <algorithm>
+
+#include "base/probes.h"
+
+namespace roamtree::home {
+namespace {
+
+// Shedding aims this far below the limit, so that noise does not start it again at once.
+constexpr float kSlack = 0.85F;
+// A leaf with this many pieces' worth of work would swamp a carrier that has its share already.
+constexpr float kOutsize = 1.8F;
+// A move is not worth its pause for less than this share of the server's work.
+constexpr float kLeastShare = 0.08F;
+// Servers whose work differs by less than this factor count as even.
+constexpr float kEvenness = 1.25F;
+// Only a difference of this factor is worth dividing a leaf, since the pieces stay apart for as
+// long as they are warm. Servers that were all saturated went on cutting until some were single
+// rows.
+constexpr float kWorthDividing = 2;
+
+class CutsAnywhere final : public balance::Cuts {
+ public:
+  explicit CutsAnywhere(const balance::Cuts& at_fences) : at_fences_(at_fences) {}
+  std::optional<KeyRange> reach(const std::string& key) const override {
+    return at_fences_.reach(key);
+  }
+  std::string_view fence_before(const std::string& key) const override { return key; }
+
+ private:
+  const balance::Cuts& at_fences_;
+};
+
+}  // namespace
+
+void Shedder::act(std::span<Home* const> homes, Instant now) {
+  for (Home* home : homes) hand_to_carriers(*home);
+  const auto is_lending = [](Home* home) { return home->mover().is_lending(); };
+  if (std::ranges::any_of(homes, is_lending)) {
+    rounds_to_sit_out_ = 1;
+  } else if (rounds_to_sit_out_ > 0) {
+    rounds_to_sit_out_--;
+  } else if (is_overworked() && now >= context_.load.catching_up_until) {
+    shed(homes);
+  }
+}
+
+float Shedder::busy_limit() const {
+  const Settings& settings = context_.settings;
+  return context_.load.crowded ? std::max(settings.busy_limit, context_.crowded_busy_limit())
+                               : settings.busy_limit;
+}
+
+bool Shedder::is_overworked() const {
+  const balance::Load& load = context_.load;
+  const Settings& settings = context_.settings;
+  if (load.busy <= busy_limit() || load.work_per_s <= settings.least_hot_work_per_s) return false;
+  return !load.crowded || load.work_per_packet >= settings.full_home_packet;
+}
+
+// All that is hot goes at once. A saturated home cannot tell how much more its callers would send,
+// so it cuts a piece for every carrier; any other spares itself the moves.
+void Shedder::hand_to_carriers(Home& home) {
+  const auto& carriers = context_.planner_advice.carriers();
+  const Settings& settings = context_.settings;
+  const float work = home.heat().work();
+  const float least = settings.least_carried_work_per_s * gauge_.round_seconds();
+  if (carriers.empty() || work < least || !home.heat().is_steady()) return;
+  // A surge may also begin among a carrier's own keys.
+  const bool is_carrying = raw(home.id()) == context_.planner_advice.carrying_group();
+  if (is_carrying && !gauge_.is_saturated()) return;
+  const float share = work / static_cast<float>(carriers.size());
+  const float piece = gauge_.is_saturated()
+                          ? share
+                          : std::max(share, settings.piece_work_per_s * gauge_.round_seconds());
+  Mover& mover = home.mover();
+  const auto first_usual =
+      carriers.begin() + std::min<int64_t>(context_.planner_advice.spare_carriers(), carriers.size() - 1);
+  auto spare = carriers.begin();
+  auto usual = first_usual;
+  for (const balance::HotSpot& spot : home.heat().hot_spots(least, piece, mover)) {
+    if (is_carrying && home.owned_branches().find(Position{spot.range.low})->lent) continue;
+    // One leaf may need most of a server.
+    const bool needs_spare = spot.work > kOutsize * piece && spare < first_usual;
+    auto& carrier = needs_spare ? spare : usual;
+    while (carrier != carriers.end() && mover.is_moving_to(GroupId{carrier->group()})) ++carrier;
+    if (carrier == carriers.end()) return;
+    Purpose purpose{.lent = true, .urgent = gauge_.is_saturated()};
+    purpose.burden.set_gathering(true);
+    purpose.burden.set_has_backlog(purpose.urgent);
+    purpose.burden.set_work_per_s(spot.work / gauge_.round_seconds());
+    if (mover.begin(spot.range, GroupId{(carrier++)->group()}, purpose)) {
+      RT_REACHED("load: a hot spot was handed to a carrier");
+    }
+  }
+}
+
+void Shedder::shed(std::span<Home* const> homes) {
+  const balance::Load& load = context_.load;
+  std::vector<pb::PlannerAdvice::IdleGroup> takers;
+  float total_per_s = load.work_per_s;
+  const pb::PlannerAdvice& planner_advice = context_.planner_advice;
+  for (const auto& idle :
+       planner_advice.carriers().empty() ? planner_advice.idle_groups() : planner_advice.carriers()) {
+    if (idle.work_per_s() * kEvenness >= load.work_per_s) continue;
+    takers.push_back(idle);
+    total_per_s += idle.work_per_s();
+  }
+  std::ranges::stable_sort(takers, {}, &pb::PlannerAdvice::IdleGroup::work_per_s);
+
+  const float even_per_s = total_per_s / static_cast<float>(takers.size() + 1);
+  const float bearable_per_s = load.work_per_s * kSlack * busy_limit() / load.busy;
+  const float level_per_s =
+      gauge_.is_saturated() ? even_per_s : std::max(even_per_s, bearable_per_s);
+  float own_per_s = load.work_per_s;
+  for (const pb::PlannerAdvice::IdleGroup& taker : takers) {
+    // If the others are level already, none has room below the level for a slice worth moving.
+    const float room_per_s =
+        std::max(level_per_s - taker.work_per_s(), (own_per_s - taker.work_per_s()) / 4);
+    const float most_per_s = std::min(own_per_s - level_per_s, room_per_s);
+    own_per_s -= lend(homes, taker, most_per_s, own_per_s);
+  }
+}
+
+float Shedder::lend(std::span<Home* const> homes, const pb::PlannerAdvice::IdleGroup& taker,
+                    float most_per_s, float own_per_s) {
+  const GroupId target{taker.group()};
+  const bool may_divide = kWorthDividing * taker.work_per_s() < own_per_s;
+  const float least = kLeastShare * context_.load.work_per_s * gauge_.round_seconds();
+  const float most = most_per_s * gauge_.round_seconds();
+  if (most < least) return 0;
+  Mover* lender = nullptr;
+  balance::HotSpot best{.work = least};
+  for (Home* home : homes) {
+    Mover& mover = home->mover();
+    if (home->heat().work() <= best.work || mover.is_moving_to(target)) continue;
+    auto spot = home->heat().hottest(most, mover);
+    // Scans that cross a cut cost two homes, so a leaf is divided only if there is no other way.
+    if ((!spot || spot->work <= least) && may_divide && gauge_.is_stuck()) {
+      spot = home->heat().hottest(most, CutsAnywhere(mover));
+      if (spot && spot->work > best.work) gauge_.note_relief();
+    }
+    if (!spot || spot->work <= best.work) continue;
+    best = *spot;
+    lender = &mover;
+  }
+
+  pb::Burden burden;
+  burden.set_work_per_s(best.work / gauge_.round_seconds());
+  burden.set_source_work_per_s(own_per_s);
+  burden.set_source_busy(context_.load.busy);
+  burden.set_has_backlog(context_.load.crowded && gauge_.is_saturated());
+  if (lender == nullptr || !lender->begin(best.range, target, {.lent = true, .burden = burden})) {
+    return 0;
+  }
+  RT_REACHED("load: a hot spot was lent");
+  return burden.work_per_s();
+}
+
+}  // namespace roamtree::home

@@ -1,0 +1,38 @@
+// Decides what a server gives away because of its traffic.
+//
+// While there is a crowd, hot slices belong on the carriers (balance/carriers.h), and any other
+// home hands them straight over. Apart from that, a server that is overworked lends its hottest
+// slices to idler ones, but no more than it must: a hot range is cheapest on as few homes as can
+// carry it, since each one costs every caller a packet. A lent slice goes back when it has cooled
+// (home/move/balancer.h).
+#pragma once
+
+#include <span>
+
+#include "home/gauge.h"
+
+namespace roamtree::home {
+
+class Shedder {
+ public:
+  Shedder(Context& context, Gauge& gauge) : context_(context), gauge_(gauge) {}
+
+  // Call when the gauge has ended a round.
+  void act(std::span<Home* const> homes, Instant now);
+
+ private:
+  float busy_limit() const;
+  bool is_overworked() const;
+  void hand_to_carriers(Home& home);
+  void shed(std::span<Home* const> homes);
+  // Returns the work a second that it has set out to give.
+  float lend(std::span<Home* const> homes, const pb::PlannerAdvice::IdleGroup& taker, float most_per_s,
+             float own_per_s);
+
+  Context& context_;
+  Gauge& gauge_;
+  // The samples still show what has just been given away.
+  int rounds_to_sit_out_ = 0;
+};
+
+}  // namespace roamtree::home

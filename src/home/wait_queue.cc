@@ -1,0 +1,100 @@
+#include "home/wait_queue.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probes.h"
+
+namespace roamtree::home {
+namespace {
+
+// Tried between two looks at the clock, so every room gets on however long the others took.
+constexpr size_t kBatch = 32;
+// One home that is stuck must not leave the others with no room at all.
+constexpr size_t kAssuredShares = 16;
+
+}  // namespace
+
+Instant WaitQueue::add(pb::Continuation& continuation) {
+  if (is_full()) {
+    context_.reject(continuation, pb::Reply::OVERLOADED);
+    return kNever;
+  }
+  const Instant give_up_at = context_.clock.now() + longest_wait(continuation);
+  const size_t bytes = walk::footprint(continuation);
+  bytes_ += bytes;
+  *bytes_in_all_rooms_ += bytes;
+  waiting_.push_back(
+      {std::make_unique<pb::Continuation>(std::move(continuation)), give_up_at, bytes});
+  return give_up_at;
+}
+
+Duration WaitQueue::longest_wait(const pb::Continuation& continuation) const {
+  const Duration timeout = std::chrono::milliseconds(continuation.timeout_ms());
+  return std::min(timeout / 2, context_.settings.max_wait);
+}
+
+bool WaitQueue::is_full() const {
+  const Settings& settings = context_.settings;
+  return RT_REACHED_IF("bound: operations in a wait queue",
+                       waiting_.size() >= settings.max_waiting) ||
+         (*bytes_in_all_rooms_ >= settings.max_waiting_bytes &&
+          RT_REACHED_IF("bound: bytes in wait queues",
+                        bytes_ >= settings.max_waiting_bytes / kAssuredShares));
+}
+
+void WaitQueue::release(size_t bytes) {
+  bytes_ -= bytes;
+  *bytes_in_all_rooms_ -= bytes;
+}
+
+Instant WaitQueue::retry(absl::FunctionRef<bool(pb::Continuation&)> run) {
+  if (waiting_.empty()) return kNever;
+  const Instant now = context_.clock.now();
+  const size_t count = waiting_.size();
+  for (size_t tried = 1; tried <= count; tried++) {
+    Waiting waiting = std::move(waiting_.front());
+    waiting_.pop_front();
+    if (run(*waiting.continuation)) {
+      release(waiting.bytes);
+    } else {
+      keep_or_reject(std::move(waiting), now);
+    }
+    if (tried % kBatch == 0 && context_.clock.now() >= context_.retry_until) {
+      RT_REACHED("bound: time for waiting operations in a turn");
+      return now;
+    }
+  }
+  Instant wake = kNever;
+  for (const Waiting& waiting : waiting_) wake = std::min(wake, waiting.give_up_at);
+  return wake;
+}
+
+void WaitQueue::keep_or_reject(Waiting&& waiting, Instant now) {
+  if (now < waiting.give_up_at) {
+    waiting_.push_back(std::move(waiting));
+  } else {
+    release(waiting.bytes);
+    const pb::Continuation& continuation = *waiting.continuation;
+    if (led_ != nullptr) {
+      context_.outages.note_timeout(*led_, continuation, longest_wait(continuation), now);
+    }
+    context_.reject(continuation, pb::Reply::UNAVAILABLE);
+  }
+}
+
+bool WaitQueue::holds(absl::FunctionRef<bool(const pb::Continuation&)> wanted) const {
+  return std::ranges::any_of(waiting_,
+                             [&](const Waiting& waiting) { return wanted(*waiting.continuation); });
+}
+
+std::vector<pb::Continuation> WaitQueue::take_all() {
+  std::vector<pb::Continuation> continuations;
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    release(waiting.bytes);
+    continuations.push_back(std::move(*waiting.continuation));
+  }
+  return continuations;
+}
+
+}  // namespace roamtree::home

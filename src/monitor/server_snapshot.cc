@@ -1,0 +1,70 @@
+#include "monitor/server_snapshot.h"
+
+#include <fmt/format.h>
+
+#include "home/group_state_machine.h"
+#include "balance/layout.h"
+
+namespace roamtree::monitor {
+
+bool ServerSnapshot::Replica::has_leader() const {
+  return serving || (status.role == raft::Role::kFollower && status.leader != kNobody);
+}
+
+ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
+  const replica::Host& host = server.replicas();
+  const pb::Directory& directory = server.directory().get();
+  ServerSnapshot snapshot{.tally = server.recorder().totals(),
+                .outages = server.outages(),
+                .stopping = server.is_stopping(),
+                .crowded = server.load().crowded,
+                .cluster_servers = server.directory().servers().size(),
+                .clean_bytes = host.cache().clean_bytes(),
+                .dirty_bytes = host.cache().dirty_bytes(),
+                .log_bytes = host.log().size_bytes(),
+                .unsynced_bytes = host.log().backlog_bytes(),
+                .quarantined = host.quarantined().copies().size()};
+  for (const auto& [name, value] : server.counters()) snapshot.counters[name] = value;
+  if (const pb::Directory::Server* listed = balance::find_server(directory, self)) {
+    snapshot.is_listed = true;
+    snapshot.draining = listed->draining();
+  }
+  for (const pb::Directory::Group& listed : directory.groups()) {
+    if (!balance::names(listed, self)) continue;
+    const GroupId id{listed.id()};
+    const replica::Replica* replica = host.find(id);
+    if (replica == nullptr) {
+      snapshot.unopened.push_back(id);
+      continue;
+    }
+    const group::Group& group = home::group_of(*replica);
+    snapshot.replicas.push_back({.group = id,
+                               .status = replica->status(),
+                               .serving = replica->can_serve(),
+                               .rows = id == kTopGroup ? 0 : group.rows(),
+                               .branches = group.branch_count(),
+                               .scrub_age = host.scrub_age(id)});
+  }
+  return snapshot;
+}
+
+std::vector<std::string> ServerSnapshot::obstacles() const {
+  if (!is_listed) return {"It is in no cluster: see --join and `roamtree init`."};
+  std::vector<std::string> found;
+  if (stopping) found.emplace_back("It is stopping.");
+  if (draining) found.emplace_back("It is being drained.");
+  for (const GroupId group : unopened) {
+    found.push_back(fmt::format("Its replica of group {} is being opened.", raw(group)));
+  }
+  for (const Replica& replica : replicas) {
+    if (replica.status.role == raft::Role::kRecovering) {
+      found.push_back(fmt::format("Its replica of group {} is catching up, and does not vote yet.",
+                                  raw(replica.group)));
+    } else if (!replica.has_leader()) {
+      found.push_back(fmt::format("It knows of no leader in group {}.", raw(replica.group)));
+    }
+  }
+  return found;
+}
+
+}  // namespace roamtree::monitor

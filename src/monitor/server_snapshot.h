@@ -1,0 +1,52 @@
+// One server's state at one instant, copied out of its thread so that others can take their time.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "server/server.h"
+
+namespace roamtree::monitor {
+
+struct ServerSnapshot {
+  struct Replica {
+    GroupId group{};
+    replica::Status status;
+    // It leads, and could answer a read now.
+    bool serving = false;
+    uint64_t rows = 0;
+    uint64_t branches = 0;
+    Duration scrub_age{};
+
+    bool has_leader() const;
+  };
+
+  // On the server's thread, between turns. Its cost grows only with the number of groups.
+  static ServerSnapshot of(server::Server& server, PeerId self);
+
+  // Sentences on why the server is not ready. There are none if it is in a cluster to stay, and
+  // each replica that it should hold is open, has caught up since it started, and has a leader.
+  std::vector<std::string> obstacles() const;
+
+  // As `roamtree status --json` names them.
+  std::map<std::string, double> counters;
+  pb::Tally tally;
+  std::vector<Replica> replicas;
+  // Those that the directory gives it, and that are not among `replicas` yet.
+  std::vector<GroupId> unopened;
+  // These do not make it unready: another server would refuse those keys just the same.
+  std::vector<pb::Outage> outages;
+  bool is_listed = false;
+  bool stopping = false;
+  bool draining = false;
+  bool crowded = false;
+  size_t cluster_servers = 0;
+  size_t clean_bytes = 0;
+  size_t dirty_bytes = 0;
+  uint64_t log_bytes = 0;
+  uint64_t unsynced_bytes = 0;
+  size_t quarantined = 0;
+};
+
+}  // namespace roamtree::monitor

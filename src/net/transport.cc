@@ -1,0 +1,458 @@
+#include "net/transport.h"
+
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/bound.h"
+#include "base/check.h"
+#include "base/serialize.h"
+#include "net/parse_packet.h"
+#include "net/permissions.h"
+#include "net/warnings.h"
+
+namespace roamtree::net {
+namespace {
+
+using Wire = google::protobuf::internal::WireFormatLite;
+
+// More mail than this for one peer is divided among several packets.
+const Bound kMostBytesInPacket{"bytes in a packet", kMaxPacketBytes, /*least=*/64};
+
+// Short against an election, so that a server is found soon after it returns.
+constexpr Duration kRedialPause = 50ms;
+// Replicas of one group hear each other far more often than this.
+constexpr Duration kClockReadingLife = 10s;
+// Longer than a heartbeat. An older reading is not echoed: clocks that drift would blur it.
+constexpr Duration kEchoLife = 100ms;
+// What a peer may keep between turns, so that ordinary mail costs no allocation.
+constexpr size_t kKeptBytes = 16 << 10;
+// A message that is parsed into again keeps its fields' memory, so it is replaced now and then.
+constexpr size_t kBytesPerIncoming = 8 << 20;
+// Answers are dropped once the transport holds this many times what fills it.
+constexpr size_t kOverfull = 4;
+// But none that is this short, as a refusal is. It costs little more than its request did, and
+// spares its caller a time-out.
+constexpr size_t kShortAnswerBytes = 128;
+
+// Returns the number of bytes added.
+size_t append_field(std::string& encoded, int number,
+                    const google::protobuf::MessageLite& message) {
+  const size_t size = message.ByteSizeLong();
+  const size_t start = encoded.size();
+  encoded.resize(start + Wire::TagSize(number, Wire::TYPE_BYTES) + Wire::LengthDelimitedSize(size));
+  auto* to = reinterpret_cast<uint8_t*>(&encoded[start]);
+  to = Wire::WriteTagToArray(number, Wire::WIRETYPE_LENGTH_DELIMITED, to);
+  message.SerializeWithCachedSizesToArray(Wire::WriteUInt32NoTagToArray(size, to));
+  return encoded.size() - start;
+}
+
+// Servers of different clusters may greet each other, which is how one learns of its mistake.
+bool keep_only_hello(pb::Packet& packet) {
+  pb::Packet kept;
+  kept.set_cluster(packet.cluster());
+  kept.set_sender(packet.sender());
+  for (const pb::ControlMessage& message : packet.control()) {
+    if (message.has_hello()) *kept.add_control() = message;
+  }
+  packet = std::move(kept);
+  return !packet.control().empty();
+}
+
+// Takes from the start of an encoded packet as many whole fields as make a smaller one.
+std::string_view take_part(std::string_view& fields) {
+  // Only a single field can make a part larger, and the header is added to it.
+  const auto part_bytes = static_cast<int>(kMostBytesInPacket.value() / 2);
+  google::protobuf::io::CodedInputStream stream(reinterpret_cast<const uint8_t*>(fields.data()),
+                                                static_cast<int>(fields.size()));
+  int size = 0;
+  for (int count = 0; count < kMaxContinuationsPerPacket; count++) {
+    if (!Wire::SkipField(&stream, stream.ReadTag())) break;
+    if (size > 0 && stream.CurrentPosition() > part_bytes) break;
+    size = stream.CurrentPosition();
+  }
+  RT_CHECK(size > 0);
+  const std::string_view part = fields.substr(0, size);
+  fields.remove_prefix(size);
+  return part;
+}
+
+}  // namespace
+
+Transport::Transport(Network& network, const Clock& clock, PeerId self, std::string address,
+                   const MailSettings& settings)
+    : settings_(settings),
+      network_(network),
+      clock_(clock),
+      self_(self),
+      address_(std::move(address)) {}
+
+PeerId Transport::introduce(const std::string& address) {
+  Peer& peer = peer_for(server_id(address));
+  peer.address = address;
+  return peer.id;
+}
+
+const std::string& Transport::address_of(PeerId peer) const {
+  static const std::string unknown;
+  if (peer == self_) return address_;
+  const Peer* found = find(peer);
+  return found != nullptr ? found->address : unknown;
+}
+
+LinkId Transport::connect(PeerId peer) { return is_down(peer) ? kNoLink : link_to(peer_for(peer)); }
+
+pb::Packet& Transport::to(PeerId peer) { return to(peer, 0ns); }
+
+pb::Packet& Transport::to(PeerId peer, Duration gap) { return owe(peer, gap).packet; }
+
+void Transport::post(PeerId peer, Duration gap, const pb::Continuation& continuation) {
+  // A scan answers and then goes on. Its answer must be counted first, or it could be dropped for
+  // want of the room that its own continuation took.
+  finish_reply();
+  Peer& owed = owe(peer, gap);
+  owed.continuations++;
+  encoded_bytes_ += append_field(owed.encoded, pb::Packet::kContinuationsFieldNumber, continuation);
+}
+
+pb::Reply& Transport::reply_to(PeerId peer, Duration gap) {
+  finish_reply();
+  reply_for_ = &owe(peer, gap);
+  return reply_;
+}
+
+void Transport::finish_reply() {
+  if (reply_for_ == nullptr) return;
+  add_answer(*reply_for_, pb::Packet::kRepliesFieldNumber, reply_);
+  reply_.Clear();
+  reply_for_ = nullptr;
+}
+
+void Transport::encode_control(PeerId peer) {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return;
+  Peer& owed = *found->second;
+  for (const pb::ControlMessage& message : owed.packet.control()) {
+    add_answer(owed, pb::Packet::kControlFieldNumber, message);
+  }
+  owed.packet.clear_control();
+}
+
+void Transport::add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer) {
+  if (encoded_bytes_ >= kOverfull * settings_.max_mail_bytes &&
+      answer.ByteSizeLong() > kShortAnswerBytes) {
+    RT_REACHED("bound: an answer was dropped");
+    return;
+  }
+  encoded_bytes_ += append_field(peer.encoded, field, answer);
+}
+
+bool Transport::is_backlogged(PeerId peer) const {
+  const Peer* found = find(peer);
+  if (found == nullptr) return false;
+  const LinkId link = open_link_to(*found);
+  const size_t unread = link == kNoLink ? 0 : network_.backlog(link);
+  return unread + found->encoded.size() > settings_.max_backlog_bytes;
+}
+
+Transport::Peer& Transport::owe(PeerId id, Duration gap) {
+  Peer& peer = peer_for(id);
+  if (peer.due_at == kNever) owed_.push_back(id);
+  peer.due_at = std::min(peer.due_at, peer.sent_at + gap);
+  return peer;
+}
+
+pb::Packet* Transport::any_outgoing(Instant heard_since) {
+  for (const PeerId id : owed_) {
+    if (Peer& peer = peer_for(id); peer.packet_at >= heard_since) return &peer.packet;
+  }
+  return nullptr;
+}
+
+Instant Transport::flush() {
+  finish_reply();
+  const Instant now = clock_.now();
+  Instant next_due = kNever;
+  std::erase_if(owed_, [&](PeerId id) {
+    Peer& peer = peer_for(id);
+    if (now < peer.due_at) {
+      next_due = std::min(next_due, peer.due_at);
+      return false;
+    }
+    send(peer);
+    peer.sent_at = now;
+    if (peer.address.empty() && peer.accepted == kNoLink) peers_.erase(id);
+    return true;
+  });
+  return next_due;
+}
+
+void Transport::send(Peer& peer) {
+  if (const LinkId link = link_to(peer); link != kNoLink) {
+    serialize(peer, link, peer.packet);
+    if (!kMostBytesInPacket.is_exceeded_by(outgoing_.size() + peer.encoded.size()) &&
+        peer.continuations <= kMaxContinuationsPerPacket) {
+      outgoing_ += peer.encoded;
+      transmit(link);
+    } else {
+      send_in_parts(peer, link);
+    }
+  }
+  clear_mail(peer);
+  peer.due_at = kNever;
+}
+
+void Transport::send_in_parts(Peer& peer, LinkId link) {
+  // Each part has a number of its own.
+  peer.packet.clear_number();
+  const std::string whole = roamtree::serialize(peer.packet) + peer.encoded;
+  for (std::string_view rest = whole; !rest.empty(); transmit(link)) {
+    pb::Packet header;
+    serialize(peer, link, header);
+    outgoing_ += take_part(rest);
+  }
+}
+
+void Transport::clear_mail(Peer& peer) {
+  // A message that is cleared keeps its fields' memory. Servers are few, and soon need it again.
+  if (peer.address.empty() && peer.packet.GetCachedSize() > int{kKeptBytes}) {
+    peer.packet = pb::Packet();
+  }
+  peer.packet.Clear();
+  peer.continuations = 0;
+  encoded_bytes_ -= peer.encoded.size();
+  peer.encoded.clear();
+  if (peer.encoded.capacity() > kKeptBytes) peer.encoded.shrink_to_fit();
+}
+
+void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
+  packet.set_number(++links_[link].packets_sent);
+  packet.set_cluster(cluster_);
+  packet.set_sender(raw(self_));
+  packet.set_leaving(leaving_);
+  if (!address_.empty() && !peer.address.empty()) {
+    const Instant now = clock_.now();
+    packet.set_wall_ms(to_unix_ms(clock_.wall()));
+    packet.set_feature_level(raw(kNewestFeatureLevel));
+    packet.set_nearest_ms(nearest_ / 1ms);
+    if (peer.wall_when_heard && now - peer.heard_at <= kEchoLife) {
+      packet.set_echoed_wall_ms(to_unix_ms(*peer.wall_clock_at(now)));
+    }
+  }
+  if (!address_.empty() && peer.address.empty()) {
+    packet.set_pace_us(network_.wanted_pace() / 1us);
+    packet.set_lag_us(lag_ / 1us);
+  }
+  roamtree::serialize(packet, outgoing_);
+}
+
+void Transport::transmit(LinkId link) {
+  network_.send(link, outgoing_);
+  traffic_.packets_sent++;
+  traffic_.bytes_sent += outgoing_.size();
+}
+
+pb::Packet* Transport::open(LinkId from, std::string_view bytes) {
+  const Principal* principal = network_.principal_of(from);
+  const bool is_restricted = principal != nullptr && principal->role != Role::kServer;
+  if (is_restricted && !is_permitted(from, *principal, bytes)) return nullptr;
+  const bool parsed = parse(bytes, is_restricted);
+  const bool foreign = cluster_ != 0 && incoming_.cluster() != 0 && incoming_.cluster() != cluster_;
+  if (!parsed || incoming_.sender() == 0 || (foreign && !keep_only_hello(incoming_))) {
+    // A client keeps quiet: the default logger would write into its program's output.
+    if (!address_.empty() && may_warn()) {
+      spdlog::warn("Closed a connection that sent {}; check what is pointed at this address.",
+                   parsed && foreign ? "another cluster's traffic" : "a malformed packet");
+    }
+    network_.close(from);
+    link_closed(from);
+    return nullptr;
+  }
+  if (is_from_outdated_server()) return nullptr;
+  traffic_.packets_received++;
+  traffic_.bytes_received += bytes.size();
+  Ends& ends = links_[from];
+  if (is_restricted) ends.aliases.apply(*principal, incoming_);
+  if (incoming_.number() != 0 && !ends.repeats.is_new(incoming_.number())) {
+    incoming_.clear_continuations();
+  }
+
+  Peer& peer = peer_for(PeerId{incoming_.sender()});
+  if (ends.heard != peer.id) {
+    if (ends.heard != kNobody) detach(ends.heard, from);
+    ends.heard = peer.id;
+    if (ends.dialled != peer.id) peer.accepted = from;
+  }
+  if (!address_.empty() && !peer.address.empty()) network_.favour(from);
+  peer.packet_at = clock_.now();
+  if (incoming_.wall_ms() != 0 && !peer.address.empty()) read_stamps(peer);
+  // A newer link from this peer may have come and gone.
+  if (peer.dialled == kNoLink && peer.accepted == kNoLink) peer.accepted = from;
+  return &incoming_;
+}
+
+// Only servers stamp their packets with the time.
+bool Transport::is_from_outdated_server() const {
+  if (incoming_.wall_ms() == 0 || incoming_.feature_level() >= raw(least_level_)) return false;
+  if (may_warn()) {
+    const std::string& address = address_of(PeerId{incoming_.sender()});
+    spdlog::warn("Ignoring {}, whose roamtree is too old for feature level {}; upgrade it.",
+                 address.empty() ? "a new server" : address, raw(least_level_));
+  }
+  return true;
+}
+
+void Transport::read_stamps(Peer& server) {
+  server.heard_at = *server.packet_at;
+  server.wall_when_heard = from_unix_ms(incoming_.wall_ms());
+  if (incoming_.echoed_wall_ms() == 0) return;
+  // When the other's clock was read, this one had already passed the echo.
+  server.clock_lead = from_unix_ms(incoming_.echoed_wall_ms()) - *server.wall_when_heard;
+  const uint64_t now_ms = to_unix_ms(clock_.wall());
+  const uint64_t age_ms = now_ms - std::min(now_ms, incoming_.echoed_wall_ms());
+  server.distance = {std::min<uint64_t>(age_ms, kClockReadingLife / 1ms) * 1ms,
+                     incoming_.nearest_ms() * 1ms};
+}
+
+bool Transport::parse(std::string_view bytes, bool is_restricted) {
+  if (bytes_through_incoming_ > kBytesPerIncoming) {
+    incoming_ = pb::Packet();
+    bytes_through_incoming_ = 0;
+  }
+  bytes_through_incoming_ += bytes.size();
+  // A client hears only from servers, though it may know them by other names.
+  return parse_packet(bytes, incoming_, [&](PeerId sender) {
+    return !is_restricted && (address_.empty() || !address_of(sender).empty());
+  });
+}
+
+// Closes the link if not. The library sends nothing forbidden, so nobody is owed an answer.
+bool Transport::is_permitted(LinkId from, const Principal& principal, std::string_view bytes) {
+  const std::optional<std::string> forbidden = find_forbidden(principal.role, bytes);
+  if (!forbidden) return true;
+  if (may_warn()) {
+    spdlog::warn("Closed a connection from {}, which sent {}; the role {} may not.", principal.name,
+                 *forbidden, name_of(principal.role));
+  }
+  network_.close(from);
+  link_closed(from);
+  return false;
+}
+
+PeerId Transport::link_closed(LinkId link) {
+  const auto entry = links_.extract(link);
+  if (entry.empty()) return kNobody;
+  const PeerId dialled = entry.mapped().dialled;
+  const PeerId heard = entry.mapped().heard;
+  detach(dialled, link);
+  detach(heard, link);
+  const PeerId peer = heard != kNobody ? heard : dialled;
+  return address_of(peer).empty() || has_link(peer) ? kNobody : peer;
+}
+
+void Transport::detach(PeerId id, LinkId link) {
+  if (!peers_.contains(id)) return;
+  Peer& peer = peer_for(id);
+  // Even if there is another: whoever called `connect` may now conclude that nothing was sent.
+  if (open_link_to(peer) == link) {
+    finish_reply();
+    clear_mail(peer);
+  }
+  if (peer.accepted == link) peer.accepted = kNoLink;
+  if (peer.dialled == link) {
+    peer.dialled = kNoLink;
+    peer.redial_at = clock_.now() + kRedialPause;
+  }
+  if (open_link_to(peer) == kNoLink && peer.address.empty() && peer.due_at == kNever) {
+    peers_.erase(id);
+  }
+}
+
+bool Transport::has_link(PeerId peer) const {
+  const Peer* found = find(peer);
+  return found != nullptr && open_link_to(*found) != kNoLink;
+}
+
+bool Transport::is_down(PeerId server) const {
+  const Peer* peer = find(server);
+  if (peer == nullptr) return true;
+  if (open_link_to(*peer) != kNoLink) return false;
+  return peer->address.empty() || clock_.now() < peer->redial_at;
+}
+
+Duration Transport::silence_of(PeerId peer) const {
+  const Peer* found = find(peer);
+  return found == nullptr || !found->packet_at ? Duration::max() : clock_.now() - *found->packet_at;
+}
+
+Instant Transport::last_sent_to(PeerId peer) const {
+  const Peer* found = find(peer);
+  return found == nullptr ? Instant{} : found->sent_at;
+}
+
+size_t Transport::backlog(PeerId peer) const {
+  return has_link(peer) ? network_.backlog(open_link_to(*find(peer))) : 0;
+}
+
+std::optional<WallTime> Transport::wall_clock_of(PeerId server) const {
+  if (server == self_) return clock_.wall();
+  const Peer* peer = find(server);
+  return peer != nullptr ? peer->wall_clock_at(clock_.now()) : std::nullopt;
+}
+
+std::chrono::milliseconds Transport::clock_lead_over(PeerId server) const {
+  const Peer* peer = find(server);
+  return peer != nullptr ? peer->clock_lead : 0ms;
+}
+
+std::optional<Distance> Transport::distance_of(PeerId server) const {
+  const Peer* peer = find(server);
+  return peer != nullptr ? peer->distance : std::nullopt;
+}
+
+std::optional<WallTime> Transport::Peer::wall_clock_at(Instant now) const {
+  const Duration age = now - heard_at;
+  if (!wall_when_heard || age > kClockReadingLife) return std::nullopt;
+  return *wall_when_heard + std::chrono::duration_cast<std::chrono::milliseconds>(age);
+}
+
+WallTime Transport::median_wall_clock(Instant now) const {
+  std::vector<WallTime> readings = {clock_.wall()};
+  for (const auto& [id, peer] : peers_) {
+    const std::optional<WallTime> reading = peer->wall_clock_at(now);
+    if (reading && id != self_) readings.push_back(*reading);
+  }
+  std::ranges::sort(readings);
+  return readings[(readings.size() - 1) / 2];
+}
+
+Transport::Peer& Transport::peer_for(PeerId id) {
+  std::unique_ptr<Peer>& peer = peers_[id];
+  if (peer == nullptr) peer = std::make_unique<Peer>(Peer{.id = id});
+  return *peer;
+}
+
+const Transport::Peer* Transport::find(PeerId id) const {
+  const auto found = peers_.find(id);
+  return found == peers_.end() ? nullptr : found->second.get();
+}
+
+// Two servers that dialled each other both settle on the link that the lower ID opened, so that
+// TCP's acknowledgements ride on the answers. A client keeps to the link that `connect` named.
+LinkId Transport::open_link_to(const Peer& peer) const {
+  const bool defers = !address_.empty() && peer.id < self_;
+  if (peer.accepted != kNoLink && (peer.dialled == kNoLink || defers)) return peer.accepted;
+  return peer.dialled;
+}
+
+LinkId Transport::link_to(Peer& peer) {
+  if (const LinkId link = open_link_to(peer); link != kNoLink) return link;
+  if (is_down(peer.id)) return kNoLink;
+  peer.dialled = network_.dial(peer.address);
+  links_[peer.dialled].dialled = peer.id;
+  return peer.dialled;
+}
+
+}  // namespace roamtree::net

@@ -1,0 +1,259 @@
+#include "net/transport.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "net/parse_packet.h"
+
+namespace roamtree::net {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+struct FakeClock : Clock {
+  Instant now() const override { return Instant(1h + elapsed); }
+  WallTime wall() const override { return from_unix_ms(1'000'000 + elapsed / 1ms); }
+  Duration elapsed{};
+};
+
+// Links that are dialled count from one.
+struct FakeNetwork : Network {
+  LinkId dial(const std::string& address) override {
+    dialled.push_back(address);
+    return LinkId{dialled.size()};
+  }
+  void send(LinkId link, std::string_view packet) override {
+    sent_on.push_back(link);
+    sent.emplace_back(packet);
+    EXPECT_LE(packet.size(), kMaxPacketBytes);
+    last_sent.ParseFromString(std::string(packet));
+    for (const pb::Reply& reply : last_sent.replies()) calls.push_back(reply.call());
+  }
+  size_t backlog(LinkId /*link*/) const override { return 0; }
+  void close(LinkId link) override { closed.push_back(link); }
+
+  std::vector<std::string> dialled;
+  std::vector<LinkId> sent_on;
+  std::vector<std::string> sent;
+  std::vector<LinkId> closed;
+  pb::Packet last_sent;
+  std::vector<uint64_t> calls;
+};
+
+constexpr LinkId kDialled{1};
+constexpr LinkId kAccepted{100};
+constexpr PeerId kClient{77};
+constexpr uint64_t kCluster = 5;
+
+class TransportTest : public ::testing::Test {
+ protected:
+  static std::string packet_from(PeerId sender, uint64_t cluster = kCluster, uint64_t wall_ms = 0) {
+    pb::Packet packet;
+    packet.set_sender(raw(sender));
+    packet.set_cluster(cluster);
+    packet.set_wall_ms(wall_ms);
+    return packet.SerializeAsString();
+  }
+  void mail(PeerId peer) {
+    transport.to(peer).add_replies();
+    transport.flush();
+  }
+
+  FakeClock clock;
+  FakeNetwork network;
+  Transport transport{network, clock, server_id("a:1"), "a:1"};
+  const PeerId server = transport.introduce("b:1");
+};
+
+TEST_F(TransportTest, SendsOnePacketForEachPeerAndTurn) {
+  transport.to(server).add_replies();
+  transport.to(server).add_replies();
+  EXPECT_THAT(network.dialled, IsEmpty());
+  transport.flush();
+  transport.flush();
+  EXPECT_THAT(network.dialled, ElementsAre("b:1"));
+  EXPECT_THAT(network.sent_on, ElementsAre(kDialled));
+  EXPECT_EQ(network.last_sent.replies_size(), 2);
+  EXPECT_EQ(network.last_sent.sender(), raw(transport.self()));
+}
+
+TEST_F(TransportTest, MailThatCanWaitLeavesAfterTheGapOrWithAnyThatCannot) {
+  mail(server);
+  const Instant sent_at = clock.now();
+  transport.to(server, 4ms).add_replies();
+  EXPECT_EQ(transport.flush(), sent_at + 4ms);
+  EXPECT_EQ(network.sent_on.size(), 1);
+
+  mail(server);
+  EXPECT_EQ(network.last_sent.replies_size(), 2);
+
+  transport.to(server, 4ms).add_replies();
+  clock.elapsed += 4ms;
+  EXPECT_EQ(transport.flush(), kNever);
+  EXPECT_EQ(network.sent_on.size(), 3);
+}
+
+TEST_F(TransportTest, DividesATurnsMailThatIsTooMuchForOnePacket) {
+  for (const uint64_t call : {1, 2, 3, 4, 5, 6}) {
+    pb::Reply& reply = transport.reply_to(server, 0ns);
+    reply.set_call(call);
+    reply.mutable_value()->resize(kMaxPacketBytes / 5);
+  }
+  transport.flush();
+  EXPECT_THAT(network.calls, ElementsAre(1, 2, 3, 4, 5, 6));
+  EXPECT_EQ(network.last_sent.sender(), raw(transport.self()));
+}
+
+TEST_F(TransportTest, DividesMoreContinuationsThanAPeerWouldParseAtOnce) {
+  Transport receiver(network, clock, server, "b:1");
+  constexpr int kMany = 10 * kMaxContinuationsPerPacket;
+  pb::Continuation lookup;
+  lookup.set_key("seat");
+  for (int count = 0; count < kMany; count++) transport.post(server, 0ns, lookup);
+  transport.flush();
+  int received = 0;
+  for (const std::string& bytes : network.sent) {
+    const pb::Packet* packet = receiver.open(kAccepted, bytes);
+    ASSERT_NE(packet, nullptr);
+    received += packet->continuations_size();
+  }
+  EXPECT_EQ(received, kMany);
+}
+
+TEST_F(TransportTest, AnswersOfAllKindsFillItAndThenLongOnesAreDropped) {
+  Transport small(network, clock, server_id("a:1"), "a:1",
+                 {.max_mail_bytes = 2000, .max_backlog_bytes = 3000});
+  small.introduce("b:1");
+  const std::string kilobyte(1000, 'x');
+  small.to(server).add_control()->mutable_verdict()->set_reason(kilobyte);
+  small.encode_control(server);
+  EXPECT_FALSE(small.is_full());
+  small.reply_to(server, 0ns).set_value(kilobyte);
+  EXPECT_TRUE(small.is_full());
+  EXPECT_FALSE(small.is_backlogged(server));
+
+  for (int reply = 0; reply < 100; reply++) small.reply_to(server, 0ns).set_value(kilobyte);
+  EXPECT_TRUE(small.is_backlogged(server));
+  small.reply_to(server, 0ns).set_status(pb::Reply::OVERLOADED);
+  small.flush();
+  EXPECT_EQ(network.last_sent.control_size(), 1);
+  ASSERT_EQ(network.last_sent.replies_size(), 8);
+  EXPECT_EQ(network.last_sent.replies(7).status(), pb::Reply::OVERLOADED);
+  EXPECT_FALSE(small.is_full());
+}
+
+TEST_F(TransportTest, AnAnswerIsNotDroppedForWhatWasPostedAfterIt) {
+  Transport small(network, clock, server_id("a:1"), "a:1", {.max_mail_bytes = 100});
+  small.introduce("b:1");
+  small.reply_to(server, 0ns).set_value(std::string(1000, 'v'));
+  pb::Continuation rest_of_scan;
+  rest_of_scan.set_key(std::string(1000, 'k'));
+  small.post(server, 0ns, rest_of_scan);
+  small.flush();
+  EXPECT_EQ(network.last_sent.replies_size(), 1);
+}
+
+TEST_F(TransportTest, EncodedMailJoinsTheRestAndLeavesNothingInTheNextReply) {
+  pb::Continuation continuation;
+  continuation.set_key("seat");
+  transport.reply_to(server, 0ns).mutable_chunk()->set_rows(std::string(300, 'r'));
+  transport.post(server, 0ns, continuation);
+  transport.to(server).add_recalls();
+  transport.reply_to(server, 0ns).set_call(2);
+  transport.flush();
+  ASSERT_THAT(network.calls, ElementsAre(0, 2));
+  EXPECT_THAT(network.last_sent.replies(0).chunk().rows(), SizeIs(300));
+  EXPECT_FALSE(network.last_sent.replies(1).has_chunk());
+  ASSERT_THAT(network.last_sent.continuations(), SizeIs(1));
+  EXPECT_EQ(network.last_sent.continuations(0).key(), "seat");
+  EXPECT_THAT(network.last_sent.recalls(), SizeIs(1));
+}
+
+TEST_F(TransportTest, EncodedMailIsLostWithItsLink) {
+  ASSERT_NE(transport.open(kAccepted, packet_from(kClient)), nullptr);
+  transport.post(kClient, 0ns, pb::Continuation());
+  transport.reply_to(kClient, 0ns).set_call(1);
+  transport.link_closed(kAccepted);
+  ASSERT_NE(transport.open(LinkId{101}, packet_from(kClient)), nullptr);
+  transport.reply_to(kClient, 0ns).set_call(2);
+  transport.flush();
+  EXPECT_THAT(network.calls, ElementsAre(2));
+  EXPECT_THAT(network.last_sent.continuations(), IsEmpty());
+}
+
+TEST_F(TransportTest, AClientsMailTakesTheLinkThatConnectNamedOrNone) {
+  Transport client(network, clock, PeerId{~uint64_t{0}});
+  client.introduce("b:1");
+  const LinkId named = client.connect(server);
+  client.to(server).add_replies();
+  // The server turns out to be at the far end of a link that was dialled by another name.
+  client.open(kAccepted, packet_from(server));
+  client.flush();
+  EXPECT_THAT(network.sent_on, ElementsAre(named));
+
+  client.to(server).add_replies();
+  client.link_closed(named);
+  client.flush();
+  EXPECT_THAT(network.calls, SizeIs(1));
+}
+
+TEST_F(TransportTest, OnlyServersClocksCount) {
+  transport.open(kAccepted, packet_from(kClient, kCluster, 1));
+  EXPECT_EQ(transport.median_wall_clock(), clock.wall());
+}
+
+TEST_F(TransportTest, ReachesAClientOnlyOverItsOwnLink) {
+  mail(kClient);
+  ASSERT_NE(transport.open(kAccepted, packet_from(kClient)), nullptr);
+  mail(kClient);
+  EXPECT_EQ(network.last_sent.replies_size(), 1);
+  transport.link_closed(kAccepted);
+  mail(kClient);
+  EXPECT_THAT(network.sent_on, ElementsAre(kAccepted));
+  EXPECT_THAT(network.dialled, IsEmpty());
+}
+
+TEST_F(TransportTest, PausesBeforeDiallingAgain) {
+  mail(server);
+  transport.link_closed(kDialled);
+  EXPECT_TRUE(transport.is_down(server));
+  mail(server);
+  EXPECT_THAT(network.dialled, SizeIs(1));
+
+  clock.elapsed += 1s;
+  mail(server);
+  EXPECT_THAT(network.dialled, SizeIs(2));
+  EXPECT_EQ(network.last_sent.replies_size(), 1);
+}
+
+TEST_F(TransportTest, TwoServersSettleOnTheLinkThatTheLowerDialled) {
+  mail(server);
+  transport.open(kAccepted, packet_from(server));
+  mail(server);
+  EXPECT_EQ(network.sent_on.back(), transport.self() < server ? kDialled : kAccepted);
+}
+
+TEST_F(TransportTest, ClosesALinkThatSendsNonsenseOrAnotherClustersTraffic) {
+  transport.set_cluster(kCluster);
+  EXPECT_EQ(transport.open(LinkId{7}, "\xff\xff\xff"), nullptr);
+  EXPECT_EQ(transport.open(LinkId{8}, packet_from(kNobody)), nullptr);
+  EXPECT_EQ(transport.open(LinkId{9}, packet_from(kClient, kCluster + 1)), nullptr);
+  EXPECT_NE(transport.open(LinkId{10}, packet_from(kClient, 0)), nullptr);
+  EXPECT_THAT(network.closed, ElementsAre(LinkId{7}, LinkId{8}, LinkId{9}));
+}
+
+TEST_F(TransportTest, OneWildClockDoesNotMoveTheMedian) {
+  const uint64_t now_ms = to_unix_ms(clock.wall());
+  transport.open(LinkId{7}, packet_from(server, kCluster, now_ms + 999'999));
+  transport.open(LinkId{8}, packet_from(transport.introduce("c:1"), kCluster, now_ms + 5));
+  clock.elapsed += 1s;
+  EXPECT_EQ(transport.median_wall_clock(), clock.wall() + 5ms);
+
+  clock.elapsed += 1min;
+  EXPECT_EQ(transport.wall_clock_of(server), std::nullopt);
+}
+
+}  // namespace
+}  // namespace roamtree::net

@@ -1,1 +1,0 @@
-roamtree_layer(placement USES roamtree_walk roamtree_base roamtree_proto)

@@ -1,0 +1,127 @@
+#include "replica/checkpoint_scheduler.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/probes.h"
+
+namespace roamtree::replica {
+namespace {
+
+// With no brake to release, only checkpoints by age are waiting, and those are in no hurry.
+constexpr Duration kIdleInterval = 1s;
+
+size_t burden_of(const Replica& replica) {
+  return replica.nodes().dirty_bytes() + replica.uncheckpointed_bytes();
+}
+
+}  // namespace
+
+Instant CheckpointScheduler::run(std::span<Replica* const> replicas, bool all_open, Instant now) {
+  if (now >= next_run_) {
+    next_run_ = now + context_.settings.housekeeping_interval;
+    size_t entry_bytes = 0;
+    uint64_t nodes = 0;
+    compact_logs(replicas, now);
+    for (Replica* replica : replicas) {
+      entry_bytes += replica->uncheckpointed_bytes();
+      nodes += replica->nodes().node_count();
+    }
+    context_.cache.set_stored_nodes(nodes);
+    braking_ = apply_backpressure(replicas, entry_bytes);
+    start_checkpoints(replicas, entry_bytes, now);
+    if (all_open) {
+      rewrite_pinned_records(replicas);
+      release_log(replicas);
+    }
+  }
+  return braking_ ? next_run_ : next_run_ + kIdleInterval;
+}
+
+// The most modest go first, so that one member who falls ever further behind starves no other.
+void CheckpointScheduler::compact_logs(std::span<Replica* const> replicas, Instant now) {
+  std::vector<Replica*> in_order(replicas.begin(), replicas.end());
+  std::ranges::sort(in_order, {}, [](const Replica* replica) {
+    return std::pair(replica->checkpointed_bytes(), replica->group());
+  });
+  size_t allowance = context_.settings.max_catch_up_bytes;
+  for (Replica* replica : in_order) allowance -= replica->compact(allowance, now);
+}
+
+// A brake always comes off again: it holds only while there is something that a checkpoint frees.
+// Groups within half an equal share carry on, so that a bulk load does not stop its neighbours.
+bool CheckpointScheduler::apply_backpressure(std::span<Replica* const> replicas, size_t entry_bytes) {
+  const Settings& settings = context_.settings;
+  const auto must_wait = [&](size_t own, size_t total, size_t bound) {
+    return total > bound && own > bound / (2 * replicas.size());
+  };
+  bool any = false;
+  for (Replica* replica : replicas) {
+    const bool too_dirty = must_wait(replica->nodes().dirty_bytes(), context_.cache.dirty_bytes(),
+                                     settings.max_dirty_bytes);
+    const Replica::Backpressure backpressure = {
+        .applying = too_dirty && (replica->can_checkpoint() || replica->is_checkpointing()),
+        .accepting = must_wait(replica->uncheckpointed_bytes(), entry_bytes,
+                               settings.max_uncheckpointed_entry_bytes)};
+    if (backpressure.applying) RT_REACHED("bound: dirty bytes");
+    if (backpressure.accepting) RT_REACHED("bound: entries since a checkpoint");
+    replica->set_backpressure(backpressure);
+    any = any || backpressure.applying || backpressure.accepting;
+  }
+  if (any) RT_REACHED("replica: a group waited for its checkpoint");
+  return any;
+}
+
+void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, size_t entry_bytes,
+                                    Instant now) {
+  const Settings& settings = context_.settings;
+  const bool short_of_memory = context_.cache.dirty_bytes() > settings.max_dirty_bytes / 2 ||
+                               entry_bytes > settings.max_uncheckpointed_entry_bytes / 2;
+  const auto is_due = [&](const Replica& replica) {
+    return short_of_memory || burden_of(replica) >= settings.checkpoint_bytes ||
+           now >= replica.checkpoint_due() || pins_log(replica);
+  };
+  // The heaviest first, except that a busy group must not keep a quiet one from freeing the log.
+  const auto thread_priority = [&](const Replica& replica) {
+    return std::pair(pins_log(replica), burden_of(replica));
+  };
+  for (size_t running = std::ranges::count_if(replicas, &Replica::is_checkpointing);
+       running < settings.max_concurrent_checkpoints; ++running) {
+    Replica* next = nullptr;
+    for (Replica* replica : replicas) {
+      if (!replica->can_checkpoint() || !is_due(*replica)) continue;
+      if (next == nullptr || thread_priority(*replica) > thread_priority(*next)) next = replica;
+    }
+    if (next == nullptr) return;
+    next->checkpoint();
+  }
+}
+
+bool CheckpointScheduler::pins_log(const Replica& replica, size_t slack) const {
+  return context_.log.bytes_since(replica.log_pin()) > context_.settings.max_log_bytes + slack;
+}
+
+// An idle group's vote, and entries that cannot be applied yet, belong in no checkpoint.
+void CheckpointScheduler::rewrite_pinned_records(std::span<Replica* const> replicas) {
+  if (context_.log.size_bytes() <= context_.settings.max_log_bytes) return;
+  // Or else one group's rewrite could be what makes another's necessary, for ever.
+  size_t slack = 0;
+  for (const Replica* replica : replicas) {
+    slack += replica->bytes_to_rewrite() + 2 * store::kBlockBytes;
+  }
+  for (Replica* replica : replicas) {
+    if (!pins_log(*replica, slack) || replica->can_checkpoint() || replica->is_checkpointing()) {
+      continue;
+    }
+    RT_REACHED("replica: a group's records were moved to free the log");
+    replica->rewrite_log();
+  }
+}
+
+void CheckpointScheduler::release_log(std::span<Replica* const> replicas) {
+  store::LogPosition oldest = context_.log.end();
+  for (const Replica* replica : replicas) oldest = std::min(oldest, replica->log_pin());
+  context_.log.release_before(oldest);
+}
+
+}  // namespace roamtree::replica

@@ -1,0 +1,1 @@
+roamtree_layer(routing USES roamtree_net roamtree_tree)

@@ -1,0 +1,72 @@
+// A process's copy of the cluster's directory, and its best guess at each group's home.
+//
+// All of it is hints. A wrong guess costs a hop or a retry, never a wrong answer.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/random.h"
+#include "net/transport.h"
+#include "proto/cluster.pb.h"
+
+namespace roamtree::routing {
+
+class Directory {
+ public:
+  explicit Directory(net::Transport& transport) : transport_(transport) {}
+
+  // Takes a newer directory, and makes its servers reachable. Returns whether it was newer.
+  bool update(pb::Directory directory);
+  const pb::Directory& get() const { return directory_; }
+  bool known() const { return directory_.version() != 0; }
+  const std::vector<PeerId>& servers() const { return servers_; }
+
+  // The leader last heard of, or if that seems to be away, another member, which will know better.
+  // kNobody if the group is unknown or no member can be reached. Never this process.
+  PeerId leader_of(GroupId group) const;
+  // The leader last heard of, if it is under suspicion; else kNobody.
+  PeerId avoided_leader_of(GroupId group) const;
+  // With those that are leaving it. Empty if the group is unknown.
+  std::vector<PeerId> members_of(GroupId group) const;
+  bool lists(GroupId group, PeerId member) const;
+  void note_leader(GroupId group, PeerId server, uint64_t term);
+  // Some other server that seems to be there, or kNobody.
+  PeerId any_server(Random& random) const;
+  // The same, but from among a few that every process picks alike for this key. Asking those for a
+  // node of the top branch spares its home from being asked for it by every server.
+  PeerId server_for(std::string_view key, Random& random) const;
+
+  bool seems_present(PeerId server) const {
+    return can_reach(server) && !suspects_.contains(server);
+  }
+  // A server that left a message unanswered is passed over until it is heard from. A server also
+  // takes another's word that it leads; a client does not (routing/detours.h).
+  void suspect(PeerId server);
+  void heard_from(PeerId server);
+  // A member that could not help with a group is asked after the others next time, even if that
+  // means giving a suspect another chance.
+  void pass_over(GroupId group, PeerId server);
+
+ private:
+  struct Group {
+    // In the order in which to try them.
+    std::vector<PeerId> members;
+    uint64_t term = 0;
+  };
+
+  PeerId first_present_from(size_t first) const;
+  bool can_reach(PeerId server) const;
+
+  net::Transport& transport_;
+  pb::Directory directory_;
+  std::vector<PeerId> servers_;
+  absl::flat_hash_map<GroupId, Group> groups_;
+  // With the order in which they came under suspicion.
+  absl::flat_hash_map<PeerId, uint64_t> suspects_;
+  uint64_t suspicions_ = 0;
+};
+
+}  // namespace roamtree::routing

@@ -1,0 +1,136 @@
+#include "routing/routes.h"
+
+#include "base/probes.h"
+#include "tree/encoding.h"
+#include "base/intervals.h"
+
+namespace roamtree::routing {
+namespace {
+
+std::string_view high_of(const Routes::Stretch& stretch) { return stretch.high; }
+
+}  // namespace
+
+std::string Owner::encode() const {
+  char bytes[2 * tree::kMaxVarintBytes];
+  return {bytes, tree::put_varint(tree::put_varint(bytes, raw(group)), epoch)};
+}
+
+std::optional<Owner> Owner::decode(std::string_view value) {
+  uint64_t group = 0;
+  uint64_t epoch = 0;
+  if (!tree::take_varint(value, group) || !tree::take_varint(value, epoch)) return std::nullopt;
+  return Owner{static_cast<GroupId>(group), epoch};
+}
+
+RouteList to_routes(const KeyRanges& ranges) {
+  RouteList routes;
+  for (const KeyRange& range : ranges) *routes.Add() = make_route(range, {});
+  return routes;
+}
+
+KeyRanges to_ranges(const RouteList& routes) {
+  KeyRanges ranges;
+  for (const pb::Route& route : routes) ranges.push_back({route.low(), route.high()});
+  return ranges;
+}
+
+pb::Route make_route(const KeyRange& range, Owner owner) {
+  pb::Route route;
+  route.set_low(range.low);
+  route.set_high(range.high);
+  route.set_group(raw(owner.group));
+  route.set_epoch(owner.epoch);
+  return route;
+}
+
+std::optional<Owner> Routes::find(Position at) const {
+  const auto found = find_interval(map_, at, high_of);
+  if (found == map_.end()) return std::nullopt;
+  return found->second.owner;
+}
+
+std::string_view Routes::start_of(Position at) const {
+  const auto found = find_interval(map_, at, high_of);
+  return found == map_.end() ? at.key : found->first;
+}
+
+bool Routes::learn(const KeyRange& range, Owner owner) {
+  if (!is_below(range.low, range.high) || owner.group == kTopGroup) return false;
+  const auto known = find_interval(map_, Position{range.low}, high_of);
+  if (known != map_.end() && known->second.owner.epoch >= owner.epoch &&
+      lower_high(range.high, known->second.high) == range.high) {
+    return false;
+  }
+
+  split_at(range.low);
+  split_at(range.high);
+  bool changed = false;
+  std::string cursor = range.low;
+  do {
+    auto entry = map_.lower_bound(cursor);
+    if (entry == map_.end() || entry->first != cursor) {
+      const std::string_view next = entry == map_.end() ? std::string_view() : entry->first;
+      Stretch gap{std::string(lower_high(next, range.high)), owner};
+      entry = map_.emplace(cursor, std::move(gap)).first;
+      changed = true;
+    } else if (entry->second.owner.epoch < owner.epoch) {
+      entry->second.owner = owner;
+      changed = true;
+    }
+    cursor = entry->second.high;
+  } while (cursor != range.high);
+  coalesce(range);
+  return changed;
+}
+
+bool Routes::learn(const pb::Route& route) {
+  return learn({route.low(), route.high()}, {GroupId{route.group()}, route.epoch()});
+}
+
+bool Routes::learn(const tree::Node& top_leaf) {
+  bool changed = false;
+  for (size_t row = 0; row < top_leaf.count(); row++) {
+    const bool last = row + 1 == top_leaf.count();
+    const KeyRange range{top_leaf.key_at(row),
+                         last ? std::string(top_leaf.high()) : top_leaf.key_at(row + 1)};
+    if (const auto owner = Owner::decode(top_leaf.value_at(row))) changed |= learn(range, *owner);
+  }
+  return changed;
+}
+
+void Routes::trim(size_t most) {
+  while (map_.size() > most) {
+    RT_REACHED("bound: routes");
+    auto entry = map_.lower_bound(trim_from_);
+    if (entry == map_.end()) entry = map_.begin();
+    trim_from_ = entry->second.high;
+    map_.erase(entry);
+  }
+}
+
+void Routes::split_at(const std::string& key) {
+  const auto entry = find_interval(map_, Position{key}, high_of);
+  if (entry == map_.end() || entry->first == key) return;
+  Stretch right = entry->second;
+  entry->second.high = key;
+  map_.emplace(key, std::move(right));
+}
+
+// Joins equal neighbours in the range and at its ends.
+void Routes::coalesce(const KeyRange& range) {
+  auto left = map_.find(range.low);
+  if (left != map_.begin()) --left;
+  while (is_below(left->first, range.high)) {
+    const auto right = std::next(left);
+    if (right == map_.end()) return;
+    if (left->second.high == right->first && left->second.owner == right->second.owner) {
+      left->second.high = std::move(right->second.high);
+      left = std::prev(map_.erase(right));
+    } else {
+      left = right;
+    }
+  }
+}
+
+}  // namespace roamtree::routing

@@ -1,0 +1,66 @@
+// Which group owns which keys.
+//
+// The top branch's leaves hold one row for each route: its low end, then its group and epoch. Each
+// leaf has a row at its low fence, so a copy of one says who owns every key that it covers.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "base/key_ranges.h"
+#include "base/keys.h"
+#include "proto/walk.pb.h"
+#include "tree/node.h"
+
+namespace roamtree::routing {
+
+struct Owner {
+  GroupId group;
+  // Rises each time a key changes hands.
+  uint64_t epoch;
+
+  // As the value of a row in the top branch.
+  std::string encode() const;
+  static std::optional<Owner> decode(std::string_view value);
+  bool operator==(const Owner&) const = default;
+};
+
+pb::Route make_route(const KeyRange& range, Owner owner);
+// A set of keys in a message, as routes with no owner.
+using RouteList = google::protobuf::RepeatedPtrField<pb::Route>;
+RouteList to_routes(const KeyRanges& ranges);
+KeyRanges to_ranges(const RouteList& routes);
+
+// Routes heard in any order, from copies of the top branch and from corrections. For each key, the
+// highest epoch wins.
+class Routes {
+ public:
+  struct Stretch {
+    std::string high;
+    Owner owner;
+  };
+  using Map = absl::btree_map<std::string, Stretch>;
+
+  std::optional<Owner> find(Position at) const;
+  // The low end of the route that holds `at`; its own key if none does.
+  std::string_view start_of(Position at) const;
+  // Each returns whether it changed anything.
+  bool learn(const KeyRange& range, Owner owner);
+  bool learn(const pb::Route& route);
+  bool learn(const tree::Node& top_leaf);
+  // Forgets routes, going round the key space, until no more than `most` are left.
+  void trim(size_t most);
+  const Map& all() const { return map_; }
+
+ private:
+  void split_at(const std::string& key);
+  void coalesce(const KeyRange& range);
+
+  Map map_;
+  std::string trim_from_;
+};
+
+}  // namespace roamtree::routing

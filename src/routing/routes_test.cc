@@ -1,0 +1,74 @@
+#include "routing/routes.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "base/random.h"
+
+namespace roamtree::routing {
+namespace {
+
+constexpr GroupId kSecondGroup{2};
+
+TEST(Routes, ALateUpdateDoesNotReviveABranchThatWasJoinedAway) {
+  Routes routes;
+  EXPECT_TRUE(routes.learn({"a", "z"}, {kFirstGroup, 3}));
+  EXPECT_FALSE(routes.learn({"f", "m"}, {kSecondGroup, 2}));
+  EXPECT_EQ(routes.find({"g"}), (Owner{kFirstGroup, 3}));
+  EXPECT_EQ(routes.all().size(), 1);
+}
+
+TEST(Routes, RejectsAnEmptyRangeAndTheTopGroup) {
+  Routes routes;
+  EXPECT_FALSE(routes.learn({"m", "m"}, {kFirstGroup, 1}));
+  EXPECT_FALSE(routes.learn({"m", "a"}, {kFirstGroup, 1}));
+  EXPECT_FALSE(routes.learn({"a", "m"}, {kTopGroup, 1}));
+  EXPECT_TRUE(routes.all().empty());
+}
+
+TEST(Routes, TrimsRoundTheKeySpace) {
+  Routes routes;
+  routes.learn({"", "b"}, {kFirstGroup, 1});
+  routes.learn({"b", "c"}, {kFirstGroup, 2});
+  routes.learn({"c", ""}, {kFirstGroup, 3});
+  routes.trim(2);
+  routes.learn({"", "b"}, {kFirstGroup, 1});
+  routes.trim(2);
+  EXPECT_TRUE(routes.find({"a"}));
+  EXPECT_FALSE(routes.find({"b"}));
+  EXPECT_TRUE(routes.find({"c"}));
+}
+
+TEST(Routes, AgreeWithAModelInWhichEachKeyKeepsItsHighestEpoch) {
+  constexpr size_t kCells = 12;
+  const auto fence = [](size_t cell) {
+    return cell % kCells == 0 ? "" : std::string(1, static_cast<char>('a' + cell));
+  };
+  for (uint64_t seed = 0; seed < 300; seed++) {
+    Random random(seed);
+    Routes routes;
+    std::array<std::optional<Owner>, kCells> model;
+    for (uint64_t step = 1; step < 30; step++) {
+      const size_t low = random.below(kCells);
+      const size_t high = low + 1 + random.below(std::min<size_t>(kCells - low, 5));
+      const Owner owner{static_cast<GroupId>(1 + random.below(2)), 1 + random.below(step / 3 + 1)};
+      const auto before = model;
+      for (size_t cell = low; cell < high; cell++) {
+        if (!model[cell] || model[cell]->epoch < owner.epoch) model[cell] = owner;
+      }
+      ASSERT_EQ(routes.learn({fence(low), fence(high)}, owner), model != before);
+
+      size_t runs = 0;
+      for (size_t cell = 0; cell < kCells; cell++) {
+        ASSERT_EQ(routes.find({fence(cell)}), model[cell]);
+        ASSERT_EQ(routes.find({fence(cell + 1), true}), model[cell]);
+        if (model[cell] && (cell == 0 || model[cell] != model[cell - 1])) runs++;
+      }
+      ASSERT_EQ(routes.all().size(), runs);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace roamtree::routing

@@ -1,0 +1,152 @@
+#include "sim/simulated_operator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "balance/layout.h"
+
+namespace roamtree::sim {
+namespace {
+
+constexpr Duration kLookGap = 1s;
+// Long enough for a wait that can end by itself to have done so.
+constexpr int kLooksBeforeActing = 3;
+
+}  // namespace
+
+SimulatedOperator::SimulatedOperator(Cluster& cluster) : cluster_(cluster), admin_(cluster.world(), "operator") {
+  look_for_hopeless_waits();
+}
+
+void SimulatedOperator::restart(SimulatedServer& server) {
+  if (server.running() || is_gone(server)) return;
+  server.settings.control_plane.join = cluster_.addresses();
+  server.start();
+}
+
+bool SimulatedOperator::begin_drain(SimulatedServer& server) {
+  if (draining_ != nullptr) return false;
+  make_room_for_leaving(server);
+  spdlog::info("The operator drains {}", server.address());
+  draining_ = &server;
+  ask_for_drain();
+  return true;
+}
+
+void SimulatedOperator::write_off(SimulatedServer& server) {
+  if (&server != draining_) make_room_for_leaving(server);
+  gone_.insert(server.id());
+}
+
+void SimulatedOperator::make_room_for_leaving(const SimulatedServer& server) {
+  const std::string& zone = server.settings.control_plane.zone;
+  int staying = 0;
+  bool zone_survives = false;
+  for (const SimulatedServer& other : cluster_.servers()) {
+    if (&other == &server || &other == draining_ || is_gone(other)) continue;
+    staying++;
+    zone_survives = zone_survives || other.settings.control_plane.zone == zone;
+  }
+  if (staying < balance::kReplicas || !zone_survives) cluster_.add_server(zone);
+}
+
+void SimulatedOperator::ask_for_drain() {
+  const auto request = [this](auto& admin, auto done) {
+    admin.drain(draining_->address(), nullptr, done);
+  };
+  admin_.begin({.cluster = cluster_.addresses()}, request, [this](admin::AdminResult result) {
+    spdlog::info("{}", result.message);
+    cluster_.world().scheduler.after(result.outcome == Outcome::kDone ? 0s : kLookGap, [=, this] {
+      // A server that has died meanwhile may have been repaired away and forgotten.
+      if (result.outcome != Outcome::kDone && !is_gone(*draining_)) return ask_for_drain();
+      draining_->cut_power();
+      gone_.insert(std::exchange(draining_, nullptr)->id());
+    });
+  });
+}
+
+void SimulatedOperator::look_for_hopeless_waits() {
+  if (!gone_.empty()) {
+    const pb::Directory directory = cluster_.directory();
+    for (const pb::Directory::Group& group : directory.groups()) review(group);
+  }
+  for (SimulatedServer& server : cluster_.servers()) {
+    restart_if_superseded(server);
+    int& looks = waits_[server.id()];
+    looks = waits_for_lost_member(server) ? looks + 1 : 0;
+    if (looks < kLooksBeforeActing) continue;
+    spdlog::info("The operator trusts the disk of {}", server.address());
+    looks = 0;
+    disks_trusted_++;
+    server.kill();
+    server.start_trusting_disk();
+  }
+  cluster_.world().scheduler.after(kLookGap, [this] { look_for_hopeless_waits(); });
+}
+
+void SimulatedOperator::restart_if_superseded(SimulatedServer& server) {
+  const auto is_held_up = [](const replica::Replica* replica) {
+    const replica::Status status = replica->status();
+    return status.superseded && !status.waiting_for.empty();
+  };
+  const bool waits =
+      server.running() && std::ranges::any_of(server.process().replicas().replicas(), is_held_up);
+  int& looks = superseded_[server.id()];
+  looks = waits ? looks + 1 : 0;
+  if (looks < 2 * kLooksBeforeActing) return;
+  spdlog::info("The operator restarts {}, which is superseded", server.address());
+  looks = 0;
+  server.kill();
+  restart(server);
+}
+
+void SimulatedOperator::review(const pb::Directory::Group& group) {
+  const GroupId id{group.id()};
+  replica::Status best;
+  for (SimulatedServer& server : cluster_.servers()) {
+    if (const auto status = server.status_of(id); status && status->last > best.last)
+      best = *status;
+    if (server.serves(id)) {
+      best = *server.status_of(id);
+      break;
+    }
+  }
+  for (const raft::MemberStatus& member : best.members) {
+    if (gone_.contains(member.id) && !member.live && best.settled &&
+        best.membership.is_demoted(member.id)) {
+      demoted_.emplace(id, member.id);
+    }
+  }
+  const std::vector<PeerId>& voters = best.membership.voters;
+  const auto lost = std::ranges::find_if(
+      voters, [&](PeerId voter) { return gone_.contains(voter) && names(group, voter); });
+  int& looks = halved_[id];
+  looks = voters.size() == raft::kFewestVoters && lost != voters.end() ? looks + 1 : 0;
+  if (looks >= kLooksBeforeActing) reuse_address_of(cluster_.server(*lost));
+}
+
+void SimulatedOperator::reuse_address_of(SimulatedServer& lost) {
+  spdlog::info("The operator starts an empty server at {}", lost.address());
+  addresses_reused_++;
+  gone_.erase(lost.id());
+  std::erase_if(demoted_, [&](const auto& entry) { return entry.second == lost.id(); });
+  lost.drive = {};
+  restart(lost);
+}
+
+// Other waits must end unaided: of an empty replica, which has nothing to vouch for, of a group
+// that was never founded, and for a server that the group has demoted or the directory taken out.
+bool SimulatedOperator::waits_for_lost_member(SimulatedServer& server) {
+  if (gone_.empty()) return false;
+  for (const pb::Directory::Group& group : cluster_.directory().groups()) {
+    if (!group.founded()) continue;
+    for (const PeerId awaited : server.waiting_for(GroupId{group.id()})) {
+      if (demoted_.contains({GroupId{group.id()}, awaited})) continue;
+      if (gone_.contains(awaited) && names(group, awaited)) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace roamtree::sim

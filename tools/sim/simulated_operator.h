@@ -1,0 +1,59 @@
+// The operator of a cluster under faults, who does what the design leaves to one and no more.
+//
+// That is: to start servers, to supply a machine when too few would be left, and to see a drain
+// through. If a server is gone for good, two waits may also need the operator:
+//  - Another restarted before the group had demoted the lost one. It is given --trust-disk.
+//  - The lost one was one of only two voters. An empty server is started at its address.
+// And a server that stays superseded is restarted, as `status` advises.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "sim/cluster.h"
+
+namespace roamtree::sim {
+
+class SimulatedOperator {
+ public:
+  explicit SimulatedOperator(Cluster& cluster);
+
+  // Does nothing if the server is running or gone.
+  void restart(SimulatedServer& server);
+  // One at a time. The server is switched off for good once the cluster says that it holds nothing.
+  bool begin_drain(SimulatedServer& server);
+  // The server is down and will never return.
+  void write_off(SimulatedServer& server);
+
+  bool is_gone(const SimulatedServer& server) const { return gone_.contains(server.id()); }
+  // Null if no drain is under way.
+  const SimulatedServer* draining() const { return draining_; }
+  uint64_t disks_trusted() const { return disks_trusted_; }
+  uint64_t addresses_reused() const { return addresses_reused_; }
+
+ private:
+  void make_room_for_leaving(const SimulatedServer& server);
+  void ask_for_drain();
+  void look_for_hopeless_waits();
+  void restart_if_superseded(SimulatedServer& server);
+  void review(const pb::Directory::Group& group);
+  void reuse_address_of(SimulatedServer& lost);
+  bool waits_for_lost_member(SimulatedServer& server);
+
+  Cluster& cluster_;
+  SimulatedAdmin admin_;
+  std::set<PeerId> gone_;
+  SimulatedServer* draining_ = nullptr;
+  // For how many looks in a row each server has been waiting for a lost one.
+  std::map<PeerId, int> waits_;
+  // For how many looks in a row each server has been superseded, and waiting for somebody.
+  std::map<PeerId, int> superseded_;
+  // For how many looks in a row each group has had only two voters, of which one is lost.
+  std::map<GroupId, int> halved_;
+  // Lost servers that these groups were seen to have demoted, so that nobody should wait for them.
+  std::set<std::pair<GroupId, PeerId>> demoted_;
+  uint64_t disks_trusted_ = 0;
+  uint64_t addresses_reused_ = 0;
+};
+
+}  // namespace roamtree::sim
