@@ -2,13 +2,15 @@
 
 # Layers are added from the bottom up, so one that is not a target yet lies above. The linker alone
 # would not notice an include of its types or inline functions.
-function(require_only_lower_layers)
+function(require_only_lower_layers forbidden)
   foreach(path ${ARGN})
     file(STRINGS ${path} includes REGEX "^#include \"[a-z]+/")
     list(TRANSFORM includes REPLACE "^#include \"([a-z]+)/.*" "\\1")
     foreach(layer ${includes})
       if(IS_DIRECTORY ${PROJECT_SOURCE_DIR}/src/${layer} AND NOT TARGET roamtree_${layer})
         message(SEND_ERROR "${path} includes src/${layer}, which is a layer above its own.")
+      elseif(layer IN_LIST forbidden)
+        message(SEND_ERROR "${path} includes src/${layer}, which its layer must do without.")
       endif()
     endforeach()
   endforeach()
@@ -17,9 +19,10 @@ endfunction()
 # roamtree_layer(NAME [USES library...]) builds the current folder. Files named *_test.cc become the
 # test program NAME_test, linked with TEST_USES too, and files named *_bench.cc likewise become
 # NAME_bench; main.cc is left for roamtree_program. With TEST_SHARDS, ctest runs a long test program
-# in so many parts at once.
+# in so many parts at once. SUBFOLDERS are built as part of the layer, and WITHOUT lists lower layers
+# that it must not include.
 function(roamtree_layer name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "TEST_SHARDS" "SUBFOLDERS;USES;TEST_USES")
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "TEST_SHARDS" "SUBFOLDERS;WITHOUT;USES;TEST_USES")
   set(folders . ${arg_SUBFOLDERS})
   list(TRANSFORM folders APPEND /*.cc OUTPUT_VARIABLE patterns)
   file(GLOB sources CONFIGURE_DEPENDS ${patterns})
@@ -32,7 +35,7 @@ function(roamtree_layer name)
   add_library(roamtree_${name} STATIC ${sources})
   list(TRANSFORM folders APPEND /*.h OUTPUT_VARIABLE patterns)
   file(GLOB headers ${patterns})
-  require_only_lower_layers(${sources} ${headers})
+  require_only_lower_layers("${arg_WITHOUT}" ${sources} ${headers})
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH parent)
   target_include_directories(roamtree_${name} PUBLIC $<BUILD_INTERFACE:${parent}>)
   target_link_libraries(roamtree_${name} PUBLIC ${arg_USES})

@@ -67,7 +67,7 @@ def test_a_guesser_gets_three_tries(cluster, new_gateway, password):
 
 
 def test_a_stranger_may_not_send_much_or_stay_long(cluster, new_gateway, password, certs):
-    gateway = new_gateway(cluster, *password, "--tls", certs / "gateway", "--patience", 3)
+    gateway = new_gateway(cluster, *password, "--tls", certs / "gateway", "--client-timeout", 3)
     user = gateway.wire(tls=tls(certs))
     assert user("AUTH", "open sesame") == "OK"
     assert "Protocol error" in gateway.wire(tls=tls(certs))("AUTH", "x" * 5000)

@@ -15,8 +15,8 @@
 
 #include "admin/group_salvage.h"
 #include "admin/task.h"
-#include "base/keys.h"
 #include "balance/settlement.h"
+#include "base/keys.h"
 #include "routing/routes.h"
 
 namespace roamtree::admin {

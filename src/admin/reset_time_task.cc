@@ -1,8 +1,9 @@
 // `roamtree reset-time`: makes the cluster go by its servers' wall clocks as they are now.
 //
 // Each server follows any jump of its clock that it was ignoring, and each group whose time is
-// ahead of its members' clocks goes back to them (group/group_time.h). Following a wrong clock would
-// end holds early, so nothing is asked unless every server's clock agrees with the operator's own.
+// ahead of its members' clocks goes back to them (group/group_time.h). Following a wrong clock
+// would end holds early, so nothing is asked unless every server's clock agrees with the operator's
+// own.
 #include <fmt/format.h>
 
 #include "admin/task.h"

@@ -1,1 +1,2 @@
-roamtree_layer(balance USES roamtree_routing)
+# It only measures and decides. Others act on that.
+roamtree_layer(balance USES roamtree_routing WITHOUT net store raft replica group)

@@ -48,7 +48,8 @@ constexpr size_t kMostNamed = 32;
 void Carriers::plan(const pb::Directory& directory) {
   const Instant now = cluster_view_.now();
   const auto is_crowded = [](const auto& entry) { return entry.second.crowded; };
-  if (std::ranges::any_of(cluster_view_.present(), is_crowded)) crowd_until_ = now + settings_.memory;
+  if (std::ranges::any_of(cluster_view_.present(), is_crowded))
+    crowd_until_ = now + settings_.memory;
   if (now >= crowd_until_ || !cluster_view_.is_complete()) {
     carriers_.clear();
     return;

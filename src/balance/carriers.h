@@ -58,7 +58,9 @@ class Carriers {
   PeerId laggard() const;
   void retire(PeerId server);
   float median(float ClusterView::Server::*figure) const;
-  const ClusterView::Server& heard_of(PeerId server) const { return cluster_view_.present().at(server); }
+  const ClusterView::Server& heard_of(PeerId server) const {
+    return cluster_view_.present().at(server);
+  }
 
   const CarrierSettings& settings_;
   const ClusterView& cluster_view_;

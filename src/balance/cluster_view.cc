@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/probes.h"
 #include "balance/layout.h"
+#include "base/probes.h"
 
 namespace roamtree::balance {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <absl/container/btree_map.h>
 
+#include "balance/settings.h"
 #include "base/clock.h"
 #include "base/ids.h"
-#include "balance/settings.h"
 #include "proto/cluster.pb.h"
 
 namespace roamtree::balance {

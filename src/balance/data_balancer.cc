@@ -26,7 +26,8 @@ uint64_t excess(uint64_t a, uint64_t b) { return a > b ? a - b : 0; }
 
 }  // namespace
 
-DataBalancer::DataBalancer(const Settings& settings, const ClusterView& cluster_view, Random& random)
+DataBalancer::DataBalancer(const Settings& settings, const ClusterView& cluster_view,
+                           Random& random)
     : settings_(settings), cluster_view_(cluster_view), random_(random) {}
 
 void DataBalancer::plan(const pb::Directory& directory) {
@@ -49,7 +50,7 @@ void DataBalancer::plan(const pb::Directory& directory) {
 // A machine's servers share its network, so they are ranked together and only the idlest is
 // offered. Its group is always the same, so that its hot slices share their entries' trips.
 std::vector<DataBalancer::Sized> DataBalancer::idlest_of(std::vector<Sized> open,
-                                                 const pb::Directory& directory) const {
+                                                         const pb::Directory& directory) const {
   std::map<std::string_view, float> strain;
   for (const auto& [id, server] : cluster_view_.present()) {
     strain[server.self.machine()] += server.work_per_s * server.busy;
@@ -57,7 +58,8 @@ std::vector<DataBalancer::Sized> DataBalancer::idlest_of(std::vector<Sized> open
   // A surge finds the relays still idle, but they will not stay so.
   for (const PeerId relay : routing::relay_pool(directory)) {
     const auto server = cluster_view_.present().find(relay);
-    if (server != cluster_view_.present().end()) strain[server->second.self.machine()] += kRelayStrain;
+    if (server != cluster_view_.present().end())
+      strain[server->second.self.machine()] += kRelayStrain;
   }
   std::ranges::sort(open, {}, [&](const Sized& sized) {
     return std::tuple(strain[sized.machine], sized.machine, sized.work_per_s, sized.group);
@@ -94,7 +96,8 @@ std::vector<DataBalancer::Sized> DataBalancer::measure(const pb::Directory& dire
     measured++;
     const auto home = cluster_view_.present().find(heard->leader);
     // A group that is copying itself to a new member has enough to do.
-    if (!cluster_view_.led(id) || home == cluster_view_.present().end() || !group.leaving().empty()) continue;
+    if (!cluster_view_.led(id) || home == cluster_view_.present().end() || !group.leaving().empty())
+      continue;
     open.push_back(
         {id, heard->report.pages(), home->second.self.machine(), home->second.work_per_s});
   }
@@ -116,7 +119,8 @@ bool DataBalancer::has_ended(Order& order) const {
     order.moved_pages = moved;
     order.moved_at = cluster_view_.now();
   }
-  return cluster_view_.now() - order.moved_at > cluster_view_.period() * settings_.order_life_reports;
+  return cluster_view_.now() - order.moved_at >
+         cluster_view_.period() * settings_.order_life_reports;
 }
 
 void DataBalancer::give_orders(std::vector<Sized> open) {

@@ -9,8 +9,8 @@
 
 #include <vector>
 
-#include "base/random.h"
 #include "balance/cluster_view.h"
+#include "base/random.h"
 
 namespace roamtree::balance {
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "base/keys.h"
 #include "balance/tail.h"
+#include "base/keys.h"
 
 namespace roamtree::balance {
 

@@ -58,7 +58,8 @@ void erase_where(Repeated& items, Predicate unwanted) {
 // The replicas that are on their way to new members. Only so many may be, at each end.
 class Planner::Transfers {
  public:
-  Transfers(const Settings& settings, const ClusterView& cluster_view, const pb::Directory& directory)
+  Transfers(const Settings& settings, const ClusterView& cluster_view,
+            const pb::Directory& directory)
       : settings_(settings), cluster_view_(cluster_view) {
     for (const pb::Directory::Group& group : directory.groups()) {
       const ClusterView::Group* led = cluster_view.led(GroupId{group.id()});
@@ -92,9 +93,12 @@ class Planner::Transfers {
 };
 
 Planner::Planner(const Settings& settings, Random& random, Instant now)
-    : settings_(settings), cluster_view_(settings, now), data_balancer_(settings, cluster_view_, random) {}
+    : settings_(settings),
+      cluster_view_(settings, now),
+      data_balancer_(settings, cluster_view_, random) {}
 
-pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& directory, Instant now) {
+pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& directory,
+                                Instant now) {
   cluster_view_.hear(report, directory, now);
   pb::PlannerAdvice planner_advice = data_balancer_.advise(report);
   carriers_.advise(server_id(report.server().address()), planner_advice);
@@ -229,7 +233,8 @@ void Planner::forget(pb::Directory& next, const std::set<PeerId>& lost) const {
     const PeerId id = server_id(server.address());
     const Duration timeout =
         server.draining() ? settings_.forget_drained_after : settings_.forget_after;
-    return !holding.contains(id) && !cluster_view_.is_present(id) && cluster_view_.silence_of(id) >= timeout;
+    return !holding.contains(id) && !cluster_view_.is_present(id) &&
+           cluster_view_.silence_of(id) >= timeout;
   });
 }
 

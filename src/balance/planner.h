@@ -11,13 +11,13 @@
 #include <utility>
 #include <vector>
 
-#include "base/random.h"
 #include "balance/carriers.h"
 #include "balance/cluster_view.h"
-#include "balance/layout.h"
 #include "balance/data_balancer.h"
+#include "balance/layout.h"
 #include "balance/settings.h"
 #include "balance/stall_detector.h"
+#include "base/random.h"
 
 namespace roamtree::balance {
 

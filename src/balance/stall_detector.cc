@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/probes.h"
 #include "balance/layout.h"
+#include "base/probes.h"
 
 namespace roamtree::balance {
 namespace {
@@ -36,7 +36,8 @@ bool StallDetector::Replica::observe(const pb::MemberProgress& progress) {
 void StallDetector::update(const pb::Directory& directory) {
   const Instant now = cluster_view_.now();
   // The planner's own absence is nobody's stall.
-  const Duration passed = std::min(now - std::exchange(updated_at_, now), 2 * cluster_view_.period());
+  const Duration passed =
+      std::min(now - std::exchange(updated_at_, now), 2 * cluster_view_.period());
   for (const pb::Directory::Group& group : directory.groups()) {
     const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
     if (led != nullptr && group.founded()) observe(group, *led, passed);
@@ -106,7 +107,8 @@ void StallDetector::give_up(const pb::Directory::Group& group, PeerId member,
   Server& server = servers_[member];
   server.probation_ends = cluster_view_.now() + settings_.probation;
   // A newcomer that gets no copy may have its leader to blame.
-  if (group.leaving().empty() && cluster_view_.now() - server.advanced_at >= replica.stalled_for / 2) {
+  if (group.leaving().empty() &&
+      cluster_view_.now() - server.advanced_at >= replica.stalled_for / 2) {
     server.has_failed = true;
   }
 }

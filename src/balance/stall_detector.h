@@ -17,8 +17,8 @@
 //  - Members are measured against what is committed. A group that commits nothing blames nobody.
 //  - If over a third of the servers are in trouble at once, the wait is as long as in an outage.
 //
-// Servers that are silent are left to the planner's own rule. Like the cluster view, this starts empty
-// under each new planner.
+// Servers that are silent are left to the planner's own rule. Like the cluster view, this starts
+// empty under each new planner.
 #pragma once
 
 #include <map>

@@ -98,10 +98,12 @@ std::string advertised_address(const ServeRequest& request) {
 
 server::ServerSettings server_settings(const ServeRequest& request) {
   server::ServerSettings settings{.control_plane = {.address = advertised_address(request),
-                                              .machine = request.machine,
-                                              .zone = request.zone,
-                                              .join = request.join}};
-  settings.control_plane.cpu_seconds = [] { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; };
+                                                    .machine = request.machine,
+                                                    .zone = request.zone,
+                                                    .join = request.join}};
+  settings.control_plane.cpu_seconds = [] {
+    return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  };
   settings.replica.trust_disk = request.trust_disk;
   if (request.lend_above) settings.home.busy_limit = static_cast<float>(*request.lend_above);
   if (request.relay_callers) settings.home.crowd_callers = *request.relay_callers;
@@ -116,7 +118,8 @@ server::ServerSettings server_settings(const ServeRequest& request) {
     settings.clock_jump_wait = std::chrono::round<Duration>(*request.clock_jump_wait_s * 1.0s);
   }
   if (request.repair_after) settings.control_plane.placement.repair_after = *request.repair_after;
-  if (request.feature_level) settings.control_plane.feature_level = FeatureLevel{*request.feature_level};
+  if (request.feature_level)
+    settings.control_plane.feature_level = FeatureLevel{*request.feature_level};
   if (request.scrub_pause) settings.replica.scrub.pause = *request.scrub_pause;
   if (request.stop_wait) settings.control_plane.stop_timeout = *request.stop_wait;
   return settings;
@@ -168,7 +171,8 @@ void serve(const ServeRequest& request) {
   server::Server server(settings, loop.network(), loop.clock(), random, *disk.value);
   if (!server.fatal_error()) {
     Supervisor supervisor(loop, server);
-    spdlog::info("Serving as {} from {}.", settings.control_plane.address, request.directory.string());
+    spdlog::info("Serving as {} from {}.", settings.control_plane.address,
+                 request.directory.string());
     if (!page.empty()) spdlog::info("The status page is at {}", page);
     monitor.attach(loop, server);
     const absl::Cleanup detach = [&monitor] { monitor.detach(); };

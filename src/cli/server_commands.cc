@@ -159,8 +159,11 @@ void add_gateway(CLI::App& app, ClusterFlags& cluster) {
              between<uint64_t>(1, 1'000'000), "Connections from one address (default: 2000)");
   add_parsed(command, "--max-buffer-mib", "N", settings->max_buffered_bytes, parse_buffer_mib,
              "For all clients' commands and unread replies (default: 512)");
-  add_parsed(command, "--patience", "SECONDS", settings->idle_timeout, parse_seconds,
+  add_parsed(command, "--client-timeout", "SECONDS", settings->client_timeout, parse_seconds,
              "How long a client may take to authenticate, or to read (default: 30)");
+  // Its former name, which --help leaves out.
+  add_parsed(command, "--patience", "SECONDS", settings->client_timeout, parse_seconds, "")
+      ->group("");
   cluster.add_policy_to(command);
 }
 

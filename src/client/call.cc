@@ -284,7 +284,8 @@ class LoadCall final : public ResultCall {
 
 class ExplainCall final : public LookupCall {
  public:
-  ExplainCall(std::string key, const net::Transport& transport, std::function<void(Explanation)> done)
+  ExplainCall(std::string key, const net::Transport& transport,
+              std::function<void(Explanation)> done)
       : LookupCall(std::move(key),
                    [this, done = std::move(done)](Result result) {
                      done({std::move(result), std::move(path_)});

@@ -25,7 +25,7 @@ const Bound kMostFormerServers{"former servers that a client remembers", 1000, /
 }  // namespace
 
 Discovery::Discovery(const std::vector<std::string>& addresses, const Clock& clock, Random& random,
-                 net::Transport& transport, routing::Directory& directory)
+                     net::Transport& transport, routing::Directory& directory)
     : addresses_(addresses),
       clock_(clock),
       random_(random),

@@ -17,7 +17,7 @@ namespace roamtree::client {
 class Discovery {
  public:
   Discovery(const std::vector<std::string>& addresses, const Clock& clock, Random& random,
-          net::Transport& transport, routing::Directory& directory);
+            net::Transport& transport, routing::Directory& directory);
 
   // Something suggests that the directory or the time is out of date.
   void refresh() { wanted_ = true; }

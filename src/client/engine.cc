@@ -9,8 +9,8 @@
 namespace roamtree::client {
 namespace {
 
-// The first unanswered attempts span an election, whose winner should be found at once. AttemptTimeout
-// doubles with each one after those, up to so many times the first.
+// The first unanswered attempts span an election, whose winner should be found at once.
+// AttemptTimeout doubles with each one after those, up to so many times the first.
 constexpr int kBriskSilences = 5;
 constexpr int kMostDoublings = 2;
 // A chunk of a load is thousands of rows, and may queue behind many others.
@@ -237,7 +237,8 @@ void Engine::attempt(PendingCall& pending) {
   continuation_.set_policy(raw(settings_.options.policy));
   const Instant now = clock_.now();
   const auto destination = [&] {
-    const std::optional<routing::Owner> owner = walker_.routes().find(Position{continuation_.key()});
+    const std::optional<routing::Owner> owner =
+        walker_.routes().find(Position{continuation_.key()});
     return owner ? std::optional(owner->group) : std::nullopt;
   };
   if (continuation_.has_write() && !continuation_.write().has_caller_id() &&
@@ -246,10 +247,12 @@ void Engine::attempt(PendingCall& pending) {
   }
 
   Duration attempt_timeout =
-      settings_.attempt_timeout * (1 << std::clamp(pending.silences - kBriskSilences, 0, kMostDoublings));
+      settings_.attempt_timeout *
+      (1 << std::clamp(pending.silences - kBriskSilences, 0, kMostDoublings));
   if (walk::is_load(continuation_)) attempt_timeout *= kLoadTimeoutFactor;
   attempt_timeout = std::clamp(pending.deadline - now, Duration(0), attempt_timeout);
-  continuation_.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(attempt_timeout).count());
+  continuation_.set_timeout_ms(
+      std::chrono::ceil<std::chrono::milliseconds>(attempt_timeout).count());
   pending_calls_.set_timer(pending, now + attempt_timeout);
   // Only the key's home corrects a route, and a wrong route may never lead there.
   const bool doubts_route =
@@ -262,7 +265,8 @@ void Engine::attempt(PendingCall& pending) {
 
 bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
   PendingCall* pending = pending_calls_.find_on_wire(continuation.call());
-  if (pending == nullptr || pending->attempt_of(continuation.call()) != pending->attempt) return false;
+  if (pending == nullptr || pending->attempt_of(continuation.call()) != pending->attempt)
+    return false;
   // A scan that is partly read from copies may be shipped twice in one attempt.
   leave_lane(*pending);
   const GroupId group{continuation.group()};
@@ -292,7 +296,8 @@ bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
 
 bool Engine::is_retry(uint64_t call) {
   const PendingCall* pending = pending_calls_.find_on_wire(call);
-  return pending == nullptr || pending->silences > 0 || (pending->refusals > 0 && !pending->overloaded);
+  return pending == nullptr || pending->silences > 0 ||
+         (pending->refusals > 0 && !pending->overloaded);
 }
 
 void Engine::deliver(pb::Reply& reply) {

@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "tree/rows.h"
 #include "routing/testing.h"
+#include "tree/rows.h"
 
 namespace roamtree::client {
 namespace {

@@ -87,7 +87,9 @@ class PendingCalls {
  private:
   static constexpr size_t kFewestSlots = 64;
 
-  std::unique_ptr<PendingCall>& slot_of(uint64_t serial) { return slots_[serial & (slots_.size() - 1)]; }
+  std::unique_ptr<PendingCall>& slot_of(uint64_t serial) {
+    return slots_[serial & (slots_.size() - 1)];
+  }
   void double_slots();
 
   const Duration lookahead_;

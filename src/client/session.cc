@@ -80,7 +80,8 @@ Session& Sessions::choose_session(Destination destination, Instant now) {
 void Sessions::take_home_time(OpenWrite& write, const pb::Reply& reply) {
   RT_REACHED("client: a write asked its home for the time");
   // A server of an older version does not say.
-  write.home_time = reply.time_ms() != 0 ? from_unix_ms(reply.time_ms()) : discovery_.cluster_time();
+  write.home_time =
+      reply.time_ms() != 0 ? from_unix_ms(reply.time_ms()) : discovery_.cluster_time();
   discovery_.home_said(*write.home_time);
 }
 

@@ -5,8 +5,8 @@
 namespace roamtree::control {
 
 ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, Random& random,
-                 store::Disk& disk, net::Transport& transport, replica::Host& host,
-                 routing::Directory& directory)
+                           store::Disk& disk, net::Transport& transport, replica::Host& host,
+                           routing::Directory& directory)
     : settings_(settings),
       clock_(clock),
       transport_(transport),
@@ -17,7 +17,8 @@ ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, 
       founding_(settings_, clock, random, transport, directory, identity_, gossip_),
       graceful_shutdown_(settings_, clock, transport, host),
       slow_server_detector_(settings_, clock, transport, host),
-      replica_reconciler_(settings_, clock, host, directory, graceful_shutdown_, slow_server_detector_),
+      replica_reconciler_(settings_, clock, host, directory, graceful_shutdown_,
+                          slow_server_detector_),
       planner_(settings_, clock, random, host, directory, gossip_),
       reporter_(settings_, clock, transport, host, directory, planner_) {}
 

@@ -10,15 +10,15 @@
 #include <string>
 #include <utility>
 
-#include "control/replica_reconciler.h"
-#include "control/graceful_shutdown.h"
-#include "control/slow_server_detector.h"
 #include "control/founding.h"
 #include "control/gossip.h"
+#include "control/graceful_shutdown.h"
 #include "control/identity.h"
 #include "control/planner_runner.h"
+#include "control/replica_reconciler.h"
 #include "control/reporter.h"
 #include "control/settings.h"
+#include "control/slow_server_detector.h"
 
 namespace roamtree::control {
 
@@ -27,8 +27,9 @@ class ControlPlane {
   // Adds what the rest of the server has to say of itself.
   using Describe = std::function<void(const pb::StatusQuery&, pb::ServerStatus&)>;
 
-  ControlPlane(const ControlSettings& settings, const Clock& clock, Random& random, store::Disk& disk,
-          net::Transport& transport, replica::Host& host, routing::Directory& directory);
+  ControlPlane(const ControlSettings& settings, const Clock& clock, Random& random,
+               store::Disk& disk, net::Transport& transport, replica::Host& host,
+               routing::Directory& directory);
 
   void receive(PeerId from, const pb::ControlMessage& message);
   // May propose, so it belongs between the host's `apply` and `flush`.

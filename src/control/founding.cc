@@ -51,8 +51,8 @@ std::string taken_by_a_cluster(const std::string& address) {
 }  // namespace
 
 Founding::Founding(const ControlSettings& settings, const Clock& clock, Random& random,
-                   net::Transport& transport, const routing::Directory& directory, Identity& identity,
-                   Gossip& gossip)
+                   net::Transport& transport, const routing::Directory& directory,
+                   Identity& identity, Gossip& gossip)
     : settings_(settings),
       clock_(clock),
       random_(random),
@@ -205,7 +205,7 @@ void Founding::found() {
   for (auto& [address, server] : roll_->free) servers.push_back(std::move(server));
   roll_.reset();
   gossip_.adopt(balance::found_cluster(random_.nonzero(), std::move(servers),
-                                         settings_.placement.groups_per_server));
+                                       settings_.placement.groups_per_server));
 }
 
 }  // namespace roamtree::control

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "base/bound.h"
 #include "balance/layout.h"
+#include "base/bound.h"
 
 namespace roamtree::control {
 namespace {

@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "base/random.h"
-#include "net/transport.h"
 #include "control/identity.h"
 #include "control/settings.h"
+#include "net/transport.h"
 #include "routing/directory.h"
 
 namespace roamtree::control {

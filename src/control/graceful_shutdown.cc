@@ -20,8 +20,8 @@ constexpr Duration kLinger = 100ms;
 
 }  // namespace
 
-GracefulShutdown::GracefulShutdown(const ControlSettings& settings, const Clock& clock, net::Transport& transport,
-                     replica::Host& host)
+GracefulShutdown::GracefulShutdown(const ControlSettings& settings, const Clock& clock,
+                                   net::Transport& transport, replica::Host& host)
     : settings_(settings), clock_(clock), transport_(transport), host_(host) {}
 
 void GracefulShutdown::begin() {

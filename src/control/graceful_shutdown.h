@@ -12,16 +12,16 @@
 #include <optional>
 #include <vector>
 
+#include "control/settings.h"
 #include "net/transport.h"
 #include "replica/host.h"
-#include "control/settings.h"
 
 namespace roamtree::control {
 
 class GracefulShutdown {
  public:
   GracefulShutdown(const ControlSettings& settings, const Clock& clock, net::Transport& transport,
-            replica::Host& host);
+                   replica::Host& host);
 
   void begin();
   // Returns when to call it again.

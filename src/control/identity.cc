@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "base/probes.h"
-#include "base/serialize.h"
 #include "balance/layout.h"
 #include "balance/settings.h"
+#include "base/probes.h"
+#include "base/serialize.h"
 
 namespace roamtree::control {
 namespace {

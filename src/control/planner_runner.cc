@@ -5,7 +5,8 @@
 namespace roamtree::control {
 
 PlannerRunner::PlannerRunner(const ControlSettings& settings, const Clock& clock, Random& random,
-                         replica::Host& host, const routing::Directory& directory, Gossip& gossip)
+                             replica::Host& host, const routing::Directory& directory,
+                             Gossip& gossip)
     : settings_(settings),
       clock_(clock),
       random_(random),

@@ -6,15 +6,15 @@
 #include <string>
 
 #include "balance/planner.h"
-#include "replica/host.h"
 #include "control/gossip.h"
+#include "replica/host.h"
 
 namespace roamtree::control {
 
 class PlannerRunner {
  public:
   PlannerRunner(const ControlSettings& settings, const Clock& clock, Random& random,
-              replica::Host& host, const routing::Directory& directory, Gossip& gossip);
+                replica::Host& host, const routing::Directory& directory, Gossip& gossip);
 
   void tick();
   // Whether this server is the planner at this instant.

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "balance/layout.h"
 #include "base/era.h"
 #include "base/probes.h"
 #include "home/group_state_machine.h"
-#include "balance/layout.h"
 
 namespace roamtree::control {
 namespace {
@@ -23,9 +23,10 @@ bool is_up_to_date(const replica::Replica& replica, PeerId peer) {
 
 }  // namespace
 
-ReplicaReconciler::ReplicaReconciler(const ControlSettings& settings, const Clock& clock, replica::Host& host,
-                     const routing::Directory& directory, const GracefulShutdown& graceful_shutdown,
-                     const SlowServerDetector& slow_server_detector)
+ReplicaReconciler::ReplicaReconciler(const ControlSettings& settings, const Clock& clock,
+                                     replica::Host& host, const routing::Directory& directory,
+                                     const GracefulShutdown& graceful_shutdown,
+                                     const SlowServerDetector& slow_server_detector)
     : settings_(settings),
       clock_(clock),
       host_(host),
@@ -115,7 +116,9 @@ bool ReplicaReconciler::has_missed_a_rescue(GroupId group) const {
 // Never to a member that is to be removed, which would only hand the group back.
 bool ReplicaReconciler::stand_aside(replica::Replica& replica, Charge& charge) {
   for (const PeerId successor : charge.members) {
-    if (!slow_server_detector_.is_much_fitter(successor) || graceful_shutdown_.is_leaving(successor)) continue;
+    if (!slow_server_detector_.is_much_fitter(successor) ||
+        graceful_shutdown_.is_leaving(successor))
+      continue;
     const Instant now = clock_.now();
     if (now < charge.may_stand_aside_at || !is_up_to_date(replica, successor)) continue;
     if (!replica.transfer_leadership(successor)) continue;
@@ -144,7 +147,8 @@ void ReplicaReconciler::return_leadership(replica::Replica& replica, Charge& cha
   }
   // A hand-over in the middle of a surge would send all that waits here round again, or else
   // leave the group without a leader for several of the other server's long turns.
-  const bool is_surge = slow_server_detector_.is_saturated(self_) || slow_server_detector_.is_saturated(wanted);
+  const bool is_surge =
+      slow_server_detector_.is_saturated(self_) || slow_server_detector_.is_saturated(wanted);
   const int doublings = is_surge ? kMostDoublings : charge.recent_handovers;
   if (now - charge.fit_since < settings_.hand_over_delay * (1 << doublings)) return;
   if (!replica.transfer_leadership(wanted)) return;

@@ -9,10 +9,10 @@
 #include <map>
 #include <vector>
 
-#include "replica/host.h"
 #include "control/graceful_shutdown.h"
-#include "control/slow_server_detector.h"
 #include "control/settings.h"
+#include "control/slow_server_detector.h"
+#include "replica/host.h"
 #include "routing/directory.h"
 
 namespace roamtree::control {
@@ -20,7 +20,8 @@ namespace roamtree::control {
 class ReplicaReconciler {
  public:
   ReplicaReconciler(const ControlSettings& settings, const Clock& clock, replica::Host& host,
-            const routing::Directory& directory, const GracefulShutdown& graceful_shutdown, const SlowServerDetector& slow_server_detector);
+                    const routing::Directory& directory, const GracefulShutdown& graceful_shutdown,
+                    const SlowServerDetector& slow_server_detector);
 
   void tick(bool directory_is_current);
   pb::AuditAnswer audit(const pb::AuditQuery& query);

@@ -25,7 +25,8 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   report.set_rows(group.rows());
   report.set_branches(group.branch_count());
   report.set_next_expiry_ms(group.earliest_expiry_ms());
-  if (const home::Home* home = home::GroupStateMachine::of(replica).home(); home && report.serving()) {
+  if (const home::Home* home = home::GroupStateMachine::of(replica).home();
+      home && report.serving()) {
     report.set_time_ahead_ms(home->time_ahead().count());
   }
   for (const PeerId voter : status.membership.voters) report.add_voters(raw(voter));

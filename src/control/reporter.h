@@ -6,9 +6,9 @@
 #pragma once
 
 #include "balance/load.h"
+#include "control/planner_runner.h"
 #include "net/transport.h"
 #include "replica/host.h"
-#include "control/planner_runner.h"
 #include "routing/directory.h"
 
 namespace roamtree::control {

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "balance/layout.h"
 #include "base/serialize.h"
 #include "home/group_state_machine.h"
-#include "balance/layout.h"
 
 namespace roamtree::control {
 namespace {

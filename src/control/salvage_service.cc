@@ -15,8 +15,8 @@ namespace {
 constexpr size_t kRowBytesPerAnswer = 256 << 10;
 
 // Nothing if one cannot be applied by this program.
-std::optional<SalvagedGroup::Commands> commands_after(
-    raft::Index index, const std::vector<raft::Entry>& entries) {
+std::optional<SalvagedGroup::Commands> commands_after(raft::Index index,
+                                                      const std::vector<raft::Entry>& entries) {
   SalvagedGroup::Commands commands;
   for (const raft::Entry& entry : entries) {
     ++index;
@@ -130,7 +130,8 @@ void SalvageService::work_on_copy(PeerId from, const pb::SalvageRequest& request
   Job& job = jobs_[serial];
   if (job.is_busy) return answer(from, request).set_busy(true);
   if (!job.salvage) job.salvage = std::make_shared<Salvage>(quarantine_, id, transport_.cluster());
-  if (request.has_install() && job.salvage->lacks_just(routing::to_ranges(request.install().lost()))) {
+  if (request.has_install() &&
+      job.salvage->lacks_just(routing::to_ranges(request.install().lost()))) {
     return install(request, job.salvage);
   }
 

@@ -12,8 +12,9 @@
 namespace roamtree::control {
 namespace {
 
-// Leaves that nothing reaches could be the rows' or the request ID table's, whose keys look alike. They can
-// be told apart only if one of the two has lost no inner node. The request ID table is last in `branches`.
+// Leaves that nothing reaches could be the rows' or the request ID table's, whose keys look alike.
+// They can be told apart only if one of the two has lost no inner node. The request ID table is
+// last in `branches`.
 void adopt_unreached_leaves(const store::DamagedStore& store,
                             std::span<tree::DamagedBranch> branches) {
   const bool rows_lack_leaves = std::ranges::any_of(branches.first(branches.size() - 1),
@@ -54,7 +55,8 @@ bool SalvagedGroup::repair_branches() {
 
   const auto read_node = std::bind_front(&SalvagedGroup::read, this);
   std::vector<tree::DamagedBranch> branches;
-  for (const pb::SavedBranch* each : saved) branches.emplace_back(read_node, group::restore_branch(*each));
+  for (const pb::SavedBranch* each : saved)
+    branches.emplace_back(read_node, group::restore_branch(*each));
   adopt_unreached_leaves(*store_, branches);
 
   for (size_t index = 0; index < branches.size(); ++index) {
@@ -95,7 +97,8 @@ bool SalvagedGroup::apply(group::Group& group, const pb::Command& command) {
 }
 
 // To run such a write on no row could make an insert succeed whose caller was told that it lost.
-bool SalvagedGroup::depends_on_a_lost_row(const group::Group& group, const pb::Command::KeyWrite& logged) {
+bool SalvagedGroup::depends_on_a_lost_row(const group::Group& group,
+                                          const pb::Command::KeyWrite& logged) {
   const pb::Write& write = logged.write();
   const bool is_conditional =
       write.kind() == pb::Write::INSERT || write.has_if_value() || write.if_present();

@@ -51,7 +51,8 @@ class SalvagedGroup final : private tree::NodeSource {
   // Takes those of another copy's rows that are lost here, and that the commands have not written.
   [[nodiscard]] bool fill(const pb::SalvagedRows& rows);
 
-  // Applies a rescue's first step. A group that has no configuration gets this one, and holds no keys.
+  // Applies a rescue's first step. A group that has no configuration gets this one, and holds no
+  // keys.
   std::optional<Image> revive(const pb::Command& step, const pb::Config& config);
   tree::NodeRef read(NodeId id) const;
 

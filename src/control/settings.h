@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "balance/settings.h"
 #include "base/clock.h"
 #include "base/features.h"
 #include "base/ids.h"
-#include "balance/settings.h"
 #include "proto/cluster.pb.h"
 
 namespace roamtree::control {

@@ -8,8 +8,8 @@
 namespace roamtree::control {
 namespace {
 
-// A successor must be this many times quicker. A server speaks up at that fraction of `slow_delay`, so
-// one that says nothing will always do.
+// A successor must be this many times quicker. A server speaks up at that fraction of `slow_delay`,
+// so one that says nothing will always do.
 constexpr int kContrast = 4;
 // How often a slow server says so, and for how long its peers believe it.
 constexpr size_t kTicksPerWord = 4;
@@ -31,8 +31,8 @@ constexpr size_t kSaturatedTicks = 10;
 
 }  // namespace
 
-SlowServerDetector::SlowServerDetector(const ControlSettings& settings, const Clock& clock, net::Transport& transport,
-                 replica::Host& host)
+SlowServerDetector::SlowServerDetector(const ControlSettings& settings, const Clock& clock,
+                                       net::Transport& transport, replica::Host& host)
     : settings_(settings),
       clock_(clock),
       transport_(transport),
@@ -74,7 +74,8 @@ Duration SlowServerDetector::measure_remoteness() {
   return excess > kPlainRemoteness ? excess : 0ns;
 }
 
-Duration SlowServerDetector::measure_wait(Instant due, Instant last_turn, Instant now, Duration remoteness) {
+Duration SlowServerDetector::measure_wait(Instant due, Instant last_turn, Instant now,
+                                          Duration remoteness) {
   const double cpu_seconds = settings_.cpu_seconds();
   const double used = cpu_seconds - std::exchange(cpu_seconds_, cpu_seconds);
   const double passed = (now - std::exchange(ticked_at_, now)) / 1.0s;

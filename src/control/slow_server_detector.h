@@ -3,23 +3,23 @@
 // At each tick a server notes how long it is being kept waiting: by its log, by a read of nodes,
 // for a core, or by a network that takes longer to reach anybody than its peers' do. Its own work
 // does not count, since overload would follow the groups wherever they went. A server that often
-// waits tells its fellow members. If it waits far longer than one of them its ReplicaReconciler hands over,
-// and it is not handed a group until it is well (journal/slow-servers.md).
+// waits tells its fellow members. If it waits far longer than one of them its ReplicaReconciler
+// hands over, and it is not handed a group until it is well (journal/slow-servers.md).
 #pragma once
 
 #include <array>
 #include <map>
 
+#include "control/settings.h"
 #include "net/transport.h"
 #include "replica/host.h"
-#include "control/settings.h"
 
 namespace roamtree::control {
 
 class SlowServerDetector {
  public:
   SlowServerDetector(const ControlSettings& settings, const Clock& clock, net::Transport& transport,
-          replica::Host& host);
+                     replica::Host& host);
 
   // `due` is when the tick should have come, and `busy` the share of its time that the loop works.
   void tick(Instant due, Instant last_turn, float busy);

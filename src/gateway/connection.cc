@@ -14,7 +14,7 @@ Connection::Connection(Stream stream, std::string host, SharedState& shared_stat
     : stream_(std::move(stream)),
       host_(std::move(host)),
       conversation_(shared_state, id, std::move(start)),
-      idle_timeout_(shared_state.settings.idle_timeout),
+      client_timeout_(shared_state.settings.client_timeout),
       opened_at_(now) {}
 
 void Connection::note_event(uint32_t epoll_events) {
@@ -64,9 +64,9 @@ void Connection::write(Instant now) {
 bool Connection::is_overdue(Instant now) const {
   if (!stream_) return false;
   const bool is_stranger = !stream_->is_established() || !conversation_.is_authenticated();
-  if (is_stranger && now - opened_at_ > idle_timeout_) return true;
+  if (is_stranger && now - opened_at_ > client_timeout_) return true;
   if (!waiting_since_) return false;
-  return now - *waiting_since_ > (stream_->has_output_ended() ? kLinger : idle_timeout_);
+  return now - *waiting_since_ > (stream_->has_output_ended() ? kLinger : client_timeout_);
 }
 
 void Connection::drop() {

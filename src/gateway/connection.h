@@ -12,8 +12,8 @@ namespace roamtree::gateway {
 
 class Connection {
  public:
-  Connection(Stream stream, std::string host, SharedState& shared_state, uint64_t id, StartCall start,
-             Instant now);
+  Connection(Stream stream, std::string host, SharedState& shared_state, uint64_t id,
+             StartCall start, Instant now);
 
   void note_event(uint32_t epoll_events);
   Conversation& conversation() { return conversation_; }
@@ -42,7 +42,7 @@ class Connection {
   std::optional<Stream> stream_;
   const std::string host_;
   Conversation conversation_;
-  const Duration idle_timeout_;
+  const Duration client_timeout_;
   const Instant opened_at_;
   bool role_known_ = false;
   // Since when the client has taken none of the replies that wait, or has been asked to leave.

@@ -89,7 +89,8 @@ void Gateway::wait() {
 void Gateway::accept_waiting() {
   for (int accepts = 0; accepts < kMostAcceptsPerTurn; accepts++) {
     net::Endpoint from;
-    net::Descriptor socket = net::accept_from(listener_, from, shared_state_.settings.idle_timeout);
+    net::Descriptor socket =
+        net::accept_from(listener_, from, shared_state_.settings.client_timeout);
     // Also if descriptors have run out. The next sweep tries again.
     may_accept_ = socket || errno == ECONNABORTED;
     if (!socket) return;

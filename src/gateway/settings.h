@@ -47,7 +47,7 @@ struct Settings {
   // closed.
   size_t max_buffered_bytes = 512 << 20;
   // How long a client may take to prove who it is, or leave its replies unread.
-  Duration idle_timeout = 30s;
+  Duration client_timeout = 30s;
 };
 
 }  // namespace roamtree::gateway

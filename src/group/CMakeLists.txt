@@ -1,1 +1,2 @@
-roamtree_layer(group USES roamtree_walk)
+# Every replica must apply the same, so nothing here may reach the network, the disk or Raft.
+roamtree_layer(group USES roamtree_walk WITHOUT net store raft replica)

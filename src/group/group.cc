@@ -8,8 +8,8 @@
 #include "base/probes.h"
 #include "base/serialize.h"
 #include "base/uuid.h"
-#include "group/request_id_table.h"
 #include "group/perform.h"
+#include "group/request_id_table.h"
 #include "group/slice.h"
 #include "group/top.h"
 #include "walk/continuation.h"
@@ -104,7 +104,8 @@ void Group::prefetch(std::string_view key, const pb::Write& write) const {
   if (owned == nullptr) return;
   tree::descend(nodes_, owned->branch, Position{key});
   if (write.has_caller_id()) {
-    tree::descend(nodes_, request_id_table_, Position{request_id_table::row_key(key, write.caller_id())});
+    tree::descend(nodes_, request_id_table_,
+                  Position{request_id_table::row_key(key, write.caller_id())});
   }
 }
 
@@ -175,7 +176,8 @@ bool Group::reset_time(uint64_t now_ms, tree::Edit& edit) {
     return usage.used > usage.limit / kWrongRecordsDivisor;
   };
   const bool has_only_wrong_records = now_ms <= time_.horizon_ms();
-  if (has_only_wrong_records && (is_crowded(session_usage()) || is_crowded(request_id_table_usage()))) {
+  if (has_only_wrong_records &&
+      (is_crowded(session_usage()) || is_crowded(request_id_table_usage()))) {
     if (!edit.drop(request_id_table_)) return false;
     RT_REACHED("time: a reset dropped all retry records");
     request_id_table_ = edit.create({});
@@ -186,7 +188,8 @@ bool Group::reset_time(uint64_t now_ms, tree::Edit& edit) {
   return true;
 }
 
-bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit, ApplyResult& apply_result) {
+bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit,
+                  ApplyResult& apply_result) {
   const std::string& key = logged.key();
   const pb::Write& write = logged.write();
   OwnedBranch* owned = owned_branches_.find(Position{key});
@@ -221,9 +224,9 @@ bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit, ApplyRe
   const int64_t row_change = edit.row_change();
   if (write.has_caller_id()) {
     tree::Branch request_id_table = request_id_table_;
-    if (!edit.put(request_id_table,
-                  {request_id_table::row_key(key, write.caller_id()), request_id_table::row_value(write, *result),
-                   created_ms(write) + config_.retention_ms()})) {
+    if (!edit.put(request_id_table, {request_id_table::row_key(key, write.caller_id()),
+                                     request_id_table::row_value(write, *result),
+                                     created_ms(write) + config_.retention_ms()})) {
       return false;
     }
     request_id_table_ = std::move(request_id_table);
@@ -232,8 +235,7 @@ bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit, ApplyRe
                      is_bounded ? fingerprint(key, write) : Sessions::kAnyRequest, key, *result);
   }
   time_.note_used(created_ms(write));
-  const bool moves_expiry =
-      branch.summary.earliest_expiry != owned->branch.summary.earliest_expiry;
+  const bool moves_expiry = branch.summary.earliest_expiry != owned->branch.summary.earliest_expiry;
   owned->branch = branch;
   if (moves_expiry) earliest_expiry_ms_ = owned_branches_.earliest_expiry();
   rows_ += row_change;
@@ -242,7 +244,8 @@ bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit, ApplyRe
 }
 
 // Rules on a write that must not run: its ID has a record, might have had one, or is misdated.
-Group::Screening Group::screen(std::string_view key, const pb::Write& write, ApplyResult& apply_result) const {
+Group::Screening Group::screen(std::string_view key, const pb::Write& write,
+                               ApplyResult& apply_result) const {
   if (write.has_caller_id()) {
     const std::string row_key = request_id_table::row_key(key, write.caller_id());
     const tree::Node* leaf = tree::descend(nodes_, request_id_table_, Position{row_key});
@@ -261,7 +264,8 @@ Group::Screening Group::screen(std::string_view key, const pb::Write& write, App
     return Screening::kRuledOn;
   }
 
-  apply_result.acknowledged = write.has_session_id() && sessions_.is_acknowledged(write.session_id());
+  apply_result.acknowledged =
+      write.has_session_id() && sessions_.is_acknowledged(write.session_id());
   if (time_.is_too_old(key, created_ms(write)) || apply_result.acknowledged) {
     RT_REACHED("home: an ID was too old to run");
     apply_result.status = pb::Reply::ID_TOO_OLD;
@@ -279,8 +283,9 @@ bool Group::has_room_to_record(std::string_view key, const pb::Write& write,
   const uint64_t needed =
       write.has_caller_id() ? 0 : sessions_.bytes_needed(write.session_id(), key);
   const auto fits = [&](uint64_t value_bytes) {
-    return write.has_caller_id() ? has_room_in_request_id_table(request_id_table_usage(), value_bytes)
-                                 : has_room_for_session(session_usage(), needed + value_bytes);
+    return write.has_caller_id()
+               ? has_room_in_request_id_table(request_id_table_usage(), value_bytes)
+               : has_room_for_session(session_usage(), needed + value_bytes);
   };
   // Nearly always, and then the leaf need not be searched.
   if (fits(kMaxValueBytes)) return true;
@@ -302,10 +307,12 @@ Usage Group::session_usage() const {
 
 Usage Group::request_id_table_usage() const {
   const uint64_t limit = config_.request_id_table_bytes();
-  return {request_id_table_.summary.pages * tree::kPageBytes, limit != 0 ? limit : kUsualRequestIdTableBytes};
+  return {request_id_table_.summary.pages * tree::kPageBytes,
+          limit != 0 ? limit : kUsualRequestIdTableBytes};
 }
 
-// Does nothing unless the target could take the slice. The owned branches see to the size of its rows.
+// Does nothing unless the target could take the slice. The owned branches see to the size of its
+// rows.
 bool Group::seal(const pb::Command::Seal& seal, tree::Edit& edit) {
   const KeyRange range{seal.low(), seal.high()};
   const uint64_t most_bytes = session_usage().limit / kSlicesPerSessionBound;
@@ -340,7 +347,8 @@ bool Group::adopt(GroupId source, const pb::Slice& slice, tree::Edit& edit) {
   if (!edit.put_sorted(branch, slice.rows())) return false;
   const int64_t row_change = edit.row_change();
   tree::Branch request_id_table = request_id_table_;
-  if (keeps_records && !edit.put_sorted(request_id_table, slice.request_id_table_rows())) return false;
+  if (keeps_records && !edit.put_sorted(request_id_table, slice.request_id_table_rows()))
+    return false;
   const OwnedBranch* owned =
       owned_branches_.add(edit, {.branch = branch, .epoch = slice.epoch(), .lent = slice.lent()});
   if (owned == nullptr) return false;
@@ -377,7 +385,8 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
 
 bool Group::purge(tree::Edit& edit) {
   tree::Branch request_id_table = request_id_table_;
-  const auto erased = edit.erase_expired(request_id_table, time_.now_ms(), kRequestIdTableRowsPerPurge.value());
+  const auto erased =
+      edit.erase_expired(request_id_table, time_.now_ms(), kRequestIdTableRowsPerPurge.value());
   if (!erased) return false;
   kRequestIdTableRowsPerPurge.note_use(*erased);
   RT_REACHED("home: old retry records were purged");
@@ -403,7 +412,8 @@ bool Group::expire(const pb::Command::Expire& expire, tree::Edit& edit) {
       return false;
     }
   }
-  for (auto& [low, branch] : branches) owned_branches_.find(Position{low})->branch = std::move(branch);
+  for (auto& [low, branch] : branches)
+    owned_branches_.find(Position{low})->branch = std::move(branch);
   rows_ += edit.row_change();
   return true;
 }

@@ -64,7 +64,9 @@ class Group {
 
   uint64_t rows() const { return rows_; }
   uint64_t pages() const { return owned_branches_.total().pages; }
-  uint64_t node_count() const { return owned_branches_.total().nodes + request_id_table_.summary.nodes; }
+  uint64_t node_count() const {
+    return owned_branches_.total().nodes + request_id_table_.summary.nodes;
+  }
   size_t branch_count() const { return owned_branches_.all().size(); }
   // Group 0's. Its version is zero until one has been logged.
   const pb::Directory& directory() const { return directory_; }

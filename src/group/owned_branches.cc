@@ -1,10 +1,10 @@
 #include "group/owned_branches.h"
 
 #include "base/era.h"
+#include "base/intervals.h"
 #include "base/probes.h"
 #include "group/slice.h"
 #include "group/splice.h"
-#include "base/intervals.h"
 
 namespace roamtree::group {
 namespace {
@@ -31,7 +31,9 @@ const OwnedBranch* OwnedBranches::find(Position at) const {
   return found == by_low_.end() ? nullptr : &found->second;
 }
 
-OwnedBranch* OwnedBranches::find(Position at) { return const_cast<OwnedBranch*>(std::as_const(*this).find(at)); }
+OwnedBranch* OwnedBranches::find(Position at) {
+  return const_cast<OwnedBranch*>(std::as_const(*this).find(at));
+}
 
 bool OwnedBranches::overlaps(const KeyRange& range) const {
   const auto next = by_low_.lower_bound(range.low);
@@ -126,7 +128,7 @@ void OwnedBranches::note_received(GroupId source, const pb::MoveOutcome& outcome
 }
 
 std::optional<uint64_t> OwnedBranches::settle(tree::Edit& edit, const pb::Settlement& settlement,
-                                         uint64_t epoch) {
+                                              uint64_t epoch) {
   uint64_t dropped = 0;
   for (const pb::Route& route : settlement.given_up()) {
     const std::optional<uint64_t> rows = give_up(edit, {route.low(), route.high()});

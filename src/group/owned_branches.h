@@ -1,8 +1,8 @@
 // The branches that a group holds, and where it stands in its moves with each other group.
 //
-// OwnedBranches never overlap, and two that are adjacent and unsealed are joined into one. At most one
-// is sealed for any one target. Methods that take an Edit change nothing unless they succeed, which
-// they do unless a node is missing.
+// OwnedBranches never overlap, and two that are adjacent and unsealed are joined into one. At most
+// one is sealed for any one target. Methods that take an Edit change nothing unless they succeed,
+// which they do unless a node is missing.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -62,4 +62,4 @@ bool erase(tree::Edit& edit, tree::Branch& request_id_table, const KeyRange& key
   return whole.has_value();
 }
 
-}  // namespace roamtree::group::request ID table
+}  // namespace roamtree::group::request_id_table

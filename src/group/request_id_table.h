@@ -1,8 +1,8 @@
 // The results of writes made under callers' own request IDs (see retry_records.h).
 //
 // Nobody acknowledges those, so each is kept for the whole retention time, and there may be more
-// than fit in memory. They are rows of a second tree, the request ID table, which sorts them by the key that
-// was written, so that they can move with it, and expires them like any other rows.
+// than fit in memory. They are rows of a second tree, the request ID table, which sorts them by the
+// key that was written, so that they can move with it, and expires them like any other rows.
 #pragma once
 
 #include <string>
@@ -27,4 +27,4 @@ bool read_result(std::string_view row_value, const pb::Write& write, pb::WriteRe
 // Erases the rows for a range of keys. False if a node is missing.
 [[nodiscard]] bool erase(tree::Edit& edit, tree::Branch& request_id_table, const KeyRange& keys);
 
-}  // namespace roamtree::group::request ID table
+}  // namespace roamtree::group::request_id_table

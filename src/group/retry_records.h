@@ -47,8 +47,8 @@ struct Usage {
 // can have much, and however many hold all that they may, there is still room for a smaller one.
 bool has_room_for_session(Usage all_sessions, uint64_t bytes);
 
-// Whether the request ID table takes a record whose result holds a value of this size. Its records have no
-// owner, so it is the large ones that are refused first: the largest, once it is half full.
+// Whether the request ID table takes a record whose result holds a value of this size. Its records
+// have no owner, so it is the large ones that are refused first: the largest, once it is half full.
 bool has_room_in_request_id_table(Usage request_id_table, uint64_t value_bytes);
 
 }  // namespace roamtree::group

@@ -27,7 +27,8 @@ std::optional<KeyRange> measure_slice(const Group& group, tree::NodeSource& node
   const OwnedBranch& owned = *group.owned_branches().find(Position{range.low});
   const std::string request_id_table_low = request_id_table::rows_for(range).low;
   const auto by_rows = tree::key_pages_away(nodes, owned.branch, Position{range.low}, pages);
-  const auto by_request_id_table = tree::key_pages_away(nodes, group.request_id_table(), Position{request_id_table_low}, pages);
+  const auto by_request_id_table =
+      tree::key_pages_away(nodes, group.request_id_table(), Position{request_id_table_low}, pages);
   if (!by_rows || !by_request_id_table) return std::nullopt;
   const std::string request_id_table_high = request_id_table::written_key(*by_request_id_table);
   return KeyRange{range.low,
@@ -43,7 +44,8 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   tree::RowWriter request_id_table_rows(*slice.mutable_request_id_table_rows());
   const bool has_rows = pack_rows(nodes, owned.branch.root, range, rows);
   const bool has_request_id_table =
-      pack_rows(nodes, group.request_id_table().root, request_id_table::rows_for(range), request_id_table_rows);
+      pack_rows(nodes, group.request_id_table().root, request_id_table::rows_for(range),
+                request_id_table_rows);
   if (!has_rows || !has_request_id_table) return std::nullopt;
 
   packed.rows = rows.count();

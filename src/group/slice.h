@@ -9,8 +9,9 @@
 
 namespace roamtree::group {
 
-// As much of `range`, from its low end, as is about `pages` of rows and as many of request ID table. It is
-// empty (low == high, and not "") if the first key's request ID table alone is too much.
+// As much of `range`, from its low end, as is about `pages` of rows and as many of request ID
+// table. It is empty (low == high, and not "") if the first key's request ID table alone is too
+// much.
 std::optional<KeyRange> measure_slice(const Group& group, tree::NodeSource& nodes,
                                       const KeyRange& range, uint64_t pages);
 

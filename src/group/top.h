@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "proto/walk.pb.h"
-#include "tree/edit.h"
 #include "routing/routes.h"
+#include "tree/edit.h"
 
 namespace roamtree::group::top {
 

@@ -38,7 +38,8 @@ TEST(Top, AgreesWithAModelAndKeepsARowAtEveryLeafsLowFence) {
       const size_t low = random.below(kCells);
       const size_t width = 1 + random.below(random.chance(0.02) ? kCells : 3);
       const size_t high = std::min(low + width, kCells);
-      const routing::Owner owner{static_cast<GroupId>(1 + random.below(3)), step + random.below(20)};
+      const routing::Owner owner{static_cast<GroupId>(1 + random.below(3)),
+                                 step + random.below(20)};
       record(top, {fence(low), fence(high)}, owner);
       for (size_t cell = low; cell < high; cell++) {
         if (model[cell].epoch < owner.epoch) model[cell] = owner;

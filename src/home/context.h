@@ -5,10 +5,10 @@
 #include <memory>
 
 #include "balance/activity_recorder.h"
+#include "balance/load.h"
 #include "base/clock.h"
 #include "base/random.h"
 #include "home/move/move_channel.h"
-#include "balance/load.h"
 #include "home/outage_tracker.h"
 #include "home/settings.h"
 #include "net/transport.h"

@@ -153,7 +153,8 @@ std::optional<float> Copies::advice(float reads_per_s, float writes_per_s,
   const Settings& settings = leadership_.context.settings;
   if (reads_per_s < settings.advice_reads_per_s) return std::nullopt;
   const bool is_seldom_written = reads_per_s >= settings.advice_reads_per_write * writes_per_s;
-  const bool sharing_pays = may_share_checks && is_hot(reads_per_s) && !leadership_.context.load.crowded;
+  const bool sharing_pays =
+      may_share_checks && is_hot(reads_per_s) && !leadership_.context.load.crowded;
   return is_seldom_written || sharing_pays ? std::optional(writes_per_s) : std::nullopt;
 }
 

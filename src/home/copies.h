@@ -8,17 +8,19 @@
 
 #include <vector>
 
-#include "home/patches.h"
 #include "home/expirer.h"
 #include "home/leadership.h"
 #include "home/leaf_rates.h"
+#include "home/patches.h"
 
 namespace roamtree::home {
 
 class Copies {
  public:
   Copies(Leadership& leadership, Expirer& expirer)
-      : leadership_(leadership), expirer_(expirer), patches_(leadership.context.settings.old_version_bytes) {}
+      : leadership_(leadership),
+        expirer_(expirer),
+        patches_(leadership.context.settings.old_version_bytes) {}
 
   void note_write(const tree::Node& leaf, Instant now);
   // Adds to the reply to a shipped read whatever its caller's policy has a use for.
@@ -28,7 +30,8 @@ class Copies {
   // A check is a read: the caller has seen that this home may serve. False, with nothing sent, if
   // it must wait for its first leaf. `is_quiet` says that no write or move is under way in a range.
   using IsQuiet = absl::FunctionRef<bool(const KeyRange&)>;
-  bool check(const pb::Continuation& check, const group::OwnedBranch& owned, IsQuiet is_quiet, Instant now);
+  bool check(const pb::Continuation& check, const group::OwnedBranch& owned, IsQuiet is_quiet,
+             Instant now);
 
  private:
   const tree::Node* find_leaf(Position at);

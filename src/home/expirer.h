@@ -51,7 +51,9 @@ class Expirer {
     return std::max(leadership_.group.time().now_ms(), leadership_.clocks.latest_ms(tolerance));
   }
   // The same for reads, which a fast clock must leave a quarter of their grace.
-  uint64_t latest_read_ms() const { return latest_ms(leadership_.context.settings.expiry.grace * 3 / 4); }
+  uint64_t latest_read_ms() const {
+    return latest_ms(leadership_.context.settings.expiry.grace * 3 / 4);
+  }
   void sweep(std::vector<KeyRange>& leaves, Instant now);
   void erase(std::vector<KeyRange> leaves, Instant now);
 

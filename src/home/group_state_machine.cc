@@ -12,11 +12,12 @@ GroupStateMachine::GroupStateMachine(replica::Replica& replica, std::string_view
     : replica_(replica), group_(replica.group(), replica.nodes(), saved) {}
 
 std::unique_ptr<replica::StateMachine> GroupStateMachine::make(replica::Replica& replica,
-                                                    std::string_view saved) {
+                                                               std::string_view saved) {
   return std::make_unique<GroupStateMachine>(replica, saved);
 }
 
-bool GroupStateMachine::apply(replica::LogIndex index, replica::Term term, std::string_view command) {
+bool GroupStateMachine::apply(replica::LogIndex index, replica::Term term,
+                              std::string_view command) {
   parse(command);
   if (!group::Group::knows(command_)) {
     replica_.report(
@@ -66,7 +67,9 @@ void GroupStateMachine::audit(uint64_t nonce, replica::LogIndex index) {
   }
 }
 
-const group::Group& group_of(const replica::Replica& replica) { return GroupStateMachine::of(replica).group(); }
+const group::Group& group_of(const replica::Replica& replica) {
+  return GroupStateMachine::of(replica).group();
+}
 
 std::string directory_command(const pb::Directory& directory) {
   pb::Command command;

@@ -25,7 +25,9 @@ class GroupStateMachine final : public replica::StateMachine {
   GroupStateMachine(replica::Replica& replica, std::string_view saved);
   // A replica::MachineFactory. `of` needs a replica whose machine was made by it.
   static std::unique_ptr<StateMachine> make(replica::Replica& replica, std::string_view saved);
-  static GroupStateMachine& of(replica::Replica& replica) { return static_cast<GroupStateMachine&>(replica.machine()); }
+  static GroupStateMachine& of(replica::Replica& replica) {
+    return static_cast<GroupStateMachine&>(replica.machine());
+  }
   static const GroupStateMachine& of(const replica::Replica& replica) {
     return static_cast<const GroupStateMachine&>(replica.machine());
   }

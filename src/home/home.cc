@@ -21,7 +21,8 @@ void note_work(const pb::Continuation& continuation, balance::Heat& heat) {
       if (leaf.reads() + leaf.leased_reads() <= 1) heat.note(leaf.key(), balance::kReadWork);
     }
   } else if (!walk::is_load(continuation)) {
-    heat.note(continuation.key(), continuation.has_write() ? balance::kWriteWork : balance::kReadWork);
+    heat.note(continuation.key(),
+              continuation.has_write() ? balance::kWriteWork : balance::kReadWork);
   }
 }
 
@@ -43,7 +44,8 @@ bool Home::run(pb::Continuation& continuation) {
   if (!leadership_.group.has_begun()) return false;
   const Instant now = leadership_.context.clock.now();
   leadership_.clocks.refresh(now);
-  const group::OwnedBranch* owned = leadership_.group.owned_branches().find(walk::position_of(continuation));
+  const group::OwnedBranch* owned =
+      leadership_.group.owned_branches().find(walk::position_of(continuation));
   // What the top branch says is only a hint, so its home needs no lease.
   if (leadership_.group.id() == kTopGroup) {
     if (!continuation.fetch().top()) return reader_.route(continuation, *owned);
@@ -93,7 +95,7 @@ void Home::back_up(pb::Continuation& continuation, Instant now) {
   if (owner && owner->group == id() && walk::policy_of(continuation) != Policy::kShip) {
     const auto route = walker.routes().all().find(std::string(walker.routes().start_of(at)));
     leadership_.context.outages.note_dead_end(leadership_.replica, continuation,
-                                        {route->first, route->second.high}, now);
+                                              {route->first, route->second.high}, now);
   }
   walker.back_up(continuation);
 }

@@ -6,15 +6,15 @@
 
 #include <vector>
 
-#include "home/move/balancer.h"
-#include "home/maintenance.h"
 #include "home/copies.h"
+#include "home/expirer.h"
+#include "home/leadership.h"
+#include "home/maintenance.h"
+#include "home/move/balancer.h"
 #include "home/move/load_spreader.h"
 #include "home/move/mover.h"
-#include "home/reader.h"
-#include "home/expirer.h"
 #include "home/move/receiver.h"
-#include "home/leadership.h"
+#include "home/reader.h"
 #include "home/wait_queue.h"
 #include "home/writer.h"
 

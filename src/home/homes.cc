@@ -10,12 +10,13 @@ namespace roamtree::home {
 
 Homes::Homes(const Settings& settings, const walk::WalkerSettings& walker_settings,
              const Clock& clock, Random& random, net::Transport& transport,
-             routing::Directory& directory, replica::Host& replicas, const pb::PlannerAdvice& planner_advice)
+             routing::Directory& directory, replica::Host& replicas,
+             const pb::PlannerAdvice& planner_advice)
     : replicas_(replicas),
       walker_(walker_settings, clock, random, transport, directory, nullptr, this),
       move_channel_(transport, directory, replicas),
       outages_(settings.outages, transport, replicas),
-      context_{settings, clock,     random,   transport, walker_,
+      context_{settings,      clock,     random,         transport, walker_,
                move_channel_, directory, planner_advice, outages_} {}
 
 void Homes::receive(PeerId from, pb::MoveMessage& message) {
@@ -29,7 +30,8 @@ void Homes::release(PeerId holder, const pb::Recall& recall) {
 }
 
 Instant Homes::turn() {
-  for (pb::MoveMessage& message : move_channel_.take_local()) receive(context_.transport.self(), message);
+  for (pb::MoveMessage& message : move_channel_.take_local())
+    receive(context_.transport.self(), message);
   taken_ = false;
   const Duration busy_time = context_.settings.busy_time();
   const Duration last_turn = busy_time - std::exchange(busy_before_, busy_time);

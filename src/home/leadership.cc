@@ -11,7 +11,8 @@ std::optional<replica::LogIndex> Leadership::propose(pb::Command& command) {
   return replica.propose(serialize(command), command.has_feature_level() ? kUpgrade : kCommand);
 }
 
-pb::Reply& Leadership::answer(const pb::Continuation& continuation, const group::OwnedBranch& owned) {
+pb::Reply& Leadership::answer(const pb::Continuation& continuation,
+                              const group::OwnedBranch& owned) {
   pb::Reply& reply = context.walker.answer(continuation);
   if (!continuation.has_write()) context.outages.note_served(continuation);
   reply.set_congested(context.congested);

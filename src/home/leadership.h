@@ -4,9 +4,9 @@
 
 #include <optional>
 
-#include "home/context.h"
-#include "group/group.h"
 #include "balance/heat.h"
+#include "group/group.h"
+#include "home/context.h"
 #include "home/leases.h"
 #include "home/member_clocks.h"
 #include "replica/replica.h"
@@ -20,8 +20,8 @@ class Leadership {
         replica(led),
         group(state),
         term(led.term()),
-        leases(shared.settings.leases, led.drift_margin(), shared.transport, state.id(), raw(term)) {
-  }
+        leases(shared.settings.leases, led.drift_margin(), shared.transport, state.id(),
+               raw(term)) {}
 
   bool is_held() const { return replica.leads() && replica.term() == term; }
   // Stamps the command with the time, and logs it if the replica will take it now.

@@ -4,8 +4,8 @@
 
 #include <array>
 
-#include "base/ids.h"
 #include "base/decaying_rate.h"
+#include "base/ids.h"
 
 namespace roamtree::home {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/probes.h"
 #include "base/intervals.h"
+#include "base/probes.h"
 
 namespace roamtree::home {
 namespace {

@@ -13,9 +13,9 @@
 #include <string>
 
 #include "base/clock.h"
+#include "base/decaying_rate.h"
 #include "base/keys.h"
 #include "net/transport.h"
-#include "base/decaying_rate.h"
 
 namespace roamtree::home {
 
@@ -39,8 +39,8 @@ struct LeaseSettings {
 class Leases {
  public:
   // A holder's clock may run slow by the share `drift_margin`.
-  Leases(const LeaseSettings& settings, double drift_margin, net::Transport& transport, GroupId group,
-         uint64_t term)
+  Leases(const LeaseSettings& settings, double drift_margin, net::Transport& transport,
+         GroupId group, uint64_t term)
       : settings_(settings),
         drift_margin_(drift_margin),
         transport_(transport),

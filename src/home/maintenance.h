@@ -1,5 +1,5 @@
-// What a home logs on its own account: a rise in the feature level, a new group's configuration, and the
-// purging of old retry records.
+// What a home logs on its own account: a rise in the feature level, a new group's configuration,
+// and the purging of old retry records.
 #pragma once
 
 #include "home/leadership.h"

@@ -56,7 +56,8 @@ void OutageTracker::check(Instant now) {
 
 void OutageTracker::note_refusal(const replica::Replica& led, const pb::Continuation& operation,
                                  pb::Outage::Cause cause, Instant now) {
-  if (const group::OwnedBranch* owned = group_of(led).owned_branches().find(walk::position_of(operation))) {
+  if (const group::OwnedBranch* owned =
+          group_of(led).owned_branches().find(walk::position_of(operation))) {
     watch(led.group(), operation, cause, owned->branch.range, now);
   }
 }
@@ -65,7 +66,8 @@ void OutageTracker::note_timeout(const replica::Replica& led, const pb::Continua
                                  Duration waited, Instant now) {
   // In the top branch, a caller can wait for a route of any epoch that it cares to make up.
   const bool awaits_route = led.group() == kTopGroup && !operation.fetch().top();
-  const group::OwnedBranch* owned = group_of(led).owned_branches().find(walk::position_of(operation));
+  const group::OwnedBranch* owned =
+      group_of(led).owned_branches().find(walk::position_of(operation));
   if (waited < settings_.least_wait || awaits_route || owned == nullptr) return;
   const bool awaits_disk = led.nodes().loading_since() <= now - waited / 2;
   watch(led.group(), operation, awaits_disk ? pb::Outage::DISK_STALLED : pb::Outage::UNEXPLAINED,
@@ -165,7 +167,8 @@ void OutageTracker::explain(const pb::Continuation& operation, pb::Reply& refusa
   const auto explains = [&](GroupId group, const Episode& episode) {
     const replica::Replica* replica = reporter_of(group, episode);
     if (replica == nullptr || !stops(episode.obstacle, operation)) return false;
-    const group::OwnedBranch* owned = group_of(*replica).owned_branches().find(walk::position_of(operation));
+    const group::OwnedBranch* owned =
+        group_of(*replica).owned_branches().find(walk::position_of(operation));
     if (!episode.obstacle.range && owned == nullptr) return false;
     *refusal.mutable_outage() = make_outage(*replica, episode);
     add_range(episode.obstacle.range ? *episode.obstacle.range : owned->branch.range,

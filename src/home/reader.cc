@@ -37,8 +37,7 @@ bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& o
 }
 
 bool Reader::fetch(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
-  const tree::Node* node =
-      if_readable(descend(continuation, owned, continuation.fetch().level()));
+  const tree::Node* node = if_readable(descend(continuation, owned, continuation.fetch().level()));
   if (node == nullptr) return false;
   pb::Reply& reply = leadership_.answer(continuation, owned);
   if (!walk::is_version(continuation.fetch().held(), *node)) {
@@ -116,7 +115,8 @@ const tree::Node* Reader::descend(pb::Continuation& continuation, const group::O
     return tree::descend(leadership_.replica.nodes(), owned.branch, at, level);
   }
   tree::Path path;
-  const tree::Node* found = tree::descend(leadership_.replica.nodes(), owned.branch, at, level, &path);
+  const tree::Node* found =
+      tree::descend(leadership_.replica.nodes(), owned.branch, at, level, &path);
   if (found == nullptr) return nullptr;
   for (const tree::Node* node : path) {
     walk::trace(continuation, leadership_.context.transport.self(), pb::Step::HOME, node->level(),
@@ -126,13 +126,12 @@ const tree::Node* Reader::descend(pb::Continuation& continuation, const group::O
 }
 
 // Null at the branch's edge, or if the leaf cannot be read yet. There are no links to the left.
-const tree::Node* Reader::next_leaf(const pb::Continuation& continuation, const group::OwnedBranch& owned,
-                                    const tree::Node& leaf) {
+const tree::Node* Reader::next_leaf(const pb::Continuation& continuation,
+                                    const group::OwnedBranch& owned, const tree::Node& leaf) {
   const Position at = walk::position_of(continuation);
   if (!owned.branch.range.contains(at)) return nullptr;
   tree::NodeSource& nodes = leadership_.replica.nodes();
-  return if_readable(at.before ? tree::descend(nodes, owned.branch, at)
-                               : nodes.get(leaf.right()));
+  return if_readable(at.before ? tree::descend(nodes, owned.branch, at) : nodes.get(leaf.right()));
 }
 
 const tree::Node* Reader::if_readable(const tree::Node* node) {

@@ -5,8 +5,8 @@
 #include <functional>
 
 #include "base/clock.h"
-#include "home/leases.h"
 #include "group/retry_records.h"
+#include "home/leases.h"
 
 namespace roamtree::home {
 

@@ -12,8 +12,8 @@ KeyRange keys_written_by(const pb::Continuation& write) {
   return {write.key(), walk::is_load(write) ? "" : write.key() + '\0'};
 }
 
-// If such a write finds no room for its retry record, neither would another caller's. The request ID table's
-// room is shared, but a session is also charged for the records that it holds already.
+// If such a write finds no room for its retry record, neither would another caller's. The request
+// ID table's room is shared, but a session is also charged for the records that it holds already.
 bool needs_only_usual_room(const pb::Continuation& continuation, const group::Group& group) {
   const pb::Write& write = continuation.write();
   return write.has_caller_id() ||
@@ -49,7 +49,8 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
   return true;
 }
 
-bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
+bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned,
+                     Instant now) {
   if (!leadership_.replica.takes_proposals()) return false;
   if (logged_.bytes() >= leadership_.context.settings.max_logged_bytes) {
     RT_REACHED("bound: logged writes");
@@ -66,7 +67,8 @@ bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBra
   if (may_hold && leadership_.refuses_holds()) return false;
   if (walk::is_load(continuation) && !spreader_.admits(continuation, owned)) return false;
 
-  if (!leadership_.leases.empty() && !leadership_.leases.recall(keys_written_by(continuation), now)) {
+  if (!leadership_.leases.empty() &&
+      !leadership_.leases.recall(keys_written_by(continuation), now)) {
     RT_REACHED("lease: a write waited for a recall");
     return false;
   }
@@ -92,7 +94,8 @@ void Writer::log(pb::Continuation& continuation, Instant now) {
   const std::optional<replica::LogIndex> index = leadership_.propose(command_);
   logged.mutable_write()->Swap(continuation.mutable_write());
   if (!index) {
-    leadership_.context.outages.note_refusal(leadership_.replica, continuation, pb::Outage::LOG_FULL, now);
+    leadership_.context.outages.note_refusal(leadership_.replica, continuation,
+                                             pb::Outage::LOG_FULL, now);
     return leadership_.context.reject(continuation, pb::Reply::OVERLOADED);
   }
   logged.clear_conflicts();
@@ -104,7 +107,8 @@ void Writer::log(pb::Continuation& continuation, Instant now) {
 }
 
 void Writer::applied(replica::LogIndex index, group::ApplyResult& apply_result) {
-  if (apply_result.status == pb::Reply::LEAF_CHANGED) command_.mutable_write()->add_conflicts(raw(index));
+  if (apply_result.status == pb::Reply::LEAF_CHANGED)
+    command_.mutable_write()->add_conflicts(raw(index));
   logged_.take(index, [&](LoggedWrites::Entry& logged) { conclude(logged, apply_result); });
 }
 
@@ -113,9 +117,10 @@ void Writer::conclude(LoggedWrites::Entry& logged, group::ApplyResult& apply_res
   leadership_.context.recorder.note_commit(leadership_.context.clock.now() - logged.at);
   if (continuation.write().has_leaf()) contention_.applied(continuation);
   if (walk::is_load(continuation)) spreader_.applied(continuation);
-  if (apply_result.status == pb::Reply::OVERLOADED && needs_only_usual_room(continuation, leadership_.group)) {
-    leadership_.context.outages.note_refusal(leadership_.replica, continuation, pb::Outage::RETRY_RECORDS_FULL,
-                                       logged.at);
+  if (apply_result.status == pb::Reply::OVERLOADED &&
+      needs_only_usual_room(continuation, leadership_.group)) {
+    leadership_.context.outages.note_refusal(leadership_.replica, continuation,
+                                             pb::Outage::RETRY_RECORDS_FULL, logged.at);
   }
   if (!apply_result.owned) {
     waiting_.add(continuation);
@@ -135,10 +140,12 @@ void Writer::answer(const pb::Continuation& continuation, group::ApplyResult& ap
     leadership_.context.outages.explain(continuation, reply);
   }
   reply.set_acknowledged(apply_result.acknowledged);
-  if (apply_result.status == pb::Reply::ID_TOO_OLD || apply_result.status == pb::Reply::ID_FROM_FUTURE) {
+  if (apply_result.status == pb::Reply::ID_TOO_OLD ||
+      apply_result.status == pb::Reply::ID_FROM_FUTURE) {
     reply.set_time_ms(leadership_.group.time().date_for_new_id(continuation.key()));
   }
-  if (apply_result.result.has_value()) reply.mutable_value()->swap(*apply_result.result.mutable_value());
+  if (apply_result.result.has_value())
+    reply.mutable_value()->swap(*apply_result.result.mutable_value());
   reply.set_expiry_ms(apply_result.result.expiry_ms());
   if (apply_result.status != pb::Reply::LEAF_CHANGED) return;
   RT_REACHED("home: a write met a newer leaf than its caller had read");

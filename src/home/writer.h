@@ -6,10 +6,10 @@
 
 #include "home/contention.h"
 #include "home/copies.h"
-#include "home/move/load_spreader.h"
-#include "home/logged_writes.h"
 #include "home/expirer.h"
 #include "home/leadership.h"
+#include "home/logged_writes.h"
+#include "home/move/load_spreader.h"
 #include "home/wait_queue.h"
 
 namespace roamtree::home {
@@ -17,8 +17,13 @@ namespace roamtree::home {
 class Writer {
  public:
   // A write that a seal overtakes in the log goes back to `waiting`.
-  Writer(Leadership& leadership, Copies& copies, Expirer& expirer, LoadSpreader& spreader, WaitQueue& waiting)
-      : leadership_(leadership), copies_(copies), expirer_(expirer), spreader_(spreader), waiting_(waiting) {}
+  Writer(Leadership& leadership, Copies& copies, Expirer& expirer, LoadSpreader& spreader,
+         WaitQueue& waiting)
+      : leadership_(leadership),
+        copies_(copies),
+        expirer_(expirer),
+        spreader_(spreader),
+        waiting_(waiting) {}
 
   // The caller has checked that this home may serve, and that the branch is not sealed. False if
   // the write must wait.

@@ -102,7 +102,8 @@ void add_traffic(const ServerSnapshot& snapshot, Exposition& out) {
                 balance::count_at(tally.handovers(), reason),
                 {{"reason", absl::AsciiStrToLower(pb::Handover::Reason_Name(reason))}});
   }
-  out.gauge("roamtree_crowded", "Whether it asks callers to come through relays.", snapshot.crowded);
+  out.gauge("roamtree_crowded", "Whether it asks callers to come through relays.",
+            snapshot.crowded);
 }
 
 void add_latencies(const pb::Tally& tally, Exposition& out) {
@@ -203,7 +204,8 @@ std::string metrics_of(const ServerSnapshot& snapshot, const std::string& direct
   Exposition out;
   out.gauge("roamtree_build_info", "Always 1.", 1, {{"version", ROAMTREE_VERSION}});
   out.gauge("roamtree_ready", "What /readyz says.", snapshot.obstacles().empty());
-  out.gauge("roamtree_draining", "Whether the operator is emptying this server.", snapshot.draining);
+  out.gauge("roamtree_draining", "Whether the operator is emptying this server.",
+            snapshot.draining);
   out.gauge("roamtree_cluster_servers", "Servers in its directory.", snapshot.cluster_servers);
   add_traffic(snapshot, out);
   add_latencies(snapshot.tally, out);

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "home/group_state_machine.h"
 #include "balance/layout.h"
+#include "home/group_state_machine.h"
 
 namespace roamtree::monitor {
 
@@ -15,15 +15,15 @@ ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
   const replica::Host& host = server.replicas();
   const pb::Directory& directory = server.directory().get();
   ServerSnapshot snapshot{.tally = server.recorder().totals(),
-                .outages = server.outages(),
-                .stopping = server.is_stopping(),
-                .crowded = server.load().crowded,
-                .cluster_servers = server.directory().servers().size(),
-                .clean_bytes = host.cache().clean_bytes(),
-                .dirty_bytes = host.cache().dirty_bytes(),
-                .log_bytes = host.log().size_bytes(),
-                .unsynced_bytes = host.log().backlog_bytes(),
-                .quarantined = host.quarantined().copies().size()};
+                          .outages = server.outages(),
+                          .stopping = server.is_stopping(),
+                          .crowded = server.load().crowded,
+                          .cluster_servers = server.directory().servers().size(),
+                          .clean_bytes = host.cache().clean_bytes(),
+                          .dirty_bytes = host.cache().dirty_bytes(),
+                          .log_bytes = host.log().size_bytes(),
+                          .unsynced_bytes = host.log().backlog_bytes(),
+                          .quarantined = host.quarantined().copies().size()};
   for (const auto& [name, value] : server.counters()) snapshot.counters[name] = value;
   if (const pb::Directory::Server* listed = balance::find_server(directory, self)) {
     snapshot.is_listed = true;
@@ -39,11 +39,11 @@ ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
     }
     const group::Group& group = home::group_of(*replica);
     snapshot.replicas.push_back({.group = id,
-                               .status = replica->status(),
-                               .serving = replica->can_serve(),
-                               .rows = id == kTopGroup ? 0 : group.rows(),
-                               .branches = group.branch_count(),
-                               .scrub_age = host.scrub_age(id)});
+                                 .status = replica->status(),
+                                 .serving = replica->can_serve(),
+                                 .rows = id == kTopGroup ? 0 : group.rows(),
+                                 .branches = group.branch_count(),
+                                 .scrub_age = host.scrub_age(id)});
   }
   return snapshot;
 }

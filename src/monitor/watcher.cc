@@ -8,8 +8,8 @@
 #include <functional>
 #include <set>
 
-#include "balance/activity_recorder.h"
 #include "admin/survey.h"
+#include "balance/activity_recorder.h"
 #include "monitor/overview.h"
 #include "net/event_loop.h"
 
@@ -86,7 +86,8 @@ class Watcher::Lookout final : private Process {
 
   admin::AdminSettings settings_;
   net::EventLoop loop_{{.pace = 0ms, .links = {.spares_descriptors = true, .tls = settings_.tls}}};
-  net::Transport transport_{loop_.network(), loop_.clock(), PeerId{Random::from_entropy().nonzero()}};
+  net::Transport transport_{loop_.network(), loop_.clock(),
+                            PeerId{Random::from_entropy().nonzero()}};
   admin::Survey survey_{settings_, loop_.clock(), transport_};
   // Those that have been answered on.
   std::set<LinkId> links_;

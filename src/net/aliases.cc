@@ -19,7 +19,8 @@ void Aliases::apply(const Principal& principal, pb::Packet& packet) {
 
 uint64_t Aliases::Latest::alias_of(const Principal& principal, uint64_t claimed) {
   if (alias != 0 && claim == claimed) return alias;
-  const std::string text = fmt::format("{} {} {}", claimed, name_of(principal.role), principal.name);
+  const std::string text =
+      fmt::format("{} {} {}", claimed, name_of(principal.role), principal.name);
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
   std::memcpy(&alias, digest.data(), sizeof(alias));

@@ -7,7 +7,8 @@
 namespace roamtree::net {
 namespace {
 
-const Bound kNumbersKept{"packets that may overtake another", DuplicateFilter::kMemory, /*least=*/1};
+const Bound kNumbersKept{"packets that may overtake another", DuplicateFilter::kMemory,
+                         /*least=*/1};
 
 }  // namespace
 

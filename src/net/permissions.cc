@@ -32,7 +32,8 @@ constexpr Permission kPermissions[] = {
     {kOperator, "ControlMessage", "salvage_request"},
     {kServer, "ControlMessage", "salvage_answer"},
     {kOperator, "ControlMessage", "reset_time"},
-    {kServer, "ControlMessage", "hello directory_answer roll_call roll_answer report advice"},
+    {kServer, "ControlMessage",
+     "hello directory_answer roll_call roll_answer report planner_advice"},
     {kServer, "ControlMessage", "not_planner verdict server_status audit_answer"},
     {kServer, "ControlMessage", "leaving spared slowness rescue_answer"},
 
@@ -72,7 +73,7 @@ constexpr Permission kPermissions[] = {
     {kOperator, "Rescue.Revive", "directory"},
     {kOperator, "Directory", "cluster version servers groups last_group feature_level"},
     {kOperator, "Directory.Server", "address machine zone draining feature_level"},
-    {kOperator, "Directory.Group", "id members leaving founded"},
+    {kOperator, "Directory.Group", "id members leaving founded era"},
     {kOperator, "SalvageRequest", "group slot era withdraw examine read fill install"},
     {kOperator, "SalvageRequest.Install", "lost blank directory_version"},
     {kOperator, "SalvagedRows", "range rows"},

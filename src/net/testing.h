@@ -25,7 +25,8 @@ class TestAuthority {
     return holder;
   }
   std::shared_ptr<const TlsContext> context(Role role) const {
-    return std::get<0>(TlsContext::load(issue({.principal = {role, "ann"}, .hosts = {"localhost"}})));
+    return std::get<0>(
+        TlsContext::load(issue({.principal = {role, "ann"}, .hosts = {"localhost"}})));
   }
 
  private:

@@ -82,7 +82,7 @@ std::string_view take_part(std::string_view& fields) {
 }  // namespace
 
 Transport::Transport(Network& network, const Clock& clock, PeerId self, std::string address,
-                   const MailSettings& settings)
+                     const MailSettings& settings)
     : settings_(settings),
       network_(network),
       clock_(clock),

@@ -56,7 +56,7 @@ class Transport {
  public:
   // `address` is what this server advertises; a client has none.
   Transport(Network& network, const Clock& clock, PeerId self, std::string address = "",
-           const MailSettings& settings = {});
+            const MailSettings& settings = {});
 
   PeerId self() const { return self_; }
   // For a client. It keeps its links, but mail for its former ID no longer reaches it.

@@ -124,7 +124,7 @@ TEST_F(TransportTest, DividesMoreContinuationsThanAPeerWouldParseAtOnce) {
 
 TEST_F(TransportTest, AnswersOfAllKindsFillItAndThenLongOnesAreDropped) {
   Transport small(network, clock, server_id("a:1"), "a:1",
-                 {.max_mail_bytes = 2000, .max_backlog_bytes = 3000});
+                  {.max_mail_bytes = 2000, .max_backlog_bytes = 3000});
   small.introduce("b:1");
   const std::string kilobyte(1000, 'x');
   small.to(server).add_control()->mutable_verdict()->set_reason(kilobyte);

@@ -1,4 +1,5 @@
-roamtree_layer(raft USES roamtree_base roamtree_proto TEST_USES roamtree_raft_testing)
+roamtree_layer(raft USES roamtree_base roamtree_proto WITHOUT net store
+               TEST_USES roamtree_raft_testing)
 
 if(ROAMTREE_TESTS)
   add_library(roamtree_raft_testing STATIC testing/group.cc testing/safety_checker.cc testing/server.cc)

@@ -1,5 +1,5 @@
-// A few replicas under every fault at once, watched by the safety checker. Afterwards they must recover by
-// themselves. RAFT_SEEDS=first:count runs other seeds than the usual ones.
+// A few replicas under every fault at once, watched by the safety checker. Afterwards they must
+// recover by themselves. RAFT_SEEDS=first:count runs other seeds than the usual ones.
 #include <gtest/gtest.h>
 
 #include <algorithm>

@@ -8,7 +8,9 @@
 namespace roamtree::raft {
 
 Follower::Follower(State& state)
-    : state_(state), election_timeout_(state.draw_election_timeout()), silence_(state.now + election_timeout_) {}
+    : state_(state),
+      election_timeout_(state.draw_election_timeout()),
+      silence_(state.now + election_timeout_) {}
 
 void Follower::receive(PeerId from, const pb::RaftMessage::Append& append) {
   Log& log = state_.log;

@@ -50,7 +50,8 @@ void CheckpointScheduler::compact_logs(std::span<Replica* const> replicas, Insta
 
 // A brake always comes off again: it holds only while there is something that a checkpoint frees.
 // Groups within half an equal share carry on, so that a bulk load does not stop its neighbours.
-bool CheckpointScheduler::apply_backpressure(std::span<Replica* const> replicas, size_t entry_bytes) {
+bool CheckpointScheduler::apply_backpressure(std::span<Replica* const> replicas,
+                                             size_t entry_bytes) {
   const Settings& settings = context_.settings;
   const auto must_wait = [&](size_t own, size_t total, size_t bound) {
     return total > bound && own > bound / (2 * replicas.size());
@@ -73,7 +74,7 @@ bool CheckpointScheduler::apply_backpressure(std::span<Replica* const> replicas,
 }
 
 void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, size_t entry_bytes,
-                                    Instant now) {
+                                            Instant now) {
   const Settings& settings = context_.settings;
   const bool short_of_memory = context_.cache.dirty_bytes() > settings.max_dirty_bytes / 2 ||
                                entry_bytes > settings.max_uncheckpointed_entry_bytes / 2;

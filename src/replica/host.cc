@@ -120,7 +120,7 @@ void Host::restore(GroupId group, Era era, store::Quarantine::Work write_store) 
   // That includes the lost servers, which may return.
   raft::Generations generations = find(group)->generations();
   generations.raise(context_.transport.self(), std::max(generations.draw_next(context_.random),
-                                                       raft::first_generation_of(era)));
+                                                        raft::first_generation_of(era)));
   close(group);
   destroy_store(group);
   create(group, std::move(members), /*may_found=*/false);

@@ -19,8 +19,8 @@
 #include <utility>
 #include <vector>
 
-#include "replica/context.h"
 #include "replica/checkpoint_scheduler.h"
+#include "replica/context.h"
 #include "replica/quarantined_replicas.h"
 #include "replica/replica.h"
 #include "replica/scrubber.h"

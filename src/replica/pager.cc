@@ -35,7 +35,8 @@ uint64_t scatter(NodeId id) {
 
 }  // namespace
 
-Pager::Pager(NodeCache& cache, store::NodeStore& store, const NodeTotals& node_totals, Trouble trouble)
+Pager::Pager(NodeCache& cache, store::NodeStore& store, const NodeTotals& node_totals,
+             Trouble trouble)
     : cache_(cache), store_(store), trouble_(std::move(trouble)), node_totals_(node_totals) {}
 
 Pager::~Pager() { clear(); }

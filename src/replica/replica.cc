@@ -63,8 +63,9 @@ Status Replica::status() const {
 
 bool Replica::is_keeping_up() const {
   const size_t unapplied = raft_.bytes_after(applied_) - raft_.bytes_after(raft_.commit_index());
-  return !backpressure_.accepting && !RT_REACHED_IF("bound: unapplied bytes",
-                                              unapplied > context_.settings.max_unapplied_bytes);
+  return !backpressure_.accepting &&
+         !RT_REACHED_IF("bound: unapplied bytes",
+                        unapplied > context_.settings.max_unapplied_bytes);
 }
 
 std::optional<LogIndex> Replica::propose(std::string command, raft::EntryKind kind) {

@@ -10,9 +10,9 @@
 
 #include <vector>
 
+#include "base/decaying_rate.h"
 #include "base/random.h"
 #include "routing/directory.h"
-#include "base/decaying_rate.h"
 
 namespace roamtree::routing {
 

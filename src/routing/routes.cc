@@ -1,8 +1,8 @@
 #include "routing/routes.h"
 
+#include "base/intervals.h"
 #include "base/probes.h"
 #include "tree/encoding.h"
-#include "base/intervals.h"
 
 namespace roamtree::routing {
 namespace {

@@ -8,8 +8,8 @@
 #include "base/check.h"
 #include "base/network.h"
 #include "proto/packet.pb.h"
-#include "tree/changes.h"
 #include "routing/routes.h"
+#include "tree/changes.h"
 
 namespace roamtree::routing {
 

@@ -1,5 +1,5 @@
-// One server: its replicas, the homes among them, a walker, and the control plane that keeps it in the
-// cluster. It does no I/O of its own, so the program and the simulator run the same code.
+// One server: its replicas, the homes among them, a walker, and the control plane that keeps it in
+// the cluster. It does no I/O of its own, so the program and the simulator run the same code.
 #pragma once
 
 #include <optional>
@@ -10,12 +10,12 @@
 #include "base/keys.h"
 #include "base/network.h"
 #include "base/random.h"
+#include "control/control_plane.h"
+#include "control/guarded_clock.h"
+#include "control/salvage_service.h"
 #include "home/homes.h"
 #include "net/transport.h"
 #include "replica/host.h"
-#include "control/guarded_clock.h"
-#include "control/salvage_service.h"
-#include "control/control_plane.h"
 #include "store/disk.h"
 #include "walk/walker.h"
 
@@ -53,7 +53,8 @@ class Server final : public Process {
 
   // Once this is set, the server does nothing more, and its process should end with this sentence.
   std::optional<store::Status> fatal_error() const;
-  // A clean stop (control/graceful_shutdown.h). A turn must follow the first; the second ends the process.
+  // A clean stop (control/graceful_shutdown.h). A turn must follow the first; the second ends the
+  // process.
   void begin_stop() { control_plane_.graceful_shutdown().begin(); }
   bool has_stopped() { return control_plane_.graceful_shutdown().is_complete(); }
   bool is_stopping() { return control_plane_.graceful_shutdown().has_begun(); }

@@ -50,11 +50,13 @@ void DirectLogFiles::write(FileId file, uint64_t offset, std::string bytes, bool
 }
 
 void DirectLogFiles::reserve(FileId file, uint64_t size, Done<Status> done) {
-  preparer_.run(completion_queue_.errand([=, this] { return reserve_now(file, size); }, std::move(done)));
+  preparer_.run(
+      completion_queue_.errand([=, this] { return reserve_now(file, size); }, std::move(done)));
 }
 
 void DirectLogFiles::remove(FileId file, Done<Status> done) {
-  preparer_.run(completion_queue_.errand([=, this] { return remove_file(path_of(file)); }, std::move(done)));
+  preparer_.run(
+      completion_queue_.errand([=, this] { return remove_file(path_of(file)); }, std::move(done)));
 }
 
 Path DirectLogFiles::path_of(FileId file) const {

@@ -16,7 +16,8 @@ namespace roamtree::store {
 
 class ThreadedStores {
  public:
-  ThreadedStores(Path directory, const CompletionQueue& completion_queue, const DirectorySettings& settings);
+  ThreadedStores(Path directory, const CompletionQueue& completion_queue,
+                 const DirectorySettings& settings);
 
   // Deletes the files that were being built when an earlier process ended.
   Status remove_drafts() const;

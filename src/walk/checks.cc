@@ -161,7 +161,8 @@ void Checks::settle(Check& check, const pb::Findings& findings, Instant now) {
     Check::Leaf& leaf = check.leaves[index];
     const Position at = leaf.position();
     leaf.node = vouched_for(check, index, finding);
-    if (leaf.node && !(TreeLevel::of(*leaf.node) == kLeaves && leaf.node->covers(at))) leaf.node = {};
+    if (leaf.node && !(TreeLevel::of(*leaf.node) == kLeaves && leaf.node->covers(at)))
+      leaf.node = {};
     if (finding.kind() == pb::Finding::AS_EARLIER) continue;
     if (!leaf.node || finding.discard()) {
       cache_.erase(kLeaves, at);

@@ -6,8 +6,8 @@
 
 #include <string>
 
-#include "base/keys.h"
 #include "base/decaying_rate.h"
+#include "base/keys.h"
 
 namespace roamtree::walk {
 

@@ -1,8 +1,8 @@
 #include "walk/node_cache.h"
 
 #include "base/bound.h"
-#include "walk/continuation.h"
 #include "base/intervals.h"
+#include "walk/continuation.h"
 
 namespace roamtree::walk {
 namespace {

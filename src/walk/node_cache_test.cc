@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "tree/testing.h"
 #include "routing/testing.h"
+#include "tree/testing.h"
 
 namespace roamtree::walk {
 namespace {

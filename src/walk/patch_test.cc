@@ -5,8 +5,8 @@
 #include <map>
 
 #include "base/random.h"
-#include "tree/rows.h"
 #include "routing/testing.h"
+#include "tree/rows.h"
 
 namespace roamtree::walk {
 namespace {
@@ -36,13 +36,15 @@ TEST(Patch, GivesTheVeryBytesOfTheNewerLeaf) {
 }
 
 TEST(Patch, IsNotMadeAcrossASplitOrOfManyRows) {
-  EXPECT_FALSE(make_patch(*routing::leaf_of({}, {"a", "b"}), *routing::leaf_of({"", "m"}, {"a", "b"}, 2)));
   EXPECT_FALSE(
-      make_patch(*routing::leaf_of({}, {"a", "b", "c", "d", "e"}), *routing::leaf_of({}, {"f", "g", "h", "i"}, 2)));
+      make_patch(*routing::leaf_of({}, {"a", "b"}), *routing::leaf_of({"", "m"}, {"a", "b"}, 2)));
+  EXPECT_FALSE(make_patch(*routing::leaf_of({}, {"a", "b", "c", "d", "e"}),
+                          *routing::leaf_of({}, {"f", "g", "h", "i"}, 2)));
 }
 
 TEST(Patch, ChangesNoLeafButTheOneThatItWasMadeFrom) {
-  pb::Patch patch = *make_patch(*routing::leaf_of({}, {"a", "z"}), *routing::leaf_of({}, {"a", "b", "z"}, 2));
+  pb::Patch patch =
+      *make_patch(*routing::leaf_of({}, {"a", "z"}), *routing::leaf_of({}, {"a", "b", "z"}, 2));
   EXPECT_FALSE(apply_patch(*routing::leaf_of({}, {"a", "c", "z"}), patch));
   EXPECT_FALSE(apply_patch(*routing::leaf_of({"m", ""}, {"m", "z"}), patch));
   patch.mutable_put()->pop_back();

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "walk/continuation.h"
 #include "routing/testing.h"
+#include "walk/continuation.h"
 
 namespace roamtree::walk {
 namespace {
@@ -14,7 +14,8 @@ using Keys = std::vector<std::string>;
 
 // Three leaves, of which the middle one is empty.
 pb::Chunk sweep(const KeyRange& range, bool reverse, uint64_t limit) {
-  const std::vector<tree::NodeRef> leaves = {routing::leaf_of({"", "d"}, {"a", "c"}), routing::leaf_of({"d", "f"}),
+  const std::vector<tree::NodeRef> leaves = {routing::leaf_of({"", "d"}, {"a", "c"}),
+                                             routing::leaf_of({"d", "f"}),
                                              routing::leaf_of({"f", ""}, {"f", "g"})};
   pb::Continuation scan;
   scan.set_key(reverse ? range.high : range.low);

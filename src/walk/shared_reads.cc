@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <span>
 
-#include "base/probes.h"
 #include "base/intervals.h"
+#include "base/probes.h"
 
 namespace roamtree::walk {
 namespace {

@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "tree/rows.h"
 #include "routing/testing.h"
+#include "tree/rows.h"
 #include "walk/walker.h"
 
 namespace roamtree::walk {
@@ -76,7 +76,8 @@ class SharedReadsTest : public ::testing::Test, protected LocalHomes {
     relay->turn();
     transport.flush();
     Continuations sent;
-    for (routing::ScriptedNetwork::Sent& one : network.take()) sent.push_back(std::move(one.continuation));
+    for (routing::ScriptedNetwork::Sent& one : network.take())
+      sent.push_back(std::move(one.continuation));
     return sent;
   }
   pb::Continuation check_for(Continuations reads) {

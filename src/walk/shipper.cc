@@ -17,8 +17,9 @@ std::span<const uint64_t> path_of(const Message& message) {
 
 }  // namespace
 
-Shipper::Shipper(const Clock& clock, Random& random, net::Transport& transport, routing::Directory& directory,
-                 Caller* caller, LocalHomes* local_homes, Fetches& fetches, WalkerCounters& counters)
+Shipper::Shipper(const Clock& clock, Random& random, net::Transport& transport,
+                 routing::Directory& directory, Caller* caller, LocalHomes* local_homes,
+                 Fetches& fetches, WalkerCounters& counters)
     : clock_(clock),
       random_(random),
       transport_(transport),

@@ -10,11 +10,11 @@
 
 #include "base/random.h"
 #include "net/transport.h"
-#include "walk/counters.h"
 #include "routing/detours.h"
 #include "routing/directory.h"
-#include "walk/fetches.h"
 #include "routing/relays.h"
+#include "walk/counters.h"
+#include "walk/fetches.h"
 #include "walk/roles.h"
 
 namespace roamtree::walk {
@@ -23,8 +23,9 @@ class Shipper {
  public:
   using Replies = google::protobuf::RepeatedPtrField<pb::Reply>;
 
-  Shipper(const Clock& clock, Random& random, net::Transport& transport, routing::Directory& directory,
-          Caller* caller, LocalHomes* local_homes, Fetches& fetches, WalkerCounters& counters);
+  Shipper(const Clock& clock, Random& random, net::Transport& transport,
+          routing::Directory& directory, Caller* caller, LocalHomes* local_homes, Fetches& fetches,
+          WalkerCounters& counters);
 
   // Towards the home of its group. `why` is for a trace.
   void ship(pb::Continuation& continuation, std::string_view why);

@@ -32,7 +32,8 @@ pb::Continuation stub_of(const Check& check, const Check::Read& read) {
 }  // namespace
 
 Walker::Walker(const WalkerSettings& settings, const Clock& clock, Random& random,
-               net::Transport& transport, routing::Directory& directory, Caller* caller, LocalHomes* local_homes)
+               net::Transport& transport, routing::Directory& directory, Caller* caller,
+               LocalHomes* local_homes)
     : settings_(settings),
       clock_(clock),
       random_(random),
@@ -143,8 +144,8 @@ void Walker::hand_out(pb::Continuation& continuation) {
     return shipper_.ship(continuation, "");
   const Position at = position_of(continuation);
   const TreeLevel tree_level{.top = true, .level = continuation.fetch().level()};
-  const Copy* copy =
-      tree_level.level == kRootLevel ? cache_.find_highest(tree_level, at) : cache_.find(tree_level, at);
+  const Copy* copy = tree_level.level == kRootLevel ? cache_.find_highest(tree_level, at)
+                                                    : cache_.find(tree_level, at);
   if (copy != nullptr && clock_.now() - copy->checked < settings_.handout_life) {
     return give_copy(continuation, *copy->node);
   }

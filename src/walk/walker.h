@@ -10,15 +10,15 @@
 
 #include "base/random.h"
 #include "net/transport.h"
+#include "routing/directory.h"
+#include "routing/routes.h"
 #include "walk/checks.h"
 #include "walk/continuation.h"
-#include "routing/directory.h"
 #include "walk/fetches.h"
 #include "walk/history.h"
 #include "walk/node_cache.h"
 #include "walk/policy.h"
 #include "walk/roles.h"
-#include "routing/routes.h"
 #include "walk/shared_reads.h"
 #include "walk/shipper.h"
 
@@ -42,7 +42,8 @@ class Walker {
  public:
   // A client's walker has a caller, and a server's has a local homes.
   Walker(const WalkerSettings& settings, const Clock& clock, Random& random,
-         net::Transport& transport, routing::Directory& directory, Caller* caller, LocalHomes* local_homes);
+         net::Transport& transport, routing::Directory& directory, Caller* caller,
+         LocalHomes* local_homes);
 
   // Takes the continuation as far as it can go now. It may be moved from.
   void walk(pb::Continuation& continuation);
@@ -111,7 +112,8 @@ class Walker {
   History history_;
   Checks checks_{settings_.checks, cache_, history_, counters_};
   Fetches fetches_;
-  Shipper shipper_{clock_, random_, transport_, directory_, caller_, local_homes_, fetches_, counters_};
+  Shipper shipper_{clock_,  random_,      transport_, directory_,
+                   caller_, local_homes_, fetches_,   counters_};
   SharedReads shared_reads_{
       settings_.shared_reads, clock_, random_, transport_, shipper_, counters_};
   Instant next_sweep_{};

@@ -6,12 +6,12 @@
 #include <thread>
 
 #include "bench/capacity.h"
-#include "bench/commands.h"
 #include "bench/client_processes.h"
+#include "bench/commands.h"
+#include "bench/early_stop.h"
 #include "bench/server_costs.h"
 #include "bench/summary.h"
 #include "bench/target.h"
-#include "bench/early_stop.h"
 #include "cli/terminal.h"
 
 namespace roamtree::bench {

@@ -17,8 +17,8 @@
 #include <string>
 #include <vector>
 
-#include "check/history.h"
 #include "balance/layout.h"
+#include "check/history.h"
 #include "sim/interceptor.h"
 #include "sim/simulated_admin.h"
 #include "sim/simulated_client.h"

@@ -123,8 +123,8 @@ TEST_F(Demoted, StatusSaysThatBothOthersAreNeeded) {
 }
 
 TEST_F(Demoted, ItVotesAgainAtOnceWithoutThePlanner) {
-  Trap& planner =
-      cluster.intercept([](const Message& message) { return message.control().has_planner_advice(); });
+  Trap& planner = cluster.intercept(
+      [](const Message& message) { return message.control().has_planner_advice(); });
   cluster.wait(2s);
   c.host().resume();
   cluster.wait(500ms);

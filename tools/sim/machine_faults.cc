@@ -96,7 +96,8 @@ bool crash_client(Nemesis& nemesis) {
 
 bool add_server(Nemesis& nemesis) {
   if (!may_add_server(nemesis)) return false;
-  nemesis.cluster.add_server(nemesis.random.pick(nemesis.cluster.servers()).settings.control_plane.zone);
+  nemesis.cluster.add_server(
+      nemesis.random.pick(nemesis.cluster.servers()).settings.control_plane.zone);
   return true;
 }
 

@@ -25,7 +25,8 @@ TEST_P(Story, AMoveIsRecordedThoughItsServerKeepsARemovedReplicaOfTheTopBranch) 
   Trap& planner = cluster.intercept([&](const Message& message) {
     const bool replicates_top = message.packet.replication_size() > 0 &&
                                 GroupId{message.replication().group()} == kTopGroup;
-    return message.to == home.address() && (replicates_top || message.control().has_planner_advice());
+    return message.to == home.address() &&
+           (replicates_top || message.control().has_planner_advice());
   });
   cluster.add_server();
   cluster.wait(1s);

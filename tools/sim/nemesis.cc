@@ -22,7 +22,8 @@ Faults all_faults() {
   return faults;
 }
 
-Nemesis::Nemesis(const FaultModel& drawn, Cluster& victim, Workload& load, SimulatedOperator& keeper)
+Nemesis::Nemesis(const FaultModel& drawn, Cluster& victim, Workload& load,
+                 SimulatedOperator& keeper)
     : model(drawn),
       cluster(victim),
       workload(load),

@@ -10,11 +10,11 @@
 #include <string>
 #include <vector>
 
-#include "sim/simulated_operator.h"
 #include "sim/cluster.h"
 #include "sim/fault_model.h"
 #include "sim/faults.h"
 #include "sim/report.h"
+#include "sim/simulated_operator.h"
 #include "sim/workload.h"
 
 namespace roamtree::sim {

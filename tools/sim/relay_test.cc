@@ -2,8 +2,8 @@
 // becomes of a crowd's reads when its relay or their home hangs.
 #include <gtest/gtest.h>
 
-#include "sim/testing.h"
 #include "routing/relays.h"
+#include "sim/testing.h"
 
 namespace roamtree::sim {
 namespace {

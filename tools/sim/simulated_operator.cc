@@ -15,7 +15,8 @@ constexpr int kLooksBeforeActing = 3;
 
 }  // namespace
 
-SimulatedOperator::SimulatedOperator(Cluster& cluster) : cluster_(cluster), admin_(cluster.world(), "operator") {
+SimulatedOperator::SimulatedOperator(Cluster& cluster)
+    : cluster_(cluster), admin_(cluster.world(), "repairer") {
   look_for_hopeless_waits();
 }
 

@@ -102,11 +102,13 @@ class Simulation {
     if (!cluster_.wait_until([&] { return workload_.idle(); }, kRecoveryLimit)) {
       return "A call outlived its deadline.";
     }
-    if (!cluster_.wait_until([&] { return simulated_operator_.draining() == nullptr; }, kRecoveryLimit)) {
+    if (!cluster_.wait_until([&] { return simulated_operator_.draining() == nullptr; },
+                             kRecoveryLimit)) {
       return fmt::format("{} was never drained.\n{}", simulated_operator_.draining()->address(),
                          cluster_.status().to_text());
     }
-    // A request ID table that the workload has filled stays full for as long as request IDs are kept.
+    // A request ID table that the workload has filled stays full for as long as request IDs are
+    // kept.
     return cluster_.wait_until_healthy(kRecoveryLimit, pb::Outage::RETRY_RECORDS_FULL);
   }
 

@@ -24,7 +24,8 @@ struct ReturnPath {
 
 class MoveChannel {
  public:
-  MoveChannel(net::Transport& transport, routing::Directory& directory, const replica::Host& replicas)
+  MoveChannel(net::Transport& transport, routing::Directory& directory,
+              const replica::Host& replicas)
       : transport_(transport), directory_(directory), replicas_(replicas) {}
 
   // This server's replica, unless it has left the group.

@@ -34,14 +34,16 @@ bool Mover::Move::holds_operations() const {
 }
 
 bool Mover::begin(const KeyRange& range, GroupId target, const Purpose& purpose) {
-  const group::OwnedBranch* owned_branch = leadership_.group.owned_branches().find(Position{range.low});
-  if (!resumed_ || owned_branch == nullptr || !is_below(range.low, range.high) || is_moving_to(target) ||
-      target == leadership_.group.id() || target == kTopGroup || leadership_.group.id() == kTopGroup) {
+  const group::OwnedBranch* owned_branch =
+      leadership_.group.owned_branches().find(Position{range.low});
+  if (!resumed_ || owned_branch == nullptr || !is_below(range.low, range.high) ||
+      is_moving_to(target) || target == leadership_.group.id() || target == kTopGroup ||
+      leadership_.group.id() == kTopGroup) {
     return false;
   }
   if (is_leaving(Position{range.low})) return false;
-  const KeyRange owned =
-      short_of_moves({range.low, std::string(lower_high(range.high, owned_branch->branch.range.high))});
+  const KeyRange owned = short_of_moves(
+      {range.low, std::string(lower_high(range.high, owned_branch->branch.range.high))});
   const Instant give_up_at =
       leadership_.context.clock.now() + kMostQuestions * leadership_.context.settings.move_retry;
   moves_.emplace(target, Move{.range = owned, .purpose = purpose, .give_up_at = give_up_at});
@@ -51,11 +53,13 @@ bool Mover::begin(const KeyRange& range, GroupId target, const Purpose& purpose)
 std::optional<KeyRange> Mover::reach(const std::string& key) const {
   const group::OwnedBranch* owned_branch = leadership_.group.owned_branches().find(Position{key});
   const std::string low(fence_before(key));
-  if (owned_branch == nullptr || !owned_branch->branch.range.contains(low) || is_leaving(Position{low})) {
+  if (owned_branch == nullptr || !owned_branch->branch.range.contains(low) ||
+      is_leaving(Position{low})) {
     return std::nullopt;
   }
-  const std::optional<std::string> high = tree::key_pages_away(
-      leadership_.replica.nodes(), owned_branch->branch, Position{low}, leadership_.context.settings.slice_pages);
+  const std::optional<std::string> high =
+      tree::key_pages_away(leadership_.replica.nodes(), owned_branch->branch, Position{low},
+                           leadership_.context.settings.slice_pages);
   if (!high) return std::nullopt;
   return short_of_moves({low, *high});
 }
@@ -71,7 +75,8 @@ KeyRange Mover::short_of_moves(KeyRange range) const {
 std::string_view Mover::fence_before(const std::string& key) const {
   const group::OwnedBranch* owned_branch = leadership_.group.owned_branches().find(Position{key});
   if (owned_branch == nullptr) return {};
-  const tree::Node* leaf = tree::descend(leadership_.replica.nodes(), owned_branch->branch, Position{key});
+  const tree::Node* leaf =
+      tree::descend(leadership_.replica.nodes(), owned_branch->branch, Position{key});
   return leaf == nullptr ? std::string_view() : leaf->low();
 }
 
@@ -117,7 +122,8 @@ Instant Mover::turn(Instant now) {
     }
     const bool held = std::exchange(move.held_operations, move.holds_operations());
     has_news_ |= held && !move.held_operations;
-    const Instant again = move.ask_at > now ? move.ask_at : now + leadership_.context.settings.move_retry;
+    const Instant again =
+        move.ask_at > now ? move.ask_at : now + leadership_.context.settings.move_retry;
     wake = std::min(wake, again);
   }
   std::erase_if(moves_, [](const auto& move) { return move.second.stage == Stage::kOver; });
@@ -184,8 +190,8 @@ void Mover::advance(GroupId target, Move& move, Instant now) {
 
 void Mover::measure(Move& move) {
   tree::NodeSource& nodes = leadership_.replica.nodes();
-  const auto range =
-      group::measure_slice(leadership_.group, nodes, move.range, leadership_.context.settings.slice_pages);
+  const auto range = group::measure_slice(leadership_.group, nodes, move.range,
+                                          leadership_.context.settings.slice_pages);
   if (!range) return;
   if (!is_below(range->low, range->high)) return move.enter(Stage::kOver);
   move.range = *range;
@@ -203,7 +209,8 @@ void Mover::seal(GroupId target, Move& move) {
   seal.set_low(move.range.low);
   seal.set_high(move.range.high);
   seal.set_lent(move.purpose.lent);
-  seal.set_max_pages(leadership_.context.settings.max_slice_growth * leadership_.context.settings.slice_pages);
+  seal.set_max_pages(leadership_.context.settings.max_slice_growth *
+                     leadership_.context.settings.slice_pages);
   if (const auto index = leadership_.propose(command)) {
     move.enter(Stage::kSealing);
     move.logged_at = index;
@@ -212,10 +219,12 @@ void Mover::seal(GroupId target, Move& move) {
 
 void Mover::offer(GroupId target, Move& move, Instant now) {
   if (now < move.ask_at) return;
-  std::optional<group::PackedSlice> packed = group::pack_slice(leadership_.group, leadership_.replica.nodes(), move.range);
+  std::optional<group::PackedSlice> packed =
+      group::pack_slice(leadership_.group, leadership_.replica.nodes(), move.range);
   if (!packed) return;
   move.rows = packed->rows;
-  move.pages = leadership_.group.owned_branches().find(Position{move.range.low})->branch.summary.pages;
+  move.pages =
+      leadership_.group.owned_branches().find(Position{move.range.low})->branch.summary.pages;
   packed->slice.set_number(partner(target).last_sent);
   *ask(target, move, now).mutable_offer() = std::move(packed->slice);
 }

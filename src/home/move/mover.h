@@ -98,7 +98,9 @@ class Mover final : public balance::Cuts {
   void end(GroupId target, Move& move);
   void record(GroupId target, const Move& move);
   pb::MoveMessage& ask(GroupId group, Move& move, Instant now);
-  const group::Partner& partner(GroupId target) const { return leadership_.group.owned_branches().partner(target); }
+  const group::Partner& partner(GroupId target) const {
+    return leadership_.group.owned_branches().partner(target);
+  }
 
   Leadership& leadership_;
   std::map<GroupId, Move> moves_;

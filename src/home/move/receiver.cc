@@ -16,7 +16,8 @@ bool is_same(const pb::Route& a, const pb::Route& b) {
 }  // namespace
 
 void Receiver::receive(PeerId from, pb::MoveMessage& message) {
-  if (!leadership_.group.has_begun() || !leadership_.replica.can_serve() || leadership_.group.rescue().frozen()) {
+  if (!leadership_.group.has_begun() || !leadership_.replica.can_serve() ||
+      leadership_.group.rescue().frozen()) {
     return;
   }
   const ReturnPath path{message.sender(), from};
@@ -32,7 +33,8 @@ void Receiver::receive(PeerId from, pb::MoveMessage& message) {
 void Receiver::turn() {
   std::erase_if(adoptions_, [&](const auto& entry) {
     const auto& [source, adoption] = entry;
-    const pb::MoveOutcome& outcome = leadership_.group.owned_branches().partner(source).last_received;
+    const pb::MoveOutcome& outcome =
+        leadership_.group.owned_branches().partner(source).last_received;
     if (outcome.number() < adoption.number) return false;
     *answer(adoption.path).mutable_outcome() = outcome;
     return true;
@@ -54,21 +56,24 @@ bool Receiver::agrees_to(const pb::Burden& burden) {
   if (!load.would_take(burden)) return false;
   load.promised_per_s += burden.work_per_s();
   if (burden.has_backlog()) {
-    load.catching_up_until = leadership_.context.clock.now() + leadership_.context.settings.catching_up;
+    load.catching_up_until =
+        leadership_.context.clock.now() + leadership_.context.settings.catching_up;
   }
   return true;
 }
 
 // The slice's holds would end early here.
 bool Receiver::is_ahead_of(uint64_t source_ms) const {
-  const uint64_t own_ms = std::max(leadership_.group.time().now_ms(), leadership_.clocks.earliest_ms());
+  const uint64_t own_ms =
+      std::max(leadership_.group.time().now_ms(), leadership_.clocks.earliest_ms());
   return source_ms != 0 && own_ms > source_ms + leadership_.context.settings.most_time_apart / 1ms;
 }
 
 void Receiver::consider(const ReturnPath& path, pb::Slice& slice) {
   const GroupId source{path.asker.group()};
   const uint64_t number = slice.number();
-  const uint64_t settled = leadership_.group.owned_branches().partner(source).last_received.number();
+  const uint64_t settled =
+      leadership_.group.owned_branches().partner(source).last_received.number();
   const auto proposed = adoptions_.find(source);
   const uint64_t newest = proposed == adoptions_.end() ? settled : proposed->second.number;
   if (number < newest) {
@@ -77,7 +82,8 @@ void Receiver::consider(const ReturnPath& path, pb::Slice& slice) {
   }
   if (number > newest) {
     // The source will offer it again, and by then this group's level will have risen too.
-    if (!group::is_well_formed(slice) || slice.feature_level() > raw(leadership_.group.level())) return;
+    if (!group::is_well_formed(slice) || slice.feature_level() > raw(leadership_.group.level()))
+      return;
     pb::Command command;
     command.mutable_adopt()->set_source(raw(source));
     command.mutable_adopt()->mutable_slice()->Swap(&slice);

@@ -1,5 +1,5 @@
-// Answers other groups' movers (home/move/mover.h): as a move's target, and as the top branch's home.
-// Every answer that matters is logged before it is given.
+// Answers other groups' movers (home/move/mover.h): as a move's target, and as the top branch's
+// home. Every answer that matters is logged before it is given.
 #pragma once
 
 #include <map>

@@ -76,7 +76,8 @@ void Shedder::hand_to_carriers(Home& home) {
                           : std::max(share, settings.piece_work_per_s * gauge_.round_seconds());
   Mover& mover = home.mover();
   const auto first_usual =
-      carriers.begin() + std::min<int64_t>(context_.planner_advice.spare_carriers(), carriers.size() - 1);
+      carriers.begin() +
+      std::min<int64_t>(context_.planner_advice.spare_carriers(), carriers.size() - 1);
   auto spare = carriers.begin();
   auto usual = first_usual;
   for (const balance::HotSpot& spot : home.heat().hot_spots(least, piece, mover)) {
@@ -101,8 +102,8 @@ void Shedder::shed(std::span<Home* const> homes) {
   std::vector<pb::PlannerAdvice::IdleGroup> takers;
   float total_per_s = load.work_per_s;
   const pb::PlannerAdvice& planner_advice = context_.planner_advice;
-  for (const auto& idle :
-       planner_advice.carriers().empty() ? planner_advice.idle_groups() : planner_advice.carriers()) {
+  for (const auto& idle : planner_advice.carriers().empty() ? planner_advice.idle_groups()
+                                                            : planner_advice.carriers()) {
     if (idle.work_per_s() * kEvenness >= load.work_per_s) continue;
     takers.push_back(idle);
     total_per_s += idle.work_per_s();

@@ -26,8 +26,8 @@ class Shedder {
   void hand_to_carriers(Home& home);
   void shed(std::span<Home* const> homes);
   // Returns the work a second that it has set out to give.
-  float lend(std::span<Home* const> homes, const pb::PlannerAdvice::IdleGroup& taker, float most_per_s,
-             float own_per_s);
+  float lend(std::span<Home* const> homes, const pb::PlannerAdvice::IdleGroup& taker,
+             float most_per_s, float own_per_s);
 
   Context& context_;
   Gauge& gauge_;

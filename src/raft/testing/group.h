@@ -1,4 +1,5 @@
-// For tests: a few servers, the network between them, and a safety checker, a millisecond at a time.
+// For tests: a few servers, the network between them, and a safety checker, a millisecond at a
+// time.
 #pragma once
 
 #include <functional>
