@@ -169,7 +169,7 @@ bool Nemesis::claim_casualty(SimulatedServer& server) {
   for (const pb::Directory::Group& group : cluster.directory().groups()) {
     // The planner may have given a replica to a lost server before it noticed the loss.
     for (const SimulatedServer& other : cluster.servers()) {
-      if (caretaker.is_gone(other) && names(group, other.id())) return false;
+      if (simulated_operator.is_gone(other) && names(group, other.id())) return false;
     }
   }
   spdlog::info("{} is the casualty", server.address());

@@ -23,8 +23,8 @@ class Casualty : public ::testing::Test {
   const FaultModel model = FaultModel::draw(1);
   Cluster cluster{{.servers = 3}};
   Workload workload{cluster, model.workload};
-  Caretaker caretaker{cluster};
-  Nemesis nemesis{model, cluster, workload, caretaker};
+  SimulatedOperator simulated_operator{cluster};
+  Nemesis nemesis{model, cluster, workload, simulated_operator};
 };
 
 TEST_F(Casualty, NoneIsTakenWhileAGroupNamesALostServerWhoseTimeHadEnded) {
@@ -34,7 +34,7 @@ TEST_F(Casualty, NoneIsTakenWhileAGroupNamesALostServerWhoseTimeHadEnded) {
   ASSERT_EQ(nemesis.casualty(), nullptr);
   ASSERT_TRUE(cluster.wait_until([&] { return is_named(lost); }));
   lost.cut_power();
-  caretaker.write_off(lost);
+  simulated_operator.write_off(lost);
 
   EXPECT_FALSE(nemesis.claim_casualty(cluster.servers()[0]));
   ASSERT_TRUE(cluster.wait_until([&] { return !is_named(lost); }, 5min));
