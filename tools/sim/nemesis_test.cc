@@ -52,7 +52,7 @@ TEST_F(Casualty, LastsWhileAnOldDiskHoldsAReplicaThatHasMovedAway) {
 
   // It deletes a replica only on the planner's word.
   Trap& guidance = cluster.intercept([&](const Message& message) {
-    return message.to == restored.address() && message.control().has_guidance();
+    return message.to == restored.address() && message.control().has_planner_advice();
   });
   ASSERT_TRUE(nemesis.claim_casualty(restored));
   restored.cut_power();
