@@ -45,15 +45,15 @@ void check(const CertsRequest& request) {
 }
 
 std::string issue(const CertsRequest& request, Role role) {
-  net::Application application{.principal = {role, request.name},
-                               .hosts = request.hosts,
-                               .life = std::chrono::days(request.days)};
-  if (request.name.empty()) application.principal.name = name_of(role);
+  net::CertificateRequest certificate{.principal = {role, request.name},
+                                      .hosts = request.hosts,
+                                      .life = std::chrono::days(request.days)};
+  if (request.name.empty()) certificate.principal.name = name_of(role);
   if (role == Role::kServer && request.hosts.empty()) {
-    application.hosts = {"localhost", "127.0.0.1", "::1"};
+    certificate.hosts = {"localhost", "127.0.0.1", "::1"};
   }
-  const fs::path folder = request.directory / application.principal.name;
-  net::issue_credentials(request.directory / kAuthorityFolder, application, folder);
+  const fs::path folder = request.directory / certificate.principal.name;
+  net::issue_credentials(request.directory / kAuthorityFolder, certificate, folder);
   return fmt::format("{}: {} credentials for {} days.\n", folder.string(), name_of(role),
                      request.days);
 }

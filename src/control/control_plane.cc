@@ -68,10 +68,12 @@ void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
   }
 }
 
+// A report comes straight from its server, or indirectly through a member of group 0 (see
+// control/reporter.h). The answer goes back the way that the report came.
 void ControlPlane::receive(PeerId from, const pb::Report& report) {
   const PeerId reporter = server_id(report.server().address());
   if (reporter == from) {
-    if (report.indirect() && !planner_.is_taken()) return reporter_.pass_on(report);
+    if (report.indirect() && !planner_.is_planner()) return reporter_.pass_on(report);
     answer(from) = planner_.hear(report);
   } else if (report.indirect()) {
     pb::ControlMessage heard = planner_.hear(report);

@@ -2,8 +2,8 @@
 // server's replicas match it, reports to the planner, and runs the planner while this server leads
 // group 0. Nothing here is on the request path.
 //
-// Runs on the server's one thread. It stamps the transport with the cluster, and is the only writer
-// of the routing::Directory's pb::Directory.
+// Runs on the server's one thread. The control plane tells the transport which cluster it is in,
+// and is the only writer of the routing::Directory's pb::Directory.
 #pragma once
 
 #include <functional>
@@ -24,7 +24,7 @@ namespace roamtree::control {
 
 class ControlPlane {
  public:
-  // Adds what the rest of the server has to say of itself.
+  // Adds to a status answer what the server's other parts know, such as their counters.
   using Describe = std::function<void(const pb::StatusQuery&, pb::ServerStatus&)>;
 
   ControlPlane(const ControlSettings& settings, const Clock& clock, Random& random,
@@ -32,8 +32,8 @@ class ControlPlane {
                routing::Directory& directory);
 
   void receive(PeerId from, const pb::ControlMessage& message);
-  // May propose, so it belongs between the host's `apply` and `flush`.
-  // Returns when it next has something to do, and costs one comparison until then.
+  // May propose commands, so call it between the host's `apply` and `flush`. Returns when there is
+  // next something to do; until then a call costs one comparison.
   Instant turn();
 
   Duration remoteness() const { return slow_server_detector_.remoteness(); }
@@ -41,7 +41,7 @@ class ControlPlane {
   const pb::PlannerAdvice& planner_advice() const { return reporter_.planner_advice(); }
   void set_load(const balance::Load& load) { reporter_.set_load(load); }
   void set_describer(Describe describer) { describer_ = std::move(describer); }
-  // Unless ok, why this server must stop. Look after construction and after each turn.
+  // The reason why this server must stop, or ok. Check it after construction and after each turn.
   const store::Status& fatal_error() const { return gossip_.fatal_error(); }
   GracefulShutdown& graceful_shutdown() { return graceful_shutdown_; }
 

@@ -11,10 +11,10 @@
 namespace roamtree::control {
 namespace {
 
-// In units of join_timeout. Answers older than this are not acted on.
-constexpr int kRollLife = 3;
-// A roll call lasts at least this many ticks, in which a server that has only just started will
-// have greeted the others.
+// How long a poll lasts, in units of join_timeout. Older answers are not acted on.
+constexpr int kPollLife = 3;
+// A poll lasts at least this many ticks, in which a server that has only just started will have
+// greeted the others.
 constexpr int kLeastTicks = 3;
 
 pb::Verdict verdict(pb::Verdict::Kind kind, std::string reason = "") {
@@ -61,12 +61,12 @@ Founding::Founding(const ControlSettings& settings, const Clock& clock, Random& 
       identity_(identity),
       gossip_(gossip) {}
 
-void Founding::add_callees(const auto& addresses, Reason reason) {
+void Founding::add_participants(const auto& addresses, Reason reason) {
   for (const std::string& address : addresses) {
     if (address.empty() || address == settings_.address) continue;
-    if (roll_->callees.size() >= balance::kMaxServers) return;
-    Callee& callee = roll_->callees[address];
-    callee.reason = std::max(callee.reason, reason);
+    if (poll_->participants.size() >= balance::kMaxServers) return;
+    Participant& participant = poll_->participants[address];
+    participant.reason = std::max(participant.reason, reason);
   }
 }
 
@@ -75,16 +75,16 @@ pb::Verdict Founding::request(const pb::InitRequest& request) {
   if (identity_.is_claimed()) {
     return verdict(pb::Verdict::PENDING, taken_by_a_cluster(settings_.address));
   }
-  if (!roll_) {
-    roll_ = Roll{.nonce = random_.next(), .began = clock_.now()};
-    roll_->free[settings_.address] = settings_.self();
-    add_callees(gossip_.join(), Reason::kListed);
-    add_callees(request.servers(), Reason::kListed);
-    add_callees(identity_.founders(), Reason::kEarlierFounder);
+  if (!poll_) {
+    poll_ = Poll{.nonce = random_.next(), .began = clock_.now()};
+    poll_->free[settings_.address] = settings_.self();
+    add_participants(gossip_.join(), Reason::kListed);
+    add_participants(request.servers(), Reason::kListed);
+    add_participants(identity_.founders(), Reason::kEarlierFounder);
   }
-  pb::Verdict standing = judge();
-  if (standing.kind() == pb::Verdict::REFUSED) roll_.reset();
-  if (standing.kind() != pb::Verdict::DONE) return standing;
+  pb::Verdict progress = evaluate();
+  if (progress.kind() == pb::Verdict::REFUSED) poll_.reset();
+  if (progress.kind() != pb::Verdict::DONE) return progress;
   const std::vector<std::string> slow = yet_to_store();
   return slow.empty() ? verdict(pb::Verdict::PENDING) : waiting_for_disk(slow.front());
 }
@@ -93,8 +93,8 @@ void Founding::receive(PeerId from, const pb::RollCall& call) {
   if (server_id(call.caller()) != from) return;
   if (from != transport_.self()) {
     gossip_.note_heard(call.caller());
-    if (roll_ && transport_.self() < from) return;
-    roll_.reset();
+    if (poll_ && transport_.self() < from) return;
+    poll_.reset();
   }
   pb::RollAnswer& answer = *transport_.to(from).add_control()->mutable_roll_answer();
   answer.set_nonce(call.nonce());
@@ -109,90 +109,96 @@ void Founding::receive(PeerId from, const pb::RollCall& call) {
 }
 
 void Founding::receive(PeerId from, const pb::RollAnswer& answer) {
-  if (!roll_ || answer.nonce() != roll_->nonce || answer.server().address().empty()) return;
-  const auto callee = roll_->callees.find(answer.dialled());
-  if (callee == roll_->callees.end()) return;
+  if (!poll_ || answer.nonce() != poll_->nonce || answer.server().address().empty()) return;
+  const auto participant = poll_->participants.find(answer.dialled());
+  if (participant == poll_->participants.end()) return;
   if (answer.in_a_cluster()) {
-    roll_->taken = answer.server().address();
-    roll_->taken_at = std::min(roll_->taken_at, clock_.now());
-    // Its cluster may have been founded with this server in it.
+    poll_->taken = answer.server().address();
+    poll_->taken_at = std::min(poll_->taken_at, clock_.now());
+    // That server's cluster may have been founded with this server in it.
     return gossip_.catch_up(from, /*version=*/1);
   }
-  callee->second.answered = true;
-  roll_->free[answer.server().address()] = answer.server();
-  callee->second.founders_stored = std::ranges::count_if(
-      answer.founders(), [&](const std::string& address) { return roll_->free.contains(address); });
-  add_callees(answer.join(), Reason::kListed);
-  add_callees(answer.heard(), Reason::kHeardFrom);
-  add_callees(answer.founders(), Reason::kEarlierFounder);
+  participant->second.answered = true;
+  poll_->free[answer.server().address()] = answer.server();
+  participant->second.founders_stored = std::ranges::count_if(
+      answer.founders(), [&](const std::string& address) { return poll_->free.contains(address); });
+  add_participants(answer.join(), Reason::kListed);
+  add_participants(answer.heard(), Reason::kHeardFrom);
+  add_participants(answer.founders(), Reason::kEarlierFounder);
 }
 
 void Founding::tick() {
-  if (!roll_) return;
-  if (identity_.is_claimed() || clock_.now() - roll_->began > settings_.join_timeout * kRollLife) {
-    roll_.reset();
+  if (!poll_) return;
+  if (identity_.is_claimed() || clock_.now() - poll_->began > settings_.join_timeout * kPollLife) {
+    poll_.reset();
     return;
   }
-  add_callees(std::views::keys(gossip_.heard()), Reason::kHeardFrom);
-  if (judge().kind() == pb::Verdict::DONE) {
+  add_participants(std::views::keys(gossip_.heard()), Reason::kHeardFrom);
+  if (evaluate().kind() == pb::Verdict::DONE) {
     const std::vector<std::string> slow = yet_to_store();
     if (slow.empty()) return found();
-    for (const std::string& address : slow) call(address, /*with_founders=*/true);
+    for (const std::string& address : slow) ask(address, /*with_founders=*/true);
     return;
   }
-  // Those that have answered may since have heard from the servers that are lacking.
+  // With too few machines, ask everybody again: a server that has answered may since have heard
+  // from more.
   const bool too_few = count_machines() < balance::kReplicas;
-  for (const auto& [address, callee] : roll_->callees) {
-    if (!callee.answered || too_few) call(address, /*with_founders=*/false);
+  for (const auto& [address, participant] : poll_->participants) {
+    if (!participant.answered || too_few) ask(address, /*with_founders=*/false);
   }
 }
 
-void Founding::call(const std::string& address, bool with_founders) {
+void Founding::ask(const std::string& address, bool with_founders) {
   pb::RollCall& call =
       *transport_.to(transport_.introduce(address)).add_control()->mutable_roll_call();
-  call.set_nonce(roll_->nonce);
+  call.set_nonce(poll_->nonce);
   call.set_caller(settings_.address);
   call.set_dialled(address);
   if (!with_founders) return;
-  for (const auto& [founder, server] : roll_->free) call.add_founders(founder);
+  for (const auto& [founder, server] : poll_->free) call.add_founders(founder);
 }
 
 std::vector<std::string> Founding::yet_to_store() const {
   std::vector<std::string> slow;
-  for (const auto& [address, callee] : roll_->callees) {
-    if (callee.answered && callee.founders_stored < roll_->free.size()) slow.push_back(address);
+  for (const auto& [address, participant] : poll_->participants) {
+    if (participant.answered && participant.founders_stored < poll_->free.size())
+      slow.push_back(address);
   }
   return slow;
 }
 
 int Founding::count_machines() const {
   std::set<std::string_view> machines;
-  for (const auto& [address, server] : roll_->free) machines.insert(server.machine());
+  for (const auto& [address, server] : poll_->free) machines.insert(server.machine());
   return static_cast<int>(machines.size());
 }
 
-pb::Verdict Founding::judge() const {
-  if (!roll_->taken.empty()) {
-    // It may be a cluster that a rival has just founded, and that this server is about to join.
-    const bool sure = clock_.now() - roll_->taken_at >= settings_.join_timeout;
+pb::Verdict Founding::evaluate() const {
+  if (!poll_->taken.empty()) {
+    // The cluster may be one that a rival coordinator has just founded, and that this server is
+    // about to join.
+    const bool sure = clock_.now() - poll_->taken_at >= settings_.join_timeout;
     return verdict(sure ? pb::Verdict::REFUSED : pb::Verdict::PENDING,
-                   taken_by_a_cluster(roll_->taken));
+                   taken_by_a_cluster(poll_->taken));
   }
-  const Duration age = clock_.now() - roll_->began;
-  const bool patient = age < settings_.join_timeout;
+  const Duration age = clock_.now() - poll_->began;
+  const bool is_early = age < settings_.join_timeout;
   const int machines = count_machines();
-  // A majority of the --join list, so that the two sides of a partition cannot both go ahead.
-  const auto silent = std::ranges::count_if(
-      gossip_.join(), [&](const auto& address) { return !roll_->callees.at(address).answered; });
+  // A majority of the --join list must answer, so that the two sides of a partition cannot both go
+  // ahead.
+  const auto silent = std::ranges::count_if(gossip_.join(), [&](const auto& address) {
+    return !poll_->participants.at(address).answered;
+  });
   const bool enough = machines >= balance::kReplicas &&
                       static_cast<size_t>(silent) * 2 < std::max<size_t>(settings_.join.size(), 1);
-  for (const auto& [address, callee] : roll_->callees) {
-    if (callee.answered) continue;
-    if (callee.reason == Reason::kEarlierFounder) return waiting_for_founder(address);
-    if (callee.reason == Reason::kHeardFrom || patient || !enough) return waiting_for(address);
+  for (const auto& [address, participant] : poll_->participants) {
+    if (participant.answered) continue;
+    if (participant.reason == Reason::kEarlierFounder) return waiting_for_founder(address);
+    if (participant.reason == Reason::kHeardFrom || is_early || !enough)
+      return waiting_for(address);
   }
   if (machines < balance::kReplicas) {
-    return verdict(patient ? pb::Verdict::PENDING : pb::Verdict::REFUSED,
+    return verdict(is_early ? pb::Verdict::PENDING : pb::Verdict::REFUSED,
                    fmt::format("A cluster needs servers on three machines, and these are on {}; "
                                "start more with --join, or tell them apart with --machine.",
                                machines));
@@ -202,8 +208,8 @@ pb::Verdict Founding::judge() const {
 
 void Founding::found() {
   std::vector<pb::Directory::Server> servers;
-  for (auto& [address, server] : roll_->free) servers.push_back(std::move(server));
-  roll_.reset();
+  for (auto& [address, server] : poll_->free) servers.push_back(std::move(server));
+  poll_.reset();
   gossip_.adopt(balance::found_cluster(random_.nonzero(), std::move(servers),
                                        settings_.placement.groups_per_server));
 }

@@ -1,13 +1,16 @@
-// `roamtree init`, on the server that was asked: it calls the roll, and if every server is free,
-// draws up the first directory. The cluster exists from the moment that is on this server's disk.
+// Creates a cluster. The server that `roamtree init` asks becomes the coordinator of a poll
+// (pb::RollCall): it asks every server that it knows of whether that server is free, meaning in no
+// cluster yet. If all are free, it draws up the first directory. The cluster exists from the moment
+// that this directory is on the coordinator's disk.
 //
-// Each answer names the servers that its sender has heard from, callers of other rolls included,
-// and those must answer too. So of two rolls that share a server, one must ask the other's caller,
-// and a caller does not answer without giving up its own.
+// Two polls that share a server never both succeed. Each answer names the servers that its sender
+// has heard from, including the coordinators of other polls, and those servers must answer too. So
+// one of the two polls must ask the other's coordinator, and a coordinator never answers without
+// giving up its own poll.
 //
-// The caller may die before its cluster has spread, and the others may restart. So it founds only
-// once each of them has the founders' addresses on its disk, and a later roll needs an answer from
-// all of those. See journal/founding.md.
+// The coordinator may die before the news of its cluster has spread, and the others may restart. So
+// it founds the cluster only once every founder has all the founders' addresses on its disk, and a
+// later poll needs an answer from each of those addresses. See journal/founding.md.
 #pragma once
 
 #include <map>
@@ -26,40 +29,40 @@ class Founding {
            net::Transport& transport, const routing::Directory& directory, Identity& identity,
            Gossip& gossip);
 
-  // Begins a roll call unless one is under way, and says how things stand.
+  // Begins a poll unless one is under way, and returns how far the founding has got.
   pb::Verdict request(const pb::InitRequest& request);
   void receive(PeerId from, const pb::RollCall& call);
   void receive(PeerId from, const pb::RollAnswer& answer);
   void tick();
 
  private:
-  // Why an address is called, from the weakest reason to the strongest. Only the first may be left
-  // out for its silence.
+  // Why an address is polled, from the weakest reason to the strongest. A silent server may be left
+  // out of the cluster only if its reason is kListed.
   enum class Reason : uint8_t { kListed, kHeardFrom, kEarlierFounder };
-  struct Callee {
+  struct Participant {
     Reason reason = Reason::kListed;
     bool answered = false;
-    // How many of the roll's free servers it has on its disk.
+    // How many of the poll's free servers this server has recorded on its disk as founders.
     size_t founders_stored = 0;
   };
-  struct Roll {
+  struct Poll {
     uint64_t nonce = 0;
     Instant began{};
-    std::map<std::string, Callee> callees;
-    // By the address that each advertises.
+    std::map<std::string, Participant> participants;
+    // The servers that are in no cluster, by the address that each advertises.
     std::map<std::string, pb::Directory::Server> free;
-    // A server that belongs to a cluster.
+    // The address of a polled server that already belongs to a cluster, if there is one.
     std::string taken;
     Instant taken_at = kNever;
   };
 
-  void add_callees(const auto& addresses, Reason reason);
-  void call(const std::string& address, bool with_founders);
-  // Those that have answered, but do not have all the founders on their disks.
+  void add_participants(const auto& addresses, Reason reason);
+  void ask(const std::string& address, bool with_founders);
+  // The servers that have answered, but do not yet have all the founders on their disks.
   std::vector<std::string> yet_to_store() const;
   int count_machines() const;
-  // Done if the roll is complete: all that had to answer have, and are free.
-  pb::Verdict judge() const;
+  // Returns DONE if the poll is complete: every server that must answer has done so, and is free.
+  pb::Verdict evaluate() const;
   void found();
 
   const ControlSettings& settings_;
@@ -69,7 +72,7 @@ class Founding {
   const routing::Directory& directory_;
   Identity& identity_;
   Gossip& gossip_;
-  std::optional<Roll> roll_;
+  std::optional<Poll> poll_;
 };
 
 }  // namespace roamtree::control

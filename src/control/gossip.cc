@@ -13,10 +13,12 @@ namespace {
 
 // A long --join list is tried a few at a time, so that its servers do not all connect to all.
 const Bound kGreetingsPerTick{"greetings in a tick", 4, /*least=*/1};
-// A server that is out of touch tries no more than this many of the directory's servers, and of the
-// --join addresses: while group 0 has no leader all are out of touch, and links stay open.
+// A server whose directory the planner has not confirmed greets at most this many of the
+// directory's servers, and as many --join addresses. The limit matters because no server is
+// confirmed while group 0 has no leader, and every link that is opened stays open.
 const Bound kMostContacts{"contacts that are greeted in turn", 16, /*least=*/3};
-// In units of join_timeout. A roll call relies on being remembered for as long as it lasts.
+// How long a server that was heard from is remembered, in units of join_timeout. A founding poll
+// relies on its coordinator being remembered for as long as the poll lasts.
 constexpr int kHeardLife = 10;
 
 }  // namespace
@@ -36,7 +38,7 @@ Gossip::Gossip(const ControlSettings& settings, const Clock& clock, Random& rand
   }
   if (const auto stored = identity_.load()) {
     use(*stored);
-    doubt_until_ = clock.now() + settings.join_timeout;
+    check_join_until_ = clock.now() + settings.join_timeout;
   }
 }
 
@@ -82,7 +84,7 @@ void Gossip::tick(bool directory_is_current) {
   std::erase_if(heard_, [&](const auto& entry) {
     return now - entry.second > settings_.join_timeout * kHeardLife;
   });
-  if (!directory_.known() || now < doubt_until_) {
+  if (!directory_.known() || now < check_join_until_) {
     for (size_t sent = 0; sent < kGreetingsPerTick.clamp(join_.size()); sent++) {
       greet(join_[next_join_++ % join_.size()]);
     }
@@ -108,7 +110,8 @@ void Gossip::adopt(const pb::Directory& directory) {
   } else if (directory.cluster() == transport_.cluster() &&
              directory.version() > directory_.get().version()) {
     if (directory.feature_level() > directory_.get().feature_level()) {
-      // The disk must turn older programs away before anything of the new level is written on it.
+      // The identity must be saved first, so that older programs refuse the disk before anything of
+      // the new level is written on it.
       return identity_.save(directory, [this, directory] { use(directory); });
     }
     identity_.save(directory);
@@ -146,9 +149,9 @@ void Gossip::check_join_server(const pb::Hello& answer) {
   if (join_servers_.size() < join_.size()) {
     join_servers_.insert(server_id(answer.server().address()));
   }
-  if (clock_.now() >= doubt_until_ || answer.cluster() == 0) return;
+  if (clock_.now() >= check_join_until_ || answer.cluster() == 0) return;
   if (answer.cluster() == transport_.cluster()) {
-    doubt_until_ = {};
+    check_join_until_ = {};
     return;
   }
   // One address in the list may have passed to another cluster without this server being wrong.

@@ -20,24 +20,25 @@ namespace roamtree::control {
 
 class Gossip {
  public:
-  // Loads the identity, which blocks.
+  // Loads the identity from the disk, which blocks.
   Gossip(const ControlSettings& settings, const Clock& clock, Random& random, Identity& identity,
          net::Transport& transport, routing::Directory& directory);
 
   void receive(PeerId from, const pb::Hello& hello);
   void receive(PeerId from, const pb::DirectoryQuery& query);
   void receive(PeerId from, const pb::DirectoryAnswer& answer);
-  // Unless the planner has lately vouched for the directory, looks further afield for a newer one.
+  // `directory_is_current` says that the planner has lately confirmed this server's directory. If
+  // it has not, more servers than the usual neighbours are asked for a newer one.
   void tick(bool directory_is_current);
 
   // Takes a directory if it is newer. The first that a server takes decides its cluster.
   void adopt(const pb::Directory& directory);
-  // Asks `server` for its directory if that version is newer.
+  // Asks `server` for its directory if `version`, which it holds, is newer than this server's.
   void catch_up(PeerId server, uint64_t version);
 
-  // The --join addresses, but for this server's own.
+  // The --join addresses, without this server's own.
   const std::vector<std::string>& join() const { return join_; }
-  // While the server is free: the others that it has lately heard from.
+  // While this server is in no cluster: the others that it has lately heard from, and when.
   const std::map<std::string, Instant>& heard() const { return heard_; }
   void note_heard(const std::string& address);
   const store::Status& fatal_error() const;
@@ -49,7 +50,7 @@ class Gossip {
   void greet(const std::string& address);
   pb::Hello& hello_to(PeerId server);
   std::vector<std::string> neighbours() const;
-  // Of the server that many places on from this one in the directory, which is a ring.
+  // The address of the server `steps` places after this one in the directory, taken as a ring.
   const std::string& address_after(size_t steps) const;
 
   const ControlSettings& settings_;
@@ -61,10 +62,12 @@ class Gossip {
 
   std::vector<std::string> join_;
   size_t next_join_ = 0;
-  // Who has answered at the --join addresses.
+  // The servers that have answered at the --join addresses.
   std::set<PeerId> join_servers_;
-  // Until then, a server that started with a cluster's disk checks that --join leads there too.
-  Instant doubt_until_{};
+  // Until this time, a server whose disk already belongs to a cluster checks that the --join
+  // addresses lead to the same cluster.
+  Instant check_join_until_{};
+  // The --join addresses at which another cluster has answered.
   std::set<std::string> foreign_join_;
   store::Status fatal_error_;
 

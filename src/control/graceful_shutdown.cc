@@ -11,11 +11,13 @@
 namespace roamtree::control {
 namespace {
 
-// A hand-over takes two or three round trips, and clients wait for it.
+// How often a stopping server acts. A leadership transfer takes two or three round trips, and
+// clients wait for it.
 constexpr Duration kStep = 10ms;
-// A server that has said nothing for so many steps has gone.
+// A server that has been silent for this long is taken to have gone.
 constexpr Duration kSilence = 50 * kStep;
-// Long enough for a client to hear that it should turn elsewhere, and for its answers to pass.
+// How long the process stays after its groups can do without it: long enough for a client to hear
+// that it should turn elsewhere, and for its answers to pass.
 constexpr Duration kLinger = 100ms;
 
 }  // namespace
@@ -50,8 +52,8 @@ Instant GracefulShutdown::turn() {
 }
 
 void GracefulShutdown::announce() {
-  for (const PeerId fellow : peers_of(transport_.self(), host_)) {
-    transport_.to(fellow).add_control()->mutable_leaving();
+  for (const PeerId peer : peers_of(transport_.self(), host_)) {
+    transport_.to(peer).add_control()->mutable_leaving();
   }
 }
 
@@ -65,16 +67,17 @@ void GracefulShutdown::hand_over(replica::Replica& replica) {
   }
 }
 
-// A group that everybody else has left too cannot be helped by staying.
+// The groups that may have no majority without this server. A group that every other voter has left
+// too is not among them, since staying cannot help it.
 std::vector<GroupId> GracefulShutdown::groups_in_need() const {
   std::vector<GroupId> in_need;
   for (const replica::Replica* replica : host_.replicas()) {
     const std::vector<PeerId>& voters = replica->members();
     const bool counts = std::ranges::count(voters, transport_.self()) != 0 &&
                         replica->status().role != raft::Role::kRecovering;
-    const auto word = spared_.find(replica->leader());
-    const bool is_spared = word != spared_.end() &&
-                           std::ranges::count(word->second.groups(), raw(replica->group())) != 0;
+    const auto answer = spared_.find(replica->leader());
+    const bool is_spared = answer != spared_.end() &&
+                           std::ranges::count(answer->second.groups(), raw(replica->group())) != 0;
     if (counts && !is_spared &&
         std::ranges::any_of(voters, [&](PeerId voter) { return is_staying(voter); })) {
       in_need.push_back(replica->group());
@@ -97,7 +100,8 @@ void GracefulShutdown::receive(PeerId from, const pb::Spared& spared) {
   if (began_at_ != kNever && !transport_.address_of(from).empty()) spared_[from] = spared;
 }
 
-// Of two that would leave, the one that asked first may.
+// Whether the group keeps a healthy majority without `leaver`. If two members want to leave, the
+// one that asked first may.
 bool GracefulShutdown::can_spare(const replica::Replica& replica, PeerId leaver) const {
   const replica::Status status = replica.status();
   const size_t remaining = std::ranges::count_if(status.members, [&](const auto& member) {

@@ -1,4 +1,4 @@
-// A clean stop, from both sides: the server that leaves, and its fellow members.
+// A clean stop, from both sides: the server that leaves, and its peers (control/peers.h).
 //
 //   1. It says again and again that it is leaving, so that nobody hands it a group.
 //   2. It hands each group that it leads to a member that stays.
@@ -52,11 +52,12 @@ class GracefulShutdown {
   net::Transport& transport_;
   replica::Host& host_;
 
+  // The other servers that have said that they are leaving.
   std::map<PeerId, Leaver> others_;
   Instant began_at_ = kNever;
   Instant step_at_ = kNever;
   Instant ends_at_ = kNever;
-  // What each fellow member last said.
+  // The groups that each peer last said could do without this server.
   std::map<PeerId, pb::Spared> spared_;
 };
 

@@ -11,7 +11,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Covers a leap second, and the steps that a time daemon makes in its ordinary work.
+// The largest step that is followed at once. It covers a leap second, and the steps that a time
+// daemon makes in its ordinary work.
 constexpr milliseconds kLargestStep = 1s;
 // The two clocks may drift apart by one part in this many, which covers the lease's margin.
 constexpr int kDriftDivisor = 8;
@@ -22,7 +23,7 @@ constexpr Duration kLongestReading = 10ms;
 
 int64_t in_seconds(auto length) { return std::chrono::round<std::chrono::seconds>(length).count(); }
 
-// The clock that is in question only breaks a tie.
+// This server's own clock is the one in question, so it only breaks a tie.
 WallTime median_of(std::vector<WallTime> others, WallTime own) {
   if (others.size() % 2 == 0) others.push_back(own);
   std::ranges::sort(others);
@@ -39,15 +40,15 @@ bool catches_up_with(const std::vector<WallTime>& groups, WallTime from, WallTim
 }  // namespace
 
 GuardedClock::GuardedClock(const Clock& system, Duration timeout)
-    : system_(system), timeout_(timeout), believed_(read_both()) {}
+    : system_(system), timeout_(timeout), followed_(read_both()) {}
 
 WallTime GuardedClock::wall() const {
   const WallTime wall = system_.wall();
-  const bool is_checked = wall >= believed_.wall && wall < believed_.wall + kCheckInterval;
+  const bool is_checked = wall >= followed_.wall && wall < followed_.wall + kCheckInterval;
   if (timeout_ == 0s || (is_checked && !jumped_at_)) return wall;
 
   const Reading reading = read_both();
-  const auto elapsed = std::chrono::round<milliseconds>(reading.at - believed_.at);
+  const auto elapsed = std::chrono::round<milliseconds>(reading.at - followed_.at);
   const WallTime expected = expected_at(reading.at);
   if (std::chrono::abs(reading.wall - expected) > kLargestStep + elapsed / kDriftDivisor) {
     if (!jumped_at_) {
@@ -58,7 +59,7 @@ WallTime GuardedClock::wall() const {
     }
     if (reading.at - *jumped_at_ < timeout_) return expected;
   }
-  believe(reading);
+  follow(reading);
   return reading.wall;
 }
 
@@ -67,17 +68,17 @@ milliseconds GuardedClock::ignored_jump() const {
   return jumped_at_ ? system_.wall() - guarded : 0ms;
 }
 
-void GuardedClock::follow_jump() { believe(read_both()); }
+void GuardedClock::follow_jump() { follow(read_both()); }
 
-void GuardedClock::follow_jump_if_correction(absl::FunctionRef<Witnesses()> ask) {
+void GuardedClock::follow_jump_if_correction(absl::FunctionRef<TimeSources()> ask) {
   if (!jumped_at_ || now() < compare_at_) return;
   compare_at_ = now() + kCheckInterval;
-  const Witnesses witnesses = ask();
+  const TimeSources sources = ask();
   const Reading reading = read_both();
   const WallTime former = expected_at(reading.at);
-  if (std::chrono::abs(reading.wall - median_of(witnesses.servers, former)) < kLargestStep ||
-      catches_up_with(witnesses.groups, former, reading.wall)) {
-    believe(reading);
+  if (std::chrono::abs(reading.wall - median_of(sources.servers, former)) < kLargestStep ||
+      catches_up_with(sources.groups, former, reading.wall)) {
+    follow(reading);
   }
 }
 
@@ -89,15 +90,15 @@ GuardedClock::Reading GuardedClock::read_both() const {
 }
 
 WallTime GuardedClock::expected_at(Instant time) const {
-  return believed_.wall + std::chrono::round<milliseconds>(time - believed_.at);
+  return followed_.wall + std::chrono::round<milliseconds>(time - followed_.at);
 }
 
-void GuardedClock::believe(const Reading& reading) const {
+void GuardedClock::follow(const Reading& reading) const {
   if (jumped_at_) {
     spdlog::warn("The wall clock is followed again, at {:+} s from its former course.",
                  in_seconds(reading.wall - expected_at(reading.at)));
   }
-  believed_ = reading;
+  followed_ = reading;
   jumped_at_.reset();
 }
 

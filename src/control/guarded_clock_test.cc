@@ -30,8 +30,8 @@ class GuardedClockTest : public testing::Test {
     const WallTime told = clock.wall();
     return told - system.right_time();
   }
-  void show(const GuardedClock::Witnesses& witnesses) {
-    clock.follow_jump_if_correction([&] { return witnesses; });
+  void show(const GuardedClock::TimeSources& sources) {
+    clock.follow_jump_if_correction([&] { return sources; });
   }
 
   SystemClock system;

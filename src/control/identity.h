@@ -1,5 +1,6 @@
 // What a server keeps on disk about itself: its address and the last directory that it saw, which
-// names the cluster; or, before that, who set out to found one. See docs/formats/identity.md.
+// names the cluster; or, before that, the servers that set out to found one. See
+// docs/formats/identity.md.
 #pragma once
 
 #include <functional>
@@ -18,16 +19,19 @@ class Identity {
  public:
   Identity(store::Disk& disk, std::string address);
 
-  // Blocks. Nothing if the disk is no cluster's, or is damaged, or there is a fatal error.
+  // Reads the disk, which blocks. Returns nothing if the disk belongs to no cluster, if the record
+  // is damaged, or if there is a fatal error.
   std::optional<pb::Directory> load();
-  // Whether the disk has ever been a cluster's, even if it can no longer say whose.
+  // Whether the disk has ever belonged to a cluster, even if it can no longer say which.
   bool is_claimed() const { return claimed_; }
   // One write runs at a time. A save that is still waiting is dropped for a later one.
   void save(const pb::Directory& directory, std::function<void()> saved = nullptr);
 
-  // Those that are on the disk. They mean nothing once it is claimed.
+  // The founders' addresses that are on the disk (control/founding.h). They mean nothing once the
+  // disk is claimed.
   const std::set<std::string>& founders() const { return founders_; }
-  // Does nothing if the disk is claimed or is being written, so ask until `founders` has them.
+  // Does nothing if the disk is claimed or is being written, so call it again until `founders` has
+  // the addresses.
   void add_founders(std::set<std::string> founders);
 
   bool is_saving() const { return writing_; }

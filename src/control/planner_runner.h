@@ -1,5 +1,5 @@
-// Runs the planner while this server leads group 0, and logs its plans there, one at a time. Only a
-// directory that group 0 has applied is passed on to anybody.
+// Runs the planner while this server leads group 0, and proposes its plans to that group, one at a
+// time. Only a directory that group 0 has applied is passed on to anybody.
 #pragma once
 
 #include <optional>
@@ -18,13 +18,15 @@ class PlannerRunner {
 
   void tick();
   // Whether this server is the planner at this instant.
-  bool is_taken() const { return logged_directory() != nullptr; }
-  // PlannerAdvice, or else word of who the planner is.
+  bool is_planner() const { return logged_directory() != nullptr; }
+  // Answers a report with the planner's advice or, if this server is not the planner, with the
+  // leader of group 0 as far as it is known.
   pb::ControlMessage hear(const pb::Report& report);
   pb::Verdict drain(const std::string& address);
 
  private:
-  // Null unless this server is the planner, and so knows that none is newer.
+  // The directory that group 0 has applied. Null unless this server is the planner, and so knows
+  // that no directory is newer.
   const pb::Directory* logged_directory() const;
   void propose(replica::Replica& top, const pb::Directory& directory);
 
@@ -35,7 +37,7 @@ class PlannerRunner {
   const routing::Directory& directory_;
   Gossip& gossip_;
 
-  // The rest belongs to this term.
+  // The members below are valid for this term of group 0 only.
   replica::Term term_{};
   std::optional<balance::Planner> planner_;
   replica::LogIndex proposed_{};

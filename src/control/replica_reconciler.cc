@@ -39,15 +39,15 @@ void ReplicaReconciler::tick(bool directory_is_current) {
   if (version_ != directory_.get().version()) create_replicas();
   // Until a store has been opened, it may be another group's or another cluster's.
   if (directory_is_current && host_.has_started()) destroy_replicas();
-  for (auto& [group, charge] : charges_) {
+  for (auto& [group, assignment] : assignments_) {
     replica::Replica* replica = host_.find(group);
     if (replica == nullptr || !replica->takes_proposals()) {
-      charge.fit_since = kNever;
+      assignment.caught_up_since = kNever;
       continue;
     }
-    if (directory_is_current) replica->steer(charge.members);
-    if (stand_aside(*replica, charge)) continue;
-    if (charge.members.front() != self_) return_leadership(*replica, charge);
+    if (directory_is_current) replica->steer(assignment.members);
+    if (hand_over_if_slow(*replica, assignment)) continue;
+    if (assignment.members.front() != self_) return_leadership(*replica, assignment);
   }
 }
 
@@ -55,8 +55,8 @@ pb::AuditAnswer ReplicaReconciler::audit(const pb::AuditQuery& query) {
   pb::AuditAnswer answer;
   answer.set_group(query.group());
   replica::Replica* replica = host_.find(GroupId{query.group()});
-  const auto charge = charges_.find(GroupId{query.group()});
-  if (replica == nullptr || charge == charges_.end()) return answer;
+  const auto assignment = assignments_.find(GroupId{query.group()});
+  if (replica == nullptr || assignment == assignments_.end()) return answer;
 
   const auto& last = home::GroupStateMachine::of(*replica).last_audit();
   if (last.nonce == query.nonce()) {
@@ -64,26 +64,27 @@ pb::AuditAnswer ReplicaReconciler::audit(const pb::AuditQuery& query) {
     answer.set_index(last.index);
     answer.set_digest(last.digest);
     answer.set_problem(last.problem);
-  } else if (charge->second.audit_proposed != query.nonce() &&
-             clock_.now() >= charge->second.may_audit_at &&
+  } else if (assignment->second.audit_proposed != query.nonce() &&
+             clock_.now() >= assignment->second.may_audit_at &&
              replica->propose(home::audit_command(query.nonce()))) {
-    charge->second.audit_proposed = query.nonce();
-    charge->second.may_audit_at = clock_.now() + settings_.tick;
+    assignment->second.audit_proposed = query.nonce();
+    assignment->second.may_audit_at = clock_.now() + settings_.tick;
   }
   return answer;
 }
 
 void ReplicaReconciler::create_replicas() {
   version_ = directory_.get().version();
-  std::map<GroupId, Charge> before = std::exchange(charges_, {});
+  std::map<GroupId, Assignment> before = std::exchange(assignments_, {});
   for (const pb::Directory::Group& group : directory_.get().groups()) {
     if (!balance::names(group, self_)) continue;
     const GroupId id{group.id()};
-    Charge& charge = charges_[id] = std::move(before[id]);
+    Assignment& assignment = assignments_[id] = std::move(before[id]);
     std::vector<PeerId> members = balance::members_of(group);
-    if (charge.members != members) charge.fit_since = kNever;
-    charge.members = members;
-    // An empty replica refers others to these, and one that is leaving may hold the only good log.
+    if (assignment.members != members) assignment.caught_up_since = kNever;
+    assignment.members = members;
+    // An empty replica refers others to these members, and a member that is leaving may hold the
+    // only good log.
     if (group.founded()) {
       for (const uint64_t leaver : group.leaving()) members.push_back(PeerId{leaver});
     }
@@ -94,7 +95,7 @@ void ReplicaReconciler::create_replicas() {
 
 void ReplicaReconciler::destroy_replicas() {
   for (const GroupId group : host_.groups()) {
-    if (charges_.contains(group)) continue;
+    if (assignments_.contains(group)) continue;
     if (has_missed_a_rescue(group)) {
       // The next tick finds an empty replica, and leaves the quarantined one to the operator.
       host_.withdraw(group, "A rescue has carried on from another server's copy.");
@@ -113,48 +114,49 @@ bool ReplicaReconciler::has_missed_a_rescue(GroupId group) const {
          era_of(raw(replica->term())) < Era{listed->era()};
 }
 
-// Never to a member that is to be removed, which would only hand the group back.
-bool ReplicaReconciler::stand_aside(replica::Replica& replica, Charge& charge) {
-  for (const PeerId successor : charge.members) {
-    if (!slow_server_detector_.is_much_fitter(successor) ||
+// If this server is slow, transfers the group's leadership to a much faster member, and returns
+// true. It never picks a member that is to be removed, which would only hand the group back.
+bool ReplicaReconciler::hand_over_if_slow(replica::Replica& replica, Assignment& assignment) {
+  for (const PeerId successor : assignment.members) {
+    if (!slow_server_detector_.should_take_over(successor) ||
         graceful_shutdown_.is_leaving(successor))
       continue;
     const Instant now = clock_.now();
-    if (now < charge.may_stand_aside_at || !is_up_to_date(replica, successor)) continue;
+    if (now < assignment.may_hand_over_at || !is_up_to_date(replica, successor)) continue;
     if (!replica.transfer_leadership(successor)) continue;
     RT_REACHED("control: a slow server handed a group over");
     spdlog::warn(
         "Handing group {} over, since this server often waits {} ms for its disk, its network or a "
         "core; check its machine.",
         raw(replica.group()), slow_server_detector_.delay() / 1ms);
-    charge.may_stand_aside_at = now + settings_.hand_over_delay;
+    assignment.may_hand_over_at = now + settings_.hand_over_delay;
     return true;
   }
   return false;
 }
 
-void ReplicaReconciler::return_leadership(replica::Replica& replica, Charge& charge) {
-  const PeerId wanted = charge.members.front();
-  if (graceful_shutdown_.is_leaving(wanted) || slow_server_detector_.is_unfit(wanted) ||
+void ReplicaReconciler::return_leadership(replica::Replica& replica, Assignment& assignment) {
+  const PeerId wanted = assignment.members.front();
+  if (graceful_shutdown_.is_leaving(wanted) || slow_server_detector_.is_too_slow(wanted) ||
       !is_up_to_date(replica, wanted)) {
-    charge.fit_since = kNever;
+    assignment.caught_up_since = kNever;
     return;
   }
   const Instant now = clock_.now();
-  charge.fit_since = std::min(charge.fit_since, now);
-  if (now - charge.handed_over_at > settings_.hand_over_delay * (2 << kMostDoublings)) {
-    charge.recent_handovers = 0;
+  assignment.caught_up_since = std::min(assignment.caught_up_since, now);
+  if (now - assignment.handed_over_at > settings_.hand_over_delay * (2 << kMostDoublings)) {
+    assignment.recent_handovers = 0;
   }
-  // A hand-over in the middle of a surge would send all that waits here round again, or else
-  // leave the group without a leader for several of the other server's long turns.
+  // A hand-over in the middle of a surge would send every request that waits here round again, or
+  // else leave the group without a leader for several of the other server's long turns.
   const bool is_surge =
       slow_server_detector_.is_saturated(self_) || slow_server_detector_.is_saturated(wanted);
-  const int doublings = is_surge ? kMostDoublings : charge.recent_handovers;
-  if (now - charge.fit_since < settings_.hand_over_delay * (1 << doublings)) return;
+  const int doublings = is_surge ? kMostDoublings : assignment.recent_handovers;
+  if (now - assignment.caught_up_since < settings_.hand_over_delay * (1 << doublings)) return;
   if (!replica.transfer_leadership(wanted)) return;
   RT_REACHED("control: leadership was returned to the wanted leader");
-  charge.handed_over_at = now;
-  charge.recent_handovers = std::min(charge.recent_handovers + 1, kMostDoublings);
+  assignment.handed_over_at = now;
+  assignment.recent_handovers = std::min(assignment.recent_handovers + 1, kMostDoublings);
 }
 
 }  // namespace roamtree::control

@@ -2,7 +2,7 @@
 //
 // Creating a replica is harmless, and any copy of the directory will do for that. Deleting one, or
 // changing a group's members, waits until the planner has said that the copy is the newest: an old
-// one, from an old disk or a lagging peer, would undo what came after it. They also wait until the
+// one, from an old disk or a lagging peer, would undo what came after it. Both also wait until the
 // copy is on the disk, so that no restart makes a deleted replica again from an older one.
 #pragma once
 
@@ -28,24 +28,25 @@ class ReplicaReconciler {
 
  private:
   // A group that the directory wants here.
-  struct Charge {
+  struct Assignment {
     std::vector<PeerId> members;
-    // Since when the wanted leader has kept up with this server's lead.
-    Instant fit_since = kNever;
+    // Since when the wanted leader, which is the first member, has kept up with this server's log.
+    Instant caught_up_since = kNever;
     Instant handed_over_at{};
     int recent_handovers = 0;
-    Instant may_stand_aside_at{};
+    Instant may_hand_over_at{};
+    // The nonce of the last audit that this server proposed.
     uint64_t audit_proposed = 0;
-    // An audit costs every replica a pass over the group's state, so one is logged in a tick at
-    // most.
+    // An audit costs every replica a pass over the group's state, so at most one is proposed in
+    // each tick.
     Instant may_audit_at{};
   };
 
   void create_replicas();
   void destroy_replicas();
   bool has_missed_a_rescue(GroupId group) const;
-  bool stand_aside(replica::Replica& replica, Charge& charge);
-  void return_leadership(replica::Replica& replica, Charge& charge);
+  bool hand_over_if_slow(replica::Replica& replica, Assignment& assignment);
+  void return_leadership(replica::Replica& replica, Assignment& assignment);
 
   const ControlSettings& settings_;
   const Clock& clock_;
@@ -54,9 +55,9 @@ class ReplicaReconciler {
   const GracefulShutdown& graceful_shutdown_;
   const SlowServerDetector& slow_server_detector_;
   const PeerId self_;
-  // The version of the directory that `charges_` was drawn from.
+  // The version of the directory that `assignments_` was drawn from.
   uint64_t version_ = 0;
-  std::map<GroupId, Charge> charges_;
+  std::map<GroupId, Assignment> assignments_;
 };
 
 }  // namespace roamtree::control

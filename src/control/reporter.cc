@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "balance/key_sample.h"
 #include "base/probes.h"
 #include "home/group_state_machine.h"
 
@@ -50,6 +51,23 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   return report;
 }
 
+void add_landmarks(const replica::Host& host, pb::Activity& activity) {
+  constexpr uint64_t kLandmarksPerGroup = 8;
+  for (const replica::Replica* replica : host.replicas()) {
+    if (!replica->leads() || replica->group() == kTopGroup) continue;
+    const group::Group& group = home::group_of(*replica);
+    const uint64_t enough_pages = group.pages() / kLandmarksPerGroup;
+    uint64_t pages = 0;
+    for (const auto& [low, owned] : group.owned_branches().all()) {
+      pages += owned.branch.summary.pages;
+      if (pages <= enough_pages) continue;
+      pb::Landmark& landmark = *activity.add_landmarks();
+      landmark.set_key(low.substr(0, balance::KeySample::kMostKeyBytes));
+      landmark.set_pages(std::exchange(pages, 0));
+    }
+  }
+}
+
 Reporter::Reporter(const ControlSettings& settings, const Clock& clock, net::Transport& transport,
                    replica::Host& host, routing::Directory& directory, PlannerRunner& local_planner)
     : settings_(settings),
@@ -64,7 +82,7 @@ void Reporter::tick() {
   if (now >= planner_advice_ends_) planner_advice_.Clear();
   if (now < report_at_) return;
   report_at_ = now + period();
-  if (local_planner_.is_taken()) return receive(local_planner_.hear(compose()).planner_advice());
+  if (local_planner_.is_planner()) return receive(local_planner_.hear(compose()).planner_advice());
   send(compose());
 }
 

@@ -13,7 +13,12 @@
 
 namespace roamtree::control {
 
+// The state of one replica, for the planner and for `roamtree status`.
 pb::ReplicaReport describe(replica::Replica& replica);
+
+// Adds a sample of the keys at which this server's branches begin, each with the pages that it
+// stands for. A few branches stand for all, so that the answer is small however many there are.
+void add_landmarks(const replica::Host& host, pb::Activity& activity);
 
 class Reporter {
  public:
@@ -21,7 +26,7 @@ class Reporter {
            replica::Host& host, routing::Directory& directory, PlannerRunner& local_planner);
 
   void tick();
-  // Passes on one that is for another server.
+  // Keeps the advice, or forwards it if it is for another server.
   void receive(const pb::PlannerAdvice& planner_advice);
   // Sends another server's report to the planner, if this server knows who that is.
   void pass_on(const pb::Report& report);
@@ -49,8 +54,9 @@ class Reporter {
 
   balance::Load load_;
   Instant report_at_{};
-  // Reports since the last direct answer from the server that they go to, and from any planner.
+  // The reports sent since the server that they now go to last answered directly.
   int unanswered_ = 0;
+  // The reports sent since any planner last answered directly.
   size_t without_planner_advice_ = 0;
   pb::PlannerAdvice planner_advice_;
   Instant planner_advice_ends_{};

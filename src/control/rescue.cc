@@ -22,7 +22,7 @@ void revive(const pb::Rescue& step, replica::Replica& replica) {
                step.group());
 }
 
-pb::RescueAnswer testify(const group::Group& group) {
+pb::RescueAnswer rescue_answer_of(const group::Group& group) {
   pb::RescueAnswer answer;
   answer.set_group(raw(group.id()));
   *answer.mutable_state() = group.rescue();
@@ -54,7 +54,7 @@ pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host) {
   const group::Group& group = home::group_of(*replica);
   if (!replica->can_serve() || !group.has_begun()) return {};
   if (!step.has_revive() && group.awaits(step)) replica->propose(command_for(step));
-  return testify(group);
+  return rescue_answer_of(group);
 }
 
 }  // namespace roamtree::control

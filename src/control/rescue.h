@@ -7,7 +7,7 @@
 
 namespace roamtree::control {
 
-// Only the group's home fills in the answer.
+// Takes one step of a rescue. The answer is empty unless this server is the group's home.
 pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host);
 
 }  // namespace roamtree::control

@@ -11,10 +11,11 @@
 namespace roamtree::control {
 namespace {
 
-// Far below the limit on a packet, and few enough round trips for a whole group.
+// This is far below the limit on a packet, yet a whole group takes few enough round trips.
 constexpr size_t kRowBytesPerAnswer = 256 << 10;
 
-// Nothing if one cannot be applied by this program.
+// The commands in `entries`, which follow `index`. Nothing if this program cannot apply one of
+// them.
 std::optional<SalvagedGroup::Commands> commands_after(raft::Index index,
                                                       const std::vector<raft::Entry>& entries) {
   SalvagedGroup::Commands commands;
@@ -29,7 +30,8 @@ std::optional<SalvagedGroup::Commands> commands_after(raft::Index index,
 
 }  // namespace
 
-// One copy, or none for a group that begins again. All but the constructor and `lacks_just` block.
+// The salvage of one quarantined copy, or of no copy for a group that begins again empty. Every
+// method blocks, except the constructor and `lacks_just`.
 class SalvageService::Salvage {
  public:
   Salvage(store::Quarantine& quarantine, store::QuarantineId id, uint64_t cluster)
@@ -51,7 +53,8 @@ class SalvageService::Salvage {
   bool lacks_just(const KeyRanges& lost) const { return group_ && group_->lost() == lost; }
 
   // The checkpoint is already of the new era, and names one voter. So whatever crashes, no replica
-  // of the old era takes it for its own history, and it takes none of theirs.
+  // of the old era accepts the checkpoint as its own history, and the new replica accepts none of
+  // theirs.
   store::Status write_store(const pb::Command& step, const pb::Config& config, PeerId self) {
     if (!group_) group_.emplace(id_.group, nullptr);
     std::optional<SalvagedGroup::Image> image = group_->revive(step, config);

@@ -1,4 +1,5 @@
-// A server's part in salvaging a group for `roamtree rescue` (admin/group_salvage.h).
+// A server's part in salvaging a group from its damaged, quarantined copies, for `roamtree rescue`
+// (admin/group_salvage.h).
 //
 // The work on a copy blocks, so the disk's Quarantine runs it, one piece at a time for each copy.
 // Until a copy is installed, all of it happens in memory and changes no file: a server that
@@ -29,7 +30,7 @@ class SalvageService {
  private:
   class Salvage;
   struct Job {
-    // Only the Quarantine's work may touch it while `is_busy`.
+    // While `is_busy` is set, only the work that the Quarantine runs may touch this.
     std::shared_ptr<Salvage> salvage;
     bool is_busy = false;
   };
@@ -43,7 +44,7 @@ class SalvageService {
   net::Transport& transport_;
   replica::Host& host_;
   const routing::Directory& directory_;
-  // By the copies' serial numbers.
+  // One job for each copy, by the copy's serial number.
   std::map<uint64_t, Job> jobs_;
   store::Lifetime lifetime_;
 };

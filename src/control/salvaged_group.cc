@@ -12,9 +12,9 @@
 namespace roamtree::control {
 namespace {
 
-// Leaves that nothing reaches could be the rows' or the request ID table's, whose keys look alike.
-// They can be told apart only if one of the two has lost no inner node. The request ID table is
-// last in `branches`.
+// A leaf that no inner node reaches could hold rows or be part of the request ID table, whose keys
+// look alike. The two cases can be told apart only if either the rows' branches or the table has
+// lost no inner node. The table is last in `branches`.
 void adopt_unreached_leaves(const store::DamagedStore& store,
                             std::span<tree::DamagedBranch> branches) {
   const bool rows_lack_leaves = std::ranges::any_of(branches.first(branches.size() - 1),
@@ -32,7 +32,7 @@ void adopt_unreached_leaves(const store::DamagedStore& store,
 }
 
 // A write may be conditional on the version of its leaf, which a repaired group cannot judge. So
-// the leader names those that failed in the next write that it logs.
+// the leader names the writes that failed in the next write that it logs.
 absl::flat_hash_set<uint64_t> conflicts_among(const SalvagedGroup::Commands& commands) {
   absl::flat_hash_set<uint64_t> conflicts;
   for (const auto& [index, command] : commands) {
@@ -96,7 +96,8 @@ bool SalvagedGroup::apply(group::Group& group, const pb::Command& command) {
   return effect.has_value();
 }
 
-// To run such a write on no row could make an insert succeed whose caller was told that it lost.
+// Such a write is skipped. Applied as if the row were absent, an insert could succeed although its
+// caller was told that it had failed.
 bool SalvagedGroup::depends_on_a_lost_row(const group::Group& group,
                                           const pb::Command::KeyWrite& logged) {
   const pb::Write& write = logged.write();
@@ -123,7 +124,7 @@ std::optional<pb::SalvagedRows> SalvagedGroup::rows_in(const KeyRange& range, si
     writer.add_leaf(*leaf, cursor, end, tree::Direction::kForwards);
     cursor = lower_high(leaf->high(), end);
   } while (cursor != end && found.rows().size() < bytes);
-  lent_.clear();
+  pinned_.clear();
   found.mutable_range()->set_low(range.low);
   found.mutable_range()->set_high(cursor);
   return found;
@@ -192,7 +193,7 @@ tree::NodeRef SalvagedGroup::read(NodeId id) const {
 }
 
 const tree::Node* SalvagedGroup::get(NodeId id) {
-  tree::NodeRef& node = lent_[id];
+  tree::NodeRef& node = pinned_[id];
   if (!node) node = read(id);
   return node.get();
 }
@@ -202,7 +203,7 @@ void SalvagedGroup::commit(const tree::Changes& changes) {
   for (const NodeId id : changes.freed) changed_.erase(id);
   state_.set_next_node(changes.counters.next_node);
   state_.set_next_version(changes.counters.next_version);
-  lent_.clear();
+  pinned_.clear();
 }
 
 KeyRanges SalvagedGroup::held() const {

@@ -25,33 +25,34 @@ namespace roamtree::control {
 
 class SalvagedGroup final : private tree::NodeSource {
  public:
-  // By the indexes of their entries.
+  // The logged commands, by the indexes of their entries.
   using Commands = std::map<uint64_t, pb::Command>;
   // What a new checkpoint must hold.
   struct Image {
     std::string saved;
     FeatureLevel level = kFirstFeatureLevel;
-    // In ascending order, to be had from `read`.
+    // The IDs of all its nodes, in ascending order. `read` gives the nodes themselves.
     std::vector<NodeId> nodes;
     NodeId newest_node = kNoNode;
   };
 
-  // With no store, it is a group that has never held anything.
+  // With a null store, the group has never held anything.
   SalvagedGroup(GroupId id, const store::DamagedStore* store) : id_(id), store_(store) {}
 
-  // Call it first, if there is a store. `saved` is as for a Group.
+  // Repairs the checkpoint and replays the commands. Call it first, if there is a store. `saved` is
+  // the state that group::Group::save wrote.
   [[nodiscard]] bool recover(std::string_view saved, const Commands& commands);
 
   const KeyRanges& lost() const { return lost_; }
-  // The rest of the keys that the group holds.
+  // The keys that the group owns and has not lost.
   KeyRanges sound() const { return difference_of(held(), lost_); }
 
-  // The rows from the start of a sound range, as far as about `bytes` of them reach.
+  // About `bytes` of rows, from the start of a sound range.
   std::optional<pb::SalvagedRows> rows_in(const KeyRange& range, size_t bytes);
-  // Takes those of another copy's rows that are lost here, and that the commands have not written.
+  // Takes from another copy's rows each one that is lost here, unless the commands have written it.
   [[nodiscard]] bool fill(const pb::SalvagedRows& rows);
 
-  // Applies a rescue's first step. A group that has no configuration gets this one, and holds no
+  // Applies a rescue's first step. A group that has no configuration gets `config`, and owns no
   // keys.
   std::optional<Image> revive(const pb::Command& step, const pb::Config& config);
   tree::NodeRef read(NodeId id) const;
@@ -67,18 +68,19 @@ class SalvagedGroup final : private tree::NodeSource {
   bool replay(const Commands& commands);
   bool apply(group::Group& group, const pb::Command& command);
   bool depends_on_a_lost_row(const group::Group& group, const pb::Command::KeyWrite& logged);
-  // Returns the number of rows.
+  // Appends the IDs of `top` and all the nodes below it. Returns the number of rows that they hold.
   std::optional<uint64_t> list_nodes(NodeId top, std::vector<NodeId>& ids) const;
 
   const GroupId id_;
   const store::DamagedStore* const store_;
   pb::SavedGroup state_;
   KeyRanges lost_;
-  // Some nodes have been made that no other replica has, so later versions differ from theirs too.
+  // Whether the repair made nodes that no other replica has. If so, the versions of later nodes
+  // differ from the other replicas' too.
   bool was_repaired_ = false;
   absl::flat_hash_map<NodeId, tree::NodeRef> changed_;
-  // What `get` has lent since the last commit.
-  absl::flat_hash_map<NodeId, tree::NodeRef> lent_;
+  // Keeps alive the nodes that `get` has returned since the last commit.
+  absl::flat_hash_map<NodeId, tree::NodeRef> pinned_;
 };
 
 }  // namespace roamtree::control

@@ -18,11 +18,12 @@ struct ControlSettings {
   std::string address;
   // Servers that fail together name the same machine. Empty for the address's HOST.
   std::string machine;
-  // Optional.
+  // The failure domain above the machine, such as a rack. Optional.
   std::string zone;
   // Where to look for the cluster. May include this server.
   std::vector<std::string> join;
-  // What this server offers. While it is held back, the cluster can return to an older program.
+  // The highest feature level that this server offers. While it is held back, the cluster can
+  // return to an older program.
   FeatureLevel feature_level = kNewestFeatureLevel;
 
   // How often the control plane looks over its replicas and repeats unanswered questions.
@@ -31,14 +32,14 @@ struct ControlSettings {
   Duration gossip_period = 1s;
   // How long a --join address is given to answer, at start-up and before a founding.
   Duration join_timeout = 2s;
-  // How long the wanted leader must have kept up before it is handed its group. Doubles each time
-  // that it soon loses the group again.
+  // How long the wanted leader must have kept up before it is handed its group. The delay doubles
+  // each time that this leader soon loses the group again.
   Duration hand_over_delay = 2s;
   // How long a clean stop waits until its groups can do without it. A restart takes less.
   Duration stop_timeout = 5s;
   // A server that often waits this long for its disk or a core hands its groups to a quicker one.
   Duration slow_delay = 20ms;
-  // What the whole process has used.
+  // Returns the processor time that the whole process has used.
   std::function<double()> cpu_seconds = [] { return 0.0; };
 
   balance::Settings placement;

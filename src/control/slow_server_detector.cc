@@ -8,25 +8,27 @@
 namespace roamtree::control {
 namespace {
 
-// A successor must be this many times quicker. A server speaks up at that fraction of `slow_delay`,
-// so one that says nothing will always do.
-constexpr int kContrast = 4;
-// How often a slow server says so, and for how long its peers believe it.
-constexpr size_t kTicksPerWord = 4;
-constexpr int kWordLifeTicks = 5 * kTicksPerWord;
+// A successor must be this many times faster. A server starts to report its delay at that fraction
+// of `slow_delay`, so a server that reports nothing is always fast enough.
+constexpr int kSpeedRatio = 4;
+// How often a slow server reports its delay, and for how long its peers believe a report.
+constexpr size_t kTicksPerReport = 4;
+constexpr int kReportLifeTicks = 5 * kTicksPerReport;
 // Peers that have slowed at the same moment need time to say so.
-constexpr size_t kTicksBeforeActing = 3 * kTicksPerWord;
-// A slow disk looks quick while nothing is read from it. Where all are slow, a group would
-// otherwise go round and round.
-constexpr Duration kSuspicion = 1min;
+constexpr size_t kTicksBeforeActing = 3 * kTicksPerReport;
+// For this long after a server was slow, it does not take over from another slow one. A slow disk
+// looks fast while nothing is read from it, so where all are slow a group would otherwise go round
+// and round.
+constexpr Duration kSuspectFor = 1min;
 // A process that has had this share of a core is late because it is busy.
 constexpr double kBusyShare = 0.5;
 constexpr double kSaturatedShare = 0.9;
-// Any less may be a matter of paced turns, and of clocks that count in milliseconds.
-constexpr Duration kPlainRemoteness = 8ms;
-// Packets wait for such a loop, and their long round trips are its own doing.
+// A smaller excess of round trip may be due to paced turns, and to clocks that count in
+// milliseconds.
+constexpr Duration kLeastRemoteness = 8ms;
+// Packets queue for a loop that is this busy, so its long round trips are not the network's fault.
 constexpr float kBusyEnoughToQueue = 0.75F;
-// Bridges the lulls in a surge.
+// A server counts as saturated for this many ticks more, which bridges the lulls in a surge.
 constexpr size_t kSaturatedTicks = 10;
 
 }  // namespace
@@ -49,8 +51,8 @@ void SlowServerDetector::tick(Instant due, Instant last_turn, float busy) {
   delay_ = upper_quartile(waits_);
   slow_ticks_ = delay_ >= settings_.slow_delay ? slow_ticks_ + 1 : 0;
   const bool has_news =
-      delay_ >= settings_.slow_delay / kContrast || is_saturated(transport_.self());
-  if (has_news && ticks_ % kTicksPerWord == 0) announce();
+      delay_ >= settings_.slow_delay / kSpeedRatio || is_saturated(transport_.self());
+  if (has_news && ticks_ % kTicksPerReport == 0) announce();
 }
 
 Duration SlowServerDetector::upper_quartile(Samples samples) {
@@ -59,19 +61,20 @@ Duration SlowServerDetector::upper_quartile(Samples samples) {
   return *quartile;
 }
 
-// By the nearest of each, so that neither one slow fellow nor a cluster spread far apart counts.
+// Compares this server's shortest round trip with the shortest of its peers', so that neither one
+// slow peer nor a cluster that is spread far apart counts as remote.
 Duration SlowServerDetector::measure_remoteness() {
   std::optional<net::Distance> least;
-  for (const PeerId fellow : peers_of(transport_.self(), host_)) {
-    const std::optional<net::Distance> distance = transport_.distance_of(fellow);
-    if (!distance || transport_.silence_of(fellow) > kWordLifeTicks * settings_.tick) continue;
+  for (const PeerId peer : peers_of(transport_.self(), host_)) {
+    const std::optional<net::Distance> distance = transport_.distance_of(peer);
+    if (!distance || transport_.silence_of(peer) > kReportLifeTicks * settings_.tick) continue;
     least = {std::min(distance->round_trip, least.value_or(*distance).round_trip),
              std::min(distance->its_nearest, least.value_or(*distance).its_nearest)};
   }
   if (!least) return {};
   transport_.set_nearest(least->round_trip);
   const Duration excess = least->round_trip - least->its_nearest;
-  return excess > kPlainRemoteness ? excess : 0ns;
+  return excess > kLeastRemoteness ? excess : 0ns;
 }
 
 Duration SlowServerDetector::measure_wait(Instant due, Instant last_turn, Instant now,
@@ -81,8 +84,9 @@ Duration SlowServerDetector::measure_wait(Instant due, Instant last_turn, Instan
   const double passed = (now - std::exchange(ticked_at_, now)) / 1.0s;
   if (used >= kSaturatedShare * passed) saturated_until_tick_ = ticks_ + kSaturatedTicks;
   const Duration sync_time = host_.take_sync_time();
-  // Whatever has happened since the last turn may be the doing of this one. And the disk is given
-  // its work and heard from only between turns, so a turn's length of its wait may be too.
+  // A busy process may itself have caused any delay since the last turn. And the disk is given
+  // work, and heard from, only between turns, so one turn's length of the wait for the disk is
+  // discounted too.
   if (used >= kBusyShare * passed) {
     return std::max<Duration>(host_.wait_for_disk(last_turn) - (now - last_turn), 0s);
   }
@@ -91,8 +95,8 @@ Duration SlowServerDetector::measure_wait(Instant due, Instant last_turn, Instan
 
 void SlowServerDetector::announce() {
   const auto delay_ms = static_cast<uint32_t>(std::min<Duration>(delay_, 1h) / 1ms);
-  for (const PeerId fellow : peers_of(transport_.self(), host_)) {
-    pb::Slowness& slowness = *transport_.to(fellow).add_control()->mutable_slowness();
+  for (const PeerId peer : peers_of(transport_.self(), host_)) {
+    pb::Slowness& slowness = *transport_.to(peer).add_control()->mutable_slowness();
     slowness.set_delay_ms(delay_ms);
     slowness.set_saturated(is_saturated(transport_.self()));
   }
@@ -100,45 +104,45 @@ void SlowServerDetector::announce() {
 
 bool SlowServerDetector::is_saturated(PeerId server) const {
   if (server == transport_.self()) return ticks_ < saturated_until_tick_;
-  const Word* word = fresh_word_from(server);
-  return word != nullptr && word->saturated;
+  const PeerReport* report = fresh_report_from(server);
+  return report != nullptr && report->saturated;
 }
 
-bool SlowServerDetector::is_much_fitter(PeerId server) const {
-  return slow_ticks_ >= kTicksBeforeActing && delay_of(server) * kContrast <= delay_ &&
+bool SlowServerDetector::should_take_over(PeerId server) const {
+  return slow_ticks_ >= kTicksBeforeActing && delay_of(server) * kSpeedRatio <= delay_ &&
          !was_slow_lately(server);
 }
 
 void SlowServerDetector::receive(PeerId from, const pb::Slowness& slowness) {
   if (transport_.address_of(from).empty()) return;
-  Word& word = others_[from];
-  word.delay = std::chrono::milliseconds(slowness.delay_ms());
-  word.saturated = slowness.saturated();
-  word.heard_at = clock_.now();
-  if (word.delay >= settings_.slow_delay) word.suspect_until = word.heard_at + kSuspicion;
+  PeerReport& report = others_[from];
+  report.delay = std::chrono::milliseconds(slowness.delay_ms());
+  report.saturated = slowness.saturated();
+  report.heard_at = clock_.now();
+  if (report.delay >= settings_.slow_delay) report.suspect_until = report.heard_at + kSuspectFor;
 }
 
 bool SlowServerDetector::was_slow_lately(PeerId server) const {
-  const auto word = others_.find(server);
-  return word != others_.end() && clock_.now() < word->second.suspect_until;
+  const auto report = others_.find(server);
+  return report != others_.end() && clock_.now() < report->second.suspect_until;
 }
 
-// By half the margins of a hand-over, so that a server on the edge does not get its groups back.
-bool SlowServerDetector::is_unfit(PeerId server) const {
-  return 2 * delay_of(server) >= std::max(settings_.slow_delay, delay_ * kContrast);
+// Uses half the margins of a hand-over, so that a server on the edge does not get its groups back.
+bool SlowServerDetector::is_too_slow(PeerId server) const {
+  return 2 * delay_of(server) >= std::max(settings_.slow_delay, delay_ * kSpeedRatio);
 }
 
 Duration SlowServerDetector::delay_of(PeerId server) const {
   if (server == transport_.self()) return delay_;
-  const Word* word = fresh_word_from(server);
-  return word != nullptr ? word->delay : Duration{};
+  const PeerReport* report = fresh_report_from(server);
+  return report != nullptr ? report->delay : Duration{};
 }
 
-const SlowServerDetector::Word* SlowServerDetector::fresh_word_from(PeerId server) const {
-  const auto word = others_.find(server);
-  const bool is_fresh = word != others_.end() &&
-                        clock_.now() - word->second.heard_at < kWordLifeTicks * settings_.tick;
-  return is_fresh ? &word->second : nullptr;
+const SlowServerDetector::PeerReport* SlowServerDetector::fresh_report_from(PeerId server) const {
+  const auto report = others_.find(server);
+  const bool is_fresh = report != others_.end() &&
+                        clock_.now() - report->second.heard_at < kReportLifeTicks * settings_.tick;
+  return is_fresh ? &report->second : nullptr;
 }
 
 }  // namespace roamtree::control

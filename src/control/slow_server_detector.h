@@ -1,10 +1,11 @@
 // Finds out whether a server's disk, machine or network is much slower than its peers'.
 //
-// At each tick a server notes how long it is being kept waiting: by its log, by a read of nodes,
-// for a core, or by a network that takes longer to reach anybody than its peers' do. Its own work
-// does not count, since overload would follow the groups wherever they went. A server that often
-// waits tells its fellow members. If it waits far longer than one of them its ReplicaReconciler
-// hands over, and it is not handed a group until it is well (journal/slow-servers.md).
+// At each tick a server measures how long it is being kept waiting: by its log, by a read of nodes,
+// for a core, or by a network that takes longer to reach anybody than its peers' networks do. Its
+// own work does not count, since overload would follow the groups wherever they went. A server that
+// often waits tells its peers. If it waits far longer than one of them, its ReplicaReconciler
+// transfers leadership to that peer, and it is given no group to lead until it has recovered. See
+// journal/slow-servers.md.
 #pragma once
 
 #include <array>
@@ -24,19 +25,21 @@ class SlowServerDetector {
   // `due` is when the tick should have come, and `busy` the share of its time that the loop works.
   void tick(Instant due, Instant last_turn, float busy);
   void receive(PeerId from, const pb::Slowness& slowness);
+  // The upper quartile of this server's recent waits.
   Duration delay() const { return delay_; }
-  // How much further this server is from its peers than they are from each other, if plainly so.
+  // How much further this server is from its peers than they are from each other. Zero unless the
+  // difference is clear.
   Duration remoteness() const { return remoteness_; }
-  // Whether this server, or a fellow, has lately used all of a core.
+  // Whether `server`, which may be this one or a peer, has lately used all of a core.
   bool is_saturated(PeerId server) const;
-  // Whether this server is slow, and that one should lead in its place.
-  bool is_much_fitter(PeerId server) const;
-  // Whether that server would soon hand a group back to this one.
-  bool is_unfit(PeerId server) const;
+  // Whether this server is slow, and `server` should lead in its place.
+  bool should_take_over(PeerId server) const;
+  // Whether `server` is so slow that it would soon hand a group back to this one.
+  bool is_too_slow(PeerId server) const;
 
  private:
-  // What a fellow last said of itself.
-  struct Word {
+  // What a peer last reported about its own speed.
+  struct PeerReport {
     Duration delay{};
     bool saturated = false;
     Instant heard_at{};
@@ -50,7 +53,7 @@ class SlowServerDetector {
   Duration measure_remoteness();
   Duration measure_wait(Instant due, Instant last_turn, Instant now, Duration remoteness);
   Duration delay_of(PeerId server) const;
-  const Word* fresh_word_from(PeerId server) const;
+  const PeerReport* fresh_report_from(PeerId server) const;
   bool was_slow_lately(PeerId server) const;
   void announce();
 
@@ -62,14 +65,14 @@ class SlowServerDetector {
   Samples waits_{};
   Samples remotenesses_{};
   size_t ticks_ = 0;
-  // The wait that a quarter of those reach.
+  // The upper quartiles of those two sets of samples.
   Duration delay_{};
   Duration remoteness_{};
   size_t slow_ticks_ = 0;
   size_t saturated_until_tick_ = 0;
   Instant ticked_at_;
   double cpu_seconds_ = 0;
-  std::map<PeerId, Word> others_;
+  std::map<PeerId, PeerReport> others_;
 };
 
 }  // namespace roamtree::control

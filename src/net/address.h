@@ -17,10 +17,11 @@ struct Address {
 
   static std::optional<Address> parse(std::string_view text);
   std::string to_string() const;
-  // Stands for every interface, so nobody can dial it.
+  // Whether the host stands for every interface, in which case nobody can dial it.
   bool is_wildcard() const { return host == "0.0.0.0" || host == "::"; }
 };
 
+// An address that has been resolved for the socket calls.
 struct Endpoint {
   sockaddr_storage storage{};
   socklen_t size = sizeof(storage);

@@ -1,9 +1,9 @@
 // Keeps clients from posing as each other, or as servers.
 //
 // A client draws its peer ID and its retry session at random, and could as well claim somebody
-// else's. So servers never use what it claims, but a hash of that and of the name in its
-// certificate. The same claim has the same alias at every server and after a renewal, and nobody
-// can choose a claim to fit an alias. The client never learns of any of this.
+// else's. So servers never use what it claims, but an alias: a hash of the claim and of the name in
+// its certificate. The same claim has the same alias at every server and after a renewal, and
+// nobody can choose a claim to fit an alias. The client never learns of any of this.
 #pragma once
 
 #include <cstdint>
@@ -13,7 +13,7 @@
 
 namespace roamtree::net {
 
-// For one link.
+// Each link has its own Aliases.
 class Aliases {
  public:
   // Replaces every ID by which the packet's sender names itself.

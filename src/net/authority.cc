@@ -25,7 +25,7 @@ using Certificate = Owned<X509, X509_free>;
 using File = Owned<BIO, BIO_free>;
 
 constexpr std::chrono::seconds kAuthorityLife = std::chrono::days(3650);
-// So that a machine whose clock is behind can use a new certificate.
+// A certificate is valid from this long ago, so that a machine whose clock is behind can use it.
 constexpr std::chrono::seconds kBackdating = std::chrono::days(1);
 constexpr mode_t kPublic = 0644;
 constexpr mode_t kSecret = 0600;
@@ -89,7 +89,8 @@ std::string alternative_names(const std::vector<std::string>& hosts) {
   return fmt::to_string(fmt::join(names, ","));
 }
 
-// A reader sees the old file or the new one, and a secret is never open to others.
+// Replaces a file atomically. A reader sees the old file or the new one, and a secret is never open
+// to others.
 template <typename Write>
 void replace(const fs::path& path, mode_t mode, Write write) {
   const fs::path temporary = path.string() + ".new";
@@ -135,21 +136,21 @@ void create_authority(const fs::path& authority) {
   save(authority / kAuthorityFile, *certificate);
 }
 
-void issue_credentials(const fs::path& authority, const Application& application,
+void issue_credentials(const fs::path& authority, const CertificateRequest& request,
                        const fs::path& folder) {
   const auto issuer = read<Certificate>(authority / kAuthorityFile, PEM_read_bio_X509);
   const auto issuers_key = read<Key>(authority / kKeyFile, PEM_read_bio_PrivateKey);
   const Key key = make_key();
-  const Certificate certificate = draft(*key, application.life);
-  add_to_subject(*certificate, NID_organizationalUnitName, name_of(application.principal.role));
-  add_to_subject(*certificate, NID_commonName, application.principal.name);
+  const Certificate certificate = draft(*key, request.life);
+  add_to_subject(*certificate, NID_organizationalUnitName, name_of(request.principal.role));
+  add_to_subject(*certificate, NID_commonName, request.principal.name);
   extend(*certificate, *issuer, NID_basic_constraints, "critical,CA:FALSE");
   extend(*certificate, *issuer, NID_key_usage, "critical,digitalSignature");
-  const bool listens = application.principal.role == Role::kServer || !application.hosts.empty();
+  const bool listens = request.principal.role == Role::kServer || !request.hosts.empty();
   extend(*certificate, *issuer, NID_ext_key_usage,
          listens ? "clientAuth,serverAuth" : "clientAuth");
-  if (!application.hosts.empty()) {
-    extend(*certificate, *issuer, NID_subject_alt_name, alternative_names(application.hosts));
+  if (!request.hosts.empty()) {
+    extend(*certificate, *issuer, NID_subject_alt_name, alternative_names(request.hosts));
   }
   sign(*certificate, *issuer, *issuers_key);
   save(folder / kKeyFile, *key);

@@ -13,16 +13,18 @@
 
 namespace roamtree::net {
 
-struct Application {
+// What a new certificate is to say.
+struct CertificateRequest {
   Principal principal;
-  // Names or numbers by which browsers and Redis clients may know it. Roamtree's links ignore them.
+  // Host names or IP addresses by which browsers and Redis clients may know the holder. Roamtree's
+  // links ignore them.
   std::vector<std::string> hosts;
   std::chrono::seconds life = std::chrono::days(365);
 };
 
 void create_authority(const std::filesystem::path& authority);
 // Writes a folder of credentials, or replaces the files in one.
-void issue_credentials(const std::filesystem::path& authority, const Application& application,
+void issue_credentials(const std::filesystem::path& authority, const CertificateRequest& request,
                        const std::filesystem::path& folder);
 
 }  // namespace roamtree::net

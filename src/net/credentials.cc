@@ -9,7 +9,8 @@
 namespace roamtree::net {
 namespace {
 
-// Found out here, the fault has a name. At the other end of a link it is only a failed handshake.
+// A bad certificate that is caught here can be explained. At the other end of a link it would be
+// only a failed handshake.
 std::optional<std::string> check_own_certificate(SSL_CTX& context) {
   X509* certificate = SSL_CTX_get0_certificate(&context);
   if (!role_of(*certificate)) return "it names no role";

@@ -1,4 +1,4 @@
-// What a process shows to others, and whom it believes. See docs/security.md.
+// Loads a process's own certificate and the authorities that it trusts. See docs/security.md.
 //
 // Credentials are a folder of three files, as `roamtree certs` writes them. Everything here may be
 // called from any thread.
@@ -14,11 +14,11 @@
 
 namespace roamtree::net {
 
-// One or more authorities, the holder's certificate, and its key.
+// The three files: one or more authorities, the holder's certificate, and its key.
 inline constexpr const char* kAuthorityFile = "ca.pem";
 inline constexpr const char* kCertificateFile = "cert.pem";
 inline constexpr const char* kKeyFile = "key.pem";
-// Names the folder, for programs that take no flag for it or were given none.
+// The environment variable that names the folder, for programs that were given no flag for it.
 inline constexpr const char* kCredentialsVariable = "ROAMTREE_CREDENTIALS";
 
 // A certificate's role is the one organisational unit of its subject.

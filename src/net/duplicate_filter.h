@@ -1,6 +1,7 @@
 // Tells which of a link's numbered packets have come before.
 //
-// Over TCP they come once and in order, and this is one comparison. Nothing leans on that.
+// Over TCP, packets come once and in order, and the check is one comparison. But no other code
+// relies on TCP for that.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -11,7 +12,7 @@ namespace roamtree::net {
 
 class DuplicateFilter {
  public:
-  // A packet that so many others have overtaken is taken for a repeat.
+  // A packet that this many others have overtaken is taken for a duplicate.
   static constexpr uint64_t kMemory = 1024;
 
   // Numbers count from one. True only the first time.

@@ -41,13 +41,15 @@ class EventLoop {
   // Runs `task` in the next turn, after those posted before it. Costs a system call only if the
   // loop is idle. The poster must bound how many it has waiting.
   void post(Task task);
-  // Whoever runs the loop has given the process a task directly. It counts as one posted.
+  // Notes that the thread that runs the loop has given the process a task directly. It counts as a
+  // posted task.
   void note_task() { direct_tasks_++; }
 
   // Returns after `stop`.
   void run(Process& process) { run_until(process, kNever); }
-  // Returns after `stop` or at `deadline`. With one that has passed, it still takes a turn, unless
-  // it is in the middle of a pause. Tasks posted since the last run may cut a pause short.
+  // Returns after `stop` or at `deadline`. If the deadline has already passed, the loop still takes
+  // a turn, unless it is in the middle of a pause. Tasks posted since the last run may cut a pause
+  // short.
   void run_until(Process& process, Instant deadline);
   // Ends the current run after its turn, or else the next run. Safe in a signal handler.
   void stop();

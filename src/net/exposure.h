@@ -10,8 +10,8 @@ namespace roamtree::net {
 // Whether other machines may reach a listener at HOST:PORT. Looking the host up may block.
 bool is_exposed(const std::string& address);
 
+// Empty if `address` may be listened on; otherwise a sentence that says why not and what to do.
 // `insecure` is the flag of that name.
-// Empty if it may be listened on; otherwise a sentence that says why not and what to do.
 [[nodiscard]] std::optional<std::string> check_exposure(const std::string& address, bool has_tls,
                                                         bool insecure);
 

@@ -89,7 +89,7 @@ void FrameReader::read_greeting() {
   } else if (greeting.version == 0 || greeting.delay > kMaxDelay) {
     fault_ = "a malformed greeting; check that program";
   } else if (greeting.version < kWireVersion) {
-    // It would ignore the fields that it does not know, and so keep a hold for ever.
+    // The older program would ignore the fields that it does not know, and so never expire a row.
     fault_ = fmt::format("wire version {}, which is older than {}; upgrade roamtree there",
                          greeting.version, kWireVersion);
   } else {

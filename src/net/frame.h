@@ -31,7 +31,7 @@ void append_frame(std::string& stream, std::string_view packet);
 // pieces is copied, and memory grows with the bytes that have come, not with those announced.
 class FrameReader {
  public:
-  // `piece` must last until next has returned empty.
+  // `piece` must stay valid until `next` has returned empty.
   void feed(std::string_view piece) { piece_ = piece; }
   // The next packet, which lasts until the next call. Empty at a fault or when more must be fed.
   std::optional<std::string_view> next();
@@ -50,7 +50,7 @@ class FrameReader {
 
   std::string_view piece_;
   std::string gathered_;
-  // What take last returned, if that had to be gathered.
+  // The bytes that `take` last returned, if they had to be gathered from several pieces.
   std::string taken_;
   std::optional<Greeting> greeting_;
   // From the header of the frame being read.

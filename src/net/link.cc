@@ -10,7 +10,8 @@
 namespace roamtree::net {
 namespace {
 
-// So that a backlog stays in the outbox, from where it is cheap to take a little at a time.
+// Only this much is encrypted at once, so that a backlog stays in the outbox, from where it is
+// cheap to take a little at a time.
 constexpr size_t kEncryptedAtOnceBytes = 128 << 10;
 
 }  // namespace
@@ -56,10 +57,10 @@ bool Link::read_encrypted(std::span<char> buffer) {
   const std::optional<std::string_view> bytes = broken_ ? std::nullopt : receive(inbox);
   if (!bytes) return false;
   reader_.feed(tls_->decrypt(*bytes, buffer.subspan(inbox.size())));
-  // The next step of the handshake, or the reason why there is none.
+  // Sends the next step of the handshake, or the alert that ends it.
   if (!connected_) transmit_encrypted();
   if (!tls_->fault().empty()) {
-    // A dialler tells whoever asked for the link.
+    // A dialler's failed handshake is not logged here, but reported to whoever asked for the link.
     if (accepted_ || connected_) abandon(tls_->fault());
     broken_ = true;
   } else if (accepted_ && !greeted_ && tls_->principal()) {

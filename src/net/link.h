@@ -1,8 +1,8 @@
 // One connection: its greeting and the frames each way. TcpNetwork decides when to read and write.
 //
 // The side that accepted greets first, and the dialler says nothing until it has heard that. So a
-// link counts as connected only if a running roamtree process is at the other end. With TLS, all
-// that comes after the handshake, so a connected link has also been accepted by both sides.
+// link counts as connected only if a running roamtree process is at the other end. With TLS, the
+// greetings follow the handshake, so a connected link has also been accepted by both sides.
 #pragma once
 
 #include <memory>
@@ -40,7 +40,7 @@ class Link {
   // Writes what is due with one system call. Returns when more falls due, or kNever.
   Instant write(Instant now);
   size_t backlog() const { return outbox_.size() + (tls_ ? tls_->output().size() : 0); }
-  // What the peer makes this side keep, by not reading or by not finishing a frame.
+  // The memory that the peer makes this side keep, by not reading or by not finishing a frame.
   size_t held_bytes() const { return backlog() + reader_.gathered_bytes(); }
 
   // Logs that the link is being given up, and why. The reason follows "because".

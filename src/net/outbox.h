@@ -17,7 +17,7 @@ class Outbox {
   void release_at(Instant time);
   // The bytes that may leave by `now`.
   std::string_view due(Instant now);
-  // Forgets the first bytes of those due.
+  // Drops the first `bytes` of the due bytes, which have been written.
   void consume(size_t bytes);
 
   // When more will fall due, or kNever.

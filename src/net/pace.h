@@ -1,9 +1,9 @@
-// How long work is left to gather. See journal/pacing.md.
+// Chooses the pace: how long a busy loop lets work gather between turns. See journal/pacing.md.
 //
 // Every hop of an operation waits half a pace, and every turn costs a packet for each peer. So a
-// loop with time to spare spends it on shorter waits. One that is nearly out of time keeps to the
-// usual pace, because a write crosses servers' turns four times, and asks its clients for fuller
-// packets instead.
+// loop with time to spare spends it on shorter waits. A loop that is nearly out of time keeps to
+// the usual pace, because a write crosses servers' turns four times, and asks its clients for
+// fuller packets instead.
 #pragma once
 
 #include <algorithm>
@@ -26,9 +26,9 @@ class Pace {
   }
   bool is_kept() const { return kept_windows_ > 0 && usual_ > 0ns; }
 
-  // For the loop's own turns (net/pacer.h).
+  // The pace of the loop's own turns (net/pacer.h).
   Duration of_turns() const { return is_kept() ? kept_ : std::min(pace_, usual_); }
-  // Between one client's packets. Zero while there is time to spare.
+  // The gap that each client is asked to leave between packets. Zero while there is time to spare.
   Duration asked_of_clients() const { return pace_ < usual_ ? Duration(0) : pace_; }
 
  private:

@@ -25,7 +25,7 @@ void Pacer::note_turn(Instant start, size_t arrivals) {
 
 void Pacer::cut_pause_short(Instant now) {
   if (now < may_cut_at_) return;
-  // A little less, for one who comes once a pace but not punctually.
+  // A little less than a pace, for a caller that comes once in each pace but not punctually.
   may_cut_at_ = now + pace_ * 3 / 4;
   resume_at_ = std::min(resume_at_, now);
 }

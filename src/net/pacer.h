@@ -22,15 +22,16 @@ class Pacer {
   void note_turn(Instant start, size_t arrivals);
   // Pauses after this turn too, whether or not that pays.
   void insist() { credit_ = std::max(credit_, kWorthwhileArrivals + 1); }
-  // Somebody brings work that they have let gather, so it should not wait again. Heeded once a pace
-  // at most, in case they bring it piece by piece.
+  // Ends the pause for a caller that has already let its work gather, which should not wait twice.
+  // This works at most once in each pace, in case the caller brings its work piece by piece.
   void cut_pause_short(Instant now);
   // The next turn should not begin before this.
   Instant resume_at() const { return resume_at_; }
   bool is_pacing() const { return credit_ > 0; }
 
  private:
-  // What a pause must gather. One write alone can bring three: a sync and two acknowledgements.
+  // A pause pays if it gathers this many arrivals. One write alone can bring three: a sync and two
+  // acknowledgements.
   static constexpr ptrdiff_t kWorthwhileArrivals = 4;
 
   void watch(Instant start, size_t arrivals);
@@ -40,7 +41,7 @@ class Pacer {
   Instant may_cut_at_{};
   // While pacing: arrivals beyond those that made each pause worthwhile.
   ptrdiff_t credit_ = 0;
-  // Otherwise: the arrivals since a moment not long ago.
+  // While not pacing: the arrivals since `watch_start_`, from which the rate is judged.
   Instant watch_start_{};
   size_t watched_ = 0;
 };

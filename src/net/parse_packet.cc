@@ -20,9 +20,9 @@ constexpr size_t kHeadBytes = 18;
 constexpr int kStrideBytes = 64 << 10;
 
 // Ends early once the arena has grown too large.
-class WatchfulStream final : public protobuf::io::ZeroCopyInputStream {
+class BoundedStream final : public protobuf::io::ZeroCopyInputStream {
  public:
-  WatchfulStream(std::string_view bytes, const protobuf::Arena& arena, size_t limit)
+  BoundedStream(std::string_view bytes, const protobuf::Arena& arena, size_t limit)
       : bytes_(bytes.data(), static_cast<int>(bytes.size()), kStrideBytes),
         arena_(arena),
         limit_(limit) {}
@@ -46,7 +46,7 @@ class WatchfulStream final : public protobuf::io::ZeroCopyInputStream {
 bool fits(std::string_view bytes, size_t limit) {
   if (bytes.size() <= limit / kMostGrowth) return true;
   protobuf::Arena arena;
-  WatchfulStream stream(bytes, arena, limit);
+  BoundedStream stream(bytes, arena, limit);
   return protobuf::Arena::CreateMessage<pb::Packet>(&arena)->ParseFromZeroCopyStream(&stream) &&
          stream.is_within_bounds();
 }

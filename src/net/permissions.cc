@@ -20,8 +20,8 @@ struct Permission {
 
 using enum Role;
 
-// Whatever is not here is for servers alone. Their rows are listed all the same, so that a test can
-// insist that somebody has thought about each new field.
+// Whatever is not listed here may be sent by servers alone. The servers' fields are listed all the
+// same, so that a test can insist that somebody has thought about each new field.
 constexpr Permission kPermissions[] = {
     {kReadOnly, "Packet", "cluster sender number continuations recalls control calls"},
     {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us lag_us leaving"},
@@ -54,13 +54,13 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "NodeVersion", "id version"},
     {kReadOnly, "Check", "leaves takes_patches"},
     {kReadOnly, "Check.Leaf", "key before held_id held_version reads wants_lease leased_reads"},
-    // It lets go of the sender's own lease, and of no other.
+    // A client's Recall releases the sender's own lease, and no other.
     {kReadOnly, "Recall", "group term number low high"},
     {kReadOnly, "Trace", "steps"},
     {kReadOnly, "Step", "process level group node move why"},
     {kReadOnly, "Step.Move", "COPY FETCH CHECK SHIP HOME"},
     {kReadOnly, "DirectoryQuery", "known_version"},
-    // Only ever shown, as what clients say.
+    // These figures are only displayed, and are labelled as what clients report.
     {kReadOnly, "Calls", "lookups scans writes refused unknown"},
     {kReadOnly, "Latencies", "counts total_ns"},
 
@@ -90,7 +90,7 @@ struct Rule {
   Role least = kServer;
   Kind kind = Kind::kPlain;
   std::string name = "something unknown";
-  // By number.
+  // Indexed by field number, or by the value of an enum.
   std::vector<Rule> members;
 };
 
@@ -107,9 +107,9 @@ void add_members(Rule& rule, const std::string& type,
 }
 
 // Reads a packet as far as the first thing that a role may not send.
-class Screen {
+class PermissionChecker {
  public:
-  Screen(Role role, std::string_view packet)
+  PermissionChecker(Role role, std::string_view packet)
       : role_(role),
         stream_(reinterpret_cast<const uint8_t*>(packet.data()), static_cast<int>(packet.size())) {}
 
@@ -175,9 +175,9 @@ std::optional<std::string> find_forbidden(Role role, std::string_view packet) {
     add_members(root, "Packet", read_wire_types());
     return root;
   }();
-  Screen screen(role, packet);
-  if (screen.passes_message(rules)) return std::nullopt;
-  return std::string(screen.forbidden());
+  PermissionChecker checker(role, packet);
+  if (checker.passes_message(rules)) return std::nullopt;
+  return std::string(checker.forbidden());
 }
 
 std::optional<Role> listed_role(std::string_view type, std::string_view member) {

@@ -76,7 +76,7 @@ bool is_harmless(const pb::Packet& packet) {
 }
 
 // Bytes that the screen and the parser read differently would be a way in.
-TEST(Permissions, NoSpellingGetsAWritePastTheScreen) {
+TEST(Permissions, NoSpellingGetsAWritePastTheCheck) {
   pb::Packet packet = lookup();
   packet.add_control()->mutable_directory_query();
   // Keys that are forbidden things, for a changed length to bring into the open.

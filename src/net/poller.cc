@@ -23,11 +23,11 @@ timespec to_timespec(Duration duration) {
 
 Poller::Poller()
     : epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
+      wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
       events_(kMaxEvents) {
-  // Every write to the bell is a new edge, so it never needs to be read.
-  epoll_event ring{.events = EPOLLIN | EPOLLET, .data = {.u64 = kWakeTag}};
-  RT_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, bell_.get(), &ring) == 0);
+  // Every write to the eventfd is a new edge, so it never needs to be read.
+  epoll_event interest{.events = EPOLLIN | EPOLLET, .data = {.u64 = kWakeTag}};
+  RT_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wake_event_.get(), &interest) == 0);
 }
 
 bool Poller::watch(const Descriptor& socket, uint64_t tag) {
@@ -47,7 +47,7 @@ std::span<const epoll_event> Poller::wait(Duration timeout) {
   return std::span(events_).first(std::max(count, 0));
 }
 
-void Poller::wake() { eventfd_write(bell_.get(), 1); }
+void Poller::wake() { eventfd_write(wake_event_.get(), 1); }
 
 void sleep_for(Duration duration) {
   const timespec length = to_timespec(duration);

@@ -31,11 +31,11 @@ class Poller {
 
  private:
   Descriptor epoll_;
-  Descriptor bell_;
+  Descriptor wake_event_;
   std::vector<epoll_event> events_;
 };
 
-// Deaf to sockets and to `wake`, so that nobody pays for waking the sleeper.
+// Sleeps through socket events and `wake`, so that no sender pays for waking this thread.
 void sleep_for(Duration duration);
 
 }  // namespace roamtree::net

@@ -1,4 +1,5 @@
-// What each host that dials in may take of this process, with TLS or without.
+// Limits the links, handshakes and memory that each host that dials in may take of this process,
+// with TLS or without.
 //
 // Every accepted link has a Share, which gives back all that it took when it is destroyed. The
 // Quotas must outlive their shares, and belong to one thread.
@@ -16,7 +17,8 @@ struct QuotaSettings {
   size_t max_links = 4096;
   // Room for all the clients of a large machine to start at once.
   size_t max_handshakes = 512;
-  // In unfinished frames and unread replies. Room for a few links at their own limits.
+  // The bytes held in a host's unfinished frames and unread replies. This leaves room for a few
+  // links at their own limits.
   size_t max_held_bytes = 256 << 20;
   // The same for all hosts together.
   size_t max_held_bytes_in_all = 512 << 20;
@@ -30,7 +32,7 @@ class Quotas {
 
   // Empty if the host has too many links or handshakes already.
   Share admit(const std::string& host);
-  // Of all hosts.
+  // The handshakes under way, with all hosts.
   size_t handshakes() const { return handshakes_; }
 
  private:
@@ -64,8 +66,8 @@ class Quotas::Share {
   void end_handshake();
 
   size_t held_bytes() const { return held_bytes_; }
-  // Replaces the last figure. False if it has grown, and left the host, or all hosts, over the
-  // limit.
+  // Sets how many bytes this link holds. Returns false if that has grown, and has left the host, or
+  // all hosts together, over the limit.
   bool hold(size_t bytes) { return bytes == held_bytes_ || change_held(bytes); }
   bool is_host_over_limit() const {
     return host_->second.held_bytes > quotas_->settings_.max_held_bytes;

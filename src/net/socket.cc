@@ -84,7 +84,7 @@ std::variant<Descriptor, std::string> listen_on(const std::string& address) {
 
   Descriptor listener(socket(endpoint->storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
   if (!listener) return refuse(why_not_listening(errno));
-  // Or a server that restarts would have to wait for its old connections to time out.
+  // Without this, a server that restarts would have to wait for its old connections to time out.
   set_option(listener, SOL_SOCKET, SO_REUSEADDR, 1);
   if (bind(listener.get(), endpoint->get(), endpoint->size) != 0 ||
       listen(listener.get(), SOMAXCONN) != 0) {
@@ -103,7 +103,7 @@ Descriptor begin_connect(const Endpoint& to, Duration silence) {
   Descriptor connection(socket(to.storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
   if (!connection) return {};
   tune(connection, silence);
-  // Or the port that the kernel lends this end could keep a server from listening on it.
+  // Without this, the ephemeral port of this end could keep a server from listening on that port.
   set_option(connection, SOL_SOCKET, SO_REUSEADDR, 1);
   if (connect(connection.get(), to.get(), to.size) != 0 && errno != EINPROGRESS) return {};
   return connection;

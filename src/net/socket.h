@@ -29,7 +29,7 @@ class Descriptor {
   int number_ = -1;
 };
 
-// The usual limit of 1,024 is less than a busy process's connections.
+// Raises the limit on open files, since the usual 1,024 is less than a busy process's connections.
 void allow_many_descriptors();
 size_t descriptor_limit();
 
@@ -38,7 +38,7 @@ size_t descriptor_limit();
 // its descriptor is above some line, those above the line are left for other uses, and nobody need
 // count.
 enum class Use {
-  // May have the first three quarters of the descriptors.
+  // Clients' connections may have the first three quarters of the descriptors.
   kClient,
   // The process's own links, and the few of its HTTP port, may have seven eighths.
   kUpkeep,

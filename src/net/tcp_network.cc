@@ -16,7 +16,7 @@ namespace {
 constexpr uint64_t kListenerTag = std::numeric_limits<uint64_t>::max();
 // The most that one link is read in a turn, so that a bulk transfer cannot starve the rest.
 constexpr size_t kReadBytes = 256 << 10;
-// So that a crowd arriving at once does not hold up those being served.
+// Limited, so that many clients arriving at once do not hold up those being served.
 constexpr int kAcceptsPerTurn = 64;
 // How long to leave connections waiting when there is no room for them.
 constexpr Duration kAcceptPause = 1s;
@@ -128,7 +128,7 @@ size_t TcpNetwork::read_fairly(Process& process) {
   size_t packets = 0;
   Duration spent{};
   for (const LinkId link : reading_) {
-    // It outlives the turn, even if the process closes its link.
+    // The slot outlives the turn, even if the process closes its link.
     Slot* slot = find(link);
     if (slot == nullptr || !slot->is_from_client()) {
       packets += read(link, process);
@@ -169,7 +169,7 @@ void TcpNetwork::flush() {
     Slot* slot = find(link);
     if (slot == nullptr) return true;
     const Instant again = slot->link.write(now);
-    charge(*slot);
+    enforce_quota(*slot);
     if (slot->link.is_broken()) failed_.push_back(link);
     next_flush_ = std::min(next_flush_, again);
     // A link whose socket is full is listed again when the poller reports room.
@@ -255,7 +255,7 @@ void TcpNetwork::admit(Descriptor socket, const Address& from) {
   const LinkId link = add_link(from.to_string());
   Slot& slot = *find(link);
   slot.share = std::move(share);
-  // If it cannot be watched, its handshake runs out.
+  // If the socket cannot be watched, the link is left for its handshake to time out.
   if (!poller_.watch(socket, static_cast<uint64_t>(link))) return;
   slot.link.attach_accepted(std::move(socket), settings_.tls.get());
 }
@@ -293,7 +293,7 @@ size_t TcpNetwork::read(LinkId link, Process& process) {
   behind_ |= more;
   if (!was_connected) mark_writable(link, *slot);
   if (!was_connected && slot->link.is_connected()) slot->share.end_handshake();
-  charge(*slot);
+  enforce_quota(*slot);
   return packets;
 }
 
@@ -306,9 +306,9 @@ bool TcpNetwork::read_handshake(Slot& slot) {
   return more;
 }
 
-// If a host makes this process keep too much, it loses the link that holds the most. If all hosts
-// do together, the link is chosen from them all.
-void TcpNetwork::charge(Slot& slot) {
+// Counts the link's memory against its host's quota. A host that is over its quota loses its link
+// that holds the most. If all hosts together are over, the link is chosen from them all.
+void TcpNetwork::enforce_quota(Slot& slot) {
   if (slot.share.hold(slot.link.is_broken() ? 0 : slot.link.held_bytes())) return;
   const bool blames_host = slot.share.is_host_over_limit();
   const auto largest = std::ranges::max_element(slots_, {}, [&](const auto& entry) {

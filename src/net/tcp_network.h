@@ -28,7 +28,7 @@ namespace roamtree::net {
 struct LinkSettings {
   // Added to the round trip of every link, for experiments. It is enough that one end asks for it.
   Duration round_trip{};
-  // From dialling or accepting until the other side's greeting.
+  // The time allowed from dialling or accepting until the other side's greeting.
   Duration connect_timeout = 1s;
   // How long TCP may retransmit in vain. With its first wait, a dead link ends in about 2 s.
   Duration silence_timeout = 1500ms;
@@ -36,7 +36,7 @@ struct LinkSettings {
   size_t max_backlog_bytes = 4 * kMaxPacketBytes;
   // Connections beyond these wait to be accepted.
   size_t max_links = 20'000;
-  // Of those accepted and not yet connected. Beyond these, the oldest makes way.
+  // The most links that may be accepted and not yet connected. Beyond this, the oldest is closed.
   size_t max_handshakes = 2048;
   QuotaSettings per_host;
   // No more clients' links are read in a turn once they have taken this long. It is twice the time
@@ -47,7 +47,7 @@ struct LinkSettings {
 
   // Null for links in the clear.
   std::shared_ptr<const TlsContext> tls;
-  // Added to connect_timeout, since a crowd's handshakes must take turns.
+  // Added to connect_timeout, since many handshakes at once must wait for each other.
   Duration tls_timeout = 2s;
   // What a turn may spend on others' handshakes, so that a flood of them delays no heartbeat.
   Duration handshake_time_per_turn = 5ms;
@@ -100,7 +100,7 @@ class TcpNetwork final : public Network {
     bool favoured = false;
     // Empty if it was dialled.
     Quotas::Share share;
-    // What it has had of the turns that links had to compete for. Only the order matters.
+    // The time that this link has had in turns where links competed. Only the order matters.
     Duration time_served{};
 
     bool is_from_client() const { return share && !favoured; }
@@ -124,7 +124,7 @@ class TcpNetwork final : public Network {
   size_t read_fairly(Process& process);
   size_t read(LinkId link, Process& process);
   bool read_handshake(Slot& slot);
-  void charge(Slot& slot);
+  void enforce_quota(Slot& slot);
   void mark_readable(LinkId link, Slot& slot);
   void mark_writable(LinkId link, Slot& slot);
   void expire_handshakes();
@@ -149,11 +149,12 @@ class TcpNetwork final : public Network {
   std::deque<Handshake> handshakes_;
   Duration handshake_time_this_turn_{};
   std::string last_refusal_;
-  // Closed while a packet of theirs may still be in use.
+  // Links that were closed while a packet of theirs may still be in use.
   std::vector<std::unique_ptr<Slot>> closed_;
   Instant next_flush_ = kNever;
   bool behind_ = false;
-  // The last turn left some clients' links unread. The first of those had been served this long.
+  // Whether the last turn left some clients' links unread, and the time served of the first of
+  // them.
   bool contended_ = false;
   Duration least_time_served_{};
   bool favours_any_ = false;
@@ -161,7 +162,7 @@ class TcpNetwork final : public Network {
 
   std::mutex resolved_mutex_;
   std::vector<Resolved> resolved_;
-  // Last, so that its threads fall silent before the rest is destroyed.
+  // Declared last, so that its threads stop calling back before the rest is destroyed.
   Resolver resolver_;
 };
 

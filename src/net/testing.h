@@ -19,9 +19,9 @@ class TestAuthority {
   TestAuthority(const TestAuthority&) = delete;
   ~TestAuthority() { std::filesystem::remove_all(folder_); }
 
-  std::filesystem::path issue(const Application& application) const {
+  std::filesystem::path issue(const CertificateRequest& request) const {
     std::filesystem::path holder = folder_ + "/holder";
-    issue_credentials(folder_, application, holder);
+    issue_credentials(folder_, request, holder);
     return holder;
   }
   std::shared_ptr<const TlsContext> context(Role role) const {

@@ -127,7 +127,8 @@ std::string_view TlsSession::decrypt(std::string_view input, std::span<char> buf
   if (!principal_ && fault_.empty()) shake_hands();
   size_t filled = 0;
   while (principal_ && fault_.empty() && !input_.empty()) {
-    // Or whatever a user's program left there would be taken for this link's failure.
+    // Otherwise an error that the user's program left in OpenSSL's queue would be taken for this
+    // link's.
     if (ERR_peek_error() != 0) ERR_clear_error();
     size_t bytes = 0;
     const int result =

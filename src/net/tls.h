@@ -22,8 +22,8 @@ namespace roamtree::net {
 
 class TlsContext {
  public:
-  // For a process that needs at least this role. On failure, a sentence that says what is wrong
-  // and what to do.
+  // Loads credentials that have at least the role `needed`. On failure, returns a sentence that
+  // says what is wrong and what to do.
   static std::variant<std::shared_ptr<const TlsContext>, std::string> load(
       const std::filesystem::path& credentials, Role needed = Role::kReadOnly);
 
@@ -51,13 +51,13 @@ class TlsSession {
   // Takes all of `input`, and returns what that completes, in `buffer`. The buffer must be
   // kRecordBytes longer than the input.
   std::string_view decrypt(std::string_view input, std::span<char> buffer);
-  // Adds to the output. Only once there is a principal.
+  // Adds to the output. Call it only once the handshake has given a principal.
   [[nodiscard]] bool encrypt(std::string_view bytes);
 
   std::string_view output() const { return output_; }
   void consume_output(size_t bytes);
 
-  // The other side's, from the end of the handshake.
+  // Who the other side is. Empty until the handshake has ended.
   const std::optional<Principal>& principal() const { return principal_; }
   // Empty, or what went wrong and what to do, worded to follow "because". Nothing is read after it.
   const std::string& fault() const { return fault_; }

@@ -18,23 +18,19 @@ namespace {
 
 using Wire = google::protobuf::internal::WireFormatLite;
 
-// More mail than this for one peer is divided among several packets.
+// If one peer's messages come to more than this, they are divided among several packets.
 const Bound kMostBytesInPacket{"bytes in a packet", kMaxPacketBytes, /*least=*/64};
 
 // Short against an election, so that a server is found soon after it returns.
 constexpr Duration kRedialPause = 50ms;
-// Replicas of one group hear each other far more often than this.
-constexpr Duration kClockReadingLife = 10s;
-// Longer than a heartbeat. An older reading is not echoed: clocks that drift would blur it.
-constexpr Duration kEchoLife = 100ms;
-// What a peer may keep between turns, so that ordinary mail costs no allocation.
+// The buffer that a peer may keep between turns, so that ordinary messages cost no allocation.
 constexpr size_t kKeptBytes = 16 << 10;
 // A message that is parsed into again keeps its fields' memory, so it is replaced now and then.
 constexpr size_t kBytesPerIncoming = 8 << 20;
-// Answers are dropped once the transport holds this many times what fills it.
+// Answers are dropped once the transport holds this many times max_pending_bytes.
 constexpr size_t kOverfull = 4;
-// But none that is this short, as a refusal is. It costs little more than its request did, and
-// spares its caller a time-out.
+// An answer this short, such as a refusal, is never dropped. It costs little more than its request
+// did, and spares its caller a timeout.
 constexpr size_t kShortAnswerBytes = 128;
 
 // Returns the number of bytes added.
@@ -82,7 +78,7 @@ std::string_view take_part(std::string_view& fields) {
 }  // namespace
 
 Transport::Transport(Network& network, const Clock& clock, PeerId self, std::string address,
-                     const MailSettings& settings)
+                     const TransportSettings& settings)
     : settings_(settings),
       network_(network),
       clock_(clock),
@@ -106,20 +102,21 @@ LinkId Transport::connect(PeerId peer) { return is_down(peer) ? kNoLink : link_t
 
 pb::Packet& Transport::to(PeerId peer) { return to(peer, 0ns); }
 
-pb::Packet& Transport::to(PeerId peer, Duration gap) { return owe(peer, gap).packet; }
+pb::Packet& Transport::to(PeerId peer, Duration gap) { return schedule(peer, gap).packet; }
 
 void Transport::post(PeerId peer, Duration gap, const pb::Continuation& continuation) {
   // A scan answers and then goes on. Its answer must be counted first, or it could be dropped for
   // want of the room that its own continuation took.
   finish_reply();
-  Peer& owed = owe(peer, gap);
-  owed.continuations++;
-  encoded_bytes_ += append_field(owed.encoded, pb::Packet::kContinuationsFieldNumber, continuation);
+  Peer& recipient = schedule(peer, gap);
+  recipient.continuations++;
+  encoded_bytes_ +=
+      append_field(recipient.encoded, pb::Packet::kContinuationsFieldNumber, continuation);
 }
 
 pb::Reply& Transport::reply_to(PeerId peer, Duration gap) {
   finish_reply();
-  reply_for_ = &owe(peer, gap);
+  reply_for_ = &schedule(peer, gap);
   return reply_;
 }
 
@@ -133,15 +130,15 @@ void Transport::finish_reply() {
 void Transport::encode_control(PeerId peer) {
   const auto found = peers_.find(peer);
   if (found == peers_.end()) return;
-  Peer& owed = *found->second;
-  for (const pb::ControlMessage& message : owed.packet.control()) {
-    add_answer(owed, pb::Packet::kControlFieldNumber, message);
+  Peer& recipient = *found->second;
+  for (const pb::ControlMessage& message : recipient.packet.control()) {
+    add_answer(recipient, pb::Packet::kControlFieldNumber, message);
   }
-  owed.packet.clear_control();
+  recipient.packet.clear_control();
 }
 
 void Transport::add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer) {
-  if (encoded_bytes_ >= kOverfull * settings_.max_mail_bytes &&
+  if (encoded_bytes_ >= kOverfull * settings_.max_pending_bytes &&
       answer.ByteSizeLong() > kShortAnswerBytes) {
     RT_REACHED("bound: an answer was dropped");
     return;
@@ -157,15 +154,15 @@ bool Transport::is_backlogged(PeerId peer) const {
   return unread + found->encoded.size() > settings_.max_backlog_bytes;
 }
 
-Transport::Peer& Transport::owe(PeerId id, Duration gap) {
+Transport::Peer& Transport::schedule(PeerId id, Duration gap) {
   Peer& peer = peer_for(id);
-  if (peer.due_at == kNever) owed_.push_back(id);
+  if (peer.due_at == kNever) scheduled_.push_back(id);
   peer.due_at = std::min(peer.due_at, peer.sent_at + gap);
   return peer;
 }
 
 pb::Packet* Transport::any_outgoing(Instant heard_since) {
-  for (const PeerId id : owed_) {
+  for (const PeerId id : scheduled_) {
     if (Peer& peer = peer_for(id); peer.packet_at >= heard_since) return &peer.packet;
   }
   return nullptr;
@@ -175,7 +172,7 @@ Instant Transport::flush() {
   finish_reply();
   const Instant now = clock_.now();
   Instant next_due = kNever;
-  std::erase_if(owed_, [&](PeerId id) {
+  std::erase_if(scheduled_, [&](PeerId id) {
     Peer& peer = peer_for(id);
     if (now < peer.due_at) {
       next_due = std::min(next_due, peer.due_at);
@@ -200,7 +197,7 @@ void Transport::send(Peer& peer) {
       send_in_parts(peer, link);
     }
   }
-  clear_mail(peer);
+  clear_messages(peer);
   peer.due_at = kNever;
 }
 
@@ -215,7 +212,7 @@ void Transport::send_in_parts(Peer& peer, LinkId link) {
   }
 }
 
-void Transport::clear_mail(Peer& peer) {
+void Transport::clear_messages(Peer& peer) {
   // A message that is cleared keeps its fields' memory. Servers are few, and soon need it again.
   if (peer.address.empty() && peer.packet.GetCachedSize() > int{kKeptBytes}) {
     peer.packet = pb::Packet();
@@ -237,9 +234,7 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
     packet.set_wall_ms(to_unix_ms(clock_.wall()));
     packet.set_feature_level(raw(kNewestFeatureLevel));
     packet.set_nearest_ms(nearest_ / 1ms);
-    if (peer.wall_when_heard && now - peer.heard_at <= kEchoLife) {
-      packet.set_echoed_wall_ms(to_unix_ms(*peer.wall_clock_at(now)));
-    }
+    peer.clock.add_echo(packet, now);
   }
   if (!address_.empty() && peer.address.empty()) {
     packet.set_pace_us(network_.wanted_pace() / 1us);
@@ -273,21 +268,23 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes) {
   if (is_from_outdated_server()) return nullptr;
   traffic_.packets_received++;
   traffic_.bytes_received += bytes.size();
-  Ends& ends = links_[from];
-  if (is_restricted) ends.aliases.apply(*principal, incoming_);
-  if (incoming_.number() != 0 && !ends.repeats.is_new(incoming_.number())) {
+  LinkState& state = links_[from];
+  if (is_restricted) state.aliases.apply(*principal, incoming_);
+  if (incoming_.number() != 0 && !state.duplicates.is_new(incoming_.number())) {
     incoming_.clear_continuations();
   }
 
   Peer& peer = peer_for(PeerId{incoming_.sender()});
-  if (ends.heard != peer.id) {
-    if (ends.heard != kNobody) detach(ends.heard, from);
-    ends.heard = peer.id;
-    if (ends.dialled != peer.id) peer.accepted = from;
+  if (state.heard != peer.id) {
+    if (state.heard != kNobody) detach(state.heard, from);
+    state.heard = peer.id;
+    if (state.dialled != peer.id) peer.accepted = from;
   }
   if (!address_.empty() && !peer.address.empty()) network_.favour(from);
   peer.packet_at = clock_.now();
-  if (incoming_.wall_ms() != 0 && !peer.address.empty()) read_stamps(peer);
+  if (incoming_.wall_ms() != 0 && !peer.address.empty()) {
+    peer.clock.read_stamps(incoming_, *peer.packet_at, clock_);
+  }
   // A newer link from this peer may have come and gone.
   if (peer.dialled == kNoLink && peer.accepted == kNoLink) peer.accepted = from;
   return &incoming_;
@@ -304,18 +301,6 @@ bool Transport::is_from_outdated_server() const {
   return true;
 }
 
-void Transport::read_stamps(Peer& server) {
-  server.heard_at = *server.packet_at;
-  server.wall_when_heard = from_unix_ms(incoming_.wall_ms());
-  if (incoming_.echoed_wall_ms() == 0) return;
-  // When the other's clock was read, this one had already passed the echo.
-  server.clock_lead = from_unix_ms(incoming_.echoed_wall_ms()) - *server.wall_when_heard;
-  const uint64_t now_ms = to_unix_ms(clock_.wall());
-  const uint64_t age_ms = now_ms - std::min(now_ms, incoming_.echoed_wall_ms());
-  server.distance = {std::min<uint64_t>(age_ms, kClockReadingLife / 1ms) * 1ms,
-                     incoming_.nearest_ms() * 1ms};
-}
-
 bool Transport::parse(std::string_view bytes, bool is_restricted) {
   if (bytes_through_incoming_ > kBytesPerIncoming) {
     incoming_ = pb::Packet();
@@ -328,7 +313,8 @@ bool Transport::parse(std::string_view bytes, bool is_restricted) {
   });
 }
 
-// Closes the link if not. The library sends nothing forbidden, so nobody is owed an answer.
+// Closes the link if the packet is forbidden. The library sends nothing forbidden, so nobody is
+// owed an answer.
 bool Transport::is_permitted(LinkId from, const Principal& principal, std::string_view bytes) {
   const std::optional<std::string> forbidden = find_forbidden(principal.role, bytes);
   if (!forbidden) return true;
@@ -355,10 +341,11 @@ PeerId Transport::link_closed(LinkId link) {
 void Transport::detach(PeerId id, LinkId link) {
   if (!peers_.contains(id)) return;
   Peer& peer = peer_for(id);
-  // Even if there is another: whoever called `connect` may now conclude that nothing was sent.
+  // The messages are dropped even if there is another link, because whoever called `connect` may
+  // now conclude that nothing was sent.
   if (open_link_to(peer) == link) {
     finish_reply();
-    clear_mail(peer);
+    clear_messages(peer);
   }
   if (peer.accepted == link) peer.accepted = kNoLink;
   if (peer.dialled == link) {
@@ -399,29 +386,23 @@ size_t Transport::backlog(PeerId peer) const {
 std::optional<WallTime> Transport::wall_clock_of(PeerId server) const {
   if (server == self_) return clock_.wall();
   const Peer* peer = find(server);
-  return peer != nullptr ? peer->wall_clock_at(clock_.now()) : std::nullopt;
+  return peer != nullptr ? peer->clock.wall_at(clock_.now()) : std::nullopt;
 }
 
 std::chrono::milliseconds Transport::clock_lead_over(PeerId server) const {
   const Peer* peer = find(server);
-  return peer != nullptr ? peer->clock_lead : 0ms;
+  return peer != nullptr ? peer->clock.local_lead() : 0ms;
 }
 
 std::optional<Distance> Transport::distance_of(PeerId server) const {
   const Peer* peer = find(server);
-  return peer != nullptr ? peer->distance : std::nullopt;
-}
-
-std::optional<WallTime> Transport::Peer::wall_clock_at(Instant now) const {
-  const Duration age = now - heard_at;
-  if (!wall_when_heard || age > kClockReadingLife) return std::nullopt;
-  return *wall_when_heard + std::chrono::duration_cast<std::chrono::milliseconds>(age);
+  return peer != nullptr ? peer->clock.distance() : std::nullopt;
 }
 
 WallTime Transport::median_wall_clock(Instant now) const {
   std::vector<WallTime> readings = {clock_.wall()};
   for (const auto& [id, peer] : peers_) {
-    const std::optional<WallTime> reading = peer->wall_clock_at(now);
+    const std::optional<WallTime> reading = peer->clock.wall_at(now);
     if (reading && id != self_) readings.push_back(*reading);
   }
   std::ranges::sort(readings);

@@ -2,15 +2,16 @@
 //
 // Logic adds messages to `to(peer)` as it goes, and the process calls flush at the end of its turn.
 // A server is dialled when there is first something for it; a client can be reached only over a
-// link that it opened. Mail for a peer that cannot be reached is dropped.
+// link that it opened. Messages for a peer that cannot be reached are dropped.
 //
-// A continuation arrives at most once, even if a link repeats its packet: one copy could be turned
-// away, and its caller told so, while the other took effect. All other mail bears repeating.
+// A continuation arrives at most once, even if a link repeats its packet. Otherwise one copy could
+// be rejected, and its caller told so, while the other took effect. All other messages are safe to
+// repeat.
 //
-// A request of a few bytes can ask for a great many, so all answers are counted here, whoever makes
-// them. Once they fill the transport, logic should refuse what it can (see `is_full`). Long answers
-// that it cannot refuse, such as the results of writes, are dropped beyond four times that bound,
-// as the network might have dropped them.
+// A request of a few bytes can ask for a large answer, so all answers are counted here, whoever
+// makes them. Once they fill the transport, logic should refuse what it can (see `is_full`). Long
+// answers that it cannot refuse, such as the results of writes, are dropped beyond four times that
+// bound, as the network might have dropped them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -27,6 +28,7 @@
 #include "base/network.h"
 #include "net/aliases.h"
 #include "net/duplicate_filter.h"
+#include "net/peer_clock.h"
 #include "proto/packet.pb.h"
 
 namespace roamtree::net {
@@ -38,16 +40,9 @@ struct Traffic {
   uint64_t bytes_received = 0;
 };
 
-// How far away another server is, as of its last packet.
-struct Distance {
-  Duration round_trip{};
-  // Its own shortest, to any of its peers.
-  Duration its_nearest{};
-};
-
-struct MailSettings {
-  // Of answers and continuations that wait for a flush, for all peers together.
-  size_t max_mail_bytes = 8 << 20;
+struct TransportSettings {
+  // The most bytes of answers and continuations that may wait for a flush, for all peers together.
+  size_t max_pending_bytes = 8 << 20;
   // What a peer may leave unread and still be served. Well below the point where it loses its link.
   size_t max_backlog_bytes = 16 << 20;
 };
@@ -56,15 +51,15 @@ class Transport {
  public:
   // `address` is what this server advertises; a client has none.
   Transport(Network& network, const Clock& clock, PeerId self, std::string address = "",
-            const MailSettings& settings = {});
+            const TransportSettings& settings = {});
 
   PeerId self() const { return self_; }
-  // For a client. It keeps its links, but mail for its former ID no longer reaches it.
+  // Gives a client a new ID. It keeps its links, but messages for its former ID no longer reach it.
   void set_self(PeerId self) { self_ = self; }
   // From now on, packets from any other cluster are rejected, all but their greetings.
   void set_cluster(uint64_t cluster) { cluster_ = cluster; }
   uint64_t cluster() const { return cluster_; }
-  // From now on, so are those from servers whose programs do not know this level.
+  // From now on, packets from servers whose programs do not know this level are rejected.
   void require_feature_level(FeatureLevel level) { least_level_ = std::max(least_level_, level); }
   // From now on, every packet says that this server is about to stop.
   void set_leaving() { leaving_ = true; }
@@ -73,15 +68,17 @@ class Transport {
   PeerId introduce(const std::string& address);
   // "" unless the peer is a known server.
   const std::string& address_of(PeerId peer) const;
-  // The link that mail for a peer will take, dialled if need be; kNoLink if it would be dropped.
+  // The link that messages for a peer will take, dialled if need be; kNoLink if they would be
+  // dropped.
   LinkId connect(PeerId peer);
 
   // The packet that `peer` will get at the next flush.
   pb::Packet& to(PeerId peer);
-  // One that the next flush will send anyway, to a peer that has been heard since then; or null.
+  // Any packet that the next flush will send anyway, to a peer that has been heard from since
+  // `heard_since`; or null.
   pb::Packet* any_outgoing(Instant heard_since);
-  // The same packet, for mail that can wait for company: it need not leave until `gap` after the
-  // peer's last one.
+  // The packet for `peer`, for messages that can wait to be batched: it need not leave until `gap`
+  // after the peer's last packet.
   pb::Packet& to(PeerId peer, Duration gap);
   // Continuations and replies are many, so each is encoded while it is still in the cache, and its
   // memory serves the next. The reply is to be filled in before any other call here.
@@ -92,16 +89,16 @@ class Transport {
   // Whether a request that needs more than a short answer should be refused until the next flush.
   bool is_full() {
     finish_reply();
-    return encoded_bytes_ >= settings_.max_mail_bytes;
+    return encoded_bytes_ >= settings_.max_pending_bytes;
   }
   // Whether so much is on its way to a peer that nothing more should be done for it, or sent on to
   // it.
   bool is_backlogged(PeerId peer) const;
-  // Returns when the first mail that it has held back will be due.
+  // Sends every packet that is due. Returns when the first of those held back will be due.
   Instant flush();
   // Told to clients in every packet: how long an arrival waits for the turn that is under way.
   void set_lag(Duration lag) { lag_ = lag; }
-  // Told to servers in every packet.
+  // Told to servers in every packet: this server's shortest round trip to any of its peers.
   void set_nearest(Duration round_trip) { nearest_ = round_trip; }
   void keep_pace(Duration pace) { network_.keep_pace(pace); }
 
@@ -109,12 +106,13 @@ class Transport {
   // call. Null, with the link closed, if it is malformed, from another cluster, or forbidden to
   // the sender's role.
   pb::Packet* open(LinkId from, std::string_view bytes);
-  // Mail that was waiting for this link is lost with it. Returns the server that this leaves with
-  // no link, or kNobody.
+  // Messages that were waiting for this link are lost with it. Returns the server that this leaves
+  // with no link, or kNobody.
   PeerId link_closed(LinkId link);
 
   bool has_link(PeerId peer) const;
-  // Whether the last link to this server failed a moment ago, so that mail for it would be dropped.
+  // Whether the last link to this server failed a moment ago, so that messages for it would be
+  // dropped.
   bool is_down(PeerId server) const;
   // How long ago a peer's last packet came.
   Duration silence_of(PeerId peer) const;
@@ -122,8 +120,8 @@ class Transport {
   size_t backlog(PeerId peer) const;
   // What a server's wall clock says now, going by its last packet. Empty if that was long ago.
   std::optional<WallTime> wall_clock_of(PeerId server) const;
-  // This server's wall clock is at least so far ahead of that one's, going by the last round trip.
-  // No delay and no pause can make it more than the truth.
+  // A lower bound on how far this server's wall clock is ahead of `server`'s, from the last round
+  // trip. No delay and no pause can make it more than the truth.
   std::chrono::milliseconds clock_lead_over(PeerId server) const;
   std::optional<Distance> distance_of(PeerId server) const;
   // The median of this server's clock and those it hears.
@@ -134,34 +132,30 @@ class Transport {
 
  private:
   struct Peer {
-    std::optional<WallTime> wall_clock_at(Instant now) const;
-
     PeerId id;
     std::string address;
     LinkId dialled = kNoLink;
     LinkId accepted = kNoLink;
     Instant redial_at{};
     std::optional<Instant> packet_at;
-    Instant heard_at{};
-    std::optional<WallTime> wall_when_heard;
-    std::chrono::milliseconds clock_lead{};
-    std::optional<Distance> distance;
+    PeerClock clock;
     Instant sent_at{};
-    // kNever while it is owed nothing.
+    // When its packet must leave; kNever while there is nothing to send.
     Instant due_at = kNever;
     pb::Packet packet;
-    // More of its fields. Encodings that are joined parse as one message.
+    // Further fields of `packet`, already encoded. Joined encodings parse as one message.
     std::string encoded;
     int continuations = 0;
   };
 
-  // The two differ when a server was dialled by another name than it advertises.
-  struct Ends {
+  // What is known of one link. `dialled` and `heard` differ when a server was dialled by another
+  // name than it advertises.
+  struct LinkState {
     PeerId dialled = kNobody;
     PeerId heard = kNobody;
     Aliases aliases;
     uint64_t packets_sent = 0;
-    DuplicateFilter repeats;
+    DuplicateFilter duplicates;
   };
 
   bool is_permitted(LinkId from, const Principal& principal, std::string_view bytes);
@@ -171,19 +165,18 @@ class Transport {
   const Peer* find(PeerId id) const;
   LinkId open_link_to(const Peer& peer) const;
   LinkId link_to(Peer& peer);
-  Peer& owe(PeerId id, Duration gap);
+  Peer& schedule(PeerId id, Duration gap);
   void finish_reply();
   void add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer);
-  void clear_mail(Peer& peer);
-  void read_stamps(Peer& server);
+  void clear_messages(Peer& peer);
   bool parse(std::string_view bytes, bool is_restricted);
   void send(Peer& peer);
   void send_in_parts(Peer& peer, LinkId link);
-  // Into outgoing_, and from there.
+  // `serialize` stamps a packet and encodes it into outgoing_, and `transmit` sends that.
   void serialize(const Peer& peer, LinkId link, pb::Packet& packet);
   void transmit(LinkId link);
 
-  const MailSettings settings_;
+  const TransportSettings settings_;
   Network& network_;
   const Clock& clock_;
   PeerId self_;
@@ -194,13 +187,13 @@ class Transport {
   Duration lag_{};
   Duration nearest_{};
   absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;
-  absl::flat_hash_map<LinkId, Ends> links_;
-  std::vector<PeerId> owed_;
+  absl::flat_hash_map<LinkId, LinkState> links_;
+  std::vector<PeerId> scheduled_;
   // The sum of the peers' `encoded`.
   size_t encoded_bytes_ = 0;
   pb::Packet incoming_;
   size_t bytes_through_incoming_ = 0;
-  // Being filled in, unless it is for nobody.
+  // The reply that is being filled in, and its peer; null if there is none.
   pb::Reply reply_;
   Peer* reply_for_ = nullptr;
   std::string outgoing_;

@@ -56,7 +56,7 @@ class TransportTest : public ::testing::Test {
     packet.set_wall_ms(wall_ms);
     return packet.SerializeAsString();
   }
-  void mail(PeerId peer) {
+  void send_to(PeerId peer) {
     transport.to(peer).add_replies();
     transport.flush();
   }
@@ -79,14 +79,14 @@ TEST_F(TransportTest, SendsOnePacketForEachPeerAndTurn) {
   EXPECT_EQ(network.last_sent.sender(), raw(transport.self()));
 }
 
-TEST_F(TransportTest, MailThatCanWaitLeavesAfterTheGapOrWithAnyThatCannot) {
-  mail(server);
+TEST_F(TransportTest, AMessageThatCanWaitLeavesAfterTheGapOrWithAnyThatCannot) {
+  send_to(server);
   const Instant sent_at = clock.now();
   transport.to(server, 4ms).add_replies();
   EXPECT_EQ(transport.flush(), sent_at + 4ms);
   EXPECT_EQ(network.sent_on.size(), 1);
 
-  mail(server);
+  send_to(server);
   EXPECT_EQ(network.last_sent.replies_size(), 2);
 
   transport.to(server, 4ms).add_replies();
@@ -95,7 +95,7 @@ TEST_F(TransportTest, MailThatCanWaitLeavesAfterTheGapOrWithAnyThatCannot) {
   EXPECT_EQ(network.sent_on.size(), 3);
 }
 
-TEST_F(TransportTest, DividesATurnsMailThatIsTooMuchForOnePacket) {
+TEST_F(TransportTest, DividesMessagesThatAreTooMuchForOnePacket) {
   for (const uint64_t call : {1, 2, 3, 4, 5, 6}) {
     pb::Reply& reply = transport.reply_to(server, 0ns);
     reply.set_call(call);
@@ -124,7 +124,7 @@ TEST_F(TransportTest, DividesMoreContinuationsThanAPeerWouldParseAtOnce) {
 
 TEST_F(TransportTest, AnswersOfAllKindsFillItAndThenLongOnesAreDropped) {
   Transport small(network, clock, server_id("a:1"), "a:1",
-                  {.max_mail_bytes = 2000, .max_backlog_bytes = 3000});
+                  {.max_pending_bytes = 2000, .max_backlog_bytes = 3000});
   small.introduce("b:1");
   const std::string kilobyte(1000, 'x');
   small.to(server).add_control()->mutable_verdict()->set_reason(kilobyte);
@@ -145,7 +145,7 @@ TEST_F(TransportTest, AnswersOfAllKindsFillItAndThenLongOnesAreDropped) {
 }
 
 TEST_F(TransportTest, AnAnswerIsNotDroppedForWhatWasPostedAfterIt) {
-  Transport small(network, clock, server_id("a:1"), "a:1", {.max_mail_bytes = 100});
+  Transport small(network, clock, server_id("a:1"), "a:1", {.max_pending_bytes = 100});
   small.introduce("b:1");
   small.reply_to(server, 0ns).set_value(std::string(1000, 'v'));
   pb::Continuation rest_of_scan;
@@ -155,7 +155,7 @@ TEST_F(TransportTest, AnAnswerIsNotDroppedForWhatWasPostedAfterIt) {
   EXPECT_EQ(network.last_sent.replies_size(), 1);
 }
 
-TEST_F(TransportTest, EncodedMailJoinsTheRestAndLeavesNothingInTheNextReply) {
+TEST_F(TransportTest, EncodedMessagesJoinTheRestAndLeaveNothingInTheNextReply) {
   pb::Continuation continuation;
   continuation.set_key("seat");
   transport.reply_to(server, 0ns).mutable_chunk()->set_rows(std::string(300, 'r'));
@@ -171,7 +171,7 @@ TEST_F(TransportTest, EncodedMailJoinsTheRestAndLeavesNothingInTheNextReply) {
   EXPECT_THAT(network.last_sent.recalls(), SizeIs(1));
 }
 
-TEST_F(TransportTest, EncodedMailIsLostWithItsLink) {
+TEST_F(TransportTest, EncodedMessagesAreLostWithTheirLink) {
   ASSERT_NE(transport.open(kAccepted, packet_from(kClient)), nullptr);
   transport.post(kClient, 0ns, pb::Continuation());
   transport.reply_to(kClient, 0ns).set_call(1);
@@ -183,7 +183,7 @@ TEST_F(TransportTest, EncodedMailIsLostWithItsLink) {
   EXPECT_THAT(network.last_sent.continuations(), IsEmpty());
 }
 
-TEST_F(TransportTest, AClientsMailTakesTheLinkThatConnectNamedOrNone) {
+TEST_F(TransportTest, AClientsMessagesTakeTheLinkThatConnectNamedOrNone) {
   Transport client(network, clock, PeerId{~uint64_t{0}});
   client.introduce("b:1");
   const LinkId named = client.connect(server);
@@ -205,33 +205,33 @@ TEST_F(TransportTest, OnlyServersClocksCount) {
 }
 
 TEST_F(TransportTest, ReachesAClientOnlyOverItsOwnLink) {
-  mail(kClient);
+  send_to(kClient);
   ASSERT_NE(transport.open(kAccepted, packet_from(kClient)), nullptr);
-  mail(kClient);
+  send_to(kClient);
   EXPECT_EQ(network.last_sent.replies_size(), 1);
   transport.link_closed(kAccepted);
-  mail(kClient);
+  send_to(kClient);
   EXPECT_THAT(network.sent_on, ElementsAre(kAccepted));
   EXPECT_THAT(network.dialled, IsEmpty());
 }
 
 TEST_F(TransportTest, PausesBeforeDiallingAgain) {
-  mail(server);
+  send_to(server);
   transport.link_closed(kDialled);
   EXPECT_TRUE(transport.is_down(server));
-  mail(server);
+  send_to(server);
   EXPECT_THAT(network.dialled, SizeIs(1));
 
   clock.elapsed += 1s;
-  mail(server);
+  send_to(server);
   EXPECT_THAT(network.dialled, SizeIs(2));
   EXPECT_EQ(network.last_sent.replies_size(), 1);
 }
 
 TEST_F(TransportTest, TwoServersSettleOnTheLinkThatTheLowerDialled) {
-  mail(server);
+  send_to(server);
   transport.open(kAccepted, packet_from(server));
-  mail(server);
+  send_to(server);
   EXPECT_EQ(network.sent_on.back(), transport.self() < server ? kDialled : kAccepted);
 }
 

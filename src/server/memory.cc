@@ -14,7 +14,7 @@ void fit_in_memory(size_t bytes, ServerSettings& settings) {
   RT_CHECK(bytes >= kLeastMemoryBytes);
   replica::Settings& replica = settings.replica;
   if (bytes >= kUsualMemoryBytes) {
-    // A cached node takes about this much of its allocation.
+    // A cached node's bytes are about three quarters of its allocation.
     replica.cache_bytes += (bytes - kUsualMemoryBytes) / 4 * 3;
     return;
   }
@@ -23,9 +23,9 @@ void fit_in_memory(size_t bytes, ServerSettings& settings) {
         &replica.max_unapplied_bytes, &replica.tail_bytes, &replica.max_catch_up_bytes,
         &replica.raft.max_uncommitted_bytes, &replica.raft.max_unsynced_bytes,
         &settings.home.max_waiting_bytes, &settings.home.max_logged_bytes,
-        &settings.mail.max_mail_bytes, &settings.home.old_version_bytes,
+        &settings.transport.max_pending_bytes, &settings.home.old_version_bytes,
         &settings.walker.cache_bytes, &settings.walker.max_waiting_bytes,
-        &settings.walker.shared_reads.max_held_bytes, &settings.mail.max_backlog_bytes}) {
+        &settings.walker.shared_reads.max_held_bytes, &settings.transport.max_backlog_bytes}) {
     *bound = *bound * (bytes - kFixedBytes) / (kUsualMemoryBytes - kFixedBytes);
   }
 }

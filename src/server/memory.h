@@ -1,8 +1,8 @@
-// Divides one figure, the operator's, among all that a server keeps in memory.
+// Divides the operator's one memory budget among everything that a server keeps in memory.
 //
-// The figure is for the process's own memory. The kernel's page cache, which makes most reads of
-// cold nodes quick, uses what the machine or the container has beyond it.
-// journal/memory.md adds up the shares, and names the little that lies outside them.
+// The budget is for the process's own memory. The kernel's page cache, which makes most reads of
+// cold nodes quick, uses what the machine or the container has beyond it. journal/memory.md adds up
+// the shares, and names the little that lies outside them.
 #pragma once
 
 #include <cstddef>
@@ -11,11 +11,12 @@
 
 namespace roamtree::server {
 
-// The settings' defaults add up to this.
+// The default settings add up to this budget.
 inline constexpr size_t kUsualMemoryBytes = size_t{1} << 30;
 inline constexpr size_t kLeastMemoryBytes = 192 << 20;
 
-// With less than the usual, every bound shrinks in proportion. More all goes to cached nodes.
+// Below the usual budget, every bound shrinks in proportion. Anything above it goes to the node
+// cache.
 void fit_in_memory(size_t bytes, ServerSettings& settings);
 
 }  // namespace roamtree::server

@@ -8,38 +8,13 @@
 #include "walk/continuation.h"
 
 namespace roamtree::server {
-namespace {
-
-// Operations between two looks at the clock.
-constexpr size_t kBatch = 32;
-
-// Some of the branches stand for all, so that the answer is small however many there are.
-void mark_land(const replica::Host& host, pb::Activity& activity) {
-  constexpr uint64_t kLandmarksPerGroup = 8;
-  for (const replica::Replica* replica : host.replicas()) {
-    if (!replica->leads() || replica->group() == kTopGroup) continue;
-    const group::Group& group = home::group_of(*replica);
-    const uint64_t enough_pages = group.pages() / kLandmarksPerGroup;
-    uint64_t pages = 0;
-    for (const auto& [low, owned] : group.owned_branches().all()) {
-      pages += owned.branch.summary.pages;
-      if (pages <= enough_pages) continue;
-      pb::Landmark& landmark = *activity.add_landmarks();
-      landmark.set_key(low.substr(0, balance::KeySample::kMostKeyBytes));
-      landmark.set_pages(std::exchange(pages, 0));
-    }
-  }
-}
-
-}  // namespace
 
 Server::Server(const ServerSettings& settings, Network& network, const Clock& clock, Random& random,
                store::Disk& disk)
     : settings_(settings),
       clock_(clock, settings.clock_jump_wait),
-      random_(random),
       transport_(network, clock_, server_id(settings.control_plane.address),
-                 settings.control_plane.address, settings.mail),
+                 settings.control_plane.address, settings.transport),
       directory_(transport_),
       replicas_(settings_.replica, clock, random, disk, transport_, home::GroupStateMachine::make),
       control_plane_(settings_.control_plane, clock_, random, disk, transport_, replicas_,
@@ -47,7 +22,9 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
       salvage_(home::config_for(settings_.home), disk.quarantine(), transport_, replicas_,
                directory_),
       homes_(settings_.home, settings_.walker, clock_, random, transport_, directory_, replicas_,
-             control_plane_.planner_advice()) {
+             control_plane_.planner_advice()),
+      operation_admission_(clock_, settings.max_operations_per_turn, settings.max_admission_time),
+      control_admission_(clock_, random, settings.max_control_time) {
   control_plane_.set_describer(std::bind_front(&Server::describe_self, this));
 }
 
@@ -58,7 +35,7 @@ void Server::receive(LinkId from, std::string_view bytes) {
   const PeerId sender{packet->sender()};
   directory_.heard_from(sender);
   if (!packet->control().empty()) receive_control(from, *packet);
-  // The rest is for members of a cluster, from those who know which.
+  // The other messages are taken only from a sender that names this server's cluster.
   if (packet->cluster() == 0 || packet->cluster() != transport_.cluster()) return;
   if (std::ranges::any_of(packet->control(), &pb::ControlMessage::has_reset_time)) reset_time();
   for (const pb::ControlMessage& message : packet->control()) {
@@ -79,60 +56,27 @@ void Server::receive(LinkId from, std::string_view bytes) {
   }
 }
 
-// Whoever repeats a batch of messages repeats it in the same order, perhaps in several packets. So
-// each packet is begun at a random place, and the nth from a link in one turn has one chance in n
-// of having a message taken whatever the time. Otherwise the same ones could be ignored every time.
 void Server::receive_control(LinkId from, const pb::Packet& packet) {
   const PeerId sender{packet.sender()};
-  const int count = packet.control_size();
-  const auto first = static_cast<int>(random_.below(count));
-  const auto take = [&](int step) {
-    control_plane_.receive(sender, packet.control((first + step) % count));
+  control_admission_.admit(from, packet.control_size(), [&](int index) {
+    control_plane_.receive(sender, packet.control(index));
     transport_.encode_control(sender);
-  };
-  int step = 0;
-  // A link's packets arrive together, so one sum is enough to keep each link to its share. Its
-  // first message is usually its only one, and is taken without a look at the clock.
-  if (std::exchange(control_link_, from) != from) {
-    control_time_ = {};
-    control_packets_ = 0;
-  }
-  if (random_.below(++control_packets_) == 0) take(step++);
-  for (; step < count; step++) {
-    if (control_time_ >= settings_.max_control_time) {
-      RT_REACHED("bound: time for a link's control messages in a turn");
-      return;
-    }
-    const Instant began = clock_.now();
-    take(step);
-    control_time_ += clock_.now() - began;
-  }
+  });
 }
 
 void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogged) {
   walk::Walker& walker = homes_.walker();
   continuation.add_path(raw(sender));
   if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);
-  if (backlogged || !has_room_in_turn()) return walker.refuse(continuation, pb::Reply::OVERLOADED);
-  operations_this_turn_++;
+  if (backlogged || !operation_admission_.try_admit()) {
+    return walker.refuse(continuation, pb::Reply::OVERLOADED);
+  }
   walker.arrive(continuation);
 }
 
-bool Server::has_room_in_turn() {
-  if (operations_this_turn_ == 0) {
-    admit_until_ = clock_.now() + settings_.max_admission_time;
-    out_of_time_ = false;
-  } else if (operations_this_turn_ % kBatch == 0 && !out_of_time_) {
-    out_of_time_ = RT_REACHED_IF("bound: time for admitting operations in a turn",
-                                 clock_.now() >= admit_until_);
-  }
-  return !out_of_time_ &&
-         !RT_REACHED_IF("bound: operations in a turn",
-                        operations_this_turn_ >= settings_.max_operations_per_turn);
-}
-
 void Server::link_closed(LinkId link, bool /*ever_connected*/) {
-  // A server keeps no watch on what it ships, so this is its only sign that a home has gone.
+  // A server does not track the continuations that it ships, so a closed link is its only sign that
+  // a home has gone.
   if (const PeerId lost = transport_.link_closed(link); lost != kNobody) directory_.suspect(lost);
   homes_.walker().link_closed(link);
 }
@@ -143,12 +87,12 @@ void Server::head_start() {
 
 Instant Server::turn() {
   if (fatal_error()) return kNever;
-  operations_this_turn_ = 0;
-  control_link_ = kNoLink;
-  clock_.follow_jump_if_correction([this] { return witnesses_of_time(); });
+  operation_admission_.end_turn();
+  control_admission_.end_turn();
+  clock_.follow_jump_if_correction([this] { return time_sources(); });
   replicas_.apply();
   salvage_.turn();
-  // Those who choose relays and carriers go by lag, and a slow network makes callers wait as well.
+  // Relays and carriers are chosen by their lag, and a slow network makes callers wait as well.
   balance::Load load = homes_.load();
   load.lag_ms += static_cast<float>(control_plane_.remoteness() / 1.0ms);
   control_plane_.set_load(load);
@@ -174,17 +118,17 @@ void Server::reset_time() {
   homes_.reset_time();
 }
 
-control::GuardedClock::Witnesses Server::witnesses_of_time() const {
-  control::GuardedClock::Witnesses witnesses;
+control::GuardedClock::TimeSources Server::time_sources() const {
+  control::GuardedClock::TimeSources sources;
   for (const PeerId server : directory_.servers()) {
     const std::optional<WallTime> time = transport_.wall_clock_of(server);
-    if (time && server != transport_.self()) witnesses.servers.push_back(*time);
+    if (time && server != transport_.self()) sources.servers.push_back(*time);
   }
   for (const replica::Replica* replica : replicas_.replicas()) {
     const uint64_t time_ms = home::group_of(*replica).time().now_ms();
-    if (time_ms != 0) witnesses.groups.push_back(from_unix_ms(time_ms));
+    if (time_ms != 0) sources.groups.push_back(from_unix_ms(time_ms));
   }
-  return witnesses;
+  return sources;
 }
 
 void Server::describe_self(const pb::StatusQuery& query, pb::ServerStatus& status) {
@@ -201,7 +145,7 @@ void Server::describe_self(const pb::StatusQuery& query, pb::ServerStatus& statu
   salvage_.describe(status);
   if (query.has_activity()) {
     *status.mutable_activity() = homes_.recorder().answer(query.activity(), clock_.wall());
-    mark_land(replicas_, *status.mutable_activity());
+    control::add_landmarks(replicas_, *status.mutable_activity());
   }
 }
 

@@ -14,6 +14,7 @@
 #include "control/guarded_clock.h"
 #include "control/salvage_service.h"
 #include "home/homes.h"
+#include "net/admission.h"
 #include "net/transport.h"
 #include "replica/host.h"
 #include "store/disk.h"
@@ -26,14 +27,15 @@ struct ServerSettings {
   replica::Settings replica;
   home::Settings home;
   walk::WalkerSettings walker;
-  // Operations beyond this many in one turn are refused, or once it has lasted this long. A vote or
-  // a heartbeat waits for a turn at each end, and a lease must outlast both on the slowest machine.
+  // A turn admits at most this many operations, for at most this long, and refuses the rest. A vote
+  // or a heartbeat waits for a turn at each end, and a lease must outlast both on the slowest
+  // machine.
   size_t max_operations_per_turn = 20'000;
   Duration max_admission_time = 25ms;
   // One link's control messages get this much of a turn. The rest are ignored, which is safe
   // because whoever needs an answer to one asks again.
   Duration max_control_time = 5ms;
-  net::MailSettings mail;
+  net::TransportSettings transport;
   // A jump of the wall clock is ignored until it has lasted this long (control/guarded_clock.h).
   Duration clock_jump_wait = 10min;
   // The URL of its status page, for `roamtree status`.
@@ -51,10 +53,11 @@ class Server final : public Process {
   void head_start() override;
   Instant turn() override;
 
-  // Once this is set, the server does nothing more, and its process should end with this sentence.
+  // Once this is set, the server does nothing more, and its process should end and print the
+  // message.
   std::optional<store::Status> fatal_error() const;
-  // A clean stop (control/graceful_shutdown.h). A turn must follow the first; the second ends the
-  // process.
+  // A clean stop (control/graceful_shutdown.h). A turn must follow `begin_stop`, and the process
+  // should end once `has_stopped` is true.
   void begin_stop() { control_plane_.graceful_shutdown().begin(); }
   bool has_stopped() { return control_plane_.graceful_shutdown().is_complete(); }
   bool is_stopping() { return control_plane_.graceful_shutdown().has_begun(); }
@@ -74,26 +77,19 @@ class Server final : public Process {
  private:
   void receive_control(LinkId from, const pb::Packet& packet);
   void admit(PeerId sender, pb::Continuation& continuation, bool backlogged);
-  bool has_room_in_turn();
-  control::GuardedClock::Witnesses witnesses_of_time() const;
+  control::GuardedClock::TimeSources time_sources() const;
   void describe_self(const pb::StatusQuery& query, pb::ServerStatus& status);
 
   const ServerSettings settings_;
   control::GuardedClock clock_;
-  Random& random_;
   net::Transport transport_;
   routing::Directory directory_;
   replica::Host replicas_;
   control::ControlPlane control_plane_;
   control::SalvageService salvage_;
   home::Homes homes_;
-  size_t operations_this_turn_ = 0;
-  Instant admit_until_{};
-  bool out_of_time_ = false;
-  // The last link to bring a control message in this turn, and how long its messages have taken.
-  LinkId control_link_ = kNoLink;
-  Duration control_time_{};
-  uint64_t control_packets_ = 0;
+  net::OperationAdmission operation_admission_;
+  net::ControlAdmission control_admission_;
 };
 
 }  // namespace roamtree::server

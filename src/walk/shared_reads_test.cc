@@ -118,7 +118,7 @@ class SharedReadsTest : public ::testing::Test, protected LocalHomes {
   Random random{1};
   routing::ScriptedNetwork network;
   net::Transport transport{
-      network, clock, server_id("relay:1"), "relay:1", {.max_mail_bytes = kMaxBytesPerTurn}};
+      network, clock, server_id("relay:1"), "relay:1", {.max_pending_bytes = kMaxBytesPerTurn}};
   routing::Directory directory{transport};
   std::optional<Walker> relay;
 
@@ -230,7 +230,7 @@ TEST_F(SharedReadsTest, AReadThatIsPaddedOutIsNotHeld) {
 TEST_F(SharedReadsTest, NothingIsRelayedToAHomeThatHasMuchYetToRead) {
   arrive({lookup("z")});
   EXPECT_THAT(turn(), SizeIs(1));
-  network.unsent_bytes = net::MailSettings().max_backlog_bytes + 1;
+  network.unsent_bytes = net::TransportSettings().max_backlog_bytes + 1;
   arrive({lookup("z")});
   EXPECT_THAT(turn(), IsEmpty());
   EXPECT_EQ(network.replies.at(0).status(), pb::Reply::OVERLOADED);

@@ -355,7 +355,7 @@ FaultModel FaultModel::draw(uint64_t seed) {
   if (dice.chance(0.15)) model.workload.most_load_rows = model.workload.keys;
   if (dice.chance(0.3)) model.cluster.retention_spread = dice.number(1, 10);
   if (dice.chance(0.3)) {
-    model.cluster.server.mail.max_mail_bytes = dice.count(16 * kKiB, kMiB);
+    model.cluster.server.transport.max_pending_bytes = dice.count(16 * kKiB, kMiB);
     model.cluster.server.home.leader_silence =
         Dice::scaled(model.raft().heartbeat, dice.number(1.5, 4));
   }

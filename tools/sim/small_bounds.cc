@@ -95,11 +95,11 @@ void shrink_server(Shrinker& shrink, server::ServerSettings& server) {
   shrink_walker(shrink, "server", server.walker);
   shrink("shared_reads.max_leaves", server.walker.shared_reads.max_leaves, 1);
   shrink("shared_reads.max_held_bytes", server.walker.shared_reads.max_held_bytes, 512);
-  shrink("mail.max_mail_bytes", server.mail.max_mail_bytes, 64);
+  shrink("mail.max_mail_bytes", server.transport.max_pending_bytes, 64);
   shrink("server.max_operations_per_turn", server.max_operations_per_turn, 2);
   shrink("server.max_admission_time", server.max_admission_time, 0s);
   shrink("server.max_control_time", server.max_control_time, 0s);
-  shrink("mail.max_backlog_bytes", server.mail.max_backlog_bytes, 0);
+  shrink("mail.max_backlog_bytes", server.transport.max_backlog_bytes, 0);
   shrink("placement.forget_after", server.control_plane.placement.forget_after, 1s);
   shrink("placement.copies_out", server.control_plane.placement.copies_out, 1);
   shrink("placement.max_order_pages", server.control_plane.placement.max_order_pages, 1);

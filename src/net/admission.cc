@@ -1,0 +1,55 @@
+#include "net/admission.h"
+
+#include <utility>
+
+#include "base/probes.h"
+
+namespace roamtree::net {
+namespace {
+
+constexpr size_t kOperationsPerClockReading = 32;
+
+}  // namespace
+
+bool OperationAdmission::try_admit() {
+  if (admitted_ == 0) {
+    admit_until_ = clock_.now() + max_time_;
+    out_of_time_ = false;
+  } else if (admitted_ % kOperationsPerClockReading == 0 && !out_of_time_) {
+    out_of_time_ = RT_REACHED_IF("bound: time for admitting operations in a turn",
+                                 clock_.now() >= admit_until_);
+  }
+  if (out_of_time_ || RT_REACHED_IF("bound: operations in a turn", admitted_ >= max_operations_)) {
+    return false;
+  }
+  admitted_++;
+  return true;
+}
+
+// A sender that repeats a batch of messages repeats it in the same order, perhaps in several
+// packets, so the same messages could be ignored every time. To prevent that, each packet is begun
+// at a random place, and a link's nth packet in a turn has one chance in n of having a message
+// handled whatever the time.
+void ControlAdmission::admit(LinkId link, int count, absl::FunctionRef<void(int)> handle) {
+  const auto first = static_cast<int>(random_.below(count));
+  const auto take = [&](int step) { handle((first + step) % count); };
+  // A link's packets arrive together, so one sum is enough to keep each link to its share.
+  if (std::exchange(link_, link) != link) {
+    time_spent_ = {};
+    packets_ = 0;
+  }
+  int step = 0;
+  // A link's first message is usually its only one, and is handled without reading the clock.
+  if (random_.below(++packets_) == 0) take(step++);
+  for (; step < count; step++) {
+    if (time_spent_ >= max_time_) {
+      RT_REACHED("bound: time for a link's control messages in a turn");
+      return;
+    }
+    const Instant began = clock_.now();
+    take(step);
+    time_spent_ += clock_.now() - began;
+  }
+}
+
+}  // namespace roamtree::net

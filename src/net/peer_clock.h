@@ -1,0 +1,44 @@
+// What a server knows of another server's wall clock, and of the round trip to that server.
+//
+// Servers stamp each packet between them with their own wall clock, and echo the receiver's last
+// stamp, advanced by the time for which they held it. The stamp gives the peer's time, and the age
+// of the echo gives the round trip, so neither needs a message of its own.
+#pragma once
+
+#include <chrono>
+#include <optional>
+
+#include "base/clock.h"
+#include "proto/packet.pb.h"
+
+namespace roamtree::net {
+
+// How far away another server is, as of its last packet.
+struct Distance {
+  Duration round_trip{};
+  // That server's shortest round trip to any of its own peers.
+  Duration its_nearest{};
+};
+
+class PeerClock {
+ public:
+  // Learns from a stamped packet that came from the peer at `now`. `local` is this server's clock.
+  void read_stamps(const pb::Packet& packet, Instant now, const Clock& local);
+  // Echoes the peer's last stamp in a packet for it, if that stamp is recent.
+  void add_echo(pb::Packet& packet, Instant now) const;
+
+  // What the peer's wall clock says at `now`. Empty if its last stamp came long ago, or never.
+  std::optional<WallTime> wall_at(Instant now) const;
+  // A lower bound on how far this server's wall clock is ahead of the peer's.
+  std::chrono::milliseconds local_lead() const { return local_lead_; }
+  // Empty until the peer has echoed a stamp.
+  std::optional<Distance> distance() const { return distance_; }
+
+ private:
+  Instant heard_at_{};
+  std::optional<WallTime> wall_when_heard_;
+  std::chrono::milliseconds local_lead_{};
+  std::optional<Distance> distance_;
+};
+
+}  // namespace roamtree::net
