@@ -37,7 +37,7 @@ def test_handshakes_are_bounded_in_number_and_in_time(target, key):
         silent = [stack.enter_context(connect(address, GREEDY)) for _ in range(600)]
         cluster.resume(0)
         Link(address, context).catch_up()
-        assert f"Turned {GREEDY} away" in cluster.log(0)
+        assert f"Rejected {GREEDY}" in cluster.log(0)
         for connection in silent:
             await_close(connection)
     Link(address, context, source=GREEDY).catch_up()

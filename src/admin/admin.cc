@@ -11,7 +11,8 @@
 namespace roamtree::admin {
 namespace {
 
-// One user's share of a network: knows which links are that user's, and closes them at the end.
+// A view of a Network for one user. It knows which links that user opened, and closes them when it
+// is destroyed.
 class Links final : public Network {
  public:
   explicit Links(Network& network) : network_(network) {}
@@ -20,7 +21,7 @@ class Links final : public Network {
   }
 
   bool owns(LinkId link) const { return open_.contains(link); }
-  // Returns whether it was one of these.
+  // Forgets a link that has closed. Returns whether it was this user's.
   bool closed(LinkId link) { return open_.erase(link) != 0; }
 
   LinkId dial(const std::string& address) override {

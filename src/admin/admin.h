@@ -28,7 +28,8 @@ struct AdminSettings {
   Duration retry_period = 100ms;
   // A server that is connected but silent for this long is shown as down.
   Duration answer_timeout = 1s;
-  // An operator's or a server's, for the functions that block. Null for a cluster without TLS.
+  // An operator's or a server's credentials, for the functions that block. Null for a cluster
+  // without TLS.
   std::shared_ptr<const net::TlsContext> tls;
 };
 
@@ -52,7 +53,7 @@ struct RescueRequest {
 class Admin final : public Process {
  public:
   using Done = std::function<void(AdminResult)>;
-  // Gets a line that replaces the last, whenever there is news.
+  // Called with a line of progress, which replaces the last one, whenever there is news.
   using Progress = std::function<void(const std::string&)>;
 
   Admin(const AdminSettings& settings, Network& network, const Clock& clock, Random& random);
@@ -62,7 +63,8 @@ class Admin final : public Process {
   void init(Done done);
   // Asks every server directly, so it needs no group to have a leader.
   void status(Done done);
-  // Done once the server holds nothing. The cluster carries on with it even if this gives up.
+  // Moves every replica off a server, and is done once none is left. The cluster carries on with
+  // the drain even if this task gives up.
   void drain(const std::string& address, Progress progress, Done done);
   // Checks the tree's invariants, and that each group's replicas agree.
   void verify(Progress progress, Done done);
@@ -87,7 +89,7 @@ class Admin final : public Process {
   std::unique_ptr<Job> job_;
 };
 
-// The same over real sockets. `progress` may be null.
+// The same tasks over real sockets, each blocking until it ends. `progress` may be null.
 AdminResult init_cluster(const AdminSettings& settings);
 AdminResult cluster_status(const AdminSettings& settings);
 AdminResult drain_server(const AdminSettings& settings, const std::string& address,

@@ -15,7 +15,8 @@ void GroupSalvage::surveyed(const ClusterStatus::Group& group) {
   if (is_done_ || group.is_opening || group.holders.empty()) return;
   if (!is_trial_ && !group.best_copy.empty()) {
     copies_.clear();
-    // All at once, or those that are left would refill those that have been emptied.
+    // The sound replicas are withdrawn all at once, or those that are left would refill those that
+    // have been emptied.
     for (const std::string& holder : group.holders) request_to(holder).mutable_withdraw();
     return;
   }

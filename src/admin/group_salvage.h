@@ -1,6 +1,6 @@
 // The part of `roamtree rescue` that brings back one group whose best copies are all damaged.
 //
-//   1. Withdraw. Any sound replica is behind those, and is set aside to be used like them.
+//   1. Withdraw. Any sound replica is behind those copies, and is quarantined to be used like them.
 //   2. Examine. Each server repairs its copy in memory, applies the entries in its log, and says
 //      which keys it has lost. The copy that has got furthest is the base.
 //   3. Fill. Rows that the base has lost are carried over from the best copy that has them.
@@ -30,11 +30,12 @@ class GroupSalvage {
 
   // The group has been revived, or a trial run knows what that would lose.
   bool is_done() const { return is_done_; }
-  // These three hold once it is done. A phrase such as "on ADDR, from a damaged copy".
+  // The next three are valid once it is done. The source is a phrase such as "on ADDR, from a
+  // damaged copy".
   const std::string& source() const { return source_; }
   // The keys that the group holds and that no copy has.
   const KeyRanges& lost() const { return lost_; }
-  // The keys that only copies which were behind have. They may lack their latest writes.
+  // The keys that came from a copy that was behind. They may lack their latest writes.
   KeyRanges stale() const { return difference_of(not_current_, lost_); }
 
  private:
@@ -46,7 +47,7 @@ class GroupSalvage {
   };
 
   void take_next_step();
-  // Those worth using, the best first. Every copy must have answered.
+  // The copies that are worth using, the best first. Empty until every copy has answered.
   std::vector<const Copy*> ranking() const;
   void begin_again();
   void complete(const std::vector<const Copy*>& ranked);

@@ -78,20 +78,21 @@ class RescueTask final : public AdminTask {
 
  private:
   bool begin(const ClusterStatus& status) {
-    // By the clock too, since the lost servers may have seen a rescue that no other has.
+    // The new era is also no less than the time in seconds, since the lost servers may have seen a
+    // rescue that no other server has.
     const uint64_t seconds = to_unix_ms(context_.clock.wall()) / 1000;
     const auto era = static_cast<Era>(std::max<uint64_t>(seconds, raw(status.era) + 1));
-    std::string objection = object_to_servers(status);
-    if (objection.empty()) objection = choose_survivors(status, era);
-    if (!objection.empty()) {
-      finish(Outcome::kBadInput, objection);
+    std::string problem = check_servers(status);
+    if (problem.empty()) problem = choose_survivors(status, era);
+    if (!problem.empty()) {
+      finish(Outcome::kBadInput, problem);
       return false;
     }
     era_ = era;
     return true;
   }
 
-  std::string object_to_servers(const ClusterStatus& status) const {
+  std::string check_servers(const ClusterStatus& status) const {
     for (const std::string& address : request_.lost) {
       if (std::ranges::count(status.servers, address, &ClusterStatus::Server::address) == 0) {
         return address + " is not in this cluster; give an address that `roamtree status` lists.";
@@ -139,7 +140,7 @@ class RescueTask final : public AdminTask {
 
   bool revives_any() const { return !survivors_.empty() || !salvages_.empty(); }
 
-  // Returns whether all are done.
+  // Advances every group's salvage. Returns whether all are done.
   bool salvage(const ClusterStatus& status) {
     for (const ClusterStatus::Group& group : status.groups) {
       const auto found = salvages_.find(group.id);
@@ -226,11 +227,12 @@ class RescueTask final : public AdminTask {
   const RescueRequest request_;
   // Empty until the request has been found sound.
   std::optional<Era> era_;
+  // For each group that is revived from a sound copy, the server that has that copy.
   std::map<GroupId, std::string> survivors_;
   std::map<GroupId, GroupSalvage> salvages_;
   std::map<GroupId, pb::RescueAnswer> frozen_;
   bool were_all_frozen_ = false;
-  // Those that have yet to be applied.
+  // The settlements that their groups have yet to apply. Empty until every group is frozen.
   std::optional<std::map<GroupId, pb::Settlement>> settlements_;
   // The keys that no group held.
   KeyRanges unclaimed_;

@@ -2,8 +2,8 @@
 //
 // Each server follows any jump of its clock that it was ignoring, and each group whose time is
 // ahead of its members' clocks goes back to them (group/group_time.h). Following a wrong clock
-// would end holds early, so nothing is asked unless every server's clock agrees with the operator's
-// own.
+// would expire rows early, so nothing is asked unless every server's clock agrees with the
+// operator's own.
 #include <fmt/format.h>
 
 #include "admin/task.h"
@@ -12,7 +12,8 @@
 namespace roamtree::admin {
 namespace {
 
-// Well above the age of a server's answer.
+// How far a server's clock may be from the operator's. This is well above the age of a server's
+// answer.
 constexpr std::chrono::milliseconds kMostDisagreement = 10s;
 // A home learns within a heartbeat that its members have followed their clocks, and only then can
 // tell that its group is ahead.
@@ -23,8 +24,8 @@ class ResetTimeTask final : public AdminTask {
   using AdminTask::AdminTask;
 
   void surveyed(const ClusterStatus& status) override {
-    if (std::string objection = object_to(status); !objection.empty()) {
-      return finish(asked_ ? Outcome::kUnknown : Outcome::kBadInput, std::move(objection));
+    if (std::string problem = check_clocks(status); !problem.empty()) {
+      return finish(asked_ ? Outcome::kUnknown : Outcome::kBadInput, std::move(problem));
     }
     const Instant now = context_.clock.now();
     if (!asked_ || is_unfinished(status)) settled_at_ = now + kSettlingTime;
@@ -45,7 +46,7 @@ class ResetTimeTask final : public AdminTask {
   }
 
  private:
-  std::string object_to(const ClusterStatus& status) const {
+  std::string check_clocks(const ClusterStatus& status) const {
     if (FeatureLevel{status.feature_level} < kResettableTime) {
       return "Some servers run an older roamtree, which cannot do this; finish the upgrade first.";
     }

@@ -20,11 +20,11 @@ struct ClusterStatus {
     std::string zone;
     bool up = false;
     bool draining = false;
-    // The newest that it offers. The cluster's, if it is down.
+    // The newest level that this server offers, or the cluster's level if the server is down.
     uint32_t feature_level = 0;
     // Every group that it is in would carry on without it.
     bool safe_to_stop = false;
-    // Over all its replicas.
+    // Totals over all its replicas.
     uint64_t keys = 0;
     uint64_t bytes = 0;
     uint32_t replicas = 0;
@@ -38,7 +38,7 @@ struct ClusterStatus {
     // Its machine's wall clock, and by how much that has jumped without the server following it.
     WallTime system_clock{};
     std::chrono::milliseconds ignored_clock_jump{};
-    // If the survey asked for it.
+    // Its recent activity, if the survey asked for that.
     pb::Activity activity;
   };
   struct LogEnd {
@@ -59,7 +59,7 @@ struct ClusterStatus {
     GroupId id{};
     bool founded = false;
     uint32_t feature_level = 0;
-    // Addresses. No leader is "".
+    // These three are addresses. `leader` is "" if there is none.
     std::string leader;
     std::vector<std::string> members;
     std::vector<std::string> leaving;
@@ -68,7 +68,8 @@ struct ClusterStatus {
     uint64_t keys = 0;
     uint64_t bytes = 0;
     uint64_t branches = 0;
-    // Since 1970; zero if no row expires. One that is long past shows a backlog.
+    // When its next row expires, in milliseconds since 1970; zero if no row does. A time that is
+    // long past shows a backlog.
     uint64_t next_expiry_ms = 0;
     // How far its time is ahead of its members' clocks; zero unless it plainly is.
     std::chrono::milliseconds time_ahead{};
@@ -78,12 +79,12 @@ struct ClusterStatus {
     std::string best_copy;
     LogEnd best_end;
     size_t voters = 0;
-    // Of the servers that it names: those that are up and have opened their replicas, and whether
-    // any that is up has not.
+    // The members and leavers that are up and have opened their replicas.
     std::vector<std::string> holders;
+    // Whether any member or leaver is up but has not opened its replica yet.
     bool is_opening = false;
     std::vector<QuarantinedCopy> quarantined;
-    // The latest that any of its replicas has entered.
+    // The latest era that any of its replicas has entered.
     Era era{};
     // A rescue has stopped its moves, and has not finished.
     bool frozen = false;
@@ -92,7 +93,8 @@ struct ClusterStatus {
     LogEnd quarantined_end() const;
     // How many servers have a damaged copy that had got further than every sound one.
     size_t servers_ahead_in_quarantine() const;
-    // So much is damaged or wiped that it will not come back, even with all its servers up.
+    // Whether so much is damaged or wiped that the group will not come back, even with all its
+    // servers up.
     bool needs_salvage() const;
   };
 
@@ -100,30 +102,32 @@ struct ClusterStatus {
   uint64_t directory_version = 0;
   // See base/features.h.
   uint32_t feature_level = 0;
-  // The latest that any server has entered.
+  // The latest era that any server has entered.
   Era era{};
   uint64_t keys = 0;
   std::vector<Server> servers;
   std::vector<Group> groups;
   // Groups with fewer than three healthy replicas.
   std::vector<GroupId> under_replicated;
-  // The keys that are not being served, as each group's leader tells it, or failing one a member.
+  // The keys that are not being served, according to each group's leader or, if it has none, a
+  // member.
   std::vector<pb::Outage> outages;
   // In plain words: who waits for whom, why, and what the operator can do.
   std::vector<std::string> notes;
 
   // Every group is founded and has a leader, and no rescue is under way.
   bool all_groups_led() const;
-  // Besides, there is no outage.
+  // All groups are led, and there is no outage.
   bool serving() const;
-  // Besides, every group has three healthy replicas and none is changing its members.
+  // The cluster is serving, every group has three healthy replicas, and none is changing its
+  // members.
   bool healthy() const;
 
   std::string to_json() const;
   std::string to_text() const;
 };
 
-// A server without an answer is down.
+// Combines the servers' answers into one status. A server without an answer is shown as down.
 ClusterStatus summarise(const pb::Directory& directory,
                         const std::map<PeerId, pb::ServerStatus>& answers);
 

@@ -28,7 +28,8 @@ void Survey::receive(PeerId from, const pb::ControlMessage& message) {
 }
 
 void Survey::ask_for_activity(uint32_t seconds, uint32_t most_keys) {
-  // This is no command with a time-out, and its first round may come long after it was made.
+  // A survey of activity is not a command with a timeout, and its first round may come long after
+  // the Survey was made.
   first_due_ = kNever;
   activity_seconds_ = seconds;
   most_keys_per_second_ = most_keys / seconds;

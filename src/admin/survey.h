@@ -1,4 +1,5 @@
-// Asks every server how it is, round after round. It needs one address that answers, and no leader.
+// Asks every server for its status, round after round. A survey needs one address that answers, and
+// no leader.
 #pragma once
 
 #include <map>
@@ -15,7 +16,8 @@ class Survey {
   Survey(const AdminSettings& settings, const Clock& clock, net::Transport& transport);
 
   void receive(PeerId from, const pb::ControlMessage& message);
-  // From now on, also asks for the last so many seconds, with at most so many keys from them all.
+  // From now on, also asks for the activity of the last `seconds`, with at most `most_keys` sampled
+  // keys from all servers together.
   void ask_for_activity(uint32_t seconds, uint32_t most_keys);
   // Repeats the questions that are unanswered, or begins the next round.
   void ask();
@@ -38,7 +40,8 @@ class Survey {
   uint32_t most_keys_per_second_ = 0;
   pb::Directory directory_;
   const Instant began_;
-  // However short the operator's time-out, it is enough for one round's answers to be reported.
+  // The first round ends by this time, so that its answers are reported however short the
+  // operator's timeout is.
   Instant first_due_ = began_ + settings_.timeout;
   std::set<PeerId> uninitialised_;
 

@@ -17,7 +17,7 @@ class InitTask final : public AdminTask {
  public:
   explicit InitTask(const Context& context) : AdminTask(context), heard_at_(context.clock.now()) {}
 
-  // One server at a time, since two that are asked at once must first settle which goes ahead.
+  // Asks one server at a time, since two that are asked at once must first settle which goes ahead.
   void ask() override {
     const std::vector<std::string>& servers = context_.settings.cluster;
     if (context_.survey.found_cluster() || servers.empty()) return;

@@ -30,9 +30,10 @@ class AdminTask {
       : context_(context), progressed_at_(context.clock.now()) {}
   virtual ~AdminTask() = default;
 
-  // Called once a retry period.
+  // Repeats the task's requests. Called once in each retry period.
   virtual void ask() {}
   virtual void receive(PeerId /*from*/, const pb::ControlMessage& /*message*/) {}
+  // Called with the result of each round of the survey.
   virtual void surveyed(const ClusterStatus& status) = 0;
   // What to tell the operator if time is up, or if there is no cluster.
   virtual AdminResult give_up() const;
@@ -43,7 +44,7 @@ class AdminTask {
 
  protected:
   void progressed() { progressed_at_ = context_.clock.now(); }
-  // The first call counts.
+  // Sets the task's result. Later calls are ignored.
   void finish(Outcome outcome, std::string message);
   pb::ControlMessage& message_to(const std::string& address) const;
 

@@ -14,7 +14,7 @@
 namespace roamtree::admin {
 namespace {
 
-// An audit reads a whole group on three servers.
+// Few audits run at once, because each reads a whole group on three servers.
 const Bound kAuditsAtOnce{"audits at once", 4, /*least=*/1};
 
 class VerifyTask final : public AdminTask {
@@ -39,7 +39,7 @@ class VerifyTask final : public AdminTask {
   void inspected(const std::string& from, const pb::Inspection& inspection);
   void begin_audits();
   void ask_replicas(GroupId group, Audit& audit);
-  // Whether all have answered for the same entry. Ends the task if they disagree.
+  // Returns whether all replicas have answered for the same entry. Ends the task if they disagree.
   bool compare(GroupId group, const Audit& audit);
   void report(const std::string& line);
 

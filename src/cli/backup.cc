@@ -23,8 +23,8 @@ void require(const store::Status& status) {
   if (!status.ok()) throw Failure(Outcome::kBadInput, status.sentence);
 }
 
-// Written under another name, and given its own once it is whole and durable. A pipe or a device
-// cannot be replaced, and is written as it is.
+// The backup's file. It is written under another name, and renamed once it is whole and durable. A
+// pipe or a device cannot be replaced, and is written in place.
 class Output {
  public:
   explicit Output(const fs::path& path)

@@ -20,7 +20,7 @@ class BackupWriter {
   explicit BackupWriter(Sink sink);
 
   void add(const Row& row);
-  // Until this, what has been written is no backup.
+  // Writes the end mark, without which the output is not a valid backup.
   void finish();
 
  private:

@@ -17,7 +17,7 @@ struct CertsRequest {
   std::filesystem::path directory;
   // If empty, each role that has none gets credentials under its own name.
   std::optional<Role> role;
-  // Empty for the role's.
+  // The holder's name. If empty, the role's name is used.
   std::string name;
   std::vector<std::string> hosts;
   int days = 365;

@@ -20,7 +20,7 @@
 namespace roamtree::cli {
 namespace {
 
-// For a server to finish the writes that it has begun.
+// The time that a server is given to finish the writes that it has begun.
 constexpr Duration kStopTimeout = 10s;
 constexpr Duration kPollPeriod = 5ms;
 
@@ -52,10 +52,11 @@ std::optional<ProcessStatus> status_of(pid_t pid) {
       .birth = first_line_of("/proc/sys/kernel/random/boot_id") + "/" + fields[kStartTick]};
 }
 
-// Confines this thread, and so what it starts, for as long as it lives.
-class Confinement {
+// Pins this thread, and so any process that it starts, to some CPUs for as long as the object
+// lives.
+class CpuPinning {
  public:
-  explicit Confinement(std::span<const int> cpus) {
+  explicit CpuPinning(std::span<const int> cpus) {
     sched_getaffinity(0, sizeof(before_), &before_);
     cpu_set_t chosen{};
     for (const int cpu : cpus) CPU_SET(cpu, &chosen);
@@ -63,7 +64,7 @@ class Confinement {
       throw bad_input("This machine does not offer CPU {}; give --cpus others.", cpus.front());
     }
   }
-  ~Confinement() { sched_setaffinity(0, sizeof(before_), &before_); }
+  ~CpuPinning() { sched_setaffinity(0, sizeof(before_), &before_); }
 
  private:
   cpu_set_t before_{};
@@ -94,9 +95,10 @@ Daemon Daemon::start(const std::vector<std::string>& arguments, const std::files
   words.insert(words.end(), arguments.begin(), arguments.end());
   std::vector<char*> argv(words.size() + 1);
   std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
-  const Confinement confinement(cpus);
+  const CpuPinning pinning(cpus);
 
-  // It must hold none of our descriptors, or whoever reads our output would wait for it to end.
+  // The daemon must hold none of our descriptors, or whoever reads our output would wait for it to
+  // end.
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
@@ -128,7 +130,7 @@ Daemon::State Daemon::state() const {
 
 size_t stop_all(std::span<const Daemon> daemons) {
   const size_t count = std::ranges::count_if(daemons, is_there);
-  // Not SIGTERM: nobody stays to take anything over.
+  // SIGINT rather than SIGTERM, since no server stays to take anything over.
   signal_all(daemons, SIGINT);
   signal_all(daemons, SIGCONT);
   if (await_all_gone(daemons)) return count;

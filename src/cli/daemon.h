@@ -24,7 +24,7 @@ struct Daemon {
   State state() const;
 
   pid_t pid = 0;
-  // The machine's boot and the tick within it.
+  // When the process started: the machine's boot ID, and the clock tick within that boot.
   std::string birth;
 };
 

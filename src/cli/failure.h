@@ -11,7 +11,7 @@
 namespace roamtree::cli {
 
 struct Failure : std::runtime_error {
-  // Beyond the outcomes, and from `serve` alone.
+  // The one exit code that is not an Outcome. Only `serve` uses it.
   static constexpr int kDiskFailed = 5;
 
   Failure(int code, const std::string& sentence) : runtime_error(sentence), exit_code(code) {}

@@ -15,7 +15,7 @@
 namespace roamtree::cli {
 namespace {
 
-// With room to spare in the longest command that a stranger may send.
+// A password this long fits easily in the longest command that an unauthenticated client may send.
 constexpr size_t kMaxPasswordBytes = 1024;
 
 std::atomic<gateway::Gateway*> signalled_gateway = nullptr;
@@ -37,7 +37,7 @@ std::string read_password(std::string_view flag, const std::string& file) {
 }
 
 void run_gateway(const gateway::Settings& settings, const ClientOptions& cluster) {
-  // The library would only say so at each call.
+  // Checks the credentials now. The library would only report bad ones at each call.
   load_tls(cluster.credentials, Role::kReadOnly);
   net::allow_many_descriptors();
   std::signal(SIGPIPE, SIG_IGN);

@@ -78,7 +78,7 @@ std::string last_line_of(const fs::path& path) {
   return last;
 }
 
-// For a shell.
+// Quotes a path for a shell.
 std::string quoted_path(const std::string& path) {
   return '\'' + absl::StrReplaceAll(path, {{"'", R"('\'')"}}) + '\'';
 }
@@ -200,7 +200,7 @@ class LocalCluster {
     started_.insert(i);
   }
 
-  // Leaves running only those that ran before.
+  // Stops the servers that this command started, and reports why one of them ended.
   [[noreturn]] void fail_to_start(size_t failed) const {
     std::vector<Daemon> daemons;
     for (const size_t i : started_) daemons.push_back(roster_.servers[i]);
@@ -238,10 +238,10 @@ class LocalCluster {
   Roster roster_;
   std::vector<std::string> addresses_;
   std::map<std::string, std::string> pages_;
-  // The operator's, if the cluster uses TLS.
+  // The operator's credentials, if the cluster uses TLS.
   std::string credentials_;
   std::shared_ptr<const net::TlsContext> tls_;
-  // By this command.
+  // The servers that this command has started.
   std::set<size_t> started_;
 };
 

@@ -14,18 +14,18 @@
 
 namespace roamtree::cli {
 
-// What is left out is as it was the last time.
+// A setting that is left out keeps its value from the last `up`.
 struct UpRequest {
   std::filesystem::path directory;
   std::optional<int> servers;
   std::optional<int> base_port;
   std::optional<int> http_port;
-  // For the servers that are started from now on.
+  // Flags for the servers that are started from now on.
   std::map<std::string, std::string> flags;
   // Dealt out among the servers, evenly.
   std::vector<int> cpus;
   Duration timeout = 60s;
-  // Once a cluster has it, it keeps it.
+  // Once a cluster uses TLS, it always does.
   bool tls = false;
   bool json = false;
 };

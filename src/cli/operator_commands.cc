@@ -19,7 +19,8 @@ void report(const admin::AdminResult& result) {
   print_lines(result.message);
 }
 
-// The line lasts as long as the function. So run a task in one statement, and report in the next.
+// The progress line is erased when the returned function is destroyed. So run a task in one
+// statement, and report in the next.
 admin::Admin::Progress progress_line() {
   return [line = std::make_shared<ProgressLine>()](const std::string& news) { line->show(news); };
 }

@@ -63,7 +63,7 @@ void conclude_write(Result result, const RecordRequest& request, const WriteOpti
   conclude(result, request, result.value ? conflict : kNotFound);
 }
 
-// The least that a user may store, or "" if there is none.
+// The least key after `key` that a user may store, or "" if there is none.
 std::string key_after(const std::string& key) {
   return key.size() < kMaxKeyBytes ? successor_of(key) : end_of_prefix(key);
 }

@@ -18,7 +18,7 @@ struct Roster {
   void write(const std::filesystem::path& directory) const;
 
   int base_port = 0;
-  // The same for their status pages; zero if any ports will do.
+  // The first server's port for its status page; zero if any ports will do.
   int http_port = 0;
   // The last process started for each server. Their ports count up from the base.
   std::vector<Daemon> servers;

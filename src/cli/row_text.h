@@ -11,7 +11,7 @@
 
 namespace roamtree::cli {
 
-// With its newline.
+// One row as a line, with its newline.
 std::string format_row(const Row& row);
 
 // Reads any number of lines, in bounded memory.

@@ -2,7 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <google/protobuf/stubs/logging.h>
+#include <jemalloc/jemalloc.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,7 +16,6 @@
 
 #include "cli/certs.h"
 #include "cli/failure.h"
-#include "cli/heap.h"
 #include "monitor/monitor.h"
 #include "net/event_loop.h"
 #include "net/exposure.h"
@@ -23,6 +24,9 @@
 #include "server/memory.h"
 #include "server/server.h"
 #include "store/directory.h"
+
+// Null under the sanitizers, which bring their own allocator.
+#pragma weak mallctl
 
 namespace roamtree::cli {
 namespace {
@@ -71,6 +75,23 @@ class Supervisor final : public Process {
 void log_for_protobuf(google::protobuf::LogLevel level, const char* /*file*/, int /*line*/,
                       const std::string& message) {
   if (level == google::protobuf::LOGLEVEL_FATAL || net::may_warn()) spdlog::warn("{}", message);
+}
+
+// Speed costs memory: about 70 MiB for huge pages, and as much again for keeping freed ones.
+constexpr size_t kLeastMemoryForHugePages = 512 << 20;
+constexpr size_t kLeastMemoryForKeeping = 1024 << 20;
+
+// A page that was given back must be faulted in again when the load next leaps, just when the event
+// loop has no time for it. A virtual machine may take 8 ms or more to supply a huge one.
+void keep_freed_pages() {
+  ssize_t never = -1;
+  if (mallctl != nullptr) mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &never, sizeof never);
+}
+
+// Suits how the heap gets and returns its pages to a server's memory budget (journal/memory.md).
+void tune_heap(size_t memory_bytes) {
+  if (memory_bytes < kLeastMemoryForHugePages) prctl(PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL);
+  if (memory_bytes >= kLeastMemoryForKeeping) keep_freed_pages();
 }
 
 Duration from_ms(double ms) { return std::chrono::round<Duration>(ms * 1.0ms); }
@@ -131,7 +152,7 @@ Failure failure_of(const store::Status& fatal) {
 }
 
 // Returns the status page's URL, or "" if none is wanted.
-std::string open_to_view(monitor::Monitor& monitor, const ServeRequest& request) {
+std::string start_monitor(monitor::Monitor& monitor, const ServeRequest& request) {
   if (request.http.empty()) return "";
   std::optional<std::string> problem =
       net::check_exposure(request.http, !request.credentials.empty(), request.insecure);
@@ -150,7 +171,7 @@ void serve(const ServeRequest& request) {
   net::allow_many_descriptors();
   google::protobuf::SetLogHandler(log_for_protobuf);
   const net::LoopSettings looping = loop_settings(request);
-  suit_heap_to(size_t{request.memory_mib.value_or(server::kUsualMemoryBytes >> 20)} << 20);
+  tune_heap(size_t{request.memory_mib.value_or(server::kUsualMemoryBytes >> 20)} << 20);
   monitor::Monitor monitor({.listen = request.http,
                             .credentials = request.credentials,
                             .links_tls = looping.links.tls,
@@ -159,7 +180,7 @@ void serve(const ServeRequest& request) {
   // The ports come first, so that a server which cannot have them leaves no directory behind.
   net::EventLoop loop(looping);
   if (const auto problem = loop.network().listen(request.listen)) throw bad_input("{}", *problem);
-  const std::string page = open_to_view(monitor, request);
+  const std::string page = start_monitor(monitor, request);
   const auto disk = store::open_directory(
       request.directory, [&loop](store::Task task) { loop.post(std::move(task)); });
   if (!disk.ok()) throw failure_of(disk.status);

@@ -22,11 +22,11 @@ struct ServeRequest {
   bool trust_disk = false;
   // Where the status page and the metrics are served: port 0 is any that is free, and "" nowhere.
   std::string http = "127.0.0.1:0";
-  // A server's folder. Empty for no TLS.
+  // The folder of a server's credentials. Empty for no TLS.
   std::string credentials;
   bool insecure = false;
 
-  // Empty for the server's own defaults.
+  // Each of these is empty unless its flag overrides the server's default.
   std::optional<double> rtt_ms;
   std::optional<double> pace_ms;
   std::optional<double> lend_above;

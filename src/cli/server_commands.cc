@@ -1,13 +1,17 @@
 // The commands that run servers and gateways, and make their credentials.
+#include <toml++/toml.h>
+
 #include <memory>
+#include <sstream>
 
 #include "base/features.h"
+#include "base/keys.h"
 #include "cli/certs.h"
 #include "cli/commands.h"
+#include "cli/failure.h"
 #include "cli/gateway.h"
 #include "cli/local_cluster.h"
 #include "cli/serve.h"
-#include "cli/settings_file.h"
 #include "cli/terminal.h"
 #include "server/memory.h"
 #include "tree/node.h"
@@ -23,7 +27,66 @@ gateway::Overlap parse_overlap_flag(std::string_view flag, std::string_view text
   return require_known(gateway::parse_overlap(text), flag, text, "none, reads or all");
 }
 
-// Those that `up` passes on to `serve`.
+toml::table read_settings(const std::string& path) {
+  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) {
+    throw bad_input("Cannot read {}; give --settings a readable file.", path);
+  }
+  try {
+    return toml::parse_file(path);
+  } catch (const toml::parse_error& error) {
+    throw bad_input("Cannot read {}, at line {}: {}.", path, error.source().begin.line,
+                    escape(error.description()));
+  }
+}
+
+// As it would be written on the command line.
+std::string as_argument(const toml::node& value) {
+  if (const auto* text = value.as_string()) return text->get();
+  if (const auto* list = value.as_array()) {
+    std::vector<std::string> items;
+    for (const toml::node& item : *list) items.push_back(as_argument(item));
+    return fmt::format("{}", fmt::join(items, ","));
+  }
+  std::ostringstream text;
+  text << toml::node_view(value);
+  return text.str();
+}
+
+void apply_settings(CLI::App& command, const std::string& path) {
+  for (const auto& [key, value] : read_settings(path)) {
+    const std::string where =
+        fmt::format("'{}' in {}, at line {},", escape(key.str()), path, key.source().begin.line);
+    CLI::Option* flag = command.get_option_no_throw(fmt::format("--{}", key.str()));
+    if (flag == nullptr || value.is_table()) {
+      throw bad_input("{} is not a setting; `roamtree {} --help` lists them.", where,
+                      command.get_name());
+    }
+    if (!flag->get_configurable()) {
+      throw bad_input("{} must not last from one start to the next; give it as a flag.", where);
+    }
+    if (value.is_boolean() != (flag->get_expected_min() == 0)) {
+      throw bad_input("{} {} be true or false.", where, value.is_boolean() ? "cannot" : "must");
+    }
+    if (flag->empty()) flag->add_result(as_argument(value));
+  }
+}
+
+// Gives the command --settings FILE, a TOML file in which `--cache-mib 64` is `cache-mib = 64`. The
+// file can set every flag that is `configurable` and is not on the command line. Any other key is
+// bad input.
+//
+// Call this before adding the other flags. CLI11 runs the flags' callbacks in the order in which
+// they were added, and only then looks for those that are required.
+void add_settings_file(CLI::App& command) {
+  command
+      .add_option_function<std::string>(
+          "--settings", [&command](const std::string& path) { apply_settings(command, path); },
+          "A TOML file of these flags, without their hyphens in front")
+      ->type_name("FILE")
+      ->configurable(false);
+}
+
+// Adds the flags that `up` passes on to `serve`, and returns them.
 std::vector<CLI::Option*> add_tuning_flags(CLI::App& command, ServeRequest& request) {
   return {add_parsed(command, "--rtt-ms", "MS", request.rtt_ms, between(0.0, 10'000.0),
                      "Add this to every link's round trip, for experiments"),

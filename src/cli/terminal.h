@@ -12,7 +12,8 @@ namespace roamtree::cli {
 void print(std::string_view text);
 void flush_output();
 
-// Often enough for the eye, and spares most rows a look at the clock.
+// Progress is shown once in this many rows, which is often enough for the eye and spares most rows
+// a look at the clock.
 inline constexpr size_t kRowsPerProgress = 1024;
 
 // A line that is rewritten in place on a terminal and gone at the end. Elsewhere it is logged at

@@ -10,7 +10,8 @@
 namespace roamtree::monitor {
 namespace {
 
-// A browser's request is under a thousand, but for the cookies of whatever else is on its host.
+// A browser's request is under a thousand bytes, apart from the cookies of other services on the
+// same host.
 constexpr size_t kMostRequestBytes = 16 << 10;
 constexpr Duration kRequestTimeout = 5s;
 // The longest answer is several megabytes, and may go down a tunnel.

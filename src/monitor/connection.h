@@ -40,13 +40,14 @@ class Connection final : public httplib::Stream {
  private:
   // Reads as far as the empty line that ends the headers. Empty if that does not come.
   std::string read_head();
-  // After a call that did nothing: waits until it is worth repeating, if it will be in time.
+  // Call it after a read or a write made no progress. Waits until that is worth repeating, and
+  // returns false if the time allowed runs out.
   bool wait(Duration allowed) const;
 
   const int socket_;
   const Instant opened_ = std::chrono::steady_clock::now();
   std::unique_ptr<BIO, decltype(&BIO_free_all)> bio_;
-  // What the library is to see.
+  // The request as the library is to see it.
   std::optional<std::string> request_;
   size_t taken_ = 0;
 };

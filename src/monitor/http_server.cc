@@ -16,14 +16,15 @@
 namespace roamtree::monitor {
 namespace {
 
-// A browser opens six at once.
+// A browser opens six connections at once.
 constexpr size_t kMostConnections = 32;
 constexpr Duration kLongestSilence = 20s;
-// After a failure to accept, which may be for want of descriptors.
+// The pause after a failure to accept, which may be for lack of descriptors.
 constexpr Duration kAcceptPause = 10ms;
 
-// The page runs only its own files, so a key that got past the escaping still could not.
-const httplib::Headers& standing_headers() {
+// The page runs only its own files, so a key that got past the escaping still could not run as a
+// script.
+const httplib::Headers& default_headers() {
   static const httplib::Headers headers = {
       {"Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'"},
       {"X-Content-Type-Options", "nosniff"},
@@ -31,7 +32,7 @@ const httplib::Headers& standing_headers() {
   return headers;
 }
 
-// No stranger's name server can make either of these mean something else.
+// A stranger's name server cannot make an IP address or "localhost" mean something else.
 bool is_number_or_localhost(const std::string& host_header) {
   std::optional<net::Address> address = net::Address::parse(host_header);
   if (!address) address = net::Address::parse(host_header + ":80");
@@ -54,11 +55,11 @@ class HttpServer::Core final : private httplib::Server {
   net::Address address() const { return net::local_address(listener_); }
 
  private:
-  struct Visit {
+  struct Worker {
     net::Descriptor socket;
     std::future<void> over;
 
-    ~Visit() {
+    ~Worker() {
       ::shutdown(socket.get(), SHUT_RDWR);
       if (over.valid()) over.wait();
     }
@@ -67,7 +68,7 @@ class HttpServer::Core final : private httplib::Server {
   void accept_all(const std::stop_token& stop);
   void serve(int socket);
   void respond(const httplib::Request& request, httplib::Response& response) const;
-  std::string distrust_of(const httplib::Request& request) const;
+  std::string denial_of(const httplib::Request& request) const;
 
   const HttpServer::Handler handler_;
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> tls_{nullptr, SSL_CTX_free};
@@ -77,7 +78,7 @@ class HttpServer::Core final : private httplib::Server {
 };
 
 HttpServer::Core::Core(HttpServer::Handler handler) : handler_(std::move(handler)) {
-  set_default_headers(standing_headers());
+  set_default_headers(default_headers());
   // Before routing, and so before any body is read.
   set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
     respond(request, response);
@@ -113,13 +114,13 @@ std::optional<std::string> HttpServer::Core::open(const std::string& address,
 
 void HttpServer::Core::accept_all(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "http");
-  // OpenSSL would raise it by writing to a peer that has gone. New threads inherit the mask.
+  // OpenSSL would raise SIGPIPE by writing to a peer that has gone. New threads inherit the mask.
   sigset_t broken_pipe;
   sigemptyset(&broken_pipe);
   sigaddset(&broken_pipe, SIGPIPE);
   pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
 
-  std::list<Visit> visits;
+  std::list<Worker> workers;
   pollfd watched{.fd = listener_.get(), .events = POLLIN};
   while (poll(&watched, 1, -1), !stop.stop_requested()) {
     net::Endpoint from;
@@ -128,16 +129,16 @@ void HttpServer::Core::accept_all(const std::stop_token& stop) {
       std::this_thread::sleep_for(kAcceptPause);
       continue;
     }
-    visits.remove_if(
-        [](const Visit& visit) { return visit.over.wait_for(0s) == std::future_status::ready; });
-    if (visits.size() == kMostConnections) visits.pop_front();
-    Visit& visit = visits.emplace_back();
-    visit.socket = std::move(socket);
+    workers.remove_if(
+        [](const Worker& worker) { return worker.over.wait_for(0s) == std::future_status::ready; });
+    if (workers.size() == kMostConnections) workers.pop_front();
+    Worker& worker = workers.emplace_back();
+    worker.socket = std::move(socket);
     try {
-      visit.over = std::async(std::launch::async, &Core::serve, this, visit.socket.get());
+      worker.over = std::async(std::launch::async, &Core::serve, this, worker.socket.get());
     } catch (const std::system_error&) {
-      // There is no thread to be had, which must not cost the server its life.
-      visits.pop_back();
+      // No thread could be started. That drops the connection, but must not end the server.
+      workers.pop_back();
     }
   }
 }
@@ -159,7 +160,7 @@ void HttpServer::Core::respond(const httplib::Request& request, httplib::Respons
   }
   const Answer answer = handler_({.path = request.path,
                                   .seconds = request.get_param_value("seconds"),
-                                  .distrust = distrust_of(request)});
+                                  .denial = denial_of(request)});
   response.status = answer.status;
   response.set_content_provider(
       answer.body->size(), answer.type,
@@ -168,7 +169,7 @@ void HttpServer::Core::respond(const httplib::Request& request, httplib::Respons
       });
 }
 
-std::string HttpServer::Core::distrust_of(const httplib::Request& request) const {
+std::string HttpServer::Core::denial_of(const httplib::Request& request) const {
   if (request.ssl != nullptr &&
       net::role_of(*SSL_get0_peer_certificate(request.ssl)) < Role::kOperator) {
     return "This needs an operator's certificate.";

@@ -1,8 +1,8 @@
 // A read-only HTTP server that can be left facing strangers, and that sleeps while nobody asks.
 //
 // One thread accepts. Each connection carries one request, on a thread of its own, and there are
-// never more than a few dozen: the oldest is hung up on to make room. With credentials it speaks
-// only TLS, and only to those who show a certificate from the same authority.
+// never more than a few dozen: the oldest is closed to make room. With credentials it speaks only
+// TLS, and only to those who show a certificate from the same authority.
 #pragma once
 
 #include <functional>
@@ -17,8 +17,8 @@ struct Request {
   std::string path;
   // The value of ?seconds=, or "".
   std::string seconds;
-  // A sentence on why its sender may not do what an operator may, or "".
-  std::string distrust;
+  // Why the sender may not do what an operator may, as a sentence; "" if it may.
+  std::string denial;
 };
 
 struct Answer {
@@ -38,7 +38,7 @@ class HttpServer {
   using Handler = std::function<Answer(const Request&)>;
 
   explicit HttpServer(Handler handler);
-  // Hangs up on everybody, and waits for the handlers.
+  // Closes every connection, and waits for the handlers.
   ~HttpServer();
 
   // Call it once. Port 0 is any that is free, and `credentials` may be "". Returns a sentence on

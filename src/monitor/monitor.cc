@@ -93,17 +93,17 @@ Answer Monitor::answer_from_server_snapshot(const std::string& path) {
 
 // Of all the answers, only this one holds keys, or asks what only an operator may.
 Answer Monitor::answer_from_survey(const Request& request) {
-  if (!request.distrust.empty()) return Answer::text(kForbidden, request.distrust + '\n');
+  if (!request.denial.empty()) return Answer::text(kForbidden, request.denial + '\n');
   uint32_t seconds = 1;
   if (!request.seconds.empty() && !absl::SimpleAtoi(request.seconds, &seconds)) {
     return Answer::text(kBadRequest, "Give ?seconds= a whole number.\n");
   }
-  Watcher::Overview overview = watcher_.look(seconds);
+  Watcher::Overview overview = watcher_.survey_now(seconds);
   if (overview == nullptr) return Answer::text(kUnavailable, "The server does not answer.\n");
   return {kOk, "application/json", std::move(overview)};
 }
 
-// Those who ask while a request waits share it, so the loop has at most one to answer in a turn.
+// Callers share a request that is still waiting, so the loop has at most one to answer in a turn.
 std::shared_future<ServerSnapshot> Monitor::ask_for_server_snapshot() {
   const std::scoped_lock lock(mutex_);
   if (loop_ == nullptr) return {};

@@ -1,8 +1,8 @@
 // Everything that a server shows over HTTP: its metrics, its health and readiness, and the status
 // page. docs/monitoring.md says what each means.
 //
-// It all runs on other threads than the event loop's. The loop is asked only for a copy of its
-// snapshot, one request at a time, and never waits for anything here.
+// It all runs on other threads than the event loop's. The loop is asked only for a ServerSnapshot,
+// one request at a time, and never waits for anything here.
 #pragma once
 
 #include <future>
@@ -21,13 +21,13 @@ namespace roamtree::monitor {
 struct MonitorSettings {
   // HOST:PORT, where port 0 is any that is free.
   std::string listen;
-  // The server's own, or "".
+  // The folder of the server's own credentials, or "" without TLS.
   std::string credentials;
-  // The same, loaded, for asking the other servers.
+  // The same credentials, loaded, for asking the other servers.
   std::shared_ptr<const net::TlsContext> links_tls;
   // How others dial the server.
   std::string address;
-  // Where its data is.
+  // The server's data directory.
   std::string directory;
   // An event loop that takes no turn for this long is not healthy.
   Duration timeout = 2s;
@@ -37,10 +37,10 @@ class Monitor {
  public:
   explicit Monitor(MonitorSettings settings);
 
-  // From now on it answers, at first only that the server is starting. Returns a sentence on what
-  // is wrong, if anything is.
+  // Starts to answer requests, at first only to say that the server is starting. Returns a sentence
+  // on what is wrong, if anything is.
   [[nodiscard]] std::optional<std::string> listen();
-  // The status page's.
+  // The URL of the status page.
   std::string url() const;
   // Both must last until `detach`, and the loop must take no turn after that.
   void attach(net::EventLoop& loop, server::Server& server);
@@ -57,11 +57,11 @@ class Monitor {
   std::mutex mutex_;
   net::EventLoop* loop_ = nullptr;
   server::Server* server_ = nullptr;
-  // Shared with the loop, which may end without keeping it.
+  // Shared with the loop, which may end without keeping the promise.
   std::shared_ptr<std::promise<ServerSnapshot>> promise_;
   std::shared_future<ServerSnapshot> server_snapshot_;
   Watcher watcher_;
-  // Last, so that no request outlives the rest.
+  // Declared last, so that no request outlives the other members.
   HttpServer http_{[this](const Request& request) { return answer(request); }};
 };
 

@@ -17,7 +17,8 @@ namespace {
 
 using Json = nlohmann::json;
 
-// Shared out by traffic: about ten for each row of the heat map. A quiet server still gets a few.
+// The sampled keys are shared among servers by their traffic, and give about ten for each row of
+// the heat map. A quiet server still gets a few.
 constexpr double kKeysPerSecond = 1200;
 constexpr size_t kLeastKeysPerServer = 3;
 constexpr size_t kMostHandoversPerSecond = 64;
@@ -118,7 +119,7 @@ Json describe(uint64_t time, const std::vector<Entry>& entries,
   return json;
 }
 
-// Keys in order, with about as much data after each. A large branch's comes many times.
+// Keys in order, with about as much data after each. The key of a large branch is repeated.
 std::vector<std::string> landmarks_of(const admin::ClusterStatus& status) {
   std::map<std::string, double> pages_at;
   double total = 0;
@@ -140,7 +141,8 @@ std::vector<std::string> landmarks_of(const admin::ClusterStatus& status) {
 }  // namespace
 
 std::string overview_of(const admin::ClusterStatus& status, const std::string& self, WallTime now) {
-  // One at a time, since JSON takes ten times the memory as a tree that it does as text.
+  // Each second is dumped by itself, since JSON takes ten times as much memory as a tree as it does
+  // as text.
   std::vector<std::string> seconds;
   for (const auto& [time, entries] : line_up(status, now)) {
     seconds.push_back(dump(describe(time, entries, status)));

@@ -22,20 +22,20 @@ struct ServerSnapshot {
     bool has_leader() const;
   };
 
-  // On the server's thread, between turns. Its cost grows only with the number of groups.
+  // Call it on the server's thread, between turns. Its cost grows only with the number of groups.
   static ServerSnapshot of(server::Server& server, PeerId self);
 
   // Sentences on why the server is not ready. There are none if it is in a cluster to stay, and
   // each replica that it should hold is open, has caught up since it started, and has a leader.
   std::vector<std::string> obstacles() const;
 
-  // As `roamtree status --json` names them.
+  // Keyed by the names that `roamtree status --json` gives them.
   std::map<std::string, double> counters;
   pb::Tally tally;
   std::vector<Replica> replicas;
-  // Those that the directory gives it, and that are not among `replicas` yet.
+  // The groups that the directory gives this server, and that are not among `replicas` yet.
   std::vector<GroupId> unopened;
-  // These do not make it unready: another server would refuse those keys just the same.
+  // Outages do not make the server unready: another server would refuse those keys just the same.
   std::vector<pb::Outage> outages;
   bool is_listed = false;
   bool stopping = false;

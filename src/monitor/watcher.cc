@@ -16,9 +16,9 @@
 namespace roamtree::monitor {
 namespace {
 
-// Between surveys, and between hanging up and dialling again.
-constexpr Duration kRest = 250ms;
-// The page asks every second.
+// The pause between surveys, and between closing the links and dialling again.
+constexpr Duration kPause = 250ms;
+// How long links stay open after the last request. The page asks every second.
 constexpr Duration kLinger = 5s;
 // What all the servers together are asked for: about 12 MB if keys have 16 bytes.
 constexpr uint32_t kMostKeysPerSurvey = 700'000;
@@ -32,11 +32,11 @@ constexpr int kNiceness = 10;
 }  // namespace
 
 // The links to all the servers, and one survey at a time over them.
-class Watcher::Lookout final : private Process {
+class Watcher::Surveyor final : private Process {
  public:
-  explicit Lookout(admin::AdminSettings settings) : settings_(std::move(settings)) {}
+  explicit Surveyor(admin::AdminSettings settings) : settings_(std::move(settings)) {}
 
-  Overview look(uint32_t seconds) {
+  Overview survey_now(uint32_t seconds) {
     survey_.ask_for_activity(seconds, kMostKeysPerSurvey);
     settings_.answer_timeout = seconds <= kShortSurveySeconds ? kShortTimeout : kLongTimeout;
     loop_.post([this] { ask_at_ = Instant{}; });
@@ -50,7 +50,7 @@ class Watcher::Lookout final : private Process {
 
   bool has_links() const { return !links_.empty(); }
 
-  void hang_up() {
+  void close_links() {
     for (const LinkId link : std::exchange(links_, {})) {
       loop_.network().close(link);
       transport_.link_closed(link);
@@ -89,25 +89,25 @@ class Watcher::Lookout final : private Process {
   net::Transport transport_{loop_.network(), loop_.clock(),
                             PeerId{Random::from_entropy().nonzero()}};
   admin::Survey survey_{settings_, loop_.clock(), transport_};
-  // Those that have been answered on.
+  // The links on which an answer has come.
   std::set<LinkId> links_;
   Instant ask_at_{};
   std::optional<admin::ClusterStatus> status_;
 };
 
 Watcher::Watcher(admin::AdminSettings settings)
-    : lookout_(std::make_unique<Lookout>(std::move(settings))) {}
+    : surveyor_(std::make_unique<Surveyor>(std::move(settings))) {}
 
 Watcher::~Watcher() = default;
 
-Watcher::Overview Watcher::look(uint32_t seconds) {
+Watcher::Overview Watcher::survey_now(uint32_t seconds) {
   std::unique_lock lock(mutex_);
   if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&Watcher::run, this));
-  if (!order_) order_ = Order();
-  order_->seconds = std::max(order_->seconds, std::clamp(seconds, 1U, balance::kSecondsKept));
-  const std::shared_future<Overview> result = order_->result;
+  if (!pending_) pending_ = PendingSurvey();
+  pending_->seconds = std::max(pending_->seconds, std::clamp(seconds, 1U, balance::kSecondsKept));
+  const std::shared_future<Overview> result = pending_->result;
   lock.unlock();
-  ordered_.notify_one();
+  requested_.notify_one();
   return result.get();
 }
 
@@ -115,24 +115,24 @@ void Watcher::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "watcher");
   setpriority(PRIO_PROCESS, gettid(), kNiceness);
   while (!stop.stop_requested()) {
-    if (std::optional<Order> order = next_order(stop)) {
-      order->promise.set_value(lookout_->look(order->seconds));
+    if (std::optional<PendingSurvey> survey = next_survey(stop)) {
+      survey->promise.set_value(surveyor_->survey_now(survey->seconds));
     } else {
-      lookout_->hang_up();
+      surveyor_->close_links();
     }
-    if (!stop.stop_requested()) std::this_thread::sleep_for(kRest);
+    if (!stop.stop_requested()) std::this_thread::sleep_for(kPause);
   }
 }
 
-std::optional<Watcher::Order> Watcher::next_order(const std::stop_token& stop) {
+std::optional<Watcher::PendingSurvey> Watcher::next_survey(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  const auto is_ordered = [this] { return order_.has_value(); };
-  if (lookout_->has_links()) {
-    ordered_.wait_for(lock, stop, kLinger, is_ordered);
+  const auto is_requested = [this] { return pending_.has_value(); };
+  if (surveyor_->has_links()) {
+    requested_.wait_for(lock, stop, kLinger, is_requested);
   } else {
-    ordered_.wait(lock, stop, is_ordered);
+    requested_.wait(lock, stop, is_requested);
   }
-  return std::exchange(order_, std::nullopt);
+  return std::exchange(pending_, std::nullopt);
 }
 
 }  // namespace roamtree::monitor

@@ -1,8 +1,9 @@
 // Surveys the whole cluster for whoever is looking at the status page.
 //
-// It is an operator's client, with a thread, an event loop and links of its own, so it asks nothing
-// of its server that it does not ask of every other. Onlookers share its surveys, of which there
-// are a few a second at most. Soon after the last has left, it closes its links and sleeps.
+// The watcher is an operator's client, with a thread, an event loop and links of its own, so it
+// asks nothing of its own server that it does not ask of every other. Viewers share its surveys, of
+// which there are a few a second at most. Soon after the last viewer has left, it closes its links
+// and sleeps.
 #pragma once
 
 #include <condition_variable>
@@ -25,27 +26,27 @@ class Watcher {
   explicit Watcher(admin::AdminSettings settings);
   ~Watcher();
 
-  // From any thread. Waits for a survey that begins after the call and covers at least so many
-  // seconds, and returns it as monitor/overview.h says. Null if its own server does not answer.
-  Overview look(uint32_t seconds);
+  // From any thread. Waits for a survey that begins after the call and covers at least `seconds`,
+  // and returns it as monitor/overview.h says. Null if its own server does not answer.
+  Overview survey_now(uint32_t seconds);
 
  private:
-  class Lookout;
-  struct Order {
+  class Surveyor;
+  struct PendingSurvey {
     uint32_t seconds = 0;
     std::promise<Overview> promise;
     std::shared_future<Overview> result = promise.get_future().share();
   };
 
   void run(const std::stop_token& stop);
-  std::optional<Order> next_order(const std::stop_token& stop);
+  std::optional<PendingSurvey> next_survey(const std::stop_token& stop);
 
   // Made at the start, since an event loop cannot be had once the descriptors have run out.
-  const std::unique_ptr<Lookout> lookout_;
+  const std::unique_ptr<Surveyor> surveyor_;
   std::mutex mutex_;
-  std::condition_variable_any ordered_;
-  std::optional<Order> order_;
-  // Started for the first onlooker.
+  std::condition_variable_any requested_;
+  std::optional<PendingSurvey> pending_;
+  // Started for the first viewer.
   std::jthread thread_;
 };
 

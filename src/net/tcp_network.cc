@@ -243,12 +243,12 @@ void TcpNetwork::accept_waiting() {
 void TcpNetwork::admit(Descriptor socket, const Address& from) {
   if (!can_be_spared(socket, Use::kClient)) {
     if (may_warn())
-      warnings().warn("Turned {} away for want of descriptors; raise ulimit -n.", from.host);
+      warnings().warn("Rejected {} for lack of descriptors; raise ulimit -n.", from.host);
     return;
   }
   Quotas::Share share = quotas_.admit(from.host);
   if (!share) {
-    if (may_warn()) warnings().warn("Turned {} away: it has too many connections.", from.host);
+    if (may_warn()) warnings().warn("Rejected {}: it has too many connections.", from.host);
     return;
   }
   if (quotas_.handshakes() > settings_.max_handshakes) end_oldest_handshake();

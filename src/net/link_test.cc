@@ -1,4 +1,4 @@
-#include "net/outbox.h"
+#include "net/link.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,376 @@
+// Builds a ClusterStatus from the servers' answers, with its notes on who waits for whom.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "admin/status.h"
+#include "balance/layout.h"
+#include "tree/node.h"
+
+namespace roamtree::admin {
+namespace {
+
+// "a", "a and b", "a, b and c".
+std::string in_words(const std::vector<std::string>& items) {
+  if (items.size() < 2) return items.empty() ? "" : items.front();
+  return fmt::format("{} and {}", fmt::join(items.begin(), items.end() - 1, ", "), items.back());
+}
+
+std::string groups_in_words(const std::vector<GroupId>& groups) {
+  std::vector<std::string> numbers;
+  for (const GroupId group : groups) numbers.push_back(std::to_string(raw(group)));
+  return (groups.size() == 1 ? "group " : "groups ") + in_words(numbers);
+}
+
+using Addresses = std::vector<std::string>;
+
+// A replica that does not vote yet.
+struct Wait {
+  std::string server;
+  // The servers that it must hear from, and that are down.
+  Addresses down;
+  bool refilling = false;
+
+  auto operator<=>(const Wait&) const = default;
+};
+
+std::string in_words(const Wait& wait, const std::vector<GroupId>& groups) {
+  if (wait.down.empty()) {
+    return fmt::format("{} is catching up in {}, and does not vote there yet.", wait.server,
+                       groups_in_words(groups));
+  }
+  const std::string way_out =
+      wait.refilling
+          ? fmt::format("--trust-disk does not help on {}, whose copy is empty or incomplete.",
+                        wait.server)
+          : fmt::format(
+                "If that cannot be done, and you are sure that the disk of {0} is the one "
+                "it last ran with, restart {0} with --trust-disk.",
+                wait.server);
+  return fmt::format(
+      "{0} has restarted, and waits for {2} before it votes in {1}: its disk might be an old copy, "
+      "and lack writes that only {2} can give back. Start {2}. {3}",
+      wait.server, groups_in_words(groups), in_words(wait.down), way_out);
+}
+
+class Summary {
+ public:
+  Summary(const pb::Directory& directory, const std::map<PeerId, pb::ServerStatus>& answers);
+  ClusterStatus take() { return std::move(status_); }
+
+ private:
+  using Replicas = std::map<PeerId, const pb::ReplicaReport*>;
+
+  void add_server(const pb::Directory::Server& listed, const pb::ServerStatus* answer);
+  void add_group(const pb::Directory::Group& listed);
+  void find_best_copy(ClusterStatus::Group& group);
+  void find_damaged_copies(const pb::Directory::Group& listed, ClusterStatus::Group& group);
+  void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best);
+  void write_notes();
+  void write_notes_on_time();
+  Addresses awaited_for_upgrade() const;
+  std::string address_of(uint64_t server) const;
+  bool is_up(uint64_t server) const;
+
+  ClusterStatus status_;
+  std::map<PeerId, size_t> places_;
+  std::map<GroupId, Replicas> replicas_;
+  std::map<std::pair<GroupId, PeerId>, std::vector<pb::Outage>> outages_;
+  std::map<Wait, std::vector<GroupId>> recovering_;
+  // Groups that have no leader or are not founded, keyed by their members that are down.
+  std::map<Addresses, std::vector<GroupId>> leaderless_;
+  std::map<Addresses, std::vector<GroupId>> unfounded_;
+  // Groups whose members are up but have no leader, keyed by the leavers that are down and awaited.
+  std::map<Addresses, std::vector<GroupId>> held_up_;
+  // Groups that have no leader because one of only two voters is down, keyed by that voter.
+  std::map<std::string, std::vector<GroupId>> one_of_two_down_;
+  std::map<std::string, std::vector<GroupId>> demoted_;
+  std::map<std::string, std::vector<GroupId>> superseded_;
+  std::vector<GroupId> changing_;
+  std::map<GroupId, std::vector<ClusterStatus::QuarantinedCopy>> quarantined_;
+  std::vector<GroupId> damaged_;
+};
+
+Summary::Summary(const pb::Directory& directory,
+                 const std::map<PeerId, pb::ServerStatus>& answers) {
+  status_.cluster = directory.cluster();
+  status_.directory_version = directory.version();
+  status_.feature_level = directory.feature_level();
+  for (const pb::Directory::Server& listed : directory.servers()) {
+    const auto answer = answers.find(server_id(listed.address()));
+    add_server(listed, answer == answers.end() ? nullptr : &answer->second);
+  }
+  for (const pb::Directory::Group& listed : directory.groups()) add_group(listed);
+  write_notes();
+  write_notes_on_time();
+}
+
+void Summary::add_server(const pb::Directory::Server& listed, const pb::ServerStatus* answer) {
+  const PeerId id = server_id(listed.address());
+  places_[id] = status_.servers.size();
+  ClusterStatus::Server& server =
+      status_.servers.emplace_back(ClusterStatus::Server{.address = listed.address(),
+                                                         .machine = listed.machine(),
+                                                         .zone = listed.zone(),
+                                                         .up = answer != nullptr,
+                                                         .draining = listed.draining(),
+                                                         .safe_to_stop = true});
+  server.feature_level =
+      answer != nullptr ? answer->server().feature_level() : status_.feature_level;
+  if (answer == nullptr) return;
+  for (const pb::Outage& outage : answer->outages()) {
+    outages_[{GroupId{outage.group()}, id}].push_back(outage);
+  }
+  server.page = answer->page();
+  server.system_clock = from_unix_ms(answer->system_clock_ms());
+  server.ignored_clock_jump = std::chrono::milliseconds(answer->ignored_clock_jump_ms());
+  server.activity = answer->activity();
+  for (const auto& counter : answer->counters()) server.counters[counter.name()] = counter.value();
+  for (const pb::QuarantinedCopy& copy : answer->quarantined()) {
+    quarantined_[GroupId{copy.group()}].push_back(
+        {server.address, copy.slot(), {copy.last_term(), copy.last_index()}});
+  }
+  for (const pb::ReplicaReport& replica : answer->replicas()) {
+    replicas_[GroupId{replica.group()}][id] = &replica;
+    server.replicas++;
+    if (replica.recovering()) server.recovering++;
+    server.bytes += replica.pages() * tree::kPageBytes;
+    if (GroupId{replica.group()} != kTopGroup) server.keys += replica.rows();
+  }
+}
+
+void Summary::add_group(const pb::Directory::Group& listed) {
+  ClusterStatus::Group& group = status_.groups.emplace_back(
+      ClusterStatus::Group{.id = GroupId{listed.id()}, .founded = listed.founded()});
+  for (const uint64_t member : listed.members()) group.members.push_back(address_of(member));
+  for (const uint64_t member : listed.leaving()) group.leaving.push_back(address_of(member));
+
+  // The group is described by its leader or, if it has none, by the replica with the best log.
+  const Replicas& replicas = replicas_[group.id];
+  const auto best = std::ranges::max_element(replicas, {}, [](const auto& replica) {
+    const pb::ReplicaReport& its = *replica.second;
+    return std::tuple(its.serving(), its.last_term(), its.last_index());
+  });
+  const pb::ReplicaReport& report =
+      best == replicas.end() ? pb::ReplicaReport::default_instance() : *best->second;
+  if (report.serving()) {
+    group.leader = address_of(raw(best->first));
+    status_.servers[places_.at(best->first)].groups_led++;
+  }
+  if (best != replicas.end()) {
+    std::ranges::move(outages_[{group.id, best->first}], std::back_inserter(status_.outages));
+  }
+  group.keys = group.id == kTopGroup ? 0 : report.rows();
+  group.bytes = report.pages() * tree::kPageBytes;
+  group.branches = report.branches();
+  group.feature_level = report.feature_level();
+  group.next_expiry_ms = report.next_expiry_ms();
+  group.time_ahead = std::chrono::milliseconds(report.time_ahead_ms());
+  status_.keys += group.keys;
+
+  std::set<PeerId> healthy;
+  for (const auto& [server, replica] : replicas) {
+    const bool keeps_up = !report.serving() || std::ranges::count(report.in_step(), raw(server));
+    if (keeps_up && !replica->recovering() && std::ranges::count(report.voters(), raw(server))) {
+      healthy.insert(server);
+    }
+  }
+  group.healthy_replicas = healthy.size();
+  if (healthy.size() < balance::kReplicas) status_.under_replicated.push_back(group.id);
+  const size_t majority = std::max(report.voters_size(), balance::kReplicas) / 2 + 1;
+  for (const auto& [server, replica] : replicas) {
+    if (balance::names(listed, server) && healthy.size() - healthy.count(server) < majority) {
+      status_.servers[places_.at(server)].safe_to_stop = false;
+    }
+  }
+  group.has_majority =
+      report.serving() || healthy.size() > static_cast<size_t>(report.voters_size() / 2);
+  group.voters = report.voters_size();
+  group.frozen = report.rescue().frozen();
+  find_best_copy(group);
+  find_damaged_copies(listed, group);
+  if (group.needs_salvage()) return damaged_.push_back(group.id);
+  find_waits(listed, report);
+}
+
+void Summary::find_best_copy(ClusterStatus::Group& group) {
+  ClusterStatus::LogEnd& best = group.best_end;
+  for (const auto& [server, replica] : replicas_[group.id]) {
+    status_.era = std::max({status_.era, era_of(replica->term()), Era{replica->rescue().era()}});
+    group.era = std::max(group.era, era_of(replica->term()));
+    const ClusterStatus::LogEnd last{replica->last_term(), replica->last_index()};
+    if (last <= best || !group.names(address_of(raw(server)))) continue;
+    best = last;
+    group.best_copy = address_of(raw(server));
+  }
+}
+
+void Summary::find_damaged_copies(const pb::Directory::Group& listed, ClusterStatus::Group& group) {
+  for (const auto* servers : {&listed.members(), &listed.leaving()}) {
+    for (const uint64_t server : *servers) {
+      if (!is_up(server)) continue;
+      if (replicas_[group.id].contains(PeerId{server})) {
+        group.holders.push_back(address_of(server));
+      } else {
+        group.is_opening = true;
+      }
+    }
+  }
+  for (const ClusterStatus::QuarantinedCopy& copy : quarantined_[group.id]) {
+    status_.era = std::max(status_.era, era_of(copy.end.term));
+    if (group.names(copy.server)) group.quarantined.push_back(copy);
+  }
+}
+
+void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best) {
+  const GroupId id{listed.id()};
+  const auto those_down = [&](const auto& servers) {
+    Addresses down;
+    for (const uint64_t server : servers) {
+      if (!is_up(server)) down.push_back(address_of(server));
+    }
+    std::ranges::sort(down);
+    return down;
+  };
+  if (!listed.leaving().empty()) changing_.push_back(id);
+  if (!listed.founded()) return unfounded_[those_down(listed.members())].push_back(id);
+  for (const uint64_t member : best.demoted()) demoted_[address_of(member)].push_back(id);
+  std::set<uint64_t> awaited_leavers;
+  for (const auto& [server, replica] : replicas_[id]) {
+    if (replica->superseded()) {
+      superseded_[address_of(raw(server))].push_back(id);
+      continue;
+    }
+    if (!replica->recovering() || std::ranges::count(best.demoted(), raw(server)) != 0) continue;
+    const Addresses down = those_down(replica->waiting_for());
+    recovering_[{address_of(raw(server)), down, !down.empty() && replica->refilling()}].push_back(
+        id);
+    for (const uint64_t awaited : replica->waiting_for()) {
+      if (std::ranges::count(listed.leaving(), awaited) != 0) awaited_leavers.insert(awaited);
+    }
+  }
+  if (best.serving()) return;
+  if (const Addresses voters = those_down(best.voters());
+      best.voters_size() == 2 && voters.size() == 1) {
+    return one_of_two_down_[voters.front()].push_back(id);
+  }
+  const Addresses members = those_down(listed.members());
+  const Addresses leavers = those_down(awaited_leavers);
+  (members.empty() && !leavers.empty() ? held_up_[leavers] : leaderless_[members]).push_back(id);
+}
+
+void Summary::write_notes() {
+  const auto note = [&](std::string_view format, const auto&... words) {
+    status_.notes.push_back(fmt::format(fmt::runtime(format), words...));
+  };
+  for (const auto& [down, groups] : unfounded_) {
+    note(down.empty() ? "Still starting: {}."
+                      : "A new group needs all its members, so {} must wait for {}.",
+         groups_in_words(groups), in_words(down));
+  }
+  for (const auto& [down, groups] : leaderless_) {
+    note(down.empty()
+             ? "No leader, so no reads or writes, in {}. The members are up; unless one is "
+               "still catching up, check the network between them."
+             : "No leader, so no reads or writes, in {}, for want of {}. If that is for good, see "
+               "`roamtree rescue --help`.",
+         groups_in_words(groups), in_words(down));
+  }
+  if (!damaged_.empty()) {
+    note(
+        "No reads or writes in {}: the latest writes there are on no sound replica that is up. "
+        "Start any member that is down. If that does not help, run `roamtree rescue`, which says "
+        "what the damaged copies can give back before it changes anything.",
+        groups_in_words(damaged_));
+  }
+  for (const auto& [down, groups] : held_up_) {
+    note(
+        "No leader, so no reads or writes, in {}. The members are up, but wait for {}, which was "
+        "leaving and may have writes that they lack.",
+        groups_in_words(groups), in_words(down));
+  }
+  for (const auto& [down, groups] : one_of_two_down_) {
+    note(
+        "No leader, so no reads or writes, in {0}, for want of {1}, one of only two voters there. "
+        "If it is gone for good, start a server with an empty disk at its address, which loses "
+        "nothing; or see `roamtree rescue --help`.",
+        groups_in_words(groups), down);
+  }
+  for (const auto& [server, groups] : demoted_) {
+    note("{} was silent, and has no vote in {} until it has caught up.", server,
+         groups_in_words(groups));
+  }
+  for (const auto& [server, groups] : superseded_) {
+    note(
+        "Another process has run at {0}, and may have writes in {1} that the one there now lacks. "
+        "If two machines have that address, give it to the one that served last, and stop the "
+        "other. If that one is gone for good and this does not end by itself, restart {0}.",
+        server, groups_in_words(groups));
+  }
+  for (const auto& [wait, groups] : recovering_) note("{}", in_words(wait, groups));
+  if (std::ranges::any_of(status_.groups, &ClusterStatus::Group::frozen)) {
+    note("A rescue is not finished. Unless `roamtree rescue` is still running, run it again.");
+  }
+  if (const Addresses awaited = awaited_for_upgrade(); !awaited.empty()) {
+    note("The cluster stays at feature level {} until {} can offer a higher one.",
+         status_.feature_level, in_words(awaited));
+  }
+  if (!changing_.empty()) note("A replica is being moved in {}.", groups_in_words(changing_));
+  if (!status_.groups.empty() && status_.groups.front().leader.empty()) {
+    note("Repairs, drains and balancing wait until group 0 has a leader.");
+  }
+}
+
+// The servers that hold the cluster's feature level back. Empty unless some other server offers a
+// higher level.
+Addresses Summary::awaited_for_upgrade() const {
+  Addresses awaited;
+  for (const ClusterStatus::Server& server : status_.servers) {
+    if (server.feature_level <= status_.feature_level) awaited.push_back(server.address);
+  }
+  return awaited.size() < status_.servers.size() ? awaited : Addresses{};
+}
+
+void Summary::write_notes_on_time() {
+  for (const ClusterStatus::Server& server : status_.servers) {
+    if (server.ignored_clock_jump == 0s) continue;
+    status_.notes.push_back(fmt::format(
+        "The wall clock of {} has jumped by {:+} s, which that server ignores for a while. If "
+        "the new time is wrong, correct it now. If it is right, run `roamtree reset-time`.",
+        server.address,
+        std::chrono::round<std::chrono::seconds>(server.ignored_clock_jump).count()));
+  }
+  std::vector<GroupId> ahead;
+  std::chrono::milliseconds furthest{};
+  for (const ClusterStatus::Group& group : status_.groups) {
+    if (group.time_ahead != 0s) ahead.push_back(group.id);
+    furthest = std::max(furthest, group.time_ahead);
+  }
+  if (ahead.empty()) return;
+  status_.notes.push_back(fmt::format(
+      "The time is up to {} s ahead of the servers' clocks in {}, so holds there last too long "
+      "or are refused. Once all clocks are right, run `roamtree reset-time`.",
+      furthest / 1s, groups_in_words(ahead)));
+}
+
+std::string Summary::address_of(uint64_t server) const {
+  const auto place = places_.find(PeerId{server});
+  if (place == places_.end()) return fmt::format("a former server ({:016x})", server);
+  return status_.servers[place->second].address;
+}
+
+bool Summary::is_up(uint64_t server) const {
+  const auto place = places_.find(PeerId{server});
+  return place != places_.end() && status_.servers[place->second].up;
+}
+
+}  // namespace
+
+ClusterStatus summarise(const pb::Directory& directory,
+                        const std::map<PeerId, pb::ServerStatus>& answers) {
+  return Summary(directory, answers).take();
+}
+
+}  // namespace roamtree::admin
