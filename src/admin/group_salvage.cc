@@ -25,8 +25,9 @@ void GroupSalvage::surveyed(const ClusterStatus::Group& group) {
   if (group_ == kTopGroup) listed_.quarantined.clear();
   if (!std::ranges::equal(copies_, listed_.quarantined, {}, &Copy::listed)) {
     copies_.clear();
-    for (const ClusterStatus::QuarantinedCopy& each : listed_.quarantined)
+    for (const ClusterStatus::QuarantinedCopy& each : listed_.quarantined) {
       copies_.push_back({each});
+    }
   }
   for (const Copy& copy : copies_) {
     if (!copy.answer) request_to(copy.listed.server, copy.listed.slot).mutable_examine();

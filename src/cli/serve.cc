@@ -139,8 +139,9 @@ server::ServerSettings server_settings(const ServeRequest& request) {
     settings.clock_jump_wait = std::chrono::round<Duration>(*request.clock_jump_wait_s * 1.0s);
   }
   if (request.repair_after) settings.control_plane.placement.repair_after = *request.repair_after;
-  if (request.feature_level)
+  if (request.feature_level) {
     settings.control_plane.feature_level = FeatureLevel{*request.feature_level};
+  }
   if (request.scrub_pause) settings.replica.scrub.pause = *request.scrub_pause;
   if (request.stop_wait) settings.control_plane.stop_timeout = *request.stop_wait;
   return settings;

@@ -161,8 +161,9 @@ void Founding::ask(const std::string& address, bool with_founders) {
 std::vector<std::string> Founding::yet_to_store() const {
   std::vector<std::string> slow;
   for (const auto& [address, participant] : poll_->participants) {
-    if (participant.answered && participant.founders_stored < poll_->free.size())
+    if (participant.answered && participant.founders_stored < poll_->free.size()) {
       slow.push_back(address);
+    }
   }
   return slow;
 }
@@ -194,8 +195,9 @@ pb::Verdict Founding::evaluate() const {
   for (const auto& [address, participant] : poll_->participants) {
     if (participant.answered) continue;
     if (participant.reason == Reason::kEarlierFounder) return waiting_for_founder(address);
-    if (participant.reason == Reason::kHeardFrom || is_early || !enough)
+    if (participant.reason == Reason::kHeardFrom || is_early || !enough) {
       return waiting_for(address);
+    }
   }
   if (machines < balance::kReplicas) {
     return verdict(is_early ? pb::Verdict::PENDING : pb::Verdict::REFUSED,

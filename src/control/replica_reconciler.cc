@@ -119,8 +119,9 @@ bool ReplicaReconciler::has_missed_a_rescue(GroupId group) const {
 bool ReplicaReconciler::hand_over_if_slow(replica::Replica& replica, Assignment& assignment) {
   for (const PeerId successor : assignment.members) {
     if (!slow_server_detector_.should_take_over(successor) ||
-        graceful_shutdown_.is_leaving(successor))
+        graceful_shutdown_.is_leaving(successor)) {
       continue;
+    }
     const Instant now = clock_.now();
     if (now < assignment.may_hand_over_at || !is_up_to_date(replica, successor)) continue;
     if (!replica.transfer_leadership(successor)) continue;

@@ -55,8 +55,9 @@ bool SalvagedGroup::repair_branches() {
 
   const auto read_node = std::bind_front(&SalvagedGroup::read, this);
   std::vector<tree::DamagedBranch> branches;
-  for (const pb::SavedBranch* each : saved)
+  for (const pb::SavedBranch* each : saved) {
     branches.emplace_back(read_node, group::restore_branch(*each));
+  }
   adopt_unreached_leaves(*store_, branches);
 
   for (size_t index = 0; index < branches.size(); ++index) {

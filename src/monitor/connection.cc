@@ -26,8 +26,9 @@ std::string keep_only_host(const std::string& head) {
   if (head.empty()) return "";
   std::string kept;
   for (const absl::string_view line : absl::StrSplit(head, '\n')) {
-    if (kept.empty() || absl::StartsWithIgnoreCase(line, "host:"))
+    if (kept.empty() || absl::StartsWithIgnoreCase(line, "host:")) {
       absl::StrAppend(&kept, line, "\n");
+    }
   }
   return kept + "\r\n";
 }

@@ -107,8 +107,9 @@ Answer Monitor::answer_from_survey(const Request& request) {
 std::shared_future<ServerSnapshot> Monitor::ask_for_server_snapshot() {
   const std::scoped_lock lock(mutex_);
   if (loop_ == nullptr) return {};
-  if (server_snapshot_.valid() && server_snapshot_.wait_for(0s) != std::future_status::ready)
+  if (server_snapshot_.valid() && server_snapshot_.wait_for(0s) != std::future_status::ready) {
     return server_snapshot_;
+  }
   promise_ = std::make_shared<std::promise<ServerSnapshot>>();
   server_snapshot_ = promise_->get_future().share();
   loop_->post([promise = promise_, server = server_, self = server_id(settings_.address)] {

@@ -67,14 +67,16 @@ class Echo : Process {
 };
 
 // So that a loaded machine cannot fail a test that is not about time-outs.
-LoopSettings patient() { return {.links = {.connect_timeout = 1min, .silence_timeout = 1min}}; }
+LoopSettings long_timeouts() {
+  return {.links = {.connect_timeout = 1min, .silence_timeout = 1min}};
+}
 
 // For a test that is run in the clear and with TLS.
 struct EitherWay : testing::TestWithParam<bool> {
   EitherWay() {
     if (GetParam()) settings.links.tls = TestAuthority().context(Role::kServer);
   }
-  LoopSettings settings = patient();
+  LoopSettings settings = long_timeouts();
 };
 INSTANTIATE_TEST_SUITE_P(Tls, EitherWay, testing::Bool());
 
@@ -103,9 +105,9 @@ struct Laggard : Recorder {
 };
 
 TEST(EventLoop, CostlyClientsGetATurnEachAndACheapOneGoesAheadOfThem) {
-  Laggard server(patient());
+  Laggard server(long_timeouts());
   ASSERT_EQ(server.network.listen("127.0.0.1:0"), std::nullopt);
-  Recorder clients(patient());
+  Recorder clients(long_timeouts());
   clients.is_done = server.is_done = [] { return false; };
   std::vector<LinkId> links(7);
   for (LinkId& link : links) {
@@ -157,9 +159,9 @@ struct Favourer : Recorder {
 };
 
 TEST(EventLoop, ABusyTurnReadsFavouredLinksFirstAndLast) {
-  Favourer busy(patient());
+  Favourer busy(long_timeouts());
   ASSERT_EQ(busy.network.listen("127.0.0.1:0"), std::nullopt);
-  Recorder others(patient());
+  Recorder others(long_timeouts());
   const LinkId client = others.network.dial(busy.network.address().to_string());
   const LinkId server = others.network.dial(busy.network.address().to_string());
   others.network.send(client, "client");
@@ -185,8 +187,8 @@ TEST(EventLoop, ABusyTurnReadsFavouredLinksFirstAndLast) {
 }
 
 TEST(EventLoop, DialsByName) {
-  const Echo echo(patient());
-  Recorder client(patient());
+  const Echo echo(long_timeouts());
+  Recorder client(long_timeouts());
   const std::string name = Address{"localhost", echo.address.port}.to_string();
   client.network.send(client.network.dial(name), "one");
   client.network.send(client.network.dial(name), "one");
@@ -195,8 +197,8 @@ TEST(EventLoop, DialsByName) {
 }
 
 TEST(EventLoop, WritesWhatWasSentBetweenRunsWithoutWaitingForATurn) {
-  const Echo echo(patient());
-  Recorder client(patient());
+  const Echo echo(long_timeouts());
+  Recorder client(long_timeouts());
   const LinkId link = client.network.dial(echo.address.to_string());
   client.network.send(link, "one");
   client.run_until([&] { return !client.packets.empty(); });
@@ -275,8 +277,8 @@ TEST(EventLoop, APausedServerIsNeverConnectedAndGetsNothing) {
 }
 
 TEST(EventLoop, AClosedLinkDeliversNoMoreAndItsPeerIsTold) {
-  const Echo echo(patient());
-  Recorder client(patient());
+  const Echo echo(long_timeouts());
+  Recorder client(long_timeouts());
   const LinkId link = client.network.dial(echo.address.to_string());
   client.network.send(link, "bye");
   client.network.send(link, "after bye");
@@ -286,7 +288,7 @@ TEST(EventLoop, AClosedLinkDeliversNoMoreAndItsPeerIsTold) {
 }
 
 TEST(EventLoop, ClosesALinkWhoseBacklogPassesTheBound) {
-  const Echo echo(patient());
+  const Echo echo(long_timeouts());
   Recorder client({.links = {.max_backlog_bytes = 1000}});
   const LinkId link = client.network.dial(echo.address.to_string());
   for (int i = 0; i < 3; i++) client.network.send(link, std::string(400, 'x'));
@@ -295,10 +297,10 @@ TEST(EventLoop, ClosesALinkWhoseBacklogPassesTheBound) {
 }
 
 TEST(EventLoop, ADelaySetOnTheServerHoldsBothDirections) {
-  LoopSettings distant = patient();
+  LoopSettings distant = long_timeouts();
   distant.links.round_trip = 40ms;
   const Echo echo(distant);
-  Recorder client(patient());
+  Recorder client(long_timeouts());
   const Instant start = client.loop.clock().now();
   client.network.send(client.network.dial(echo.address.to_string()), "ping");
   client.run_until([&] { return !client.packets.empty(); });

@@ -242,8 +242,9 @@ void TcpNetwork::accept_waiting() {
 
 void TcpNetwork::admit(Descriptor socket, const Address& from) {
   if (!can_be_spared(socket, Use::kClient)) {
-    if (may_warn())
+    if (may_warn()) {
       warnings().warn("Rejected {} for lack of descriptors; raise ulimit -n.", from.host);
+    }
     return;
   }
   Quotas::Share share = quotas_.admit(from.host);
