@@ -52,3 +52,6 @@ the monotonic clock, which may run 10% slow; it now goes by its expiry time, whi
 - The first story of the pause passed on the old code. The simulator hands a waking process its packets before its first turn, and a real one may take the turn first. The story now holds them back for 20 µs.
   Random pauses still wake in the kind order, so the seeds find lateness from delay, and the stories that from a pause.
 - An [earlier fix](bugs-found.md#starved-servers-showed-holds-too-long) said that a home cannot tell lag from a fast clock of its own. It cannot from one-way stamps. It can from a round trip.
+- Three of 64,000 later seeds found holds 12, 50 and 864 ms late, which looked like a gap in this design. In each, a machine that had replaced a server at its address had a slow clock,
+  and a second member was down or cut off. Two clocks that disagree end nothing, as [promise 7](../docs/guarantees.md#7-a-hold-ends-once-and-not-early) says. The mistake was the simulator's: it did not
+  count a replacement's clock as a server's, and so held those runs to the promise for right clocks.

@@ -228,7 +228,9 @@ void Cluster::set_wall_error(Host& host, Duration error) {
   host.clock().set_wall_error(skipped_ + error);
   furthest_ = std::max(furthest_, skipped_ + error);
   const auto is_its_server = [&](SimulatedServer& server) { return &server.host() == &host; };
-  if (skipped_ + error != 0s && std::ranges::any_of(servers_, is_its_server)) {
+  const bool is_server = std::ranges::any_of(servers_, is_its_server) ||
+                         std::ranges::any_of(replacements_, is_its_server);
+  if (skipped_ + error != 0s && is_server) {
     history_.clocks_wrong_from = std::min(history_.clocks_wrong_from, now());
   }
 }

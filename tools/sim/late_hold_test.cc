@@ -123,5 +123,30 @@ TEST(FindLateHold, AllowsReadsTheirGraceAndWritesNone) {
   EXPECT_NE(verdict(kExtension, 0ms), "");
 }
 
+// Two clocks that disagree end nothing, and the check must know that one of them was wrong.
+TEST(FindLateHold, CountsTheClockOfAReplacementButNotThatOfAClient) {
+  Cluster cluster({});
+  found(cluster);
+  SimulatedClient& alice = cluster.add_client();
+  cluster.set_wall_error(alice.host(), -1min);
+  SimulatedServer& replaced = cluster.servers()[0];
+  replaced.cut_power();
+  SimulatedServer& replacement = cluster.replace(replaced, {});
+  cluster.wait(5s);
+  cluster.servers()[1].kill();
+  cluster.wait(2s);
+  ASSERT_TRUE(alice.put("seat", "held", {.ttl = 500ms}).ok());
+  EXPECT_EQ(cluster.history().clocks_wrong_from, kNever);
+
+  cluster.set_wall_error(replacement.host(), -1min);
+  cluster.wait(1s);
+  EXPECT_EQ(alice.get("seat").value, "held");
+  EXPECT_EQ(cluster.check_history(), "");
+
+  cluster.set_wall_error(replacement.host(), 0s);
+  cluster.wait(200ms);
+  EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
+}
+
 }  // namespace
 }  // namespace roamtree::sim
