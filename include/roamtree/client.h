@@ -67,7 +67,7 @@ inline constexpr std::chrono::milliseconds kMaxTtl = std::chrono::hours(100 * 36
 struct Row {
   std::string key;
   std::string value;
-  // Empty if the row is permanent. A load stores it as it is.
+  // Empty if the row is permanent. `load` stores this time as it is given.
   std::optional<WallTime> expires_at;
 
   bool operator==(const Row&) const = default;
@@ -82,7 +82,7 @@ struct Result {
   // is permanent.
   std::optional<WallTime> expires_at;
   std::optional<std::chrono::milliseconds> ttl;
-  // What scan found. If it failed, those found until then.
+  // The rows that scan found. If it failed, the rows found until then.
   std::vector<Row> rows;
   // Unless the outcome is kDone or kNo, a sentence that says what went wrong.
   std::string message;
@@ -102,7 +102,7 @@ struct ReadOptions {
 struct WriteOptions {
   // For put and erase: only if the key holds exactly this.
   std::optional<std::string> if_value;
-  // Needed only to retry after kUnknown, or from another process.
+  // Names the write. It is needed only to retry after kUnknown, or from another process.
   std::optional<RequestId> request_id;
   Timeout timeout;
   // If no ID is given, makes one that is dated by the servers' clocks and not by this machine's.
@@ -126,7 +126,7 @@ struct ScanOptions {
   // Zero for no limit.
   uint64_t limit = 0;
   bool reverse = false;
-  // Counted from the last progress, so that a scan may be of any length.
+  // The timeout counts from the last progress, so that a scan may be of any length.
   Timeout timeout;
 };
 
@@ -192,7 +192,7 @@ class Client {
   Client& operator=(Client&&) noexcept;
 
   Result get(std::string key, ReadOptions options = {});
-  // Only if the key is absent.
+  // Stores the value only if the key is absent.
   Result insert(std::string key, std::string value, WriteOptions options = {});
   Result put(std::string key, std::string value, WriteOptions options = {});
   Result erase(std::string key, WriteOptions options = {});
@@ -203,7 +203,8 @@ class Client {
   // A lookup that also reports the path that it took.
   Explanation explain_get(std::string key, ReadOptions options = {});
 
-  // The same, returning at once. `done` is called exactly once, and never from inside the call.
+  // The asynchronous forms, which return at once. `done` is called exactly once, and never from
+  // inside the call.
   void get(std::string key, ReadOptions options, Callback done);
   void insert(std::string key, std::string value, WriteOptions options, Callback done);
   void put(std::string key, std::string value, WriteOptions options, Callback done);

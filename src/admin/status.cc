@@ -8,7 +8,7 @@
 
 #include "base/keys.h"
 #include "base/table.h"
-#include "walk/outage.h"
+#include "client/outages.h"
 
 namespace roamtree::admin {
 namespace {
@@ -43,10 +43,10 @@ Json to_json(const pb::Outage& outage) {
           {"reads", outage.reads()},
           {"writes", outage.writes()},
           {"seconds", static_cast<double>(outage.duration_ms()) / 1000},
-          {"cause", walk::name_of(outage.cause())},
+          {"cause", client::name_of(outage.cause())},
           {"reason", outage.reason()},
           {"remedy", outage.remedy()},
-          {"message", walk::describe(outage)}};
+          {"message", client::describe(outage)}};
 }
 
 Table server_table(const ClusterStatus& status) {
@@ -177,7 +177,7 @@ std::string ClusterStatus::to_text() const {
   if (shown != servers.end()) {
     text += fmt::format("The status page of {} is at {}\n", shown->address, shown->page);
   }
-  for (const pb::Outage& outage : outages) text += walk::describe(outage) + "\n";
+  for (const pb::Outage& outage : outages) text += client::describe(outage) + "\n";
   for (const std::string& note : notes) text += note + "\n";
   return text;
 }

@@ -5,7 +5,7 @@
 #include <iostream>
 
 #include "cli/failure.h"
-#include "client/expiry.h"
+#include "client/call.h"
 
 namespace roamtree::cli {
 namespace {

@@ -6,24 +6,23 @@
 
 #include "base/bound.h"
 #include "base/keys.h"
-#include "client/expiry.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
 
 namespace roamtree::client {
 namespace {
 
-// Those that a scan keeps while it waits for an earlier one.
+// How many chunks a scan keeps while it waits for an earlier chunk.
 const Bound kMostEarlyChunks{"a scan's early chunks", 64, /*least=*/0};
 
-std::string key_objection(std::string_view key) {
+std::string key_error(std::string_view key) {
   if (is_key(key)) return "";
   return fmt::format("The key is {} bytes long; use a key of 1 to {} bytes.", key.size(),
                      kMaxKeyBytes);
 }
 
-std::string row_objection(std::string_view key, std::string_view value) {
-  if (value.size() <= kMaxValueBytes) return key_objection(key);
+std::string row_error(std::string_view key, std::string_view value) {
+  if (value.size() <= kMaxValueBytes) return key_error(key);
   return fmt::format("The value is {} bytes long; use a value of at most {} bytes.", value.size(),
                      kMaxValueBytes);
 }
@@ -39,7 +38,7 @@ class ResultCall : public Call {
     return Next::kFinish;
   }
 
-  void count_down(const Discovery& discovery) override {
+  void fill_in_ttl(const Discovery& discovery) override {
     if (result_.expires_at) result_.ttl = discovery.time_until(*result_.expires_at);
   }
 
@@ -61,7 +60,7 @@ class LookupCall : public ResultCall {
   LookupCall(std::string key, Client::Callback done)
       : ResultCall(std::move(done)), key_(std::move(key)) {}
 
-  std::string objection() const override { return key_objection(key_); }
+  std::string input_error() const override { return key_error(key_); }
   void describe(pb::Continuation& continuation) const override { continuation.set_key(key_); }
 
   Next read(walk::LeafAt leaf_at, const pb::Trace* /*trace*/) override {
@@ -86,7 +85,7 @@ class WriteCall final : public ResultCall {
         row_(std::move(row)),
         options_(std::move(options)) {}
 
-  std::string objection() const override {
+  std::string input_error() const override {
     if (kind_ == pb::Write::INSERT && (options_.if_value || options_.if_present)) {
       return "An insert needs an absent key; use put with if_value or if_present.";
     }
@@ -94,8 +93,8 @@ class WriteCall final : public ResultCall {
     if (options_.ttl && (*options_.ttl < 1ms || *options_.ttl > kMaxTtl)) {
       return "The time to live is out of range; use one from a millisecond to a hundred years.";
     }
-    if (!options_.if_value) return row_objection(row_.key, row_.value);
-    return row_objection(row_.key, std::max(row_.value, *options_.if_value, is_shorter));
+    if (!options_.if_value) return row_error(row_.key, row_.value);
+    return row_error(row_.key, std::max(row_.value, *options_.if_value, is_shorter));
   }
 
   void describe(pb::Continuation& continuation) const override {
@@ -136,13 +135,13 @@ class ScanCall final : public ResultCall {
         cursor_(std::move(reverse_ ? options.to : options.from)),
         bound_(std::move(reverse_ ? options.from : options.to)) {}
 
-  std::string objection() const override {
+  std::string input_error() const override {
     // One byte more, so that a caller can resume just after the longest key.
     if (std::max(cursor_.size(), bound_.size()) <= kMaxKeyBytes + 1) return "";
     return fmt::format("A bound of the scan is too long; use at most {} bytes.", kMaxKeyBytes);
   }
 
-  bool is_vacuous() const override {
+  bool is_empty() const override {
     return reverse_ ? !is_below(bound_, cursor_) : !is_below(cursor_, bound_);
   }
 
@@ -172,7 +171,7 @@ class ScanCall final : public ResultCall {
     return next;
   }
 
-  // From its own cursor, which a reply to an earlier attempt may have moved meanwhile.
+  // Reads from the call's own cursor, which a reply to an earlier attempt may have moved meanwhile.
   Next read(walk::LeafAt leaf_at, const pb::Trace* /*trace*/) override {
     const tree::Node* leaf = leaf_at({cursor_, reverse_});
     if (leaf == nullptr) return Next::kNothing;
@@ -196,7 +195,7 @@ class ScanCall final : public ResultCall {
   }
 
  private:
-  // Room for a short scan's rows is made at once.
+  // The memory for a short scan's rows is reserved at once.
   static constexpr size_t kMostRowsToReserve = 256;
 
   const std::string& start_of(const pb::Chunk& chunk) const {
@@ -222,8 +221,8 @@ class ScanCall final : public ResultCall {
   std::vector<pb::Chunk> early_;
 };
 
-// Each chunk of rows is one write, anchored at its first key. A home stores those that are in that
-// key's branch, and says where to go on.
+// Each chunk of rows is one write, routed by its first key. The home stores the rows that are in
+// that key's branch, and replies with the key at which to go on.
 class LoadCall final : public ResultCall {
  public:
   LoadCall(std::vector<Row> rows, size_t chunk_bytes, Client::Callback done)
@@ -235,14 +234,14 @@ class LoadCall final : public ResultCall {
     rows_.erase(std::ranges::unique(rows_, {}, &Row::key).begin(), rows_.end());
   }
 
-  std::string objection() const override {
+  std::string input_error() const override {
     for (const Row& row : rows_) {
-      if (std::string wrong = row_objection(row.key, row.value); !wrong.empty()) return wrong;
+      if (std::string wrong = row_error(row.key, row.value); !wrong.empty()) return wrong;
     }
     return "";
   }
 
-  bool is_vacuous() const override { return rows_.empty(); }
+  bool is_empty() const override { return rows_.empty(); }
   bool is_bulk() const override { return true; }
 
   void describe(pb::Continuation& continuation) const override {
@@ -355,7 +354,7 @@ class InspectCall final : public ResultCall {
         }),
         from_(std::move(from)) {}
 
-  std::string objection() const override { return ""; }
+  std::string input_error() const override { return ""; }
 
   void describe(pb::Continuation& continuation) const override {
     continuation.set_key(from_);

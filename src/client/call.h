@@ -1,26 +1,30 @@
-// What each kind of call asks for, and what it makes of the answers. Attempts, request IDs and
-// deadlines are the engine's business.
+// The kinds of call (lookup, write, scan, load, explain and inspect): what each asks for, and what
+// it makes of the answers. Attempts, request IDs and deadlines are left to the engine (engine.h).
 #pragma once
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "client/discovery.h"
 #include "net/transport.h"
 #include "proto/walk.pb.h"
 #include "roamtree/client.h"
-#include "walk/reading.h"
+#include "tree/node.h"
+#include "walk/continuation.h"
 
 namespace roamtree::client {
 
 // A call is a series of requests; most have only one.
 class Call {
  public:
+  // What the engine should do after a call has taken an answer.
   enum class Next {
     kFinish,
-    // The same, and the answer that `read` found is no.
+    // Finish with Outcome::kNo, because `read` found no such key.
     kFinishWithNo,
     // The request has been answered, and the call has another.
     kRequest,
@@ -33,22 +37,22 @@ class Call {
   virtual ~Call() = default;
 
   // A sentence on what is wrong with the arguments, or "".
-  virtual std::string objection() const = 0;
+  virtual std::string input_error() const = 0;
   // True if there is nothing to ask at all.
-  virtual bool is_vacuous() const { return false; }
-  // True for a write that leaves it to the engine to make a caller's ID.
+  virtual bool is_empty() const { return false; }
+  // True for a write whose caller has asked the engine to make its RequestId.
   virtual bool wants_request_id() const { return false; }
   virtual void set_request_id(const RequestId& /*id*/) {}
-  // True if it would rather wait out an overload than be refused.
+  // True if the call should wait out an overload rather than be refused.
   virtual bool is_bulk() const { return false; }
   // Writes the present request into an empty continuation.
   virtual void describe(pb::Continuation& continuation) const = 0;
-  // Takes a DONE or NO to the present request.
+  // Takes a DONE or NO reply to the present request.
   virtual Next take(pb::Reply& reply) = 0;
   // For a lookup or a scan: answers the present request from copies, as far as there are any.
   virtual Next read(walk::LeafAt /*leaf_at*/, const pb::Trace* /*trace*/) { return Next::kNothing; }
-  // Just before `finish`: works out how long what it found has left to live.
-  virtual void count_down(const Discovery& /*contact*/) {}
+  // Called just before `finish`, to work out the time to live of the value that was found.
+  virtual void fill_in_ttl(const Discovery& /*discovery*/) {}
   virtual void finish(Outcome outcome, std::string message) = 0;
 };
 
@@ -57,10 +61,23 @@ std::unique_ptr<Call> write_call(pb::Write::Kind kind, std::string key, std::str
                                  WriteOptions options, Client::Callback done);
 std::unique_ptr<Call> scan_call(ScanOptions options, Client::Callback done);
 std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, Client::Callback done);
-// The transport puts names to the servers on the path.
+// The transport supplies the addresses of the servers on the path.
 std::unique_ptr<Call> explain_call(std::string key, const net::Transport& transport,
                                    std::function<void(Explanation)> done);
 std::unique_ptr<Call> inspect_call(std::string from,
                                    std::function<void(Result, pb::Inspection)> done);
+
+// These two convert between expiry times as callers see them, and as rows and messages hold them.
+inline std::optional<WallTime> expires_at(uint64_t expiry_ms) {
+  if (expiry_ms == tree::kNoExpiry) return std::nullopt;
+  return from_unix_ms(std::min(expiry_ms, kLatestExpiryMs));
+}
+
+// A time before the earliest that a row can hold is clamped to it, which is just as much in the
+// past.
+inline uint64_t expiry_ms(std::optional<WallTime> time) {
+  if (!time) return tree::kNoExpiry;
+  return to_unix_ms(std::clamp(*time, from_unix_ms(1), from_unix_ms(kLatestExpiryMs)));
+}
 
 }  // namespace roamtree::client

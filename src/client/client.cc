@@ -25,8 +25,8 @@ struct Setup {
     if (engine.options.credentials.empty()) return;
     auto loaded = net::TlsContext::load(engine.options.credentials);
     if (auto* problem = std::get_if<std::string>(&loaded)) {
-      engine.objection = std::move(*problem);
-      // Or it would ask for the directory in the clear.
+      engine.input_error = std::move(*problem);
+      // Otherwise the client would ask for the directory without TLS.
       engine.options.cluster.clear();
       return;
     }
@@ -56,14 +56,14 @@ class Runner {
     if (!own_thread_) return;
     thread_ = std::thread([this] {
       run_until(kNever);
-      wind_up();
+      abandon_all_calls();
     });
   }
 
   ~Runner() {
     RT_CHECK(!is_in_callback());
     if (!own_thread_) {
-      wind_up();
+      abandon_all_calls();
       return;
     }
     loop_.stop();
@@ -84,7 +84,8 @@ class Runner {
     });
   }
 
-  // The same with a callback added as the last argument, and returns what that is given.
+  // Like `post`, with a callback added as the last argument. Blocks, and returns what the callback
+  // is given.
   template <typename Answer = Result, typename Method, typename... Arguments>
   Answer await(Method method, Arguments... arguments) {
     // A callback that blocked would wait for itself.
@@ -122,7 +123,7 @@ class Runner {
   }
 
   // Callbacks may start further calls, which must get their answers too.
-  void wind_up() {
+  void abandon_all_calls() {
     running_on_ = std::this_thread::get_id();
     while (loop_.run_posted() > 0 || engine_.calls_in_flight() > 0) engine_.abandon_calls();
   }
@@ -140,8 +141,9 @@ class Runner {
 
 // Gives each process a runner of its own, when it first uses a client that it has inherited.
 //
-// An inherited runner is never touched, not even to destroy it. Its thread does not exist here, its
-// locks may be held, and its sockets and its session are still its maker's.
+// An inherited runner is never touched, not even to destroy it. Its thread does not exist in this
+// process, its locks may be held, and its sockets and its session still belong to the process that
+// made it.
 class Client::Impl {
  public:
   explicit Impl(Setup setup) : setup_(std::move(setup)), runner_(new Runner(setup_)) {}
@@ -152,7 +154,8 @@ class Client::Impl {
   Runner& runner() {
     Runner* runner = runner_;
     if (!runner->is_inherited()) return *runner;
-    // Without a lock, which a fork could catch held. If threads race here, the first wins.
+    // This takes no lock, because a fork could happen while one was held. If threads race here, the
+    // first wins.
     auto own = std::make_unique<Runner>(setup_);
     return runner_.compare_exchange_strong(runner, own.get()) ? *own.release() : *runner;
   }

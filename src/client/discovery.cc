@@ -14,11 +14,13 @@ namespace {
 // Calls wait for the first answer, but not for later ones.
 constexpr Duration kFirstDiscoveryPause = 100ms;
 constexpr Duration kRefreshPause = 500ms;
-// One small packet each way, and shorter than it takes to replace a server.
+// A routine query costs one small packet each way. The pause is shorter than it takes to replace a
+// server.
 constexpr Duration kRoutinePause = 1s;
 // Small against the time for which request IDs are kept.
 constexpr Duration kClockTolerance = 1s;
-// A few pauses, so that a busy client with a wrong clock never waits.
+// How long a disputed time may be used: a few pauses between queries, so that a busy client with a
+// wrong clock never waits.
 constexpr Duration kDisputedTimeLife = 250ms;
 const Bound kMostFormerServers{"former servers that a client remembers", 1000, /*least=*/0};
 
@@ -42,7 +44,7 @@ void Discovery::receive(pb::DirectoryAnswer& answer) {
     const std::vector<PeerId> before = directory_.servers();
     directory_.update(std::move(*answer.mutable_directory()));
     transport_.set_cluster(directory_.get().cluster());
-    remember_those_gone(before);
+    remember_former_servers(before);
   }
   time_when_answered_ = from_unix_ms(answer.time_ms());
   answered_at_ = clock_.now();
@@ -52,7 +54,7 @@ void Discovery::receive(pb::DirectoryAnswer& answer) {
   wanted_ = !directory_.known();
 }
 
-void Discovery::remember_those_gone(const std::vector<PeerId>& servers) {
+void Discovery::remember_former_servers(const std::vector<PeerId>& servers) {
   for (const PeerId server : servers) {
     if (std::ranges::count(directory_.servers(), server) != 0) continue;
     std::erase(former_servers_, server);
@@ -68,15 +70,15 @@ Instant Discovery::turn() {
   const Instant now = clock_.now();
   if (!wanted_) {
     if (now < asked_at_ + kRoutinePause) return kNever;
-    // Not one of the given addresses, which all clients share, unless this goes unanswered.
+    // All clients share the given addresses, so those are asked only if this query goes unanswered.
     wanted_ = true;
     ask(directory_.any_server(random_), now);
   }
   const bool calls_wait = !directory_.known() || time_in_doubt_;
   const Duration pause = calls_wait ? kFirstDiscoveryPause : kRefreshPause;
   const bool waiting = last_asked_ != kNobody && now < asked_at_ + pause;
-  const bool hopeless = !directory_.known() && transport_.is_down(last_asked_);
-  if (waiting && !hopeless) return asked_at_ + pause;
+  const bool is_unreachable = !directory_.known() && transport_.is_down(last_asked_);
+  if (waiting && !is_unreachable) return asked_at_ + pause;
 
   ask(choose_server(), now);
   return now + pause;
@@ -130,7 +132,7 @@ bool Discovery::is_time_disputed() const {
          std::chrono::abs(ahead_by - home_ahead_by_) >= kClockTolerance;
 }
 
-std::string Discovery::trouble() const {
+std::string Discovery::failure_message() const {
   if (heard_uninitialised_) return "The cluster has not been created yet; run `roamtree init`.";
   if (std::string refusal = transport_.last_refusal(); !refusal.empty()) return refusal;
   return fmt::format(

@@ -1,8 +1,10 @@
-// A client's first contact with the cluster, and its later questions about who is in it.
+// A client's first contact with the cluster, and its later queries for the directory, which lists
+// the servers and groups.
 //
-// The answer also tells the cluster's time. Request IDs are dated by that, so a client's own wall
-// clock changes no answer. It is a second opinion: while the two differ, the time is asked for
-// often, and is disputed until a home has borne out the difference.
+// Each answer also tells the cluster's time. Request IDs are dated by that time, so a wrong wall
+// clock on the client changes no result. The wall clock is a second opinion: while the two differ,
+// the client asks for the time often, and treats it as disputed until a home has confirmed the
+// difference.
 #pragma once
 
 #include <string>
@@ -19,30 +21,33 @@ class Discovery {
   Discovery(const std::vector<std::string>& addresses, const Clock& clock, Random& random,
             net::Transport& transport, routing::Directory& directory);
 
-  // Something suggests that the directory or the time is out of date.
+  // Asks again soon, because something suggests that the directory or the time is out of date.
   void refresh() { wanted_ = true; }
-  // A client in use must hear of new servers before the old ones go, even if all goes well.
+  // Notes that the client is in use. It must then hear of new servers before the old ones go, even
+  // if no call fails.
   void keep_fresh() { in_use_ = true; }
   void receive(pb::DirectoryAnswer& answer);
   Instant turn();
 
   WallTime cluster_time() const;
-  // Counts from the later of that and the wall clock, if they roughly agree: a server's word is
-  // always old.
+  // The time left until `time`. It counts from the later of the cluster's time and the wall clock,
+  // if they roughly agree, because the time that a server told is always a little old.
   std::chrono::milliseconds time_until(WallTime time) const;
-  // False, and asks again, if the cluster's time is neither recent nor borne out by the wall clock.
+  // Returns false, and asks again, if the cluster's time is neither recent nor confirmed by the
+  // wall clock.
   bool is_sure_of_time();
-  // Whether it differs from the wall clock, and no home has confirmed that. A server goes by old
-  // readings of its peers' clocks, so even its fresh word may be wrong.
+  // Whether the cluster's time differs from the wall clock, and no home has confirmed the
+  // difference. A server goes by old readings of its peers' clocks, so even a fresh answer may be
+  // wrong.
   bool is_time_disputed() const;
-  void home_said(WallTime time) { home_ahead_by_ = time - clock_.wall(); }
-  // Why there is no directory yet.
-  std::string trouble() const;
+  void note_home_time(WallTime time) { home_ahead_by_ = time - clock_.wall(); }
+  // A sentence for the user on why there is no directory yet.
+  std::string failure_message() const;
 
  private:
   PeerId choose_server();
   void ask(PeerId server, Instant now);
-  void remember_those_gone(const std::vector<PeerId>& servers);
+  void remember_former_servers(const std::vector<PeerId>& servers);
 
   const std::vector<std::string> addresses_;
   const Clock& clock_;

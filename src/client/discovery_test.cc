@@ -28,7 +28,7 @@ TEST_F(DiscoveryTest, AHomesWordSettlesADisputeOnlyUntilTheClocksAgreeAgain) {
   const WallTime earlier = clock.wall() - 17s;
   be_told(earlier);
   EXPECT_TRUE(discovery.is_time_disputed());
-  discovery.home_said(earlier);
+  discovery.note_home_time(earlier);
   be_told(earlier);
   EXPECT_FALSE(discovery.is_time_disputed());
 

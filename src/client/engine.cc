@@ -9,21 +9,20 @@
 namespace roamtree::client {
 namespace {
 
-// The first unanswered attempts span an election, whose winner should be found at once.
-// AttemptTimeout doubles with each one after those, up to so many times the first.
-constexpr int kBriskSilences = 5;
+// The first few unanswered attempts span an election, whose winner should be found at once. After
+// those, the timeout doubles with each unanswered attempt, at most kMostDoublings times.
+constexpr int kTimeoutsBeforeDoubling = 5;
 constexpr int kMostDoublings = 2;
 // A chunk of a load is thousands of rows, and may queue behind many others.
 constexpr int kLoadTimeoutFactor = 5;
-// A call that has gone unanswered, or been rejected so often, looks again at which group owns
-// its key.
+// A call fetches its route again after any unanswered attempt, and once in this many refusals.
 constexpr int kRefusalsPerRouteCheck = 6;
-// A cluster that is merely busy says something more often than this.
-constexpr Duration kDeadSilence = 1s;
+// A cluster that is merely busy is never silent for this long.
+constexpr Duration kLongestBusySilence = 1s;
 // It would take hundreds of thousands of writes this small to fill a link.
 constexpr size_t kSmallWriteBytes = 256;
 // A read under a lease ends at once, and its callback may start another. Meanwhile nothing is sent
-// and no recall is heard, so a turn follows only so many.
+// and no recall is heard, so a turn runs at most this many rounds of such reads.
 const Bound kMostRoundsPerTurn{"rounds in a client's turn", 64, /*least=*/1};
 
 // The pace that servers ask for is averaged over about this many packets, and bounded.
@@ -127,7 +126,7 @@ void Engine::receive(LinkId from, std::string_view bytes) {
     walker_.receive(reply);
   }
   for (const pb::Recall& recall : packet->recalls()) {
-    walker_.let_go(PeerId{packet->sender()}, recall);
+    walker_.release_leases(PeerId{packet->sender()}, recall);
   }
   for (pb::ControlMessage& message : *packet->mutable_control()) {
     if (!message.has_directory_answer()) continue;
@@ -161,7 +160,7 @@ Instant Engine::turn() {
   Instant wake = kNever;
   size_t rounds = 0;
   do {
-    call_from_queues();
+    attempt_queued_calls();
     if (starts) launch_waiting();
     wake = walker_.turn();
   } while (starts && !starting_.empty() && !kMostRoundsPerTurn.is_reached_by(++rounds));
@@ -198,11 +197,12 @@ void Engine::launch_waiting() {
 }
 
 void Engine::launch(PendingCall& pending) {
-  if (!settings_.objection.empty()) return finish(pending, Outcome::kBadInput, settings_.objection);
-  if (std::string objection = pending.call->objection(); !objection.empty()) {
-    return finish(pending, Outcome::kBadInput, std::move(objection));
+  if (!settings_.input_error.empty())
+    return finish(pending, Outcome::kBadInput, settings_.input_error);
+  if (std::string input_error = pending.call->input_error(); !input_error.empty()) {
+    return finish(pending, Outcome::kBadInput, std::move(input_error));
   }
-  if (pending.call->is_vacuous()) return finish(pending, Outcome::kDone, "");
+  if (pending.call->is_empty()) return finish(pending, Outcome::kDone, "");
   if (!directory_.known()) return pending_calls_.set_timer(pending, pending.deadline);
   discovery_.keep_fresh();
   begin_request(pending);
@@ -210,7 +210,7 @@ void Engine::launch(PendingCall& pending) {
 
 void Engine::begin_request(PendingCall& pending) {
   sessions_.close(pending.write);
-  pending.silences = 0;
+  pending.timeouts = 0;
   pending.refusals = 0;
   pending.first_attempt = pending.attempt + 1;
   attempt(pending);
@@ -248,7 +248,7 @@ void Engine::attempt(PendingCall& pending) {
 
   Duration attempt_timeout =
       settings_.attempt_timeout *
-      (1 << std::clamp(pending.silences - kBriskSilences, 0, kMostDoublings));
+      (1 << std::clamp(pending.timeouts - kTimeoutsBeforeDoubling, 0, kMostDoublings));
   if (walk::is_load(continuation_)) attempt_timeout *= kLoadTimeoutFactor;
   attempt_timeout = std::clamp(pending.deadline - now, Duration(0), attempt_timeout);
   continuation_.set_timeout_ms(
@@ -256,7 +256,7 @@ void Engine::attempt(PendingCall& pending) {
   pending_calls_.set_timer(pending, now + attempt_timeout);
   // Only the key's home corrects a route, and a wrong route may never lead there.
   const bool doubts_route =
-      pending.silences > 0 || (pending.refusals + 1) % kRefusalsPerRouteCheck == 0;
+      pending.timeouts > 0 || (pending.refusals + 1) % kRefusalsPerRouteCheck == 0;
   if (doubts_route && !pending.overloaded && settings_.options.policy != Policy::kShip) {
     walker_.refresh_routes_at(walk::position_of(continuation_));
   }
@@ -265,8 +265,9 @@ void Engine::attempt(PendingCall& pending) {
 
 bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
   PendingCall* pending = pending_calls_.find_on_wire(continuation.call());
-  if (pending == nullptr || pending->attempt_of(continuation.call()) != pending->attempt)
+  if (pending == nullptr || pending->attempt_of(continuation.call()) != pending->attempt) {
     return false;
+  }
   // A scan that is partly read from copies may be shipped twice in one attempt.
   leave_lane(*pending);
   const GroupId group{continuation.group()};
@@ -296,7 +297,7 @@ bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
 
 bool Engine::is_retry(uint64_t call) {
   const PendingCall* pending = pending_calls_.find_on_wire(call);
-  return pending == nullptr || pending->silences > 0 ||
+  return pending == nullptr || pending->timeouts > 0 ||
          (pending->refusals > 0 && !pending->overloaded);
 }
 
@@ -361,7 +362,8 @@ bool Engine::read(uint64_t call, walk::LeafAt leaf_at, const pb::Trace* trace) {
   const Call::Next next = pending->call->read(leaf_at, trace);
   if (next == Call::Next::kNothing) return false;
   if (next == Call::Next::kRequest) {
-    // Not at once: the walker is busy, and over leased leaves the calls would nest without end.
+    // The next request waits for the next round. The walker is still running, and over leased
+    // leaves the calls would nest without end.
     pending->deadline = clock_.now() + pending->timeout;
     starting_.push_back(pending->serial);
   } else {
@@ -379,15 +381,17 @@ bool Engine::restate(uint64_t call, pb::Continuation& continuation) {
 
 void Engine::rejected(PendingCall& pending, const pb::Reply& reply) {
   const uint64_t which = pending.attempt_of(reply.call());
-  if (reply.status() != pb::Reply::IN_DOUBT)
+  if (reply.status() != pb::Reply::IN_DOUBT) {
     pending.write.rule_out(&OpenWrite::Doubt::attempt, which);
+  }
   if (which != pending.attempt) return;
 
   pending.overloaded = reply.status() == pb::Reply::OVERLOADED;
   if (reply.status() == pb::Reply::LEAF_CHANGED && clock_.now() < pending.deadline) {
     return attempt(pending);
   }
-  // The group's time is not the cluster's, or has a date barred (group/group_time.h).
+  // The group refused the date of the ID, because the group's time is not the cluster's, or because
+  // the group has barred that date (group/group_time.h).
   if (reply.time_ms() != 0 && pending.may_be_redated()) {
     discovery_.refresh();
     return take_home_time(pending, reply);
@@ -404,7 +408,7 @@ void Engine::rejected(PendingCall& pending, const pb::Reply& reply) {
   back_off(pending);
 }
 
-void Engine::call_from_queues() {
+void Engine::attempt_queued_calls() {
   const Instant now = clock_.now();
   while (const std::optional<Lanes::Ticket> ticket = lanes_.next(now)) {
     PendingCall* pending = pending_calls_.find(ticket->serial);
@@ -445,13 +449,13 @@ void Engine::timer_fired(PendingCall& pending) {
   if (clock_.now() >= pending.deadline) return give_up(pending);
   if (!pending.backing_off) {
     RT_REACHED("client: an attempt went unanswered");
-    pending.silences++;
+    pending.timeouts++;
     if (pending.sent_to) {
-      // One that answers others is passed over only when it has failed this call twice.
+      // A server that answers other calls is passed over only when it has failed this call twice.
       const PeerId server = pending.sent_to->server;
       if (transport_.silence_of(server) > settings_.attempt_timeout / 2) {
         directory_.suspect(server);
-      } else if (pending.silences > 1) {
+      } else if (pending.timeouts > 1) {
         directory_.pass_over(pending.sent_to->group, server);
       }
     }
@@ -465,9 +469,10 @@ void Engine::give_up(PendingCall& pending) {
     return fail(pending, Outcome::kUnknown,
                 "No answer came in time, so the write may or may not have taken effect.");
   }
-  if (!directory_.known()) return finish(pending, Outcome::kRefused, discovery_.trouble());
-  // The client's own queues also fill when nobody is there to empty them.
-  const bool hears_cluster = clock_.now() - heard_at_ < kDeadSilence;
+  if (!directory_.known()) return finish(pending, Outcome::kRefused, discovery_.failure_message());
+  // The client's own queues also fill when the cluster is down, which must not be reported as
+  // overload.
+  const bool hears_cluster = clock_.now() - heard_at_ < kLongestBusySilence;
   fail(pending, Outcome::kRefused,
        pending.overloaded && hears_cluster
            ? "The cluster is overloaded; try again later."
@@ -486,7 +491,7 @@ void Engine::finish(PendingCall& pending, Outcome outcome, std::string message) 
   report_.note(pending.kind, outcome, clock_.now() - pending.began_at());
   leave_lane(pending);
   sessions_.close(pending.write);
-  pending.call->count_down(discovery_);
+  pending.call->fill_in_ttl(discovery_);
   pending_calls_.remove(pending)->finish(outcome, std::move(message));
 }
 

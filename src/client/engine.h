@@ -1,46 +1,92 @@
 // The client's logic: calls, their attempts and their deadlines.
 //
+// A call (call.h) is what the user asked for. It makes one request, or several in turn if it is a
+// long scan or a load. Each request is tried in attempts, and each attempt is one continuation,
+// which the engine hands to its walker (walk/walker.h). An attempt ends in one of three ways:
+//
+// - It is answered. The call finishes, or begins its next request.
+// - It is rejected, and so has had no effect. The engine backs off and tries again.
+// - It goes unanswered. The engine suspects the server and the route, and tries again. The attempt
+//   of a write is now in doubt, so its retries carry the same ID (request_id.h).
+//
+// At its deadline, a write with an attempt in doubt ends in kUnknown, and any other call in
+// kRefused.
+//
 // An Engine belongs to one thread and does no I/O of its own, so the library and the simulator run
 // the same code. Every callback is called exactly once, never from the call that starts it, and may
 // start other calls.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/network.h"
 #include "base/random.h"
 #include "client/call.h"
 #include "client/discovery.h"
 #include "client/lanes.h"
+#include "client/outages.h"
 #include "client/pending_calls.h"
-#include "client/recent_outages.h"
-#include "client/session.h"
-#include "client/sleep_detector.h"
+#include "client/request_id.h"
 #include "net/transport.h"
 #include "roamtree/client.h"
 #include "walk/walker.h"
 
 namespace roamtree::client {
 
+// Notices that a client has not run for a while.
+//
+// A virtual machine can be copied while it is stopped, and no system call tells a process that it
+// is one of the copies. The copies would share a peer ID, and so get each other's replies and
+// recalls. But each copy finds that time has passed, so a client draws a new identity after any
+// long sleep. That costs nothing, since by then its leases have ended and its attempts are overdue.
+class SleepDetector {
+ public:
+  // Whether this turn is far later than expected, by either clock. A machine that is resumed may
+  // have only its wall clock set.
+  bool has_slept(Instant now, WallTime wall) const {
+    const auto step = (wall - wall_) - std::chrono::floor<WallTime::duration>(now - turn_at_);
+    return expected_at_ != kNever && (now - expected_at_ > kLong || std::chrono::abs(step) > kLong);
+  }
+
+  // `expected_at` is when the next turn is due, or `now` if nothing is awaited.
+  void note_turn(Instant now, WallTime wall, Instant expected_at) {
+    turn_at_ = now;
+    wall_ = wall;
+    expected_at_ = expected_at;
+  }
+
+ private:
+  // Longer than a lease and than an attempt's usual timeout.
+  static constexpr std::chrono::seconds kLong{1};
+
+  Instant turn_at_{};
+  WallTime wall_{};
+  Instant expected_at_ = kNever;
+};
+
 struct EngineSettings {
   ClientOptions options;
-  // What the credentials allow. A server would only hang up, so the engine says no itself.
+  // Whether the credentials allow writes. A server would only close the connection, so the engine
+  // refuses such a write itself.
   bool may_write = true;
   // If not empty, every call ends in kBadInput with this sentence.
-  std::string objection;
+  std::string input_error;
   // How long a first attempt may go unanswered. Far above the p99 of a busy cluster, and short
   // enough that a retry finds a new home within a second of the old one's loss.
   Duration attempt_timeout = 200ms;
-  // The pause after a refusal doubles from the first to the second.
+  // The pause after a refusal doubles from the minimum up to the maximum.
   Duration min_backoff = 4ms;
   Duration max_backoff = 100ms;
-  // A load goes in writes of about this size.
+  // A load is sent as writes of about this size.
   size_t load_chunk_bytes = 128 << 10;
   // Large writes wait while this much has yet to leave, so that no link's backlog overflows.
   size_t max_unsent_bytes = 8 << 20;
-  // Differs between the copies of a process, unlike the next number from a Random.
+  // Returns a number that differs between the copies of a process, unlike the next number from a
+  // Random.
   std::function<uint64_t()> entropy = [] { return uint64_t{0}; };
   LaneSettings lanes;
   walk::WalkerSettings walker;
@@ -75,6 +121,7 @@ class Engine final : public Process, private walk::Caller {
   Instant turn() override;
 
  private:
+  // Starting calls, requests and attempts.
   void write(pb::Write::Kind kind, std::string key, std::string value, WriteOptions options,
              Callback done);
   void start(std::unique_ptr<Call> call, Timeout timeout);
@@ -84,20 +131,24 @@ class Engine final : public Process, private walk::Caller {
   void begin_request(PendingCall& pending);
   void attempt(PendingCall& pending);
   void take_home_time(PendingCall& pending, const pb::Reply& reply);
+
+  // As walk::Caller.
   bool may_ship(const pb::Continuation& continuation, PeerId server) override;
   void deliver(pb::Reply& reply) override;
   bool is_retry(uint64_t call) override;
   bool read(uint64_t call, walk::LeafAt leaf_at, const pb::Trace* trace) override;
   bool restate(uint64_t call, pb::Continuation& continuation) override;
+
+  // Ending attempts and calls.
   void answered(PendingCall& pending, pb::Reply& reply);
   void rejected(PendingCall& pending, const pb::Reply& reply);
-  void call_from_queues();
+  void attempt_queued_calls();
   void leave_lane(PendingCall& pending);
   bool is_too_late(const PendingCall& pending, Instant at) const;
   void back_off(PendingCall& pending);
   void timer_fired(PendingCall& pending);
   void give_up(PendingCall& pending);
-  // Ends a call that has no result, and tells of the outage that it met, if any.
+  // Ends a call that has no result, and adds to its message the outage that it met, if any.
   void fail(PendingCall& pending, Outcome outcome, std::string message);
   void finish(PendingCall& pending, Outcome outcome, std::string message);
 
@@ -117,7 +168,8 @@ class Engine final : public Process, private walk::Caller {
 
   // Calls whose present request has had no attempt yet.
   std::vector<uint64_t> starting_;
-  // What the servers ask for, on average, and when calls were last started.
+  // The interval between batches of calls that the servers ask for, on average, and when the last
+  // batch started.
   Duration pace_{};
   Instant started_at_{};
   // Reused, so that an attempt allocates little.

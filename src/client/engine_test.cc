@@ -142,13 +142,13 @@ TEST_F(EngineTest, OneUnansweredAttemptMakesAWriteUnknownButNotARead) {
   EXPECT_EQ(outcome(), Outcome::kRefused);
 }
 
-TEST_F(EngineTest, SoDoesAHomeThatWasDeposedWithTheWriteInItsLog) {
+TEST_F(EngineTest, AHomeThatWasDeposedWithAWriteInItsLogMakesItUnknown) {
   engine.put("k", "v", {}, keep());
   answer(next_attempt(), pb::Reply::IN_DOUBT);
   EXPECT_EQ(outcome(), Outcome::kUnknown);
 }
 
-TEST_F(EngineTest, SoDoesALinkThatBreaks) {
+TEST_F(EngineTest, ALinkThatBreaksMakesAWriteUnknown) {
   engine.put("k", "v", {}, keep());
   engine.link_closed(next_attempt().link, true);
   EXPECT_EQ(outcome(), Outcome::kUnknown);
@@ -227,7 +227,7 @@ TEST_F(EngineTest, AnIdFromAWrongClockIsDatedAfreshUnlessItMayHaveRun) {
   EXPECT_EQ(outcome(), Outcome::kUnknown);
 }
 
-TEST_F(EngineTest, SoIsOneWhoseEarlierAttemptIsRejectedLast) {
+TEST_F(EngineTest, AnIdIsDatedAfreshIfItsEarlierAttemptIsRejectedLast) {
   engine.put("k", "v", {}, keep());
   const Sent first = next_attempt();
   answer(next_attempt(), pb::Reply::ID_TOO_OLD);
@@ -238,7 +238,7 @@ TEST_F(EngineTest, SoIsOneWhoseEarlierAttemptIsRejectedLast) {
   EXPECT_GE(id_of(next_attempt()).created_ms(), 2 * kClusterTimeMs);
 }
 
-TEST_F(EngineTest, SoIsAnIdThatTheLibraryMakesForItsCaller) {
+TEST_F(EngineTest, AnIdThatTheLibraryMakesForItsCallerIsDatedAfreshToo) {
   engine.put("k", "v", {.make_request_id = true}, keep());
   answer(next_attempt(), pb::Reply::ID_TOO_OLD);
   ASSERT_FALSE(result);

@@ -1,8 +1,8 @@
-// What the benchmark may ask of a client, and a user may not.
+// Switches that the benchmark may set on a client, and that the public header does not offer.
 #pragma once
 
 #include "roamtree/client.h"
-#include "walk/mechanisms.h"
+#include "walk/checks.h"
 
 namespace roamtree::client {
 

@@ -1,6 +1,8 @@
-// The calls that have not finished, and the one timer that each has.
+// A client's bookkeeping of its calls: the table of those that have not finished, with one timer
+// for each, and the report on those that have.
 //
-// Serial numbers are never reused, so whatever names a call that has ended finds nothing.
+// Serial numbers are never reused, so a late reply or ticket that names a finished call finds
+// nothing.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -9,17 +11,40 @@
 #include <optional>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/network.h"
 #include "client/call.h"
-#include "client/call_report.h"
-#include "client/session.h"
+#include "client/request_id.h"
+#include "net/transport.h"
+#include "roamtree/client.h"
 
 namespace roamtree::client {
 
+// Tells the cluster how long this client's finished calls took, which only the client can know.
+//
+// The report rides in a packet that is leaving anyway, for whichever server that is, so it costs no
+// packet and no wake-up. A client that sends nothing more never sends its last report.
+class CallReport {
+ public:
+  // Loads, inspections and calls that were never attempted are kOther, and are left out.
+  enum class Kind : uint8_t { kOther, kLookup, kScan, kWrite };
+  static Kind kind_of(const pb::Continuation& continuation);
+
+  void note(Kind kind, Outcome outcome, Duration took);
+  // Call this just before the transport's flush.
+  void send_if_due(net::Transport& transport, Instant now);
+
+ private:
+  pb::Calls calls_;
+  bool has_news_ = false;
+  Instant due_{};
+};
+
 // A call that has not finished.
 struct PendingCall {
-  // On the wire, an attempt is its call's serial number above the low bits of its own. A call makes
-  // far fewer attempts than these can count while one of them is on its way.
+  // On the wire, an attempt is named by its call's serial number, followed by this many low bits of
+  // the attempt's own number. A call makes far fewer attempts than the bits can count while one
+  // attempt is on its way.
   static constexpr int kAttemptBits = 16;
   static constexpr uint64_t kAttemptMask = (uint64_t{1} << kAttemptBits) - 1;
 
@@ -32,7 +57,8 @@ struct PendingCall {
   // Replies to attempts before the present request's first are ignored.
   uint64_t first_attempt = 0;
   uint64_t attempt = 0;
-  int silences = 0;
+  // How many attempts of the present request have gone unanswered, and how many have been refused.
+  int timeouts = 0;
   int refusals = 0;
   CallReport::Kind kind = CallReport::Kind::kOther;
   bool overloaded = false;
@@ -59,13 +85,15 @@ struct PendingCall {
     return attempt - ((attempt - on_wire) & kAttemptMask);
   }
   bool has_own_id() const { return write.uses_session || call->wants_request_id(); }
-  // The library's ID may have been dated by a wrong clock. No attempt has used it to any effect.
+  // Whether the write's ID, which may have been dated by a wrong clock, can be replaced. It can if
+  // the library made it, and no attempt with it may have taken effect.
   bool may_be_redated() const { return has_own_id() && write.in_doubt.empty(); }
 };
 
 class PendingCalls {
  public:
-  // Timers are put in order only once they are this near. Nearly every call ends before that.
+  // A timer is sorted only once it is within `lookahead` of running out. Nearly every call ends
+  // before that.
   explicit PendingCalls(Duration lookahead) : lookahead_(lookahead) {}
 
   PendingCall& add(std::unique_ptr<Call> call);
@@ -80,7 +108,8 @@ class PendingCalls {
   size_t size() const { return size_; }
 
   void set_timer(PendingCall& pending, Instant at);
-  // A pending call whose timer has run out. It stays due until its timer is set again.
+  // Returns a call whose timer has run out, or null. The call stays due until its timer is set
+  // again.
   PendingCall* due(Instant now);
   Instant next_due() const;
 
@@ -94,11 +123,11 @@ class PendingCalls {
 
   const Duration lookahead_;
   uint64_t next_serial_ = 1;
-  // By the low bits of their serial numbers. A number whose slot is taken is passed over, so
-  // nothing collides, and calls that began together lie together.
+  // The calls, indexed by the low bits of their serial numbers. A number whose slot is taken is
+  // skipped, so nothing collides, and calls that began together lie together.
   std::vector<std::unique_ptr<PendingCall>> slots_{kFewestSlots};
   size_t size_ = 0;
-  // Only those before the horizon.
+  // The timers that run out before `horizon_`, with the serial numbers of their calls.
   absl::btree_set<std::pair<Instant, uint64_t>> timers_;
   Instant horizon_{};
 };

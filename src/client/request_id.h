@@ -1,15 +1,113 @@
-// What the library knows of request IDs beyond its public header.
+// The IDs by which a home recognises the retry of a write, so that the write takes effect at most
+// once.
+//
+// A caller may give a write a RequestId (roamtree/client.h), with which any process can retry it.
+// Every other write gets a session ID from the library: a session, a sequence number and a date.
+// That ID is fixed while any attempt with it may have taken effect, and is otherwise drawn afresh
+// for each attempt.
+//
+// Each attempt also acknowledges all of its session's numbers below the oldest that is still open,
+// so that homes may drop those results. One write that is stuck would therefore make every group
+// keep the results of all later writes. So a session that a group is holding up is used only for
+// that group, and the other writes go on in another session.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+#include <list>
+#include <optional>
+
 #include "base/clock.h"
+#include "base/network.h"
 #include "base/random.h"
+#include "client/discovery.h"
+#include "proto/walk.pb.h"
 #include "roamtree/client.h"
 
 namespace roamtree::client {
 
-// Like RequestId::generate, but by a clock and a chance of the caller's choosing.
+// Like RequestId::generate, but with the caller's time and source of randomness.
 RequestId make_request_id(WallTime created, Random& random);
 
 WallTime created_at(const RequestId& id);
+
+struct OpenWrite;
+
+struct Session {
+  uint64_t id = 0;
+  uint64_t next_sequence = 1;
+  // The writes that may yet be retried, by sequence number.
+  absl::btree_map<uint64_t, const OpenWrite*> open;
+  // A copy of this process is using the session too, so it gets no more writes.
+  bool is_shared = false;
+};
+
+// A write that may yet be retried. It must not move while it has an ID.
+struct OpenWrite {
+  // A date too old for any group to accept. An attempt with it cannot take effect, and its refusal
+  // tells the home's time.
+  static constexpr WallTime kUndated{};
+
+  // Whether the write has a session ID, and that ID. Between attempts the session may be null.
+  bool uses_session = false;
+  Session* session = nullptr;
+  uint64_t sequence = 0;
+  WallTime created;
+  Instant numbered_at{};
+  // The group to which the latest attempt went.
+  GroupId sent_to{};
+  // The date that the home asked for when it refused an attempt. It is kept until the next attempt
+  // has left with it.
+  std::optional<WallTime> home_time;
+  // Attempts that may have taken effect, or may yet.
+  struct Doubt {
+    uint64_t attempt;
+    LinkId link;
+  };
+  absl::InlinedVector<Doubt, 2> in_doubt;
+
+  bool is_undated() const { return uses_session && created == kUndated; }
+  void note_sent(GroupId group, Doubt attempt);
+  template <typename Value>
+  void rule_out(Value Doubt::*field, Value value) {
+    in_doubt.erase(std::ranges::remove(in_doubt, value, field).begin(), in_doubt.end());
+  }
+};
+
+class Sessions {
+ public:
+  // Returns the group that a write will probably go to. It is called only while some session is
+  // held up.
+  using Destination = absl::FunctionRef<std::optional<GroupId>()>;
+
+  Sessions(Random& random, Discovery& discovery) : random_(random), discovery_(discovery) {}
+
+  // Puts the write's ID in an attempt. Returns false if the write must wait until the cluster's
+  // time is known.
+  bool identify(OpenWrite& write, Destination destination, Instant now, pb::Write& attempt);
+  // Takes the reply to an attempt whose date the home refused.
+  void take_home_time(OpenWrite& write, const pb::Reply& reply);
+  // Notes that there will be no more attempts, so homes may forget the write.
+  void close(OpenWrite& write);
+  // Frees the sequence number of a write that must wait for its next attempt, unless an attempt is
+  // in doubt. Otherwise the write would hold up its session meanwhile.
+  void release_if_unused(OpenWrite& write);
+  // Call this when the process may be one of several copies. Each copy skips a random stretch of
+  // numbers, so that if two make the very same write in the same millisecond, a home does not take
+  // one for a retry of the other.
+  void skip_numbers();
+
+ private:
+  WallTime choose_date(const OpenWrite& write) const;
+  Session& choose_session(Destination destination, Instant now);
+
+  Random& random_;
+  Discovery& discovery_;
+  // Oldest first. A list, since open writes point into it.
+  std::list<Session> sessions_;
+};
 
 }  // namespace roamtree::client

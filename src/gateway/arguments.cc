@@ -33,7 +33,7 @@ std::string Arguments::take() {
   return std::move(words_[taken_++]);
 }
 
-// The library would object too, but only after a command's other keys had been deleted.
+// The library would reject a bad key too, but only after a DEL's other keys had been deleted.
 std::string Arguments::take_key() {
   std::string key = take();
   if (is_key(key)) return key;

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "gateway/request_reader.h"
+#include "gateway/resp.h"
 
 namespace roamtree::gateway {
 
@@ -17,18 +17,19 @@ struct Rejection : std::runtime_error {
 
 inline Rejection syntax_error() { return Rejection("ERR syntax error"); }
 
-// Whether they are the same but for case.
+// Whether the two are equal, ignoring case.
 bool is_word(std::string_view text, std::string_view word);
 // A client's word in quotes, made short and printable enough for an error.
 std::string quoted(std::string_view word);
 
-// Whatever takes a word throws a Rejection if there is none, or it is not of that kind.
+// Each method that takes a word throws a Rejection if there is no word, or if it is of the wrong
+// kind.
 class Arguments {
  public:
   explicit Arguments(Words words) : words_(std::move(words)) {}
 
   size_t left() const { return words_.size() - taken_; }
-  // Empty at the end.
+  // Returns the next word without taking it, or "" at the end.
   std::string_view peek() const;
   std::string take();
   std::string take_key();

@@ -6,10 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "gateway/connection_commands.h"
-#include "gateway/describing_commands.h"
-#include "gateway/record_commands.h"
-#include "gateway/scan_commands.h"
+#include "gateway/handlers.h"
 
 namespace roamtree::gateway {
 namespace {

@@ -1,21 +1,68 @@
-// The commands that the gateway knows. docs/gateway.md describes them for users.
+// The table of commands that the gateway knows, and the state that they act on. Planning a command
+// turns its words into a job (job.h); handlers.h has the function that plans each. docs/gateway.md
+// describes the commands for users.
 #pragma once
 
+#include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "gateway/arguments.h"
-#include "gateway/context.h"
+#include "gateway/cursors.h"
 #include "gateway/job.h"
+#include "gateway/resp.h"
+#include "gateway/settings.h"
 
 namespace roamtree::gateway {
+
+// The totals that INFO reports.
+struct Counters {
+  uint64_t connected = 0;
+  uint64_t connections = 0;
+  uint64_t connections_rejected = 0;
+  uint64_t commands = 0;
+  uint64_t calls_refused = 0;
+  uint64_t calls_unknown = 0;
+};
+
+// The state that all connections share. It belongs to the gateway's thread.
+struct SharedState {
+  SharedState(Settings chosen, Random random)
+      : settings(std::move(chosen)), cursors(settings.cursors, random) {}
+
+  const Settings settings;
+  Cursors cursors;
+  RowBudget rows{.limit = settings.max_rows_in_flight};
+  Counters counters;
+};
+
+// The state of one connection, which is what a command knows besides its arguments. A command
+// changes it as soon as the command is read, so that the change applies to exactly the commands
+// that were sent after it.
+struct Context {
+  SharedState& shared_state;
+  uint64_t id = 0;
+  Protocol protocol = Protocol::kResp2;
+  Overlap overlap = shared_state.settings.overlap;
+  std::string name;
+
+  bool authenticated = shared_state.settings.password.empty();
+  int wrong_passwords = 0;
+  // Set if the role in the client's certificate does not allow writes.
+  bool read_only = false;
+  // Between a MULTI, which is refused, and its EXEC or DISCARD.
+  bool in_transaction = false;
+  // Nothing after this command is read.
+  bool closing = false;
+};
 
 struct Command {
   enum class Access { kBeforeAuth, kConnection, kRead, kWrite };
   enum class Keys { kNone, kFirst, kAll, kThird };
 
   std::string_view name;
-  // As COMMAND gives it: the number of words, name included; if negative, at least so many.
+  // The number of words, name included, as COMMAND reports it. An arity of -n means at least n.
   int arity = 0;
   Access access = Access::kConnection;
   Keys keys = Keys::kNone;
@@ -25,12 +72,13 @@ struct Command {
 };
 
 std::span<const Command> all_commands();
-// In either case. Null if there is none.
+// Ignores case. Returns null if there is no such command.
 const Command* find_command(std::string_view name);
 
-// What the words ask for. If they are at fault, that is an error reply.
+// Returns the job that the words ask for. If the words are at fault, the job is an error reply.
 Job plan(Words words, Context& context);
-// The same, for a command that holds another. Throws a Rejection instead.
+// Like `plan`, for a command that is nested in another. Throws a Rejection instead of returning an
+// error reply.
 Job plan_next_command(Arguments& arguments, Context& context);
 
 }  // namespace roamtree::gateway

@@ -1,4 +1,4 @@
-#include "gateway/connection_commands.h"
+#include "gateway/handlers.h"
 
 #include <fmt/format.h>
 #include <openssl/crypto.h>
@@ -7,14 +7,12 @@
 #include <algorithm>
 #include <array>
 
-#include "gateway/describing_commands.h"
-
 namespace roamtree::gateway {
 namespace {
 
 // Redis's name for the user that a bare password stands for. There is no other.
 constexpr std::string_view kUser = "default";
-// After so many, a guesser must connect again.
+// After this many wrong passwords, a client must connect again.
 constexpr int kMostWrongPasswords = 3;
 constexpr size_t kMaxNameBytes = 256;
 
@@ -24,7 +22,7 @@ std::array<unsigned char, SHA256_DIGEST_LENGTH> digest(std::string_view text) {
   return bytes;
 }
 
-// The time that it takes tells nothing of how near the guess was.
+// Compares in constant time, so that the delay tells nothing of how near a guess was.
 bool is_same_secret(std::string_view guess, std::string_view secret) {
   return CRYPTO_memcmp(digest(guess).data(), digest(secret).data(), SHA256_DIGEST_LENGTH) == 0;
 }
@@ -134,7 +132,7 @@ Job overlap(Arguments& arguments, Context& context) {
   const std::optional<Overlap> chosen = parse_overlap(arguments.take());
   if (!chosen || arguments.left() > 0) throw Rejection("ERR RT.OVERLAP takes none, reads or all.");
   context.overlap = *chosen;
-  // So that no command under the new rule keeps company with one under the old.
+  // The command runs alone, so that no command under the new rule overlaps one under the old.
   return {.reply = reply::ok(), .runs_alone = true};
 }
 

@@ -67,7 +67,7 @@ void Conversation::abandon() {
 }
 
 void Conversation::advance() {
-  // Each reply that leaves may make room for another command to be read, or to start.
+  // Each reply that leaves may allow another command to be read, or to start.
   for (bool replied = true; replied && !is_backed_up();) {
     read_commands();
     pipeline_.start_ready(start_);

@@ -1,35 +1,36 @@
-// All that is said on one connection, with no I/O: bytes and results go in, and calls and bytes
-// come out. It belongs to one thread.
+// The protocol state of one connection, with no I/O: bytes and results go in, and calls and bytes
+// come out. A Conversation belongs to one thread.
 //
-// Its memory is bounded whatever the client does. While replies go unread it starts nothing, then
-// its pipeline fills, and then it wants no more input.
+// Its memory is bounded whatever the client does. While replies go unread it starts no command, so
+// its pipeline fills, and then it asks for no more input.
 #pragma once
 
 #include <cstdint>
 #include <string>
 #include <string_view>
 
-#include "gateway/context.h"
+#include "gateway/commands.h"
 #include "gateway/pipeline.h"
-#include "gateway/request_reader.h"
+#include "gateway/resp.h"
 
 namespace roamtree::gateway {
 
 class Conversation {
  public:
   Conversation(SharedState& shared_state, uint64_t id, StartCall start);
-  // Its jobs point to its context.
+  // A Conversation cannot be copied or moved, because its jobs point to its context.
   Conversation(const Conversation&) = delete;
 
-  // These only take note. Follow them with `advance`.
+  // The methods down to `make_read_only` only record an event. Follow them with `advance`.
   void receive(std::string_view bytes);
   void complete(Ticket ticket, Result result);
   void consume_output(size_t bytes);
   // The client will send nothing more. What it has sent is still answered.
   void end_input() { input_ended_ = true; }
-  // Starts nothing more, and refuses what waits. The reason follows "because".
+  // Starts nothing more, and refuses the commands that wait. In their error, `reason` follows
+  // "because".
   void wind_down(std::string_view reason);
-  // The client has gone. Lets go of all but the calls in flight.
+  // The client has gone. Frees everything but the calls in flight.
   void abandon();
   void make_read_only() { context_.read_only = true; }
 
@@ -38,9 +39,9 @@ class Conversation {
 
   bool wants_input() const { return is_reading() && starved_ && !input_ended_ && !is_backed_up(); }
   std::string_view output() const { return std::string_view(output_).substr(consumed_); }
-  // So much output waits that `advance` does nothing.
+  // Whether so much output is waiting that `advance` does nothing.
   bool is_backed_up() const;
-  // Everything that will ever be said has been consumed.
+  // Whether all the output that there will ever be has been consumed.
   bool is_over() const;
   bool is_authenticated() const { return context_.authenticated; }
   bool has_calls_in_flight() const { return pipeline_.has_calls_in_flight(); }

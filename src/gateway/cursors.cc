@@ -21,7 +21,7 @@ constexpr uint64_t kShortCursorsEnd = uint64_t{1} << 53;
 // What the list and the table spend on a short cursor, besides its key.
 constexpr size_t kEntryBytes = 112;
 
-// Comes first, so that a key's leading zeros count.
+// This byte comes before the key, so that the number keeps a key's leading zeros.
 constexpr char kMark = 1;
 constexpr size_t kChecksumBytes = sizeof(XXH32_canonical_t);
 // A byte takes less than three digits.

@@ -6,8 +6,8 @@
 // made by another process is not taken for some other key: the chance is under one in ten billion.
 //
 // A long cursor is the key itself, with a checksum, as one decimal number. It means the same to
-// every gateway for ever, and needs more than 64 bits. Every gateway takes those, whichever it
-// makes.
+// every gateway for ever, and needs more than 64 bits. Every gateway accepts long cursors,
+// whichever kind it makes.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,7 +24,8 @@ namespace roamtree::gateway {
 
 struct CursorSettings {
   bool are_long = false;
-  // For short cursors and their keys. That is half a million if keys are short.
+  // The memory for short cursors and their keys, which is enough for half a million if keys are
+  // short.
   size_t max_bytes = 64 << 20;
 };
 
@@ -32,7 +33,7 @@ class Cursors {
  public:
   Cursors(const CursorSettings& settings, Random random) : settings_(settings), random_(random) {}
 
-  // Never "0", which begins and ends a scan.
+  // Makes a cursor that resumes after the key. It is never "0", which begins and ends a scan.
   std::string make(std::string_view last_key);
   // Empty if the cursor was changed, made up or forgotten.
   std::optional<std::string> last_key(std::string_view cursor);
@@ -43,7 +44,7 @@ class Cursors {
     std::string key;
     bool is_used = false;
   };
-  // Oldest first. Each of the two has half of the bytes.
+  // Entries, oldest first. Each of the two queues has half of `max_bytes`.
   struct Queue {
     std::list<Entry> entries;
     size_t bytes = 0;

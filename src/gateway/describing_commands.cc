@@ -1,4 +1,4 @@
-#include "gateway/describing_commands.h"
+#include "gateway/handlers.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
@@ -101,7 +101,8 @@ std::string document(const Command& command, Protocol protocol) {
          reply::bulk("group") + reply::bulk(has_data ? "string" : "connection");
 }
 
-// Those that the arguments name, with null for a name that is unknown; or else all.
+// Returns the commands that the arguments name, with null for an unknown name, or all commands if
+// there are no arguments.
 std::vector<const Command*> take_commands(Arguments& arguments) {
   std::vector<const Command*> commands;
   for (const std::string& name : take_names(arguments)) commands.push_back(find_command(name));

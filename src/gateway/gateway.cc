@@ -11,17 +11,22 @@
 namespace roamtree::gateway {
 namespace {
 
+// Closing a socket with input unread resets it, and the client may lose its last replies. So the
+// client gets this long to read them and close first.
+constexpr Duration kLinger = 1s;
+
 // A connection's tag in the poller is its ID, and those count up from one.
 constexpr uint64_t kListenerTag = UINT64_MAX;
-// What one connection may bring to a turn, so that it cannot starve the others.
+// The most that a turn reads from one connection, so that it cannot starve the others.
 constexpr size_t kReadBytes = 64 << 10;
 constexpr int kMostAcceptsPerTurn = 64;
-// The deadlines that it enforces are a second or more.
+// The timeouts that a sweep enforces are a second or more.
 constexpr Duration kSweepInterval = 500ms;
-// For the last replies to be read, once the calls that a stop found running have ended.
+// The time for clients to read their last replies, once the calls that were running at a stop have
+// ended.
 constexpr Duration kLastWords = 2s;
 
-// The gateway lends its own rights to whoever it serves. So beyond this machine, TLS is not enough:
+// Every client acts with the gateway's own credentials. So beyond this machine, TLS is not enough:
 // clients must also prove who they are.
 std::optional<std::string> check_settings(const Settings& settings) {
   const bool has_tls = !settings.tls.empty();
@@ -36,6 +41,71 @@ std::optional<std::string> check_settings(const Settings& settings) {
 }
 
 }  // namespace
+
+Connection::Connection(Stream stream, std::string host, SharedState& shared_state, uint64_t id,
+                       StartCall start, Instant now)
+    : stream_(std::move(stream)),
+      host_(std::move(host)),
+      conversation_(shared_state, id, std::move(start)),
+      client_timeout_(shared_state.settings.client_timeout),
+      opened_at_(now) {}
+
+void Connection::note_event(uint32_t epoll_events) {
+  if (stream_) stream_->note_event(epoll_events);
+}
+
+bool Connection::serve(std::span<char> buffer, Instant now) {
+  if (!stream_) return false;
+  bool was_backed_up = false;
+  if (stream_->has_output_ended()) {
+    stream_->read(buffer);
+  } else {
+    if (conversation_.wants_input()) read(buffer);
+    if (!stream_->is_broken()) conversation_.advance();
+    was_backed_up = conversation_.is_backed_up();
+    write(now);
+  }
+  if (stream_->is_broken() || (stream_->has_output_ended() && stream_->has_input_ended())) {
+    drop();
+    return false;
+  }
+  if (was_backed_up && !conversation_.is_backed_up()) return true;
+  return stream_->may_read() && (conversation_.wants_input() || stream_->has_output_ended());
+}
+
+void Connection::read(std::span<char> buffer) {
+  const std::string_view bytes = stream_->read(buffer);
+  if (stream_->has_input_ended()) conversation_.end_input();
+  if (bytes.empty()) return;
+  if (!std::exchange(role_known_, true) && stream_->is_read_only()) conversation_.make_read_only();
+  conversation_.receive(bytes);
+}
+
+void Connection::write(Instant now) {
+  const size_t written = stream_->write(conversation_.output());
+  conversation_.consume_output(written);
+  if (conversation_.is_over()) {
+    stream_->end_output();
+    waiting_since_ = now;
+  } else if (conversation_.output().empty()) {
+    waiting_since_.reset();
+  } else if (written > 0 || !waiting_since_) {
+    waiting_since_ = now;
+  }
+}
+
+bool Connection::is_overdue(Instant now) const {
+  if (!stream_) return false;
+  const bool is_stranger = !stream_->is_established() || !conversation_.is_authenticated();
+  if (is_stranger && now - opened_at_ > client_timeout_) return true;
+  if (!waiting_since_) return false;
+  return now - *waiting_since_ > (stream_->has_output_ended() ? kLinger : client_timeout_);
+}
+
+void Connection::drop() {
+  stream_.reset();
+  conversation_.abandon();
+}
 
 Gateway::Gateway(Settings settings, ClientOptions cluster)
     : shared_state_(std::move(settings), Random::from_entropy()),
@@ -91,7 +161,7 @@ void Gateway::accept_waiting() {
     net::Endpoint from;
     net::Descriptor socket =
         net::accept_from(listener_, from, shared_state_.settings.client_timeout);
-    // Also if descriptors have run out. The next sweep tries again.
+    // Accepting also stops if descriptors have run out. The next sweep tries again.
     may_accept_ = socket || errno == ECONNABORTED;
     if (!socket) return;
     std::string host = from.address().host;
@@ -100,7 +170,8 @@ void Gateway::accept_waiting() {
       continue;
     }
     shared_state_.counters.connections_rejected++;
-    // To say it through TLS would cost a handshake, which is what a flood of them is after.
+    // Sending the error through TLS would cost a handshake, which is just what a flood of
+    // connections is after.
     if (!tls_) Stream(std::move(socket), tls_).write("-ERR max number of clients reached\r\n");
   }
 }
@@ -142,7 +213,7 @@ void Gateway::start(uint64_t connection, Ticket ticket, Call call) {
   }
 }
 
-// On the library's thread.
+// Runs on the library's thread.
 void Gateway::hand_back(Completion completion) {
   std::unique_lock lock(mutex_);
   completions_.push_back(std::move(completion));

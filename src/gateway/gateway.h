@@ -1,8 +1,12 @@
 // The Redis protocol in front of the client library. See docs/gateway.md.
 //
+// A command comes in through a Stream (stream.h), is parsed (resp.h) and planned as a job
+// (commands.h), and waits in its connection's Pipeline (pipeline.h) until its calls to the library
+// may start. A Conversation (conversation.h) ties those last three together, with no I/O.
+//
 // One thread serves every connection, and the library's own thread hands results back to it. Each
-// turn takes what has come from both sides, and writes once to each connection that has news. Only
-// `stop` may be called from another thread.
+// turn takes what has come from both sides, and writes once to each connection that has new
+// replies. Only `stop` may be called from another thread.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,15 +16,58 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
-#include "gateway/connection.h"
+#include "gateway/conversation.h"
+#include "gateway/stream.h"
 #include "net/poller.h"
 #include "net/system_clock.h"
 #include "roamtree/client.h"
 
 namespace roamtree::gateway {
+
+// One client: a Conversation carried over a Stream, and the rules for giving up on that client.
+class Connection {
+ public:
+  Connection(Stream stream, std::string host, SharedState& shared_state, uint64_t id,
+             StartCall start, Instant now);
+
+  void note_event(uint32_t epoll_events);
+  Conversation& conversation() { return conversation_; }
+
+  // Reads once, runs what it can, and writes. Returns whether there is more to do at once.
+  bool serve(std::span<char> buffer, Instant now);
+  // Whether the client has taken too long to prove who it is, to read, or to leave.
+  bool is_overdue(Instant now) const;
+  // Closes the socket. Commands that have not started never will.
+  void drop();
+
+  // A connection counts against the limits until it is finished. Otherwise a client could
+  // disconnect and leave any number of calls behind.
+  bool is_finished() const { return !stream_ && !conversation_.has_calls_in_flight(); }
+  const std::string& host() const { return host_; }
+  size_t buffered_bytes() const { return stream_ ? conversation_.buffered_bytes() : 0; }
+
+  // Kept by the Gateway: the bytes that it last counted for this connection, and whether the
+  // connection is queued for the budget of rows.
+  size_t counted_bytes = 0;
+  bool is_queued = false;
+
+ private:
+  void read(std::span<char> buffer);
+  void write(Instant now);
+
+  std::optional<Stream> stream_;
+  const std::string host_;
+  Conversation conversation_;
+  const Duration client_timeout_;
+  const Instant opened_at_;
+  bool role_known_ = false;
+  // Since when the client has taken none of the replies that wait, or has been asked to leave.
+  std::optional<Instant> waiting_since_;
+};
 
 class Gateway {
  public:
@@ -61,26 +108,28 @@ class Gateway {
   net::Descriptor listener_;
   bool may_accept_ = false;
   std::atomic<bool> stopping_ = false;
-  // When connections are next looked at for lateness, and when a stop waits for them no longer.
+  // When connections are next checked for timeouts, and when a stop gives up waiting for them.
   Instant sweep_at_{};
   Instant abandon_at_ = kNever;
 
   absl::flat_hash_map<uint64_t, std::unique_ptr<Connection>> connections_;
   absl::flat_hash_map<std::string, size_t> connections_by_host_;
-  // Those with something to do. It may name some twice.
+  // The connections that have something to do. One may be listed twice.
   std::vector<uint64_t> due_;
-  // Those that wait for the budget of rows, in the order in which they are to have it.
+  // The connections that wait for the budget of rows, in the order in which they are to have it.
   std::deque<uint64_t> queued_;
   size_t buffered_bytes_ = 0;
   std::vector<char> read_buffer_;
 
-  // No longer than the calls in flight, which each connection bounds.
+  // Results from the library's thread. There are never more than the calls in flight, which each
+  // connection bounds.
   std::mutex mutex_;
   std::vector<Completion> completions_;
   bool asleep_ = false;
 
   const Duration call_timeout_;
-  // Last, so that its callbacks fall silent before the rest is destroyed.
+  // The client is declared last, so that its callbacks have stopped before the other members are
+  // destroyed.
   Client client_;
 };
 

@@ -19,7 +19,8 @@ unsigned char take_literal(std::string_view& pattern) {
   return literal;
 }
 
-// From after the opening bracket. A set that is never closed ends with the pattern.
+// Matches a set, starting after its opening bracket. A set that is never closed ends with the
+// pattern.
 bool take_set(std::string_view& pattern, unsigned char byte) {
   const bool negated = take_if(pattern, '^');
   bool found = false;
@@ -32,7 +33,8 @@ bool take_set(std::string_view& pattern, unsigned char byte) {
   return found != negated;
 }
 
-// Takes what stands for one byte, and says whether it stands for this one.
+// Consumes the part of the pattern that stands for one byte, and returns whether it matches this
+// byte.
 bool take_one(std::string_view& pattern, unsigned char byte) {
   if (pattern.empty()) return false;
   if (take_if(pattern, '?')) return true;

@@ -1,4 +1,5 @@
-// What a command comes to: calls to the client library, and how their results become its reply.
+// A job is a planned command: the calls that it makes to the client library, and how their results
+// become its reply.
 #pragma once
 
 #include <functional>
@@ -14,7 +15,7 @@ namespace roamtree::gateway {
 // the longest keys and values, that is 17 MiB.
 inline constexpr size_t kMaxRows = 1024;
 
-// The rows that the running jobs of all connections may come to.
+// Bounds the rows that the running jobs of all connections may hold or return.
 struct RowBudget {
   size_t limit = 0;
   size_t used = 0;
@@ -35,13 +36,13 @@ struct Call {
 };
 
 struct Job {
-  // Made all at once, so they take effect in any order.
+  // The calls are made all at once, so they take effect in any order.
   std::vector<Call> calls;
-  // Called only if every result is a yes or a no.
+  // Builds the reply. It is called only if every outcome is kDone or kNo.
   std::function<std::string(std::span<const Result>)> render;
   // The reply of a job that has no calls.
   std::string reply;
-  // Whether it waits for the jobs before it, and those after it wait for it.
+  // Whether the job waits for the jobs before it, and those after it wait for it.
   bool runs_alone = false;
 
   bool is_write() const { return !calls.empty() && calls.front().is_write(); }

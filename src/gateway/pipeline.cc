@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "base/check.h"
-#include "gateway/reply.h"
+#include "gateway/resp.h"
 
 namespace roamtree::gateway {
 namespace {
@@ -107,7 +107,8 @@ void Pipeline::finish(Entry& entry) {
     in_doubt_ = true;
     refuse_waiting("an earlier write on this connection may yet take effect");
   } else if (find(results, Outcome::kRefused) != nullptr) {
-    // Otherwise, with the cluster down, each would wait out the timeout in its turn.
+    // The waiting jobs are refused too. Otherwise, with the cluster down, each would wait out the
+    // timeout in its turn.
     refuse_waiting("it waited behind a command that was refused");
   }
 }

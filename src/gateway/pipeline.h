@@ -2,7 +2,7 @@
 // the same time, and does no I/O. See journal/gateway.md.
 //
 // - Jobs start in order, and replies leave in order.
-// - Two running jobs never touch the same key, and one that runs alone has no company at all.
+// - Two running jobs never touch the same key, and no job overlaps one that runs alone.
 // - No job starts after a write has ended in "unknown", since that write might yet come after it.
 // - While the gateway's budget of rows is spent, a job starts only if it is for one key and nothing
 //   else of this connection's is running. So no connection can stop the simple commands of another.
@@ -41,19 +41,20 @@ class Pipeline {
   void complete(Ticket ticket, Result result);
   // Appends the replies whose turn has come.
   void take_replies(std::string& output);
-  // Answers the jobs that have not started, and never runs them. The reason follows "because".
+  // Answers the jobs that have not started with an error, and never runs them. In that error,
+  // `reason` follows "because".
   void refuse_waiting(std::string_view reason);
   // Keeps no replies from now on, since nobody will read them.
   void discard_replies();
 
-  // While it is full, add nothing.
+  // Add no job while the pipeline is full.
   bool is_full() const;
   bool is_empty() const { return entries_.empty(); }
-  // Once it is in doubt, add nothing more.
+  // Whether a write has ended in "unknown". Add no job after that.
   bool is_in_doubt() const { return in_doubt_; }
   bool has_calls_in_flight() const { return running_ > 0; }
   bool waits_for_budget() const { return started_ < entries_.size() && budget_.is_spent(); }
-  // Of its commands, and of the replies that wait for their turn.
+  // The size of the commands held, and of the replies that wait for their turn.
   size_t bytes() const { return bytes_; }
 
  private:
@@ -71,7 +72,7 @@ class Pipeline {
   void finish(Entry& entry);
 
   RowBudget& budget_;
-  // Those that have started, and then those that wait.
+  // The jobs that have started, followed by the jobs that wait.
   std::deque<Entry> entries_;
   uint64_t first_job_ = 0;
   size_t started_ = 0;
@@ -81,7 +82,7 @@ class Pipeline {
 
   size_t running_ = 0;
   bool one_runs_alone_ = false;
-  // The ranges of the running jobs, which are disjoint: each one's high, by its low.
+  // The key ranges of the running jobs, which are disjoint, as a map from low end to high end.
   absl::btree_map<std::string, std::string> busy_;
   bool in_doubt_ = false;
   bool discards_replies_ = false;

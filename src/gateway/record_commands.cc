@@ -1,4 +1,4 @@
-#include "gateway/record_commands.h"
+#include "gateway/handlers.h"
 
 #include <fmt/format.h>
 
@@ -169,7 +169,8 @@ Job getdel(Arguments& arguments, Context& context) {
 Job once(Arguments& arguments, Context& context) {
   const std::optional<RequestId> id = RequestId::parse(arguments.take());
   if (!id) throw Rejection("ERR A request ID is a UUID of version 7; RT.ID makes one.");
-  // Looked at before it is planned, since planning some commands changes the connection.
+  // The nested command is looked up before it is planned, since planning some commands changes the
+  // connection.
   const Command* command = find_command(arguments.peek());
   if (command != nullptr && command->access == Command::Access::kWrite && command->plan != once) {
     Job job = plan_next_command(arguments, context);

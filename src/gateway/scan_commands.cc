@@ -1,4 +1,4 @@
-#include "gateway/scan_commands.h"
+#include "gateway/handlers.h"
 
 #include <fmt/format.h>
 
@@ -9,7 +9,8 @@
 namespace roamtree::gateway {
 namespace {
 
-// Redis looks at ten. But a page here costs a round trip to the cluster, however small it is.
+// Redis's default page is ten keys. But a page here costs a round trip to the cluster, however
+// small it is.
 constexpr uint64_t kDefaultPageRows = 100;
 constexpr size_t kMaxPatternBytes = 256;
 // Matching may take a step for each byte of the pattern and of the key. A page ends early after
@@ -95,7 +96,8 @@ Job scan(Arguments& arguments, Context& context) {
 Job range(Arguments& arguments, Context& /*context*/) {
   ScanOptions options{.from = arguments.take(), .to = arguments.take()};
   options.limit = arguments.take_integer();
-  // Not cut down in silence: fewer rows than were asked for must mean that there are no more.
+  // A limit that is too large is refused and not lowered, because fewer rows than were asked for
+  // must mean that there are no more.
   if (options.limit < 1 || options.limit > kMaxRows) {
     throw Rejection(fmt::format("ERR The limit must be from 1 to {}.", kMaxRows));
   }

@@ -34,17 +34,18 @@ struct Settings {
   // Empty if AUTH is not needed.
   std::string password;
 
-  // For new connections, each of which may choose for itself.
+  // The default for new connections, each of which may choose for itself.
   Overlap overlap = Overlap::kReads;
   CursorSettings cursors;
 
   size_t max_connections = 10'000;
-  // So that one host cannot take them all.
+  // A limit for each host, so that one host cannot take all the connections.
   size_t max_connections_per_host = 2'000;
-  // For all connections together. Each row may come to 17 KiB, so commands wait beyond this many.
+  // A limit for all connections together. Each row may take 17 KiB, so commands wait beyond this
+  // many rows.
   size_t max_rows_in_flight = 8192;
-  // Of commands not yet answered and replies not yet taken. Beyond it, the fullest connection is
-  // closed.
+  // The memory for commands not yet answered and replies not yet read. Beyond it, the fullest
+  // connection is closed.
   size_t max_buffered_bytes = 512 << 20;
   // How long a client may take to prove who it is, or leave its replies unread.
   Duration client_timeout = 30s;

@@ -17,10 +17,11 @@
 
 namespace roamtree::gateway {
 
-// Not net::TlsContext, which demands a certificate and TLS 1.3 of everybody.
+// This is not net::TlsContext, which demands a certificate and TLS 1.3 of every peer.
 using TlsContext = std::shared_ptr<SSL_CTX>;
 
-// Null if the settings ask for no TLS; or a sentence that says what is wrong with them.
+// Returns the context, which is null if the settings ask for no TLS, or a sentence that says what
+// is wrong with them.
 std::variant<TlsContext, std::string> make_tls_context(const Settings& settings);
 
 class Stream {
@@ -31,7 +32,7 @@ class Stream {
   void note_event(uint32_t epoll_events);
   // Reads once. Empty if nothing has come, the client has ended, or the stream is broken.
   std::string_view read(std::span<char> buffer);
-  // Returns how many were taken. The next call must begin with the rest.
+  // Returns how many bytes were taken. The next call must begin with the rest.
   size_t write(std::string_view bytes);
   // Tells the client that nothing more will be written. Reads then only throw bytes away.
   void end_output();

@@ -4,7 +4,7 @@
 #include "base/probes.h"
 #include "group/top.h"
 #include "tree/inspect.h"
-#include "walk/reading.h"
+#include "walk/continuation.h"
 
 namespace roamtree::home {
 namespace {
@@ -74,7 +74,7 @@ bool Reader::scan(pb::Continuation& continuation, const group::OwnedBranch& owne
   pb::Reply& reply = leadership_.answer(continuation, owned);
   copies_.note_read(continuation, *leaf, reply, now);
 
-  walk::Sweep sweep(continuation, *reply.mutable_chunk());
+  walk::ChunkWriter sweep(continuation, *reply.mutable_chunk());
   for (; leaf != nullptr; leaf = next_leaf(continuation, owned, *leaf)) {
     if (!sweep.cross(*leaf)) return true;
     if (continuation.scan().sent_bytes() >= leadership_.context.settings.scan_window_bytes) {

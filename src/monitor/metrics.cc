@@ -9,7 +9,7 @@
 #include <fstream>
 #include <limits>
 
-#include "walk/outage.h"
+#include "client/outages.h"
 
 namespace roamtree::monitor {
 namespace {
@@ -165,7 +165,7 @@ void add_outages(const ServerSnapshot& snapshot, Exposition& out) {
         continue;
       }
       longest_ms = outage.duration_ms();
-      cause = walk::name_of(outage.cause());
+      cause = client::name_of(outage.cause());
     }
     out.gauge("roamtree_group_outage_seconds",
               "On the leader, how long some of the group's keys have been refused; else 0.",

@@ -12,17 +12,18 @@ namespace {
 
 const Bound kMostLeaves{"leaves in a check", kMaxLeavesPerCheck, /*least=*/1};
 
-// Enough for one open and one on its way to each of a few hot homes.
+// Enough for one open check and one sent check for each of a few hot homes.
 constexpr size_t kMostSpareChecks = 32;
-// One that a backlog has swollen is not worth its memory.
+// A check that a backlog has swollen beyond this is not worth keeping for reuse.
 constexpr size_t kMostReadsInASpare = 1024;
-// Paced loops delay an answer this much with time to spare. Any more is answered by a rest of so
-// many times as long.
+// An event loop that paces its turns delays an answer by this much even when it has time to spare.
+// For any further delay, the next check waits kPausePerDelay times as long.
 constexpr Duration kHarmlessDelay = 1ms;
-constexpr int kRestPerDelay = 4;
+constexpr int kPausePerDelay = 4;
 constexpr int kDelaysAveraged = 8;
-// The quickest round trip is forgotten by this much at each check, in case the home has moved.
-constexpr Duration kForgetting = 2us;
+// The quickest round trip is raised by this much at each check, in case the home has moved further
+// away.
+constexpr Duration kQuickestDecay = 2us;
 
 void add_read(Check& check, size_t leaf, pb::Continuation& read, bool wants_lease) {
   check.leaves[leaf].reads++;
@@ -64,14 +65,14 @@ bool Checks::join(pb::Continuation& read, const tree::Node* held, bool wants_lea
     add_read(check, leaf - check.leaves.begin(), read, wants_lease);
     return true;
   }
-  Check& check = with_room(pipeline, read);
+  Check& check = open_check_for(pipeline, read);
   check.leaves.push_back(
       {.node = tree::NodeRef(held), .id = id, .key = read.key(), .before = read.before()});
   add_read(check, check.leaves.size() - 1, read, wants_lease);
   return true;
 }
 
-Check& Checks::with_room(Pipeline& pipeline, const pb::Continuation& read) {
+Check& Checks::open_check_for(Pipeline& pipeline, const pb::Continuation& read) {
   const size_t room = settings_.use.shared_checks ? kMostLeaves.value() : 1;
   if (!pipeline.open.empty() && pipeline.open.back()->leaves.size() < room) {
     return *pipeline.open.back();
@@ -118,10 +119,10 @@ Instant Checks::due_at(const Pipeline& pipeline) const {
 
 void Checks::note_round_trip(Pipeline& pipeline, Duration took) {
   took = std::min(took, settings_.spacing);
-  pipeline.quickest = std::min(pipeline.quickest + kForgetting, took);
+  pipeline.quickest = std::min(pipeline.quickest + kQuickestDecay, took);
   pipeline.delay += (took - pipeline.quickest - pipeline.delay) / kDelaysAveraged;
-  const Duration rest = kRestPerDelay * std::max(pipeline.delay - kHarmlessDelay, Duration(0));
-  pipeline.gap = std::min(took + rest, settings_.spacing);
+  const Duration pause = kPausePerDelay * std::max(pipeline.delay - kHarmlessDelay, Duration(0));
+  pipeline.gap = std::min(took + pause, settings_.spacing);
   history_.note_round_trip(pipeline.gap);
 }
 
@@ -160,9 +161,10 @@ void Checks::settle(Check& check, const pb::Findings& findings, Instant now) {
         index < findings.leaves_size() ? findings.leaves(index) : pb::Finding::default_instance();
     Check::Leaf& leaf = check.leaves[index];
     const Position at = leaf.position();
-    leaf.node = vouched_for(check, index, finding);
-    if (leaf.node && !(TreeLevel::of(*leaf.node) == kLeaves && leaf.node->covers(at)))
+    leaf.node = confirmed_leaf(check, index, finding);
+    if (leaf.node && !(TreeLevel::of(*leaf.node) == kLeaves && leaf.node->covers(at))) {
       leaf.node = {};
+    }
     if (finding.kind() == pb::Finding::AS_EARLIER) continue;
     if (!leaf.node || finding.discard()) {
       cache_.erase(kLeaves, at);
@@ -184,7 +186,7 @@ void Checks::settle(Check& check, const pb::Findings& findings, Instant now) {
   }
 }
 
-tree::NodeRef Checks::vouched_for(const Check& check, size_t index, const pb::Finding& finding) {
+tree::NodeRef Checks::confirmed_leaf(const Check& check, size_t index, const pb::Finding& finding) {
   const tree::NodeRef& held = check.leaves[index].node;
   switch (finding.kind()) {
     case pb::Finding::UNCHANGED:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/probes.h"
 #include "tree/rows.h"
 
 namespace roamtree::walk {
@@ -9,16 +10,16 @@ namespace {
 
 // A scan resumes at the successor of a key, which is one byte longer.
 constexpr size_t kMaxCursorBytes = kMaxKeyBytes + 1;
-// Whatever is let in may have to fit in a log entry and in a packet, unknown fields and all.
+// An admitted continuation may have to fit in a log entry and in a packet, with any unknown fields.
 constexpr size_t kMaxContinuationBytes = 1 << 20;
 // Several times what the longest way through the tree takes.
 constexpr int kMaxTraceSteps = 256;
-// What a parsed continuation takes beyond its size on the wire, and what each step of its trace or
-// leaf of its check does.
+// The memory that a parsed continuation takes beyond its size on the wire, and the same for each
+// step of its trace or leaf of its check.
 constexpr size_t kOverheadBytes = 400;
 constexpr size_t kPartBytes = 112;
 
-// A string keeps its room when a shorter one is parsed into it.
+// A string keeps its capacity when a shorter one is parsed into it.
 size_t slack_of(const std::string& text) { return text.capacity() - text.size(); }
 
 bool is_well_formed_load(std::string_view first_key, std::string_view packed) {
@@ -52,6 +53,10 @@ bool is_well_formed_check(const pb::Check& check) {
   return check.leaves_size() <= kMaxLeavesPerCheck &&
          std::ranges::all_of(check.leaves(), is_cursor);
 }
+
+// Even an empty leaf counts this much towards a scan's window, so that no chunk crosses leaves
+// without end.
+constexpr uint32_t kLeafBytes = 32;
 
 }  // namespace
 
@@ -103,6 +108,61 @@ void trace(pb::Continuation& continuation, PeerId process, pb::Step::Move move, 
   step.set_group(continuation.group());
   step.set_level(level);
   step.set_why(std::string(why));
+}
+
+void look_up(const tree::Node& leaf, std::string_view key, pb::Reply& reply) {
+  if (const auto row = leaf.find(key)) {
+    reply.mutable_value()->assign(row->value);
+    reply.set_expiry_ms(row->expiry);
+  } else {
+    reply.set_status(pb::Reply::NO);
+  }
+}
+
+void advise(const tree::Node& leaf, float writes_per_s, pb::Advice& advice) {
+  advice.mutable_low()->assign(leaf.low());
+  advice.mutable_high()->assign(leaf.high());
+  advice.set_writes_per_s(writes_per_s);
+}
+
+ChunkWriter::ChunkWriter(pb::Continuation& continuation, pb::Chunk& chunk)
+    : continuation_(continuation), chunk_(chunk), rows_(*chunk.mutable_rows()) {
+  *(continuation.before() ? chunk.mutable_high() : chunk.mutable_low()) = continuation.key();
+}
+
+bool ChunkWriter::cross(const tree::Node& leaf) {
+  pb::Scan& scan = *continuation_.mutable_scan();
+  const bool reverse = continuation_.before();
+  const std::string_view cursor = continuation_.key();
+  const std::string_view bound = scan.bound();
+  const std::string_view edge =
+      reverse ? std::max(leaf.low(), bound) : lower_high(leaf.high(), bound);
+
+  const size_t rows_before = rows_.count();
+  const size_t bytes_before = chunk_.rows().size();
+  const size_t limit = scan.limit() == 0 ? tree::kAllRows : scan.limit();
+  const bool is_new_sibling = leaf.right() != kNoNode && leaf.id() > leaf.right();
+  if (planted(Bug::kSkipNewSiblingInScan) && rows_before > 0 && is_new_sibling) {
+    // Takes nothing.
+  } else if (reverse) {
+    rows_.add_leaf(leaf, edge, cursor, tree::Direction::kBackwards, limit);
+  } else {
+    rows_.add_leaf(leaf, cursor, edge, tree::Direction::kForwards, limit);
+  }
+  const size_t taken = rows_.count() - rows_before;
+
+  std::string& reached = *(reverse ? chunk_.mutable_low() : chunk_.mutable_high());
+  if (taken == limit) {
+    reached = rows_.last_key();
+    if (!reverse) reached.push_back('\0');
+    return false;
+  }
+  reached = edge;
+  if (edge == bound) return false;
+  continuation_.set_key(reached);
+  if (scan.limit() != 0) scan.set_limit(scan.limit() - taken);
+  scan.set_sent_bytes(scan.sent_bytes() + (chunk_.rows().size() - bytes_before) + kLeafBytes);
+  return true;
 }
 
 }  // namespace roamtree::walk

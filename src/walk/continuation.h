@@ -1,17 +1,24 @@
-// Small readings of a continuation (proto/walk.proto), shared by all who handle one.
+// Operations on a continuation (proto/walk.proto) that every process needs: reading its fields,
+// validating it, tracing it, and running a read at a leaf. walker.h tells how a continuation
+// travels.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include "base/ids.h"
 #include "base/keys.h"
 #include "proto/walk.pb.h"
 #include "roamtree/client.h"
 #include "tree/changes.h"
+#include "tree/node.h"
+#include "tree/rows.h"
 
 namespace roamtree::walk {
 
-// Asks for the root, whatever its level.
+// As the level of a fetch, this asks for the root, whatever its real level.
 inline constexpr uint32_t kRootLevel = 255;
-// Hints that point at each other end here, and the caller tries again.
+// A continuation is refused after this many hops, and its caller tries again. That ends a cycle of
+// stale hints.
 inline constexpr int kMaxHops = 12;
 // Bounds the reply to a check.
 inline constexpr int kMaxLeavesPerCheck = 32;
@@ -28,7 +35,7 @@ inline bool is_in_top(const pb::Continuation& continuation) {
   return GroupId{continuation.group()} == kTopGroup;
 }
 
-// For a scan that has moved on to a key whose route it does not know.
+// Restarts at the top branch a scan that has moved on to a key whose route is not known.
 inline void return_to_top(pb::Continuation& continuation) {
   continuation.set_group(raw(kTopGroup));
   continuation.set_epoch(0);
@@ -58,12 +65,38 @@ inline void set_version(pb::NodeVersion& version, const tree::Node& node) {
 // Whether a continuation from outside is one that a client of ours could have sent.
 bool is_well_formed(const pb::Continuation& continuation);
 
-// About the memory that a continuation takes, which may be many times its size on the wire. Whoever
-// keeps continuations bounds them by this.
+// Roughly the memory that a continuation takes, which may be many times its size on the wire. Every
+// queue of continuations is bounded by this measure.
 size_t footprint(const pb::Continuation& continuation);
 
-// Adds a line to the trace of a continuation that `roamtree explain` sent; else does nothing.
+// Adds a step to the trace of a continuation that `roamtree explain` sent. Does nothing to any
+// other.
 void trace(pb::Continuation& continuation, PeerId process, pb::Step::Move move, uint32_t level,
            std::string_view why);
+
+// Finds the copy of the leaf at a position, if the leaf's home has confirmed it since the read
+// began. Otherwise returns null.
+using LeafAt = absl::FunctionRef<const tree::Node*(Position)>;
+
+// Answers a lookup from the key's leaf.
+void look_up(const tree::Node& leaf, std::string_view key, pb::Reply& reply);
+// Tells a caller a leaf's range and how often it is written, which the caller's policy needs.
+void advise(const tree::Node& leaf, float writes_per_s, pb::Advice& advice);
+
+// Writes one chunk of a scan, gathered from neighbouring leaves.
+class ChunkWriter {
+ public:
+  // Begins an empty chunk at the continuation's position.
+  ChunkWriter(pb::Continuation& continuation, pb::Chunk& chunk);
+
+  // Takes the rows of the leaf that covers the continuation's position, and moves the continuation
+  // past it. Returns false if that ends the scan.
+  bool cross(const tree::Node& leaf);
+
+ private:
+  pb::Continuation& continuation_;
+  pb::Chunk& chunk_;
+  tree::RowWriter rows_;
+};
 
 }  // namespace roamtree::walk

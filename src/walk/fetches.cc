@@ -5,7 +5,7 @@
 
 namespace roamtree::walk {
 
-Fetch* Fetches::find_shared(const Wanted& wanted) {
+Fetch* Fetches::find_shared(const WantedNode& wanted) {
   const Index& index = index_for(wanted.tree_level);
   const auto found = index.find({wanted.tree_level, wanted.range.low});
   return found == index.end() ? nullptr : find(found->second);
@@ -47,7 +47,7 @@ std::optional<Fetch> Fetches::take(uint64_t call) {
   return fetch;
 }
 
-bool Fetches::expire_those_on(LinkId link) {
+bool Fetches::expire_on_link(LinkId link) {
   bool any = false;
   for (auto& [call, fetch] : by_call_) {
     if (fetch.link != link) continue;

@@ -1,7 +1,8 @@
 // The fetches that a walker has sent, and the continuations that wait for each.
 //
-// Many continuations share one fetch. A leaf's is shared only until it is sent, at the end of the
-// turn: a version check proves nothing to a read that began after it left.
+// Many continuations share one fetch. The fetch of a leaf is shared only until it is sent, at the
+// end of the turn, because its answer proves nothing to a read that began after it left. Other
+// nodes are only hints, so their fetches are shared until they are answered.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -20,45 +21,46 @@
 
 namespace roamtree::walk {
 
-// A node, as its parent describes it.
-struct Wanted {
+// A node that is to be fetched, as its parent describes it.
+struct WantedNode {
   TreeLevel tree_level;
   KeyRange range;
-  // The tree level of the copy that said so, if one did.
+  // The tree level of the parent, if the description came from a copy of one.
   std::optional<TreeLevel> parent;
 };
 
 struct Fetch {
-  Wanted wanted;
+  WantedNode wanted;
   // The key that was asked for.
   std::string key;
   bool before = false;
   // The copy whose version is being checked, if any.
   tree::NodeRef held;
   Instant deadline;
-  // Where it went.
+  // Where the request was sent.
   GroupId group = kTopGroup;
   PeerId server = kNobody;
   LinkId link = kNoLink;
   std::vector<pb::Continuation> waiting;
   size_t waiting_bytes = 0;
-  // If it is a check of leaves instead, this holds what it is about and who waits for it.
+  // Set if this is a check of leaves (checks.h), which lists its own leaves and waiting reads.
   std::unique_ptr<Check> check;
 };
 
 class Fetches {
  public:
-  // Marks the walker's own call numbers off from its caller's.
+  // This bit sets the walker's own call numbers apart from its caller's.
   static constexpr uint64_t kCallBit = uint64_t{1} << 63;
 
-  // A fetch of this node that may still be shared, or null. Pointers last until the next change.
-  Fetch* find_shared(const Wanted& wanted);
+  // Returns a fetch of this node that may still be shared, or null. Pointers are valid until the
+  // next change.
+  Fetch* find_shared(const WantedNode& wanted);
   Fetch* find(uint64_t call);
   uint64_t add(Fetch fetch);
   void wait(Fetch& fetch, pb::Continuation& continuation);
   std::optional<Fetch> take(uint64_t call);
   // Makes the fetches on a link overdue, and returns whether there were any.
-  bool expire_those_on(LinkId link);
+  bool expire_on_link(LinkId link);
   // The calls whose deadline has passed.
   std::vector<uint64_t> overdue(Instant now) const;
 

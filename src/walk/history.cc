@@ -7,12 +7,13 @@ namespace roamtree::walk {
 namespace {
 
 const Bound kMostLeaves{"leaves in a client's history", 4096, /*least=*/1};
-// A home repeats its advice in every reply for as long as it holds.
+// A home repeats its advice in every reply for as long as the advice is true.
 constexpr Duration kAdviceLife = 500ms;
-// A history younger than the rate's memory is trusted once it has this many reads, over this long:
-// a few turns' worth, so that one batch does not pass for a rate.
-constexpr float kTellingReads = 16;
-constexpr Duration kTellingTime = 10ms;
+// A history that is younger than Rate::kMemory is trusted once it has this many reads. They are
+// counted over at least this long, which is a few turns, so that one batch does not pass for a
+// rate.
+constexpr float kMinReadsForRate = 16;
+constexpr Duration kMinTimeForRate = 10ms;
 constexpr float kRoundTripsAveraged = 16;
 // No check gathers reads for longer.
 constexpr Duration kLongestRoundTrip = 8ms;
@@ -21,11 +22,12 @@ std::string_view high_of(const LeafHistory& leaf) { return leaf.range.high; }
 
 }  // namespace
 
-// A caller that ships while its average catches up swamps the home, and has the range spread.
+// A young history is divided by its own age. Otherwise a busy caller would go on shipping while its
+// average caught up, which would overload the home and have the range spread over other servers.
 float LeafHistory::own_reads_per_s(Instant now) const {
   const float reads = own_reads.recent(now);
-  const std::chrono::duration<float> age = std::max(now - counted_since, kTellingTime);
-  return reads / (reads < kTellingReads ? Rate::kMemory : std::min(age, Rate::kMemory)).count();
+  const std::chrono::duration<float> age = std::max(now - counted_since, kMinTimeForRate);
+  return reads / (reads < kMinReadsForRate ? Rate::kMemory : std::min(age, Rate::kMemory)).count();
 }
 
 void History::advise(std::string_view low, std::string_view high, float writes_per_s, Instant now) {
@@ -35,7 +37,7 @@ void History::advise(std::string_view low, std::string_view high, float writes_p
     KeyRange range{std::string(low), std::string(high)};
     erase_overlapping(leaves_, low, high, high_of, [](const LeafHistory&) {});
     if (kMostLeaves.is_reached_by(leaves_.size())) {
-      // Any will do: one that is still warm comes back with its next reply.
+      // Any leaf may be evicted: one that is still read often comes back with its next reply.
       const auto neighbour = leaves_.upper_bound(range.low);
       leaves_.erase(neighbour != leaves_.end() ? neighbour : leaves_.begin());
     }

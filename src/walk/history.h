@@ -1,5 +1,6 @@
-// What a caller knows of the warm leaves that it reads: its own reads, which only it sees, and
-// everybody's writes, which only the home sees and passes on as advice.
+// The rates that the policy decides by, for each leaf that a client reads and that a home has said
+// might be worth copying. Only the client sees its own reads. Only the home sees everybody's
+// writes, and it passes their rate on in its replies, as advice.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -23,12 +24,14 @@ struct LeafHistory {
 
 class History {
  public:
+  // Records a home's advice about the leaf that covers [low, high).
   void advise(std::string_view low, std::string_view high, float writes_per_s, Instant now);
   void forget(Position at);
-  // Counts a read. Null unless there is fresh advice about the leaf; lasts until the next call.
+  // Counts a read. Returns null unless there is fresh advice about the leaf. The result is valid
+  // until the next call.
   const LeafHistory* note_read(Position at, Instant now);
 
-  // Of a check, or of a shipped read of a warm leaf.
+  // Records the round trip of a check, or of a shipped read whose reply carried advice.
   void note_round_trip(Duration took);
   float round_trip_s() const { return round_trip_s_; }
 

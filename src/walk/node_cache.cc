@@ -9,7 +9,7 @@ namespace {
 
 // However small the cache, a walk finds the nodes that it has just fetched.
 const Bound kFewestCopies{"copies in the smallest cache", 32, /*least=*/2};
-// The list's and the map's share of a copy, roughly.
+// Roughly the memory that the list and the map spend on each copy.
 constexpr size_t kOverheadBytes = 160;
 
 std::string_view high_of(std::list<Copy>::iterator entry) { return entry->node->high(); }
@@ -45,7 +45,7 @@ const Copy* NodeCache::find_highest(TreeLevel from, Position at) {
 void NodeCache::insert(Copy copy) {
   const tree::Node& node = *copy.node;
   Level& level = tree_levels_[TreeLevel::of(node)];
-  // Usually it is a version of a node that is here already.
+  // Usually the copy is a new version of a node that is here already.
   if (const auto same = find_interval(level, Position{node.low()}, high_of);
       same != level.end() && same->first == node.low() && high_of(same->second) == node.high()) {
     bytes_ += cost_of(copy) - cost_of(*same->second);

@@ -1,7 +1,7 @@
 // Copies of nodes whose homes are elsewhere, found by level and key.
 //
-// An inner copy is only a hint, and is never invalidated. A leaf answers nothing unless its home
-// vouches for it, in answer to a check or with a lease.
+// A copy of an inner node is only a hint, and is never invalidated. A copy of a leaf answers
+// nothing unless its home confirms it, in answer to a check or with a lease.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -29,11 +29,11 @@ inline constexpr TreeLevel kLeaves{.top = false, .level = 0};
 
 struct Copy {
   tree::NodeRef node;
-  // When this was last known to be what its home holds.
+  // When the copy was last known to match what its home holds.
   Instant checked;
-  // Until then it is what its home holds.
+  // Until this time, the home has promised that the copy is current.
   Instant leased_until{};
-  // Those that its home has not been told of.
+  // Reads made under the lease, which the home has not yet been told of.
   uint32_t leased_reads = 0;
 };
 
@@ -41,14 +41,14 @@ class NodeCache {
  public:
   explicit NodeCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
-  // Results last until the next change to the cache.
+  // The results of these three are valid until the next change to the cache.
   Copy* find(TreeLevel tree_level, Position at);
   // The lowest copy that covers `at`, on this tree level or one above it.
   const Copy* find_lowest(TreeLevel from, Position at);
-  // The highest, on this tree level or one below it.
+  // The highest copy that covers `at`, on this tree level or one below it.
   const Copy* find_highest(TreeLevel from, Position at);
 
-  // Replaces the copies that it overlaps, and evicts those least recently used.
+  // Replaces the copies that the new one overlaps, and evicts the least recently used.
   void insert(Copy copy);
   void erase(TreeLevel tree_level, Position at);
   void end_leases(std::string_view low, std::string_view high);

@@ -7,7 +7,8 @@
 namespace roamtree::walk {
 namespace {
 
-// Each row costs its receiver one copying of the leaf. Beyond this many, the whole leaf is cheaper.
+// The receiver copies the leaf once for each row. Beyond this many rows, sending the whole leaf is
+// cheaper.
 const Bound kMostRows{"rows in a patch", 8, /*least=*/1};
 
 uint64_t checksum_of(const tree::Node& node) {
@@ -64,7 +65,7 @@ tree::NodeRef apply_patch(const tree::Node& older, const pb::Patch& patch) {
       if (!leaf || kMostRows.is_exceeded_by(++rows)) return {};
     }
   }
-  // Its rows have come back to what they were.
+  // The leaf's rows have changed back to what they were, so only its version is new.
   if (rows == 0) leaf = tree::NodeBuilder::splice(older, {}, patch.version(), tree::kMaxNodeBytes);
   return checksum_of(*leaf) == patch.checksum() ? leaf : tree::NodeRef();
 }

@@ -1,7 +1,8 @@
-// The few rows by which two versions of a leaf differ, so that a check need not carry the leaf.
+// A patch is the few rows by which two versions of a leaf differ. It spares the answer to a version
+// check from carrying the whole leaf.
 //
-// A patched copy is the very bytes that the home holds: the patch brings their checksum, and a copy
-// that does not come out with it is thrown away.
+// A patched copy has exactly the bytes that the home holds: the patch carries their checksum, and a
+// copy that does not match it is thrown away.
 #pragma once
 
 #include <optional>
@@ -11,9 +12,9 @@
 
 namespace roamtree::walk {
 
-// Empty if they differ in more than a few rows, or in anything but rows.
+// Returns nothing if the leaves differ in more than a few rows, or in anything but rows.
 std::optional<pb::Patch> make_patch(const tree::Node& older, const tree::Node& newer);
-// Safe on any patch. Null unless it was made from this leaf.
+// Safe on any input. Returns null unless the patch was made from this leaf.
 tree::NodeRef apply_patch(const tree::Node& older, const pb::Patch& patch);
 
 }  // namespace roamtree::walk

@@ -1,15 +1,19 @@
+// The fetch-or-ship decision. `choose` applies a policy to one access. The default policy is
+// `choose_adaptively`, and the others are the rivals that it is measured against.
 #include "walk/policy.h"
 
 namespace roamtree::walk {
 namespace {
 
-// Every policy that copies a leaf keeps the copy current in the cheaper of the two ways.
+// Once a policy has chosen to copy a leaf, this picks the cheaper way to keep the copy current: a
+// lease, or a version check before each use.
 Choice copy(const Access& access, const Thresholds& needed, std::string_view why) {
   const bool lease_pays = access.own_reads_per_s >= needed.reads_per_s &&
                           access.own_reads_per_s >= needed.reads_per_recall * access.writes_per_s;
   return {lease_pays ? Move::kLease : Move::kFetch, why};
 }
 
+// Ships, unless this caller reads the leaf often enough to pay for keeping a copy current.
 Choice choose_adaptively(const Access& access, const Thresholds& needed) {
   const float favour = access.holds_copy ? 1 / needed.hysteresis : 1;
   const float reads = favour * access.own_reads_per_s;
@@ -48,3 +52,33 @@ Choice choose(Policy policy, const Access& access, const Thresholds& needed) {
 }
 
 }  // namespace roamtree::walk
+
+// The names that flags and reports use.
+namespace roamtree {
+
+std::string_view name_of(Policy policy) {
+  switch (policy) {
+    case Policy::kAdaptive:
+      return "adaptive";
+    case Policy::kFetch:
+      return "fetch";
+    case Policy::kShip:
+      return "ship";
+    case Policy::kRoute:
+      return "route";
+    case Policy::kStatic:
+      return "static";
+    case Policy::kRepeat:
+      return "repeat";
+  }
+  return {};
+}
+
+std::optional<Policy> parse_policy(std::string_view name) {
+  for (const Policy policy : walk::kPolicies) {
+    if (name_of(policy) == name) return policy;
+  }
+  return std::nullopt;
+}
+
+}  // namespace roamtree

@@ -11,16 +11,18 @@ namespace {
 
 // A leaf that has not been checked for this long has cooled.
 constexpr Duration kLeafLife = 1s;
-// By then every caller has tried again.
+// A check is forgotten after this long, by when every caller has tried again.
 constexpr Duration kTimeout = 1s;
-// So many rows may be erased between one check and the next.
+// The margin for rows that may be erased between one check and the next.
 constexpr size_t kSpareRows = 4;
-// Above any number that the walker's own fetches will reach, with room to count.
+// Above any number that the walker's own fetches will reach, and far enough below the largest to
+// count up from.
 constexpr uint64_t kFirstCall = Fetches::kCallBit | Fetches::kCallBit >> 1;
 
 constexpr auto high_of = [](const auto& leaf) { return std::string_view(leaf.high); };
 
-// A scan that went on to the next leaf would take a second round trip.
+// Whether this one leaf answers the whole read. A scan that went on to the next leaf would take a
+// second round trip.
 bool ends_in(const tree::Node& leaf, const pb::Continuation& read, size_t spare_rows) {
   if (!leaf.covers(position_of(read))) return false;
   if (is_lookup(read)) return true;
@@ -38,7 +40,9 @@ bool goes_the_same_way(const pb::Continuation& one, const pb::Continuation& othe
   return one.relay_to() == other.relay_to() && one.group() == other.group();
 }
 
-// It gets as far as any of the reads would have, so that no caller can spoil it for the rest.
+// Builds the check that stands in for the reads. It takes their lowest epoch and their longest
+// timeout, so that it gets as far as any of them would have, and no caller can spoil it for the
+// rest.
 pb::Continuation check_for(std::span<const pb::Continuation> reads, const tree::Node* held) {
   const pb::Continuation& first = reads.front();
   pb::Continuation check;
@@ -162,7 +166,8 @@ bool SharedReads::receive(const pb::Reply& reply) {
   return true;
 }
 
-// If its fences have changed, its entry is left to be forgotten, and the home will name it again.
+// Stores a newer copy. If the leaf's fences have changed, its entry is left to be forgotten, and
+// the home will name the new leaves.
 void SharedReads::update(const tree::NodeRef& copy) {
   const auto found = first_overlapping(leaves_, copy->low(), high_of);
   if (found == leaves_.end() || !is_below(found->first, copy->high())) return;
@@ -172,7 +177,7 @@ void SharedReads::update(const tree::NodeRef& copy) {
   leaf.forget_at = has_same_fences ? clock_.now() + kLeafLife : Instant{};
 }
 
-// As the home would have, with all that it had to tell the caller.
+// Answers a read as the home would have, with all that the home had to tell the caller.
 void SharedReads::answer(pb::Continuation& read, const tree::Node* leaf,
                          const pb::Reply& from_home) {
   if (from_home.status() == pb::Reply::DONE && (leaf == nullptr || !ends_in(*leaf, read, 0))) {
@@ -198,10 +203,10 @@ void SharedReads::answer(pb::Continuation& read, const tree::Node* leaf,
     if (is_lookup(read)) {
       look_up(*leaf, read.key(), reply_);
     } else {
-      Sweep(read, *reply_.mutable_chunk()).cross(*leaf);
+      ChunkWriter(read, *reply_.mutable_chunk()).cross(*leaf);
     }
-    // A home that has only just met a leaf knows of no writes to it, and would set all callers
-    // copying.
+    // A home that has only just begun to watch a leaf knows of no writes to it, and that advice
+    // would make every caller copy the leaf.
     const pb::Finding& finding = from_home.findings().leaves(0);
     if (finding.has_writes_per_s() && finding.kind() == pb::Finding::UNCHANGED) {
       advise(*leaf, finding.writes_per_s(), *reply_.mutable_advice());

@@ -4,8 +4,9 @@
 // holds each operation for a moment anyway, to fill a packet. If several of those read one leaf,
 // the packet carries a version check in their place, and they are answered when it returns.
 //
-// A check proves nothing to a read that came after it left, so it takes no more once it is sent. If
-// it is lost, so are its reads, as they would have been in its packet: the callers keep the time.
+// A check proves nothing to a read that arrived after the check left, so a check that has been sent
+// takes no more reads. If a check is lost, so are its reads, as they would have been in the same
+// packet. Their callers time out and retry.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -18,10 +19,11 @@
 namespace roamtree::walk {
 
 struct SharedReadSettings {
-  // Fewer reads than this cost less than a copy of their leaf.
+  // Relaying fewer reads than this costs less than copying their leaf.
   size_t least_reads = 3;
   size_t max_leaves = 64;
-  // For the reads that wait for checks: about 20,000. Any more are relayed as they are.
+  // The memory for reads that wait for checks, which is enough for about 20,000. Any more are
+  // relayed as they are.
   size_t max_held_bytes = 10 << 20;
 };
 
@@ -30,11 +32,12 @@ class SharedReads {
   SharedReads(const SharedReadSettings& settings, const Clock& clock, Random& random,
               net::Transport& transport, Shipper& shipper, WalkerCounters& counters);
 
-  // A home has said that this leaf is worth it.
+  // Records that a home has said that this leaf is hot enough to share reads of.
   void note_hot(const pb::Advice& leaf);
-  // For one that is to be relayed. False if it should be, as it is.
+  // Offers a continuation that is about to be relayed. Returns false if it should be relayed as it
+  // is.
   bool take(pb::Continuation& read);
-  // False if the reply is to something else.
+  // Returns false if the reply is not to one of these checks.
   bool receive(const pb::Reply& reply);
   Instant turn(Instant now);
 
@@ -43,10 +46,11 @@ class SharedReads {
 
   struct Leaf {
     std::string high;
-    // As last seen, if ever: a hint to which scans will end in it.
+    // The leaf as last seen, if ever. It is a hint as to which scans will end within the leaf.
     tree::NodeRef copy;
     Instant forget_at;
-    // All for one group and home, whose next packet is due then.
+    // The reads for the next check. All are for one group and home, whose next packet leaves at
+    // `due_at`.
     Reads gathered;
     size_t gathered_bytes = 0;
     Instant due_at = kNever;
@@ -69,10 +73,11 @@ class SharedReads {
   Shipper& shipper_;
   WalkerCounters& counters_;
 
-  // Disjoint, by their low ends.
+  // The hot leaves, which are disjoint, by their low ends.
   absl::btree_map<std::string, Leaf> leaves_;
   absl::btree_map<uint64_t, Sent> sent_;
-  // It starts anywhere, so that no answer to an earlier life of this server is taken for a new one.
+  // Call numbers start at random, so that an answer to a check from before this server restarted is
+  // not taken for the answer to a new one.
   uint64_t next_call_;
   size_t held_bytes_ = 0;
   pb::Reply reply_;

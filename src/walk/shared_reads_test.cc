@@ -194,7 +194,7 @@ TEST_F(SharedReadsTest, ARefusalOfTheCheckIsPassedToEachRead) {
   for (const pb::Reply& reply : network.replies) EXPECT_EQ(reply.status(), refusal.status());
 }
 
-TEST_F(SharedReadsTest, AnAnswerToAnEarlierLifeIsNotUsed) {
+TEST_F(SharedReadsTest, AnAnswerFromBeforeARestartIsNotUsed) {
   const pb::Continuation earlier = check_for(lookups("d"));
   restart();
   const pb::Continuation check = check_for(lookups("d"));

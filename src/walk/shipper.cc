@@ -57,17 +57,19 @@ PeerId Shipper::relay_for(const pb::Continuation& continuation) {
   return is_wanted && !must_go_direct(continuation) ? relays_.pick(now) : kNobody;
 }
 
-// A retry does, in case the relay was the trouble; a load, which fills its packet already; and a
-// request for a lease, which can be recalled only over a link.
+// Three things bypass the relay: a retry, in case the relay was at fault; a load, which fills its
+// packet already; and a request for a lease, which can be recalled only over a direct link.
 bool Shipper::must_go_direct(const pb::Continuation& continuation) const {
-  if (!continuation.has_check())
+  if (!continuation.has_check()) {
     return is_load(continuation) || caller_->is_retry(continuation.call());
+  }
   const auto is_retry = [&](const Check::Read& read) { return caller_->is_retry(read.call); };
   return std::ranges::any_of(continuation.check().leaves(), &pb::Check::Leaf::wants_lease) ||
          std::ranges::any_of(fetches_.find(continuation.call())->check->reads, is_retry);
 }
 
-// The caller names the home, because only the caller would notice that it has stopped answering.
+// The caller names the home, because only the caller would notice that the home has stopped
+// answering.
 bool Shipper::relay(pb::Continuation& continuation) {
   RT_REACHED("relay: a continuation was passed on");
   const PeerId home{continuation.relay_to()};
@@ -95,7 +97,8 @@ bool Shipper::can_relay_to(PeerId home) const {
          !transport_.is_down(home);
 }
 
-// For one of this process's own continuations. False if it is no longer wanted.
+// Records where one of this process's own continuations is going. Returns false if it is no longer
+// wanted.
 bool Shipper::note_departure(const pb::Continuation& continuation, PeerId server) {
   Fetch* own = fetches_.find(continuation.call());
   if (own == nullptr) return caller_ != nullptr && caller_->may_ship(continuation, server);
@@ -109,7 +112,7 @@ PeerId Shipper::next_server(const pb::Continuation& continuation) {
   const GroupId group{continuation.group()};
   if (local_homes_ != nullptr) return local_homes_->leader_of(group);
   if (!continuation.fetch().top()) return directory_.leader_of(group);
-  // Every client wants the root, so all the servers share that.
+  // Every client wants the root, so all the servers share the work of serving it.
   const Fetch* own = fetches_.find(continuation.call());
   if (own == nullptr || continuation.fetch().level() == kRootLevel) {
     return directory_.any_server(random_);
@@ -140,14 +143,15 @@ void Shipper::refuse(const pb::Continuation& continuation, pb::Reply::Status sta
   if (local_homes_ != nullptr) local_homes_->explain_refusal(continuation, reply);
 }
 
-// Straight to the caller if there is a link, and otherwise back the way that the continuation came.
+// Begins a reply that goes straight to the caller if there is a link, and otherwise back the way
+// that the continuation came.
 pb::Reply& Shipper::reply_along(std::span<const uint64_t> path, bool retraces, Duration gap) {
   if (path.empty() || PeerId{path[0]} == transport_.self()) return *own_replies_.Add();
   if (path.size() == 1 || (!retraces && transport_.has_link(PeerId{path[0]}))) {
     return transport_.reply_to(PeerId{path[0]}, gap);
   }
   RT_REACHED("walk: a reply went back the way it came");
-  // If it has been here before, the loop since then is left out.
+  // If the continuation passed through this server before, the reply skips the loop since then.
   const auto end = std::ranges::find(path, raw(transport_.self()));
   pb::Reply& reply = transport_.reply_to(PeerId{end[-1]}, gap);
   reply.mutable_path()->Add(path.begin(), end - 1);
@@ -155,7 +159,8 @@ pb::Reply& Shipper::reply_along(std::span<const uint64_t> path, bool retraces, D
 }
 
 void Shipper::pass_back(pb::Reply& reply) {
-  // The relay is the last server on the way back, and only its word on being busy counts.
+  // The relay is the last server on the way back, and the caller needs to know only whether the
+  // relay is busy.
   const bool is_relay = reply.relayed() && reply.path_size() == 1 && local_homes_ != nullptr;
   if (is_relay) reply.set_busy_relay(local_homes_->is_busy());
   pb::Reply& onward = reply_along(path_of(reply), reply.relayed() || reply.has_leader(),

@@ -1,6 +1,8 @@
-// Sends continuations on, straight or through a relay, and their replies back.
+// Sends continuations towards their homes, and their replies back. A continuation goes straight to
+// the home, or through a relay: a server that gathers many clients' operations into few packets for
+// a home that is short of them (routing/relays.h).
 //
-// Each server adds its sender to a continuation's path, so a reply can always retrace it. A
+// Each server adds the sender to a continuation's path, so a reply can always retrace that path. A
 // continuation that cannot be sent is refused: none is dropped here.
 #pragma once
 
@@ -13,9 +15,8 @@
 #include "routing/detours.h"
 #include "routing/directory.h"
 #include "routing/relays.h"
-#include "walk/counters.h"
+#include "walk/environment.h"
 #include "walk/fetches.h"
-#include "walk/roles.h"
 
 namespace roamtree::walk {
 
@@ -27,18 +28,20 @@ class Shipper {
           routing::Directory& directory, Caller* caller, LocalHomes* local_homes, Fetches& fetches,
           WalkerCounters& counters);
 
-  // Towards the home of its group. `why` is for a trace.
+  // Sends the continuation towards the home of its group. `why` goes into its trace.
   void ship(pb::Continuation& continuation, std::string_view why);
-  // Passes it on to the home that its caller has named. False if it must go on from here instead.
+  // At a relay, passes the continuation on to the home that its caller has named. Returns false if
+  // that home cannot be reached, and the walk must go on from here instead.
   bool relay(pb::Continuation& continuation);
   bool can_relay_to(PeerId home) const;
 
+  // Begins a reply to the continuation's caller.
   pb::Reply& answer(const pb::Continuation& continuation);
   void refuse(const pb::Continuation& continuation, pb::Reply::Status status);
-  // For a reply that has further to go.
+  // Forwards a reply that has not yet reached its caller.
   void pass_back(pb::Reply& reply);
-  // Answers to this process's own continuations wait for this, so that no call nests. `replies`
-  // must be empty. False if it still is.
+  // Takes the replies to this process's own continuations, which are queued so that calls never
+  // nest. `replies` must be empty. Returns false if there were none.
   bool take_own_replies(Replies& replies);
 
   routing::Relays& relays() { return relays_; }

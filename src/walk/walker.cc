@@ -5,11 +5,13 @@
 namespace roamtree::walk {
 namespace {
 
-// Many may share a fetch, so a lost one is given up after this, however patient the first was.
+// Many continuations may share a fetch, so a lost fetch is given up after this long, whatever the
+// timeout of the first.
 constexpr uint32_t kLongestFetchMs = 2000;
-// How often fetches are looked over for those that will get no answer.
+// How often the walker looks for fetches that are overdue.
 constexpr Duration kSweepInterval = 20ms;
-// A corrected route often has stale neighbours; after this many, their top leaf is fetched again.
+// A corrected route often has stale neighbours, so about one correction in this many has the
+// route's top leaf fetched again.
 constexpr double kCorrectionsPerRefresh = 8;
 
 constexpr TreeLevel kTopLeaves{.top = true, .level = 0};
@@ -19,7 +21,8 @@ bool is_leased(const Copy& copy, Instant now) {
   return planted(Bug::kIgnoreLeaseEnd) ? copy.leased_until != Instant{} : now < copy.leased_until;
 }
 
-// All that the walker has kept of it.
+// Rebuilds what a check has kept of a read, which is enough to refuse it. The caller can restate
+// the rest.
 pb::Continuation stub_of(const Check& check, const Check::Read& read) {
   pb::Continuation continuation;
   continuation.set_call(read.call);
@@ -44,11 +47,12 @@ Walker::Walker(const WalkerSettings& settings, const Clock& clock, Random& rando
       cache_(settings.cache_bytes) {}
 
 void Walker::walk(pb::Continuation& continuation) {
-  // The root's home goes by its copies as any server does, unless the policy keeps none.
+  // Even the root's home crosses the top branch by its routes, as any server does, unless the
+  // policy keeps no copies.
   const bool uses_routes = is_in_top(continuation) && !continuation.fetch().top() &&
                            policy_of(continuation) != Policy::kShip;
   if (local_homes_ != nullptr && !uses_routes && local_homes_->take(continuation)) return;
-  if (continuation.fetch().top()) return hand_out(continuation);
+  if (continuation.fetch().top()) return serve_top_node(continuation);
   if (is_in_top(continuation)) return cross_top(continuation);
   enter_branch(continuation);
 }
@@ -59,7 +63,7 @@ void Walker::arrive(pb::Continuation& continuation) {
     return;
   }
   if (local_homes_->take(continuation)) return;
-  // Its sender took this server for the home.
+  // The sender mistook this server for the home, so the reply must correct it.
   if (!continuation.fetch().top() || continuation.fetch().from_home()) {
     continuation.set_detoured(true);
   }
@@ -112,7 +116,8 @@ void Walker::enter_branch(pb::Continuation& continuation) {
 }
 
 void Walker::use_leaf(pb::Continuation& continuation, Copy* copy, Choice choice, Instant now) {
-  // The others ask the home for the leaf by key, and spare themselves the nodes above it.
+  // Only kFetch descends node by node. The other policies ask the home for the leaf by key, and
+  // skip the nodes above it.
   if (copy == nullptr && policy_of(continuation) == Policy::kFetch) {
     return fetch(below_lowest_copy(kLeaves, position_of(continuation)), continuation, choice.why);
   }
@@ -138,15 +143,16 @@ void Walker::use_leaf(pb::Continuation& continuation, Copy* copy, Choice choice,
   }
 }
 
-// Any server hands out its copies of the top branch, so that the root's home hears from few.
-void Walker::hand_out(pb::Continuation& continuation) {
-  if (local_homes_ == nullptr || continuation.fetch().from_home())
+// Any server serves its copies of the top branch, so that few requests reach the root's home.
+void Walker::serve_top_node(pb::Continuation& continuation) {
+  if (local_homes_ == nullptr || continuation.fetch().from_home()) {
     return shipper_.ship(continuation, "");
+  }
   const Position at = position_of(continuation);
   const TreeLevel tree_level{.top = true, .level = continuation.fetch().level()};
   const Copy* copy = tree_level.level == kRootLevel ? cache_.find_highest(tree_level, at)
                                                     : cache_.find(tree_level, at);
-  if (copy != nullptr && clock_.now() - copy->checked < settings_.handout_life) {
+  if (copy != nullptr && clock_.now() - copy->checked < settings_.top_copy_max_age) {
     return give_copy(continuation, *copy->node);
   }
   fetch(below_lowest_copy(tree_level, at), continuation, "");
@@ -164,8 +170,8 @@ void Walker::give_copy(const pb::Continuation& continuation, const tree::Node& n
   if (!is_version(continuation.fetch().held(), node)) reply.mutable_node()->assign(node.bytes());
 }
 
-// The highest node that is missing on the way down to a tree level.
-Wanted Walker::below_lowest_copy(TreeLevel from, Position at) {
+// Returns the highest node of which there is no copy, on the way down to the level `from`.
+WantedNode Walker::below_lowest_copy(TreeLevel from, Position at) {
   const Copy* copy = cache_.find_lowest({from.top, from.level + 1}, at);
   if (copy == nullptr) {
     // The top branch has one root. Below it, a route tells whose root this is.
@@ -176,7 +182,7 @@ Wanted Walker::below_lowest_copy(TreeLevel from, Position at) {
   return {{from.top, parent.level() - 1}, parent.child_for(at).range, TreeLevel::of(parent)};
 }
 
-void Walker::fetch(const Wanted& wanted, pb::Continuation& continuation, std::string_view why) {
+void Walker::fetch(const WantedNode& wanted, pb::Continuation& continuation, std::string_view why) {
   if (fetches_.waiting() >= settings_.max_waiting ||
       fetches_.waiting_bytes() >= settings_.max_waiting_bytes) {
     RT_REACHED("bound: operations waiting for fetches");
@@ -189,7 +195,7 @@ void Walker::fetch(const Wanted& wanted, pb::Continuation& continuation, std::st
   fetches_.wait(*fetch, continuation);
 }
 
-uint64_t Walker::send_fetch(const Wanted& wanted, const pb::Continuation& first) {
+uint64_t Walker::send_fetch(const WantedNode& wanted, const pb::Continuation& first) {
   Fetch fetch{.wanted = wanted, .key = first.key(), .before = first.before()};
   pb::Continuation request;
   request.set_key(first.key());
@@ -220,7 +226,8 @@ void Walker::send_checks() {
   }
 }
 
-// Gives up before the caller does, so that the caller hears of it.
+// Records the fetch and sends its request. A fetch times out before its caller's attempt does, so
+// that the caller hears of the failure.
 uint64_t Walker::await(Fetch fetch, uint32_t callers_timeout_ms, pb::Continuation& request) {
   request.set_timeout_ms(std::min(callers_timeout_ms - callers_timeout_ms / 4, kLongestFetchMs));
   fetch.deadline = clock_.now() + std::chrono::milliseconds(request.timeout_ms());
@@ -237,14 +244,15 @@ void Walker::checked(std::unique_ptr<Check> check, const pb::Findings& findings)
     // A scan may go on through the check's other leaves.
     const auto leaf_at = [&](Position at) { return own->covers(at) ? own : check->leaf_at(at); };
     if (own == nullptr || !caller_->read(read.call, leaf_at, read.trace.get())) {
-      send_on(*check, read);
+      reroute(*check, read);
     }
   }
   checks_.finish(std::move(check));
 }
 
-// For a read whose key has been split off its leaf, or whose leaf nobody has vouched for.
-void Walker::send_on(const Check& check, const Check::Read& read) {
+// Sends a read on its way again, because its key has been split off the checked leaf, or because
+// the home did not confirm that leaf.
+void Walker::reroute(const Check& check, const Check::Read& read) {
   pb::Continuation continuation = stub_of(check, read);
   if (!caller_->restate(read.call, continuation)) return;
   const std::optional<routing::Owner> owner = routes_.find(position_of(continuation));
@@ -255,13 +263,13 @@ void Walker::send_on(const Check& check, const Check::Read& read) {
   shipper_.ship(continuation, "the home could not vouch for a copy");
 }
 
-void Walker::let_go(PeerId home, const pb::Recall& recall) {
+void Walker::release_leases(PeerId home, const pb::Recall& recall) {
   checks_.end_leases(recall);
   *transport_.to(home).add_recalls() = recall;
 }
 
 void Walker::fetched(Fetch fetch, const tree::NodeRef& node) {
-  const Wanted& wanted = fetch.wanted;
+  const WantedNode& wanted = fetch.wanted;
   const Position at{fetch.key, fetch.before};
   if (!node || !node->covers(at) || node->level() > wanted.tree_level.level) {
     return fetch_failed(std::move(fetch), pb::Reply::UNAVAILABLE);
@@ -350,7 +358,7 @@ void Walker::take_corrections(const pb::Reply& reply) {
   }
 }
 
-// Takes in whatever a reply says about the tree, and returns the node in it.
+// Learns whatever a reply says about the tree, and returns the node that it carries, if any.
 tree::NodeRef Walker::learn(const pb::Reply& reply) {
   take_corrections(reply);
   if (reply.has_advice()) {
@@ -369,13 +377,13 @@ tree::NodeRef Walker::learn(const pb::Reply& reply) {
 }
 
 void Walker::refresh_routes_at(Position at) {
-  pb::Continuation nobodys;
-  nobodys.mutable_key()->assign(at.key);
-  nobodys.set_before(at.before);
-  nobodys.set_timeout_ms(1000);
-  Wanted wanted = below_lowest_copy(kTopLeaves, at);
+  pb::Continuation placeholder;
+  placeholder.mutable_key()->assign(at.key);
+  placeholder.set_before(at.before);
+  placeholder.set_timeout_ms(1000);
+  WantedNode wanted = below_lowest_copy(kTopLeaves, at);
   wanted.tree_level = kTopLeaves;
-  if (fetches_.find_shared(wanted) == nullptr) send_fetch(wanted, nobodys);
+  if (fetches_.find_shared(wanted) == nullptr) send_fetch(wanted, placeholder);
 }
 
 void Walker::keep(const tree::NodeRef& node) {
@@ -384,7 +392,7 @@ void Walker::keep(const tree::NodeRef& node) {
 }
 
 void Walker::link_closed(LinkId link) {
-  if (fetches_.expire_those_on(link)) next_sweep_ = Instant{};
+  if (fetches_.expire_on_link(link)) next_sweep_ = Instant{};
 }
 
 Instant Walker::turn() {

@@ -1,11 +1,37 @@
-// The traversal that clients and servers both run.
+// The traversal that clients and servers both run, and the life of a continuation.
 //
-// A continuation starts in the top branch, which says what group owns its key, and ends at a leaf
-// of that group's. At each node the walker asks: is this process its home? Does it hold a copy that
-// will do? If neither, the policy chooses between fetching the node and shipping the continuation.
+// A continuation is the rest of an operation: what to do, where it has got to, and whom to answer
+// (proto/walk.proto). It starts in the top branch, which says what group owns its key, and ends at
+// a leaf of that group's. At each node the walker asks: is this process the node's home? Does it
+// hold a copy that will do? If neither, the policy (policy.cc) chooses between fetching the node
+// and shipping the continuation. Under the default policy:
 //
-// A continuation is in one place at a time: the walker answers it, holds it or sends it on, and
-// never two of these. That is why an attempt that was rejected can never take effect.
+// 1. Start. A client's engine hands the continuation to `walk`.
+// 2. Cross the top branch (`cross_top`). The walker looks the key up in its routes, which it learns
+//    from copies of the top branch. If it has no route, the continuation waits while the missing
+//    nodes are fetched from any server (fetches.h).
+// 3. Fetch or ship (`enter_branch`). A read of a leaf that is worth copying stays in the client. It
+//    is answered at once if the copy is leased, and otherwise when the home has confirmed the copy
+//    (checks.h). Everything else is shipped towards the home (shipper.h), through a relay if the
+//    home is short of packets. A relay may answer a very hot read itself (shared_reads.h).
+// 4. Arrive (`arrive`). The server's walker gives the continuation to the home, if this server
+//    leads the group, and otherwise ships it on.
+// 5. Back up (`back_up`). If the group has given the key away, the continuation returns to step 2
+//    on that server. It keeps the epoch of the route that failed, and follows only a newer one.
+// 6. Reply (`answer`, `receive`). The reply goes straight to the caller or retraces the path. It
+//    carries corrections, so that the walkers which sent the continuation astray learn the right
+//    route and leader.
+//
+// Invariants:
+//
+// - A continuation is in one place at a time: the walker answers it, holds it or sends it on, and
+//   never two of these. That is why an attempt that was rejected can never take effect.
+// - Routes and copies of inner nodes are only hints. A stale one costs hops, never a wrong answer.
+// - A copy of a leaf answers a read only under a lease, or if its home confirmed the copy in answer
+//   to a request that left after the read began.
+// - A write is always made at the home.
+//
+// A walker belongs to one thread, and never retries a failed attempt: the caller does that.
 #pragma once
 
 #include "base/random.h"
@@ -14,11 +40,11 @@
 #include "routing/routes.h"
 #include "walk/checks.h"
 #include "walk/continuation.h"
+#include "walk/environment.h"
 #include "walk/fetches.h"
 #include "walk/history.h"
 #include "walk/node_cache.h"
 #include "walk/policy.h"
-#include "walk/roles.h"
 #include "walk/shared_reads.h"
 #include "walk/shipper.h"
 
@@ -26,13 +52,13 @@ namespace roamtree::walk {
 
 struct WalkerSettings {
   size_t cache_bytes = 32 << 20;
-  // About 130 bytes each.
+  // A route takes about 130 bytes.
   size_t max_routes = 100'000;
-  // Continuations that may wait for fetches at once, and the memory that they may take.
+  // How many continuations may wait for fetches at once, and the memory that they may take.
   size_t max_waiting = 100'000;
   size_t max_waiting_bytes = 32 << 20;
-  // A server has an older copy checked before it hands it out.
-  Duration handout_life = 1s;
+  // A server has its copy of a top-branch node checked before serving it, if the copy is this old.
+  Duration top_copy_max_age = 1s;
   Thresholds thresholds;
   CheckSettings checks;
   SharedReadSettings shared_reads;
@@ -40,31 +66,33 @@ struct WalkerSettings {
 
 class Walker {
  public:
-  // A client's walker has a caller, and a server's has a local homes.
+  // A client's walker has a `caller`, and a server's has `local_homes`. The other is null.
   Walker(const WalkerSettings& settings, const Clock& clock, Random& random,
          net::Transport& transport, routing::Directory& directory, Caller* caller,
          LocalHomes* local_homes);
 
-  // Takes the continuation as far as it can go now. It may be moved from.
+  // Takes the continuation as far as it can go now. The argument may be moved from.
   void walk(pb::Continuation& continuation);
-  // The same, for one that another process has shipped to this server.
+  // Like `walk`, for a continuation that another process has shipped to this server.
   void arrive(pb::Continuation& continuation);
-  // For one that came to a group that does not own its key.
+  // Sends a continuation back to the top branch, because it came to a group that does not own its
+  // key.
   void back_up(pb::Continuation& continuation);
 
-  // A reply on its way to the continuation's caller, to be filled in before another is begun.
+  // Begins a reply to the continuation's caller. Fill it in before beginning another.
   pb::Reply& answer(const pb::Continuation& continuation) { return shipper_.answer(continuation); }
   void refuse(const pb::Continuation& continuation, pb::Reply::Status status) {
     shipper_.refuse(continuation, status);
   }
-  // A reply from another process, for this one or to be passed on.
+  // Takes a reply from another process, and either delivers it here or passes it on.
   void receive(pb::Reply& reply);
 
-  // Ends leases, and tells their home so.
-  void let_go(PeerId home, const pb::Recall& recall);
+  // Gives up the leases that a home has recalled, and tells that home so.
+  void release_leases(PeerId home, const pb::Recall& recall);
 
   void link_closed(LinkId link);
-  // Call last before the transport's flush.
+  // Sends the checks that are due, fails overdue fetches and delivers this process's own replies.
+  // Call it last before the transport's flush. Returns when it next needs to run.
   Instant turn();
 
   // Fetches, in the background, the top leaf that covers a key.
@@ -75,25 +103,29 @@ class Walker {
   const WalkerCounters& counters() const { return counters_; }
 
  private:
+  // The steps of a walk.
   void cross_top(pb::Continuation& continuation);
   void enter_branch(pb::Continuation& continuation);
-  void hand_out(pb::Continuation& continuation);
+  void serve_top_node(pb::Continuation& continuation);
   void use_leaf(pb::Continuation& continuation, Copy* copy, Choice choice, Instant now);
   void read_copy(const pb::Continuation& continuation, const tree::Node& leaf);
   void give_copy(const pb::Continuation& continuation, const tree::Node& node);
 
-  Wanted below_lowest_copy(TreeLevel from, Position at);
-  void fetch(const Wanted& wanted, pb::Continuation& continuation, std::string_view why);
-  uint64_t send_fetch(const Wanted& wanted, const pb::Continuation& first);
+  // Fetching one node (fetches.h).
+  WantedNode below_lowest_copy(TreeLevel from, Position at);
+  void fetch(const WantedNode& wanted, pb::Continuation& continuation, std::string_view why);
+  uint64_t send_fetch(const WantedNode& wanted, const pb::Continuation& first);
   void fetched(Fetch fetch, const tree::NodeRef& node);
   void resume(pb::Continuation& continuation, const Fetch& fetch, const tree::Node& node);
   void fetch_failed(Fetch fetch, pb::Reply::Status status);
 
+  // Checking copies of leaves (checks.h).
   void send_checks();
   void checked(std::unique_ptr<Check> check, const pb::Findings& findings);
-  void send_on(const Check& check, const Check::Read& read);
+  void reroute(const Check& check, const Check::Read& read);
   uint64_t await(Fetch fetch, uint32_t callers_timeout_ms, pb::Continuation& request);
 
+  // Learning from replies.
   void take_corrections(const pb::Reply& reply);
   tree::NodeRef learn(const pb::Reply& reply);
   void keep(const tree::NodeRef& node);

@@ -183,7 +183,7 @@ TEST_F(WalkerTest, ABacklogOfReadsWithNoCopyDoesNotFetchTheSameLeavesOverAndOver
   EXPECT_EQ(cold.counters().ships, 1000 - kMaxLeavesPerCheck);
 }
 
-TEST_F(WalkerTest, UnchangedVouchesForTheCopyThatWasCheckedAndNotForTheOneNowCached) {
+TEST_F(WalkerTest, UnchangedConfirmsTheCopyThatWasCheckedAndNotTheOneNowCached) {
   start(lookup(1, "a"));
   const auto slow = turn();
   start(lookup(2, "a"));
@@ -224,7 +224,7 @@ TEST_F(WalkerTest, AScanOverCopiesGoesNoFurtherThanItsCallerAsks) {
   EXPECT_THAT(outcomes, SizeIs(1));
 }
 
-TEST_F(WalkerTest, ALostFetchIsGivenUpSoonHoweverPatientItsCallerIs) {
+TEST_F(WalkerTest, ALostFetchIsGivenUpSoonHoweverLongItsCallersTimeout) {
   pb::Continuation patient = lookup(1, "a");
   patient.set_timeout_ms(4'000'000'000);
   start(patient);
@@ -243,7 +243,7 @@ TEST_F(WalkerTest, ANodeThatIsNotTheOneAskedForAnswersNothing) {
   EXPECT_THAT(outcomes, IsEmpty());
 }
 
-TEST_F(WalkerTest, NorDoesAFetchedOneSendItsWaitersRoundAgain) {
+TEST_F(WalkerTest, AWrongFetchedNodeDoesNotSendItsWaitersRoundAgain) {
   pb::Continuation continuation = lookup(1, "a");
   continuation.set_epoch(1);
   walker.back_up(continuation);
@@ -252,13 +252,13 @@ TEST_F(WalkerTest, NorDoesAFetchedOneSendItsWaitersRoundAgain) {
   EXPECT_THAT(outcomes, ElementsAre(Pair(1, pb::Reply::UNAVAILABLE)));
 }
 
-TEST_F(WalkerTest, OnlySoManyWaitForFetches) {
+TEST_F(WalkerTest, TheContinuationsThatWaitForFetchesAreBounded) {
   for (uint64_t call = 1; call <= 4; call++) start(lookup(call, "a"));
   turn();
   EXPECT_THAT(outcomes, ElementsAre(Pair(4, pb::Reply::OVERLOADED)));
 }
 
-TEST_F(WalkerTest, OnlySoManyBytesWaitForFetches) {
+TEST_F(WalkerTest, TheBytesThatWaitForFetchesAreBounded) {
   Walker cold({}, clock, random, transport, directory, this, nullptr);
   cold.routes().learn({}, {kFirstGroup, 1});
   const auto walk = [&](pb::Continuation continuation) {

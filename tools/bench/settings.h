@@ -8,7 +8,7 @@
 #include "bench/workload.h"
 #include "cli/failure.h"
 #include "roamtree/client.h"
-#include "walk/mechanisms.h"
+#include "walk/checks.h"
 
 namespace roamtree::bench {
 

@@ -126,7 +126,7 @@ walk::WalkerSettings draw_walker(Dice& dice) {
   walker.cache_bytes = dice.count(4 * kKiB, 4 * kMiB);
   walker.max_routes = dice.count(4, 1000);
   walker.max_waiting = dice.count(16, 10'000);
-  walker.handout_life = dice.time(10ms, 3s);
+  walker.top_copy_max_age = dice.time(10ms, 3s);
   walker.shared_reads.least_reads = dice.count(1, 2);
   return walker;
 }

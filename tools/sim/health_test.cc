@@ -3,10 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/outages.h"
 #include "client/request_id.h"
 #include "proto/group.pb.h"
 #include "sim/story.h"
-#include "walk/outage.h"
 
 namespace roamtree::sim {
 namespace {
@@ -27,8 +27,8 @@ pb::Outage only_outage(Cluster& cluster, pb::Outage::Cause cause) {
   const pb::Outage& outage = status.outages.front();
   EXPECT_EQ(outage.cause(), cause) << status.to_text();
   EXPECT_THAT(status.to_text(), HasSubstr("NOT SERVING ALL KEYS"));
-  EXPECT_THAT(status.to_text(), HasSubstr(walk::describe(outage)));
-  EXPECT_THAT(status.to_json(), HasSubstr(walk::name_of(cause)));
+  EXPECT_THAT(status.to_text(), HasSubstr(client::describe(outage)));
+  EXPECT_THAT(status.to_json(), HasSubstr(client::name_of(cause)));
   return outage;
 }
 
@@ -62,7 +62,7 @@ TEST_P(Health, ASliceThatStaysSealedIsNamedAfterTwoSecondsThoughNobodyCalls) {
   EXPECT_TRUE(cluster.status().healthy());
   cluster.wait(400ms);
   const pb::Outage outage = only_outage(cluster, pb::Outage::MOVE_STUCK);
-  EXPECT_THAT(walk::describe(outage), HasSubstr(R"(Reads and writes of keys from "s" to "t")"));
+  EXPECT_THAT(client::describe(outage), HasSubstr(R"(Reads and writes of keys from "s" to "t")"));
 
   for (const Result& refused : {get_briefly(alice, "seat"), get_briefly(bob, "seat"),
                                 alice.put("seat", "bob", {.timeout = kImpatient})}) {
@@ -287,7 +287,7 @@ TEST(Outage, OfARouteThatLeadsNowhere) {
 
   const Result refused = cluster.add_client().call({.kind = check::Kind::kGet, .key = "seat"}, 3s);
   const pb::Outage outage = only_outage(cluster, pb::Outage::NO_OWNER);
-  EXPECT_THAT(walk::describe(outage), HasSubstr(R"(from "s" to "t")"));
+  EXPECT_THAT(client::describe(outage), HasSubstr(R"(from "s" to "t")"));
   EXPECT_THAT(refused.message, HasSubstr(outage.remedy()));
 }
 

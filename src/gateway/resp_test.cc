@@ -1,4 +1,4 @@
-#include "gateway/request_reader.h"
+#include "gateway/resp.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "walk/outage.h"
+#include "client/outages.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
@@ -7,8 +7,9 @@
 #include <vector>
 
 #include "base/keys.h"
+#include "walk/continuation.h"
 
-namespace roamtree::walk {
+namespace roamtree::client {
 namespace {
 
 constexpr int kMostRangesInSentence = 3;
@@ -31,6 +32,8 @@ std::string ranges_in_words(const pb::Outage& outage) {
   return fmt::format("{}", fmt::join(parts, " and "));
 }
 
+constexpr size_t kMostEntries = 64;
+
 }  // namespace
 
 std::string describe(const pb::Outage& outage) {
@@ -45,4 +48,28 @@ std::string name_of(pb::Outage::Cause cause) {
   return absl::AsciiStrToLower(pb::Outage::Cause_Name(cause));
 }
 
-}  // namespace roamtree::walk
+// In a reply, an outage names only the range that holds the refused key.
+void RecentOutages::add(const pb::Outage& outage, Instant now) {
+  if (outage.ranges().empty()) return;
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return entry.outage.ranges(0).low() == outage.ranges(0).low() &&
+           entry.outage.writes() == outage.writes();
+  });
+  entries_.push_front({outage, now});
+  if (entries_.size() > kMostEntries) entries_.pop_back();
+}
+
+std::string RecentOutages::describe_for(const Call& call, Instant since) const {
+  if (entries_.empty() || entries_.front().heard_at < since) return "";
+  pb::Continuation request;
+  call.describe(request);
+  for (const auto& [outage, heard_at] : entries_) {
+    if (heard_at >= since && (request.has_write() ? outage.writes() : outage.reads()) &&
+        walk::position_of(request).within(outage.ranges(0).low(), outage.ranges(0).high())) {
+      return describe(outage);
+    }
+  }
+  return "";
+}
+
+}  // namespace roamtree::client

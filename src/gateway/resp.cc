@@ -1,4 +1,4 @@
-#include "gateway/request_reader.h"
+#include "gateway/resp.h"
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -13,7 +13,7 @@ namespace roamtree::gateway {
 namespace {
 
 constexpr std::string_view kLineEnd = "\r\n";
-// A mark, up to 13 digits and the line's end.
+// A header is a type byte, up to 13 digits and the line's end.
 constexpr size_t kMaxHeaderBytes = 16;
 // Words have their own limit: an empty one costs far more memory than its six bytes on the wire.
 constexpr size_t kMaxWords = 16'384;
@@ -79,7 +79,7 @@ bool RequestReader::read_typed_line(size_t max_bytes) {
     return fail(fmt::format("a line of over {} bytes", max_bytes));
   }
   const absl::string_view line(unread().data(), end);
-  // Redis would take them away. To store them instead would be a wrong answer.
+  // Redis would strip quotes from a typed line. Storing them instead would be a wrong answer.
   if (line.find_first_of("\"'") != line.npos) return fail("quotes in an inline command");
   words_ = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
   consumed_ += end + 1;
@@ -106,3 +106,34 @@ bool RequestReader::fail(std::string fault) {
 }
 
 }  // namespace roamtree::gateway
+
+namespace roamtree::gateway::reply {
+
+std::string status(std::string_view word) { return fmt::format("+{}\r\n", word); }
+
+std::string error(std::string_view text) {
+  std::string line(text);
+  std::ranges::replace(line, '\r', ' ');
+  std::ranges::replace(line, '\n', ' ');
+  return fmt::format("-{}\r\n", line);
+}
+
+std::string integer(int64_t number) { return fmt::format(":{}\r\n", number); }
+
+std::string bulk(std::string_view bytes) {
+  return fmt::format("${}\r\n{}\r\n", bytes.size(), bytes);
+}
+
+std::string null(Protocol protocol) { return protocol == Protocol::kResp3 ? "_\r\n" : "$-1\r\n"; }
+
+std::string bulk_or_null(const std::optional<std::string>& bytes, Protocol protocol) {
+  return bytes ? bulk(*bytes) : null(protocol);
+}
+
+std::string array(size_t elements) { return fmt::format("*{}\r\n", elements); }
+
+std::string map(size_t pairs, Protocol protocol) {
+  return protocol == Protocol::kResp3 ? fmt::format("%{}\r\n", pairs) : array(2 * pairs);
+}
+
+}  // namespace roamtree::gateway::reply

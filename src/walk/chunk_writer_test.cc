@@ -1,11 +1,10 @@
-#include "walk/reading.h"
+#include "walk/continuation.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
 #include "routing/testing.h"
-#include "walk/continuation.h"
 
 namespace roamtree::walk {
 namespace {
@@ -24,7 +23,7 @@ pb::Chunk sweep(const KeyRange& range, bool reverse, uint64_t limit) {
   scan.mutable_scan()->set_limit(limit);
   pb::Chunk chunk;
   const auto is_next = [&](const tree::NodeRef& leaf) { return leaf->covers(position_of(scan)); };
-  for (Sweep sweep(scan, chunk); sweep.cross(**std::ranges::find_if(leaves, is_next));) {
+  for (ChunkWriter sweep(scan, chunk); sweep.cross(**std::ranges::find_if(leaves, is_next));) {
   }
   return chunk;
 }
@@ -59,7 +58,7 @@ void check_sweep(const KeyRange& range, bool reverse, size_t limit) {
   EXPECT_EQ(stored_keys(stated, reverse), wanted);
 }
 
-TEST(Sweep, EveryChunkEvenAnEmptyOneStatesTheIntervalThatItCovers) {
+TEST(ChunkWriter, EveryChunkEvenAnEmptyOneStatesTheIntervalThatItCovers) {
   const Keys bounds = {"", "a", "b", "c", "d", "e", "f", "g", "h"};
   for (const std::string& low : bounds) {
     for (const std::string& high : bounds) {

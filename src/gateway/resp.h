@@ -1,0 +1,78 @@
+// RESP, the Redis wire protocol: reading commands and encoding replies.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace roamtree::gateway {
+
+// A command's name, and then its arguments. Never empty.
+using Words = std::vector<std::string>;
+
+// Cuts a client's stream into commands: arrays of bulk strings, or lines of words as a person types
+// them. The commands do not depend on how the stream was cut into pieces.
+//
+// A length is checked before any memory is kept for it, so a reader holds at most one command and
+// one piece. After a fault the stream has no meaning, and yields nothing more.
+class RequestReader {
+ public:
+  void feed(std::string_view bytes);
+  // Returns the next command, or nothing until more is fed. A command of more than `max_bytes` on
+  // the wire is a fault.
+  std::optional<Words> next(size_t max_bytes);
+  // What was wrong with the stream, if anything.
+  const std::string& fault() const { return fault_; }
+  // Roughly the memory that the reader takes.
+  size_t bytes() const {
+    return buffer_.capacity() + words_.capacity() * sizeof(std::string) +
+           (words_.empty() ? 0 : command_bytes_);
+  }
+
+ private:
+  // Each of these returns whether it got any further.
+  bool begin_command(size_t max_bytes);
+  bool read_word(size_t max_bytes);
+  bool read_typed_line(size_t max_bytes);
+  bool fail(std::string fault);
+
+  struct Header {
+    size_t number = 0;
+    size_t bytes = 0;
+  };
+  std::optional<Header> peek_header();
+  std::string_view unread() const { return std::string_view(buffer_).substr(consumed_); }
+
+  std::string buffer_;
+  size_t consumed_ = 0;
+  // The command so far.
+  Words words_;
+  size_t words_missing_ = 0;
+  size_t command_bytes_ = 0;
+  std::string fault_;
+};
+
+// The numbers are those that HELLO takes. Of the types used here, only nulls and maps differ
+// between the two.
+enum class Protocol { kResp2 = 2, kResp3 = 3 };
+
+// Each function encodes one reply. The elements of an array or a map follow its header.
+namespace reply {
+
+std::string status(std::string_view word);
+inline std::string ok() { return status("OK"); }
+// `text` begins with a code in capitals, such as ERR. A line break in it becomes a space.
+std::string error(std::string_view text);
+std::string integer(int64_t number);
+std::string bulk(std::string_view bytes);
+std::string null(Protocol protocol);
+std::string bulk_or_null(const std::optional<std::string>& bytes, Protocol protocol);
+std::string array(size_t elements);
+std::string map(size_t pairs, Protocol protocol);
+
+}  // namespace reply
+
+}  // namespace roamtree::gateway

@@ -1,0 +1,60 @@
+// A walker's environment: what it needs of the process that it runs in, which is either a client or
+// a server, and the counters that it keeps for that process.
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "walk/continuation.h"
+
+namespace roamtree::walk {
+
+// A client, as its walker sees it.
+class Caller {
+ public:
+  virtual ~Caller() = default;
+  // Called before an attempt leaves the process. Returns false if the caller no longer wants it
+  // sent.
+  virtual bool may_ship(const pb::Continuation& continuation, PeerId server) = 0;
+  virtual void deliver(pb::Reply& reply) = 0;
+  // Whether an earlier attempt of the same call has failed.
+  virtual bool is_retry(uint64_t /*call*/) { return false; }
+  // Answers a read straight from copies, without building a reply. Returns false if no copy covers
+  // the read's position.
+  virtual bool read(uint64_t call, LeafAt leaf_at, const pb::Trace* trace) = 0;
+  // Writes a read's position and operation into the continuation again. Returns false if the caller
+  // no longer wants the read made.
+  virtual bool restate(uint64_t call, pb::Continuation& continuation) = 0;
+};
+
+// A server's homes, as its walker sees them.
+class LocalHomes {
+ public:
+  virtual ~LocalHomes() = default;
+  // Takes the continuation and returns true, if this server leads its group.
+  virtual bool take(pb::Continuation& continuation) = 0;
+  // The server to which the group's continuations should go instead. kNobody if this server is a
+  // member of the group and knows of no leader.
+  virtual PeerId leader_of(GroupId group) = 0;
+  virtual bool is_busy() const { return false; }
+  // Adds to a refusal the outage that the continuation's key is part of, if there is one.
+  virtual void explain_refusal(const pb::Continuation& /*continuation*/, pb::Reply& /*reply*/) {}
+};
+
+// Totals since the walker was made.
+struct WalkerCounters {
+  uint64_t ships = 0;
+  // Whole nodes received.
+  uint64_t fetches = 0;
+  // Requests for a version check. One request may cover many leaves, and serve many reads.
+  uint64_t version_checks = 0;
+  uint64_t patches = 0;
+  uint64_t leased_reads = 0;
+  uint64_t back_ups = 0;
+  // Continuations that a client sent through a relay, or that a server relayed.
+  uint64_t relayed = 0;
+  // Reads that a relay answered from a copy.
+  uint64_t shared_reads = 0;
+};
+
+}  // namespace roamtree::walk
