@@ -80,6 +80,12 @@ The random test was expected to guard the fine rules too. Fourteen of them were 
 300 seeds noticed three; not even the paper's figure 8 came up. The stories noticed seven more. The other four now have
 stories of their own. Random faults find what nobody thought of, but a narrow race has to be written down.
 
+## A vote that tied twice
+
+When two candidates tie, the better one stands again after a heartbeat. On servers whose turns took 100 to 250 ms, the other's own time-out then often fell
+within that second attempt, and tied it again. The worse candidate now puts its time-out off whenever it hears from its rival. Of 300 seeds of the story
+`Crowd.NorDoesOneThatIsWaitingAtTheServersForAnElection`, five had a group without a leader after 1.5 s, and now two do. Those two were not traced.
+
 ## Commits
 
 5e4ed2f built it. The stories are 6edfa04 and 9f22679, which also recorded the figures. Probing, and other Rafts, were

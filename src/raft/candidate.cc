@@ -35,8 +35,12 @@ void Candidate::receive(PeerId from, const pb::RaftMessage::VoteReply& reply) {
 void Candidate::saw_rival(PeerId rival, LogPosition rivals_last) {
   if (!vote_ || pre_vote_ || awaits_disk_) return;
   RT_REACHED("raft: two candidates in one term");
-  if (std::pair(state_.log.last(), state_.self) < std::pair(rivals_last, rival)) return;
-  give_up_at_ = std::min(give_up_at_, state_.now + state_.settings.heartbeat);
+  if (std::pair(state_.log.last(), state_.self) < std::pair(rivals_last, rival)) {
+    // The rival will stand again, and this candidate's own time-out must not tie that vote too.
+    give_up_at_ = std::max(give_up_at_, state_.now + state_.settings.election_min);
+  } else {
+    give_up_at_ = std::min(give_up_at_, state_.now + state_.settings.heartbeat);
+  }
 }
 
 void Candidate::poll() {

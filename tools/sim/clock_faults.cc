@@ -34,7 +34,8 @@ bool step_clock(Nemesis& nemesis) {
   const std::vector<Host*> hosts = nemesis.cluster.hosts();
   const size_t index = nemesis.random.below(hosts.size());
   // Only a majority of clocks can move a group's time, so among servers only the first's goes wild.
-  const bool wild = index == 0 || index >= nemesis.cluster.servers().size();
+  // The clients come last, after the machines that have replaced a server.
+  const bool wild = index == 0 || index >= hosts.size() - nemesis.cluster.clients().size();
   const Duration retention = nemesis.model.cluster.server.home.retention;
   const Duration error =
       wild ? draw_wild_error(nemesis) : nemesis.random.between(-retention / 8, retention / 8);
