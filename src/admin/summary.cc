@@ -172,6 +172,7 @@ void Summary::add_group(const pb::Directory::Group& listed) {
 
   std::set<PeerId> healthy;
   for (const auto& [server, replica] : replicas) {
+    if (replica->refilling()) group.incomplete.push_back(address_of(raw(server)));
     const bool keeps_up = !report.serving() || std::ranges::count(report.in_step(), raw(server));
     if (keeps_up && !replica->recovering() && std::ranges::count(report.voters(), raw(server))) {
       healthy.insert(server);

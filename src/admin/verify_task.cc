@@ -45,9 +45,10 @@ class VerifyTask final : public AdminTask {
 
   client::Engine& engine_;
   const Admin::Progress progress_;
-  // Each group's members that are up, as of the last survey.
+  // Each group's members that are up and have a whole copy, as of the last survey.
   std::map<GroupId, std::vector<std::string>> replicas_;
   size_t servers_down_ = 0;
+  size_t incomplete_replicas_ = 0;
   uint64_t rows_ = 0;
   uint64_t leaves_ = 0;
   uint64_t leaf_bytes_ = 0;
@@ -63,6 +64,7 @@ void VerifyTask::surveyed(const ClusterStatus& status) {
     if (!server.up) down.insert(server.address);
   }
   std::set<std::string> missed;
+  incomplete_replicas_ = 0;
   for (const ClusterStatus::Group& group : status.groups) {
     if (!group.founded && group.id > kFirstGroup) continue;
     std::vector<std::string>& up = replicas_[group.id];
@@ -70,6 +72,9 @@ void VerifyTask::surveyed(const ClusterStatus& status) {
     for (const std::string& member : group.members) {
       if (down.contains(member)) {
         missed.insert(member);
+      } else if (std::ranges::count(group.incomplete, member) != 0) {
+        // A copy may take hours, and until it ends there is nothing to compare.
+        incomplete_replicas_++;
       } else {
         up.push_back(member);
       }
@@ -115,6 +120,10 @@ void VerifyTask::begin_audits() {
       rows_, leaves_, leaf_bytes_ / std::max<uint64_t>(leaves_, 1), audited_.size());
   if (servers_down_ != 0) {
     message += fmt::format(" Servers that are down, and were left out: {}.", servers_down_);
+  }
+  if (incomplete_replicas_ != 0) {
+    message += fmt::format(" Replicas that are still being copied, and were left out: {}.",
+                           incomplete_replicas_);
   }
   finish(Outcome::kDone, std::move(message));
 }

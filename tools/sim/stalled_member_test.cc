@@ -124,6 +124,9 @@ TEST_P(StalledMember, IsNotOneThatReceivesALongCopy) {
   begin_a_long_copy();
   expect_no_change_of_members_for(70s);
   ASSERT_FALSE(victim->has_caught_up(group));
+  // Nor does its copy hold up a check of the others.
+  EXPECT_EQ(cluster.verify(), "");
+  ASSERT_FALSE(victim->has_caught_up(group));
   expect_no_change_of_members_for(60s);
   EXPECT_TRUE(victim->has_caught_up(group));
 }
@@ -134,6 +137,9 @@ TEST_P(StalledMember, IsNotOneThatReceivesALongCopyFromAFormerLeader) {
   SimulatedServer& sender = cluster.leader_of(group);
   sender.set_disk_behaviour({.min_latency = 200ms, .max_latency = 300ms});
   ASSERT_TRUE(write_until([&] { return !sender.serves(group); }, 20s));
+  ASSERT_FALSE(victim->has_caught_up(group));
+  // Nor does its copy hold up a check of the others.
+  EXPECT_EQ(cluster.verify(), "");
   ASSERT_FALSE(victim->has_caught_up(group));
   expect_no_change_of_members_for(120s);
   EXPECT_TRUE(victim->has_caught_up(group));
