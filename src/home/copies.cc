@@ -53,8 +53,8 @@ void Copies::note_read(const pb::Continuation& read, const tree::Node& leaf, pb:
 bool Copies::check(const pb::Continuation& check, const group::OwnedBranch& owned, IsQuiet is_quiet,
                    Instant now) {
   if (find_leaf(walk::position_of(check)) == nullptr) return false;
-  leadership_.context.counters.checks++;
-  pb::Findings& findings = *leadership_.answer(check, owned).mutable_findings();
+  counters_.checks++;
+  pb::Findings& findings = *responder_.answer(leadership_, check, owned).mutable_findings();
   absl::InlinedVector<const tree::Node*, walk::kMaxLeavesPerCheck> leaves;
   for (const pb::Check::Leaf& asked : check.check().leaves()) {
     pb::Finding& finding = *findings.add_leaves();
@@ -81,10 +81,10 @@ bool Copies::check(const pb::Continuation& check, const group::OwnedBranch& owne
 
 // Null if it is not in memory, or not this home's to vouch for.
 const tree::Node* Copies::find_leaf(Position at) {
-  const group::OwnedBranch* owned = leadership_.group.owned_branches().find(at);
+  const group::OwnedBranch* owned = leadership_.group().owned_branches().find(at);
   if (owned == nullptr) return nullptr;
   if (owned->sealed_for && !planted(Bug::kVouchForSealedLeaf)) return nullptr;
-  const tree::Node* leaf = tree::descend(leadership_.replica.nodes(), owned->branch, at);
+  const tree::Node* leaf = tree::descend(leadership_.nodes(), owned->branch, at);
   return leaf == nullptr || expirer_.holds_back(*leaf) ? nullptr : leaf;
 }
 
@@ -108,15 +108,15 @@ void Copies::compare(const pb::Continuation& check, const pb::Check::Leaf& asked
 Duration Copies::lease(const pb::Continuation& check, const tree::Node& leaf, IsQuiet is_quiet,
                        Instant now) {
   // A recall needs a link to the holder.
-  if (check.path_size() != 1 || !leadership_.leases.may_grant(now)) return {};
+  if (check.path_size() != 1 || !leases_.may_grant(now)) return {};
   const KeyRange range{std::string(leaf.low()), std::string(leaf.high())};
   if (!is_quiet(range)) {
     RT_REACHED("lease: none was granted over a write or a move");
     return {};
   }
   const Instant latest_end =
-      std::min(leadership_.replica.lease_end(), expirer_.latest_lease_end(leaf, now));
-  return leadership_.leases.grant(PeerId{check.path(0)}, range, latest_end, now);
+      std::min(leadership_.lease_end(), expirer_.latest_lease_end(leaf, now));
+  return leases_.grant(PeerId{check.path(0)}, range, latest_end, now);
 }
 
 // Returns the leaf's writes a second, if the reader might do well to copy it.
@@ -150,22 +150,19 @@ std::optional<float> Copies::count_copied_reads(const pb::Continuation& check,
 // there each caller has few to share, and the relays share theirs.
 std::optional<float> Copies::advice(float reads_per_s, float writes_per_s,
                                     bool may_share_checks) const {
-  const Settings& settings = leadership_.context.settings;
-  if (reads_per_s < settings.advice_reads_per_s) return std::nullopt;
-  const bool is_seldom_written = reads_per_s >= settings.advice_reads_per_write * writes_per_s;
-  const bool sharing_pays =
-      may_share_checks && is_hot(reads_per_s) && !leadership_.context.load.crowded;
+  if (reads_per_s < settings_.advice_reads_per_s) return std::nullopt;
+  const bool is_seldom_written = reads_per_s >= settings_.advice_reads_per_write * writes_per_s;
+  const bool sharing_pays = may_share_checks && is_hot(reads_per_s) && !load_.crowded;
   return is_seldom_written || sharing_pays ? std::optional(writes_per_s) : std::nullopt;
 }
 
 bool Copies::is_hot(float reads_per_s) const {
-  return reads_per_s >= kHot * leadership_.context.settings.advice_reads_per_s;
+  return reads_per_s >= kHot * settings_.advice_reads_per_s;
 }
 
 bool Copies::is_worth_sharing(const tree::Node& leaf, Instant now) {
   const LeafRates::Leaf* warm = leaf_rates_.find(leaf.id(), now);
-  return warm != nullptr &&
-         warm->reads.per_second(now) >= leadership_.context.settings.shared_reads_per_s;
+  return warm != nullptr && warm->reads.per_second(now) >= settings_.shared_reads_per_s;
 }
 
 // Whether this caller has read this version before, as far as is remembered.

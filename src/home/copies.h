@@ -11,16 +11,25 @@
 #include "home/expirer.h"
 #include "home/leadership.h"
 #include "home/leaf_rates.h"
+#include "home/leases.h"
 #include "home/patches.h"
+#include "home/responder.h"
+#include "home/settings.h"
 
 namespace roamtree::home {
 
 class Copies {
  public:
-  Copies(Leadership& leadership, Expirer& expirer)
-      : leadership_(leadership),
+  Copies(const CopySettings& settings, const Leadership& leadership, Responder& responder,
+         Leases& leases, Expirer& expirer, const balance::Load& load, Counters& counters)
+      : settings_(settings),
+        leadership_(leadership),
+        responder_(responder),
+        leases_(leases),
         expirer_(expirer),
-        patches_(leadership.context.settings.old_version_bytes) {}
+        load_(load),
+        counters_(counters),
+        patches_(settings.old_version_bytes) {}
 
   void note_write(const tree::Node& leaf, Instant now);
   // Adds to the reply to a shipped read whatever its caller's policy has a use for.
@@ -48,8 +57,14 @@ class Copies {
   bool is_worth_sharing(const tree::Node& leaf, Instant now);
   bool repeats(const pb::Continuation& read, const tree::Node& leaf);
 
-  Leadership& leadership_;
+  const CopySettings& settings_;
+  const Leadership& leadership_;
+  Responder& responder_;
+  Leases& leases_;
   Expirer& expirer_;
+  const balance::Load& load_;
+  Counters& counters_;
+
   LeafRates leaf_rates_;
   Patches patches_;
   // For the repeat policy: hashes of who has read which version. Empty until somebody uses it.

@@ -20,13 +20,12 @@ Duration time_until(uint64_t expiry, uint64_t now_ms) {
 }  // namespace
 
 bool Expirer::hurry_if_overdue(const tree::Node& leaf, uint64_t expiry) {
-  const ExpirySettings& settings = leadership_.context.settings.expiry;
-  if (expiry + settings.grace / 1ms > latest_read_ms()) return false;
+  if (expiry + settings_.grace / 1ms > latest_read_ms()) return false;
   RT_REACHED("expiry: a read waited for an overdue row to be erased");
   // An erasure would do nothing yet.
   if (!tree::has_expired(expiry, time_ms())) return true;
   const bool is_known = std::ranges::find(awaited_, leaf.low(), &KeyRange::low) != awaited_.end();
-  if (!is_known && awaited_.size() < settings.leaves_per_entry) {
+  if (!is_known && awaited_.size() < settings_.leaves_per_entry) {
     awaited_.push_back({std::string(leaf.low()), std::string(leaf.high())});
   }
   return true;
@@ -34,9 +33,9 @@ bool Expirer::hurry_if_overdue(const tree::Node& leaf, uint64_t expiry) {
 
 bool Expirer::is_about_to_end(const tree::Node* leaf, std::string_view key) {
   const uint64_t earliest =
-      leaf == nullptr ? leadership_.group.earliest_expiry_ms() : leaf->summary().earliest_expiry;
+      leaf == nullptr ? leadership_.group().earliest_expiry_ms() : leaf->summary().earliest_expiry;
   if (earliest == tree::kNoExpiry) return false;
-  const uint64_t now_ms = latest_ms(leadership_.context.settings.expiry.most_lag);
+  const uint64_t now_ms = latest_ms(settings_.most_lag);
   if (!tree::has_expired(earliest, now_ms)) return false;
   if (leaf == nullptr) return true;
   const std::optional<tree::Row> row = leaf->find(key);
@@ -56,44 +55,42 @@ bool Expirer::is_erasing(const KeyRange& range) const {
 }
 
 Instant Expirer::turn(Instant now) {
-  const uint64_t earliest = leadership_.group.earliest_expiry_ms();
+  const uint64_t earliest = leadership_.group().earliest_expiry_ms();
   if (earliest == tree::kNoExpiry || is_in_log()) return kNever;
   const Instant due =
-      std::max({now + time_until(earliest, time_ms()), rest_until_, leadership_.context.reap_at});
+      std::max({now + time_until(earliest, time_ms()), rest_until_, budget_.next_sweep_at});
   if (now < due && awaited_.empty()) return due;
-  if (leadership_.replica.can_serve(now) && leadership_.replica.takes_proposals()) {
+  if (leadership_.can_serve(now) && leadership_.takes_proposals()) {
     std::vector<KeyRange> leaves = std::exchange(awaited_, {});
     if (now >= due) sweep(leaves, now);
     erase(std::move(leaves), now);
   }
   // Whatever stood in the way usually brings a turn of its own when it ends.
-  return is_in_log() ? kNever : now + leadership_.context.settings.expiry.interval;
+  return is_in_log() ? kNever : now + settings_.interval;
 }
 
 // Adds the next leaves of the pass.
 void Expirer::sweep(std::vector<KeyRange>& leaves, Instant now) {
-  const ExpirySettings& settings = leadership_.context.settings.expiry;
   const size_t awaited = leaves.size();
-  const size_t limit = awaited + settings.leaves_per_entry;
+  const size_t limit = awaited + settings_.leaves_per_entry;
   const uint64_t now_ms = time_ms();
-  for (const auto& [low, owned] : leadership_.group.owned_branches().all()) {
+  for (const auto& [low, owned] : leadership_.group().owned_branches().all()) {
     // A sealed branch must stay as it was offered. Its rows expire at their next home.
     if (owned.sealed_for) continue;
-    tree::find_expired_leaves(leadership_.replica.nodes(), owned.branch, cursor_, now_ms, limit,
-                              leaves);
+    tree::find_expired_leaves(leadership_.nodes(), owned.branch, cursor_, now_ms, limit, leaves);
   }
   const auto found = static_cast<int64_t>(leaves.size() - awaited);
   cursor_ = RT_REACHED_IF("bound: leaves in an erasure", leaves.size() == limit)
                 ? leaves.back().high
                 : "";
   if (found == 0) return;
-  leadership_.context.reap_at = now + found * settings.time_per_leaf;
-  if (cursor_.empty()) rest_until_ = now + settings.interval;
+  budget_.next_sweep_at = now + found * settings_.time_per_leaf;
+  if (cursor_.empty()) rest_until_ = now + settings_.interval;
 }
 
 void Expirer::erase(std::vector<KeyRange> leaves, Instant now) {
   std::erase_if(leaves, [&](const KeyRange& leaf) {
-    if (leadership_.leases.recall(leaf, now)) return false;
+    if (leases_.recall(leaf, now)) return false;
     RT_REACHED("expiry: a leaf was left until its lease had been recalled");
     return true;
   });

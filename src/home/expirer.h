@@ -12,12 +12,22 @@
 #include <vector>
 
 #include "home/leadership.h"
+#include "home/leases.h"
+#include "home/settings.h"
 
 namespace roamtree::home {
 
+// Shared by the expirers on one server, which together keep to ExpirySettings::time_per_leaf.
+struct ExpiryBudget {
+  // When any of them may next erase expired rows that no read is waiting for.
+  Instant next_sweep_at{};
+};
+
 class Expirer {
  public:
-  explicit Expirer(Leadership& leadership) : leadership_(leadership) {}
+  Expirer(const ExpirySettings& settings, Leadership& leadership, Leases& leases,
+          ExpiryBudget& budget)
+      : settings_(settings), leadership_(leadership), leases_(leases), budget_(budget) {}
 
   // True if a read must wait because a row of the leaf is long overdue, as after an outage or in a
   // backlog. That leaf then goes first.
@@ -45,19 +55,21 @@ class Expirer {
   bool is_in_log() const { return !leadership_.has_applied(logged_at_); }
   // What a command that is logged now will be judged by.
   uint64_t time_ms() const {
-    return std::max(leadership_.group.time().now_ms(), leadership_.clocks.earliest_ms());
+    return std::max(leadership_.group().time().now_ms(), leadership_.clocks().earliest_ms());
   }
   uint64_t latest_ms(Duration tolerance) const {
-    return std::max(leadership_.group.time().now_ms(), leadership_.clocks.latest_ms(tolerance));
+    return std::max(leadership_.group().time().now_ms(), leadership_.clocks().latest_ms(tolerance));
   }
   // The same for reads, which a fast clock must leave a quarter of their grace.
-  uint64_t latest_read_ms() const {
-    return latest_ms(leadership_.context.settings.expiry.grace * 3 / 4);
-  }
+  uint64_t latest_read_ms() const { return latest_ms(settings_.grace * 3 / 4); }
   void sweep(std::vector<KeyRange>& leaves, Instant now);
   void erase(std::vector<KeyRange> leaves, Instant now);
 
+  const ExpirySettings& settings_;
   Leadership& leadership_;
+  Leases& leases_;
+  ExpiryBudget& budget_;
+
   // The leaves that reads wait for. No more than one entry takes.
   std::vector<KeyRange> awaited_;
   // The latest entry, and its leaves. There is one in the log at a time.

@@ -1,6 +1,7 @@
 #include "home/gauge.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace roamtree::home {
 namespace {
@@ -26,6 +27,7 @@ constexpr float kMostLagMs = 5;
 }  // namespace
 
 void Gauge::note_turn(Duration length) {
+  congested_ = length > settings_.long_turn;
   const auto seconds = static_cast<float>(length / 1.0s);
   waiting_ += seconds * seconds / 2;
 }
@@ -35,56 +37,57 @@ void Gauge::end_round(std::span<Home* const> homes, Instant now) {
   judge_crowd();
 }
 
-bool Gauge::is_saturated() const { return context_.congested || busy_in_round_ > kSaturated; }
+float Gauge::crowded_busy_limit() const {
+  return std::lerp(settings_.crowded_busy_limit, 1.0F, planner_advice_.handicap());
+}
+
+bool Gauge::is_saturated() const { return congested_ || busy_in_round_ > kSaturated; }
 
 bool Gauge::is_stuck() const { return saturated_rounds_ >= kRoundsUntilStuck; }
 
 void Gauge::measure(std::span<Home* const> homes, Instant now) {
   round_seconds_ = static_cast<float>((now - std::exchange(round_began_, now)) / 1.0s);
-  const Duration busy_time = context_.settings.busy_time();
+  const Duration busy_time = settings_.busy_time();
   const auto busy = static_cast<float>((busy_time - std::exchange(busy_before_, busy_time)) / 1.0s);
-  const uint64_t in_all =
-      context_.walker.counters().relayed + context_.walker.counters().shared_reads;
+  const uint64_t in_all = walker_.counters().relayed + walker_.counters().shared_reads;
   const auto relayed = static_cast<float>(in_all - std::exchange(relayed_before_, in_all));
   float work = kRelayWork * relayed;
   for (Home* home : homes) {
     home->heat().end_round();
     work += home->heat().work();
   }
-  balance::Load& load = context_.load;
   busy_in_round_ = std::min(busy / round_seconds_, 1.0F);
-  load.busy = (load.busy + busy_in_round_) / 2;
-  saturated_rounds_ = load.busy > kSaturated ? saturated_rounds_ + 1 : 0;
+  load_.busy = (load_.busy + busy_in_round_) / 2;
+  saturated_rounds_ = load_.busy > kSaturated ? saturated_rounds_ + 1 : 0;
   const float lag_ms = std::min(1000 * std::exchange(waiting_, 0) / round_seconds_, kMostLagMs);
-  load.lag_ms += (lag_ms - load.lag_ms) * std::min(round_seconds_ / kLagSeconds, 1.0F);
-  load.work_per_s = (load.work_per_s + work / round_seconds_) / 2;
-  load.relayed_per_s = (load.relayed_per_s + relayed / round_seconds_) / 2;
-  const uint64_t packets = context_.transport.traffic().packets_received;
-  load.work_per_packet =
+  load_.lag_ms += (lag_ms - load_.lag_ms) * std::min(round_seconds_ / kLagSeconds, 1.0F);
+  load_.work_per_s = (load_.work_per_s + work / round_seconds_) / 2;
+  load_.relayed_per_s = (load_.relayed_per_s + relayed / round_seconds_) / 2;
+  const uint64_t packets = transport_.traffic().packets_received;
+  load_.work_per_packet =
       work / static_cast<float>(1 + packets - std::exchange(packets_before_, packets));
-  load.promised_per_s *= kPromiseDecay;
+  load_.promised_per_s *= kPromiseDecay;
 }
 
 void Gauge::judge_crowd() {
-  const Counters before = std::exchange(counted_before_, context_.counters);
-  const auto arrivals = static_cast<float>(context_.counters.arrivals - before.arrivals);
-  const auto packets = static_cast<float>(context_.counters.bundles - before.bundles);
-  balance::Load& load = context_.load;
-  const float lenience = load.crowded ? kCrowdHysteresis : 1;
+  const Counters before = std::exchange(counted_before_, counters_);
+  const auto arrivals = static_cast<float>(counters_.arrivals - before.arrivals);
+  const auto packets = static_cast<float>(counters_.bundles - before.bundles);
+  const float lenience = load_.crowded ? kCrowdHysteresis : 1;
   const auto is_idle = [&](const pb::PlannerAdvice::IdleGroup& idle) {
-    return idle.work_per_s() < kIdleShare * load.work_per_s;
+    return idle.work_per_s() < kIdleShare * load_.work_per_s;
   };
   // A server that is busy already cannot afford as many.
-  const float cost = load.busy > context_.settings.busy_limit ? kBusyPacketCost : 1;
+  const float cost = load_.busy > settings_.busy_limit ? kBusyPacketCost : 1;
   const auto callers = static_cast<float>(std::exchange(callers_, {}).count());
-  load.crowded =
-      lenience * callers >= static_cast<float>(context_.settings.crowd_callers) &&
-      cost * lenience * packets > context_.settings.crowd_packets_per_s * round_seconds_ &&
-      (arrivals < lenience * kFullPacket * packets || (load.crowded && is_saturated())) &&
-      (load.crowded || std::ranges::any_of(context_.planner_advice.idle_groups(), is_idle));
+  load_.crowded =
+      lenience * callers >= static_cast<float>(settings_.crowd_callers) &&
+      cost * lenience * packets > settings_.crowd_packets_per_s * round_seconds_ &&
+      (arrivals < lenience * kFullPacket * packets || (load_.crowded && is_saturated())) &&
+      (load_.crowded || std::ranges::any_of(planner_advice_.idle_groups(), is_idle));
   // Even a cold server shares its machine with one that has no time for its wake-ups.
-  if (load.crowded || !context_.planner_advice.carriers().empty()) {
-    context_.transport.keep_pace(context_.walker.relays().pace());
+  if (load_.crowded || !planner_advice_.carriers().empty()) {
+    transport_.keep_pace(walker_.relays().pace());
   }
 }
 

@@ -11,15 +11,27 @@ namespace roamtree::home {
 
 class Gauge {
  public:
-  explicit Gauge(Context& context) : context_(context) {}
+  Gauge(const LoadSettings& settings, balance::Load& load, const Counters& counters,
+        const pb::PlannerAdvice& planner_advice, walk::Walker& walker, net::Transport& transport)
+      : settings_(settings),
+        load_(load),
+        counters_(counters),
+        planner_advice_(planner_advice),
+        walker_(walker),
+        transport_(transport) {}
 
   // A peer's ID is random but for its lowest bit.
   void note_caller(uint64_t id) { callers_.set((id >> 1) % callers_.size()); }
   void note_turn(Duration length);
-  bool is_due(Instant now) const { return now >= round_began_ + context_.settings.heat_round; }
+  bool is_due(Instant now) const { return now >= round_began_ + settings_.heat_round; }
   void end_round(std::span<Home* const> homes, Instant now);
 
   float round_seconds() const { return round_seconds_; }
+  // The last turn took so long that callers should send less at once.
+  bool is_congested() const { return congested_; }
+  // LoadSettings::crowded_busy_limit, as a share of the time that is not lost to the handicap
+  // (balance/carriers.h).
+  float crowded_busy_limit() const;
   // Callers are being held back, so nobody knows how much more they would send.
   bool is_saturated() const;
   // It has been saturated for longer than a backlog explains, and had no relief meanwhile.
@@ -30,7 +42,14 @@ class Gauge {
   void measure(std::span<Home* const> homes, Instant now);
   void judge_crowd();
 
-  Context& context_;
+  const LoadSettings& settings_;
+  balance::Load& load_;
+  const Counters& counters_;
+  const pb::PlannerAdvice& planner_advice_;
+  walk::Walker& walker_;
+  net::Transport& transport_;
+
+  bool congested_ = false;
   Instant round_began_{};
   float round_seconds_ = 1;
   float busy_in_round_ = 0;

@@ -39,17 +39,6 @@ void GroupStateMachine::prefetch(std::string_view command) {
   if (command_.has_write()) group_.prefetch(command_.write().key(), command_.write().write());
 }
 
-Home* GroupStateMachine::update_home(Context& context) {
-  if (home_ != nullptr && !home_->is_in_office()) {
-    std::vector<pb::Continuation> waiting = std::exchange(home_, nullptr)->resign();
-    for (pb::Continuation& continuation : waiting) context.walker.walk(continuation);
-  }
-  if (home_ == nullptr && replica_.leads()) {
-    home_ = std::make_unique<Home>(context, replica_, group_);
-  }
-  return home_.get();
-}
-
 void GroupStateMachine::parse(std::string_view command) {
   RT_CHECK(command_.ParseFromArray(command.data(), static_cast<int>(command.size())));
 }

@@ -39,12 +39,13 @@ class GroupStateMachine final : public replica::StateMachine {
   FeatureLevel feature_level() const override { return group_.level(); }
 
   const group::Group& group() const { return group_; }
-  // Null unless the replica led at the last turn.
-  const Home* home() const { return home_.get(); }
   const Audit& last_audit() const { return last_audit_; }
 
-  // Opens or closes the home, if the replica has begun or ceased to lead. Null unless it leads.
-  Home* update_home(Context& context);
+  // Null unless the replica led at the last turn. Homes opens and closes the home.
+  const Home* home() const { return home_.get(); }
+  Home* home() { return home_.get(); }
+  void set_home(std::unique_ptr<Home> home) { home_ = std::move(home); }
+  std::unique_ptr<Home> take_home() { return std::move(home_); }
 
  private:
   void parse(std::string_view command);

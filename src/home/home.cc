@@ -28,11 +28,36 @@ void note_work(const pb::Continuation& continuation, balance::Heat& heat) {
 
 }  // namespace
 
-Home::Home(Context& context, replica::Replica& replica, const group::Group& group)
-    : leadership_(context, replica, group) {}
+Home::Home(replica::Replica& replica, const group::Group& group, const Settings& settings,
+           const ServerParts& server)
+    : clock_(server.clock),
+      transport_(server.transport),
+      walker_(server.walker),
+      responder_(server.responder),
+      outages_(server.outages),
+      leadership_(replica, group, clock_, transport_, settings.most_time_ahead),
+      leases_(settings.leases, replica.drift_margin(), server.transport, group.id(),
+              raw(replica.term())),
+      expirer_(settings.expiry, leadership_, leases_, server.expiry_budget),
+      copies_(settings, leadership_, responder_, leases_, expirer_, server.load, server.counters),
+      reader_(leadership_, responder_, walker_, copies_, expirer_, clock_, server.counters,
+              transport_.self(), settings.scan_window_bytes),
+      mover_(settings, leadership_, leases_, server.move_channel, walker_.routes(), clock_,
+             transport_, server.recorder, server.counters),
+      receiver_(leadership_, server.move_channel, server.load, clock_, settings.most_time_apart,
+                settings.catching_up),
+      balancer_(settings, settings, leadership_, mover_, heat_, walker_, server.planner_advice,
+                server.random, settings.node_bytes, settings.tidy_interval),
+      spreader_(settings, leadership_, mover_, server.planner_advice),
+      waiting_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
+      held_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
+      writer_(leadership_, responder_, leases_, copies_, expirer_, spreader_, waiting_, outages_,
+              clock_, server.recorder, server.counters, settings.max_logged_bytes),
+      maintenance_(settings, leadership_, server.directory, config_for(settings),
+                   settings.tidy_interval) {}
 
 void Home::take(pb::Continuation& continuation) {
-  if (leadership_.group.id() != kTopGroup) note_work(continuation, leadership_.heat);
+  if (leadership_.group().id() != kTopGroup) note_work(continuation, heat_);
   if (mover_.is_held(walk::position_of(continuation))) {
     held_due_ = std::min(held_due_, held_.add(continuation));
   } else if (!run(continuation)) {
@@ -41,24 +66,24 @@ void Home::take(pb::Continuation& continuation) {
 }
 
 bool Home::run(pb::Continuation& continuation) {
-  if (!leadership_.group.has_begun()) return false;
-  const Instant now = leadership_.context.clock.now();
-  leadership_.clocks.refresh(now);
+  if (!leadership_.group().has_begun()) return false;
+  const Instant now = clock_.now();
+  leadership_.refresh_clocks(now);
   const group::OwnedBranch* owned =
-      leadership_.group.owned_branches().find(walk::position_of(continuation));
+      leadership_.group().owned_branches().find(walk::position_of(continuation));
   // What the top branch says is only a hint, so its home needs no lease.
-  if (leadership_.group.id() == kTopGroup) {
+  if (leadership_.group().id() == kTopGroup) {
     if (!continuation.fetch().top()) return reader_.route(continuation, *owned);
-    return refuses_for_want_of_room(continuation) || reader_.fetch(continuation, *owned, now);
+    return reject_if_transport_full(continuation) || reader_.fetch(continuation, *owned, now);
   }
 
-  if (!leadership_.replica.can_serve(now) || leadership_.group.rescue().revived()) return false;
+  if (!leadership_.can_serve(now) || leadership_.group().rescue().revived()) return false;
   if (owned == nullptr || (owned->sealed_for && mover_.is_adopted_by(*owned->sealed_for))) {
     back_up(continuation, now);
     return true;
   }
   if (owned->sealed_for) return false;
-  if (!continuation.has_write() && refuses_for_want_of_room(continuation)) return true;
+  if (!continuation.has_write() && reject_if_transport_full(continuation)) return true;
 
   switch (continuation.operation_case()) {
     case pb::Continuation::kWrite:
@@ -79,25 +104,24 @@ bool Home::run(pb::Continuation& continuation) {
 }
 
 // Refuses the read, and returns true, if this turn's answers have filled the transport.
-bool Home::refuses_for_want_of_room(const pb::Continuation& read) {
-  if (!leadership_.context.transport.is_full()) return false;
+bool Home::reject_if_transport_full(const pb::Continuation& read) {
+  if (!transport_.is_full()) return false;
   RT_REACHED("bound: a home's answers in a turn");
-  leadership_.context.reject(read, pb::Reply::OVERLOADED);
+  responder_.reject(read, pb::Reply::OVERLOADED);
   return true;
 }
 
 // Backing up corrects this server's own route, unless the policy keeps none. So if continuations
 // keep finding that the route leads here, it leads nowhere.
 void Home::back_up(pb::Continuation& continuation, Instant now) {
-  walk::Walker& walker = leadership_.context.walker;
   const Position at = walk::position_of(continuation);
-  const std::optional<routing::Owner> owner = walker.routes().find(at);
+  const std::optional<routing::Owner> owner = walker_.routes().find(at);
   if (owner && owner->group == id() && walk::policy_of(continuation) != Policy::kShip) {
-    const auto route = walker.routes().all().find(std::string(walker.routes().start_of(at)));
-    leadership_.context.outages.note_dead_end(leadership_.replica, continuation,
-                                              {route->first, route->second.high}, now);
+    const auto route = walker_.routes().all().find(std::string(walker_.routes().start_of(at)));
+    outages_.note_dead_end(leadership_.replica(), continuation, {route->first, route->second.high},
+                           now);
   }
-  walker.back_up(continuation);
+  walker_.back_up(continuation);
 }
 
 // Whether no write, move or expiry is under way in a range, so that it may be leased.
@@ -108,15 +132,15 @@ bool Home::is_quiet(const KeyRange& range) const {
 }
 
 bool Home::prepare_to_hand_over() {
-  if (leadership_.leases.drain(leadership_.context.clock.now())) return true;
+  if (leases_.drain(clock_.now())) return true;
   RT_REACHED("lease: a hand-over waited for a recall");
   return false;
 }
 
 void Home::reset_time() {
-  const Instant now = leadership_.context.clock.now();
-  leadership_.clocks.refresh(now);
-  if (leadership_.group.level() < kResettableTime || !leadership_.replica.can_serve(now)) return;
+  const Instant now = clock_.now();
+  leadership_.refresh_clocks(now);
+  if (leadership_.group().level() < kResettableTime || !leadership_.can_serve(now)) return;
   const std::chrono::milliseconds ahead = leadership_.time_ahead();
   if (ahead == 0ms) return;
   pb::Command command;
@@ -126,7 +150,7 @@ void Home::reset_time() {
 }
 
 void Home::applied(replica::LogIndex index, replica::Term term, group::ApplyResult& apply_result) {
-  if (term == leadership_.term) writer_.applied(index, apply_result);
+  if (term == leadership_.term()) writer_.applied(index, apply_result);
 }
 
 void Home::receive(PeerId from, pb::MoveMessage& message) {
@@ -135,18 +159,18 @@ void Home::receive(PeerId from, pb::MoveMessage& message) {
 }
 
 Instant Home::turn() {
-  const Instant now = leadership_.context.clock.now();
-  leadership_.clocks.refresh(now);
+  const Instant now = clock_.now();
+  leadership_.refresh_clocks(now);
   writer_.end_turn();
   receiver_.turn();
-  Instant wake = std::min(leadership_.leases.turn(now), maintenance_.turn(now));
-  if (leadership_.group.id() != kTopGroup) wake = std::min(wake, balancer_.turn(now));
+  Instant wake = std::min(leases_.turn(now), maintenance_.turn(now));
+  if (leadership_.group().id() != kTopGroup) wake = std::min(wake, balancer_.turn(now));
   wake = std::min(wake, mover_.turn(now));
   wake = std::min(wake, release_held(now));
   wake = std::min(wake, retry_waiting());
   wake = std::min(wake, expirer_.turn(now));
   // What was waiting may have been a check, and be the first lease.
-  return std::min(wake, leadership_.leases.turn(now));
+  return std::min(wake, leases_.turn(now));
 }
 
 Instant Home::release_held(Instant now) {
@@ -160,16 +184,16 @@ Instant Home::release_held(Instant now) {
 }
 
 Instant Home::retry_waiting() {
-  const uint64_t rejected = leadership_.context.counters.rejected;
+  const uint64_t rejected = responder_.rejections();
   const Instant wake = waiting_.retry([this](pb::Continuation& waiting) { return run(waiting); });
-  if (leadership_.context.counters.rejected != rejected) {
-    leadership_.replica.nodes().note_abandoned_wait();
+  if (responder_.rejections() != rejected) {
+    leadership_.nodes().note_abandoned_wait();
   }
   return wake;
 }
 
-std::vector<pb::Continuation> Home::resign() {
-  writer_.resign();
+std::vector<pb::Continuation> Home::step_down() {
+  writer_.step_down();
   std::vector<pb::Continuation> waiting = waiting_.take_all();
   std::ranges::move(held_.take_all(), std::back_inserter(waiting));
   return waiting;

@@ -22,15 +22,36 @@ namespace roamtree::home {
 
 class Home {
  public:
-  Home(Context& context, replica::Replica& replica, const group::Group& group);
+  // What Homes lends to every home on the server. Only the constructor sees this: it hands each
+  // part of the home the few that the part uses.
+  struct ServerParts {
+    const Clock& clock;
+    Random& random;
+    net::Transport& transport;
+    const routing::Directory& directory;
+    const pb::PlannerAdvice& planner_advice;
+    walk::Walker& walker;
+    MoveChannel& move_channel;
+    OutageTracker& outages;
+    Responder& responder;
+    balance::Recorder& recorder;
+    Counters& counters;
+    balance::Load& load;
+    ExpiryBudget& expiry_budget;
+    std::shared_ptr<WaitBudget> wait_budget;
+  };
 
-  bool is_in_office() const { return leadership_.is_held(); }
+  // The parts keep references into `settings`.
+  Home(replica::Replica& replica, const group::Group& group, const Settings& settings,
+       const ServerParts& server);
+
+  bool still_leads() const { return leadership_.is_held(); }
   void take(pb::Continuation& continuation);
   void receive(PeerId from, pb::MoveMessage& message);
   void applied(replica::LogIndex index, replica::Term term, group::ApplyResult& apply_result);
   Instant turn();
   // Tells the callers of logged writes that their outcome is open, and returns whatever else waits.
-  std::vector<pb::Continuation> resign();
+  std::vector<pb::Continuation> step_down();
 
   // Recalls the leases on its leaves, and returns whether they have all ended.
   bool prepare_to_hand_over();
@@ -38,37 +59,48 @@ class Home {
   void reset_time();
   std::chrono::milliseconds time_ahead() const { return leadership_.time_ahead(); }
 
-  GroupId id() const { return leadership_.group.id(); }
-  const group::OwnedBranches& owned_branches() const { return leadership_.group.owned_branches(); }
-  Leases& leases() { return leadership_.leases; }
+  GroupId id() const { return leadership_.group().id(); }
+  const group::OwnedBranches& owned_branches() const {
+    return leadership_.group().owned_branches();
+  }
+  Leases& leases() { return leases_; }
   Mover& mover() { return mover_; }
   const Mover& mover() const { return mover_; }
-  balance::Heat& heat() { return leadership_.heat; }
+  balance::Heat& heat() { return heat_; }
 
  private:
   // False if the continuation must wait.
   bool run(pb::Continuation& continuation);
-  bool refuses_for_want_of_room(const pb::Continuation& read);
+  bool reject_if_transport_full(const pb::Continuation& read);
   void back_up(pb::Continuation& continuation, Instant now);
   bool is_quiet(const KeyRange& range) const;
   Instant release_held(Instant now);
   Instant retry_waiting();
 
-  Leadership leadership_;
-  Expirer expirer_{leadership_};
-  Copies copies_{leadership_, expirer_};
-  Reader reader_{leadership_, copies_, expirer_};
-  Mover mover_{leadership_};
-  Receiver receiver_{leadership_};
-  Balancer balancer_{leadership_, mover_};
-  LoadSpreader spreader_{leadership_, mover_};
+  const Clock& clock_;
+  net::Transport& transport_;
+  walk::Walker& walker_;
+  Responder& responder_;
+  OutageTracker& outages_;
 
-  WaitQueue waiting_{leadership_.context, &leadership_.replica};
-  // Those that wait for a move are thousands, so they are looked at only when it has got on.
-  WaitQueue held_{leadership_.context, &leadership_.replica};
+  Leadership leadership_;
+  balance::Heat heat_;
+  Leases leases_;
+  Expirer expirer_;
+  Copies copies_;
+  Reader reader_;
+  Mover mover_;
+  Receiver receiver_;
+  Balancer balancer_;
+  LoadSpreader spreader_;
+  // Continuations that are retried at every turn.
+  WaitQueue waiting_;
+  // Continuations that wait for a move. There may be thousands, so they are retried only when the
+  // move has got further, or at `held_due_`, when the first of them must be rejected.
+  WaitQueue held_;
   Instant held_due_ = kNever;
-  Writer writer_{leadership_, copies_, expirer_, spreader_, waiting_};
-  Maintenance maintenance_{leadership_};
+  Writer writer_;
+  Maintenance maintenance_;
 };
 
 }  // namespace roamtree::home

@@ -12,12 +12,16 @@ Homes::Homes(const Settings& settings, const walk::WalkerSettings& walker_settin
              const Clock& clock, Random& random, net::Transport& transport,
              routing::Directory& directory, replica::Host& replicas,
              const pb::PlannerAdvice& planner_advice)
-    : replicas_(replicas),
+    : settings_(settings),
+      clock_(clock),
+      random_(random),
+      transport_(transport),
+      directory_(directory),
+      replicas_(replicas),
+      planner_advice_(planner_advice),
       walker_(walker_settings, clock, random, transport, directory, nullptr, this),
       move_channel_(transport, directory, replicas),
-      outages_(settings.outages, transport, replicas),
-      context_{settings,      clock,     random,         transport, walker_,
-               move_channel_, directory, planner_advice, outages_} {}
+      outages_(settings.outages, transport, replicas) {}
 
 void Homes::receive(PeerId from, pb::MoveMessage& message) {
   move_channel_.received(message);
@@ -30,25 +34,24 @@ void Homes::release(PeerId holder, const pb::Recall& recall) {
 }
 
 Instant Homes::turn() {
-  for (pb::MoveMessage& message : move_channel_.take_local())
-    receive(context_.transport.self(), message);
+  for (pb::MoveMessage& message : move_channel_.take_local()) receive(transport_.self(), message);
   taken_ = false;
-  const Duration busy_time = context_.settings.busy_time();
+  const Duration busy_time = settings_.busy_time();
   const Duration last_turn = busy_time - std::exchange(busy_before_, busy_time);
-  context_.congested = last_turn > context_.settings.long_turn;
+  gauge_.note_turn(last_turn);
+  responder_.set_congested(gauge_.is_congested());
   absl::InlinedVector<Home*, 16> homes;
   for (replica::Replica* replica : replicas_.replicas()) {
-    if (Home* home = GroupStateMachine::of(*replica).update_home(context_)) homes.push_back(home);
+    if (Home* home = update_home(*replica)) homes.push_back(home);
   }
-  const Instant now = context_.clock.now();
-  context_.recorder.note_turn(context_.clock, now, last_turn);
-  gauge_.note_turn(last_turn);
+  const Instant now = clock_.now();
+  recorder_.note_turn(clock_, now, last_turn);
   if (gauge_.is_due(now)) {
     gauge_.end_round(homes, now);
     shedder_.act(homes, now);
   }
   outages_.check(now);
-  context_.retry_until = now + context_.settings.max_retry_time;
+  wait_budget_->retry_until = now + settings_.max_retry_time;
   Instant wake = election_queue_.retry([this](pb::Continuation& waiting) {
     if (is_between_homes(GroupId{waiting.group()})) return false;
     walker_.walk(waiting);
@@ -57,19 +60,19 @@ Instant Homes::turn() {
   for (Home* home : homes) wake = std::min(wake, home->turn());
   wake = std::min(wake, walker_.turn());
   // What was passed to a home that had already had its turn needs another.
-  return move_channel_.has_local() || taken_ ? context_.clock.now() : wake;
+  return move_channel_.has_local() || taken_ ? clock_.now() : wake;
 }
 
 bool Homes::move_range(const KeyRange& range, GroupId target) {
   return std::ranges::any_of(replicas_.replicas(), [&](replica::Replica* replica) {
-    Home* home = GroupStateMachine::of(*replica).update_home(context_);
+    Home* home = update_home(*replica);
     return home != nullptr && home->mover().begin(range, target);
   });
 }
 
 void Homes::reset_time() {
   for (replica::Replica* replica : replicas_.replicas()) {
-    if (Home* home = GroupStateMachine::of(*replica).update_home(context_)) home->reset_time();
+    if (Home* home = update_home(*replica)) home->reset_time();
   }
 }
 
@@ -77,13 +80,13 @@ bool Homes::take(pb::Continuation& continuation) {
   const GroupId group{continuation.group()};
   if (Home* home = find(group)) {
     const uint64_t caller = continuation.path().empty() ? 0 : continuation.path(0);
-    context_.counters.arrivals++;
+    counters_.arrivals++;
     if (std::exchange(last_caller_, caller) != caller) {
-      context_.counters.bundles++;
+      counters_.bundles++;
       // Carriers, and a crowded home's timeout with its load, suit only callers that use relays.
       if (walk::policy_of(continuation) == Policy::kAdaptive) gauge_.note_caller(caller);
     }
-    if (group != kTopGroup) context_.recorder.note_arrival(continuation);
+    if (group != kTopGroup) recorder_.note_arrival(continuation);
     home->take(continuation);
   } else if (is_between_homes(group)) {
     RT_REACHED("home: a continuation waited for an election");
@@ -101,16 +104,14 @@ bool Homes::take(pb::Continuation& continuation) {
 bool Homes::is_between_homes(GroupId group) const {
   const replica::Replica* replica = move_channel_.member_of(group);
   if (replica == nullptr || replica->leads() || group == kTopGroup) return false;
-  const net::Transport& transport = context_.transport;
-  return transport.is_down(replica->leader()) ||
-         transport.silence_of(replica->leader()) > context_.settings.leader_silence;
+  return transport_.is_down(replica->leader()) ||
+         transport_.silence_of(replica->leader()) > settings_.leader_silence;
 }
 
 bool Homes::is_busy() const {
-  const balance::Load& load = context_.load;
-  return load.busy > context_.crowded_busy_limit() &&
-         load.work_per_packet >= context_.settings.full_relay_packet &&
-         load.relayed_per_s >= context_.planner_advice.least_relayed_per_s();
+  return load_.busy > gauge_.crowded_busy_limit() &&
+         load_.work_per_packet >= settings_.full_relay_packet &&
+         load_.relayed_per_s >= planner_advice_.least_relayed_per_s();
 }
 
 void Homes::explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) {
@@ -119,9 +120,25 @@ void Homes::explain_refusal(const pb::Continuation& continuation, pb::Reply& rep
 
 PeerId Homes::leader_of(GroupId group) { return move_channel_.leader_of(group); }
 
+Home* Homes::update_home(replica::Replica& replica) {
+  GroupStateMachine& machine = GroupStateMachine::of(replica);
+  if (machine.home() != nullptr && !machine.home()->still_leads()) {
+    std::vector<pb::Continuation> waiting = machine.take_home()->step_down();
+    for (pb::Continuation& continuation : waiting) walker_.walk(continuation);
+  }
+  if (machine.home() == nullptr && replica.leads()) {
+    const Home::ServerParts parts{clock_,          random_,     transport_,    directory_,
+                                  planner_advice_, walker_,     move_channel_, outages_,
+                                  responder_,      recorder_,   counters_,     load_,
+                                  expiry_budget_,  wait_budget_};
+    machine.set_home(std::make_unique<Home>(replica, machine.group(), settings_, parts));
+  }
+  return machine.home();
+}
+
 Home* Homes::find(GroupId group) {
   replica::Replica* replica = replicas_.find(group);
-  return replica == nullptr ? nullptr : GroupStateMachine::of(*replica).update_home(context_);
+  return replica == nullptr ? nullptr : update_home(*replica);
 }
 
 }  // namespace roamtree::home

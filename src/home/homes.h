@@ -1,7 +1,6 @@
 // All the homes on one server, and the walker that carries continuations to and from them.
 #pragma once
 
-#include "home/context.h"
 #include "home/group_state_machine.h"
 #include "home/move/shedder.h"
 #include "replica/host.h"
@@ -25,9 +24,9 @@ class Homes final : private walk::LocalHomes {
 
   bool move_range(const KeyRange& range, GroupId target);
   void reset_time();
-  balance::Recorder& recorder() { return context_.recorder; }
-  const balance::Load& load() const { return context_.load; }
-  const Counters& counters() const { return context_.counters; }
+  balance::Recorder& recorder() { return recorder_; }
+  const balance::Load& load() const { return load_; }
+  const Counters& counters() const { return counters_; }
   std::vector<pb::Outage> outages() const { return outages_.report(); }
 
  private:
@@ -36,17 +35,32 @@ class Homes final : private walk::LocalHomes {
   bool is_busy() const override;
   void explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) override;
   bool is_between_homes(GroupId group) const;
+  // Opens or closes the replica's home, if it has begun or ceased to lead. Null unless it leads.
+  Home* update_home(replica::Replica& replica);
   Home* find(GroupId group);
 
+  const Settings settings_;
+  const Clock& clock_;
+  Random& random_;
+  net::Transport& transport_;
+  const routing::Directory& directory_;
   replica::Host& replicas_;
+  const pb::PlannerAdvice& planner_advice_;
+
+  Counters counters_;
+  balance::Recorder recorder_;
+  balance::Load load_;
+  ExpiryBudget expiry_budget_;
+  const std::shared_ptr<WaitBudget> wait_budget_ = std::make_shared<WaitBudget>();
   walk::Walker walker_;
   MoveChannel move_channel_;
   OutageTracker outages_;
-  Context context_;
-  Gauge gauge_{context_};
-  Shedder shedder_{context_, gauge_};
-  // For groups that are between homes.
-  WaitQueue election_queue_{context_};
+  Responder responder_{walker_, outages_, load_, counters_};
+  Gauge gauge_{settings_, load_, counters_, planner_advice_, walker_, transport_};
+  Shedder shedder_{settings_, load_, planner_advice_, gauge_};
+  // Continuations for groups that are electing a leader.
+  WaitQueue election_queue_{settings_, wait_budget_, clock_, responder_, outages_};
+
   Duration busy_before_{};
   uint64_t last_caller_ = 0;
   bool taken_ = false;

@@ -1,13 +1,12 @@
-// One term of leading one group: what a home and its parts need to read the group, to log
-// commands for it, and to answer in its name.
+// One term of leading one group: the parts of a home read the group and log commands through it.
+//
+// The group's state is read-only here, because only a committed entry may change it. A part that is
+// given a const Leadership cannot log anything either.
 #pragma once
 
 #include <optional>
 
-#include "balance/heat.h"
 #include "group/group.h"
-#include "home/context.h"
-#include "home/leases.h"
 #include "home/member_clocks.h"
 #include "replica/replica.h"
 
@@ -15,35 +14,52 @@ namespace roamtree::home {
 
 class Leadership {
  public:
-  Leadership(Context& shared, replica::Replica& led, const group::Group& state)
-      : context(shared),
-        replica(led),
-        group(state),
-        term(led.term()),
-        leases(shared.settings.leases, led.drift_margin(), shared.transport, state.id(),
-               raw(term)) {}
+  // The replica must lead. `most_time_ahead` is described in Settings.
+  Leadership(replica::Replica& replica, const group::Group& group, const Clock& clock,
+             const net::Transport& transport, Duration most_time_ahead)
+      : replica_(replica),
+        group_(group),
+        term_(replica.term()),
+        most_time_ahead_(most_time_ahead),
+        clocks_(clock, transport, replica) {}
 
-  bool is_held() const { return replica.leads() && replica.term() == term; }
+  replica::Term term() const { return term_; }
+  // Whether the replica still leads in this term. Once false, this is false for good.
+  bool is_held() const { return replica_.leads() && replica_.term() == term_; }
+  // Whether the leader's lease is live, and all that earlier leaders committed has been applied.
+  bool can_serve() const { return replica_.can_serve(); }
+  bool can_serve(Instant now) const { return replica_.can_serve(now); }
+  Instant lease_end() const { return replica_.lease_end(); }
+
+  // False while the leadership is being transferred.
+  bool takes_proposals() const { return replica_.takes_proposals(); }
   // Stamps the command with the time, and logs it if the replica will take it now.
   std::optional<replica::LogIndex> propose(pb::Command& command);
-  // While the leadership is held, whether a command proposed from it has been applied.
-  bool has_applied(replica::LogIndex index) const { return replica.applied_index() >= index; }
-  // A reply from this home, with corrections if the caller's hints led elsewhere first.
-  pb::Reply& answer(const pb::Continuation& continuation, const group::OwnedBranch& owned);
-  // How far the group's time is ahead of its members' clocks; zero unless it plainly is.
+  // Whether a command that was proposed in this term has been applied. Valid while `is_held`.
+  bool has_applied(replica::LogIndex index) const { return replica_.applied_index() >= index; }
+
+  const group::Group& group() const { return group_; }
+  // The group's nodes. Asking for one that is not in memory starts to load it.
+  replica::Pager& nodes() const { return replica_.nodes(); }
+  const replica::Replica& replica() const { return replica_; }
+
+  const MemberClocks& clocks() const { return clocks_; }
+  void refresh_clocks(Instant now) { clocks_.refresh(now); }
+  // How far the group's time is ahead of its members' clocks. Zero unless that is more than
+  // `most_time_ahead`.
   std::chrono::milliseconds time_ahead() const;
-  // Whether it is so far ahead that holds are refused, since each would last that much too long.
+  // Whether the group's time is so far ahead that holds (rows with a time to live) are refused,
+  // since each would last that much too long.
   bool refuses_holds() const {
-    return time_ahead() / 1ms > static_cast<int64_t>(group.retention_ms());
+    return time_ahead() / 1ms > static_cast<int64_t>(group_.retention_ms());
   }
 
-  Context& context;
-  replica::Replica& replica;
-  const group::Group& group;
-  const replica::Term term;
-  balance::Heat heat;
-  Leases leases;
-  MemberClocks clocks{context, replica};
+ private:
+  replica::Replica& replica_;
+  const group::Group& group_;
+  const replica::Term term_;
+  const Duration most_time_ahead_;
+  MemberClocks clocks_;
 };
 
 }  // namespace roamtree::home

@@ -15,31 +15,30 @@ pb::Config config_for(const Settings& settings) {
 Instant Maintenance::turn(Instant now) {
   if (!leadership_.has_applied(logged_at_)) return kNever;
   // Slices from groups that have risen stay sealed until this one has too.
-  if (now < due_ && leadership_.group.level() >= cluster_level()) return due_;
-  const Settings& settings = leadership_.context.settings;
+  if (now < due_ && leadership_.group().level() >= cluster_level()) return due_;
   std::optional<pb::Command> task = next();
   if (!task) {
-    due_ = now + settings.tidy_interval;
+    due_ = now + tidy_interval_;
   } else if (const std::optional<replica::LogIndex> index = leadership_.propose(*task)) {
     logged_at_ = *index;
-    due_ = now + settings.slice_pause;
+    due_ = now + pacing_.slice_pause;
   } else {
-    due_ = now + settings.move_retry;
+    due_ = now + pacing_.move_retry;
   }
   return due_;
 }
 
 FeatureLevel Maintenance::cluster_level() const {
-  return FeatureLevel{leadership_.context.directory.get().feature_level()};
+  return FeatureLevel{directory_.get().feature_level()};
 }
 
 std::optional<pb::Command> Maintenance::next() {
   pb::Command command;
-  if (leadership_.group.level() < cluster_level()) {
+  if (leadership_.group().level() < cluster_level()) {
     command.set_feature_level(raw(cluster_level()));
-  } else if (!leadership_.group.has_begun()) {
-    *command.mutable_begin() = config_for(leadership_.context.settings);
-  } else if (leadership_.group.has_old_records(leadership_.clocks.earliest_ms())) {
+  } else if (!leadership_.group().has_begun()) {
+    *command.mutable_begin() = config_;
+  } else if (leadership_.group().has_old_records(leadership_.clocks().earliest_ms())) {
     command.mutable_purge();
   } else {
     return std::nullopt;

@@ -3,6 +3,8 @@
 #pragma once
 
 #include "home/leadership.h"
+#include "home/settings.h"
+#include "routing/directory.h"
 
 namespace roamtree::home {
 
@@ -11,7 +13,15 @@ pb::Config config_for(const Settings& settings);
 
 class Maintenance {
  public:
-  explicit Maintenance(Leadership& leadership) : leadership_(leadership) {}
+  // `config` is logged if the group is new. Entries are spaced and retried as the slices of a move
+  // are, by `pacing`.
+  Maintenance(const MoveSettings& pacing, Leadership& leadership,
+              const routing::Directory& directory, pb::Config config, Duration tidy_interval)
+      : pacing_(pacing),
+        leadership_(leadership),
+        directory_(directory),
+        config_(std::move(config)),
+        tidy_interval_(tidy_interval) {}
 
   Instant turn(Instant now);
 
@@ -19,7 +29,12 @@ class Maintenance {
   FeatureLevel cluster_level() const;
   std::optional<pb::Command> next();
 
+  const MoveSettings& pacing_;
   Leadership& leadership_;
+  const routing::Directory& directory_;
+  const pb::Config config_;
+  const Duration tidy_interval_;
+
   // There is one in the log at a time.
   replica::LogIndex logged_at_{};
   Instant due_{};

@@ -20,26 +20,25 @@ constexpr uint64_t kUsualStalenessMs = 20;
 }  // namespace
 
 MemberClocks::Reading MemberClocks::read() const {
-  Reading reading{.stale_at = context_.clock.now() + kRefreshInterval};
+  Reading reading{.stale_at = clock_.now() + kRefreshInterval};
   const auto times = read_clocks(Err::kEarly);
   if (times.size() >= majority()) reading.earliest_ms = times[times.size() - majority()];
-  const net::Transport& transport = context_.transport;
   for (const PeerId member : replica_.members()) {
-    if (transport.silence_of(member) >= kReadingLife) continue;
-    reading.lead = std::max(reading.lead, transport.clock_lead_over(member));
+    if (transport_.silence_of(member) >= kReadingLife) continue;
+    reading.lead = std::max(reading.lead, transport_.clock_lead_over(member));
   }
   return reading;
 }
 
 uint64_t MemberClocks::latest_ms(Duration tolerance) const {
   const std::chrono::milliseconds lead = reading().lead;
-  const WallTime own = context_.clock.wall() - (lead.count() > tolerance / 1ms ? lead : 0ms);
+  const WallTime own = clock_.wall() - (lead.count() > tolerance / 1ms ? lead : 0ms);
   return to_unix_ms(std::max(own, from_unix_ms(earliest_ms())));
 }
 
 uint64_t MemberClocks::median_ms() const {
   const auto times = read_clocks(Err::kLate);
-  const uint64_t own = to_unix_ms(context_.clock.wall());
+  const uint64_t own = to_unix_ms(clock_.wall());
   const uint64_t median = times.empty() ? own : times[times.size() / 2];
   if (own >= median && own - median <= kMostStalenessMs) return own;
   const bool is_own_wrong = own > median || median - own > kUsualStalenessMs;
@@ -47,9 +46,8 @@ uint64_t MemberClocks::median_ms() const {
 }
 
 bool MemberClocks::are_fresh() const {
-  const net::Transport& transport = context_.transport;
   const size_t heard = std::ranges::count_if(replica_.members(), [&](PeerId member) {
-    return member == transport.self() || transport.silence_of(member) < kUsualSilence;
+    return member == transport_.self() || transport_.silence_of(member) < kUsualSilence;
   });
   return heard >= majority();
 }
@@ -57,11 +55,10 @@ bool MemberClocks::are_fresh() const {
 // How far another's clock has got since its last packet is reckoned by this server's monotonic one,
 // which may be off by the margin.
 absl::InlinedVector<uint64_t, 4> MemberClocks::read_clocks(Err side) const {
-  const net::Transport& transport = context_.transport;
   absl::InlinedVector<uint64_t, 4> times;
   for (const PeerId member : replica_.members()) {
-    const Duration silence = member == transport.self() ? 0ns : transport.silence_of(member);
-    const std::optional<WallTime> time = transport.wall_clock_of(member);
+    const Duration silence = member == transport_.self() ? 0ns : transport_.silence_of(member);
+    const std::optional<WallTime> time = transport_.wall_clock_of(member);
     if (!time || silence >= kReadingLife) continue;
     const double margin = replica_.drift_margin();
     const auto doubt =

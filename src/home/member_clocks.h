@@ -17,15 +17,16 @@
 
 #include <optional>
 
-#include "home/context.h"
+#include "base/clock.h"
+#include "net/transport.h"
 #include "replica/replica.h"
 
 namespace roamtree::home {
 
 class MemberClocks {
  public:
-  MemberClocks(const Context& context, const replica::Replica& replica)
-      : context_(context), replica_(replica) {}
+  MemberClocks(const Clock& clock, const net::Transport& transport, const replica::Replica& replica)
+      : clock_(clock), transport_(transport), replica_(replica) {}
 
   // Has the others' clocks read again at the next use, unless that was done a moment ago. Nothing
   // else changes `earliest_ms`, so a command is stamped with the very time that it was judged by.
@@ -59,8 +60,10 @@ class MemberClocks {
   // Of the members that have been heard lately, in order.
   absl::InlinedVector<uint64_t, 4> read_clocks(Err side) const;
 
-  const Context& context_;
+  const Clock& clock_;
+  const net::Transport& transport_;
   const replica::Replica& replica_;
+
   mutable std::optional<Reading> reading_;
 };
 

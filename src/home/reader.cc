@@ -23,11 +23,11 @@ constexpr uint64_t kShortScanRows = 256;
 bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
   const tree::Node* leaf = descend(continuation, owned);
   if (leaf == nullptr || expirer_.holds_back(*leaf, continuation.key())) return false;
-  leadership_.context.counters.lookups++;
-  pb::Reply& reply = leadership_.answer(continuation, owned);
+  counters_.lookups++;
+  pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
   walk::look_up(*leaf, continuation.key(), reply);
   if (planted(Bug::kExpireByOwnClock) &&
-      tree::has_expired(reply.expiry_ms(), to_unix_ms(leadership_.context.clock.wall()))) {
+      tree::has_expired(reply.expiry_ms(), to_unix_ms(clock_.wall()))) {
     reply.set_status(pb::Reply::NO);
     reply.clear_value();
     reply.clear_expiry_ms();
@@ -39,23 +39,24 @@ bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& o
 bool Reader::fetch(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
   const tree::Node* node = if_readable(descend(continuation, owned, continuation.fetch().level()));
   if (node == nullptr) return false;
-  pb::Reply& reply = leadership_.answer(continuation, owned);
+  pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
   if (!walk::is_version(continuation.fetch().held(), *node)) {
     reply.mutable_node()->assign(node->bytes());
   }
-  if (leadership_.group.id() == kTopGroup) {
-    leadership_.context.counters.top_visits++;
+  if (leadership_.group().id() == kTopGroup) {
+    counters_.top_visits++;
   } else {
-    leadership_.context.counters.fetches++;
+    counters_.fetches++;
     if (node->is_leaf()) copies_.note_read(continuation, *node, reply, now);
   }
   return true;
 }
 
 bool Reader::inspect(pb::Continuation& continuation, const group::OwnedBranch& owned) {
-  const auto found = tree::inspect(leadership_.replica.nodes(), owned.branch, continuation.key());
+  const auto found = tree::inspect(leadership_.nodes(), owned.branch, continuation.key());
   if (!found) return false;
-  pb::Inspection& inspection = *leadership_.answer(continuation, owned).mutable_inspection();
+  pb::Inspection& inspection =
+      *responder_.answer(leadership_, continuation, owned).mutable_inspection();
   inspection.set_next(found->next);
   inspection.set_rows(found->rows);
   inspection.set_leaves(found->leaves);
@@ -70,14 +71,14 @@ bool Reader::scan(pb::Continuation& continuation, const group::OwnedBranch& owne
     read_ahead(continuation, owned);
     return false;
   }
-  leadership_.context.counters.scans++;
-  pb::Reply& reply = leadership_.answer(continuation, owned);
+  counters_.scans++;
+  pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
   copies_.note_read(continuation, *leaf, reply, now);
 
   walk::ChunkWriter sweep(continuation, *reply.mutable_chunk());
   for (; leaf != nullptr; leaf = next_leaf(continuation, owned, *leaf)) {
     if (!sweep.cross(*leaf)) return true;
-    if (continuation.scan().sent_bytes() >= leadership_.context.settings.scan_window_bytes) {
+    if (continuation.scan().sent_bytes() >= scan_window_bytes_) {
       RT_REACHED("bound: a scan's window");
       return true;
     }
@@ -91,7 +92,7 @@ bool Reader::scan(pb::Continuation& continuation, const group::OwnedBranch& owne
   reply.mutable_chunk()->set_continues(true);
   continuation.mutable_scan()->set_sent_bytes(continuation.scan().sent_bytes() + kBranchBytes);
   walk::return_to_top(continuation);
-  leadership_.context.walker.walk(continuation);
+  walker_.walk(continuation);
   return true;
 }
 
@@ -101,10 +102,10 @@ bool Reader::route(pb::Continuation& continuation, const group::OwnedBranch& top
   const routing::Owner owner = group::top::owner_at(*leaf, walk::position_of(continuation));
   // The move that it ran into will be recorded in a moment.
   if (owner.epoch <= continuation.epoch()) return false;
-  leadership_.context.counters.top_visits++;
+  counters_.top_visits++;
   continuation.set_group(raw(owner.group));
   continuation.set_epoch(owner.epoch);
-  leadership_.context.walker.walk(continuation);
+  walker_.walk(continuation);
   return true;
 }
 
@@ -112,14 +113,13 @@ const tree::Node* Reader::descend(pb::Continuation& continuation, const group::O
                                   uint32_t level) {
   const Position at = walk::position_of(continuation);
   if (!continuation.has_trace()) {
-    return tree::descend(leadership_.replica.nodes(), owned.branch, at, level);
+    return tree::descend(leadership_.nodes(), owned.branch, at, level);
   }
   tree::Path path;
-  const tree::Node* found =
-      tree::descend(leadership_.replica.nodes(), owned.branch, at, level, &path);
+  const tree::Node* found = tree::descend(leadership_.nodes(), owned.branch, at, level, &path);
   if (found == nullptr) return nullptr;
   for (const tree::Node* node : path) {
-    walk::trace(continuation, leadership_.context.transport.self(), pb::Step::HOME, node->level(),
+    walk::trace(continuation, self_, pb::Step::HOME, node->level(),
                 "this server leads the node's group");
   }
   return found;
@@ -130,7 +130,7 @@ const tree::Node* Reader::next_leaf(const pb::Continuation& continuation,
                                     const group::OwnedBranch& owned, const tree::Node& leaf) {
   const Position at = walk::position_of(continuation);
   if (!owned.branch.range.contains(at)) return nullptr;
-  tree::NodeSource& nodes = leadership_.replica.nodes();
+  tree::NodeSource& nodes = leadership_.nodes();
   return if_readable(at.before ? tree::descend(nodes, owned.branch, at) : nodes.get(leaf.right()));
 }
 
@@ -142,13 +142,13 @@ void Reader::read_ahead(const pb::Continuation& continuation, const group::Owned
   const uint64_t limit = continuation.scan().limit();
   if (limit != 0 && limit <= kShortScanRows) return;
   const Position at = walk::position_of(continuation);
-  const tree::Node* parent = tree::descend(leadership_.replica.nodes(), owned.branch, at, 1);
+  const tree::Node* parent = tree::descend(leadership_.nodes(), owned.branch, at, 1);
   if (parent == nullptr || parent->is_leaf()) return;
   const size_t next = parent->child_index(at);
   const size_t first = at.before ? next - kLeavesReadAhead.clamp(next) : next;
   const size_t end = at.before ? next : next + kLeavesReadAhead.clamp(parent->count() - next);
   for (size_t index = first; index < end; index++) {
-    leadership_.replica.nodes().get(parent->child_id(index));
+    leadership_.nodes().get(parent->child_id(index));
   }
 }
 

@@ -5,14 +5,27 @@
 #pragma once
 
 #include "home/copies.h"
+#include "home/expirer.h"
 #include "home/leadership.h"
+#include "home/responder.h"
+#include "walk/walker.h"
 
 namespace roamtree::home {
 
 class Reader {
  public:
-  Reader(Leadership& leadership, Copies& copies, Expirer& expirer)
-      : leadership_(leadership), copies_(copies), expirer_(expirer) {}
+  Reader(const Leadership& leadership, Responder& responder, walk::Walker& walker, Copies& copies,
+         Expirer& expirer, const Clock& clock, Counters& counters, PeerId self,
+         uint32_t scan_window_bytes)
+      : leadership_(leadership),
+        responder_(responder),
+        walker_(walker),
+        copies_(copies),
+        expirer_(expirer),
+        clock_(clock),
+        counters_(counters),
+        self_(self),
+        scan_window_bytes_(scan_window_bytes) {}
 
   bool look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool fetch(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
@@ -30,9 +43,15 @@ class Reader {
   const tree::Node* if_readable(const tree::Node* node);
   void read_ahead(const pb::Continuation& continuation, const group::OwnedBranch& owned);
 
-  Leadership& leadership_;
+  const Leadership& leadership_;
+  Responder& responder_;
+  walk::Walker& walker_;
   Copies& copies_;
   Expirer& expirer_;
+  const Clock& clock_;
+  Counters& counters_;
+  const PeerId self_;
+  const uint32_t scan_window_bytes_;
 };
 
 }  // namespace roamtree::home

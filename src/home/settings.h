@@ -1,3 +1,4 @@
+// The settings of a server's homes, grouped by the part that reads them.
 #pragma once
 
 #include <cstddef>
@@ -36,62 +37,50 @@ struct OutageSettings {
   size_t max_watched_ranges = 4;
 };
 
-struct Settings {
-  // These five are fixed for a group by its first home. A node of this size fills one LMDB page.
-  uint32_t node_bytes = 4080;
-  Duration retention = 10min;
-  uint64_t session_bytes = group::kUsualSessionBytes;
-  uint64_t request_id_table_bytes = group::kUsualRequestIdTableBytes;
-  // Bounds the lists in which a group keeps its request IDs' dates (group/group_time.h).
-  uint32_t max_date_intervals = 32;
-  // A group whose time is further ahead of its members' clocks than this is reported.
-  Duration most_time_ahead = 1s;
-  // A group takes no slice from one whose clocks are further behind its own time than this.
-  Duration most_time_apart = 10s;
-
-  // An operation waits for a lease, a move or the disk for half its caller's timeout, or this.
+struct WaitSettings {
+  // An operation waits for a lease, a move or the disk for at most this long, and for at most half
+  // of its caller's timeout.
   Duration max_wait = 1s;
-  // Beyond this many waiting operations, a home says that it is overloaded.
+  // A queue that holds this many operations rejects further ones as overload.
   size_t max_waiting = 20'000;
-  // Or when those of all a server's homes take this much, and its own a sixteenth of that.
+  // So does a queue that takes a sixteenth of this memory, while all the server's queues together
+  // take this much.
   size_t max_waiting_bytes = 32 << 20;
-  // A write waits while those that its home has logged, and not yet applied, take this much memory.
-  size_t max_logged_bytes = 32 << 20;
-  // One turn spends this long on those that wait. An election lets thousands go at once, and the
-  // winner would lose its place if it served them all before its next heartbeat.
+  // One turn spends this long on retrying operations that wait. An election lets thousands go at
+  // once, and the winner would lose its place if it served them all before its next heartbeat.
   Duration max_retry_time = 15ms;
-  // A follower passes nothing on to a leader that has been silent for over two heartbeats.
-  Duration leader_silence = 150ms;
-  // After a turn of more than this much work, callers are asked to send less at once.
-  Duration long_turn = 6ms;
-  // A scan sends this much and then waits to be asked for more.
-  uint32_t scan_window_bytes = 256 << 10;
+};
 
-  // Callers are told of a leaf with this many reads, from them all, and either this many for each
-  // write or several together from one caller. No copy of another could pay.
+struct CopySettings {
+  // Callers are advised to copy a leaf that has this many reads a second, from all callers
+  // together. It must also have this many reads for each write, or get several reads at once from
+  // one caller. A copy of any other leaf could not pay.
   float advice_reads_per_s = 50;
   float advice_reads_per_write = 20;
-  // Relays are told of a leaf with this many, which is about three for each of their packets.
+  // Relays are told of a leaf with this many reads a second: about three for each of their packets.
   float shared_reads_per_s = 9000;
-  // What a home spends on old versions of copied leaves, to make patches from.
+  // The memory that a home spends on old versions of copied leaves, to make patches from.
   size_t old_version_bytes = 4 << 20;
-  LeaseSettings leases;
-  ExpirySettings expiry;
-  OutageSettings outages;
+};
 
+struct MoveSettings {
   // The most that one move carries, in 4 KiB pages: its pause is a few round trips.
   uint64_t slice_pages = 64;
   // A slice may grow by this factor between being measured and being sealed.
   uint64_t max_slice_growth = 4;
-  // When a question about a move is asked again.
+  // A question about a move is asked again if it has had no answer for this long.
   Duration move_retry = 150ms;
   // The rest between the slices of a large move.
   Duration slice_pause = 10ms;
   // A bulk load is handed on to a lighter group after at least this many bytes.
   uint64_t load_streak_bytes = 1 << 20;
-  // How often a home looks for old retry records, and for branches too small to stand alone.
-  Duration tidy_interval = 2s;
+  // A group takes no slice from a group whose clocks are further behind its own time than this.
+  Duration most_time_apart = 10s;
+};
 
+struct LoadSettings {
+  // After a turn of more than this much work, callers are asked to send less at once.
+  Duration long_turn = 6ms;
   // How often a server weighs its load. A surge is acted on at the end of its second round.
   Duration heat_round = 50ms;
   // A server that works for more than this share of its time lends hot slices to others.
@@ -119,6 +108,34 @@ struct Settings {
   size_t crowd_callers = 128;
   // How long the server's thread has spent working, in all.
   std::function<Duration()> busy_time = [] { return Duration(0); };
+};
+
+// Four of the structs above are bases, so that their settings have short names.
+struct Settings : WaitSettings, CopySettings, MoveSettings, LoadSettings {
+  // A group's first home logs these five, and they are then fixed for the life of the group. A node
+  // of this size fills one LMDB page.
+  uint32_t node_bytes = 4080;
+  Duration retention = 10min;
+  uint64_t session_bytes = group::kUsualSessionBytes;
+  uint64_t request_id_table_bytes = group::kUsualRequestIdTableBytes;
+  // Bounds the lists in which a group keeps its request IDs' dates (group/group_time.h).
+  uint32_t max_date_intervals = 32;
+
+  LeaseSettings leases;
+  ExpirySettings expiry;
+  OutageSettings outages;
+
+  // A group whose time is further ahead of its members' clocks than this is reported.
+  Duration most_time_ahead = 1s;
+  // A write waits while the writes that its home has logged, and not yet applied, take this much
+  // memory.
+  size_t max_logged_bytes = 32 << 20;
+  // A follower passes nothing on to a leader that has been silent this long: over two heartbeats.
+  Duration leader_silence = 150ms;
+  // How often a home looks for old retry records, and for branches too small to stand alone.
+  Duration tidy_interval = 2s;
+  // A scan sends this much and then waits to be asked for more.
+  uint32_t scan_window_bytes = 256 << 10;
 };
 
 }  // namespace roamtree::home

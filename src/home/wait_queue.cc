@@ -17,13 +17,13 @@ constexpr size_t kAssuredShares = 16;
 
 Instant WaitQueue::add(pb::Continuation& continuation) {
   if (is_full()) {
-    context_.reject(continuation, pb::Reply::OVERLOADED);
+    responder_.reject(continuation, pb::Reply::OVERLOADED);
     return kNever;
   }
-  const Instant give_up_at = context_.clock.now() + longest_wait(continuation);
+  const Instant give_up_at = clock_.now() + longest_wait(continuation);
   const size_t bytes = walk::footprint(continuation);
   bytes_ += bytes;
-  *bytes_in_all_rooms_ += bytes;
+  budget_->bytes += bytes;
   waiting_.push_back(
       {std::make_unique<pb::Continuation>(std::move(continuation)), give_up_at, bytes});
   return give_up_at;
@@ -31,26 +31,25 @@ Instant WaitQueue::add(pb::Continuation& continuation) {
 
 Duration WaitQueue::longest_wait(const pb::Continuation& continuation) const {
   const Duration timeout = std::chrono::milliseconds(continuation.timeout_ms());
-  return std::min(timeout / 2, context_.settings.max_wait);
+  return std::min(timeout / 2, settings_.max_wait);
 }
 
 bool WaitQueue::is_full() const {
-  const Settings& settings = context_.settings;
   return RT_REACHED_IF("bound: operations in a wait queue",
-                       waiting_.size() >= settings.max_waiting) ||
-         (*bytes_in_all_rooms_ >= settings.max_waiting_bytes &&
+                       waiting_.size() >= settings_.max_waiting) ||
+         (budget_->bytes >= settings_.max_waiting_bytes &&
           RT_REACHED_IF("bound: bytes in wait queues",
-                        bytes_ >= settings.max_waiting_bytes / kAssuredShares));
+                        bytes_ >= settings_.max_waiting_bytes / kAssuredShares));
 }
 
 void WaitQueue::release(size_t bytes) {
   bytes_ -= bytes;
-  *bytes_in_all_rooms_ -= bytes;
+  budget_->bytes -= bytes;
 }
 
 Instant WaitQueue::retry(absl::FunctionRef<bool(pb::Continuation&)> run) {
   if (waiting_.empty()) return kNever;
-  const Instant now = context_.clock.now();
+  const Instant now = clock_.now();
   const size_t count = waiting_.size();
   for (size_t tried = 1; tried <= count; tried++) {
     Waiting waiting = std::move(waiting_.front());
@@ -60,7 +59,7 @@ Instant WaitQueue::retry(absl::FunctionRef<bool(pb::Continuation&)> run) {
     } else {
       keep_or_reject(std::move(waiting), now);
     }
-    if (tried % kBatch == 0 && context_.clock.now() >= context_.retry_until) {
+    if (tried % kBatch == 0 && clock_.now() >= budget_->retry_until) {
       RT_REACHED("bound: time for waiting operations in a turn");
       return now;
     }
@@ -77,9 +76,9 @@ void WaitQueue::keep_or_reject(Waiting&& waiting, Instant now) {
     release(waiting.bytes);
     const pb::Continuation& continuation = *waiting.continuation;
     if (led_ != nullptr) {
-      context_.outages.note_timeout(*led_, continuation, longest_wait(continuation), now);
+      outages_.note_timeout(*led_, continuation, longest_wait(continuation), now);
     }
-    context_.reject(continuation, pb::Reply::UNAVAILABLE);
+    responder_.reject(continuation, pb::Reply::UNAVAILABLE);
   }
 }
 

@@ -8,15 +8,32 @@
 #include <memory>
 #include <vector>
 
-#include "home/context.h"
+#include "home/outage_tracker.h"
+#include "home/responder.h"
+#include "home/settings.h"
 
 namespace roamtree::home {
 
+// The memory and the time that all the wait queues on one server share. The queues own it jointly,
+// because a home belongs to its replica and so may be destroyed after Homes.
+struct WaitBudget {
+  // The memory that their continuations take.
+  size_t bytes = 0;
+  // When this turn must stop retrying continuations, and get on with its heartbeats.
+  Instant retry_until = kNever;
+};
+
 class WaitQueue {
  public:
-  // If the room is a home's, `led` is its replica, and those that time out count toward an outage.
-  explicit WaitQueue(Context& context, const replica::Replica* led = nullptr)
-      : context_(context), led_(led), bytes_in_all_rooms_(context.waiting_bytes) {}
+  // If the queue is a home's, `led` is that home's replica, and timeouts count toward an outage.
+  WaitQueue(const WaitSettings& settings, std::shared_ptr<WaitBudget> budget, const Clock& clock,
+            Responder& responder, OutageTracker& outages, const replica::Replica* led = nullptr)
+      : settings_(settings),
+        budget_(std::move(budget)),
+        clock_(clock),
+        responder_(responder),
+        outages_(outages),
+        led_(led) {}
   WaitQueue(const WaitQueue&) = delete;
   WaitQueue& operator=(const WaitQueue&) = delete;
   ~WaitQueue() { release(bytes_); }
@@ -43,11 +60,15 @@ class WaitQueue {
   void release(size_t bytes);
   void keep_or_reject(Waiting&& waiting, Instant now);
 
-  Context& context_;
+  const WaitSettings& settings_;
+  const std::shared_ptr<WaitBudget> budget_;
+  const Clock& clock_;
+  Responder& responder_;
+  OutageTracker& outages_;
   const replica::Replica* const led_;
+
   std::deque<Waiting> waiting_;
   size_t bytes_ = 0;
-  const std::shared_ptr<size_t> bytes_in_all_rooms_;
 };
 
 }  // namespace roamtree::home

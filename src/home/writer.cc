@@ -28,7 +28,7 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
 
   // A node that is missing now loads while the entry is being replicated.
   const Position at = walk::position_of(continuation);
-  const tree::Node* leaf = tree::descend(leadership_.replica.nodes(), owned.branch, at);
+  const tree::Node* leaf = tree::descend(leadership_.nodes(), owned.branch, at);
   if (expirer_.is_about_to_end(leaf, continuation.key())) {
     RT_REACHED("expiry: a write waited for the group's time to reach its row's");
     return false;
@@ -51,8 +51,8 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
 
 bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned,
                      Instant now) {
-  if (!leadership_.replica.takes_proposals()) return false;
-  if (logged_.bytes() >= leadership_.context.settings.max_logged_bytes) {
+  if (!leadership_.takes_proposals()) return false;
+  if (logged_.bytes() >= max_logged_bytes_) {
     RT_REACHED("bound: logged writes");
     return false;
   }
@@ -60,15 +60,14 @@ bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBra
   // slower.
   if (logged_.holds_attempt_at(continuation)) return false;
   // The expirer can tell whether to wait for the group's time only once that hold is in its leaf.
-  if (logged_.has_outlasted_a_hold(continuation.key(), leadership_.context.clock)) return false;
-  if (continuation.write().ttl_ms() != 0 && !leadership_.clocks.are_fresh()) return false;
+  if (logged_.has_outlasted_a_hold(continuation.key(), clock_)) return false;
+  if (continuation.write().ttl_ms() != 0 && !leadership_.clocks().are_fresh()) return false;
   // A load may hold rows with expiry times, which a wrong time would erase at once.
   const bool may_hold = continuation.write().ttl_ms() != 0 || walk::is_load(continuation);
   if (may_hold && leadership_.refuses_holds()) return false;
   if (walk::is_load(continuation) && !spreader_.admits(continuation, owned)) return false;
 
-  if (!leadership_.leases.empty() &&
-      !leadership_.leases.recall(keys_written_by(continuation), now)) {
+  if (!leases_.empty() && !leases_.recall(keys_written_by(continuation), now)) {
     RT_REACHED("lease: a write waited for a recall");
     return false;
   }
@@ -81,26 +80,25 @@ bool Writer::is_sure_to_conflict(const pb::Continuation& continuation,
                                  const tree::Node& leaf) const {
   const pb::Write& write = continuation.write();
   return write.has_leaf() && !walk::is_version(write.leaf(), leaf) && write.has_session_id() &&
-         !leadership_.group.sessions().find(continuation.key(), write);
+         !leadership_.group().sessions().find(continuation.key(), write);
 }
 
 void Writer::log(pb::Continuation& continuation, Instant now) {
   pb::Command::KeyWrite& logged = *command_.mutable_write();
   logged.set_key(continuation.key());
   const bool is_dated = continuation.write().ttl_ms() != 0 && !planted(Bug::kCountTtlFromGroupTime);
-  logged.set_ttl_from_ms(is_dated ? leadership_.clocks.median_ms() : 0);
+  logged.set_ttl_from_ms(is_dated ? leadership_.clocks().median_ms() : 0);
   // Lent to the command for a moment, so that its value is not copied.
   logged.mutable_write()->Swap(continuation.mutable_write());
   const std::optional<replica::LogIndex> index = leadership_.propose(command_);
   logged.mutable_write()->Swap(continuation.mutable_write());
   if (!index) {
-    leadership_.context.outages.note_refusal(leadership_.replica, continuation,
-                                             pb::Outage::LOG_FULL, now);
-    return leadership_.context.reject(continuation, pb::Reply::OVERLOADED);
+    outages_.note_refusal(leadership_.replica(), continuation, pb::Outage::LOG_FULL, now);
+    return responder_.reject(continuation, pb::Reply::OVERLOADED);
   }
   logged.clear_conflicts();
-  leadership_.context.counters.writes++;
-  leadership_.leases.note_write(now);
+  counters_.writes++;
+  leases_.note_write(now);
   if (continuation.write().has_leaf()) contention_.logged(continuation);
   if (walk::is_load(continuation)) spreader_.logged(continuation);
   logged_.add({*index, std::move(continuation), now}, logged.ttl_from_ms());
@@ -114,13 +112,13 @@ void Writer::applied(replica::LogIndex index, group::ApplyResult& apply_result) 
 
 void Writer::conclude(LoggedWrites::Entry& logged, group::ApplyResult& apply_result) {
   pb::Continuation& continuation = logged.continuation;
-  leadership_.context.recorder.note_commit(leadership_.context.clock.now() - logged.at);
+  recorder_.note_commit(clock_.now() - logged.at);
   if (continuation.write().has_leaf()) contention_.applied(continuation);
   if (walk::is_load(continuation)) spreader_.applied(continuation);
   if (apply_result.status == pb::Reply::OVERLOADED &&
-      needs_only_usual_room(continuation, leadership_.group)) {
-    leadership_.context.outages.note_refusal(leadership_.replica, continuation,
-                                             pb::Outage::RETRY_RECORDS_FULL, logged.at);
+      needs_only_usual_room(continuation, leadership_.group())) {
+    outages_.note_refusal(leadership_.replica(), continuation, pb::Outage::RETRY_RECORDS_FULL,
+                          logged.at);
   }
   if (!apply_result.owned) {
     waiting_.add(continuation);
@@ -131,25 +129,25 @@ void Writer::conclude(LoggedWrites::Entry& logged, group::ApplyResult& apply_res
 
 void Writer::answer(const pb::Continuation& continuation, group::ApplyResult& apply_result) {
   const Position at = walk::position_of(continuation);
-  const group::OwnedBranch& owned = *leadership_.group.owned_branches().find(at);
-  pb::Reply& reply = leadership_.answer(continuation, owned);
+  const group::OwnedBranch& owned = *leadership_.group().owned_branches().find(at);
+  pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
   reply.set_status(apply_result.status);
   if (apply_result.status == pb::Reply::DONE || apply_result.status == pb::Reply::NO) {
-    leadership_.context.outages.note_served(continuation);
+    outages_.note_served(continuation);
   } else {
-    leadership_.context.outages.explain(continuation, reply);
+    outages_.explain(continuation, reply);
   }
   reply.set_acknowledged(apply_result.acknowledged);
   if (apply_result.status == pb::Reply::ID_TOO_OLD ||
       apply_result.status == pb::Reply::ID_FROM_FUTURE) {
-    reply.set_time_ms(leadership_.group.time().date_for_new_id(continuation.key()));
+    reply.set_time_ms(leadership_.group().time().date_for_new_id(continuation.key()));
   }
   if (apply_result.result.has_value())
     reply.mutable_value()->swap(*apply_result.result.mutable_value());
   reply.set_expiry_ms(apply_result.result.expiry_ms());
   if (apply_result.status != pb::Reply::LEAF_CHANGED) return;
   RT_REACHED("home: a write met a newer leaf than its caller had read");
-  const tree::Node* leaf = tree::descend(leadership_.replica.nodes(), owned.branch, at);
+  const tree::Node* leaf = tree::descend(leadership_.nodes(), owned.branch, at);
   if (leaf != nullptr && contention_.needs_copy(continuation, *leaf)) {
     reply.mutable_node()->assign(leaf->bytes());
   }
@@ -163,10 +161,10 @@ bool Writer::is_any_pending(const KeyRange& range) const {
          waiting_.holds(writes_there);
 }
 
-void Writer::resign() {
+void Writer::step_down() {
   for (const LoggedWrites::Entry& logged : logged_.all()) {
     RT_REACHED("home: deposed with a write in its log");
-    leadership_.context.walker.refuse(logged.continuation, pb::Reply::IN_DOUBT);
+    responder_.report_in_doubt(logged.continuation);
   }
 }
 

@@ -4,12 +4,16 @@
 // applies the entry, on every replica alike, and only then is the caller answered.
 #pragma once
 
+#include "balance/activity_recorder.h"
 #include "home/contention.h"
 #include "home/copies.h"
 #include "home/expirer.h"
 #include "home/leadership.h"
+#include "home/leases.h"
 #include "home/logged_writes.h"
 #include "home/move/load_spreader.h"
+#include "home/outage_tracker.h"
+#include "home/responder.h"
 #include "home/wait_queue.h"
 
 namespace roamtree::home {
@@ -17,13 +21,22 @@ namespace roamtree::home {
 class Writer {
  public:
   // A write that a seal overtakes in the log goes back to `waiting`.
-  Writer(Leadership& leadership, Copies& copies, Expirer& expirer, LoadSpreader& spreader,
-         WaitQueue& waiting)
+  Writer(Leadership& leadership, Responder& responder, Leases& leases, Copies& copies,
+         Expirer& expirer, LoadSpreader& spreader, WaitQueue& waiting, OutageTracker& outages,
+         const Clock& clock, balance::Recorder& recorder, Counters& counters,
+         size_t max_logged_bytes)
       : leadership_(leadership),
+        responder_(responder),
+        leases_(leases),
         copies_(copies),
         expirer_(expirer),
         spreader_(spreader),
-        waiting_(waiting) {}
+        waiting_(waiting),
+        outages_(outages),
+        clock_(clock),
+        recorder_(recorder),
+        counters_(counters),
+        max_logged_bytes_(max_logged_bytes) {}
 
   // The caller has checked that this home may serve, and that the branch is not sealed. False if
   // the write must wait.
@@ -32,7 +45,7 @@ class Writer {
   void applied(replica::LogIndex index, group::ApplyResult& apply_result);
   void end_turn() { contention_.end_turn(); }
   // Tells the callers of logged writes that their outcome is open.
-  void resign();
+  void step_down();
 
   size_t logged_count() const { return logged_.all().size(); }
   // In the log, or waiting.
@@ -46,10 +59,18 @@ class Writer {
   void answer(const pb::Continuation& continuation, group::ApplyResult& apply_result);
 
   Leadership& leadership_;
+  Responder& responder_;
+  Leases& leases_;
   Copies& copies_;
   Expirer& expirer_;
   LoadSpreader& spreader_;
   WaitQueue& waiting_;
+  OutageTracker& outages_;
+  const Clock& clock_;
+  balance::Recorder& recorder_;
+  Counters& counters_;
+  const size_t max_logged_bytes_;
+
   LoggedWrites logged_;
   Contention contention_;
   // Reused, so that a write allocates little. Conflicts gather in it until the next is logged.

@@ -15,8 +15,7 @@ constexpr uint64_t kSliversPerNode = 3;
 Instant Balancer::turn(Instant now) {
   if (now >= tidy_at_) {
     // If homes looked in step, each of a row of strays would arrive as its neighbour left.
-    const Duration mean = leadership_.context.settings.tidy_interval;
-    tidy_at_ = now + leadership_.context.random.between(mean / 2, mean * 3 / 2);
+    tidy_at_ = now + random_.between(tidy_interval_ / 2, tidy_interval_ * 3 / 2);
     give_back_strays();
   }
   return std::min(tidy_at_, follow_orders(now));
@@ -27,12 +26,12 @@ Instant Balancer::follow_orders(Instant now) {
     if (departure.target != order_.target) continue;
     order_.pages_left -= std::min(order_.pages_left, departure.pages);
     order_.resume_at = departure.range.high;
-    order_.next_slice_at = now + leadership_.context.settings.slice_pause;
+    order_.next_slice_at = now + settings_.slice_pause;
   }
 
-  const auto& orders = leadership_.context.planner_advice.orders();
-  const auto order =
-      std::ranges::find(orders, raw(leadership_.group.id()), &pb::PlannerAdvice::Order::from_group);
+  const auto& orders = planner_advice_.orders();
+  const auto order = std::ranges::find(orders, raw(leadership_.group().id()),
+                                       &pb::PlannerAdvice::Order::from_group);
   if (order == orders.end()) return kNever;
   if (order->serial() != order_.serial) {
     order_ = {order->serial(), GroupId{order->to_group()}, order->pages()};
@@ -40,7 +39,7 @@ Instant Balancer::follow_orders(Instant now) {
   if (order_.pages_left == 0 || mover_.is_moving_to(order_.target)) return kNever;
   if (now >= order_.next_slice_at) {
     // Brought forward if the slice gets there.
-    order_.next_slice_at = now + leadership_.context.settings.move_retry;
+    order_.next_slice_at = now + settings_.move_retry;
     give_slice();
   }
   return order_.next_slice_at;
@@ -48,7 +47,7 @@ Instant Balancer::follow_orders(Instant now) {
 
 // From where the last slice ended, or else from the low end of the largest branch.
 void Balancer::give_slice() {
-  const group::OwnedBranches& owned_branches = leadership_.group.owned_branches();
+  const group::OwnedBranches& owned_branches = leadership_.group().owned_branches();
   const std::string from = std::exchange(order_.resume_at, std::nullopt).value_or("");
   const group::OwnedBranch* owned = from.empty() ? nullptr : owned_branches.find(Position{from});
   if (owned == nullptr || owned->branch.range.low != from || is_near_tail(*owned)) {
@@ -68,49 +67,45 @@ void Balancer::give_slice() {
 // Nothing if a node is missing.
 std::optional<KeyRange> Balancer::first_slice_of(const group::OwnedBranch& owned) const {
   const std::string& low = owned.branch.range.low;
-  const uint64_t pages = std::min(order_.pages_left, leadership_.context.settings.slice_pages);
-  const auto high =
-      tree::key_pages_away(leadership_.replica.nodes(), owned.branch, Position{low}, pages);
+  const uint64_t pages = std::min(order_.pages_left, settings_.slice_pages);
+  const auto high = tree::key_pages_away(leadership_.nodes(), owned.branch, Position{low}, pages);
   return high ? std::optional(KeyRange{low, *high}) : std::nullopt;
 }
 
 // Slices are given faster than rows are appended, so they would catch up with a tail.
 bool Balancer::is_near_tail(const group::OwnedBranch& owned) const {
-  if (!leadership_.heat.has_tail_in(owned.branch.range)) return false;
+  if (!heat_.has_tail_in(owned.branch.range)) return false;
   const std::optional<KeyRange> slice = first_slice_of(owned);
-  return slice && leadership_.heat.has_tail_in(*slice);
+  return slice && heat_.has_tail_in(*slice);
 }
 
 // A branch that has had no reason to stand alone at two looks running joins the one to its left.
 void Balancer::give_back_strays() {
   const std::set<std::string> before = std::exchange(strays_, {});
-  walk::Walker& walker = leadership_.context.walker;
-  for (const auto& [low, owned] : leadership_.group.owned_branches().all()) {
+  for (const auto& [low, owned] : leadership_.group().owned_branches().all()) {
     if (low.empty() || owned.sealed_for || !is_stray(owned)) continue;
     strays_.insert(low);
-    const std::optional<routing::Owner> left = walker.routes().find({low, true});
+    const std::optional<routing::Owner> left = walker_.routes().find({low, true});
     if (before.contains(low) && left &&
         mover_.begin(owned.branch.range, left->group, {.lent = owned.lent})) {
       RT_REACHED("balance: a sliver or a cooled slice was given back");
     }
-    walker.refresh_routes_at({low, true});
+    walker_.refresh_routes_at({low, true});
   }
 }
 
 float Balancer::work_per_s_within(const KeyRange& range) const {
-  return leadership_.heat.work_within(range) /
-         static_cast<float>(leadership_.context.settings.heat_round / 1.0s);
+  return heat_.work_within(range) / static_cast<float>(load_settings_.heat_round / 1.0s);
 }
 
 // It has little traffic, and was either lent for its traffic or is a sliver.
 bool Balancer::is_stray(const group::OwnedBranch& owned) const {
-  const Settings& settings = leadership_.context.settings;
-  if (work_per_s_within(owned.branch.range) >= settings.cool_work_per_s) return false;
+  if (work_per_s_within(owned.branch.range) >= load_settings_.cool_work_per_s) return false;
   if (owned.lent) return true;
   if (owned.branch.root_level != 0) return false;
-  const tree::Node* leaf = leadership_.replica.nodes().get(owned.branch.root);
+  const tree::Node* leaf = leadership_.nodes().get(owned.branch.root);
   return leaf != nullptr &&
-         (leaf->count() == 0 || leaf->bytes().size() * kSliversPerNode <= settings.node_bytes);
+         (leaf->count() == 0 || leaf->bytes().size() * kSliversPerNode <= node_bytes_);
 }
 
 }  // namespace roamtree::home

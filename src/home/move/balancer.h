@@ -5,13 +5,30 @@
 #include <set>
 #include <string>
 
+#include "balance/heat.h"
+#include "base/random.h"
 #include "home/move/mover.h"
+#include "proto/cluster.pb.h"
+#include "walk/walker.h"
 
 namespace roamtree::home {
 
 class Balancer {
  public:
-  Balancer(Leadership& leadership, Mover& mover) : leadership_(leadership), mover_(mover) {}
+  Balancer(const MoveSettings& settings, const LoadSettings& load_settings,
+           const Leadership& leadership, Mover& mover, const balance::Heat& heat,
+           walk::Walker& walker, const pb::PlannerAdvice& planner_advice, Random& random,
+           uint32_t node_bytes, Duration tidy_interval)
+      : settings_(settings),
+        load_settings_(load_settings),
+        leadership_(leadership),
+        mover_(mover),
+        heat_(heat),
+        walker_(walker),
+        planner_advice_(planner_advice),
+        random_(random),
+        node_bytes_(node_bytes),
+        tidy_interval_(tidy_interval) {}
 
   Instant turn(Instant now);
 
@@ -33,8 +50,17 @@ class Balancer {
   float work_per_s_within(const KeyRange& range) const;
   bool is_stray(const group::OwnedBranch& owned) const;
 
-  Leadership& leadership_;
+  const MoveSettings& settings_;
+  const LoadSettings& load_settings_;
+  const Leadership& leadership_;
   Mover& mover_;
+  const balance::Heat& heat_;
+  walk::Walker& walker_;
+  const pb::PlannerAdvice& planner_advice_;
+  Random& random_;
+  const uint32_t node_bytes_;
+  const Duration tidy_interval_;
+
   Order order_;
   Instant tidy_at_{};
   // The low ends of those found at the last look.

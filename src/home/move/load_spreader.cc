@@ -31,14 +31,12 @@ bool fills_a_gap(const pb::Continuation& chunk, const tree::Node& leaf) {
 bool LoadSpreader::admits(const pb::Continuation& chunk, const group::OwnedBranch& owned) {
   // It would swell the slice that is about to be sealed.
   if (mover_.is_leaving(Position{chunk.key()})) return false;
-  const pb::PlannerAdvice& planner_advice = leadership_.context.planner_advice;
-  if (planner_advice.light_groups().empty()) return true;
+  if (planner_advice_.light_groups().empty()) return true;
 
-  const uint64_t bytes = leadership_.group.pages() * tree::kPageBytes + pending_bytes_;
-  const uint64_t mean_bytes = planner_advice.mean_pages() * tree::kPageBytes;
-  const uint64_t full_streak =
-      std::max(leadership_.context.settings.load_streak_bytes,
-               std::min(mean_bytes / kStreaksPerGroup, kLongestStreakBytes));
+  const uint64_t bytes = leadership_.group().pages() * tree::kPageBytes + pending_bytes_;
+  const uint64_t mean_bytes = planner_advice_.mean_pages() * tree::kPageBytes;
+  const uint64_t full_streak = std::max(
+      settings_.load_streak_bytes, std::min(mean_bytes / kStreaksPerGroup, kLongestStreakBytes));
   const bool is_far_ahead = bytes > mean_bytes + kMostStreaksAhead * full_streak;
   const bool has_had_its_share =
       is_far_ahead || (bytes > mean_bytes && streak_bytes_ >= full_streak);
@@ -56,13 +54,12 @@ void LoadSpreader::applied(const pb::Continuation& chunk) {
 }
 
 bool LoadSpreader::hand_on(const pb::Continuation& chunk, const group::OwnedBranch& owned) {
-  const auto& light = leadership_.context.planner_advice.light_groups();
+  const auto& light = planner_advice_.light_groups();
   const auto target = std::ranges::find_if(light, [&](uint32_t group) {
-    return GroupId{group} != leadership_.group.id() && !mover_.is_moving_to(GroupId{group});
+    return GroupId{group} != leadership_.group().id() && !mover_.is_moving_to(GroupId{group});
   });
   if (target == light.end() || std::ranges::count(tried_, chunk.key()) > 0) return false;
-  const tree::Node* leaf =
-      tree::descend(leadership_.replica.nodes(), owned.branch, Position{chunk.key()});
+  const tree::Node* leaf = tree::descend(leadership_.nodes(), owned.branch, Position{chunk.key()});
   if (leaf == nullptr) return false;
   if (kTriesRemembered.is_reached_by(tried_.size())) tried_.pop_front();
   tried_.push_back(chunk.key());

@@ -9,12 +9,18 @@
 #include <string>
 
 #include "home/move/mover.h"
+#include "proto/cluster.pb.h"
 
 namespace roamtree::home {
 
 class LoadSpreader {
  public:
-  LoadSpreader(Leadership& leadership, Mover& mover) : leadership_(leadership), mover_(mover) {}
+  LoadSpreader(const MoveSettings& settings, const Leadership& leadership, Mover& mover,
+               const pb::PlannerAdvice& planner_advice)
+      : settings_(settings),
+        leadership_(leadership),
+        mover_(mover),
+        planner_advice_(planner_advice) {}
 
   // False if the chunk should wait, mostly because it is about to be sent elsewhere.
   bool admits(const pb::Continuation& chunk, const group::OwnedBranch& owned);
@@ -24,8 +30,11 @@ class LoadSpreader {
  private:
   bool hand_on(const pb::Continuation& chunk, const group::OwnedBranch& owned);
 
-  Leadership& leadership_;
+  const MoveSettings& settings_;
+  const Leadership& leadership_;
   Mover& mover_;
+  const pb::PlannerAdvice& planner_advice_;
+
   // Logged since a load was last handed on, and logged but not yet applied.
   uint64_t streak_bytes_ = 0;
   uint64_t pending_bytes_ = 0;

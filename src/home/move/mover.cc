@@ -35,31 +35,29 @@ bool Mover::Move::holds_operations() const {
 
 bool Mover::begin(const KeyRange& range, GroupId target, const Purpose& purpose) {
   const group::OwnedBranch* owned_branch =
-      leadership_.group.owned_branches().find(Position{range.low});
+      leadership_.group().owned_branches().find(Position{range.low});
   if (!resumed_ || owned_branch == nullptr || !is_below(range.low, range.high) ||
-      is_moving_to(target) || target == leadership_.group.id() || target == kTopGroup ||
-      leadership_.group.id() == kTopGroup) {
+      is_moving_to(target) || target == leadership_.group().id() || target == kTopGroup ||
+      leadership_.group().id() == kTopGroup) {
     return false;
   }
   if (is_leaving(Position{range.low})) return false;
   const KeyRange owned = short_of_moves(
       {range.low, std::string(lower_high(range.high, owned_branch->branch.range.high))});
-  const Instant give_up_at =
-      leadership_.context.clock.now() + kMostQuestions * leadership_.context.settings.move_retry;
+  const Instant give_up_at = clock_.now() + kMostQuestions * settings_.move_retry;
   moves_.emplace(target, Move{.range = owned, .purpose = purpose, .give_up_at = give_up_at});
   return true;
 }
 
 std::optional<KeyRange> Mover::reach(const std::string& key) const {
-  const group::OwnedBranch* owned_branch = leadership_.group.owned_branches().find(Position{key});
+  const group::OwnedBranch* owned_branch = leadership_.group().owned_branches().find(Position{key});
   const std::string low(fence_before(key));
   if (owned_branch == nullptr || !owned_branch->branch.range.contains(low) ||
       is_leaving(Position{low})) {
     return std::nullopt;
   }
-  const std::optional<std::string> high =
-      tree::key_pages_away(leadership_.replica.nodes(), owned_branch->branch, Position{low},
-                           leadership_.context.settings.slice_pages);
+  const std::optional<std::string> high = tree::key_pages_away(
+      leadership_.nodes(), owned_branch->branch, Position{low}, settings_.slice_pages);
   if (!high) return std::nullopt;
   return short_of_moves({low, *high});
 }
@@ -73,10 +71,9 @@ KeyRange Mover::short_of_moves(KeyRange range) const {
 }
 
 std::string_view Mover::fence_before(const std::string& key) const {
-  const group::OwnedBranch* owned_branch = leadership_.group.owned_branches().find(Position{key});
+  const group::OwnedBranch* owned_branch = leadership_.group().owned_branches().find(Position{key});
   if (owned_branch == nullptr) return {};
-  const tree::Node* leaf =
-      tree::descend(leadership_.replica.nodes(), owned_branch->branch, Position{key});
+  const tree::Node* leaf = tree::descend(leadership_.nodes(), owned_branch->branch, Position{key});
   return leaf == nullptr ? std::string_view() : leaf->low();
 }
 
@@ -89,7 +86,7 @@ void Mover::receive(const pb::MoveMessage& message) {
                message.has_outcome() && message.outcome().number() == partner(target).last_sent) {
       move.outcome = message.outcome();
       move.enter(move.outcome.has_route() ? Stage::kRecording : Stage::kEnding);
-      if (move.outcome.has_route()) leadership_.context.walker.routes().learn(move.outcome.route());
+      if (move.outcome.has_route()) routes_.learn(move.outcome.route());
     } else if (move.stage == Stage::kRecording && message.has_recorded() &&
                serialize(message.recorded()) == serialize(move.outcome.route())) {
       move.enter(Stage::kEnding);
@@ -99,15 +96,15 @@ void Mover::receive(const pb::MoveMessage& message) {
 
 Instant Mover::turn(Instant now) {
   // The rescue's settlement will end them all.
-  if (leadership_.group.rescue().frozen()) {
+  if (leadership_.group().rescue().frozen()) {
     moves_.clear();
     resumed_ = false;
     return kNever;
   }
   // Once it can serve, a home has applied all that earlier ones logged.
-  if (!resumed_ && leadership_.replica.can_serve(now)) {
+  if (!resumed_ && leadership_.can_serve(now)) {
     resumed_ = true;
-    for (const auto& [target, state] : leadership_.group.owned_branches().partners()) {
+    for (const auto& [target, state] : leadership_.group().owned_branches().partners()) {
       if (!state.sealed) continue;
       RT_REACHED("move: a new home finished its predecessor's move");
       moves_.emplace(target, Move{.range = *state.sealed, .stage = Stage::kOffering});
@@ -122,8 +119,7 @@ Instant Mover::turn(Instant now) {
     }
     const bool held = std::exchange(move.held_operations, move.holds_operations());
     has_news_ |= held && !move.held_operations;
-    const Instant again =
-        move.ask_at > now ? move.ask_at : now + leadership_.context.settings.move_retry;
+    const Instant again = move.ask_at > now ? move.ask_at : now + settings_.move_retry;
     wake = std::min(wake, again);
   }
   std::erase_if(moves_, [](const auto& move) { return move.second.stage == Stage::kOver; });
@@ -160,7 +156,7 @@ bool Mover::is_adopted_by(GroupId target) const {
 
 void Mover::advance(GroupId target, Move& move, Instant now) {
   if (move.stage < Stage::kSealing && now >= move.give_up_at) {
-    if (move.stage == Stage::kMeasuring) leadership_.replica.nodes().note_abandoned_wait();
+    if (move.stage == Stage::kMeasuring) leadership_.nodes().note_abandoned_wait();
     return move.enter(Stage::kOver);
   }
   switch (move.stage) {
@@ -168,7 +164,7 @@ void Mover::advance(GroupId target, Move& move, Instant now) {
       return measure(move);
     case Stage::kAsking:
       if (now < move.ask_at) return;
-      move.purpose.burden.set_source_time_ms(leadership_.clocks.median_ms());
+      move.purpose.burden.set_source_time_ms(leadership_.clocks().median_ms());
       *ask(target, move, now).mutable_ask() = move.purpose.burden;
       return;
     case Stage::kAgreed:
@@ -189,17 +185,17 @@ void Mover::advance(GroupId target, Move& move, Instant now) {
 }
 
 void Mover::measure(Move& move) {
-  tree::NodeSource& nodes = leadership_.replica.nodes();
-  const auto range = group::measure_slice(leadership_.group, nodes, move.range,
-                                          leadership_.context.settings.slice_pages);
+  tree::NodeSource& nodes = leadership_.nodes();
+  const auto range =
+      group::measure_slice(leadership_.group(), nodes, move.range, settings_.slice_pages);
   if (!range) return;
   if (!is_below(range->low, range->high)) return move.enter(Stage::kOver);
   move.range = *range;
-  if (group::pack_slice(leadership_.group, nodes, move.range)) move.enter(Stage::kAsking);
+  if (group::pack_slice(leadership_.group(), nodes, move.range)) move.enter(Stage::kAsking);
 }
 
 void Mover::seal(GroupId target, Move& move) {
-  if (!leadership_.leases.recall(move.range, leadership_.context.clock.now())) {
+  if (!leases_.recall(move.range, clock_.now())) {
     RT_REACHED("lease: a seal waited for a recall");
     return;
   }
@@ -209,8 +205,7 @@ void Mover::seal(GroupId target, Move& move) {
   seal.set_low(move.range.low);
   seal.set_high(move.range.high);
   seal.set_lent(move.purpose.lent);
-  seal.set_max_pages(leadership_.context.settings.max_slice_growth *
-                     leadership_.context.settings.slice_pages);
+  seal.set_max_pages(settings_.max_slice_growth * settings_.slice_pages);
   if (const auto index = leadership_.propose(command)) {
     move.enter(Stage::kSealing);
     move.logged_at = index;
@@ -220,11 +215,11 @@ void Mover::seal(GroupId target, Move& move) {
 void Mover::offer(GroupId target, Move& move, Instant now) {
   if (now < move.ask_at) return;
   std::optional<group::PackedSlice> packed =
-      group::pack_slice(leadership_.group, leadership_.replica.nodes(), move.range);
+      group::pack_slice(leadership_.group(), leadership_.nodes(), move.range);
   if (!packed) return;
   move.rows = packed->rows;
   move.pages =
-      leadership_.group.owned_branches().find(Position{move.range.low})->branch.summary.pages;
+      leadership_.group().owned_branches().find(Position{move.range.low})->branch.summary.pages;
   packed->slice.set_number(partner(target).last_sent);
   *ask(target, move, now).mutable_offer() = std::move(packed->slice);
 }
@@ -246,22 +241,21 @@ void Mover::end(GroupId target, Move& move) {
 }
 
 void Mover::record(GroupId target, const Move& move) {
-  Context& context = leadership_.context;
   pb::Handover handover;
   handover.set_low(move.range.low);
   handover.set_high(move.range.high);
-  handover.set_from_group(raw(leadership_.group.id()));
+  handover.set_from_group(raw(leadership_.group().id()));
   handover.set_to_group(raw(target));
-  handover.set_to_server(context.transport.address_of(context.move_channel.leader_of(target)));
+  handover.set_to_server(transport_.address_of(move_channel_.leader_of(target)));
   handover.set_rows(move.rows);
   handover.set_reason(reason_for(move.purpose));
-  context.recorder.note_handover(std::move(handover));
-  context.counters.moves++;
+  recorder_.note_handover(std::move(handover));
+  counters_.moves++;
 }
 
 pb::MoveMessage& Mover::ask(GroupId group, Move& move, Instant now) {
-  move.ask_at = now + leadership_.context.settings.move_retry;
-  return leadership_.context.move_channel.ask(leadership_.replica, group, move.questions++);
+  move.ask_at = now + settings_.move_retry;
+  return move_channel_.ask(leadership_.replica(), group, move.questions++);
 }
 
 }  // namespace roamtree::home

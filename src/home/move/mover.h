@@ -13,7 +13,14 @@
 
 #include <map>
 
+#include "balance/activity_recorder.h"
+#include "balance/heat.h"
+#include "home/counters.h"
 #include "home/leadership.h"
+#include "home/leases.h"
+#include "home/move/move_channel.h"
+#include "home/settings.h"
+#include "routing/routes.h"
 
 namespace roamtree::home {
 
@@ -29,7 +36,18 @@ struct Purpose {
 
 class Mover final : public balance::Cuts {
  public:
-  explicit Mover(Leadership& leadership) : leadership_(leadership) {}
+  Mover(const MoveSettings& settings, Leadership& leadership, Leases& leases,
+        MoveChannel& move_channel, routing::Routes& routes, const Clock& clock,
+        const net::Transport& transport, balance::Recorder& recorder, Counters& counters)
+      : settings_(settings),
+        leadership_(leadership),
+        leases_(leases),
+        move_channel_(move_channel),
+        routes_(routes),
+        clock_(clock),
+        transport_(transport),
+        recorder_(recorder),
+        counters_(counters) {}
 
   // Begins to move one slice's worth of `range`, from its low end. False if that key is not this
   // home's to give, or it or the target is taken up with another move.
@@ -99,10 +117,19 @@ class Mover final : public balance::Cuts {
   void record(GroupId target, const Move& move);
   pb::MoveMessage& ask(GroupId group, Move& move, Instant now);
   const group::Partner& partner(GroupId target) const {
-    return leadership_.group.owned_branches().partner(target);
+    return leadership_.group().owned_branches().partner(target);
   }
 
+  const MoveSettings& settings_;
   Leadership& leadership_;
+  Leases& leases_;
+  MoveChannel& move_channel_;
+  routing::Routes& routes_;
+  const Clock& clock_;
+  const net::Transport& transport_;
+  balance::Recorder& recorder_;
+  Counters& counters_;
+
   std::map<GroupId, Move> moves_;
   bool resumed_ = false;
   bool has_news_ = false;

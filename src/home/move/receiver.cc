@@ -16,12 +16,12 @@ bool is_same(const pb::Route& a, const pb::Route& b) {
 }  // namespace
 
 void Receiver::receive(PeerId from, pb::MoveMessage& message) {
-  if (!leadership_.group.has_begun() || !leadership_.replica.can_serve() ||
-      leadership_.group.rescue().frozen()) {
+  if (!leadership_.group().has_begun() || !leadership_.can_serve() ||
+      leadership_.group().rescue().frozen()) {
     return;
   }
   const ReturnPath path{message.sender(), from};
-  if (leadership_.group.id() == kTopGroup) {
+  if (leadership_.group().id() == kTopGroup) {
     if (message.has_record()) record(path, message.record());
   } else if (message.has_ask()) {
     answer(path).set_agree(agrees_to(message.ask()));
@@ -34,7 +34,7 @@ void Receiver::turn() {
   std::erase_if(adoptions_, [&](const auto& entry) {
     const auto& [source, adoption] = entry;
     const pb::MoveOutcome& outcome =
-        leadership_.group.owned_branches().partner(source).last_received;
+        leadership_.group().owned_branches().partner(source).last_received;
     if (outcome.number() < adoption.number) return false;
     *answer(adoption.path).mutable_outcome() = outcome;
     return true;
@@ -52,12 +52,10 @@ bool Receiver::agrees_to(const pb::Burden& burden) {
     return false;
   }
   if (!(burden.work_per_s() > 0)) return true;
-  balance::Load& load = leadership_.context.load;
-  if (!load.would_take(burden)) return false;
-  load.promised_per_s += burden.work_per_s();
+  if (!load_.would_take(burden)) return false;
+  load_.promised_per_s += burden.work_per_s();
   if (burden.has_backlog()) {
-    load.catching_up_until =
-        leadership_.context.clock.now() + leadership_.context.settings.catching_up;
+    load_.catching_up_until = clock_.now() + catching_up_;
   }
   return true;
 }
@@ -65,15 +63,15 @@ bool Receiver::agrees_to(const pb::Burden& burden) {
 // The slice's holds would end early here.
 bool Receiver::is_ahead_of(uint64_t source_ms) const {
   const uint64_t own_ms =
-      std::max(leadership_.group.time().now_ms(), leadership_.clocks.earliest_ms());
-  return source_ms != 0 && own_ms > source_ms + leadership_.context.settings.most_time_apart / 1ms;
+      std::max(leadership_.group().time().now_ms(), leadership_.clocks().earliest_ms());
+  return source_ms != 0 && own_ms > source_ms + most_time_apart_ / 1ms;
 }
 
 void Receiver::consider(const ReturnPath& path, pb::Slice& slice) {
   const GroupId source{path.asker.group()};
   const uint64_t number = slice.number();
   const uint64_t settled =
-      leadership_.group.owned_branches().partner(source).last_received.number();
+      leadership_.group().owned_branches().partner(source).last_received.number();
   const auto proposed = adoptions_.find(source);
   const uint64_t newest = proposed == adoptions_.end() ? settled : proposed->second.number;
   if (number < newest) {
@@ -82,7 +80,7 @@ void Receiver::consider(const ReturnPath& path, pb::Slice& slice) {
   }
   if (number > newest) {
     // The source will offer it again, and by then this group's level will have risen too.
-    if (!group::is_well_formed(slice) || slice.feature_level() > raw(leadership_.group.level()))
+    if (!group::is_well_formed(slice) || slice.feature_level() > raw(leadership_.group().level()))
       return;
     pb::Command command;
     command.mutable_adopt()->set_source(raw(source));
@@ -108,7 +106,7 @@ void Receiver::record(const ReturnPath& path, const pb::Route& route) {
 }
 
 pb::MoveMessage& Receiver::answer(const ReturnPath& path) {
-  return leadership_.context.move_channel.answer(leadership_.replica, path);
+  return move_channel_.answer(leadership_.replica(), path);
 }
 
 }  // namespace roamtree::home

@@ -4,13 +4,22 @@
 
 #include <map>
 
+#include "balance/load.h"
 #include "home/leadership.h"
+#include "home/move/move_channel.h"
 
 namespace roamtree::home {
 
 class Receiver {
  public:
-  explicit Receiver(Leadership& leadership) : leadership_(leadership) {}
+  Receiver(Leadership& leadership, MoveChannel& move_channel, balance::Load& load,
+           const Clock& clock, Duration most_time_apart, Duration catching_up)
+      : leadership_(leadership),
+        move_channel_(move_channel),
+        load_(load),
+        clock_(clock),
+        most_time_apart_(most_time_apart),
+        catching_up_(catching_up) {}
 
   // May take bytes out of the message.
   void receive(PeerId from, pb::MoveMessage& message);
@@ -33,6 +42,12 @@ class Receiver {
   pb::MoveMessage& answer(const ReturnPath& path);
 
   Leadership& leadership_;
+  MoveChannel& move_channel_;
+  balance::Load& load_;
+  const Clock& clock_;
+  const Duration most_time_apart_;
+  const Duration catching_up_;
+
   // Proposed and not yet answered: by source, and by index in the log.
   std::map<GroupId, Adoption> adoptions_;
   std::map<replica::LogIndex, Recording> recordings_;

@@ -41,43 +41,39 @@ void Shedder::act(std::span<Home* const> homes, Instant now) {
     rounds_to_sit_out_ = 1;
   } else if (rounds_to_sit_out_ > 0) {
     rounds_to_sit_out_--;
-  } else if (is_overworked() && now >= context_.load.catching_up_until) {
+  } else if (is_overworked() && now >= load_.catching_up_until) {
     shed(homes);
   }
 }
 
 float Shedder::busy_limit() const {
-  const Settings& settings = context_.settings;
-  return context_.load.crowded ? std::max(settings.busy_limit, context_.crowded_busy_limit())
-                               : settings.busy_limit;
+  return load_.crowded ? std::max(settings_.busy_limit, gauge_.crowded_busy_limit())
+                       : settings_.busy_limit;
 }
 
 bool Shedder::is_overworked() const {
-  const balance::Load& load = context_.load;
-  const Settings& settings = context_.settings;
-  if (load.busy <= busy_limit() || load.work_per_s <= settings.least_hot_work_per_s) return false;
-  return !load.crowded || load.work_per_packet >= settings.full_home_packet;
+  if (load_.busy <= busy_limit() || load_.work_per_s <= settings_.least_hot_work_per_s)
+    return false;
+  return !load_.crowded || load_.work_per_packet >= settings_.full_home_packet;
 }
 
 // All that is hot goes at once. A saturated home cannot tell how much more its callers would send,
 // so it cuts a piece for every carrier; any other spares itself the moves.
 void Shedder::hand_to_carriers(Home& home) {
-  const auto& carriers = context_.planner_advice.carriers();
-  const Settings& settings = context_.settings;
+  const auto& carriers = planner_advice_.carriers();
   const float work = home.heat().work();
-  const float least = settings.least_carried_work_per_s * gauge_.round_seconds();
+  const float least = settings_.least_carried_work_per_s * gauge_.round_seconds();
   if (carriers.empty() || work < least || !home.heat().is_steady()) return;
   // A surge may also begin among a carrier's own keys.
-  const bool is_carrying = raw(home.id()) == context_.planner_advice.carrying_group();
+  const bool is_carrying = raw(home.id()) == planner_advice_.carrying_group();
   if (is_carrying && !gauge_.is_saturated()) return;
   const float share = work / static_cast<float>(carriers.size());
   const float piece = gauge_.is_saturated()
                           ? share
-                          : std::max(share, settings.piece_work_per_s * gauge_.round_seconds());
+                          : std::max(share, settings_.piece_work_per_s * gauge_.round_seconds());
   Mover& mover = home.mover();
   const auto first_usual =
-      carriers.begin() +
-      std::min<int64_t>(context_.planner_advice.spare_carriers(), carriers.size() - 1);
+      carriers.begin() + std::min<int64_t>(planner_advice_.spare_carriers(), carriers.size() - 1);
   auto spare = carriers.begin();
   auto usual = first_usual;
   for (const balance::HotSpot& spot : home.heat().hot_spots(least, piece, mover)) {
@@ -98,23 +94,21 @@ void Shedder::hand_to_carriers(Home& home) {
 }
 
 void Shedder::shed(std::span<Home* const> homes) {
-  const balance::Load& load = context_.load;
   std::vector<pb::PlannerAdvice::IdleGroup> takers;
-  float total_per_s = load.work_per_s;
-  const pb::PlannerAdvice& planner_advice = context_.planner_advice;
-  for (const auto& idle : planner_advice.carriers().empty() ? planner_advice.idle_groups()
-                                                            : planner_advice.carriers()) {
-    if (idle.work_per_s() * kEvenness >= load.work_per_s) continue;
+  float total_per_s = load_.work_per_s;
+  for (const auto& idle : planner_advice_.carriers().empty() ? planner_advice_.idle_groups()
+                                                             : planner_advice_.carriers()) {
+    if (idle.work_per_s() * kEvenness >= load_.work_per_s) continue;
     takers.push_back(idle);
     total_per_s += idle.work_per_s();
   }
   std::ranges::stable_sort(takers, {}, &pb::PlannerAdvice::IdleGroup::work_per_s);
 
   const float even_per_s = total_per_s / static_cast<float>(takers.size() + 1);
-  const float bearable_per_s = load.work_per_s * kSlack * busy_limit() / load.busy;
+  const float bearable_per_s = load_.work_per_s * kSlack * busy_limit() / load_.busy;
   const float level_per_s =
       gauge_.is_saturated() ? even_per_s : std::max(even_per_s, bearable_per_s);
-  float own_per_s = load.work_per_s;
+  float own_per_s = load_.work_per_s;
   for (const pb::PlannerAdvice::IdleGroup& taker : takers) {
     // If the others are level already, none has room below the level for a slice worth moving.
     const float room_per_s =
@@ -128,7 +122,7 @@ float Shedder::lend(std::span<Home* const> homes, const pb::PlannerAdvice::IdleG
                     float most_per_s, float own_per_s) {
   const GroupId target{taker.group()};
   const bool may_divide = kWorthDividing * taker.work_per_s() < own_per_s;
-  const float least = kLeastShare * context_.load.work_per_s * gauge_.round_seconds();
+  const float least = kLeastShare * load_.work_per_s * gauge_.round_seconds();
   const float most = most_per_s * gauge_.round_seconds();
   if (most < least) return 0;
   Mover* lender = nullptr;
@@ -150,8 +144,8 @@ float Shedder::lend(std::span<Home* const> homes, const pb::PlannerAdvice::IdleG
   pb::Burden burden;
   burden.set_work_per_s(best.work / gauge_.round_seconds());
   burden.set_source_work_per_s(own_per_s);
-  burden.set_source_busy(context_.load.busy);
-  burden.set_has_backlog(context_.load.crowded && gauge_.is_saturated());
+  burden.set_source_busy(load_.busy);
+  burden.set_has_backlog(load_.crowded && gauge_.is_saturated());
   if (lender == nullptr || !lender->begin(best.range, target, {.lent = true, .burden = burden})) {
     return 0;
   }

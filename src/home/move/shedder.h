@@ -15,7 +15,9 @@ namespace roamtree::home {
 
 class Shedder {
  public:
-  Shedder(Context& context, Gauge& gauge) : context_(context), gauge_(gauge) {}
+  Shedder(const LoadSettings& settings, const balance::Load& load,
+          const pb::PlannerAdvice& planner_advice, Gauge& gauge)
+      : settings_(settings), load_(load), planner_advice_(planner_advice), gauge_(gauge) {}
 
   // Call when the gauge has ended a round.
   void act(std::span<Home* const> homes, Instant now);
@@ -29,8 +31,11 @@ class Shedder {
   float lend(std::span<Home* const> homes, const pb::PlannerAdvice::IdleGroup& taker,
              float most_per_s, float own_per_s);
 
-  Context& context_;
+  const LoadSettings& settings_;
+  const balance::Load& load_;
+  const pb::PlannerAdvice& planner_advice_;
   Gauge& gauge_;
+
   // The samples still show what has just been given away.
   int rounds_to_sit_out_ = 0;
 };

@@ -1,0 +1,26 @@
+#include "home/responder.h"
+
+#include "home/move/move_channel.h"
+
+namespace roamtree::home {
+
+pb::Reply& Responder::answer(const Leadership& leadership, const pb::Continuation& continuation,
+                             const group::OwnedBranch& owned) {
+  const GroupId group = leadership.group().id();
+  pb::Reply& reply = walker_.answer(continuation);
+  // A write counts as served only if it has a result, which the Writer knows.
+  if (!continuation.has_write()) outages_.note_served(continuation);
+  reply.set_congested(congested_);
+  if (load_.crowded && walk::policy_of(continuation) == Policy::kAdaptive) {
+    reply.set_crowded_group(raw(group));
+  }
+  if (!continuation.detoured()) return reply;
+  // The caller's hints led elsewhere first, so they are corrected.
+  describe_leader(leadership.replica(), *reply.mutable_leader());
+  if (group != kTopGroup) {
+    *reply.mutable_route() = routing::make_route(owned.branch.range, {group, owned.epoch});
+  }
+  return reply;
+}
+
+}  // namespace roamtree::home
