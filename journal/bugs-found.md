@@ -36,7 +36,7 @@ its run changes with the code.
 - **Not chosen:** a random pause cured one seed of two. One write in flight for each leaf would still
   be one winner a commit. Dropping the version after a few conflicts would no longer be `fetch`.
 - **Fix (e6ea046):** a caller's writes on one version of a leaf count as one change to its copy, and it is sent
-  each new version once. (`home/contention.h`, `Excess.ACrowdOfVersionedWrites...`)
+  each new version once. (`home/writer.h`, `Excess.ACrowdOfVersionedWrites...`)
 
 ## An operation that needed more nodes than the cache held could starve
 

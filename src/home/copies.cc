@@ -7,20 +7,27 @@
 #include <array>
 
 #include "base/probes.h"
+#include "walk/patch.h"
 
 namespace roamtree::home {
 namespace {
 
-// A hundred callers for each of a few hundred leaves.
+// Enough for a hundred callers of each of a few hundred leaves.
 constexpr size_t kReadingsKept = 1 << 15;
 // Advice is withdrawn less readily than it is given, so that no copy comes and goes.
 constexpr float kHoldersLeeway = 2;
 // Reads this close together came in one packet, or nearly.
 constexpr Duration kRunGap = 1ms;
-// A hot leaf has this many times the reads that any advice needs. In a cooler one, reads that come
-// together are chance, and it may be left behind within kFleeting, as an appended range's are.
+// A hot leaf has kHot times the reads that any advice needs. In a cooler leaf, reads that come
+// together do so by chance, and the traffic may move on within kFleeting, as it does from the last
+// leaf of a range that is appended to.
 constexpr float kHot = 20;
 constexpr Duration kFleeting = 50ms;
+
+// What a remembered version costs besides its node: its entry in the table, and a typical patch.
+constexpr size_t kVersionOverheadBytes = 256;
+
+size_t cost_of(const tree::Node& leaf) { return leaf.bytes().size() + kVersionOverheadBytes; }
 
 bool is_adaptive(const pb::Continuation& continuation) {
   return walk::policy_of(continuation) == Policy::kAdaptive;
@@ -79,13 +86,13 @@ bool Copies::check(const pb::Continuation& check, const group::OwnedBranch& owne
   return true;
 }
 
-// Null if it is not in memory, or not this home's to vouch for.
+// Null if the leaf is not in memory, or this home may not confirm its version now.
 const tree::Node* Copies::find_leaf(Position at) {
   const group::OwnedBranch* owned = leadership_.group().owned_branches().find(at);
   if (owned == nullptr) return nullptr;
   if (owned->sealed_for && !planted(Bug::kVouchForSealedLeaf)) return nullptr;
   const tree::Node* leaf = tree::descend(leadership_.nodes(), owned->branch, at);
-  return leaf == nullptr || expirer_.holds_back(*leaf) ? nullptr : leaf;
+  return leaf == nullptr || expirer_.delays_read(*leaf) ? nullptr : leaf;
 }
 
 void Copies::compare(const pb::Continuation& check, const pb::Check::Leaf& asked,
@@ -107,7 +114,7 @@ void Copies::compare(const pb::Continuation& check, const pb::Check::Leaf& asked
 
 Duration Copies::lease(const pb::Continuation& check, const tree::Node& leaf, IsQuiet is_quiet,
                        Instant now) {
-  // A recall needs a link to the holder.
+  // A recall needs a direct link to the holder, so a check that was passed on gets no lease.
   if (check.path_size() != 1 || !leases_.may_grant(now)) return {};
   const KeyRange range{std::string(leaf.low()), std::string(leaf.high())};
   if (!is_quiet(range)) {
@@ -119,7 +126,7 @@ Duration Copies::lease(const pb::Continuation& check, const tree::Node& leaf, Is
   return leases_.grant(PeerId{check.path(0)}, range, latest_end, now);
 }
 
-// Returns the leaf's writes a second, if the reader might do well to copy it.
+// Counts the read. Returns the leaf's writes a second, if the reader might do well to copy it.
 std::optional<float> Copies::count_shipped_read(const pb::Continuation& read,
                                                 const tree::Node& leaf, Instant now) {
   LeafRates::Leaf* warm = leaf_rates_.find(leaf.id(), now);
@@ -133,7 +140,8 @@ std::optional<float> Copies::count_shipped_read(const pb::Continuation& read,
   return advice(reads_per_s, warm->writes.per_second(now), is_in_a_run);
 }
 
-// The same for a holder. An adaptive one knows for itself how many reads share its checks.
+// Counts the reads that a holder has made of its copy, and returns as `count_shipped_read` does. An
+// adaptive holder knows for itself how many reads share its checks.
 std::optional<float> Copies::count_copied_reads(const pb::Continuation& check,
                                                 const tree::Node& leaf, uint32_t reads,
                                                 Instant now) {
@@ -146,8 +154,8 @@ std::optional<float> Copies::count_copied_reads(const pb::Continuation& check,
                 is_adaptive(check));
 }
 
-// Reads that share a check gain by a copy however often the leaf is written. But not in a crowd:
-// there each caller has few to share, and the relays share theirs.
+// Reads that share a check gain by a copy however often the leaf is written. That is not so when
+// the server is crowded: each caller then has few reads to share, and the relays share theirs.
 std::optional<float> Copies::advice(float reads_per_s, float writes_per_s,
                                     bool may_share_checks) const {
   if (reads_per_s < settings_.advice_reads_per_s) return std::nullopt;
@@ -171,6 +179,29 @@ bool Copies::repeats(const pb::Continuation& read, const tree::Node& leaf) {
   const std::array<uint64_t, 3> reading = {read.path(0), raw(leaf.id()), leaf.version()};
   const uint64_t hash = XXH3_64bits(&reading, sizeof reading);
   return std::exchange(readings_[hash % kReadingsKept], hash) == hash;
+}
+
+void Patches::remember(const tree::Node& leaf) {
+  const auto [version, is_new] = versions_.try_emplace(Key{leaf.id(), leaf.version()});
+  if (!is_new) return;
+  version->second.node = tree::NodeRef(&leaf);
+  oldest_first_.push_back(version->first);
+  for (bytes_ += cost_of(leaf); bytes_ > capacity_bytes_; oldest_first_.pop_front()) {
+    RT_REACHED("bound: old versions kept for patches");
+    bytes_ -= cost_of(*versions_.extract(oldest_first_.front()).mapped().node);
+  }
+}
+
+const pb::Patch* Patches::find(uint64_t held_version, const tree::Node& leaf) {
+  const auto found = versions_.find(Key{leaf.id(), held_version});
+  if (found == versions_.end()) return nullptr;
+  Version& held = found->second;
+  if (std::exchange(held.compared_with, leaf.version()) != leaf.version()) {
+    held.patch = walk::make_patch(*held.node, leaf);
+  }
+  if (!held.patch) return nullptr;
+  RT_REACHED("home: a check was answered with a patch");
+  return &*held.patch;
 }
 
 }  // namespace roamtree::home

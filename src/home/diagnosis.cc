@@ -54,8 +54,8 @@ GroupId target_of_move(const group::Group& group, const KeyRange& range) {
 
 std::vector<Obstacle> diagnose(const replica::Replica& replica, replica::LogIndex applied_before,
                                WallTime cluster_time, Instant now) {
-  const GroupStateMachine& member = GroupStateMachine::of(replica);
-  const group::OwnedBranches& owned_branches = member.group().owned_branches();
+  const GroupStateMachine& machine = GroupStateMachine::of(replica);
+  const group::OwnedBranches& owned_branches = machine.group().owned_branches();
   std::vector<Obstacle> obstacles;
   // Without group 0, keys are served by the routes that everybody holds already.
   if (replica.group() == kTopGroup || owned_branches.all().empty()) return obstacles;
@@ -64,7 +64,8 @@ std::vector<Obstacle> diagnose(const replica::Replica& replica, replica::LogInde
   }
   for (const auto& [target, partner] : owned_branches.partners()) {
     // Once the target is known to have the slice, operations are sent after it.
-    const bool forwards = member.home() != nullptr && member.home()->mover().is_adopted_by(target);
+    const bool forwards =
+        machine.home() != nullptr && machine.home()->mover().is_adopted_by(target);
     if (partner.sealed && !forwards) obstacles.push_back({pb::Outage::MOVE_STUCK, partner.sealed});
   }
   return obstacles;

@@ -7,7 +7,8 @@
 namespace roamtree::home {
 namespace {
 
-// Wall clocks step, so no plan is made further ahead. It also exceeds any useful lease.
+// Wall clocks can step, so nothing is scheduled further ahead than this. It also exceeds any useful
+// lease.
 constexpr std::chrono::milliseconds kLongestForecast = 1s;
 // The leadership's reading of the clocks may be a few milliseconds old.
 constexpr Duration kForecastError = 10ms;
@@ -19,10 +20,10 @@ Duration time_until(uint64_t expiry, uint64_t now_ms) {
 
 }  // namespace
 
-bool Expirer::hurry_if_overdue(const tree::Node& leaf, uint64_t expiry) {
+bool Expirer::prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry) {
   if (expiry + settings_.grace / 1ms > latest_read_ms()) return false;
   RT_REACHED("expiry: a read waited for an overdue row to be erased");
-  // An erasure would do nothing yet.
+  // The group's time has not reached the expiry, so an erasure would do nothing yet.
   if (!tree::has_expired(expiry, time_ms())) return true;
   const bool is_known = std::ranges::find(awaited_, leaf.low(), &KeyRange::low) != awaited_.end();
   if (!is_known && awaited_.size() < settings_.leaves_per_entry) {
@@ -69,7 +70,7 @@ Instant Expirer::turn(Instant now) {
   return is_in_log() ? kNever : now + settings_.interval;
 }
 
-// Adds the next leaves of the pass.
+// Adds to `leaves` the next ones of this pass that have expired rows.
 void Expirer::sweep(std::vector<KeyRange>& leaves, Instant now) {
   const size_t awaited = leaves.size();
   const size_t limit = awaited + settings_.leaves_per_entry;

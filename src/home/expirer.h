@@ -30,17 +30,17 @@ class Expirer {
       : settings_(settings), leadership_(leadership), leases_(leases), budget_(budget) {}
 
   // True if a read must wait because a row of the leaf is long overdue, as after an outage or in a
-  // backlog. That leaf then goes first.
-  bool holds_back(const tree::Node& leaf) {
+  // backlog. That leaf is then erased ahead of the others.
+  bool delays_read(const tree::Node& leaf) {
     const uint64_t earliest = leaf.summary().earliest_expiry;
-    return earliest != tree::kNoExpiry && hurry_if_overdue(leaf, earliest);
+    return earliest != tree::kNoExpiry && prioritize_if_overdue(leaf, earliest);
   }
-  // A lookup waits for its own row only. A leaf that is emptied is merged with its neighbour, so to
-  // wait for the leaf may be to wait for a long run of them.
-  bool holds_back(const tree::Node& leaf, std::string_view key) {
+  // The same for a lookup, which waits for its own row only. A leaf that is emptied is merged with
+  // its neighbour, so a wait for the whole leaf could become a wait for a long run of leaves.
+  bool delays_read(const tree::Node& leaf, std::string_view key) {
     if (leaf.summary().earliest_expiry == tree::kNoExpiry) return false;
     const std::optional<tree::Row> row = leaf.find(key);
-    return row && row->expiry != tree::kNoExpiry && hurry_if_overdue(leaf, row->expiry);
+    return row && row->expiry != tree::kNoExpiry && prioritize_if_overdue(leaf, row->expiry);
   }
   // True if a write must wait because its row's time has come, but the group's time, by which the
   // write will be judged, lags. The leaf is null if it is not in memory.
@@ -51,16 +51,17 @@ class Expirer {
   Instant turn(Instant now);
 
  private:
-  bool hurry_if_overdue(const tree::Node& leaf, uint64_t expiry);
+  bool prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry);
   bool is_in_log() const { return !leadership_.has_applied(logged_at_); }
-  // What a command that is logged now will be judged by.
+  // The group's time as a command that is logged now will find it.
   uint64_t time_ms() const {
     return std::max(leadership_.group().time().now_ms(), leadership_.clocks().earliest_ms());
   }
   uint64_t latest_ms(Duration tolerance) const {
     return std::max(leadership_.group().time().now_ms(), leadership_.clocks().latest_ms(tolerance));
   }
-  // The same for reads, which a fast clock must leave a quarter of their grace.
+  // The latest that the time can be, for reads. This server's clock is believed unless it is proved
+  // fast by more than three quarters of the grace, which leaves reads the last quarter.
   uint64_t latest_read_ms() const { return latest_ms(settings_.grace * 3 / 4); }
   void sweep(std::vector<KeyRange>& leaves, Instant now);
   void erase(std::vector<KeyRange> leaves, Instant now);
@@ -70,13 +71,14 @@ class Expirer {
   Leases& leases_;
   ExpiryBudget& budget_;
 
-  // The leaves that reads wait for. No more than one entry takes.
+  // The leaves that reads are waiting for: no more than fit in one entry.
   std::vector<KeyRange> awaited_;
-  // The latest entry, and its leaves. There is one in the log at a time.
+  // The latest erasure, and its leaves. Only one is in the log at a time.
   replica::LogIndex logged_at_{};
   std::vector<KeyRange> erasing_;
-  // A backlog is cleared in passes. If each entry began at the first leaf, it would take the few
-  // rows that had expired there since the last, and never reach the rest.
+  // Where the next sweep begins. A backlog is cleared in passes over the keys: if each entry began
+  // at the first leaf, it would take the few rows that had expired there since the last entry, and
+  // never reach the rest.
   std::string cursor_;
   Instant rest_until_{};
 };

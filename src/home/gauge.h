@@ -20,7 +20,7 @@ class Gauge {
         walker_(walker),
         transport_(transport) {}
 
-  // A peer's ID is random but for its lowest bit.
+  // Counts distinct callers, roughly. A peer's ID is random but for its lowest bit.
   void note_caller(uint64_t id) { callers_.set((id >> 1) % callers_.size()); }
   void note_turn(Duration length);
   bool is_due(Instant now) const { return now >= round_began_ + settings_.heat_round; }
@@ -34,7 +34,7 @@ class Gauge {
   float crowded_busy_limit() const;
   // Callers are being held back, so nobody knows how much more they would send.
   bool is_saturated() const;
-  // It has been saturated for longer than a backlog explains, and had no relief meanwhile.
+  // The server has been saturated for longer than a backlog explains, and had no relief meanwhile.
   bool is_stuck() const;
   void note_relief() { saturated_rounds_ = 0; }
 

@@ -10,7 +10,7 @@
 namespace roamtree::home {
 namespace {
 
-// A home with more on its hands grants no lease, rather than look through them all.
+// A home with more pending operations than this grants no lease, rather than look through them all.
 const Bound kMostPendingInQuiet{"pending operations beside a new lease", 64, /*least=*/0};
 
 void note_work(const pb::Continuation& continuation, balance::Heat& heat) {
@@ -111,8 +111,9 @@ bool Home::reject_if_transport_full(const pb::Continuation& read) {
   return true;
 }
 
-// Backing up corrects this server's own route, unless the policy keeps none. So if continuations
-// keep finding that the route leads here, it leads nowhere.
+// Sends a continuation whose key this group does not own back to the walker. That corrects this
+// server's own route, unless the policy keeps no routes. So if continuations keep finding that the
+// route leads here, no group is known to own the key, which is an outage.
 void Home::back_up(pb::Continuation& continuation, Instant now) {
   const Position at = walk::position_of(continuation);
   const std::optional<routing::Owner> owner = walker_.routes().find(at);
@@ -169,12 +170,12 @@ Instant Home::turn() {
   wake = std::min(wake, release_held(now));
   wake = std::min(wake, retry_waiting());
   wake = std::min(wake, expirer_.turn(now));
-  // What was waiting may have been a check, and be the first lease.
+  // Leases are asked again, because a check that was waiting may just have been granted the first.
   return std::min(wake, leases_.turn(now));
 }
 
 Instant Home::release_held(Instant now) {
-  if (!mover_.take_news() && now < held_due_) return held_due_;
+  if (!mover_.take_unblocked() && now < held_due_) return held_due_;
   held_due_ = held_.retry([this](pb::Continuation& held) {
     if (mover_.is_held(walk::position_of(held))) return false;
     if (!run(held)) waiting_.add(held);

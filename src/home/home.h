@@ -1,7 +1,10 @@
 // A group's home: what its leader does, for one term, with the continuations that reach it.
 //
-// While the leader's lease is live and the key is its own, it gives each to the Reader, the Writer
-// or the Copies. Whatever cannot go on yet waits here for a while, and is then rejected.
+// While the leader's lease is live and the group owns the key, the home gives a continuation to the
+// Reader, the Writer or the Copies. One that cannot go on yet waits here for a while, and is then
+// rejected. One whose key belongs to another group goes back to the walker.
+//
+// The home owns its parts and wires them together. Each part's constructor lists all that it uses.
 #pragma once
 
 #include <vector>
@@ -46,14 +49,17 @@ class Home {
        const ServerParts& server);
 
   bool still_leads() const { return leadership_.is_held(); }
+  // Runs the continuation, or moves it into a wait queue.
   void take(pb::Continuation& continuation);
   void receive(PeerId from, pb::MoveMessage& message);
   void applied(replica::LogIndex index, replica::Term term, group::ApplyResult& apply_result);
+  // Does whatever is due, and returns when it should next be called.
   Instant turn();
-  // Tells the callers of logged writes that their outcome is open, and returns whatever else waits.
+  // Tells the callers of logged writes that their outcome is in doubt, and returns the
+  // continuations that were waiting.
   std::vector<pb::Continuation> step_down();
 
-  // Recalls the leases on its leaves, and returns whether they have all ended.
+  // Recalls the leases on this home's leaves, and returns whether they have all ended.
   bool prepare_to_hand_over();
   // Logs that the group's time goes back to its members' clocks, if it is ahead of them.
   void reset_time();
@@ -69,7 +75,7 @@ class Home {
   balance::Heat& heat() { return heat_; }
 
  private:
-  // False if the continuation must wait.
+  // Returns false if the continuation must wait.
   bool run(pb::Continuation& continuation);
   bool reject_if_transport_full(const pb::Continuation& read);
   void back_up(pb::Continuation& continuation, Instant now);

@@ -53,13 +53,13 @@ Instant Homes::turn() {
   outages_.check(now);
   wait_budget_->retry_until = now + settings_.max_retry_time;
   Instant wake = election_queue_.retry([this](pb::Continuation& waiting) {
-    if (is_between_homes(GroupId{waiting.group()})) return false;
+    if (awaits_leader(GroupId{waiting.group()})) return false;
     walker_.walk(waiting);
     return true;
   });
   for (Home* home : homes) wake = std::min(wake, home->turn());
   wake = std::min(wake, walker_.turn());
-  // What was passed to a home that had already had its turn needs another.
+  // A message or continuation for a home that has already had its turn needs another turn at once.
   return move_channel_.has_local() || taken_ ? clock_.now() : wake;
 }
 
@@ -83,12 +83,12 @@ bool Homes::take(pb::Continuation& continuation) {
     counters_.arrivals++;
     if (std::exchange(last_caller_, caller) != caller) {
       counters_.bundles++;
-      // Carriers, and a crowded home's timeout with its load, suit only callers that use relays.
+      // Carriers, and a crowded home's tolerance of its load, suit only callers that use relays.
       if (walk::policy_of(continuation) == Policy::kAdaptive) gauge_.note_caller(caller);
     }
     if (group != kTopGroup) recorder_.note_arrival(continuation);
     home->take(continuation);
-  } else if (is_between_homes(group)) {
+  } else if (awaits_leader(group)) {
     RT_REACHED("home: a continuation waited for an election");
     continuation.set_detoured(true);
     election_queue_.add(continuation);
@@ -99,9 +99,10 @@ bool Homes::take(pb::Continuation& continuation) {
   return true;
 }
 
-// Passed to a leader that has fallen silent, a continuation would be lost and cost its caller a
-// time-out. Kept here, it is served the moment that there is a new one.
-bool Homes::is_between_homes(GroupId group) const {
+// Whether this server is a member of the group, and its leader is down or silent. A continuation
+// that was passed to such a leader would be lost, and cost its caller a timeout. If it is kept
+// here, it is served the moment that there is a new leader.
+bool Homes::awaits_leader(GroupId group) const {
   const replica::Replica* replica = move_channel_.member_of(group);
   if (replica == nullptr || replica->leads() || group == kTopGroup) return false;
   return transport_.is_down(replica->leader()) ||

@@ -1,4 +1,7 @@
 // All the homes on one server, and the walker that carries continuations to and from them.
+//
+// This opens a Home when one of the server's replicas begins to lead, and closes it when that term
+// ends. It owns what the homes share, and measures and sheds the load of the server as a whole.
 #pragma once
 
 #include "home/group_state_machine.h"
@@ -10,16 +13,17 @@ namespace roamtree::home {
 
 class Homes final : private walk::LocalHomes {
  public:
-  // The replicas' machines must be Members. `planner_advice` is read afresh at each turn.
+  // The replicas' machines must be GroupStateMachines. `planner_advice` is read afresh at each
+  // turn.
   Homes(const Settings& settings, const walk::WalkerSettings& walker_settings, const Clock& clock,
         Random& random, net::Transport& transport, routing::Directory& directory,
         replica::Host& replicas, const pb::PlannerAdvice& planner_advice);
 
   walk::Walker& walker() { return walker_; }
   void receive(PeerId from, pb::MoveMessage& message);
-  // A holder has let go of its leases.
+  // A holder has sent a recall back, having ended its leases (home/leases.h).
   void release(PeerId holder, const pb::Recall& recall);
-  // Between the replicas' apply and their flush.
+  // Call this between the replicas' apply and their flush. Returns when it should next be called.
   Instant turn();
 
   bool move_range(const KeyRange& range, GroupId target);
@@ -34,7 +38,7 @@ class Homes final : private walk::LocalHomes {
   PeerId leader_of(GroupId group) override;
   bool is_busy() const override;
   void explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) override;
-  bool is_between_homes(GroupId group) const;
+  bool awaits_leader(GroupId group) const;
   // Opens or closes the replica's home, if it has begun or ceased to lead. Null unless it leads.
   Home* update_home(replica::Replica& replica);
   Home* find(GroupId group);
@@ -61,8 +65,10 @@ class Homes final : private walk::LocalHomes {
   // Continuations for groups that are electing a leader.
   WaitQueue election_queue_{settings_, wait_budget_, clock_, responder_, outages_};
 
+  // The busy time at the start of the last turn.
   Duration busy_before_{};
   uint64_t last_caller_ = 0;
+  // Whether a continuation has been taken since this turn began.
   bool taken_ = false;
 };
 

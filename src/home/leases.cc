@@ -81,7 +81,7 @@ Instant Leases::turn(Instant now) {
   return ranges_.empty() ? kNever : sweep_at_;
 }
 
-// Once only: if one is lost, its lease soon ends anyway.
+// A recall is never repeated: if it is lost, the lease soon ends anyway.
 void Leases::send_recalls(const std::string& low, Range& range) {
   range.recall = ++recalls_;
   for (const auto& [holder, end] : range.holders) {

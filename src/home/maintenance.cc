@@ -14,7 +14,8 @@ pb::Config config_for(const Settings& settings) {
 
 Instant Maintenance::turn(Instant now) {
   if (!leadership_.has_applied(logged_at_)) return kNever;
-  // Slices from groups that have risen stay sealed until this one has too.
+  // A rise in the feature level does not wait until it is due, because slices from groups that have
+  // risen stay sealed until this group has risen too.
   if (now < due_ && leadership_.group().level() >= cluster_level()) return due_;
   std::optional<pb::Command> task = next();
   if (!task) {

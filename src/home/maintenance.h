@@ -35,7 +35,7 @@ class Maintenance {
   const pb::Config config_;
   const Duration tidy_interval_;
 
-  // There is one in the log at a time.
+  // The latest entry. Only one is in the log at a time.
   replica::LogIndex logged_at_{};
   Instant due_{};
 };

@@ -5,14 +5,16 @@
 namespace roamtree::home {
 namespace {
 
-// Spares each write the reading of three clocks.
+// A reading is reused for this long, which spares each write the reading of three clocks.
 constexpr Duration kRefreshInterval = 5ms;
-// Many heartbeats. A member that died with a wrong clock must not second another that goes wrong.
+// A member's clock is ignored after this much silence, which is many heartbeats. A member that died
+// with a wrong clock must not make a majority with another whose clock goes wrong later.
 constexpr Duration kReadingLife = 1s;
-// Between heartbeats. Doubting such readings would lengthen every hold.
+// The usual gap between heartbeats. No drift is added to a reading this fresh, since that would
+// lengthen every hold.
 constexpr Duration kUsualSilence = 100ms;
-// The others' clocks are known only as of their packets' departure. A home whose own is further
-// ahead of theirs than any packet is late takes its own to be wrong.
+// The other members' clocks are known only as of their packets' departure, and no packet is later
+// than this. A home whose clock is further ahead of theirs takes its own to be wrong.
 constexpr uint64_t kMostStalenessMs = 5000;
 // A hold that must be dated by the others' clocks alone is given this much more.
 constexpr uint64_t kUsualStalenessMs = 20;

@@ -6,11 +6,11 @@
 //
 //   earliest_ms  A majority of the clocks have reached this. Anything that cannot be undone goes by
 //                it, so one fast clock ends no hold and purges no retry record.
-//   latest_ms    If all clocks are right, it is no later than this. The home vouches for no hold
-//                that has ended by it, so old news shows no hold after its end.
+//   latest_ms    If all clocks are right, it is no later than this. The home shows no hold that
+//                has ended by this time, so a stale reading cannot show a hold after its end.
 //
-// While a hold's end lies between the two, operations on it wait. See group/group_time.h for the
-// whole story of a group's time.
+// A hold is a row with a time to live. While its end lies between the two, operations on it wait.
+// See group/group_time.h for the whole story of a group's time.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -28,7 +28,7 @@ class MemberClocks {
   MemberClocks(const Clock& clock, const net::Transport& transport, const replica::Replica& replica)
       : clock_(clock), transport_(transport), replica_(replica) {}
 
-  // Has the others' clocks read again at the next use, unless that was done a moment ago. Nothing
+  // Makes the next use read the members' clocks again, unless that was done a moment ago. Nothing
   // else changes `earliest_ms`, so a command is stamped with the very time that it was judged by.
   void refresh(Instant now) {
     if (reading_ && now >= reading_->stale_at) reading_.reset();
@@ -57,7 +57,7 @@ class MemberClocks {
   const Reading& reading() const { return reading_ ? *reading_ : reading_.emplace(read()); }
   Reading read() const;
   size_t majority() const { return replica_.members().size() / 2 + 1; }
-  // Of the members that have been heard lately, in order.
+  // The clocks of the members that have been heard lately, in ascending order.
   absl::InlinedVector<uint64_t, 4> read_clocks(Err side) const;
 
   const Clock& clock_;

@@ -40,7 +40,7 @@ void OutageTracker::check(Instant now) {
       const auto same = std::ranges::find_if(before.episodes, [&](const Episode& episode) {
         return episode.obstacle.range == obstacle.range;
       });
-      // A new one may have arisen just after the last check.
+      // A new obstacle may have arisen just after the last check.
       const Instant since =
           same != before.episodes.end() ? same->first_seen : now - settings_.check_interval;
       examined.episodes.push_back({std::move(obstacle), since, now});
@@ -181,7 +181,8 @@ void OutageTracker::explain(const pb::Continuation& operation, pb::Reply& refusa
       if (explains(examined->first, episode)) return;
     }
   }
-  // Of every group, since a continuation that has backed up from a dead end names none.
+  // The watches of every group are searched, since a continuation that has backed up from a dead
+  // end names no group.
   for (const auto& [group, watches] : watches_) {
     for (const Watch& watch : watches) {
       if (explains(group, watch.episode)) return;

@@ -34,7 +34,7 @@ class OutageTracker {
   // Examines the replicas, if that is due.
   void check(Instant now);
 
-  // What the home of `led` has done with an operation.
+  // These four note what a home has done with an operation. `led` is the home's replica.
   void note_served(const pb::Continuation& operation) {
     if (!watches_.empty()) narrow_watches(operation);
   }
@@ -46,7 +46,8 @@ class OutageTracker {
   void note_dead_end(const replica::Replica& led, const pb::Continuation& operation,
                      const KeyRange& route, Instant now);
 
-  // Those of the groups that this server leads, and of those in which it knows no leader.
+  // The outages of the groups that this server leads, and of its groups in which it knows no
+  // leader.
   std::vector<pb::Outage> report() const;
   // Puts into a refusal the outage that the operation's key is part of, if there is one.
   void explain(const pb::Continuation& operation, pb::Reply& refusal) const;
@@ -62,7 +63,8 @@ class OutageTracker {
     replica::LogIndex applied{};
     std::vector<Episode> episodes;
   };
-  // Its range holds the position of the first refusal, and none that has been served since.
+  // A range in which operations are being refused. It holds the position of the first refusal, and
+  // no position that has been served since.
   struct Watch {
     Episode episode;
     std::string key;

@@ -11,8 +11,8 @@ namespace {
 
 // A scan that has been through this many processes pauses, so that its replies' way back is short.
 const Bound kLongestScanPath{"processes in a scan's path", 6, /*least=*/1};
-// What a scan's window is charged for entering another branch. If that is on the same server the
-// calls nest, and this bounds how deep.
+// Entering another branch counts as this much of a scan's window. If that branch is on the same
+// server the calls nest, and this bounds how deep.
 constexpr uint32_t kBranchBytes = 4096;
 // A long scan that misses a leaf asks for this many, which it will soon need.
 const Bound kLeavesReadAhead{"leaves read ahead", 32, /*least=*/1};
@@ -22,7 +22,7 @@ constexpr uint64_t kShortScanRows = 256;
 
 bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
   const tree::Node* leaf = descend(continuation, owned);
-  if (leaf == nullptr || expirer_.holds_back(*leaf, continuation.key())) return false;
+  if (leaf == nullptr || expirer_.delays_read(*leaf, continuation.key())) return false;
   counters_.lookups++;
   pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
   walk::look_up(*leaf, continuation.key(), reply);
@@ -100,7 +100,8 @@ bool Reader::route(pb::Continuation& continuation, const group::OwnedBranch& top
   const tree::Node* leaf = descend(continuation, top);
   if (leaf == nullptr) return false;
   const routing::Owner owner = group::top::owner_at(*leaf, walk::position_of(continuation));
-  // The move that it ran into will be recorded in a moment.
+  // The continuation has already tried this route, and ran into a move. It waits for the new route,
+  // which will be recorded in a moment.
   if (owner.epoch <= continuation.epoch()) return false;
   counters_.top_visits++;
   continuation.set_group(raw(owner.group));
@@ -125,7 +126,8 @@ const tree::Node* Reader::descend(pb::Continuation& continuation, const group::O
   return found;
 }
 
-// Null at the branch's edge, or if the leaf cannot be read yet. There are no links to the left.
+// The scan's next leaf. Null at the branch's edge, or if that leaf cannot be read yet. Leaves have
+// no links to the left, so a reverse scan descends again.
 const tree::Node* Reader::next_leaf(const pb::Continuation& continuation,
                                     const group::OwnedBranch& owned, const tree::Node& leaf) {
   const Position at = walk::position_of(continuation);
@@ -135,7 +137,7 @@ const tree::Node* Reader::next_leaf(const pb::Continuation& continuation,
 }
 
 const tree::Node* Reader::if_readable(const tree::Node* node) {
-  return node == nullptr || (node->is_leaf() && expirer_.holds_back(*node)) ? nullptr : node;
+  return node == nullptr || (node->is_leaf() && expirer_.delays_read(*node)) ? nullptr : node;
 }
 
 void Reader::read_ahead(const pb::Continuation& continuation, const group::OwnedBranch& owned) {

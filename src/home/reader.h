@@ -1,7 +1,8 @@
 // Lookups, scans, fetches and inspections, at the home of the branch that they have reached.
 //
-// The caller has checked that this home may serve, and that the branch is not sealed. Each returns
-// false, with nothing sent, if it must wait for a node to load or for its expired rows to go.
+// Home has already checked that it may serve, and that the branch is not sealed. Each method
+// returns false, with nothing sent, if the read must wait for a node to load or for expired rows to
+// be erased.
 #pragma once
 
 #include "home/copies.h"
@@ -30,7 +31,8 @@ class Reader {
   bool look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool fetch(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool inspect(pb::Continuation& continuation, const group::OwnedBranch& owned);
-  // A scan that has sent some rows and must then wait also returns false, with its cursor moved on.
+  // If a scan has sent some rows and must then wait, this also returns false, with its cursor moved
+  // on.
   bool scan(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   // At the top branch's home: sends the continuation on to the group that owns its key.
   bool route(pb::Continuation& continuation, const group::OwnedBranch& top);

@@ -8,9 +8,11 @@
 namespace roamtree::home {
 namespace {
 
-// Tried between two looks at the clock, so every room gets on however long the others took.
+// This many continuations are tried between two looks at the clock, so every queue makes progress
+// however long the others took.
 constexpr size_t kBatch = 32;
-// One home that is stuck must not leave the others with no room at all.
+// Every queue may take one part in this many of the memory bound, so that one home that is stuck
+// cannot leave the others with no room at all.
 constexpr size_t kAssuredShares = 16;
 
 }  // namespace
@@ -82,7 +84,7 @@ void WaitQueue::keep_or_reject(Waiting&& waiting, Instant now) {
   }
 }
 
-bool WaitQueue::holds(absl::FunctionRef<bool(const pb::Continuation&)> wanted) const {
+bool WaitQueue::contains(absl::FunctionRef<bool(const pb::Continuation&)> wanted) const {
   return std::ranges::any_of(waiting_,
                              [&](const Waiting& waiting) { return wanted(*waiting.continuation); });
 }

@@ -1,5 +1,7 @@
-// Continuations that cannot go on yet. None waits for more than half its caller's timeout, so that
-// the caller hears that it was rejected, and knows that it had no effect.
+// Continuations that cannot go on yet.
+//
+// A continuation waits for at most half of its caller's timeout, so that the rejection reaches the
+// caller in time, and the caller knows that the attempt had no effect.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -38,15 +40,16 @@ class WaitQueue {
   WaitQueue& operator=(const WaitQueue&) = delete;
   ~WaitQueue() { release(bytes_); }
 
-  // Moves from the continuation, or turns it away if the room is full. Returns when it must be
-  // rejected.
+  // Moves the continuation into the queue, and returns when it will time out. If the queue is full,
+  // rejects it and returns kNever.
   Instant add(pb::Continuation& continuation);
-  // Lets go of those for which `run` returns true, which may add others. Returns when the next
-  // must be rejected, or the present if the turn had no time for all: the rest then come first.
+  // Removes each continuation for which `run` returns true, and rejects any other that has timed
+  // out. `run` may add to the queue. Returns when the next will time out, or the present if the
+  // turn had no time to try them all: the rest are then tried first in the next turn.
   Instant retry(absl::FunctionRef<bool(pb::Continuation&)> run);
   std::vector<pb::Continuation> take_all();
   size_t size() const { return waiting_.size(); }
-  bool holds(absl::FunctionRef<bool(const pb::Continuation&)> wanted) const;
+  bool contains(absl::FunctionRef<bool(const pb::Continuation&)> wanted) const;
 
  private:
   struct Waiting {

@@ -1,16 +1,30 @@
 // Writes, at the home of the branch that they have reached: from their arrival to their answer.
 //
-// Every write goes through the log, also one that will lose. The Group decides its result as it
-// applies the entry, on every replica alike, and only then is the caller answered.
+//   1. `write` makes a write wait until it may be logged: until the log has room, for one thing,
+//      and every lease on its key has ended (home/leases.h).
+//   2. `log` proposes it to the group's replicas. Raft commits it once a majority has stored it.
+//   3. Every replica applies the entry alike, and the Group decides its result (group/group.h).
+//   4. `applied` is given that result, and only then is the caller answered.
+//
+// So a write goes through the log even if its condition will fail. If the home is deposed between 2
+// and 4, the caller is told that the outcome is in doubt, and may retry with the same request ID.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <utility>
+
 #include "balance/activity_recorder.h"
-#include "home/contention.h"
 #include "home/copies.h"
 #include "home/expirer.h"
 #include "home/leadership.h"
 #include "home/leases.h"
-#include "home/logged_writes.h"
 #include "home/move/load_spreader.h"
 #include "home/outage_tracker.h"
 #include "home/responder.h"
@@ -18,9 +32,105 @@
 
 namespace roamtree::home {
 
+// The writes that a home has logged and not yet applied: in the log's order, and by request ID.
+class LoggedWrites {
+ public:
+  struct Entry {
+    replica::LogIndex index;
+    pb::Continuation continuation;
+    Instant at;
+    size_t bytes = 0;
+  };
+
+  const std::deque<Entry>& all() const { return entries_; }
+  // About the memory that the entries take.
+  size_t bytes() const { return bytes_; }
+  // Whether an earlier attempt at the same request is among them.
+  bool has_attempt_at(const pb::Continuation& write) const;
+  // Whether one of them gives the key a time to live that may have run out already.
+  bool has_outlasted_a_hold(const std::string& key, const Clock& clock) const;
+
+  // `ttl_from_ms` is the time from which the write's time to live counts.
+  void add(Entry entry, uint64_t ttl_from_ms);
+  // Removes the write that was logged at `index`, if there is one, and passes its entry to `use`.
+  template <typename Use>
+  void take(replica::LogIndex index, Use use);
+
+ private:
+  // The library's request ID, or else the caller's own with its key. The views are into `entries_`.
+  using Request = std::tuple<uint64_t, uint64_t, std::string_view, std::string_view>;
+
+  // A key's logged holds, which are writes with a time to live.
+  struct Holds {
+    size_t count = 0;
+    uint64_t first_end_ms = UINT64_MAX;
+  };
+  using KeyHolds = std::pair<const std::string, Holds>;
+  struct Hold {
+    replica::LogIndex index;
+    KeyHolds* of_key;
+  };
+
+  static Request request_of(const pb::Continuation& continuation);
+  void forget_holds_at(replica::LogIndex index);
+
+  std::deque<Entry> entries_;
+  size_t bytes_ = 0;
+  absl::flat_hash_set<Request> requests_;
+  absl::node_hash_map<std::string, Holds> holds_;
+  // These point into `holds_`, whose elements never move.
+  std::deque<Hold> holds_in_order_;
+};
+
+// Keeps up the progress of many versioned writes to one leaf.
+//
+// A versioned write names the version of the leaf that its caller read, and conflicts if the leaf
+// has changed. Of all the writes made on one version, only the first in the log finds it unchanged.
+// Left at that, each commit would have one winner, and each loser would be sent a copy of the leaf.
+// So all of one caller's writes on one version count as a single change to its copy, and a caller
+// is sent each new version once.
+//
+// A conflict is never an operation's result, so nothing here can change an answer.
+class Contention {
+ public:
+  // Whether the first logged write to this write's leaf came from the same caller and version.
+  bool follows_own_write(const pb::Continuation& write) const {
+    const auto first = firsts_.find(NodeId{write.write().leaf().id()});
+    return first != firsts_.end() && first->second == on_version(write);
+  }
+  void logged(const pb::Continuation& write) {
+    firsts_.try_emplace(NodeId{write.write().leaf().id()}, on_version(write));
+  }
+  void applied(const pb::Continuation& write) { firsts_.erase(NodeId{write.write().leaf().id()}); }
+
+  // Whether the loser of a conflict must be sent the leaf. False if the last copy that was sent in
+  // this turn was of the same version, and went to the same caller.
+  bool needs_copy(const pb::Continuation& loser, const tree::Node& leaf) {
+    const std::pair copy{leaf.id(), Holder{caller_of(loser), leaf.version()}};
+    return std::exchange(last_copy_, copy) != copy;
+  }
+  void end_turn() { last_copy_ = {}; }
+
+ private:
+  struct Holder {
+    PeerId caller;
+    uint64_t version;
+    bool operator==(const Holder&) const = default;
+  };
+
+  static PeerId caller_of(const pb::Continuation& write) { return PeerId{write.path(0)}; }
+  static Holder on_version(const pb::Continuation& write) {
+    return {caller_of(write), write.write().leaf().version()};
+  }
+
+  // The first logged write to each leaf. No larger than the number of writes in the log.
+  absl::flat_hash_map<NodeId, Holder> firsts_;
+  std::pair<NodeId, Holder> last_copy_;
+};
+
 class Writer {
  public:
-  // A write that a seal overtakes in the log goes back to `waiting`.
+  // A write goes back to `waiting` if its key is sealed for a move by an earlier entry in the log.
   Writer(Leadership& leadership, Responder& responder, Leases& leases, Copies& copies,
          Expirer& expirer, LoadSpreader& spreader, WaitQueue& waiting, OutageTracker& outages,
          const Clock& clock, balance::Recorder& recorder, Counters& counters,
@@ -38,24 +148,24 @@ class Writer {
         counters_(counters),
         max_logged_bytes_(max_logged_bytes) {}
 
-  // The caller has checked that this home may serve, and that the branch is not sealed. False if
-  // the write must wait.
+  // The home must be able to serve, and the branch must not be sealed. Returns false if the write
+  // must wait.
   bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
-  // For each entry of this home's term.
+  // Call this for each applied entry of this home's term.
   void applied(replica::LogIndex index, group::ApplyResult& apply_result);
   void end_turn() { contention_.end_turn(); }
-  // Tells the callers of logged writes that their outcome is open.
+  // Tells the callers of logged writes that their outcome is in doubt.
   void step_down();
 
   size_t logged_count() const { return logged_.all().size(); }
-  // In the log, or waiting.
+  // Whether any write in the range is in the log, or waiting.
   bool is_any_pending(const KeyRange& range) const;
 
  private:
   bool may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool is_sure_to_conflict(const pb::Continuation& continuation, const tree::Node& leaf) const;
   void log(pb::Continuation& continuation, Instant now);
-  void conclude(LoggedWrites::Entry& logged, group::ApplyResult& apply_result);
+  void finish(LoggedWrites::Entry& logged, group::ApplyResult& apply_result);
   void answer(const pb::Continuation& continuation, group::ApplyResult& apply_result);
 
   Leadership& leadership_;
@@ -73,7 +183,8 @@ class Writer {
 
   LoggedWrites logged_;
   Contention contention_;
-  // Reused, so that a write allocates little. Conflicts gather in it until the next is logged.
+  // Reused, so that a write allocates little. The indexes of entries that met a conflict gather in
+  // it until the next write is logged.
   pb::Command command_;
 };
 

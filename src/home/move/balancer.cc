@@ -14,9 +14,10 @@ constexpr uint64_t kSliversPerNode = 3;
 
 Instant Balancer::turn(Instant now) {
   if (now >= tidy_at_) {
-    // If homes looked in step, each of a row of strays would arrive as its neighbour left.
+    // The interval is random. If homes looked in step, each of a row of small branches would arrive
+    // just as its neighbour left.
     tidy_at_ = now + random_.between(tidy_interval_ / 2, tidy_interval_ * 3 / 2);
-    give_back_strays();
+    merge_needless_branches();
   }
   return std::min(tidy_at_, follow_orders(now));
 }
@@ -38,14 +39,15 @@ Instant Balancer::follow_orders(Instant now) {
   }
   if (order_.pages_left == 0 || mover_.is_moving_to(order_.target)) return kNever;
   if (now >= order_.next_slice_at) {
-    // Brought forward if the slice gets there.
+    // This is brought forward, above, if the slice arrives.
     order_.next_slice_at = now + settings_.move_retry;
     give_slice();
   }
   return order_.next_slice_at;
 }
 
-// From where the last slice ended, or else from the low end of the largest branch.
+// Begins to move the next slice of the order: from where the last slice ended, or else from the low
+// end of the largest branch.
 void Balancer::give_slice() {
   const group::OwnedBranches& owned_branches = leadership_.group().owned_branches();
   const std::string from = std::exchange(order_.resume_at, std::nullopt).value_or("");
@@ -64,7 +66,7 @@ void Balancer::give_slice() {
   if (slice && mover_.begin(*slice, order_.target)) RT_REACHED("balance: an order was followed");
 }
 
-// Nothing if a node is missing.
+// Returns nothing if a node is not in memory.
 std::optional<KeyRange> Balancer::first_slice_of(const group::OwnedBranch& owned) const {
   const std::string& low = owned.branch.range.low;
   const uint64_t pages = std::min(order_.pages_left, settings_.slice_pages);
@@ -72,7 +74,8 @@ std::optional<KeyRange> Balancer::first_slice_of(const group::OwnedBranch& owned
   return high ? std::optional(KeyRange{low, *high}) : std::nullopt;
 }
 
-// Slices are given faster than rows are appended, so they would catch up with a tail.
+// A tail is where rows are being appended (balance/tail.h). Slices are given faster than rows are
+// appended, so without this test they would catch up with the tail and move it.
 bool Balancer::is_near_tail(const group::OwnedBranch& owned) const {
   if (!heat_.has_tail_in(owned.branch.range)) return false;
   const std::optional<KeyRange> slice = first_slice_of(owned);
@@ -80,11 +83,11 @@ bool Balancer::is_near_tail(const group::OwnedBranch& owned) const {
 }
 
 // A branch that has had no reason to stand alone at two looks running joins the one to its left.
-void Balancer::give_back_strays() {
-  const std::set<std::string> before = std::exchange(strays_, {});
+void Balancer::merge_needless_branches() {
+  const std::set<std::string> before = std::exchange(needless_, {});
   for (const auto& [low, owned] : leadership_.group().owned_branches().all()) {
-    if (low.empty() || owned.sealed_for || !is_stray(owned)) continue;
-    strays_.insert(low);
+    if (low.empty() || owned.sealed_for || !is_needless(owned)) continue;
+    needless_.insert(low);
     const std::optional<routing::Owner> left = walker_.routes().find({low, true});
     if (before.contains(low) && left &&
         mover_.begin(owned.branch.range, left->group, {.lent = owned.lent})) {
@@ -98,8 +101,8 @@ float Balancer::work_per_s_within(const KeyRange& range) const {
   return heat_.work_within(range) / static_cast<float>(load_settings_.heat_round / 1.0s);
 }
 
-// It has little traffic, and was either lent for its traffic or is a sliver.
-bool Balancer::is_stray(const group::OwnedBranch& owned) const {
+// Whether the branch has little traffic, and either was lent for its traffic or is a sliver.
+bool Balancer::is_needless(const group::OwnedBranch& owned) const {
   if (work_per_s_within(owned.branch.range) >= load_settings_.cool_work_per_s) return false;
   if (owned.lent) return true;
   if (owned.branch.root_level != 0) return false;

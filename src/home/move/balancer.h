@@ -1,5 +1,8 @@
-// Decides what a home gives away to keep the tree even and in few pieces: data that the planner
-// wants elsewhere, branches that have all but emptied, and lent ones that have cooled.
+// Decides which slices a home gives away to keep the tree even and in few pieces.
+//
+// It follows the planner's orders to give a number of pages to another group, slice by slice. It
+// also gives to the owner of the keys on its left any branch that has no reason to stand alone: a
+// sliver, which is one nearly empty leaf, or a branch that was lent for its traffic and has cooled.
 #pragma once
 
 #include <set>
@@ -46,9 +49,9 @@ class Balancer {
   void give_slice();
   std::optional<KeyRange> first_slice_of(const group::OwnedBranch& owned) const;
   bool is_near_tail(const group::OwnedBranch& owned) const;
-  void give_back_strays();
+  void merge_needless_branches();
   float work_per_s_within(const KeyRange& range) const;
-  bool is_stray(const group::OwnedBranch& owned) const;
+  bool is_needless(const group::OwnedBranch& owned) const;
 
   const MoveSettings& settings_;
   const LoadSettings& load_settings_;
@@ -63,8 +66,8 @@ class Balancer {
 
   Order order_;
   Instant tidy_at_{};
-  // The low ends of those found at the last look.
-  std::set<std::string> strays_;
+  // The low ends of the branches that had no reason to stand alone at the last look.
+  std::set<std::string> needless_;
 };
 
 }  // namespace roamtree::home

@@ -9,7 +9,8 @@
 namespace roamtree::home {
 namespace {
 
-// Streaks grow with the groups, to this share of one, so that a large index has few branches.
+// A streak is what a group takes of a load before it hands the load on. Streaks grow with the
+// groups, to this share of the mean group, so that a large index has few branches.
 constexpr uint64_t kStreaksPerGroup = 8;
 constexpr uint64_t kLongestStreakBytes = 16 << 20;
 // A group this far above the mean takes only one chunk at a time. That matters when hundreds of
@@ -29,7 +30,7 @@ bool fills_a_gap(const pb::Continuation& chunk, const tree::Node& leaf) {
 }  // namespace
 
 bool LoadSpreader::admits(const pb::Continuation& chunk, const group::OwnedBranch& owned) {
-  // It would swell the slice that is about to be sealed.
+  // The chunk would swell a slice that is about to be sealed.
   if (mover_.is_leaving(Position{chunk.key()})) return false;
   if (planner_advice_.light_groups().empty()) return true;
 

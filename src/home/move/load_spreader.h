@@ -22,7 +22,7 @@ class LoadSpreader {
         mover_(mover),
         planner_advice_(planner_advice) {}
 
-  // False if the chunk should wait, mostly because it is about to be sent elsewhere.
+  // Returns false if this chunk of a load should wait, mostly because its keys are about to move.
   bool admits(const pb::Continuation& chunk, const group::OwnedBranch& owned);
   void logged(const pb::Continuation& chunk);
   void applied(const pb::Continuation& chunk);
@@ -35,10 +35,12 @@ class LoadSpreader {
   Mover& mover_;
   const pb::PlannerAdvice& planner_advice_;
 
-  // Logged since a load was last handed on, and logged but not yet applied.
+  // The bytes of loads that have been logged since one was last handed on (the streak), and the
+  // bytes that are logged but not yet applied.
   uint64_t streak_bytes_ = 0;
   uint64_t pending_bytes_ = 0;
-  // The latest chunks that were to be handed on. If one is seen again, its move came to nothing.
+  // The first keys of the latest chunks that were to be handed on. If such a chunk is seen again,
+  // its move came to nothing.
   std::deque<std::string> tried_;
 };
 

@@ -6,7 +6,8 @@
 
 namespace roamtree::home {
 
-// One that has been removed hears of no leader, and stays until the planner has been reached.
+// A replica that has been removed from its group hears of no leader, yet stays on this server until
+// the planner has been reached. So it does not count.
 const replica::Replica* MoveChannel::member_of(GroupId group) const {
   const replica::Replica* replica = replicas_.find(group);
   const bool belongs =
@@ -25,7 +26,8 @@ pb::MoveMessage& MoveChannel::ask(const replica::Replica& from, GroupId to, size
   std::vector<PeerId> members = directory_.members_of(to);
   std::erase(members, transport_.self());
   std::erase(members, leader);
-  // The directory's order changes with every answer, and might never come round to one of them.
+  // Sorted, because the directory's order changes with every answer, and going by it might never
+  // reach one of the members.
   std::ranges::sort(members);
   if (leader != kNobody || members.empty()) members.insert(members.begin(), leader);
   return post(from, to, members[repeats % members.size()]);

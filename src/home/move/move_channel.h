@@ -30,16 +30,18 @@ class MoveChannel {
 
   // This server's replica, unless it has left the group.
   const replica::Replica* member_of(GroupId group) const;
-  // A member of the group knows better than the directory. May be this server, or kNobody.
+  // The group's leader, which may be this server, or kNobody. This server's replica is asked if
+  // there is one, since a member knows better than the directory.
   PeerId leader_of(GroupId group) const;
 
-  // Each returns a message that is addressed, for the caller to fill in at once. `repeats` is
-  // how often the question has been asked before.
+  // These two return an addressed message, which the caller must fill in at once. `repeats` is how
+  // often the question has been asked before.
   pb::MoveMessage& ask(const replica::Replica& from, GroupId to, size_t repeats);
   pb::MoveMessage& answer(const replica::Replica& from, const ReturnPath& path);
-  // Notes who sent a message.
+  // Notes in the directory that the message's sender leads its group.
   void received(const pb::MoveMessage& message);
-  // For one that came to a server which does not lead its group.
+  // Passes on a message that came to a server which does not lead its group. That is done only
+  // once.
   void forward(pb::MoveMessage& message);
 
   bool has_local() const { return !local_.empty(); }

@@ -27,7 +27,8 @@ void Mover::Move::enter(Stage next) {
   logged_at.reset();
 }
 
-// A target that has to be asked again may be away, and no slice is kept waiting for that.
+// An urgent move holds up operations before the seal too, but not once the target has had to be
+// asked again: it may be down.
 bool Mover::Move::holds_operations() const {
   const bool is_under_way = stage == Stage::kSealing || (stage == Stage::kAsking && questions <= 1);
   return stage == Stage::kOffering || (purpose.urgent && is_under_way);
@@ -62,7 +63,7 @@ std::optional<KeyRange> Mover::reach(const std::string& key) const {
   return short_of_moves({low, *high});
 }
 
-// As much of a range as comes before the first move in it.
+// Cuts a range short at the first move that begins inside it.
 KeyRange Mover::short_of_moves(KeyRange range) const {
   for (const auto& [target, move] : moves_) {
     if (range.low < move.range.low && range.contains(move.range.low)) range.high = move.range.low;
@@ -95,13 +96,13 @@ void Mover::receive(const pb::MoveMessage& message) {
 }
 
 Instant Mover::turn(Instant now) {
-  // The rescue's settlement will end them all.
+  // A rescue has frozen the group, and its settlement will end every move.
   if (leadership_.group().rescue().frozen()) {
     moves_.clear();
     resumed_ = false;
     return kNever;
   }
-  // Once it can serve, a home has applied all that earlier ones logged.
+  // Once it can serve, a home has applied all that earlier homes logged, so it knows every seal.
   if (!resumed_ && leadership_.can_serve(now)) {
     resumed_ = true;
     for (const auto& [target, state] : leadership_.group().owned_branches().partners()) {
@@ -118,7 +119,7 @@ Instant Mover::turn(Instant now) {
       advance(target, move, now);
     }
     const bool held = std::exchange(move.held_operations, move.holds_operations());
-    has_news_ |= held && !move.held_operations;
+    unblocked_ |= held && !move.held_operations;
     const Instant again = move.ask_at > now ? move.ask_at : now + settings_.move_retry;
     wake = std::min(wake, again);
   }
@@ -233,14 +234,14 @@ void Mover::end(GroupId target, Move& move) {
     move.logged_at = leadership_.propose(command);
   } else if (leadership_.has_applied(*move.logged_at)) {
     if (move.outcome.has_route()) {
-      record(target, move);
+      note_handover(target, move);
       departures_.push_back({target, move.range, move.pages});
     }
     move.enter(Stage::kOver);
   }
 }
 
-void Mover::record(GroupId target, const Move& move) {
+void Mover::note_handover(GroupId target, const Move& move) {
   pb::Handover handover;
   handover.set_low(move.range.low);
   handover.set_high(move.range.high);

@@ -1,14 +1,48 @@
-// The source's side of handing a slice to another group.
+// A move: one group, the source, hands a slice of a branch to another, the target.
 //
-//   1. It measures the slice, which also brings it into memory, and asks if the target will take
-//   it.
-//   2. It logs the seal. From here on operations wait, and whoever leads the group sees it through.
-//   3. It offers the slice, until the target has logged either its adoption or a refusal.
-//   4. Operations follow the slice, while group 0 records the new route.
-//   5. It logs the end: the branch is dropped, or unsealed if it was refused.
+// A slice is a range of keys, small enough for one log entry, with its rows and their retry
+// records. The source's home drives the move, with the Mover below. The target's home answers with
+// its Receiver (home/move/receiver.h), and so does the home of group 0, which keeps the routes.
+// There is no coordinator. These are the steps, and the entries that they log (group/group.h):
 //
-// Only the seal and the end are logged here. A new home starts again at 3, and the target repeats
-// what it said before.
+//   1. Ask. The source measures the slice, which also brings it into memory, and asks whether the
+//      target will take it. Nothing is logged, and the answer binds neither side.
+//   2. Seal. The source recalls the leases on the slice (home/leases.h), and logs `Seal`. That cuts
+//      the slice out as a branch of its own and gives the move a number. Operations on it now wait.
+//   3. Offer. The source sends the slice until it hears the outcome. The target logs `Adopt`, and
+//      answers once that is applied. Either the target now owns the keys, or it has refused them,
+//      because it still has a branch over some of them or has no room for their retry records.
+//   4. Record. If the slice was adopted, the source sends operations on after it, and has group 0
+//      log the new `Route`.
+//   5. End. The source logs `EndMove`, which drops the branch, or unseals it if it was refused.
+//
+// Invariants:
+//
+//   - At most one group serves a key. The source stops when it applies the seal, before it first
+//     offers the slice, and starts again only after a refusal that the target has logged.
+//   - A sealed branch never changes, so every offer of one move holds the same rows. A write that
+//     is behind the seal in the log has no effect there, and is tried again.
+//   - A move has one outcome. A source has at most one move to each target, and the target keeps
+//     the number and outcome of the latest: a repeated offer gets the same answer, and an older one
+//     none.
+//   - The source drops its branch only when the target has logged the rows and group 0 the route.
+//   - Each move raises the epoch of its keys, and a route replaces only routes of a lower epoch. So
+//     routes may arrive late, twice or out of order.
+//
+// Failures:
+//
+//   - Any message may be lost. The source asks again after `move_retry`, through each member of the
+//     other group in turn (home/move/move_channel.h).
+//   - Before the seal, nothing needs undoing. The move is given up if the target declines, or after
+//     three times `move_retry`, and it is forgotten if the source's home is deposed.
+//   - If the source's home fails after the seal, the next home finds the sealed branch in the
+//     group's state, and starts again at step 3.
+//   - If the target's home fails, its `Adopt` is either committed or lost. The next home answers
+//     the repeated offer from the group's state, or logs it afresh.
+//   - While the target has no leader, the sealed keys are unavailable, and are reported as an
+//     outage. The source cannot time out and unseal them, since the target may have adopted them.
+//     If either group is lost for good, the settlement of a rescue ends the move.
+//   - While group 0 has no leader, the move waits at step 4, and the target serves the keys.
 #pragma once
 
 #include <map>
@@ -24,10 +58,11 @@
 
 namespace roamtree::home {
 
+// Why a slice is being moved.
 struct Purpose {
   // The slice is, or was, moved because of its traffic.
   bool lent = false;
-  // The traffic that would go with it. The target may decline that.
+  // The traffic that would go with the slice. The target may decline to take that on.
   pb::Burden burden;
   // The server is saturated. Serving the slice meanwhile would make every step wait out a long
   // turn, and lose more than it gained, so its operations wait from the start.
@@ -49,9 +84,11 @@ class Mover final : public balance::Cuts {
         recorder_(recorder),
         counters_(counters) {}
 
-  // Begins to move one slice's worth of `range`, from its low end. False if that key is not this
-  // home's to give, or it or the target is taken up with another move.
+  // Begins to move one slice's worth of `range`, from its low end. Returns false if this group does
+  // not own that key, or if the key or the target is already in a move.
   bool begin(const KeyRange& range, GroupId target, const Purpose& purpose = {});
+  // For balance::Cuts: the largest slice that may begin at the leaf of `key`, and that leaf's low
+  // end.
   std::optional<KeyRange> reach(const std::string& key) const override;
   std::string_view fence_before(const std::string& key) const override;
   void receive(const pb::MoveMessage& message);
@@ -60,24 +97,27 @@ class Mover final : public balance::Cuts {
   bool is_moving_to(GroupId target) const { return moves_.contains(target); }
   // Whether some hot slice is on its way out, and still takes its traffic here.
   bool is_lending() const;
-  // In a move, at any stage.
+  // Whether the position is in a move, at any stage.
   bool is_leaving(Position at) const;
-  // In a move that its operations must wait for.
+  // Whether the position is in a move that its operations must wait for.
   bool is_held(Position at) const;
-  // Whether any may have ceased to be, since the last call.
-  bool take_news() { return std::exchange(has_news_, false); }
+  // Whether some move has stopped holding up its operations since the last call.
+  bool take_unblocked() { return std::exchange(unblocked_, false); }
+  // Whether any key of the range is in a move.
   bool is_any_leaving(const KeyRange& range) const;
   // Whether the target is known to own what is sealed for it.
   bool is_adopted_by(GroupId target) const;
-  // What the latest move to be finished took away.
+  // What a finished move took away.
   struct Departure {
     GroupId target = kTopGroup;
     KeyRange range;
     uint64_t pages = 0;
   };
+  // Returns the moves that have finished since the last call.
   std::vector<Departure> take_departures() { return std::exchange(departures_, {}); }
 
  private:
+  // Measuring and asking are step 1. Agreed (while leases are recalled) and sealing are step 2.
   enum class Stage {
     kMeasuring,
     kAsking,
@@ -114,7 +154,7 @@ class Mover final : public balance::Cuts {
   void seal(GroupId target, Move& move);
   void offer(GroupId target, Move& move, Instant now);
   void end(GroupId target, Move& move);
-  void record(GroupId target, const Move& move);
+  void note_handover(GroupId target, const Move& move);
   pb::MoveMessage& ask(GroupId group, Move& move, Instant now);
   const group::Partner& partner(GroupId target) const {
     return leadership_.group().owned_branches().partner(target);
@@ -130,9 +170,11 @@ class Mover final : public balance::Cuts {
   balance::Recorder& recorder_;
   Counters& counters_;
 
+  // By target.
   std::map<GroupId, Move> moves_;
+  // Whether the moves that earlier homes sealed have been taken up. None begins until then.
   bool resumed_ = false;
-  bool has_news_ = false;
+  bool unblocked_ = false;
   std::vector<Departure> departures_;
 };
 

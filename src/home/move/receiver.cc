@@ -26,7 +26,7 @@ void Receiver::receive(PeerId from, pb::MoveMessage& message) {
   } else if (message.has_ask()) {
     answer(path).set_agree(agrees_to(message.ask()));
   } else if (message.has_offer()) {
-    consider(path, *message.mutable_offer());
+    receive_offer(path, *message.mutable_offer());
   }
 }
 
@@ -60,14 +60,15 @@ bool Receiver::agrees_to(const pb::Burden& burden) {
   return true;
 }
 
-// The slice's holds would end early here.
+// Whether this group's time is so far ahead of the source's clocks that the slice's rows would
+// expire early here.
 bool Receiver::is_ahead_of(uint64_t source_ms) const {
   const uint64_t own_ms =
       std::max(leadership_.group().time().now_ms(), leadership_.clocks().earliest_ms());
   return source_ms != 0 && own_ms > source_ms + most_time_apart_ / 1ms;
 }
 
-void Receiver::consider(const ReturnPath& path, pb::Slice& slice) {
+void Receiver::receive_offer(const ReturnPath& path, pb::Slice& slice) {
   const GroupId source{path.asker.group()};
   const uint64_t number = slice.number();
   const uint64_t settled =
@@ -79,9 +80,11 @@ void Receiver::consider(const ReturnPath& path, pb::Slice& slice) {
     return;
   }
   if (number > newest) {
-    // The source will offer it again, and by then this group's level will have risen too.
-    if (!group::is_well_formed(slice) || slice.feature_level() > raw(leadership_.group().level()))
+    // If the slice needs a higher feature level, the source will offer it again, and by then this
+    // group's level will have risen too.
+    if (!group::is_well_formed(slice) || slice.feature_level() > raw(leadership_.group().level())) {
       return;
+    }
     pb::Command command;
     command.mutable_adopt()->set_source(raw(source));
     command.mutable_adopt()->mutable_slice()->Swap(&slice);
@@ -94,8 +97,9 @@ void Receiver::record(const ReturnPath& path, const pb::Route& route) {
   if (route.low().size() > kMaxKeyBytes || route.high().size() > kMaxKeyBytes) return;
   // If each repeat of a question were logged, a backlog would feed itself.
   for (auto& [index, pending] : recordings_) {
-    if (pending.path.asker.group() != path.asker.group() || !is_same(pending.route, route))
+    if (pending.path.asker.group() != path.asker.group() || !is_same(pending.route, route)) {
       continue;
+    }
     RT_REACHED("move: a route was already on its way into the top branch");
     pending.path = path;
     return;

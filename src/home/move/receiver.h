@@ -1,5 +1,8 @@
-// Answers other groups' movers (home/move/mover.h): as a move's target, and as the top branch's
-// home. Every answer that matters is logged before it is given.
+// The answering side of a move, whose whole story is in home/move/mover.h.
+//
+// As a move's target, a home agrees to a slice (step 1) and adopts it (step 3). As the home of
+// group 0, it records the new route (step 4). The last two are answered only once they have been
+// applied.
 #pragma once
 
 #include <map>
@@ -37,7 +40,7 @@ class Receiver {
 
   bool agrees_to(const pb::Burden& burden);
   bool is_ahead_of(uint64_t source_ms) const;
-  void consider(const ReturnPath& path, pb::Slice& slice);
+  void receive_offer(const ReturnPath& path, pb::Slice& slice);
   void record(const ReturnPath& path, const pb::Route& route);
   pb::MoveMessage& answer(const ReturnPath& path);
 
@@ -48,7 +51,7 @@ class Receiver {
   const Duration most_time_apart_;
   const Duration catching_up_;
 
-  // Proposed and not yet answered: by source, and by index in the log.
+  // Entries that are proposed and not yet answered: adoptions by source, and routes by log index.
   std::map<GroupId, Adoption> adoptions_;
   std::map<replica::LogIndex, Recording> recordings_;
 };

@@ -57,8 +57,9 @@ bool Shedder::is_overworked() const {
   return !load_.crowded || load_.work_per_packet >= settings_.full_home_packet;
 }
 
-// All that is hot goes at once. A saturated home cannot tell how much more its callers would send,
-// so it cuts a piece for every carrier; any other spares itself the moves.
+// Gives all of the home's hot slices to the carriers at once. A saturated home cannot tell how much
+// more its callers would send, so it cuts a piece for every carrier. Any other home cuts pieces no
+// smaller than `piece_work_per_s`, to spare itself moves.
 void Shedder::hand_to_carriers(Home& home) {
   const auto& carriers = planner_advice_.carriers();
   const float work = home.heat().work();

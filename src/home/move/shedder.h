@@ -27,7 +27,7 @@ class Shedder {
   bool is_overworked() const;
   void hand_to_carriers(Home& home);
   void shed(std::span<Home* const> homes);
-  // Returns the work a second that it has set out to give.
+  // Begins to move the hottest slice that suits `taker`. Returns its work a second, or zero.
   float lend(std::span<Home* const> homes, const pb::PlannerAdvice::IdleGroup& taker,
              float most_per_s, float own_per_s);
 
@@ -36,7 +36,7 @@ class Shedder {
   const pb::PlannerAdvice& planner_advice_;
   Gauge& gauge_;
 
-  // The samples still show what has just been given away.
+  // After a slice is given away, the samples still show its work for a round.
   int rounds_to_sit_out_ = 0;
 };
 
