@@ -2,7 +2,7 @@
 
 One file for each decision: the problem and how it showed, what was tried, what was chosen, and the
 wrong guesses. Figures here are working measurements; those to quote are in [docs/](../docs/performance.md).
-Each file tells of the code as it was then, and names its commits. An option without figures was judged by argument alone.
+Each file tells of the code as it was then, under [the names that it had then](layout.md#old-and-new-names), and names its commits. An option without figures was judged by argument alone.
 
 Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches](tree-and-branches.md),
 [fetch-or-ship](fetch-or-ship.md), [old-disks](old-disks.md) and [carriers](carriers.md) are the decisions that shaped the most.
@@ -76,6 +76,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | Evidence | |
 |---|---|
 | [checker](checker.md) | Checking histories |
+| [layout](layout.md) | The folders and their names, and a table from the old names to the new |
 | [simulator](simulator.md) | Whole clusters from a seed |
 | [stale-reads](stale-reads.md) | Racing reads against writes, so that a shared answer that is stale gets caught |
 | [small-bounds](small-bounds.md) | Shrinking every bound, and what lay beyond them |
