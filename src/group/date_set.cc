@@ -30,7 +30,8 @@ void DateSet::save(pb::DateSet& saved) const {
 
 void DateSet::add(uint64_t first_ms, uint64_t last_ms, size_t max_intervals) {
   if (first_ms > last_ms || last_ms > kLastDateMs) return;
-  // Those in [begin, end) touch the new one, or nearly. It is usually the newest.
+  // The intervals in [begin, end) touch the new one, or nearly. The search starts from the back,
+  // since the new interval is usually the latest.
   auto end = intervals_.end();
   while (end != intervals_.begin() && end[-1].first_ms > last_ms + kNarrowGapMs) --end;
   auto begin = end;

@@ -1,8 +1,8 @@
 // A set of request IDs' dates, in milliseconds, kept as a few disjoint intervals.
 //
-// It only grows, and may hold more than was added: to stay small it fills in gaps. It keeps those
-// that are wide for their age, since such a gap is what a jump of the clocks leaves behind, and the
-// right time may still lie in it.
+// The set only grows, and may contain more dates than were added, because it fills in gaps to stay
+// small. It keeps the gaps that are wide for their age: a jump of the clocks leaves such a gap
+// behind, and the right time may still lie inside it. group_time.h tells how the sets are used.
 #pragma once
 
 #include <cstddef>
@@ -19,7 +19,7 @@ class DateSet {
   DateSet(const pb::DateSet& saved, size_t max_intervals);
   void save(pb::DateSet& saved) const;
 
-  // From `first_ms` to `last_ms`, inclusive.
+  // Adds the dates from `first_ms` to `last_ms`, inclusive.
   void add(uint64_t first_ms, uint64_t last_ms, size_t max_intervals);
   void add(const DateSet& other, size_t max_intervals);
 
@@ -40,7 +40,7 @@ class DateSet {
 
   void fill_least_gap();
 
-  // In order.
+  // In ascending order.
   std::vector<Interval> intervals_;
 };
 

@@ -2,36 +2,24 @@
 
 #include <map>
 
-#include "base/bound.h"
 #include "base/check.h"
 #include "base/era.h"
 #include "base/probes.h"
 #include "base/serialize.h"
-#include "base/uuid.h"
 #include "group/perform.h"
-#include "group/request_id_table.h"
-#include "group/slice.h"
 #include "group/top.h"
 #include "walk/continuation.h"
 
 namespace roamtree::group {
 namespace {
 
-// Bounds the time that one entry takes to apply.
-const Bound kRequestIdTableRowsPerPurge{"retry records in a purge", 2000, /*least=*/1};
-// A slice that did not fit in a packet could be neither adopted nor refused, and would stay sealed.
-// So its sessions may take this fraction of their bound at most, which is usually 4 MiB.
-constexpr size_t kSlicesPerSessionBound = 8;
-// After a reset, the records of a wrong time may keep this fraction of their bound at most.
+// After the time is reset, the retry records that were dated by the wrong time may keep at most
+// their bound divided by this.
 constexpr uint64_t kWrongRecordsDivisor = 4;
-// More than a group can have used in the part of its log that a rescue forgets.
+// More node versions than a group can have used in the part of its log that a rescue forgets.
 constexpr uint64_t kForgottenVersions = uint64_t{1} << 40;
 
-uint64_t created_ms(const pb::Write& write) {
-  return write.has_session_id() ? write.session_id().created_ms() : uuid_time_ms(write.caller_id());
-}
-
-void rule(ApplyResult& apply_result, pb::WriteResult result) {
+void set_result(ApplyResult& apply_result, pb::WriteResult result) {
   apply_result.status = result.done() ? pb::Reply::DONE : pb::Reply::NO;
   apply_result.result = std::move(result);
 }
@@ -49,8 +37,7 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   counters_ = {saved.next_node(), saved.next_version()};
   rows_ = saved.rows();
   owned_branches_.restore(saved);
-  sessions_.import_from(saved.sessions());
-  request_id_table_ = restore_branch(saved.request_id_table());
+  retry_records_.restore(saved);
   directory_ = saved.directory();
   rescue_ = saved.rescue();
   earliest_expiry_ms_ = owned_branches_.earliest_expiry();
@@ -65,8 +52,7 @@ std::string Group::save() const {
   saved.set_next_version(counters_.next_version);
   saved.set_rows(rows_);
   owned_branches_.save(saved);
-  sessions_.export_to(*saved.mutable_sessions(), KeyRange{});
-  save_branch(request_id_table_, *saved.mutable_request_id_table());
+  retry_records_.save(saved);
   *saved.mutable_directory() = directory_;
   if (rescue_.era() != 0) *saved.mutable_rescue() = rescue_;
   return serialize(saved);
@@ -81,7 +67,8 @@ bool Group::knows(const pb::Command& command) {
 std::optional<Effect> Group::apply(const pb::Command& command) {
   const uint64_t time_before = time_.advance(command.time_ms());
   if (command.rescue().has_revive()) {
-    // The forgotten part may hold another rescue's leap, which only the era is sure to pass.
+    // Skip every node version that the forgotten part of the log may have used. That part may hold
+    // the skip of an earlier rescue, and only the new era's first number is sure to be beyond it.
     counters_.next_version = std::max(counters_.next_version + kForgottenVersions,
                                       first_of(Era{command.rescue().era()}));
   }
@@ -103,15 +90,11 @@ void Group::prefetch(std::string_view key, const pb::Write& write) const {
   const OwnedBranch* owned = owned_branches_.find(Position{key});
   if (owned == nullptr) return;
   tree::descend(nodes_, owned->branch, Position{key});
-  if (write.has_caller_id()) {
-    tree::descend(nodes_, request_id_table_,
-                  Position{request_id_table::row_key(key, write.caller_id())});
-  }
+  retry_records_.prefetch(nodes_, key, write);
 }
 
 bool Group::has_old_records(uint64_t now_ms) const {
-  return request_id_table_.summary.has_expired_rows(now_ms) ||
-         sessions_.any_silent_since(time_.horizon_at(now_ms));
+  return retry_records_.has_old(now_ms, time_.horizon_at(now_ms));
 }
 
 bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply_result) {
@@ -154,7 +137,7 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
 bool Group::begin(const pb::Config& config, tree::Edit& edit) {
   if (has_begun()) return true;
   config_ = config;
-  request_id_table_ = edit.create({});
+  retry_records_.create(edit);
   if (id_ == kTopGroup) owned_branches_.add(edit, {top::create(edit), 1});
   if (id_ == kFirstGroup) owned_branches_.add(edit, {edit.create({}), 1});
   return true;
@@ -172,16 +155,14 @@ bool Group::raise_level(FeatureLevel level) {
 // year. That is better than barring their dates, unless they would crowd out the new ones.
 bool Group::reset_time(uint64_t now_ms, tree::Edit& edit) {
   if (!time_.can_go_back_to(now_ms)) return true;
-  const auto is_crowded = [](Usage usage) {
+  const auto is_too_full = [](Usage usage) {
     return usage.used > usage.limit / kWrongRecordsDivisor;
   };
   const bool has_only_wrong_records = now_ms <= time_.horizon_ms();
   if (has_only_wrong_records &&
-      (is_crowded(session_usage()) || is_crowded(request_id_table_usage()))) {
-    if (!edit.drop(request_id_table_)) return false;
+      (is_too_full(session_usage()) || is_too_full(request_id_table_usage()))) {
+    if (!retry_records_.clear(edit)) return false;
     RT_REACHED("time: a reset dropped all retry records");
-    request_id_table_ = edit.create({});
-    sessions_ = {};
     time_.bar_all_used();
   }
   time_.reset(now_ms);
@@ -198,8 +179,8 @@ bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit,
     apply_result.owned = false;
     return true;
   }
-  if (const Screening found = screen(key, write, apply_result); found != Screening::kNew) {
-    return found == Screening::kRuledOn;
+  if (const IdCheck check = check_request_id(key, write, apply_result); check != IdCheck::kMayRun) {
+    return check == IdCheck::kAnswered;
   }
   tree::Path path;
   const tree::Node* leaf = tree::descend(nodes_, owned->branch, Position{key}, 0, &path);
@@ -208,11 +189,10 @@ bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit,
     apply_result.status = pb::Reply::LEAF_CHANGED;
     return true;
   }
-  const bool is_bounded = level_ >= kBoundedRetryRecords;
-  if (is_bounded && !has_room_to_record(key, write, *leaf)) {
+  if (!retry_records_.has_room_for(key, write, *leaf)) {
     RT_REACHED("home: a write was refused for want of room for its record");
-    // This may make the room for its next attempt.
-    if (write.has_session_id()) sessions_.acknowledge(write.session_id());
+    // Dropping what this attempt acknowledges may make room for the next attempt.
+    retry_records_.acknowledge(write);
     apply_result.status = pb::Reply::OVERLOADED;
     return true;
   }
@@ -222,111 +202,62 @@ bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit,
   std::optional<pb::WriteResult> result = perform(logged, path, time_.now_ms(), edit, branch);
   if (!result) return false;
   const int64_t row_change = edit.row_change();
-  if (write.has_caller_id()) {
-    tree::Branch request_id_table = request_id_table_;
-    if (!edit.put(request_id_table, {request_id_table::row_key(key, write.caller_id()),
-                                     request_id_table::row_value(write, *result),
-                                     created_ms(write) + config_.retention_ms()})) {
-      return false;
-    }
-    request_id_table_ = std::move(request_id_table);
-  } else {
-    sessions_.record(write.session_id(),
-                     is_bounded ? fingerprint(key, write) : Sessions::kAnyRequest, key, *result);
-  }
-  time_.note_used(created_ms(write));
+  if (!retry_records_.record(edit, key, write, *result)) return false;
+
+  // Nothing can fail from here on, so the write takes effect.
+  time_.note_used(request_date_ms(write));
   const bool moves_expiry = branch.summary.earliest_expiry != owned->branch.summary.earliest_expiry;
   owned->branch = branch;
   if (moves_expiry) earliest_expiry_ms_ = owned_branches_.earliest_expiry();
   rows_ += row_change;
-  rule(apply_result, std::move(*result));
+  set_result(apply_result, std::move(*result));
   return true;
 }
 
-// Rules on a write that must not run: its ID has a record, might have had one, or is misdated.
-Group::Screening Group::screen(std::string_view key, const pb::Write& write,
-                               ApplyResult& apply_result) const {
-  if (write.has_caller_id()) {
-    const std::string row_key = request_id_table::row_key(key, write.caller_id());
-    const tree::Node* leaf = tree::descend(nodes_, request_id_table_, Position{row_key});
-    if (leaf == nullptr) return Screening::kNodeMissing;
-    if (const std::optional<tree::Row> row = leaf->find(row_key)) {
-      RT_REACHED("home: a caller's ID was retried");
+// Answers a write that must not run: its ID has a record, may have had one, or is from the future.
+Group::IdCheck Group::check_request_id(std::string_view key, const pb::Write& write,
+                                       ApplyResult& apply_result) const {
+  RetryRecords::Lookup record = retry_records_.find(nodes_, key, write);
+  switch (record.kind) {
+    case RetryRecords::Lookup::kNodeMissing:
+      return IdCheck::kNodeMissing;
+    case RetryRecords::Lookup::kFound:
+      set_result(apply_result, std::move(record.result));
+      return IdCheck::kAnswered;
+    case RetryRecords::Lookup::kIdReused:
       apply_result.status = pb::Reply::ID_REUSED;
-      if (pb::WriteResult result; request_id_table::read_result(row->value, write, result)) {
-        rule(apply_result, result);
-      }
-      return Screening::kRuledOn;
-    }
-  } else if (const std::optional<pb::WriteResult> result = sessions_.find(key, write)) {
-    RT_REACHED("home: the library's ID was retried");
-    rule(apply_result, *result);
-    return Screening::kRuledOn;
+      return IdCheck::kAnswered;
+    case RetryRecords::Lookup::kAbsent:
+      break;
   }
 
-  apply_result.acknowledged =
-      write.has_session_id() && sessions_.is_acknowledged(write.session_id());
-  if (time_.is_too_old(key, created_ms(write)) || apply_result.acknowledged) {
+  apply_result.acknowledged = retry_records_.is_acknowledged(write);
+  if (time_.is_too_old(key, request_date_ms(write)) || apply_result.acknowledged) {
     RT_REACHED("home: an ID was too old to run");
     apply_result.status = pb::Reply::ID_TOO_OLD;
-    return Screening::kRuledOn;
+    return IdCheck::kAnswered;
   }
-  if (time_.is_too_new(key, created_ms(write))) {
+  if (time_.is_too_new(key, request_date_ms(write))) {
     apply_result.status = pb::Reply::ID_FROM_FUTURE;
-    return Screening::kRuledOn;
+    return IdCheck::kAnswered;
   }
-  return Screening::kNew;
+  return IdCheck::kMayRun;
 }
 
-bool Group::has_room_to_record(std::string_view key, const pb::Write& write,
-                               const tree::Node& leaf) const {
-  const uint64_t needed =
-      write.has_caller_id() ? 0 : sessions_.bytes_needed(write.session_id(), key);
-  const auto fits = [&](uint64_t value_bytes) {
-    return write.has_caller_id()
-               ? has_room_in_request_id_table(request_id_table_usage(), value_bytes)
-               : has_room_for_session(session_usage(), needed + value_bytes);
-  };
-  // Nearly always, and then the leaf need not be searched.
-  if (fits(kMaxValueBytes)) return true;
-  // A result holds at most the value that the key has now.
-  const std::optional<tree::Row> row = leaf.find(key);
-  return fits(row ? row->value.size() : 0);
-}
-
-// One slice may take the group past its bounds, but then no other follows it.
-bool Group::has_room_for_records_of(const pb::Slice& slice) const {
-  return (slice.sessions().empty() || session_usage().free() > 0) &&
-         (slice.request_id_table_rows().empty() || request_id_table_usage().free() > 0);
-}
-
-Usage Group::session_usage() const {
-  const uint64_t limit = config_.session_bytes();
-  return {sessions_.bytes(), limit != 0 ? limit : kUsualSessionBytes};
-}
-
-Usage Group::request_id_table_usage() const {
-  const uint64_t limit = config_.request_id_table_bytes();
-  return {request_id_table_.summary.pages * tree::kPageBytes,
-          limit != 0 ? limit : kUsualRequestIdTableBytes};
-}
-
-// Does nothing unless the target could take the slice. The owned branches see to the size of its
-// rows.
+// Seals nothing unless the target could take the slice. The size of the retry records is checked
+// here, and the size of the rows in OwnedBranches::seal.
 bool Group::seal(const pb::Command::Seal& seal, tree::Edit& edit) {
   const KeyRange range{seal.low(), seal.high()};
-  const uint64_t most_bytes = session_usage().limit / kSlicesPerSessionBound;
-  if (!is_movable(range) || sessions_.export_bytes(range) > most_bytes) return true;
-  const KeyRange rows = request_id_table::rows_for(range);
-  const std::optional<std::string> furthest =
-      tree::key_pages_away(edit, request_id_table_, Position{rows.low}, seal.max_pages());
-  if (!furthest) return false;
-  return lower_high(rows.high, *furthest) != rows.high || owned_branches_.seal(edit, seal);
+  if (!is_movable(range)) return true;
+  const std::optional<bool> fit = retry_records_.fit_in_slice(edit, range, seal.max_pages());
+  if (!fit.has_value()) return false;
+  if (!*fit) return true;
+  return owned_branches_.seal(edit, seal);
 }
 
 bool Group::adopt(GroupId source, const pb::Slice& slice, tree::Edit& edit) {
   if (slice.number() <= owned_branches_.partner(source).last_received.number()) return true;
-  // A settlement has ended that move.
+  // The move is from before a rescue, whose settlement has ended it.
   if (era_of(slice.number()) < Era{rescue_.era()}) return true;
   pb::MoveOutcome outcome;
   outcome.set_number(slice.number());
@@ -336,25 +267,22 @@ bool Group::adopt(GroupId source, const pb::Slice& slice, tree::Edit& edit) {
     owned_branches_.note_received(source, outcome);
     return true;
   }
-  if (level_ >= kBoundedRetryRecords && !has_room_for_records_of(slice)) {
+  if (!retry_records_.has_room_for(slice)) {
     RT_REACHED("home: a branch was refused for want of room for its retry records");
     owned_branches_.note_received(source, outcome);
     return true;
   }
 
-  const bool keeps_records = !planted(Bug::kDropRetryRecordsInMove);
   tree::Branch branch = edit.create(range);
   if (!edit.put_sorted(branch, slice.rows())) return false;
   const int64_t row_change = edit.row_change();
-  tree::Branch request_id_table = request_id_table_;
-  if (keeps_records && !edit.put_sorted(request_id_table, slice.request_id_table_rows()))
-    return false;
+  std::optional<tree::Branch> request_id_table = retry_records_.prepare_import(edit, slice);
+  if (!request_id_table) return false;
   const OwnedBranch* owned =
       owned_branches_.add(edit, {.branch = branch, .epoch = slice.epoch(), .lent = slice.lent()});
   if (owned == nullptr) return false;
 
-  request_id_table_ = std::move(request_id_table);
-  if (keeps_records) sessions_.import_from(slice.sessions());
+  retry_records_.commit_import(slice, std::move(*request_id_table));
   if (slice.retention_ms() != 0) {
     config_.set_retention_ms(std::min(retention_ms(), slice.retention_ms()));
   }
@@ -372,32 +300,23 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
   if (!end.outcome().has_route()) return owned_branches_.unseal(edit, target);
 
   const KeyRange range = *partner.sealed;
-  tree::Branch request_id_table = request_id_table_;
   if (!edit.drop(owned_branches_.find(Position{range.low})->branch)) return false;
-  if (!request_id_table::erase(edit, request_id_table, range)) return false;
+  if (!retry_records_.forget(edit, {&range, 1})) return false;
   RT_REACHED("home: a move was finished");
-  request_id_table_ = std::move(request_id_table);
-  sessions_.forget_records(range);
   owned_branches_.forget_sealed(target);
   rows_ -= end.rows();
   return true;
 }
 
 bool Group::purge(tree::Edit& edit) {
-  tree::Branch request_id_table = request_id_table_;
-  const auto erased =
-      edit.erase_expired(request_id_table, time_.now_ms(), kRequestIdTableRowsPerPurge.value());
-  if (!erased) return false;
-  kRequestIdTableRowsPerPurge.note_use(*erased);
-  RT_REACHED("home: old retry records were purged");
-  request_id_table_ = std::move(request_id_table);
-  sessions_.forget_silent_since(time_.horizon_ms());
+  if (!retry_records_.purge(edit, time_.now_ms(), time_.horizon_ms())) return false;
   time_.drop_old_bars();
   return true;
 }
 
 bool Group::expire(const pb::Command::Expire& expire, tree::Edit& edit) {
-  // Copies, by their low ends. A missing leaf must leave the owned branches as they were.
+  // Work on copies of the branches, keyed by their low ends, because a missing leaf must leave the
+  // owned branches as they were.
   std::map<std::string_view, tree::Branch> branches;
   for (const pb::Command::Expire::Leaf& leaf : expire.leaves()) {
     const OwnedBranch* owned = owned_branches_.find(Position{leaf.low()});
@@ -412,8 +331,9 @@ bool Group::expire(const pb::Command::Expire& expire, tree::Edit& edit) {
       return false;
     }
   }
-  for (auto& [low, branch] : branches)
+  for (auto& [low, branch] : branches) {
     owned_branches_.find(Position{low})->branch = std::move(branch);
+  }
   rows_ += edit.row_change();
   return true;
 }
@@ -459,18 +379,10 @@ bool Group::settle(const pb::Settlement& settlement, tree::Edit& edit) {
   }
 
   OwnedBranches owned_branches = owned_branches_;
-  tree::Branch request_id_table = request_id_table_;
   const std::optional<uint64_t> dropped = owned_branches.settle(edit, settlement, epoch);
   if (!dropped) return false;
-  for (const pb::Route& route : settlement.given_up()) {
-    const KeyRange range{route.low(), route.high()};
-    if (is_movable(range) && !request_id_table::erase(edit, request_id_table, range)) return false;
-  }
-  for (const pb::Route& route : settlement.given_up()) {
-    sessions_.forget_records({route.low(), route.high()});
-  }
+  if (!retry_records_.forget(edit, routing::to_ranges(settlement.given_up()))) return false;
   owned_branches_ = std::move(owned_branches);
-  request_id_table_ = std::move(request_id_table);
   rows_ -= *dropped;
   return true;
 }

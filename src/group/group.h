@@ -1,8 +1,20 @@
-// A group's replicated state, and what each logged command does to it.
+// The replicated state machine: a group's state, and what each logged command does to it.
 //
-// Deterministic: replicas that have applied the same commands hold the same bytes. Whatever a home
-// checked before it proposed a command is checked again here, because the state may have changed in
-// between.
+// This is where a write takes effect. The home (the group's leader) only proposes a write. Once
+// Raft has committed the entry, every replica passes it to Group::apply, and Group::write then:
+//
+//  1. checks that the group still owns the key, and has not sealed it for a move;
+//  2. answers a retry from its record, and refuses an ID that must not run (retry_records.h);
+//  3. tests the write's condition and changes the leaf (perform.h);
+//  4. records the result, for retries.
+//
+// The order of the log is therefore the order of the writes. The home replies to the client from
+// the ApplyResult that its own replica returns.
+//
+// Applying is deterministic and does no I/O: replicas that have applied the same commands hold the
+// same bytes. Whatever the home checked before it proposed a command is checked again here, because
+// the state may have changed in between. A command that needs a node which is not in memory changes
+// nothing, and is applied again once the node has loaded.
 #pragma once
 
 #include <optional>
@@ -12,7 +24,6 @@
 #include "group/group_time.h"
 #include "group/owned_branches.h"
 #include "group/retry_records.h"
-#include "group/sessions.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
 
@@ -20,14 +31,16 @@ namespace roamtree::group {
 
 // What became of a write.
 struct ApplyResult {
-  // False if its key was sealed or gone by the time it was applied. It has then had no effect.
+  // False if the key was sealed or had moved away by the time the write was applied. The write has
+  // then had no effect.
   bool owned = true;
   pb::Reply::Status status = pb::Reply::DONE;
   pb::WriteResult result;
-  // As in Reply.
+  // With ID_TOO_OLD: the write's session has already acknowledged this ID.
   bool acknowledged = false;
 };
 
+// What applying one command produced. `apply_result` has a meaning only for a write.
 struct Effect {
   tree::Changes changes;
   ApplyResult apply_result;
@@ -41,7 +54,8 @@ class Group {
 
   // False for a command from a newer program, which must not be applied or skipped.
   static bool knows(const pb::Command& command);
-  // The caller commits the changes. Empty, with nothing changed, if a node is not in memory.
+  // Applies one committed command. The caller must commit the changed nodes. Returns nothing, and
+  // changes nothing, if a node is not in memory.
   std::optional<Effect> apply(const pb::Command& command);
   // Begins to load the nodes that a write will need.
   void prefetch(std::string_view key, const pb::Write& write) const;
@@ -51,31 +65,35 @@ class Group {
   // Until its first home has logged a configuration, a group holds nothing.
   bool has_begun() const { return config_.node_bytes() != 0; }
   const OwnedBranches& owned_branches() const { return owned_branches_; }
-  const Sessions& sessions() const { return sessions_; }
-  const tree::Branch& request_id_table() const { return request_id_table_; }
-  Usage session_usage() const;
-  Usage request_id_table_usage() const;
+  const Sessions& sessions() const { return retry_records_.sessions(); }
+  const tree::Branch& request_id_table() const { return retry_records_.request_id_table(); }
+  Usage session_usage() const { return retry_records_.session_usage(); }
+  Usage request_id_table_usage() const { return retry_records_.request_id_table_usage(); }
   const GroupTime& time() const { return time_; }
-  // Never longer than that of a group that a key came from.
+  // For how long after its date a request ID is honoured. This is never longer than in any group
+  // that a key came from, since that group may have purged older records.
   uint64_t retention_ms() const { return config_.retention_ms(); }
+  // Whether a purge at `now_ms` would drop any retry records.
   bool has_old_records(uint64_t now_ms) const;
-  // Of the rows that are not sealed.
+  // The earliest expiry time among the rows that are not sealed.
   uint64_t earliest_expiry_ms() const { return earliest_expiry_ms_; }
 
   uint64_t rows() const { return rows_; }
   uint64_t pages() const { return owned_branches_.total().pages; }
   uint64_t node_count() const {
-    return owned_branches_.total().nodes + request_id_table_.summary.nodes;
+    return owned_branches_.total().nodes + request_id_table().summary.nodes;
   }
   size_t branch_count() const { return owned_branches_.all().size(); }
-  // Group 0's. Its version is zero until one has been logged.
+  // The cluster's directory, which only group 0 holds. Its version is zero until one has been
+  // logged.
   const pb::Directory& directory() const { return directory_; }
   const pb::RescueState& rescue() const { return rescue_; }
-  // Whether that step is the next, and so would change anything.
+  // Whether this step of a rescue comes next, so that applying it would change anything.
   bool awaits(const pb::Rescue& step) const;
 
  private:
-  // Each returns false if a node is missing, and changes the group only once that cannot happen.
+  // One method for each kind of command. Each returns false if a node is missing, and changes the
+  // group only once that can no longer happen. A command that is refused or ignored returns true.
   bool run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply_result);
   bool begin(const pb::Config& config, tree::Edit& edit);
   bool raise_level(FeatureLevel level);
@@ -90,11 +108,9 @@ class Group {
   bool take_rescue_step(const pb::Rescue& step, tree::Edit& edit);
   bool settle(const pb::Settlement& settlement, tree::Edit& edit);
 
-  enum class Screening { kNew, kRuledOn, kNodeMissing };
-  Screening screen(std::string_view key, const pb::Write& write, ApplyResult& apply_result) const;
-  bool has_room_to_record(std::string_view key, const pb::Write& write,
-                          const tree::Node& leaf) const;
-  bool has_room_for_records_of(const pb::Slice& slice) const;
+  enum class IdCheck { kMayRun, kAnswered, kNodeMissing };
+  IdCheck check_request_id(std::string_view key, const pb::Write& write,
+                           ApplyResult& apply_result) const;
 
   const GroupId id_;
   tree::NodeSource& nodes_;
@@ -104,13 +120,14 @@ class Group {
   tree::Counters counters_;
   uint64_t rows_ = 0;
   OwnedBranches owned_branches_;
-  // Follows from the owned branches, and is kept so that a turn need not look through them.
+  // Derived from the owned branches, and cached so that the home need not search them in every
+  // turn.
   uint64_t earliest_expiry_ms_ = tree::kNoExpiry;
-  Sessions sessions_;
-  tree::Branch request_id_table_;
+  RetryRecords retry_records_{config_, level_};
   pb::Directory directory_;
   pb::RescueState rescue_;
-  // No part of the state: a write's copy of its branch, reused so that its fences allocate nothing.
+  // Not part of the state. Each write copies its branch here, which reuses the memory of the
+  // fences.
   tree::Branch scratch_branch_;
 };
 

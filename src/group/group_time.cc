@@ -101,7 +101,8 @@ size_t GroupTime::max_intervals() const {
   return config_.max_date_intervals() != 0 ? config_.max_date_intervals() : kDefaultMaxIntervals;
 }
 
-// There are no more bars than a set has intervals. Beyond that, two neighbours become one.
+// There are at most as many bars as a DateSet has intervals. Beyond that, two neighbouring bars are
+// merged, which bars more than is needed but never less.
 void GroupTime::bar(KeyRange keys, DateSet dates) {
   drop_old_bars();
   if (!dates.has_any_after(horizon_ms()) || planted(Bug::kBarNoDates)) return;

@@ -1,31 +1,40 @@
-// A group's time: the one wall-clock time by which its replicas end holds and forget request IDs.
+// The group's time: the one wall-clock time by which all of a group's replicas expire rows and
+// forget request IDs. Replicas never read their own clocks for this, or they would disagree.
 //
-// Where it comes from. Each server ignores a jump of its wall clock until the jump has lasted some
-// minutes (control/guarded_clock.h). The home stamps every command with a time that a majority of
-// the members' clocks have reached (home/member_clocks.h), and the group's time is the latest stamp
-// applied. So it is wrong only if most of the group's clocks are wrong, and stay so or start so.
-// It does not travel with a slice, so no group takes on another's wrong time. And a group whose
-// time is well ahead of another's clocks declines that one's slices (home/move/receiver.h).
+// Where the time comes from. Each server ignores a jump of its wall clock until the jump has lasted
+// some minutes (control/guarded_clock.h). The home stamps every command with a time that a majority
+// of the members' clocks have reached (home/member_clocks.h), and the group's time is the latest
+// stamp that has been applied. So the group's time is wrong only if most of its members' clocks are
+// wrong, and either stay wrong or were wrong from the start.
 //
-// What it decides. A row is erased by a logged command once this time has reached its expiry time.
-// A request ID holds the date of its making, and its retry record is purged once that date is at or
-// before the *horizon*, which is the retention time ago. Such an ID is too old, and is not run.
+// A wrong time does not spread. A slice of keys that moves to another group does not change that
+// group's time. And a group whose time is well ahead of another group's clocks declines slices from
+// that group (home/move/receiver.h).
 //
-// How it goes back. Only the operator's `roamtree reset-time` sets it back, to the members' clocks.
-// No key returns by that, since a key is seen gone only after it has been erased. But the horizon
-// goes back too, past IDs whose records have been purged, and the same happens to keys that move
-// to a group whose time is behind. So a group notes the dates of the IDs that it has *used*. Those
-// that were behind the old horizon are then *barred* for the keys concerned, until the new horizon
-// passes them. Dates that nobody used are not barred, which is why a group that jumped a day ahead
-// takes writes again at once.
+// What the time decides. A row is erased, by a logged command, once the group's time has reached
+// the row's expiry time. Every request ID holds the *date* on which it was made. The *horizon* is
+// the group's time less the retention time. An ID dated at or before the horizon is too old: its
+// retry record may be purged, and so a write with that ID is not run (retry_records.h).
 //
-// Invariants:
-//  - The date of every ID that any group has run on a key held here is among the used.
-//  - If its record is gone, that date is at or before the horizon, or is barred for that key.
-//  - No ID with such a date is run. So no write is ever run twice, whatever the clocks do.
+// How the time goes back. Only the operator's `roamtree reset-time` sets it back, to the members'
+// clocks. No expired key returns, because a key is seen to be gone only after it has been erased.
+// But the horizon goes back too, past IDs whose records have been purged, and those IDs must not
+// run again. The same danger arises for keys that move to a group whose time is behind.
+//
+// So a group notes the dates of the IDs that it has run, which are its *used* dates. On a reset or
+// a move, the used dates behind the old horizon become *barred* for the keys concerned: an ID with
+// a barred date counts as too old. A bar is dropped once the new horizon has passed it. Dates that
+// nobody used are not barred, so a group that had jumped a day ahead takes writes again at once.
+//
+// The invariants:
+//
+//  1. If any group has run an ID on a key that this group now holds, the ID's date is a used date.
+//  2. If that ID's record has been purged, its date is at or before the horizon, or is barred for
+//     that key.
+//  3. No ID with such a date is run. So no write is ever run twice, whatever the clocks do.
 //
 // Below the feature level kResettableTime no dates are noted. Instead the time never goes back, and
-// a group that takes a slice advances to its source's time.
+// a group that takes a slice advances to the time of the slice's source.
 #pragma once
 
 #include <algorithm>
@@ -53,7 +62,7 @@ class GroupTime {
     return now_ms - std::min(now_ms, config_.retention_ms());
   }
 
-  // Takes a command's stamp, and returns the time before, for `undo_advance`.
+  // Advances to a command's stamp, if that is later. Returns the previous time, for `undo_advance`.
   uint64_t advance(uint64_t stamp_ms) {
     return std::exchange(now_ms_, std::max(now_ms_, stamp_ms));
   }
@@ -62,14 +71,14 @@ class GroupTime {
   bool can_go_back_to(uint64_t now_ms) const {
     return notes_dates_ && now_ms != 0 && now_ms < now_ms_;
   }
-  // Goes back to this time, which must be one that it can go back to.
+  // Sets the time back. `can_go_back_to(now_ms)` must be true.
   void reset(uint64_t now_ms);
-  // For a group that has dropped all its retry records.
+  // Bars every used date for every key. Call it when the group has dropped all its retry records.
   void bar_all_used() { bar(KeyRange{}, used_); }
 
   // Whether an ID of this date may have been run on this key, and its record purged.
   bool is_too_old(std::string_view key, uint64_t date_ms) const;
-  // Whether its record would have to be kept for too long.
+  // Whether an ID is dated so far ahead that its record would have to be kept for too long.
   bool is_too_new(std::string_view key, uint64_t date_ms) const;
   // The date to give a new ID for this key: now, unless that is barred.
   uint64_t date_for_new_id(std::string_view key) const;
@@ -79,13 +88,15 @@ class GroupTime {
   // Drops the bars that the horizon has passed.
   void drop_old_bars();
 
-  // On reaching the feature level. Any date up to now may have been used; so may one in the near
-  // future, if the group has any retry records.
+  // Call this on reaching the feature level kResettableTime. Earlier IDs were not noted, so every
+  // date up to the horizon counts as used. If the group has any retry records, so does every date
+  // up to the near future.
   void begin_noting_dates(bool has_records);
 
-  // The slice has its range already.
+  // Puts the time and the dates for a slice's keys in the slice, whose range must already be set.
   void export_to(pb::Slice& slice) const;
-  // Call it once the configuration has taken the slice's retention time.
+  // Takes the dates that came with a slice. Call it after the configuration has taken the slice's
+  // retention time.
   void import_from(const pb::Slice& slice);
 
  private:
@@ -101,7 +112,8 @@ class GroupTime {
   uint64_t now_ms_ = 0;
   bool notes_dates_ = false;
   DateSet used_;
-  // By their low ends; they may overlap. Empty unless some clocks have been wrong.
+  // Sorted by the low ends of their keys, which may overlap. Empty unless some clocks have been
+  // wrong.
   std::vector<Bar> bars_;
 };
 

@@ -3,8 +3,6 @@
 #include "base/era.h"
 #include "base/intervals.h"
 #include "base/probes.h"
-#include "group/slice.h"
-#include "group/splice.h"
 
 namespace roamtree::group {
 namespace {
@@ -42,9 +40,9 @@ bool OwnedBranches::overlaps(const KeyRange& range) const {
 }
 
 const Partner& OwnedBranches::partner(GroupId group) const {
-  static const Partner stranger;
+  static const Partner no_moves;
   const auto found = partners_.find(group);
-  return found == partners_.end() ? stranger : found->second;
+  return found == partners_.end() ? no_moves : found->second;
 }
 
 tree::Summary OwnedBranches::total() const {
@@ -76,7 +74,7 @@ const OwnedBranch* OwnedBranches::add(tree::Edit& edit, OwnedBranch added) {
   };
   const KeyRange& range = added.branch.range;
   const std::optional<tree::Branch> whole =
-      rejoin(edit, {neighbour({range.low, true}), added.branch, neighbour({range.high})});
+      edit.rejoin({neighbour({range.low, true}), added.branch, neighbour({range.high})});
   if (!whole) return nullptr;
   put({.branch = *whole, .epoch = added.epoch, .lent = added.lent});
   return find(Position{whole->range.low});
@@ -99,7 +97,7 @@ bool OwnedBranches::seal(tree::Edit& edit, const pb::Command::Seal& seal) {
     return true;
   }
 
-  const std::optional<Pieces> pieces = cut_out(edit, owned->branch, range);
+  const std::optional<tree::Pieces> pieces = edit.cut_out(owned->branch, range);
   if (!pieces) return false;
   const uint64_t epoch = owned->epoch;
   const bool lent = owned->lent;
@@ -139,7 +137,8 @@ std::optional<uint64_t> OwnedBranches::settle(tree::Edit& edit, const pb::Settle
     const KeyRange range{route.low(), route.high()};
     if (is_movable(range) && !overlaps(range)) put({.branch = edit.create(range)});
   }
-  // What it has adopted is still evidence, should this rescue be cut short and run again.
+  // `last_received` stays. It is still evidence of what this group adopted, should this rescue be
+  // cut short and run again.
   for (auto& [group, partner] : partners_) partner.sealed.reset();
   for (const auto& [low, kept] : std::exchange(by_low_, {})) {
     if (add(edit, {.branch = kept.branch, .epoch = epoch}) == nullptr) return std::nullopt;
@@ -150,7 +149,7 @@ std::optional<uint64_t> OwnedBranches::settle(tree::Edit& edit, const pb::Settle
 std::optional<uint64_t> OwnedBranches::give_up(tree::Edit& edit, const KeyRange& range) {
   const OwnedBranch* owned = is_movable(range) ? find(Position{range.low}) : nullptr;
   if (owned == nullptr || lower_high(range.high, high_of(*owned)) != range.high) return 0;
-  const std::optional<Pieces> pieces = cut_out(edit, owned->branch, range);
+  const std::optional<tree::Pieces> pieces = edit.cut_out(owned->branch, range);
   if (!pieces) return std::nullopt;
   const std::optional<uint64_t> rows = count_rows(edit, pieces->middle.root);
   if (!rows || !edit.drop(pieces->middle)) return std::nullopt;
@@ -160,7 +159,7 @@ std::optional<uint64_t> OwnedBranches::give_up(tree::Edit& edit, const KeyRange&
   return rows;
 }
 
-// Replaces whatever it overlaps.
+// The new branch replaces any that it overlaps.
 void OwnedBranches::put(OwnedBranch owned) {
   const KeyRange range = owned.branch.range;
   erase_overlapping(by_low_, range.low, range.high, high_of, [](const OwnedBranch&) {});
@@ -197,6 +196,11 @@ void OwnedBranches::restore(const pb::SavedGroup& saved) {
     }
     put(std::move(owned));
   }
+}
+
+bool is_movable(const KeyRange& range) {
+  return is_below(range.low, range.high) && range.low.size() <= kMaxKeyBytes &&
+         range.high.size() <= kMaxKeyBytes;
 }
 
 void save_branch(const tree::Branch& branch, pb::SavedBranch& saved) {

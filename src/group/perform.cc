@@ -17,7 +17,8 @@ uint64_t expiry_of(const pb::Command::KeyWrite& logged, uint64_t now_ms) {
   return std::max(now_ms, logged.ttl_from_ms()) + logged.write().ttl_ms();
 }
 
-// Rows that are past their time are never seen, so that a restore revives no hold.
+// Loaded rows that have already expired are erased at once, so that restoring a backup revives
+// none.
 bool load(std::string_view packed, uint64_t now_ms, tree::Edit& edit, tree::Branch& branch) {
   if (!edit.put_sorted(branch, packed)) return false;
   for (tree::RowReader rows(packed); branch.summary.has_expired_rows(now_ms);) {

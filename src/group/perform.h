@@ -8,8 +8,9 @@
 
 namespace roamtree::group {
 
-// `path` leads to the key's leaf, and `now_ms` is the group's time. A row that has expired by then
-// counts as absent, and is erased even if the write loses. Empty if a node is missing.
+// Tests the write's condition and, if it holds, changes the branch. `path` leads to the key's leaf,
+// and `now_ms` is the group's time. A row that has expired by then counts as absent, and is erased
+// even if the condition fails. Returns nothing if a node is missing.
 std::optional<pb::WriteResult> perform(const pb::Command::KeyWrite& logged, const tree::Path& path,
                                        uint64_t now_ms, tree::Edit& edit, tree::Branch& branch);
 

@@ -1,8 +1,7 @@
 #include "group/request_id_table.h"
 
 #include "base/serialize.h"
-#include "group/retry_records.h"
-#include "group/splice.h"
+#include "group/fingerprint.h"
 
 namespace roamtree::group::request_id_table {
 namespace {
@@ -55,9 +54,9 @@ bool read_result(std::string_view row_value, const pb::Write& write, pb::WriteRe
 
 bool erase(tree::Edit& edit, tree::Branch& request_id_table, const KeyRange& keys) {
   const KeyRange rows = rows_for(keys);
-  const std::optional<Pieces> pieces = cut_out(edit, request_id_table, rows);
+  const std::optional<tree::Pieces> pieces = edit.cut_out(request_id_table, rows);
   if (!pieces || !edit.drop(pieces->middle)) return false;
-  const auto whole = rejoin(edit, {pieces->left, edit.create(rows), pieces->right});
+  const auto whole = edit.rejoin({pieces->left, edit.create(rows), pieces->right});
   if (whole) request_id_table = *whole;
   return whole.has_value();
 }

@@ -1,8 +1,9 @@
-// The results of writes made under callers' own request IDs (see retry_records.h).
+// The request ID table: the retry records of writes made under callers' IDs (see retry_records.h).
 //
-// Nobody acknowledges those, so each is kept for the whole retention time, and there may be more
-// than fit in memory. They are rows of a second tree, the request ID table, which sorts them by the
-// key that was written, so that they can move with it, and expires them like any other rows.
+// Nobody acknowledges a caller's ID, so each record is kept for the whole retention time, and there
+// may be more than fit in memory. The records are therefore rows of a second tree, and expire like
+// any other rows. They are sorted by the key that was written, so that they can move with that key.
+// These functions give the format of the rows.
 #pragma once
 
 #include <string>
@@ -17,7 +18,7 @@ namespace roamtree::group::request_id_table {
 std::string row_key(std::string_view key, std::string_view caller_id);
 // The key whose write a request ID table row records.
 std::string written_key(std::string_view row_key);
-// Where the rows for a range of keys are.
+// The range of the table that holds the records for a range of keys.
 KeyRange rows_for(const KeyRange& keys);
 
 std::string row_value(const pb::Write& write, const pb::WriteResult& result);

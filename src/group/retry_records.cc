@@ -1,31 +1,29 @@
 #include "group/retry_records.h"
 
-#include <xxhash.h>
-
+#include "base/bound.h"
 #include "base/keys.h"
+#include "base/probes.h"
+#include "base/uuid.h"
+#include "group/fingerprint.h"
+#include "group/owned_branches.h"
+#include "group/request_id_table.h"
 
 namespace roamtree::group {
 namespace {
 
-// A session may hold what is free, divided by this. One that is alone gets a fifth of the limit.
+// A session may hold the free bytes divided by this. A session that is alone therefore gets a fifth
+// of the limit.
 constexpr uint64_t kShareDivisor = 4;
-
-uint64_t hash_of(std::string_view bytes, uint64_t seed) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
+// Bounds the time that one purge takes to apply.
+const Bound kRequestIdTableRowsPerPurge{"retry records in a purge", 2000, /*least=*/1};
+// A slice that did not fit in a packet could be neither adopted nor refused, and would stay sealed.
+// So a slice's sessions may take at most their bound divided by this, which is usually 4 MiB.
+constexpr size_t kSlicesPerSessionBound = 8;
 
 }  // namespace
 
-uint64_t fingerprint(const pb::Write& write) {
-  const uint64_t options = write.ttl_ms() << 5 | uint64_t{write.return_previous()} << 4 |
-                           uint64_t{write.if_present()} << 3 |
-                           uint64_t{static_cast<uint32_t>(write.kind())} << 1 |
-                           uint64_t{write.has_if_value()};
-  return hash_of(write.if_value(), hash_of(write.value(), options));
-}
-
-uint64_t fingerprint(std::string_view key, const pb::Write& write) {
-  return hash_of(key, fingerprint(write) ^ write.session_id().created_ms()) | 1;
+uint64_t request_date_ms(const pb::Write& write) {
+  return write.has_session_id() ? write.session_id().created_ms() : uuid_time_ms(write.caller_id());
 }
 
 bool has_room_for_session(Usage all_sessions, uint64_t bytes) {
@@ -34,6 +32,155 @@ bool has_room_for_session(Usage all_sessions, uint64_t bytes) {
 
 bool has_room_in_request_id_table(Usage request_id_table, uint64_t value_bytes) {
   return request_id_table.free() > request_id_table.limit / 2 * value_bytes / kMaxValueBytes;
+}
+
+void RetryRecords::save(pb::SavedGroup& saved) const {
+  sessions_.export_to(*saved.mutable_sessions(), KeyRange{});
+  save_branch(table_, *saved.mutable_request_id_table());
+}
+
+void RetryRecords::restore(const pb::SavedGroup& saved) {
+  sessions_.import_from(saved.sessions());
+  table_ = restore_branch(saved.request_id_table());
+}
+
+Usage RetryRecords::session_usage() const {
+  const uint64_t limit = config_.session_bytes();
+  return {sessions_.bytes(), limit != 0 ? limit : kUsualSessionBytes};
+}
+
+Usage RetryRecords::request_id_table_usage() const {
+  const uint64_t limit = config_.request_id_table_bytes();
+  return {table_.summary.pages * tree::kPageBytes, limit != 0 ? limit : kUsualRequestIdTableBytes};
+}
+
+void RetryRecords::prefetch(tree::NodeSource& nodes, std::string_view key,
+                            const pb::Write& write) const {
+  if (!write.has_caller_id()) return;
+  tree::descend(nodes, table_, Position{request_id_table::row_key(key, write.caller_id())});
+}
+
+RetryRecords::Lookup RetryRecords::find(tree::NodeSource& nodes, std::string_view key,
+                                        const pb::Write& write) const {
+  if (!write.has_caller_id()) {
+    std::optional<pb::WriteResult> result = sessions_.find(key, write);
+    if (!result) return {Lookup::kAbsent};
+    RT_REACHED("home: the library's ID was retried");
+    return {Lookup::kFound, std::move(*result)};
+  }
+
+  const std::string row_key = request_id_table::row_key(key, write.caller_id());
+  const tree::Node* leaf = tree::descend(nodes, table_, Position{row_key});
+  if (leaf == nullptr) return {Lookup::kNodeMissing};
+  const std::optional<tree::Row> row = leaf->find(row_key);
+  if (!row) return {Lookup::kAbsent};
+  RT_REACHED("home: a caller's ID was retried");
+  pb::WriteResult result;
+  if (!request_id_table::read_result(row->value, write, result)) return {Lookup::kIdReused};
+  return {Lookup::kFound, std::move(result)};
+}
+
+bool RetryRecords::is_acknowledged(const pb::Write& write) const {
+  return write.has_session_id() && sessions_.is_acknowledged(write.session_id());
+}
+
+void RetryRecords::acknowledge(const pb::Write& write) {
+  if (write.has_session_id()) sessions_.acknowledge(write.session_id());
+}
+
+bool RetryRecords::has_room_for(std::string_view key, const pb::Write& write,
+                                const tree::Node& leaf) const {
+  if (!is_bounded()) return true;
+  const uint64_t needed =
+      write.has_caller_id() ? 0 : sessions_.bytes_needed(write.session_id(), key);
+  const auto fits = [&](uint64_t value_bytes) {
+    return write.has_caller_id()
+               ? has_room_in_request_id_table(request_id_table_usage(), value_bytes)
+               : has_room_for_session(session_usage(), needed + value_bytes);
+  };
+  // The largest value nearly always fits, and then the leaf need not be searched.
+  if (fits(kMaxValueBytes)) return true;
+  // A result holds at most the value that the key has now.
+  const std::optional<tree::Row> row = leaf.find(key);
+  return fits(row ? row->value.size() : 0);
+}
+
+bool RetryRecords::record(tree::Edit& edit, std::string_view key, const pb::Write& write,
+                          const pb::WriteResult& result) {
+  if (!write.has_caller_id()) {
+    const uint64_t request = is_bounded() ? fingerprint(key, write) : Sessions::kAnyRequest;
+    sessions_.record(write.session_id(), request, key, result);
+    return true;
+  }
+
+  const std::string row_key = request_id_table::row_key(key, write.caller_id());
+  const std::string row_value = request_id_table::row_value(write, result);
+  const uint64_t expiry_ms = request_date_ms(write) + config_.retention_ms();
+  tree::Branch table = table_;
+  if (!edit.put(table, {row_key, row_value, expiry_ms})) return false;
+  table_ = std::move(table);
+  return true;
+}
+
+std::optional<bool> RetryRecords::fit_in_slice(tree::Edit& edit, const KeyRange& keys,
+                                               uint64_t max_pages) const {
+  if (sessions_.export_bytes(keys) > session_usage().limit / kSlicesPerSessionBound) return false;
+  const KeyRange rows = request_id_table::rows_for(keys);
+  const std::optional<std::string> furthest =
+      tree::key_pages_away(edit, table_, Position{rows.low}, max_pages);
+  if (!furthest) return std::nullopt;
+  return lower_high(rows.high, *furthest) == rows.high;
+}
+
+bool RetryRecords::has_room_for(const pb::Slice& slice) const {
+  if (!is_bounded()) return true;
+  return (slice.sessions().empty() || session_usage().free() > 0) &&
+         (slice.request_id_table_rows().empty() || request_id_table_usage().free() > 0);
+}
+
+std::optional<tree::Branch> RetryRecords::prepare_import(tree::Edit& edit,
+                                                         const pb::Slice& slice) const {
+  tree::Branch table = table_;
+  if (planted(Bug::kDropRetryRecordsInMove)) return table;
+  if (!edit.put_sorted(table, slice.request_id_table_rows())) return std::nullopt;
+  return table;
+}
+
+void RetryRecords::commit_import(const pb::Slice& slice, tree::Branch table) {
+  table_ = std::move(table);
+  if (!planted(Bug::kDropRetryRecordsInMove)) sessions_.import_from(slice.sessions());
+}
+
+bool RetryRecords::forget(tree::Edit& edit, std::span<const KeyRange> ranges) {
+  tree::Branch table = table_;
+  for (const KeyRange& range : ranges) {
+    if (is_movable(range) && !request_id_table::erase(edit, table, range)) return false;
+  }
+  table_ = std::move(table);
+  for (const KeyRange& range : ranges) sessions_.forget_records(range);
+  return true;
+}
+
+bool RetryRecords::has_old(uint64_t now_ms, uint64_t horizon_ms) const {
+  return table_.summary.has_expired_rows(now_ms) || sessions_.any_idle_since(horizon_ms);
+}
+
+bool RetryRecords::purge(tree::Edit& edit, uint64_t now_ms, uint64_t horizon_ms) {
+  tree::Branch table = table_;
+  const auto erased = edit.erase_expired(table, now_ms, kRequestIdTableRowsPerPurge.value());
+  if (!erased) return false;
+  kRequestIdTableRowsPerPurge.note_use(*erased);
+  RT_REACHED("home: old retry records were purged");
+  table_ = std::move(table);
+  sessions_.forget_idle_since(horizon_ms);
+  return true;
+}
+
+bool RetryRecords::clear(tree::Edit& edit) {
+  if (!edit.drop(table_)) return false;
+  create(edit);
+  sessions_ = {};
+  return true;
 }
 
 }  // namespace roamtree::group

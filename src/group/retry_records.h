@@ -1,27 +1,60 @@
-// How a write takes effect at most once, and what that may cost a group.
+// Retries: how a write takes effect at most once, however often it is sent.
 //
-// Every write carries a request ID and goes through the log, also one that loses. The entry that
-// performs it records its result, and a retry gets that result. Records move with their keys. There
-// are two kinds of ID, kept in two places:
+// A client that gets no reply cannot tell whether its write was applied, so it sends the write
+// again. Every attempt carries the same *request ID*. Every write goes through the group's log,
+// even one whose condition fails, and the entry that applies the write also stores its result as a
+// *retry record*. A later attempt finds the record, and gets the same result without being run.
+// Records are replicated state and move with their keys, so they survive a restart, a change of
+// leader and a move to another group.
 //
-//  - The library's own are numbered within a session, and their records are in memory until the
-//    client acknowledges them (sessions.h).
-//  - A caller's UUID is never acknowledged, so its record is on disk until it is too old
-//  (request_id_table.h).
+// There are two kinds of request ID, and their records are kept in two places:
+//
+//  - A *session ID* is made by the client library from a session, a sequence number and a date
+//    (client/session.h). Each attempt also *acknowledges* the numbers below the session's oldest
+//    open write: the client promises never to ask about them again. The group keeps a record in
+//    memory until it is acknowledged, or until the whole session has been idle for the retention
+//    time (sessions.h).
+//  - A *caller's ID* is a UUIDv7 that the application supplies, so that it can retry after an
+//    unknown outcome or from another process. Nobody acknowledges these IDs, so their records stay
+//    on disk for the whole retention time (request_id_table.h).
+//
+// The client's part is never to change a write's ID while any attempt with that ID may have taken
+// effect. Once every attempt is known to have had none, the library may draw a new ID, for instance
+// with the date that the group asked for. If the deadline passes while an attempt is in doubt, the
+// caller is told that the outcome is unknown.
+//
+// The group's part is in Group::write, which takes the first of these cases that fits:
+//
+//  - The ID has a record: the write gets the recorded result. If a caller's ID was recorded for a
+//    different write to the same key, the answer is ID_REUSED.
+//  - The ID may have had a record, because it is acknowledged or its date is too old
+//    (group_time.h): ID_TOO_OLD.
+//  - The ID is dated so far ahead that its record would stay too long: ID_FROM_FUTURE.
+//  - The write names a version of its leaf that is no longer current: LEAF_CHANGED.
+//  - The record would not fit: OVERLOADED. The client waits, and tries again.
+//  - Otherwise the write is run and recorded, in one atomic step.
 //
 // The invariants:
 //
-//  1. A write whose record may have been dropped is never run. It is answered "too old".
-//  2. A record answers only the request that made it, as told by its fingerprint.
-//  3. Both places are bounded in bytes. A write whose record would not fit is not run, and is
-//     answered "overloaded". No record is ever dropped to make room, so a retry is always answered.
-//  4. Whoever uses the most room is refused first.
+//  1. A write whose record may have been dropped is never run.
+//  2. A record answers only the request that made it, which it knows by a hash (fingerprint.h).
+//  3. Both places are bounded in bytes. No record is ever dropped to make room for a write, so a
+//     retry is answered even when new writes are refused.
+//  4. As room runs out, the largest sessions and the largest records are refused first.
+//
+// Below the feature level kBoundedRetryRecords there are no bounds, and the records of session IDs
+// have no fingerprints.
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <string_view>
 
-#include "proto/walk.pb.h"
+#include "base/features.h"
+#include "group/sessions.h"
+#include "proto/group.pb.h"
+#include "tree/edit.h"
 
 namespace roamtree::group {
 
@@ -29,12 +62,10 @@ namespace roamtree::group {
 inline constexpr uint64_t kUsualSessionBytes = 32 << 20;
 inline constexpr uint64_t kUsualRequestIdTableBytes = uint64_t{2} << 30;
 
-// A hash of what was asked, and not of how: a retry may come under another policy.
-uint64_t fingerprint(const pb::Write& write);
-// For the library's IDs, whose records are not filed by key or by date. Never zero.
-uint64_t fingerprint(std::string_view key, const pb::Write& write);
+// The date in a write's request ID, of either kind.
+uint64_t request_date_ms(const pb::Write& write);
 
-// The bytes that some records take, and may take.
+// How many bytes one kind of record takes, and how many it may take.
 struct Usage {
   uint64_t used = 0;
   uint64_t limit = 0;
@@ -42,13 +73,83 @@ struct Usage {
   uint64_t free() const { return limit > used ? limit - used : 0; }
 };
 
-// Whether a session may hold so many bytes. It may have a fixed share of what is still free, as a
-// port may of a switch's buffer (Choudhury and Hahne's dynamic thresholds). So one session alone
-// can have much, and however many hold all that they may, there is still room for a smaller one.
+// Whether one session may hold `bytes`. A session may have a fixed share of what is still free, as
+// a port may of a switch's buffer (Choudhury and Hahne's dynamic thresholds). So a session that is
+// alone can have much, and however many are at their limit, there is still room for a smaller one.
 bool has_room_for_session(Usage all_sessions, uint64_t bytes);
 
-// Whether the request ID table takes a record whose result holds a value of this size. Its records
-// have no owner, so it is the large ones that are refused first: the largest, once it is half full.
+// Whether the request ID table takes a record whose result holds a value of this size. These
+// records have no owner to limit, so large records are refused first: the very largest as soon as
+// the table is half full.
 bool has_room_in_request_id_table(Usage request_id_table, uint64_t value_bytes);
+
+// One group's retry records, of both kinds. A method that takes an Edit returns false, or nothing,
+// if it needs a node that is not in memory, and has then changed no record.
+class RetryRecords {
+ public:
+  struct Lookup {
+    enum Kind { kAbsent, kFound, kIdReused, kNodeMissing };
+    Kind kind = kAbsent;
+    // Set if the record was found.
+    pb::WriteResult result;
+  };
+
+  // Both arguments are the group's own, and are read afresh at each use.
+  RetryRecords(const pb::Config& config, const FeatureLevel& level)
+      : config_(config), level_(level) {}
+  RetryRecords(const RetryRecords&) = delete;
+  // Makes the empty request ID table of a new group.
+  void create(tree::Edit& edit) { table_ = edit.create({}); }
+  void save(pb::SavedGroup& saved) const;
+  void restore(const pb::SavedGroup& saved);
+
+  const Sessions& sessions() const { return sessions_; }
+  const tree::Branch& request_id_table() const { return table_; }
+  Usage session_usage() const;
+  Usage request_id_table_usage() const;
+
+  // Writes.
+
+  // Begins to load the nodes that `find` will need.
+  void prefetch(tree::NodeSource& nodes, std::string_view key, const pb::Write& write) const;
+  Lookup find(tree::NodeSource& nodes, std::string_view key, const pb::Write& write) const;
+  bool is_acknowledged(const pb::Write& write) const;
+  // Drops the records that this attempt acknowledges. `record` does so too.
+  void acknowledge(const pb::Write& write);
+  // Whether this write's record would fit. `leaf` is the leaf that covers `key`.
+  bool has_room_for(std::string_view key, const pb::Write& write, const tree::Node& leaf) const;
+  [[nodiscard]] bool record(tree::Edit& edit, std::string_view key, const pb::Write& write,
+                            const pb::WriteResult& result);
+
+  // Moves.
+
+  // Whether the records of these keys are few enough to travel in one slice.
+  std::optional<bool> fit_in_slice(tree::Edit& edit, const KeyRange& keys,
+                                   uint64_t max_pages) const;
+  // One slice may take the group past its bounds, but then no other slice with records follows it.
+  bool has_room_for(const pb::Slice& slice) const;
+  // Importing takes two steps, because the caller has more to do in between that may fail. The
+  // first changes no record, and returns the new request ID table to be passed to the second.
+  std::optional<tree::Branch> prepare_import(tree::Edit& edit, const pb::Slice& slice) const;
+  void commit_import(const pb::Slice& slice, tree::Branch table);
+  // Drops the records of keys that have left the group.
+  [[nodiscard]] bool forget(tree::Edit& edit, std::span<const KeyRange> ranges);
+
+  // Age. The two times are the group's (group_time.h).
+
+  bool has_old(uint64_t now_ms, uint64_t horizon_ms) const;
+  // Drops every idle session, and a bounded number of the table's expired rows.
+  [[nodiscard]] bool purge(tree::Edit& edit, uint64_t now_ms, uint64_t horizon_ms);
+  // Drops every record. The caller must bar their dates, to keep invariant 1.
+  [[nodiscard]] bool clear(tree::Edit& edit);
+
+ private:
+  bool is_bounded() const { return level_ >= kBoundedRetryRecords; }
+
+  const pb::Config& config_;
+  const FeatureLevel& level_;
+  Sessions sessions_;
+  tree::Branch table_;
+};
 
 }  // namespace roamtree::group

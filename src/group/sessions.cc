@@ -3,12 +3,13 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "group/retry_records.h"
+#include "group/fingerprint.h"
 
 namespace roamtree::group {
 namespace {
 
-// What each takes besides its keys and values. Replicas must agree, so these are no sizeof.
+// The memory that a session and a record are counted as taking, besides their keys and values.
+// Replicas must agree on these, so they are constants rather than sizeof.
 constexpr uint64_t kBytesPerSession = 160;
 constexpr uint64_t kBytesPerRecord = 80;
 
@@ -94,7 +95,7 @@ void Sessions::record(const pb::SessionId& id, uint64_t fingerprint, std::string
   const auto known = sessions_.find(id.session());
   Session& session = known != sessions_.end() && known->second.written.contains(key)
                          ? known->second
-                         : writer_of(id.session(), {std::string(key), std::string(key) + '\0'});
+                         : find_or_add(id.session(), {std::string(key), std::string(key) + '\0'});
   change(session, [&] {
     session.add({id.sequence(), fingerprint}, {key, result});
     session.advance(id.acknowledged());
@@ -110,7 +111,7 @@ uint64_t Sessions::bytes_needed(const pb::SessionId& id, std::string_view key) c
   return alone + found->second.record_bytes;
 }
 
-Sessions::Session& Sessions::writer_of(uint64_t id, const KeyRange& keys) {
+Sessions::Session& Sessions::find_or_add(uint64_t id, const KeyRange& keys) {
   const auto [place, is_new] = sessions_.try_emplace(id, Session{.written = keys});
   Session& session = place->second;
   if (is_new) bytes_ += session.bytes();
@@ -158,7 +159,7 @@ size_t Sessions::export_bytes(const KeyRange& range) const {
 
 void Sessions::import_from(const List& list) {
   for (const pb::Session& imported : list) {
-    Session& session = writer_of(imported.id(), {imported.low(), imported.high()});
+    Session& session = find_or_add(imported.id(), {imported.low(), imported.high()});
     change(session, [&] {
       for (const pb::Session::Record& record : imported.records()) {
         session.add({record.sequence(), record.fingerprint()}, {record.key(), record.result()});
@@ -173,12 +174,12 @@ void Sessions::forget_records(const KeyRange& range) {
   for (auto& entry : sessions_) change(entry.second, [&] { entry.second.forget(range); });
 }
 
-bool Sessions::any_silent_since(uint64_t time_ms) const {
+bool Sessions::any_idle_since(uint64_t time_ms) const {
   return std::ranges::any_of(sessions_,
                              [&](const auto& entry) { return entry.second.newest_ms <= time_ms; });
 }
 
-void Sessions::forget_silent_since(uint64_t time_ms) {
+void Sessions::forget_idle_since(uint64_t time_ms) {
   absl::erase_if(sessions_, [&](const auto& entry) {
     if (entry.second.newest_ms > time_ms) return false;
     bytes_ -= entry.second.bytes();

@@ -1,9 +1,9 @@
-// The results of writes made under the library's own request IDs (see retry_records.h).
+// The retry records of writes made under the client library's session IDs (see retry_records.h).
 //
-// A record stays until its client acknowledges it, or falls silent for the retention time. What is
-// left of an acknowledged record is the session's mark, below which nothing is ever run.
-// A mark is there to stop a write from running twice, so it travels only with keys that its session
-// may have written.
+// A record stays until its client acknowledges it, or until the session has been idle for the
+// retention time. All that remains of acknowledged records is the session's *mark*: the sequence
+// number below which no write is ever run. The mark only has to stop a write from running twice, so
+// in a move it travels only with keys that the session may have written.
 //
 // Records are filed by sequence number and fingerprint. So if a process is copied, and both copies
 // use one number for different writes, each write runs and has a record of its own.
@@ -37,28 +37,29 @@ class Sessions {
   void record(const pb::SessionId& id, uint64_t fingerprint, std::string_view key,
               const pb::WriteResult& result);
 
-  // About the memory that all the sessions take. It is the same on every replica.
+  // Roughly the memory that all the sessions take. The figure is the same on every replica.
   uint64_t bytes() const { return bytes_; }
-  // What a session must be allowed to hold for this write to run, if its result holds no value.
-  // The session's oldest open write is charged for itself alone, since nothing can be acknowledged
-  // until that one has ended.
+  // The bytes that a session must be allowed to hold for this write to run, if its result holds no
+  // value. For the session's oldest open write only its own record counts, since nothing can be
+  // acknowledged until that write has ended.
   uint64_t bytes_needed(const pb::SessionId& id, std::string_view key) const;
 
-  // The marks and the records that concern the keys in `range`.
+  // Adds to `list` the marks and the records that concern the keys in `range`.
   void export_to(List& list, const KeyRange& range) const;
-  // No less than what that would take, but for the fingerprints.
+  // An upper bound on the encoded size of what `export_to` would add, not counting fingerprints.
   size_t export_bytes(const KeyRange& range) const;
-  // Merges marks by their maximum.
+  // Adds the records in `list`. Where a session is already known, the higher mark wins.
   void import_from(const List& list);
   void forget_records(const KeyRange& range);
 
-  // A session is silent if it has shown no ID created after `time_ms`.
-  bool any_silent_since(uint64_t time_ms) const;
-  void forget_silent_since(uint64_t time_ms);
+  // A session is idle since `time_ms` if it has run no ID with a later date.
+  bool any_idle_since(uint64_t time_ms) const;
+  void forget_idle_since(uint64_t time_ms);
   size_t size() const { return sessions_.size(); }
 
  private:
-  // Every write leaves one on every replica, and few are ever read. A small one allocates nothing.
+  // Every write leaves a record on every replica, and few are ever read. So a record is kept
+  // encoded, and a small one allocates nothing.
   class Record {
    public:
     Record(std::string_view key, const pb::WriteResult& result);
@@ -77,9 +78,10 @@ class Sessions {
   struct Session {
     uint64_t acknowledged = 0;
     uint64_t newest_ms = 0;
-    // No record is above this, so a new write need not search them.
+    // No record has a higher sequence number, so a new write need not search the records.
     uint64_t highest = 0;
     uint64_t record_bytes = 0;
+    // Covers every key that the session has written.
     KeyRange written;
     absl::btree_map<Request, Record> records;
 
@@ -93,8 +95,8 @@ class Sessions {
   // Every change to a session goes through here, so that `bytes_` stays right.
   template <typename Change>
   void change(Session& session, Change how);
-  // Makes the session if need be, and widens what it has written to take in `keys`.
-  Session& writer_of(uint64_t id, const KeyRange& keys);
+  // Returns the session, after widening its `written` range to cover `keys`.
+  Session& find_or_add(uint64_t id, const KeyRange& keys);
 
   absl::flat_hash_map<uint64_t, Session> sessions_;
   uint64_t bytes_ = 0;

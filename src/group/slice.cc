@@ -25,14 +25,13 @@ bool pack_rows(tree::NodeSource& nodes, NodeId id, const KeyRange& range, tree::
 std::optional<KeyRange> measure_slice(const Group& group, tree::NodeSource& nodes,
                                       const KeyRange& range, uint64_t pages) {
   const OwnedBranch& owned = *group.owned_branches().find(Position{range.low});
-  const std::string request_id_table_low = request_id_table::rows_for(range).low;
+  const std::string table_low = request_id_table::rows_for(range).low;
   const auto by_rows = tree::key_pages_away(nodes, owned.branch, Position{range.low}, pages);
-  const auto by_request_id_table =
-      tree::key_pages_away(nodes, group.request_id_table(), Position{request_id_table_low}, pages);
-  if (!by_rows || !by_request_id_table) return std::nullopt;
-  const std::string request_id_table_high = request_id_table::written_key(*by_request_id_table);
-  return KeyRange{range.low,
-                  std::string(lower_high(range.high, lower_high(*by_rows, request_id_table_high)))};
+  const auto by_table =
+      tree::key_pages_away(nodes, group.request_id_table(), Position{table_low}, pages);
+  if (!by_rows || !by_table) return std::nullopt;
+  const std::string table_high = request_id_table::written_key(*by_table);
+  return KeyRange{range.low, std::string(lower_high(range.high, lower_high(*by_rows, table_high)))};
 }
 
 std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& nodes,
@@ -41,12 +40,11 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   PackedSlice packed;
   pb::Slice& slice = packed.slice;
   tree::RowWriter rows(*slice.mutable_rows());
-  tree::RowWriter request_id_table_rows(*slice.mutable_request_id_table_rows());
+  tree::RowWriter records(*slice.mutable_request_id_table_rows());
   const bool has_rows = pack_rows(nodes, owned.branch.root, range, rows);
-  const bool has_request_id_table =
-      pack_rows(nodes, group.request_id_table().root, request_id_table::rows_for(range),
-                request_id_table_rows);
-  if (!has_rows || !has_request_id_table) return std::nullopt;
+  const bool has_records =
+      pack_rows(nodes, group.request_id_table().root, request_id_table::rows_for(range), records);
+  if (!has_rows || !has_records) return std::nullopt;
 
   packed.rows = rows.count();
   slice.set_low(range.low);
@@ -58,11 +56,6 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   slice.set_retention_ms(group.retention_ms());
   group.sessions().export_to(*slice.mutable_sessions(), range);
   return packed;
-}
-
-bool is_movable(const KeyRange& range) {
-  return is_below(range.low, range.high) && range.low.size() <= kMaxKeyBytes &&
-         range.high.size() <= kMaxKeyBytes;
 }
 
 bool is_well_formed(const pb::Slice& slice) {

@@ -1,5 +1,6 @@
-// Choosing and packing the part of a branch that one move carries. Each returns nothing if a node
-// is missing, having asked for all that it can.
+// Choosing and packing a slice: the part of a branch that one move carries, with its retry records.
+// `measure_slice` and `pack_slice` return nothing if a node is missing, having begun to load all
+// the nodes that they can.
 #pragma once
 
 #include <optional>
@@ -9,9 +10,8 @@
 
 namespace roamtree::group {
 
-// As much of `range`, from its low end, as is about `pages` of rows and as many of request ID
-// table. It is empty (low == high, and not "") if the first key's request ID table alone is too
-// much.
+// The start of `range`, up to about `pages` pages of rows and as many of the request ID table. The
+// result is empty (low == high, and not "") if the first key's retry records alone are too large.
 std::optional<KeyRange> measure_slice(const Group& group, tree::NodeSource& nodes,
                                       const KeyRange& range, uint64_t pages);
 
@@ -20,12 +20,11 @@ struct PackedSlice {
   uint64_t rows = 0;
 };
 
-// All but the move's number. The range must lie in one holding.
+// Fills in everything but the move's number. The range must lie within one owned branch.
 std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& nodes,
                                       const KeyRange& range);
 
-// Whether a range is one that a slice may have.
-bool is_movable(const KeyRange& range);
+// Whether a slice that has come from another server is safe to apply.
 bool is_well_formed(const pb::Slice& slice);
 
 }  // namespace roamtree::group

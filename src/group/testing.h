@@ -40,15 +40,15 @@ class ForgetfulNodes : public tree::MemoryNodes {
   std::set<NodeId> asked_;
 };
 
-// Two replicas with tiny nodes. One has them all in memory; the other keeps losing them, and
-// restarting from what it saved. Every command must leave the two the same.
+// A group of two replicas with tiny nodes. One replica has all its nodes in memory. The other keeps
+// losing nodes, and restarting from what it saved. Every command must leave the two the same.
 class TestGroup {
  public:
   explicit TestGroup(GroupId id, uint64_t seed = 1, uint64_t retention_ms = kRetentionMs,
                      FeatureLevel level = kNewestFeatureLevel)
       : random_(seed),
         steady_(id, nodes_, ""),
-        shaky_(std::make_unique<Group>(id, forgetful_, "")) {
+        restarting_(std::make_unique<Group>(id, forgetful_, "")) {
     raise_to(level);
     pb::Command begin;
     begin.mutable_begin()->set_node_bytes(256);
@@ -56,7 +56,9 @@ class TestGroup {
     apply(begin);
   }
   TestGroup(GroupId id, const pb::Config& config)
-      : random_(1), steady_(id, nodes_, ""), shaky_(std::make_unique<Group>(id, forgetful_, "")) {
+      : random_(1),
+        steady_(id, nodes_, ""),
+        restarting_(std::make_unique<Group>(id, forgetful_, "")) {
     raise_to(kNewestFeatureLevel);
     pb::Command begin;
     *begin.mutable_begin() = config;
@@ -70,10 +72,10 @@ class TestGroup {
     command.set_time_ms(clock_ms);
     const Effect effect = steady_.apply(command).value();
     nodes_.commit(effect.changes);
-    const Effect other = apply_shakily(command);
+    const Effect other = apply_with_restarts(command);
     EXPECT_EQ(bytes_of(other), bytes_of(effect));
-    EXPECT_EQ(shaky_->save(), steady_.save());
-    EXPECT_EQ(shaky_->sessions().bytes(), steady_.sessions().bytes());
+    EXPECT_EQ(restarting_->save(), steady_.save());
+    EXPECT_EQ(restarting_->sessions().bytes(), steady_.sessions().bytes());
     EXPECT_EQ(nodes_.size(), steady_.node_count());
     return effect.apply_result;
   }
@@ -170,17 +172,17 @@ class TestGroup {
   uint64_t clock_ms = kStartMs;
 
  private:
-  Effect apply_shakily(const pb::Command& command) {
-    const std::string saved = shaky_->save();
-    if (random_.chance(0.1)) shaky_ = std::make_unique<Group>(steady_.id(), forgetful_, saved);
+  Effect apply_with_restarts(const pb::Command& command) {
+    const std::string saved = restarting_->save();
+    if (random_.chance(0.1)) restarting_ = std::make_unique<Group>(steady_.id(), forgetful_, saved);
     forgetful_.forget_some(random_);
     while (true) {
-      if (std::optional<Effect> effect = shaky_->apply(command)) {
+      if (std::optional<Effect> effect = restarting_->apply(command)) {
         forgetful_.load();
         forgetful_.commit(effect->changes);
         return std::move(*effect);
       }
-      EXPECT_EQ(shaky_->save(), saved);
+      EXPECT_EQ(restarting_->save(), saved);
       RT_CHECK(forgetful_.load());
     }
   }
@@ -196,10 +198,10 @@ class TestGroup {
   tree::MemoryNodes nodes_;
   ForgetfulNodes forgetful_;
   Group steady_;
-  std::unique_ptr<Group> shaky_;
+  std::unique_ptr<Group> restarting_;
 };
 
-// Under the library's ID.
+// A write under a session ID.
 inline pb::Write session_write(pb::Write::Kind kind, const std::string& value, uint64_t sequence,
                                uint64_t acknowledged = 0, uint64_t created_ms = kStartMs) {
   pb::Write write;
@@ -212,7 +214,7 @@ inline pb::Write session_write(pb::Write::Kind kind, const std::string& value, u
   return write;
 }
 
-// Under a caller's ID.
+// A write under a caller's ID.
 inline pb::Write caller_write(pb::Write::Kind kind, const std::string& value, uint64_t serial,
                               uint64_t created_ms = kStartMs) {
   pb::Write write;

@@ -1,4 +1,5 @@
-// The top branch, whose rows are routes (routing/routes.h).
+// Reading and changing the top branch, which group 0 holds. Its rows are routes: they say which
+// group owns which keys (routing/routes.h).
 #pragma once
 
 #include <optional>
@@ -14,8 +15,8 @@ tree::Branch create(tree::Edit& edit);
 
 routing::Owner owner_at(const tree::Node& leaf, Position at);
 
-// Gives the route those of its keys for which it has the highest epoch, so that routes may come
-// late, twice or out of order. False if a node is missing.
+// Records a route for those of its keys that have no route of a higher or equal epoch yet. So
+// routes may arrive late, twice or out of order. Returns false if a node is missing.
 [[nodiscard]] bool record(tree::Edit& edit, tree::Branch& top, const pb::Route& route);
 
 }  // namespace roamtree::group::top

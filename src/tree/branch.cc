@@ -5,8 +5,8 @@
 namespace roamtree::tree {
 namespace {
 
-// Number a branch's pages from the left, each inner node's before its children's. These are the
-// pages [begin, end) of one leaf.
+// The pages [begin, end) of one leaf. A branch's pages are numbered from the left, with each inner
+// node's before its children's.
 struct PageSpan {
   uint64_t begin = 0;
   uint64_t end = 0;

@@ -17,6 +17,7 @@
 
 namespace roamtree::tree {
 
+// Where the tree's code gets its nodes: a replica's pager, or an edit that is under way.
 class NodeSource {
  public:
   virtual ~NodeSource() = default;
@@ -25,6 +26,7 @@ class NodeSource {
   virtual const Node* get(NodeId id) = 0;
 };
 
+// A handle on one branch. It is a plain value; the nodes themselves are in a NodeSource.
 struct Branch {
   KeyRange range;
   NodeId root = kNoNode;
@@ -37,8 +39,9 @@ struct Branch {
 // Nodes from the root downwards, each the parent of the next.
 using Path = absl::InlinedVector<const Node*, 8>;
 
-// The node of `level` that covers `at`, which must be in the branch; the root if `level` is above
-// it. Null if a node is missing. `path` is set to the nodes reached, the result included.
+// Returns the node of `level` that covers `at`, or the root if `level` is above the root's. `at`
+// must be in the branch. Returns null if a node is missing. `path` is set to the nodes that were
+// reached, the result included.
 const Node* descend(NodeSource& source, const Branch& branch, Position at, uint32_t level = 0,
                     Path* path = nullptr);
 
@@ -49,8 +52,9 @@ const Node* descend(NodeSource& source, const Branch& branch, Position at, uint3
 std::optional<std::string> key_pages_away(NodeSource& source, const Branch& branch, Position from,
                                           uint64_t pages);
 
-// Adds the fences of the leaves from `from` on that hold rows expired by `now_ms`, until `found`
-// has `limit` ranges. Those leaves begin to load. If an inner node is missing, it stops there.
+// Finds the leaves, from `from` onwards, that hold rows expired by `now_ms`. Adds their fences to
+// `found` until it has `limit` ranges, and begins to load them. The search stops early at an inner
+// node that is missing.
 void find_expired_leaves(NodeSource& source, const Branch& branch, std::string_view from,
                          uint64_t now_ms, size_t limit, std::vector<KeyRange>& found);
 

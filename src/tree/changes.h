@@ -9,9 +9,11 @@
 
 namespace roamtree::tree {
 
-// Part of a group's replicated state. Both only grow, so no ID or version is used twice.
+// The next node ID and the next version, which are part of a group's replicated state. Both only
+// grow, so no ID or version is used twice.
 struct Counters {
-  // An ID is its group's number above this many bits: five years of 100,000 new nodes a second.
+  // A node's ID is its group's number, followed by a serial number of this many bits. That is
+  // enough for five years of 100,000 new nodes a second.
   static constexpr int kSerialBits = 44;
   static Counters first(GroupId group) { return {uint64_t{raw(group)} << kSerialBits | 1, 1}; }
 
@@ -27,7 +29,8 @@ struct Changes {
   std::vector<NodeRef> written;
   std::vector<NodeId> freed;
   Counters counters;
-  // Rows added less rows erased. A dropped branch's are left out, since its leaves are not read.
+  // Rows added less rows erased. The rows of a dropped branch are not counted, since its leaves are
+  // not read.
   int64_t row_change = 0;
 };
 

@@ -1,4 +1,5 @@
-// Entries spelled out in full, on their way into new nodes.
+// A draft is a list of decoded entries with whole keys, from which new nodes are built. A node
+// never changes, so a split or a merge gathers its entries in a draft and writes them out again.
 #pragma once
 
 #include <array>
@@ -10,8 +11,9 @@
 
 namespace roamtree::tree {
 
-// A node as its parent records it: a row under its low fence, which expires with its first row to
-// expire. So leaves and inner nodes are built, split and merged by the same code.
+// A node as its parent records it: a row whose key is the node's low fence, and whose expiry time
+// is the earliest in the node. This lets the same code build, split and merge leaves and inner
+// nodes.
 class ChildRow {
  public:
   explicit ChildRow(const Node& child);
@@ -25,7 +27,7 @@ class ChildRow {
   size_t value_size_;
 };
 
-// Owns copies of what it is given, which should come in order of key.
+// Holds its own copies of the entries, which should be added in order of key.
 class Draft {
  public:
   Draft();
@@ -59,7 +61,7 @@ class Draft {
     uint32_t key_size;
     uint32_t value_size;
     uint64_t expiry;
-    // Of this entry and all before it.
+    // The total for this entry and all before it.
     size_t encoded_size;
   };
 

@@ -9,16 +9,17 @@
 namespace roamtree::tree {
 namespace {
 
-// Many clients' appends arrive out of order. A leaf this far from the right edge is taken to have
-// all its rows: over a thousand small ones, or a few hundred wide ones, have come since.
+// Appends from many clients arrive out of order. A leaf this many leaves from the right edge is
+// *settled*: it is assumed to have all its rows, because over a thousand small rows, or a few
+// hundred wide ones, have come since.
 const Bound kSettledLeaves{"leaves left unpacked at the right edge", 24, /*least=*/1};
-// Bounds what put_sorted holds decoded, however much its keys share.
+// Bounds the memory that put_sorted uses for decoded rows, however well their keys were compressed.
 const Bound kMaxDraftBytes{"bytes in the draft of a load", 256 << 10, /*least=*/64};
 // Bounds the loads that one failed erase_expired starts.
 const Bound kMaxExpiredLeavesAsked{"expired leaves asked for at once", 256, /*least=*/1};
 
-// A split near the right edge pushes one more leaf among the settled ones. Pouring it into its left
-// neighbour leaves full leaves behind, however the splits fell while rows were still arriving.
+// A split near the right edge makes one more leaf settled. Moving that leaf's rows into its left
+// neighbour leaves full leaves behind, wherever the splits fell while rows were still arriving.
 bool pack_settled_leaves(Workspace& nodes, Branch& branch, std::string_view split_at) {
   Path path;
   const Node* parent = descend(nodes, branch, {split_at}, 1, &path);
@@ -54,7 +55,8 @@ class Input {
   std::optional<Row> row_;
 };
 
-// Drafts the leaf's rows and the input's for it, which win.
+// Drafts the leaf's rows together with the input's rows for that leaf. Where both have a key, the
+// input wins.
 void interleave(const Node& leaf, Input& input, Draft& draft) {
   size_t next = 0;
   while (input.has_row_below(leaf.high()) &&
@@ -121,15 +123,16 @@ bool free_subtree(Workspace& nodes, NodeId id, uint32_t level) {
   return complete;
 }
 
-// The usual write: the parent already says all that it would.
-bool spares_parent(const Node& old, const Siblings& written) {
+// True for the usual write, after which the parent's entry for the node is still right.
+bool leaves_parent_unchanged(const Node& old, const Siblings& written) {
   return written.size() == 1 && written[0]->summary() == old.summary();
 }
 
 // Installs a leaf that has lost rows.
 bool install_shrunken(Workspace& nodes, Branch& branch, const Path& path, const Siblings& leaf) {
-  if (!spares_parent(*path.back(), leaf)) install(nodes, branch, ancestors_of_last(path), leaf);
-  return !is_underfull(*leaf[0], nodes.node_limit()) || mend(nodes, branch, {leaf[0]->low()});
+  if (!leaves_parent_unchanged(*path.back(), leaf))
+    install(nodes, branch, ancestors_of_last(path), leaf);
+  return !is_underfull(*leaf[0], nodes.node_limit()) || rebalance(nodes, branch, {leaf[0]->low()});
 }
 
 // Drafts the leaf less its expired rows from `begin` to `end`, or less the first `limit` of those.
@@ -152,7 +155,7 @@ Branch Edit::create(KeyRange range) {
   RT_CHECK(is_below(range.low, range.high));
   Branch branch{.range = std::move(range)};
   const Frame frame{.id = nodes_.new_id(), .low = branch.range.low, .high = branch.range.high};
-  crown(nodes_, branch, write_nodes(nodes_, frame, Draft()));
+  build_root(nodes_, branch, write_nodes(nodes_, frame, Draft()));
   return branch;
 }
 
@@ -170,7 +173,7 @@ bool Edit::put(Branch& branch, const Path& path, const Row& row) {
   const Siblings written =
       write_change(nodes_, *leaf, {index, replaces, &row}, appends ? Fill::kTight : Fill::kEven);
   row_change_ += replaces ? 0 : 1;
-  if (spares_parent(*leaf, written)) return true;
+  if (leaves_parent_unchanged(*leaf, written)) return true;
   install(nodes_, branch, ancestors_of_last(path), written);
   return written.size() == 1 || pack_settled_leaves(nodes_, branch, row.key);
 }
@@ -202,7 +205,8 @@ bool Edit::put_sorted(Branch& branch, std::string_view packed) {
         leaf->right() == kNoNode && leaf->lower_bound(input.row().key) == leaf->count();
     Draft draft;
     interleave(*leaf, input, draft);
-    // A few rows scattered among old ones foretell nothing; a long run is part of a load.
+    // A few rows scattered among old ones say nothing of where the next will land. A long run is
+    // part of a bulk load.
     const bool loads = appends || draft.count() >= 2 * leaf->count();
     install(nodes_, branch, ancestors_of_last(path),
             write_nodes(nodes_, Frame::of(*leaf), draft, loads ? Fill::kTight : Fill::kEven));
@@ -249,6 +253,28 @@ std::optional<std::pair<Branch, Branch>> Edit::cut(const Branch& branch, std::st
 
 std::optional<Branch> Edit::join(const Branch& left, const Branch& right) {
   return join_branches(nodes_, left, right);
+}
+
+std::optional<Pieces> Edit::cut_out(const Branch& branch, const KeyRange& range) {
+  Pieces pieces{.middle = branch};
+  if (range.low != branch.range.low) {
+    auto parts = cut(pieces.middle, range.low);
+    if (!parts) return std::nullopt;
+    std::tie(pieces.left, pieces.middle) = std::move(*parts);
+  }
+  if (range.high != branch.range.high) {
+    auto parts = cut(pieces.middle, range.high);
+    if (!parts) return std::nullopt;
+    std::tie(pieces.middle, pieces.right) = std::move(*parts);
+  }
+  return pieces;
+}
+
+std::optional<Branch> Edit::rejoin(const Pieces& pieces) {
+  std::optional<Branch> whole = pieces.middle;
+  if (pieces.left) whole = join(*pieces.left, *whole);
+  if (whole && pieces.right) whole = join(*whole, *pieces.right);
+  return whole;
 }
 
 bool Edit::drop(const Branch& branch) {

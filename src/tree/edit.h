@@ -1,9 +1,9 @@
 // A transaction on a group's branches. It sees its own changes, and alters nothing in its source.
 //
 // An operation returns false, or nothing, if it needed a node that is not in memory. It has then
-// asked for as many as it could foresee. Discard the Edit and every Branch that was passed to it
-// (so pass copies), and start again when they have loaded. An edit that gets through has the same
-// outcome, byte for byte, whatever was in memory.
+// begun to load as many nodes as it could foresee. Discard the Edit and every Branch that was
+// passed to it (so pass copies), and start again when the nodes have loaded. An edit that succeeds
+// has the same outcome, byte for byte, whatever was in memory.
 //
 // Every node that changes takes a fresh version. A fence made by splitting or evening out leaves is
 // the key of the row to its right; only `cut` makes others.
@@ -20,13 +20,21 @@
 
 namespace roamtree::tree {
 
+// Adjacent branches, in order.
+struct Pieces {
+  std::optional<Branch> left;
+  Branch middle;
+  std::optional<Branch> right;
+};
+
 class Edit final : public NodeSource {
  public:
   // Replicas must agree on `node_limit`, the size in bytes beyond which a node splits.
   Edit(NodeSource& source, Counters counters, size_t node_limit = kDefaultNodeLimitBytes)
       : nodes_(source, counters, node_limit) {}
 
-  // For reading as of this edit. What it returns outlasts later operations of the same edit.
+  // Reads a node as this edit has left it. The pointer stays valid through later operations of the
+  // same edit.
   const Node* get(NodeId id) override { return nodes_.get(id); }
 
   // A branch with no rows.
@@ -47,12 +55,17 @@ class Edit final : public NodeSource {
   [[nodiscard]] bool erase_expired_in_leaf(Branch& branch, std::string_view low,
                                            std::string_view high, uint64_t now_ms);
 
-  // These three use up the branches that they are given.
-  // The parts before `key` and from it on. It must be in the range and above its low end.
+  // Each of the following operations uses up the branches that it is given.
+  //
+  // Returns the part before `key` and the part from `key` onwards. The key must be in the branch's
+  // range, and above its low end.
   [[nodiscard]] std::optional<std::pair<Branch, Branch>> cut(const Branch& branch,
                                                              std::string_view key);
   // `left` must end where `right` begins.
   [[nodiscard]] std::optional<Branch> join(const Branch& left, const Branch& right);
+  // Cuts at both ends of `range`, which must lie within the branch. The middle piece is `range`.
+  [[nodiscard]] std::optional<Pieces> cut_out(const Branch& branch, const KeyRange& range);
+  [[nodiscard]] std::optional<Branch> rejoin(const Pieces& pieces);
   // Frees every node, reading only the inner ones.
   [[nodiscard]] bool drop(const Branch& branch);
 

@@ -58,7 +58,7 @@ inline bool take_varint(std::string_view& from, uint64_t& value) {
   return false;
 }
 
-// The same, for bytes that have been through take_varint before.
+// Reads a varint without checks, from bytes that take_varint has already accepted.
 inline uint64_t read_sound_varint(const char*& from) {
   uint64_t value = 0;
   for (int shift = 0;; shift += 7) {

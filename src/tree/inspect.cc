@@ -40,7 +40,7 @@ std::string flaw_of(const Node& node, const Claim& claim) {
   return "";
 }
 
-// A sentence if the node is not as claimed.
+// Describes how the node differs from the claim, or returns "".
 std::string problem_with(const Node& node, const Claim& claim) {
   const std::string flaw = flaw_of(node, claim);
   if (flaw.empty()) return "";

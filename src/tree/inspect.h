@@ -13,7 +13,8 @@ namespace roamtree::tree {
 struct Inspection {
   // The next cursor; the branch's high end after its last stretch.
   std::string next;
-  // Those that begin in [cursor, next), so that none is counted twice if the tree changes shape.
+  // The rows and leaves that begin in [cursor, next), so that none is counted twice if the tree
+  // changes shape between two stretches.
   uint64_t rows = 0;
   uint64_t leaves = 0;
   uint64_t leaf_bytes = 0;

@@ -126,7 +126,7 @@ NodeRef Node::parse(std::string_view bytes, std::string_view* why) {
   Node* node = allocate(bytes.size());
   NodeRef parsed(node);
   put_bytes(node->data(), bytes);
-  for (const auto check : {&Node::frame_flaw, &Node::entry_flaw, &Node::order_flaw}) {
+  for (const auto check : {&Node::frame_error, &Node::entry_error, &Node::order_error}) {
     const std::string_view flaw = (node->*check)();
     if (!flaw.empty()) return refuse(flaw);
   }
@@ -144,7 +144,7 @@ NodeRef Node::parse_prefix(std::string_view bytes) {
   return parse(bytes.substr(0, entries_at + field_at(last_offset_at) + kChecksumBytes));
 }
 
-std::string_view Node::frame_flaw() const {
+std::string_view Node::frame_error() const {
   const auto format = load<uint8_t>(data());
   if (format > kFormat) return "its format is newer than this program knows";
   if (format < kFormat) return "its format is unknown";
@@ -165,7 +165,7 @@ std::string_view Node::frame_flaw() const {
   return "";
 }
 
-std::string_view Node::entry_flaw() const {
+std::string_view Node::entry_error() const {
   for (size_t index = 0; index < count(); ++index) {
     std::string_view rest = raw_entries(index, index + 1);
     uint64_t tag = 0;
@@ -183,7 +183,7 @@ std::string_view Node::entry_flaw() const {
   return "";
 }
 
-std::string_view Node::order_flaw() const {
+std::string_view Node::order_error() const {
   if (!is_below(low(), high())) return "its fences are out of order";
   if (!is_leaf() && !key_is(0, low())) return "its first child is not at its low fence";
   for (size_t index = 1; index < count(); ++index) {

@@ -1,7 +1,8 @@
 // A page of the tree: the same bytes in memory, on disk and on the wire (docs/formats/node.md).
 //
-// A node holds the keys in [low, high), in order. A leaf's entries are rows. An inner node's are
-// its children, each under its low fence, so the first is at the node's own.
+// A node holds the keys in [low, high), in order; those two bounds are its *fences*. A leaf's
+// entries are rows. An inner node's entries are its children, each keyed by the child's low fence,
+// so the first key is the node's own low fence.
 //
 // A node never changes, and its references are counted atomically: any thread may read or release
 // one. It is one allocation, with the bytes behind this object.
@@ -39,7 +40,7 @@ constexpr uint64_t earlier_expiry(uint64_t a, uint64_t b) {
   return a == kNoExpiry || b == kNoExpiry ? std::max(a, b) : std::min(a, b);
 }
 
-// Views into whatever holds the row.
+// The key and the value are views into the node or buffer that holds the row.
 struct Row {
   std::string_view key;
   std::string_view value;
@@ -68,11 +69,12 @@ class NodeRef;
 
 class Node {
  public:
-  // This much may be read beyond the end of any of a node's bytes, so that short keys and values
-  // can be handled a word at a time.
+  // This many bytes may safely be read beyond the end of any key or value in a node, so that short
+  // ones can be handled a word at a time.
   static constexpr size_t kSlackBytes = 32;
 
-  // Safe on any bytes. Null unless they are a sound node; `why` is then set to a phrase.
+  // Safe on any bytes. Returns null unless they are a valid node, and then sets `why` to the
+  // reason.
   static NodeRef parse(std::string_view bytes, std::string_view* why = nullptr);
   // The same for a node that is followed by other bytes.
   static NodeRef parse_prefix(std::string_view bytes);
@@ -99,14 +101,15 @@ class Node {
   // The pages that this node alone takes on disk.
   uint64_t pages() const { return (size_ + kPageHeaderBytes + kPageBytes - 1) / kPageBytes; }
 
-  // Asks memory for the header and the offsets of a typical node, without reading any of it.
+  // Prefetches into the processor's cache as much as a typical node's header and offsets take,
+  // without reading the node.
   void prefetch() const {
     for (size_t at = 0; at < kFrontBytes; at += kCacheLineBytes) __builtin_prefetch(data() + at);
   }
 
   // Entries, by index. Each key is the node's prefix followed by the entry's suffix.
   size_t count() const { return field(kCountAt); }
-  // The room that the entries in [begin, end) take here.
+  // The bytes that the entries in [begin, end) take in this node.
   size_t entry_bytes(size_t begin, size_t end) const {
     return offset(end) - offset(begin) + (end - begin) * kOffsetBytes;
   }
@@ -130,7 +133,7 @@ class Node {
   }
   // The last entry at or before a position.
   std::optional<size_t> floor(Position at) const;
-  // The result's key is the argument.
+  // The row with this key, if any. The result's key is a view of the argument.
   std::optional<Row> find(std::string_view key) const;
 
   // Inner nodes only. The node must cover `at`.
@@ -162,7 +165,7 @@ class Node {
   static constexpr size_t kFrontBytes = 6 * kCacheLineBytes;
 
   explicit Node(size_t size) : size_(size) {}
-  // With room for `size` bytes, which the caller fills before anybody else sees them.
+  // Allocates a node of `size` bytes, which the caller must fill before sharing the node.
   static Node* allocate(size_t size);
   void release() const;
 
@@ -181,10 +184,11 @@ class Node {
   size_t rank(std::string_view key, bool inclusive) const;
   uint64_t checksum() const;
   Summary summarise() const;
-  // What is wrong with the bytes, or "". Each relies on the one before.
-  std::string_view frame_flaw() const;
-  std::string_view entry_flaw() const;
-  std::string_view order_flaw() const;
+  // Each says what is wrong with the bytes, or returns "". Each assumes that the one before it has
+  // passed.
+  std::string_view frame_error() const;
+  std::string_view entry_error() const;
+  std::string_view order_error() const;
 
   mutable std::atomic<uint32_t> references_ = 0;
   uint32_t size_;
@@ -195,7 +199,7 @@ class Node {
 class NodeRef {
  public:
   NodeRef() = default;
-  // Any live node can be shared, such as one that a NodeSource has lent.
+  // Any live node can be shared, including one that a NodeSource has returned.
   explicit NodeRef(const Node* node) : node_(node) {
     if (node_ != nullptr) node_->references_.fetch_add(1, std::memory_order_relaxed);
   }

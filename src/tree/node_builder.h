@@ -1,4 +1,5 @@
-// Writes nodes' bytes. It trusts its caller about the order of keys and fences.
+// Encodes nodes (docs/formats/node.md). The caller must supply keys and fences in the right order;
+// nothing here checks them.
 #pragma once
 
 #include "tree/draft.h"
@@ -29,7 +30,8 @@ struct Splice {
 
 class NodeBuilder {
  public:
-  // A node of the draft's entries in [begin, end), and what its size would be.
+  // `build` makes a node of the draft's entries in [begin, end), and `size` says how large that
+  // node would be.
   static NodeRef build(const Frame& frame, const Draft& draft, size_t begin, size_t end);
   static size_t size(const Frame& frame, const Draft& draft, size_t begin, size_t end);
 

@@ -52,7 +52,7 @@ Siblings write_change(Workspace& nodes, const Node& node, const Splice& change, 
   return write_nodes(nodes, Frame::of(node), draft, fill);
 }
 
-void crown(Workspace& nodes, Branch& branch, Siblings top) {
+void build_root(Workspace& nodes, Branch& branch, Siblings top) {
   while (top.size() > 1) {
     Draft draft;
     draft.add_children(top);
@@ -83,7 +83,7 @@ void install(Workspace& nodes, Branch& branch, Ancestors ancestors, Siblings wri
       written = write_nodes(nodes, Frame::of(parent), draft);
     }
   }
-  crown(nodes, branch, std::move(written));
+  build_root(nodes, branch, std::move(written));
 }
 
 size_t merge(Workspace& nodes, Branch& branch, Ancestors ancestors, const Node& left,
@@ -100,7 +100,7 @@ size_t merge(Workspace& nodes, Branch& branch, Ancestors ancestors, const Node& 
   return written.size();
 }
 
-bool mend(Workspace& nodes, Branch& branch, Position at) {
+bool rebalance(Workspace& nodes, Branch& branch, Position at) {
   // A bit for each level where two nodes were evened out. Beside a large record one of them may
   // still be underfull, and trying again would never end.
   uint64_t evened_levels = 0;
@@ -116,7 +116,8 @@ bool mend(Workspace& nodes, Branch& branch, Position at) {
       set_root(branch, *path[1]);
       continue;
     }
-    // The highest first: its parent is sound, so it has a sibling.
+    // Merge the highest such node first. Its parent needs no merge, so the node is sure to have a
+    // sibling.
     const size_t depth = std::find_if(path.begin() + 1, path.end(), needs_merge) - path.begin();
     if (depth == path.size()) return true;
     RT_REACHED("tree: an underfull node was merged");

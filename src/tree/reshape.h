@@ -1,8 +1,8 @@
-// The steps from which every change of shape is made: rewrite nodes, tell their parents, and merge
-// what has become too small.
+// The steps from which every change of a tree's shape is made: rewrite nodes, update their parents,
+// and merge the nodes that have become too small.
 //
-// Of the nodes that come out of a rewrite, the first keeps the ID. So a right link into them stays
-// true, and a node's left neighbour is never touched.
+// When a rewrite turns one node into several, the first keeps the ID. So the right link that leads
+// to them stays valid, and a node's left neighbour is never touched.
 #pragma once
 
 #include <span>
@@ -30,18 +30,19 @@ Siblings write_change(Workspace& nodes, const Node& node, const Splice& change,
                       Fill fill = Fill::kEven);
 
 // Puts new levels above `top` until one node, the branch's root, holds it all.
-void crown(Workspace& nodes, Branch& branch, Siblings top);
+void build_root(Workspace& nodes, Branch& branch, Siblings top);
 
-// Makes `written` their parent's children for the keys that they cover, and carries the
-// consequences up as far as they go.
+// Makes `written` their parent's children for the keys that they cover, and rewrites or splits the
+// ancestors as far up as is needed.
 void install(Workspace& nodes, Branch& branch, Ancestors ancestors, Siblings written);
 
-// Rewrites two siblings as one node, or as two if they do not fit. Returns how many.
+// Rewrites two siblings as one node, or as two if they do not fit in one. Returns how many nodes it
+// wrote.
 size_t merge(Workspace& nodes, Branch& branch, Ancestors ancestors, const Node& left,
              const Node& right, Fill fill);
 
 // Merges the underfull nodes on the way to `at`, and removes roots with an only child. False if a
 // node is missing.
-[[nodiscard]] bool mend(Workspace& nodes, Branch& branch, Position at);
+[[nodiscard]] bool rebalance(Workspace& nodes, Branch& branch, Position at);
 
 }  // namespace roamtree::tree

@@ -5,7 +5,8 @@
 namespace roamtree::tree {
 namespace {
 
-// Of what a row shares, its suffix and its value.
+// The most bytes that a row's three sizes take: those of its shared prefix, its suffix and its
+// value.
 constexpr size_t kMaxSizesBytes = 3 + 3 + 3;
 
 // All that comes before a row's key. `row.suffix` is the part that follows the `shared` bytes.
@@ -21,8 +22,9 @@ char* put_row(char* to, size_t shared, const Node::Entry& row) {
   return put_bytes(put_bytes(put_sizes(to, shared, row), row.suffix), row.value);
 }
 
-// These two are for bytes of a node, and use its slack. A call to memcpy would cost more than the
-// copying. This one may write as far beyond the end as it reads.
+// The next two functions take bytes of a node, and may read into its slack (Node::kSlackBytes),
+// because a call to memcpy would cost more than the copying. This one may write as far beyond the
+// end as it reads.
 char* put_node_bytes(char* to, std::string_view bytes) {
   if (bytes.size() > Node::kSlackBytes) return put_bytes(to, bytes);
   std::memcpy(to, bytes.data(), Node::kSlackBytes);

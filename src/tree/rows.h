@@ -26,8 +26,8 @@ class RowWriter {
 
   // The row must be within kMaxRowKeyBytes and kMaxRowValueBytes.
   void add(const Row& row);
-  // Adds up to `limit` of the leaf's rows in [low, high), starting from the end that `direction`
-  // leaves. Returns false if the limit left some out.
+  // Adds up to `limit` of the leaf's rows in [low, high), in the order given by `direction`.
+  // Returns false if the limit left some out.
   bool add_leaf(const Node& leaf, std::string_view low, std::string_view high, Direction direction,
                 size_t limit = kAllRows);
 

@@ -64,11 +64,11 @@ std::optional<Branch> DamagedBranch::rebuild(ReadNode read, Workspace& nodes) co
   Branch branch{.range = branch_.range};
   const Frame frame{
       .id = nodes.new_id(), .level = 1, .low = branch.range.low, .high = branch.range.high};
-  crown(nodes, branch, write_nodes(nodes, frame, children));
+  build_root(nodes, branch, write_nodes(nodes, frame, children));
   // Only a root may be an empty leaf, and a root may not have an only child.
-  bool mended = mend(nodes, branch, {branch.range.low});
-  for (const KeyRange& gap : gaps) mended = mended && mend(nodes, branch, {gap.low});
-  return mended ? std::optional(branch) : std::nullopt;
+  bool rebalanced = rebalance(nodes, branch, {branch.range.low});
+  for (const KeyRange& gap : gaps) rebalanced = rebalanced && rebalance(nodes, branch, {gap.low});
+  return rebalanced ? std::optional(branch) : std::nullopt;
 }
 
 }  // namespace roamtree::tree

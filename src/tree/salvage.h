@@ -22,16 +22,17 @@ using ReadNode = absl::FunctionRef<NodeRef(NodeId)>;
 
 class DamagedBranch {
  public:
-  // Reads every node that can be reached from the root, and believes one only if it is what its
-  // parent says.
+  // Reads every node that can be reached from the root. A node counts as lost unless it matches
+  // what its parent says of it.
   DamagedBranch(ReadNode read, Branch branch);
 
   bool is_whole() const { return is_whole_; }
   // Whether an inner node is lost, so that the branch may have leaves which it cannot reach.
   bool has_hidden_leaves() const { return !hidden_.empty(); }
-  // Those that were reached and are sound.
+  // The nodes that were reached from the root and are sound.
   const std::vector<NodeId>& reached() const { return reached_; }
-  // Takes a leaf that nothing reaches, if it lies under a lost inner node and overlaps no other.
+  // Takes back a leaf that cannot be reached from the root, if its keys lie under a lost inner node
+  // and it overlaps no other leaf.
   void adopt(const Node& leaf);
 
   // The keys for which there is no leaf.
@@ -43,14 +44,14 @@ class DamagedBranch {
   struct Leaf {
     std::string high;
     NodeId id = kNoNode;
-    // It has no rows, and stands in for those that are lost.
+    // The leaf is a new, empty one, which stands in for lost leaves.
     bool is_new = false;
   };
 
   void trace(ReadNode read, const Child& child, uint32_t level, const Summary& summary);
 
   Branch branch_;
-  // By their low fences.
+  // Keyed by their low fences.
   std::map<std::string, Leaf> leaves_;
   std::vector<NodeId> reached_;
   // The keys under lost inner nodes, for which no leaf has been found yet.

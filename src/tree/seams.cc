@@ -56,9 +56,9 @@ const Node* at_level(const Path& path, uint32_t level) {
 }
 
 // Tries both, so that both ask for what they are missing.
-bool mend_both_sides(Workspace& nodes, Branch& left, Branch& right, std::string_view seam) {
-  const bool left_mended = mend(nodes, left, {.key = seam, .before = true});
-  return mend(nodes, right, {seam}) && left_mended;
+bool rebalance_both_sides(Workspace& nodes, Branch& left, Branch& right, std::string_view seam) {
+  const bool left_done = rebalance(nodes, left, {.key = seam, .before = true});
+  return rebalance(nodes, right, {seam}) && left_done;
 }
 
 }  // namespace
@@ -77,9 +77,9 @@ std::optional<std::pair<Branch, Branch>> cut_branch(Workspace& nodes, const Bran
   }
   Branch left{.range = {branch.range.low, std::string(key)}};
   Branch right{.range = {std::string(key), branch.range.high}};
-  crown(nodes, left, before);
-  crown(nodes, right, from);
-  if (!mend_both_sides(nodes, left, right, key)) return {};
+  build_root(nodes, left, before);
+  build_root(nodes, right, from);
+  if (!rebalance_both_sides(nodes, left, right, key)) return {};
   return std::pair(std::move(left), std::move(right));
 }
 
@@ -98,8 +98,8 @@ std::optional<Branch> join_branches(Workspace& nodes, const Branch& left, const 
     written = write_joined(nodes, at_level(left_edge, level), at_level(right_edge, level), written);
   }
   Branch joined{.range = {left.range.low, right.range.high}};
-  crown(nodes, joined, written);
-  if (!mend(nodes, joined, {seam})) return {};
+  build_root(nodes, joined, written);
+  if (!rebalance(nodes, joined, {seam})) return {};
   return joined;
 }
 

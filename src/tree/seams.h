@@ -1,5 +1,6 @@
-// Cutting a branch in two, and joining two into one. Each rewrites the nodes along the seam, from
-// the leaves up, and then mends them. Empty results mean that a node was missing.
+// Cutting a branch in two, and joining two into one. The *seam* is the key at which the two
+// branches meet. Each function rewrites the nodes along the seam, from the leaves up, and then
+// merges those that are too small. An empty result means that a node was missing.
 #pragma once
 
 #include <optional>

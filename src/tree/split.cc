@@ -14,8 +14,9 @@ constexpr size_t kUnderfullPercent = 25;
 
 size_t fewest_entries(uint32_t level) { return level == 0 ? 1 : 2; }
 
-// The least number in [begin, end) that passes `test`, or `end`. Fences vary in length, so a size
-// does not quite grow with every entry; still, the number before the answer fails, or is untried.
+// Binary search for the least number in [begin, end) that passes `test`, or `end`. Fences vary in
+// length, so a node's size does not quite grow with every entry. The search therefore promises only
+// that the number before the answer fails the test, or is outside the range.
 template <typename Test>
 size_t bisect(size_t begin, size_t end, Test test) {
   while (begin < end) {

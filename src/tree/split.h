@@ -20,12 +20,13 @@ enum class Fill {
 absl::InlinedVector<size_t, 2> split_points(const Frame& frame, const Draft& draft, size_t limit,
                                             Fill fill);
 
-// The frame of the part of `whole` that holds the entries [begin, end), but for IDs and version.
+// The frame of the part of `whole` that holds the entries [begin, end). The caller sets its IDs and
+// its version.
 Frame part_of(const Frame& whole, const Draft& draft, size_t begin, size_t end);
 
 // Whether a node must be merged, unless it is a root: it is an empty leaf or has an only child.
 bool is_degenerate(const Node& node);
-// Whether it should be.
+// Whether a node is so small that it should be merged.
 bool is_underfull(const Node& node, size_t limit);
 // Whether a leaf is about as full as Fill::kTight would make it.
 bool is_tight(const Node& leaf, size_t limit);

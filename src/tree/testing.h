@@ -32,7 +32,7 @@ inline std::string pack_held_seats(uint64_t begin, uint64_t end) {
   return packed;
 }
 
-// Has the inner nodes only.
+// A source in which the inner nodes are in memory and every leaf is missing.
 class NoLeaves : public NodeSource {
  public:
   explicit NoLeaves(NodeSource& all) : all_(all) {}

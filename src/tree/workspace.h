@@ -1,6 +1,7 @@
 // An edit's private view of a group's nodes: its own changes, laid over the source.
 //
-// Every node that it has made stays alive as long as it does, also one since replaced.
+// Every node that a workspace has made stays alive as long as the workspace does, even a node that
+// has since been replaced.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -20,7 +21,7 @@ class Workspace final : public NodeSource {
 
   NodeId new_id() { return NodeId{counters_.next_node++}; }
   uint64_t new_version() { return counters_.next_version++; }
-  // From now on this is the node of its ID.
+  // Makes `node` the current version of its ID.
   const Node* write(NodeRef node);
   void free(NodeId id);
 
