@@ -6,7 +6,7 @@
 namespace roamtree::balance {
 namespace {
 
-// A bulk load makes a hundred a second. The rest are only counted.
+// A bulk load makes a hundred handovers a second. Those beyond this number are only counted.
 constexpr int kHandoversKeptPerSecond = 16;
 // A query of a few bytes asks for up to megabytes, so only a few such are answered in a second.
 constexpr size_t kMostHandedOutPerSecond = 4 * kSecondsKept;

@@ -1,8 +1,9 @@
-// One server's memory of what it did in each of the last few hundred seconds, and in all.
+// Records what one server did in each of the last 180 seconds, and in total, for the metrics and
+// the status page.
 //
-// It is always on, so that somebody who looks after an incident still sees it. In return it sends
-// nothing unasked, wants no turn of its own, and holds about 3 MB at the very most. Runs on the
-// server's one thread.
+// Recording is always on, so that somebody who looks only after an incident can still see it. It is
+// therefore kept cheap: the recorder sends nothing unasked, needs no timer, and holds about 3 MB at
+// the very most. It runs on the server's one thread.
 #pragma once
 
 #include <array>
@@ -20,7 +21,7 @@ inline constexpr uint32_t kSecondsKept = 180;
 
 class Recorder {
  public:
-  // It has reached the home of a branch.
+  // Call this when a continuation has reached the home of its branch.
   void note_arrival(const pb::Continuation& continuation);
   void note_commit(Duration took) { note(*current_.mutable_tally()->mutable_commits(), took); }
   void note_calls(const pb::Calls& calls) {
@@ -32,7 +33,7 @@ class Recorder {
 
   // Up to the last second that has ended.
   const pb::Tally& totals() const { return totals_; }
-  // Has no seconds if too many have been asked for lately.
+  // The answer holds no seconds if too many have been asked for lately.
   pb::Activity answer(const pb::ActivityQuery& query, WallTime now);
 
  private:

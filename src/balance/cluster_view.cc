@@ -8,7 +8,7 @@
 namespace roamtree::balance {
 namespace {
 
-// Whatever a report says, figures can be sorted.
+// Turns a negative figure or a NaN into zero, so that figures can be sorted whatever a report says.
 float sane(float figure) { return figure > 0 ? figure : 0; }
 
 }  // namespace

@@ -1,5 +1,5 @@
-// What the planner has heard from the servers. It starts empty under each new planner, and silence
-// is counted only while the planner was there to listen.
+// What the planner has heard from the servers. The view starts empty under each new planner, and a
+// server's silence is counted only while the planner was there to listen.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -24,7 +24,7 @@ class ClusterView {
   struct Group {
     PeerId leader = kNobody;
     pb::ReplicaReport report;
-    // Of the leader's directory.
+    // The version of the leader's copy of the directory.
     uint64_t directory_version = 0;
     Instant reported_at{};
   };
@@ -32,7 +32,7 @@ class ClusterView {
   ClusterView(const Settings& settings, Instant now);
 
   void hear(const pb::Report& report, const pb::Directory& directory, Instant now);
-  // Every question below is answered as of the last call.
+  // Every question below is answered as of the last call of `advance`.
   void advance(const pb::Directory& directory, Instant now);
 
   Instant now() const { return now_; }
@@ -43,7 +43,8 @@ class ClusterView {
   // The servers that have reported lately, whether or not the directory lists them.
   const absl::btree_map<PeerId, Server>& present() const { return present_; }
   bool is_present(PeerId server) const { return present_.contains(server); }
-  // How long since it reported, or a leader said that it was keeping up.
+  // How long it is since the server reported, or since a leader said that the server was keeping
+  // up.
   Duration silence_of(PeerId server) const;
   bool is_heard(PeerId server) const { return silence_of(server) <= freshness(); }
   // Null unless the group has a leader that reported lately.

@@ -11,14 +11,15 @@ namespace roamtree::balance {
 namespace {
 
 // How many light groups, and how many idle ones, each server is told of.
-constexpr size_t kHandful = 4;
+constexpr size_t kGroupsOffered = 4;
 // In lookups a second: more than cold traffic makes, and small beside a hot home's.
 constexpr float kRelayStrain = 10'000;
 
-// Handfuls are drawn from the best quarter, so that all the homes do not pick the same few.
+// The groups that a server is told of are drawn at random from the best quarter, so that the homes
+// do not all pick the same few.
 template <typename T>
 std::vector<T> best_quarter(std::vector<T> sorted) {
-  sorted.resize(std::min(sorted.size(), std::max(kHandful, sorted.size() / 4)));
+  sorted.resize(std::min(sorted.size(), std::max(kGroupsOffered, sorted.size() / 4)));
   return sorted;
 }
 
@@ -48,7 +49,8 @@ void DataBalancer::plan(const pb::Directory& directory) {
 }
 
 // A machine's servers share its network, so they are ranked together and only the idlest is
-// offered. Its group is always the same, so that its hot slices share their entries' trips.
+// offered. The same group is always offered for that server, so that the writes to its hot slices
+// are replicated in the same packets.
 std::vector<DataBalancer::Sized> DataBalancer::idlest_of(std::vector<Sized> open,
                                                          const pb::Directory& directory) const {
   std::map<std::string_view, float> strain;
@@ -160,7 +162,7 @@ uint64_t DataBalancer::pages_to_give(uint64_t heavy, uint64_t light) const {
 
 std::vector<DataBalancer::Sized> DataBalancer::draw_from(std::vector<Sized>& pool) {
   std::vector<Sized> drawn;
-  for (size_t next = 0; next < std::min(kHandful, pool.size()); next++) {
+  for (size_t next = 0; next < std::min(kGroupsOffered, pool.size()); next++) {
     std::swap(pool[next], pool[next + random_.below(pool.size() - next)]);
     drawn.push_back(pool[next]);
   }

@@ -26,13 +26,14 @@ class DataBalancer {
   struct Sized {
     GroupId group;
     uint64_t pages;
-    // Its leader's. The name lasts only as long as the plan is being made.
+    // The machine and the load of the group's leader. The name is valid only while the plan is
+    // being made.
     std::string_view machine;
     float work_per_s;
   };
   struct Order {
     pb::PlannerAdvice::Order order;
-    // The two groups' sizes when it was given.
+    // The two groups' sizes when the order was given.
     uint64_t from_pages = 0;
     uint64_t to_pages = 0;
     uint64_t moved_pages = 0;
@@ -42,7 +43,7 @@ class DataBalancer {
   // Returns the groups that can give and take, the lightest first.
   std::vector<Sized> measure(const pb::Directory& directory);
   std::vector<Sized> idlest_of(std::vector<Sized> open, const pb::Directory& directory) const;
-  // Notes its progress, and says whether it has been carried out or has lapsed.
+  // Notes the order's progress, and says whether it has been carried out or has lapsed.
   bool has_ended(Order& order) const;
   void give_orders(std::vector<Sized> open);
   uint64_t pages_to_give(uint64_t heavy, uint64_t light) const;

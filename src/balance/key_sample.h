@@ -13,7 +13,7 @@ namespace roamtree::balance {
 
 // How an operation met its leaf. The numbers are part of the wire format.
 enum class Way : uint8_t {
-  // Read from a copy, which the home sent, vouched for or leased.
+  // Read from a copy, which the home sent, confirmed or leased.
   kFetched,
   kShippedRead,
   kShippedWrite,
@@ -40,7 +40,8 @@ class KeySample {
     passed_ += times;
     while (passed_ >= stride_) keep(way, key);
   }
-  // Begins afresh. Each key is packed as a byte for its way, one for its length, and itself.
+  // Returns the sample, and begins a new one. Each key is packed as a byte for its Way, a byte for
+  // its length, and the key itself.
   std::string take();
 
  private:
@@ -54,7 +55,7 @@ class KeySample {
 
 // Stops at anything malformed. The keys point into `packed`.
 std::vector<SampledKey> unpack(std::string_view packed);
-// At most so many of its keys, evenly chosen.
+// A packed sample of at most `most` of the keys in `packed`, evenly chosen.
 std::string thin_out(std::string_view packed, size_t most);
 
 }  // namespace roamtree::balance

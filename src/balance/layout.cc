@@ -89,7 +89,8 @@ int count_machines(const pb::Directory& directory) {
   return static_cast<int>(machines.size());
 }
 
-// A new cluster grows from nothing by the rules that it will live by, with no waiting for copies.
+// A new cluster's layout is grown from nothing by the same rules that will maintain it, but without
+// waiting for replicas to be copied.
 pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server> servers,
                             size_t groups_per_server) {
   // Neighbours in this order are apart, so they fall into teams of three with nobody left over.
@@ -122,7 +123,7 @@ pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server>
   layout.spread_leaders();
   for (pb::Directory::Group& group : *directory.mutable_groups()) group.set_founded(false);
 
-  // As far as can be from group 1, which will be busy handing out its keys.
+  // Group 0 is placed as far as possible from group 1, which will be busy handing out its keys.
   auto& groups = *directory.mutable_groups();
   pb::Directory::Group top = *groups.rbegin();
   top.set_id(raw(kTopGroup));
@@ -194,7 +195,8 @@ std::optional<Layout::Move> Layout::move_to(PeerId taker) const {
       if (from.replicas < to.replicas + 2 || !is_at_rest(group)) continue;
       const Members others = members_except(group, giver);
       if (!can_join(taker, others)) continue;
-      // Giving up its loosest tie undoes a repair, when the server that was replaced returns.
+      // Prefer the group whose other members share the fewest groups with the giver. That undoes a
+      // repair, when the server that was replaced returns.
       const bool hands_over_lead = member == group.members(0);
       const std::tuple merit(from.replicas,
                              ties_between(taker, others) - ties_between(giver, others),

@@ -22,12 +22,13 @@ inline constexpr int kReplicas = 3;
 using Members = std::vector<PeerId>;
 
 Members members_of(const pb::Directory::Group& group);
-// Whether the server should hold a replica, for good or until it has been removed.
+// Whether the group lists the server, either as a member or as one that is leaving.
 bool names(const pb::Directory::Group& group, PeerId server);
-// Null if the directory has none such.
+// Each returns null if the directory has no such entry.
 const pb::Directory::Group* find_group(const pb::Directory& directory, GroupId id);
 const pb::Directory::Server* find_server(const pb::Directory& directory, PeerId id);
-// Whether the functions here can be trusted with it: for directories that come from outside.
+// Whether the functions here are safe to call on this directory. Check any directory that comes
+// from outside.
 bool is_well_formed(const pb::Directory& directory);
 // How many machines have a server that is not draining.
 int count_machines(const pb::Directory& directory);
@@ -50,7 +51,7 @@ class Layout {
 
   int replicas_on(PeerId server) const { return servers_.at(server).replicas; }
   bool is_draining(PeerId server) const { return servers_.at(server).draining; }
-  // Those that are present and not draining, the fewest replicas first.
+  // The servers that are present and not draining, those with the fewest replicas first.
   std::vector<PeerId> emptiest_first() const;
 
   // Whether a member shares its machine or zone with one that comes before it.
@@ -64,12 +65,13 @@ class Layout {
   void apply(const Move& move);
   // Adds groups until there are `groups_per_server` for each usable server.
   void grow();
-  // Reorders members so that no server is to lead two more groups than a follower of its.
+  // Reorders members so that no server is to lead two more groups than any of its followers does.
   void spread_leaders();
 
  private:
   struct Server {
-    // What it fails with: its zone if there are three, or else its machine.
+    // The server's failure domain: its zone if there are at least three zones, and otherwise its
+    // machine.
     int domain = 0;
     bool draining = false;
     bool usable = false;

@@ -55,7 +55,8 @@ void erase_where(Repeated& items, Predicate unwanted) {
 
 }  // namespace
 
-// The replicas that are on their way to new members. Only so many may be, at each end.
+// Counts the replicas that are being copied to new members. Each server may send, and receive, only
+// a few at once.
 class Planner::Transfers {
  public:
   Transfers(const Settings& settings, const ClusterView& cluster_view,
@@ -129,7 +130,7 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
   record_progress(next);
   admit_servers(next);
   mark_draining(next);
-  // Until then, a server may seem absent only because its report is on the way.
+  // Until the view is complete, a server may seem absent only because its report is on the way.
   if (cluster_view_.is_complete()) {
     raise_feature_level(next);
     const std::set<PeerId> lost = find_lost(next);
@@ -158,7 +159,8 @@ void Planner::record_progress(pb::Directory& next) const {
   for (pb::Directory::Group& group : *next.mutable_groups()) {
     const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
     if (led == nullptr) continue;
-    // Until all have caught up, losing one could stop it for good; so it stays free to be dropped.
+    // A new group counts as founded only once all its members have caught up. Until then losing one
+    // could stop the group for good, so the planner stays free to drop it.
     if (GroupId{group.id()} <= kFirstGroup || led->report.in_step_size() >= kReplicas) {
       group.set_founded(true);
     }
@@ -201,7 +203,7 @@ void Planner::raise_feature_level(pb::Directory& next) const {
   }
 }
 
-// Judged again one by one: two drains that are each safe may not be safe together.
+// Each drain is judged again, in turn: two drains that are each safe may not be safe together.
 void Planner::mark_draining(pb::Directory& next) {
   for (const std::string& address : std::exchange(to_drain_, {})) {
     if (!objection_to_drain(address, next).empty()) continue;
@@ -289,7 +291,8 @@ void Planner::even_out_replicas(const pb::Directory& next, Layout& layout, Trans
   const std::vector<PeerId> takers = layout.emptiest_first();
   if (takers.empty() || known_even_ == std::pair(next.version(), takers)) return;
   const int most = layout.replicas_on(takers.back());
-  // Only the emptiest that can take anything do, or replicas would reach them by way of others.
+  // Of the servers that can take a replica, only the emptiest do. Otherwise replicas would reach
+  // those servers by way of others.
   std::optional<int> fewest;
   for (const PeerId taker : takers) {
     const int held = layout.replicas_on(taker);

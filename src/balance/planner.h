@@ -1,8 +1,9 @@
 // Decides, from the servers' reports, how the directory should change and where data should go.
 //
-// It does no I/O and remembers nothing that matters: a plan is a new directory, which counts only
-// once group 0 has logged it, and the next planner carries on from that. It edits the members that
-// a group should have; the group's leader brings Raft's membership into line.
+// The planner does no I/O and remembers nothing that matters. A plan is a new directory, which
+// counts only once group 0 has logged it, and the next planner carries on from that directory. The
+// planner edits the members that a group should have; the group's leader then brings Raft's
+// membership into line.
 #pragma once
 
 #include <optional>
@@ -28,7 +29,8 @@ class Planner {
 
   // In every call, `directory` is the one that group 0 holds.
   pb::PlannerAdvice hear(const pb::Report& report, const pb::Directory& directory, Instant now);
-  // Pending until a plan that marks the server as draining has been logged.
+  // Asks for a server to be emptied. The verdict is PENDING until a plan that marks the server as
+  // draining has been logged.
   pb::Verdict drain(const std::string& address, const pb::Directory& directory);
   // Call once a report period. Returns the next directory, if anything should change.
   std::optional<pb::Directory> plan(const pb::Directory& directory, Instant now);
@@ -54,8 +56,9 @@ class Planner {
   DataBalancer data_balancer_;
   Carriers carriers_{settings_.carriers, cluster_view_};
   std::set<std::string> to_drain_;
-  // A directory's version and the servers present, for which no move would even anything out.
-  // Where zones are unequal, finding that out again means trying every server with every group.
+  // The last directory version, and set of present servers, for which no move would even out the
+  // replicas. It is cached because, where zones are unequal, finding that out means trying every
+  // server with every group.
   std::pair<uint64_t, std::vector<PeerId>> known_even_;
 };
 

@@ -13,13 +13,14 @@ using Testimony = std::map<GroupId, pb::RescueAnswer>;
 struct Claimant {
   GroupId group;
   uint64_t epoch = 0;
-  // It was not revived, so all that it says was committed, and it has forgotten nothing.
+  // The group was not revived, so all that it says was committed, and it has forgotten nothing.
   bool is_sound = false;
-  // It has sealed the keys, and the target says that it adopted them.
+  // The group has sealed the keys, and the move's target says that it adopted them.
   bool has_successor = false;
 };
 
-// By its low end, each stretch of keys in which no claim begins or ends.
+// The groups that claim each stretch of keys, by the stretch's low end. No claim begins or ends
+// inside a stretch.
 using Stretches = std::map<std::string, std::vector<Claimant>>;
 
 bool was_adopted(GroupId source, const pb::RescueAnswer::Claim& claim, const Testimony& frozen) {

@@ -9,7 +9,7 @@
 
 namespace roamtree::balance {
 
-// One for each group in `frozen`, and one for group 0 with all the routes.
+// Returns a settlement for each group in `frozen`, and one for group 0 with all the routes.
 std::map<GroupId, pb::Settlement> settle(const std::map<GroupId, pb::RescueAnswer>& frozen);
 
 }  // namespace roamtree::balance

@@ -35,7 +35,7 @@ bool StallDetector::Replica::observe(const pb::MemberProgress& progress) {
 
 void StallDetector::update(const pb::Directory& directory) {
   const Instant now = cluster_view_.now();
-  // The planner's own absence is nobody's stall.
+  // Time for which the planner itself was not running does not count towards any stall.
   const Duration passed =
       std::min(now - std::exchange(updated_at_, now), 2 * cluster_view_.period());
   for (const pb::Directory::Group& group : directory.groups()) {
@@ -50,7 +50,7 @@ void StallDetector::update(const pb::Directory& directory) {
   given_up_.clear();
   const Duration timeout =
       settings_.repair_after * (is_trouble_widespread(directory) ? settings_.outage_multiplier : 1);
-  // One that has died still counts as heard for its first few missed reports.
+  // A server that has died still counts as heard for its first few missed reports.
   const Duration least_heard =
       timeout / kHeardShareDivisor + cluster_view_.period() * settings_.missed_reports;
   for (const pb::Directory::Group& group : directory.groups()) {

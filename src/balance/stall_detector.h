@@ -7,10 +7,10 @@
 //
 // A group that takes no writes cannot show that a disk is hung. So if the server has got no further
 // in any group meanwhile, all its replicas are replaced. Each replacement adds entries to a log,
-// and the first of them that the server stores ends that.
+// and as soon as the server stores one of those, its other replicas are left alone.
 //
-// A copy has two ends, and either may be at fault. So half way through a newcomer's wait, another
-// member is made leader.
+// When a new member is not getting its copy of the group, the sender may be at fault as well as the
+// receiver. So half way through the new member's wait, another member is made leader.
 //
 // Three things keep this from making matters worse:
 //  - Any progress counts, however slow. Neither overload nor a long copy is a stall.
@@ -46,14 +46,15 @@ class StallDetector {
     // An index in the log, and then the stored chunks of a snapshot.
     using Position = std::pair<uint64_t, uint64_t>;
 
-    // Returns whether it has got further than ever before.
+    // Returns whether the replica has got further than ever before.
     bool observe(const pb::MemberProgress& progress);
 
     Position last;
     Position furthest;
     // How often it has fallen back, by a restart or a copy begun again, since it was furthest.
     int setbacks = 0;
-    // Counted only while the group has a leader, and the second while the server is heard as well.
+    // Both are counted only while the group has a leader, and `heard_for` only while the server is
+    // also being heard from.
     Duration stalled_for{};
     Duration heard_for{};
     // Who led the group when the stall began.
@@ -62,7 +63,7 @@ class StallDetector {
   struct Server {
     Instant advanced_at{};
     Instant probation_ends{};
-    // It has stored nothing since well before one of its replicas was given up.
+    // The server has stored nothing since well before one of its replicas was given up.
     bool has_failed = false;
   };
 

@@ -80,7 +80,7 @@ TEST_F(StallDetectorTest, GivesUpOnlyTheReplicaOfAServerThatGetsOnElsewhere) {
   }
 }
 
-TEST_F(StallDetectorTest, BearsACopyThatBeginsAgainButNotForEver) {
+TEST_F(StallDetectorTest, ToleratesACopyThatBeginsAgainButNotForEver) {
   const Script copying_for_a_minute = victim_at([this] { return committed % 300; });
   run_for(4min, copying_for_a_minute);
   EXPECT_FALSE(detector.is_on_probation(victim));

@@ -31,7 +31,7 @@ class Bound {
   bool is_reached_by(size_t amount) const { return hit_if(amount >= value_); }
   bool is_exceeded_by(size_t amount) const { return hit_if(amount > value_); }
   size_t clamp(size_t amount) const { return is_exceeded_by(amount) ? value_ : amount; }
-  // For code that has applied `value` by itself.
+  // Counts a hit of the probe, for code that has applied `value` by itself.
   void note_use(size_t amount) const { hit_if(amount >= value_); }
 
   // For the simulator.

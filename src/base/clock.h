@@ -8,7 +8,8 @@ namespace roamtree {
 using namespace std::chrono_literals;
 
 using Duration = std::chrono::nanoseconds;
-// Never goes back, keeps counting while the process is paused, and means nothing elsewhere.
+// Monotonic time. It never goes back, keeps counting while the process is paused, and means nothing
+// in another process.
 using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 // Comparable between machines, and possibly wrong by any amount.
 using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;

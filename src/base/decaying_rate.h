@@ -1,4 +1,4 @@
-// How often something has happened lately.
+// An exponentially weighted rate: how often something has happened lately.
 #pragma once
 
 #include <chrono>

@@ -1,8 +1,9 @@
-// A cluster begins in era 0, and each rescue begins another (journal/lost-majority.md).
+// Eras. A cluster begins in era 0, and each rescue, by which the operator revives groups that have
+// lost their majority, begins another (journal/lost-majority.md).
 //
-// A rescue forgets the end of some logs, and with it the latest terms, epochs, numbers of moves and
-// versions of the directory. Each of these holds its era in its high half, so the first of a new
-// era is above all that were forgotten.
+// A rescue forgets the end of some logs, and with it the latest terms, epochs, move numbers and
+// directory versions. Each of those numbers holds its era in its high 32 bits, so the first number
+// of a new era is above all that were forgotten.
 #pragma once
 
 #include <cstdint>

@@ -26,7 +26,8 @@ inline constexpr FeatureLevel kFirstFeatureLevel{0};
 // The newest that this program knows.
 inline constexpr FeatureLevel kNewestFeatureLevel{1};
 
-// The number of a format that programs below `level` must refuse. They refuse any above their own.
+// The format number for files that programs below `level` must refuse. A program refuses any format
+// number above its own.
 constexpr uint32_t format_for(FeatureLevel level) { return 1 + static_cast<uint32_t>(level); }
 
 // The features, each with the level that it belongs to.

@@ -1,4 +1,5 @@
-// Searching an ordered map from the low ends of disjoint key intervals to what is known of each.
+// Searching an ordered map of disjoint key intervals, in which each entry is keyed by its
+// interval's low end.
 #pragma once
 
 #include <absl/strings/string_view.h>

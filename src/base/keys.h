@@ -1,4 +1,5 @@
-// Keys are byte strings, ordered as unsigned bytes.
+// Keys, ranges of keys and positions between keys. Keys are byte strings, ordered as unsigned
+// bytes.
 #pragma once
 
 #include <cstddef>
@@ -11,10 +12,11 @@ namespace roamtree {
 
 inline constexpr size_t kMaxKeyBytes = 1024;
 inline constexpr size_t kMaxValueBytes = 16384;
-// The year 10889, as in a UUIDv7. No sum of times overflows.
+// The latest time that a UUIDv7 can hold, in the year 10889. It is low enough that no sum of times
+// overflows.
 inline constexpr uint64_t kLatestExpiryMs = (uint64_t{1} << 48) - 1;
 
-// Whether a user may store it.
+// Whether a user may store a row under this key.
 inline bool is_key(std::string_view key) { return !key.empty() && key.size() <= kMaxKeyBytes; }
 
 // No user's key is empty. So "" as a lower bound is before every key, and as an upper bound it
@@ -59,7 +61,7 @@ struct KeyRange {
   bool operator==(const KeyRange&) const = default;
 };
 
-// Printable ASCII as it is; any other byte, and the backslash, as \xNN.
+// Leaves printable ASCII as it is, and writes any other byte, and the backslash, as \xNN.
 std::string escape(std::string_view bytes);
 // The reverse. Empty if a backslash does not begin a \xNN.
 std::optional<std::string> unescape(std::string_view text);

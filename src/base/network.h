@@ -1,8 +1,10 @@
-// The network as logic sees it, and logic as the network sees it.
+// The two interfaces between the logic of a server or client and its network. The logic sends
+// through a Network, and is driven as a Process. Real sockets and the simulator both stand behind
+// these.
 //
-// A link carries whole packets both ways. Packets may be lost when a link closes, and logic must
-// also bear their being late or out of order. Everything here runs on one thread, and no call on a
-// Network calls back into the Process before it returns.
+// A link carries whole packets both ways. Packets may be lost when a link closes, and the logic
+// must also tolerate packets that are late or out of order. Everything here runs on one thread, and
+// no call on a Network calls back into the Process before it returns.
 #pragma once
 
 #include <cstddef>
@@ -15,7 +17,7 @@
 
 namespace roamtree {
 
-// One connection. Never used for another. Zero is no link.
+// Names one connection, and is never reused. Zero is no link.
 enum class LinkId : uint64_t {};
 inline constexpr LinkId kNoLink{0};
 
@@ -26,27 +28,30 @@ class Network {
   virtual ~Network() = default;
   // Begins to connect to HOST:PORT. Packets sent meanwhile wait. Failure arrives as link_closed.
   virtual LinkId dial(const std::string& address) = 0;
-  // Never blocks. Does nothing on a closed link. Closes one whose backlog passes a fixed bound.
+  // Never blocks. Does nothing on a closed link, and closes a link whose backlog passes a fixed
+  // bound.
   virtual void send(LinkId link, std::string_view packet) = 0;
   // Bytes accepted by send that have not left this process yet.
   virtual size_t backlog(LinkId link) const = 0;
-  // No link_closed follows.
+  // Closes the link. No call of link_closed follows.
   virtual void close(LinkId link) = 0;
-  // How far apart this process would have each client's packets, to keep up with them all.
+  // How far apart each client's packets should be, for this process to keep up with all its
+  // clients.
   virtual Duration wanted_pace() const { return {}; }
-  // The cluster is short of packets and wake-ups, so for a moment this process's turns should be
-  // this far apart, even if it has time to spare.
+  // Asks that, for a moment, this process's turns be this far apart even if it has time to spare,
+  // because the cluster is limited by packets and wake-ups.
   virtual void keep_pace(Duration /*pace*/) {}
-  // The link leads to another server, so what it brings is worth a head start.
+  // Marks a link to another server, whose packets are delivered early (see Process::head_start).
   virtual void favour(LinkId /*link*/) {}
-  // Whom the packet being delivered on this link is from. Null on a network without certificates,
-  // where everybody is believed.
+  // Who sent the packet that is being delivered on this link. Null on a network without
+  // certificates, where everybody is trusted.
   virtual const Principal* principal_of(LinkId /*link*/) const { return nullptr; }
   // Empty, or a sentence on why the last link that was dialled could not agree on certificates.
   virtual std::string last_refusal() const { return ""; }
 };
 
-// A server or a client. Its driver delivers all that has arrived, and then calls turn.
+// A server or a client. Its driver delivers every packet that has arrived, and then calls `turn`.
+// One such round is called a turn.
 class Process {
  public:
   virtual ~Process() = default;

@@ -1,5 +1,5 @@
-// Two aids that let the simulator judge itself: does it reach the rare paths, and would it notice
-// a bug on them?
+// Two aids for judging the simulator. Probes show whether it reaches the rare paths, and planted
+// bugs show whether it would notice a bug on them.
 #pragma once
 
 #include <atomic>
@@ -38,6 +38,8 @@ inline Probe probe_named{Name::text()};
 // The value of `condition`. The probe counts the times that it is true.
 #define RT_REACHED_IF(name, condition) ((condition) && ([] { RT_REACHED(name); }(), true))
 
+// Deliberate bugs, each of which the simulator must catch. They exist only in a build that defines
+// ROAMTREE_PLANTED_BUGS.
 enum class Bug {
   kNone,
   kAcknowledgeBeforeReplication,

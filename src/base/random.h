@@ -1,4 +1,4 @@
-// The only source of chance for logic. The same seed gives the same draws on every machine.
+// The only source of randomness for the logic. The same seed gives the same draws on every machine.
 #pragma once
 
 #include <cstdint>

@@ -7,7 +7,7 @@
 
 namespace roamtree {
 
-// Each may do all that those before it may.
+// Each role may do all that the roles before it may.
 enum class Role { kReadOnly, kReadWrite, kOperator, kServer };
 
 // "read-only", "read-write", "operator" or "server".
@@ -16,7 +16,7 @@ std::optional<Role> parse_role(std::string_view name);
 
 struct Principal {
   Role role = Role::kReadOnly;
-  // Any number of processes may share one.
+  // Any number of processes may share a name.
   std::string name;
 };
 

@@ -1,4 +1,4 @@
-// Columns of text, for people.
+// Formats text in aligned columns, for people to read.
 #pragma once
 
 #include <string>
@@ -6,7 +6,7 @@
 
 namespace roamtree {
 
-// The first row is the heading. No row is empty, nor longer than that.
+// The first row is the heading. No row is empty, or has more cells than the heading.
 using Table = std::vector<std::vector<std::string>>;
 
 // A line for each row, with each column as wide as its longest cell.

@@ -6,12 +6,14 @@ namespace roamtree::routing {
 namespace {
 
 // A detour costs one hop, so there is no hurry to end it.
-constexpr Duration kProbePause = 1s;
-// A home that is merely overworked is heard sooner. It cannot refuse probes as it can operations,
-// and a crowd's would cost it its leases.
-constexpr Duration kTimeout = 1s;
-// Replies that go back the long way cost it nothing, so those wait for only one more attempt.
-constexpr Duration kShortTimeout = 150ms;
+constexpr Duration kProbeInterval = 1s;
+// A home is probed only after this much silence. A home that is merely overloaded is heard from
+// sooner, and must not be probed: it cannot refuse probes as it can operations, and probes from
+// many clients would cost it its leases.
+constexpr Duration kSilenceBeforeProbing = 1s;
+// After this much silence, replies are asked to come back by the detour. That costs the home
+// nothing, so the client waits only for about one more attempt.
+constexpr Duration kSilenceBeforeRelaying = 150ms;
 
 }  // namespace
 
@@ -21,9 +23,9 @@ void Detours::prepare(pb::Continuation& continuation, PeerId server) {
   const Instant now = clock_.now();
   Detour& detour = detours_.try_emplace(home, Detour{.began = now}).first->second;
   if (transport_.silence_of(home) < now - detour.began) detour.began = now;
-  if (now - detour.began < kShortTimeout) return;
-  if (now - detour.began >= kTimeout && now >= detour.probe_at) {
-    detour.probe_at = now + kProbePause;
+  if (now - detour.began < kSilenceBeforeRelaying) return;
+  if (now - detour.began >= kSilenceBeforeProbing && now >= detour.probe_at) {
+    detour.probe_at = now + kProbeInterval;
     transport_.to(home).add_control()->mutable_directory_query()->set_known_version(
         directory_.get().version());
   }

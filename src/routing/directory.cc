@@ -9,7 +9,8 @@
 namespace roamtree::routing {
 namespace {
 
-// Enough that no partition cuts them all off, and that 4,000 new clients ask each only 250 times.
+// Enough servers that no partition cuts them all off, and that 4,000 new clients ask each of them
+// only 250 times.
 const Bound kServersPerKey{"servers that hand out one node", 16, /*least=*/2};
 
 void move_to_front(std::vector<PeerId>& members, PeerId server) {
@@ -79,7 +80,7 @@ void Directory::note_leader(GroupId id, PeerId server, uint64_t term) {
   const auto group = groups_.find(id);
   if (group == groups_.end() || term < group->second.term) return;
   group->second.term = term;
-  // A suspect that is never asked is never heard from, so somebody's word for it must do.
+  // A suspect that is never asked is never heard from, so a server accepts another's word for it.
   const bool is_client = transport_.address_of(transport_.self()).empty();
   if (!is_client) heard_from(server);
   std::vector<PeerId>& members = group->second.members;

@@ -1,6 +1,7 @@
 // A process's copy of the cluster's directory, and its best guess at each group's home.
 //
-// All of it is hints. A wrong guess costs a hop or a retry, never a wrong answer.
+// The directory lists the servers and each group's members. Everything here is a hint: a wrong
+// guess costs a hop or a retry, never a wrong answer.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,26 +25,28 @@ class Directory {
   bool known() const { return directory_.version() != 0; }
   const std::vector<PeerId>& servers() const { return servers_; }
 
-  // The leader last heard of, or if that seems to be away, another member, which will know better.
-  // kNobody if the group is unknown or no member can be reached. Never this process.
+  // The group's last known leader or, if that server is suspected, another member, which will know
+  // better. kNobody if the group is unknown or no member can be reached. Never this process.
   PeerId leader_of(GroupId group) const;
-  // The leader last heard of, if it is under suspicion; else kNobody.
+  // The group's last known leader if that server is suspected, and otherwise kNobody.
   PeerId avoided_leader_of(GroupId group) const;
-  // With those that are leaving it. Empty if the group is unknown.
+  // Includes the members that are leaving the group. Empty if the group is unknown.
   std::vector<PeerId> members_of(GroupId group) const;
   bool lists(GroupId group, PeerId member) const;
   void note_leader(GroupId group, PeerId server, uint64_t term);
   // Some other server that seems to be there, or kNobody.
   PeerId any_server(Random& random) const;
-  // The same, but from among a few that every process picks alike for this key. Asking those for a
-  // node of the top branch spares its home from being asked for it by every server.
+  // Like any_server, but chooses among a few servers that every process picks alike for this key.
+  // If only those few are asked for a node of the top branch, only they need fetch it from its
+  // home.
   PeerId server_for(std::string_view key, Random& random) const;
 
   bool seems_present(PeerId server) const {
     return can_reach(server) && !suspects_.contains(server);
   }
-  // A server that left a message unanswered is passed over until it is heard from. A server also
-  // takes another's word that it leads; a client does not (routing/detours.h).
+  // Suspects a server that left a message unanswered. A suspect is passed over until it is heard
+  // from. In a server, another's word that the suspect leads a group also clears it; in a client it
+  // does not (routing/detours.h).
   void suspect(PeerId server);
   void heard_from(PeerId server);
   // A member that could not help with a group is asked after the others next time, even if that
@@ -64,7 +67,7 @@ class Directory {
   pb::Directory directory_;
   std::vector<PeerId> servers_;
   absl::flat_hash_map<GroupId, Group> groups_;
-  // With the order in which they came under suspicion.
+  // Each suspect's value gives the order in which it came under suspicion.
   absl::flat_hash_map<PeerId, uint64_t> suspects_;
   uint64_t suspicions_ = 0;
 };

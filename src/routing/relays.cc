@@ -10,16 +10,18 @@
 namespace roamtree::routing {
 namespace {
 
-// Every reply repeats the advice. If none comes, the client had better find out why for itself.
+// How long a home's request for relays holds. Every reply repeats the request, so if no reply comes
+// the client goes directly to the home, and finds out why for itself.
 constexpr Duration kAdviceLife = 150ms;
-// For this long after any home has asked for relays, a client takes itself for one of a crowd,
+// For this long after any home has asked for relays, a client assumes that it is one of a crowd.
 constexpr Duration kCrowdMemory = 2s;
-// and relays to any group that it has shipped so many operations in the last moment.
+// A client in a crowd uses its relay for any group to which it has shipped this many operations in
+// about the last 20 ms.
 constexpr float kHotShipments = 2.5F;
-// About this often a client compares its relay's lag with another's, and moves if its own is
-// over a third more, and this much more again. One that it has not heard from lately is taken to
-// have none.
-constexpr Duration kLookInterval = 1s;
+// About this often a client compares its relay's lag with another server's. It moves if its relay's
+// lag is over a third higher, plus kLagWorthLeaving. A server that has not been heard from within
+// kLagMemory is assumed to have no lag.
+constexpr Duration kCompareInterval = 1s;
 constexpr Duration kLagWorthLeaving = 500us;
 constexpr Duration kLagMemory = 30s;
 // The larger the cluster, the more peers a relay has, and the longer it lets each one's packet
@@ -31,11 +33,11 @@ constexpr size_t kServersPerRelay = 7;
 constexpr int kMostWidenings = 3;
 // A busy relay loses about a tenth of its clients in each tenth of a second, once it has been busy
 // for longer than a surge's backlog explains.
-constexpr int kDoubtsInSurge = 5;
-constexpr Duration kDoubtInterval = 100ms;
+constexpr int kBusyIntervalsInSurge = 5;
+constexpr Duration kBusyInterval = 100ms;
 constexpr double kLeavingChance = 0.1;
-// A relay that was answering has stalled when so many operations, over so many gaps and at least so
-// long, have brought nothing back.
+// A relay that was answering has stalled when nothing has come back for kUnansweredInStall
+// operations, over at least kGapsInStall gaps and at least kShortestStall.
 constexpr int kUnansweredInStall = 16;
 constexpr int kGapsInStall = 4;
 constexpr Duration kShortestStall = 15ms;
@@ -50,18 +52,18 @@ void Relays::note_crowded(GroupId group, Instant now) {
 }
 
 void Relays::note_busy_relay(Instant now) {
-  if (now < next_doubt_) return;
-  doubts_ = now < next_doubt_ + kDoubtInterval ? doubts_ + 1 : 1;
-  next_doubt_ = now + kDoubtInterval;
-  if (doubts_ <= kDoubtsInSurge) return;
+  if (now < busy_interval_ends_) return;
+  busy_intervals_ = now < busy_interval_ends_ + kBusyInterval ? busy_intervals_ + 1 : 1;
+  busy_interval_ends_ = now + kBusyInterval;
+  if (busy_intervals_ <= kBusyIntervalsInSurge) return;
   if (!random_.chance(kLeavingChance)) return;
   RT_REACHED("relay: a client left a busy one");
   widenings_ = std::min(widenings_ + 1, kMostWidenings);
   choose(now);
 }
 
-// What is hot for one of a crowd is hot for the rest. A client knows within a millisecond or two,
-// and by the time that the home could say so, it would be buried in packets.
+// A group that is hot for one client of a crowd is hot for the rest. The client can tell within a
+// millisecond or two, whereas the home would be buried in packets by the time that it could say so.
 bool Relays::note_shipment(GroupId id, Instant now) {
   if (now >= crowd_until_) return false;
   Group& group = groups_[id];
@@ -82,14 +84,15 @@ PeerId Relays::pick(Instant now) {
   } else if (has_stalled(now)) {
     std::erase(pool_, relay_);
     move_to(better_of_two(now));
-  } else if (now >= next_look_) {
+  } else if (now >= next_comparison_) {
     look_for_quicker(now);
   }
   if (unanswered_++ == 0) unanswered_since_ = now;
   return relay_;
 }
 
-// Leaving costs nothing, so it need not wait until calls are retried. Their replies still come.
+// Changing relays costs nothing, so a client need not wait until its calls are retried. Replies
+// through the old relay still arrive.
 bool Relays::has_stalled(Instant now) const {
   return has_answered_ && pool_.size() > 1 && unanswered_ >= kUnansweredInStall &&
          now - unanswered_since_ >= std::max(kGapsInStall * gap(), kShortestStall);
@@ -106,7 +109,7 @@ void Relays::note_lag(PeerId server, Duration lag, Instant now) {
 
 // Machines differ, and so does what else they do. One slow relay would set everybody's p99.
 void Relays::look_for_quicker(Instant now) {
-  next_look_ = now + random_.between(0ns, 2 * kLookInterval);
+  next_comparison_ = now + random_.between(0ns, 2 * kCompareInterval);
   if (relay_ == kNobody) return;
   const PeerId other = random_.pick(pool_);
   if (is_much_quicker(other, relay_, now) && directory_.seems_present(other)) {
@@ -159,7 +162,7 @@ void Relays::choose(Instant now) {
   const bool may_stay = widenings_ == 0 && std::ranges::count(pool_, relay_) > 0;
   if (!may_stay || !is_much_quicker(relay_, next, now)) move_to(next);
   chosen_until_ =
-      now + (pool_.empty() ? kDoubtInterval : random_.between(kChoiceLife / 2, kChoiceLife));
+      now + (pool_.empty() ? kBusyInterval : random_.between(kChoiceLife / 2, kChoiceLife));
 }
 
 }  // namespace roamtree::routing

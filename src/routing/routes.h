@@ -1,4 +1,4 @@
-// Which group owns which keys.
+// Routes, which say which group owns which keys.
 //
 // The top branch's leaves hold one row for each route: its low end, then its group and epoch. Each
 // leaf has a row at its low fence, so a copy of one says who owns every key that it covers.
@@ -47,7 +47,7 @@ class Routes {
   std::optional<Owner> find(Position at) const;
   // The low end of the route that holds `at`; its own key if none does.
   std::string_view start_of(Position at) const;
-  // Each returns whether it changed anything.
+  // Each takes in some routes, and returns whether that changed anything.
   bool learn(const KeyRange& range, Owner owner);
   bool learn(const pb::Route& route);
   bool learn(const tree::Node& top_leaf);

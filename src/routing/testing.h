@@ -62,7 +62,7 @@ inline pb::Directory directory_of(const std::vector<std::string>& addresses, uin
   return directory;
 }
 
-// Its rows' values are their keys.
+// A leaf in which each row's value is the same as its key.
 inline tree::NodeRef leaf_of(const KeyRange& fences, const std::vector<std::string>& keys = {},
                              uint64_t version = 1, GroupId group = kFirstGroup) {
   std::vector<tree::Row> rows;
