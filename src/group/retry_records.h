@@ -10,7 +10,7 @@
 // There are two kinds of request ID, and their records are kept in two places:
 //
 //  - A *session ID* is made by the client library from a session, a sequence number and a date
-//    (client/session.h). Each attempt also *acknowledges* the numbers below the session's oldest
+//    (client/request_id.h). Each attempt also *acknowledges* the numbers below the session's oldest
 //    open write: the client promises never to ask about them again. The group keeps a record in
 //    memory until it is acknowledged, or until the whole session has been idle for the retention
 //    time (sessions.h).
