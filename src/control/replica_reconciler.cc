@@ -45,7 +45,7 @@ void ReplicaReconciler::tick(bool directory_is_current) {
       assignment.caught_up_since = kNever;
       continue;
     }
-    if (directory_is_current) replica->steer(assignment.members);
+    if (directory_is_current) replica->reconfigure(assignment.members);
     if (hand_over_if_slow(*replica, assignment)) continue;
     if (assignment.members.front() != self_) return_leadership(*replica, assignment);
   }

@@ -73,7 +73,7 @@ class SalvageService::Salvage {
 
  private:
   void examine() {
-    remains_ = replica::Remains::read(quarantine_, id_, cluster_);
+    remains_ = replica::QuarantinedData::read(quarantine_, id_, cluster_);
     end_ = remains_.usable_end();
     const auto commands =
         commands_after(remains_.checkpoint.raft.last.index, std::exchange(remains_.entries, {}));
@@ -92,7 +92,7 @@ class SalvageService::Salvage {
   store::Quarantine& quarantine_;
   const store::QuarantineId id_;
   const uint64_t cluster_;
-  replica::Remains remains_;
+  replica::QuarantinedData remains_;
   raft::LogPosition end_;
   // Empty if nothing can be made of the copy.
   std::optional<SalvagedGroup> group_;

@@ -11,21 +11,22 @@
 
 namespace roamtree::replica {
 
-// The default is a new replica's.
+// A default-constructed Checkpoint is that of a new, empty replica.
 struct Checkpoint {
-  // kDamaged if the blob makes no sense, and kFatal if its format is newer.
+  // Returns kDamaged if the blob is malformed, and kFatal if it is in a newer format.
   static store::Result<Checkpoint> parse(const store::Checkpoint& stored);
-  // kDamaged if it is known to belong to any other cluster or group than these.
+  // Returns kDamaged if the checkpoint is known to belong to another cluster or group.
   store::Status check_owner(uint64_t own_cluster, GroupId own_group) const;
   std::string blob(FeatureLevel level = kFirstFeatureLevel) const;
 
   raft::SnapshotInfo raft;
   NodeTotals node_totals;
   std::string machine;
-  // Whose it is. An older program wrote neither, and then only its nodes' IDs tell the group.
+  // The checkpoint's owner. Older programs wrote neither field, and then only the nodes' IDs tell
+  // the group.
   uint64_t cluster = 0;
   std::optional<GroupId> group;
-  // Known only once it is in the store.
+  // The size of the nodes, which is known only once the checkpoint is in the store.
   uint64_t stored_bytes = 0;
 };
 

@@ -8,10 +8,10 @@
 namespace roamtree::replica {
 namespace {
 
-// With no brake to release, only checkpoints by age are waiting, and those are in no hurry.
+// Without backpressure to lift, the only checkpoints to come are those due by age, which can wait.
 constexpr Duration kIdleInterval = 1s;
 
-size_t burden_of(const Replica& replica) {
+size_t unsaved_bytes_of(const Replica& replica) {
   return replica.nodes().dirty_bytes() + replica.uncheckpointed_bytes();
 }
 
@@ -28,17 +28,18 @@ Instant CheckpointScheduler::run(std::span<Replica* const> replicas, bool all_op
       nodes += replica->nodes().node_count();
     }
     context_.cache.set_stored_nodes(nodes);
-    braking_ = apply_backpressure(replicas, entry_bytes);
+    under_backpressure_ = apply_backpressure(replicas, entry_bytes);
     start_checkpoints(replicas, entry_bytes, now);
     if (all_open) {
       rewrite_pinned_records(replicas);
       release_log(replicas);
     }
   }
-  return braking_ ? next_run_ : next_run_ + kIdleInterval;
+  return under_backpressure_ ? next_run_ : next_run_ + kIdleInterval;
 }
 
-// The most modest go first, so that one member who falls ever further behind starves no other.
+// The groups that keep the fewest entries draw on the allowance first, so that one member that
+// falls ever further behind starves no other.
 void CheckpointScheduler::compact_logs(std::span<Replica* const> replicas, Instant now) {
   std::vector<Replica*> in_order(replicas.begin(), replicas.end());
   std::ranges::sort(in_order, {}, [](const Replica* replica) {
@@ -48,8 +49,8 @@ void CheckpointScheduler::compact_logs(std::span<Replica* const> replicas, Insta
   for (Replica* replica : in_order) allowance -= replica->compact(allowance, now);
 }
 
-// A brake always comes off again: it holds only while there is something that a checkpoint frees.
-// Groups within half an equal share carry on, so that a bulk load does not stop its neighbours.
+// Backpressure always ends, because it is applied only while a checkpoint has something to free.
+// Groups within half an equal share are exempt, so that a bulk load does not stop its neighbours.
 bool CheckpointScheduler::apply_backpressure(std::span<Replica* const> replicas,
                                              size_t entry_bytes) {
   const Settings& settings = context_.settings;
@@ -79,19 +80,20 @@ void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, 
   const bool short_of_memory = context_.cache.dirty_bytes() > settings.max_dirty_bytes / 2 ||
                                entry_bytes > settings.max_uncheckpointed_entry_bytes / 2;
   const auto is_due = [&](const Replica& replica) {
-    return short_of_memory || burden_of(replica) >= settings.checkpoint_bytes ||
+    return short_of_memory || unsaved_bytes_of(replica) >= settings.checkpoint_bytes ||
            now >= replica.checkpoint_due() || pins_log(replica);
   };
-  // The heaviest first, except that a busy group must not keep a quiet one from freeing the log.
-  const auto thread_priority = [&](const Replica& replica) {
-    return std::pair(pins_log(replica), burden_of(replica));
+  // The group with the most unsaved bytes goes first, except that a busy group must not keep a
+  // quiet one from freeing the log.
+  const auto priority = [&](const Replica& replica) {
+    return std::pair(pins_log(replica), unsaved_bytes_of(replica));
   };
   for (size_t running = std::ranges::count_if(replicas, &Replica::is_checkpointing);
        running < settings.max_concurrent_checkpoints; ++running) {
     Replica* next = nullptr;
     for (Replica* replica : replicas) {
       if (!replica->can_checkpoint() || !is_due(*replica)) continue;
-      if (next == nullptr || thread_priority(*replica) > thread_priority(*next)) next = replica;
+      if (next == nullptr || priority(*replica) > priority(*next)) next = replica;
     }
     if (next == nullptr) return;
     next->checkpoint();
@@ -102,10 +104,11 @@ bool CheckpointScheduler::pins_log(const Replica& replica, size_t slack) const {
   return context_.log.bytes_since(replica.log_pin()) > context_.settings.max_log_bytes + slack;
 }
 
-// An idle group's vote, and entries that cannot be applied yet, belong in no checkpoint.
+// An idle group's vote, and entries that cannot be applied yet, belong in no checkpoint. The only
+// way to free their part of the shared log is to write them again at its end.
 void CheckpointScheduler::rewrite_pinned_records(std::span<Replica* const> replicas) {
   if (context_.log.size_bytes() <= context_.settings.max_log_bytes) return;
-  // Or else one group's rewrite could be what makes another's necessary, for ever.
+  // Without this slack, one group's rewrite could make another's necessary, for ever.
   size_t slack = 0;
   for (const Replica* replica : replicas) {
     slack += replica->bytes_to_rewrite() + 2 * store::kBlockBytes;

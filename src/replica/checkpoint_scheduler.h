@@ -1,5 +1,6 @@
-// Keeps a server's memory and its shared log within their bounds: chooses which groups to
-// checkpoint, has them forget old entries, and backpressure them when the disk does not keep up.
+// Keeps a server's memory and its shared log within their bounds. The scheduler chooses which
+// groups to checkpoint, compacts their Raft logs, and applies backpressure to them when the disk
+// does not keep up.
 #pragma once
 
 #include <span>
@@ -13,8 +14,9 @@ class CheckpointScheduler {
  public:
   explicit CheckpointScheduler(Context& context) : context_(context) {}
 
-  // Call it when every replica has been flushed, and before the log is. `all_open` says that nobody
-  // but these needs the log. Returns when to call it again.
+  // Call this after every replica has been flushed, and before the log is. `all_open` says that
+  // only `replicas` need the shared log, so that older records may be released. Returns when to
+  // call again.
   Instant run(std::span<Replica* const> replicas, bool all_open, Instant now);
 
  private:
@@ -27,7 +29,7 @@ class CheckpointScheduler {
 
   Context& context_;
   Instant next_run_{};
-  bool braking_ = false;
+  bool under_backpressure_ = false;
 };
 
 }  // namespace roamtree::replica

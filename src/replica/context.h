@@ -13,7 +13,7 @@
 namespace roamtree::replica {
 
 struct Context {
-  // A new message in this turn's packet for `peer`.
+  // Adds a message to this turn's packet for `peer`, and returns it to be filled in.
   pb::ReplicaMessage& message_to(PeerId peer, GroupId group) {
     pb::ReplicaMessage& message = *transport.to(peer).add_replication();
     message.set_group(raw(group));
@@ -28,8 +28,9 @@ struct Context {
   const MachineFactory make_machine;
   store::Log log;
   NodeCache cache{settings.cache_bytes};
-  // When the snapshots sent so far will have been paid for, at their bounded rate.
-  Instant snapshots_paid_until{};
+  // The rate limiter that all outgoing snapshots share: the earliest time at which more nodes may
+  // be sent.
+  Instant next_snapshot_send_at{};
 };
 
 }  // namespace roamtree::replica

@@ -11,7 +11,7 @@ namespace roamtree::replica {
 namespace {
 
 constexpr uint32_t kFormat = 1;
-// Of a record that holds an entry of the kind kUpgrade, and is otherwise the same.
+// The format of a record that holds an entry of the kind kUpgrade. The layout is the same.
 constexpr uint32_t kUpgradeFormat = 2;
 // A burst should not leave every group holding buffers of its size.
 constexpr size_t kMaxKeptBufferBytes = 1 << 20;
@@ -41,20 +41,20 @@ void add_entry(const raft::Entry& entry, pb::LogRecord& record) {
 
 }  // namespace
 
-void EntryPlaces::add(raft::Index first, raft::Index end, store::LogPosition position) {
-  while (!places_.empty() && places_.back().first >= first) places_.pop_back();
-  places_.push_back({first, position});
+void EntryLocations::add(raft::Index first, raft::Index end, store::LogPosition position) {
+  while (!locations_.empty() && locations_.back().first >= first) locations_.pop_back();
+  locations_.push_back({first, position});
   end_ = end;
 }
 
-void EntryPlaces::forget_through(raft::Index index) {
-  if (end_ <= index + 1) places_.clear();
-  while (places_.size() > 1 && places_[1].first <= index + 1) places_.pop_front();
+void EntryLocations::forget_through(raft::Index index) {
+  if (end_ <= index + 1) locations_.clear();
+  while (locations_.size() > 1 && locations_[1].first <= index + 1) locations_.pop_front();
 }
 
-std::optional<store::LogPosition> EntryPlaces::oldest() const {
-  if (places_.empty()) return std::nullopt;
-  return places_.front().position;
+std::optional<store::LogPosition> EntryLocations::oldest() const {
+  if (locations_.empty()) return std::nullopt;
+  return locations_.front().position;
 }
 
 store::Status ReplayedLog::add(store::LogPosition position, std::string_view bytes) {
@@ -83,11 +83,12 @@ store::Status ReplayedLog::add(store::LogPosition position, std::string_view byt
   drop_through(checkpointed);
   if (added->empty()) return {};
 
-  // What these do not carry on from was released, or made void by a snapshot.
+  // If the new entries do not continue the earlier ones, what lay between was released, or voided
+  // by a snapshot.
   const raft::LogPosition previous = raft::from_proto(record.previous());
   if (!holds(previous)) restart_after(previous);
   entries.resize(previous.index - before_entries.index);
-  places.add(previous.index + 1, previous.index + 1 + added->size(), position);
+  locations.add(previous.index + 1, previous.index + 1 + added->size(), position);
   std::ranges::move(*added, std::back_inserter(entries));
   return {};
 }
@@ -138,7 +139,7 @@ ReplayedLog ReplayedLog::decode(std::string_view bytes) {
   return log;
 }
 
-bool ReplayedLog::disown_unless(const LogOwner& own) {
+bool ReplayedLog::discard_if_foreign(const LogOwner& own) {
   if (owner.cluster == 0 || (owner.cluster == own.cluster && owner.server == own.server)) {
     return false;
   }
@@ -175,14 +176,14 @@ bool ReplayedLog::holds(raft::LogPosition position) const {
 void ReplayedLog::restart_after(raft::LogPosition position) {
   before_entries = position;
   entries.clear();
-  places.clear();
+  locations.clear();
 }
 
 void ReplayedLog::drop_through(raft::Index index) {
   for (; before_entries.index < index && !entries.empty(); entries.pop_front()) {
     before_entries = {entries.front().term, before_entries.index + 1};
   }
-  places.forget_through(index);
+  locations.forget_through(index);
 }
 
 store::LogPosition GroupLog::forget(store::Log& log, const LogOwner& owner, GroupId group) {
@@ -201,8 +202,8 @@ GroupLog::GroupLog(store::Log& log, const LogOwner& owner, GroupId group, Replay
       group_(group),
       hard_state_(std::move(replayed.hard_state)),
       checkpointed_(replayed.checkpointed),
-      places_(std::move(replayed.places)) {
-  // Remembers any damage that this start has found.
+      locations_(std::move(replayed.locations)) {
+  // This first record makes durable any damage that the start has found.
   append();
 }
 
@@ -211,7 +212,7 @@ void GroupLog::write(const raft::Write& write, const raft::Raft& raft) {
     hard_state_ = *write.hard_state;
     restate_generations_ = true;
   }
-  if (write.reset) places_.clear();
+  if (write.reset) locations_.clear();
   record_.set_reset(write.reset);
   set_entries(write.first, write.end, raft);
   append();
@@ -228,18 +229,19 @@ raft::WriteId GroupLog::take_synced_writes() {
 
 void GroupLog::checkpointed(raft::Index index) {
   checkpointed_ = index;
-  places_.forget_through(index);
-  // Or else their record would hold on to the part of the log that this checkpoint frees.
+  locations_.forget_through(index);
+  // Otherwise the record that last stated the generations would pin the part of the log that this
+  // checkpoint frees.
   restate_generations_ = true;
 }
 
 store::LogPosition GroupLog::pin() const {
-  return std::min(places_.oldest().value_or(latest_), generations_at_);
+  return std::min(locations_.oldest().value_or(latest_), generations_at_);
 }
 
 void GroupLog::rewrite(const raft::Raft& raft) {
   restate_generations_ = true;
-  places_.clear();
+  locations_.clear();
   set_entries(checkpointed_ + 1, raft.last_index() + 1, raft);
   append();
 }
@@ -250,7 +252,7 @@ void GroupLog::set_entries(raft::Index first, raft::Index end, const raft::Raft&
   record_.mutable_previous()->set_index(raw(previous.index));
   record_.mutable_previous()->set_term(raw(previous.term));
   for (raft::Index index = first; index < end; ++index) add_entry(raft.entry(index), record_);
-  places_.add(first, end, log_.end());
+  locations_.add(first, end, log_.end());
 }
 
 void GroupLog::append() {

@@ -14,21 +14,21 @@
 
 namespace roamtree::replica {
 
-// Where the records that hold a group's entries are.
-class EntryPlaces {
+// Maps a group's Raft entries to the positions of the records that hold them in the shared log.
+class EntryLocations {
  public:
   // A record holds the entries in [first, end), which replace all from `first` on.
   void add(raft::Index first, raft::Index end, store::LogPosition position);
   void forget_through(raft::Index index);
-  void clear() { places_.clear(); }
+  void clear() { locations_.clear(); }
   std::optional<store::LogPosition> oldest() const;
 
  private:
-  struct Place {
+  struct Location {
     raft::Index first;
     store::LogPosition position;
   };
-  std::deque<Place> places_;
+  std::deque<Location> locations_;
   raft::Index end_{};
 };
 
@@ -40,32 +40,35 @@ struct LogOwner {
 
 // What a replay of the shared log has said about one group so far.
 struct ReplayedLog {
-  // kFatal for a newer format. A record that makes no sense loses the entries before it.
+  // Replays one record. Returns kFatal for a newer format. A malformed record gives kDamaged, and
+  // discards the entries before it.
   store::Status add(store::LogPosition position, std::string_view bytes);
-  // Takes those of the group's records from beyond a hole in the log that leave no gap after its
-  // checkpoint, and appends them to the log again.
+  // `records` are the group's records from beyond a hole that damage left in the shared log. Those
+  // that leave no gap after the group's checkpoint are replayed, and appended to the log again.
   void add_from_beyond_hole(const std::vector<std::string>& records, store::Log& log, GroupId group,
                             PeerId self);
-  // Forgets everything if it is another cluster's log. Another server's entries are as good as this
-  // one's, but its votes are not, so they count as an old disk's. Returns whether it was either.
-  bool disown_unless(const LogOwner& own);
-  // Keeps only entries that carry on from the checkpoint, and hands them over.
+  // Forgets everything if another cluster wrote this log. If another server of this cluster wrote
+  // it, its entries are usable but its votes are not, so the log is treated as an old disk's.
+  // Returns true in either case.
+  bool discard_if_foreign(const LogOwner& own);
+  // Returns the state that Raft starts from, with only the entries that continue the checkpoint.
   raft::Saved take_after(const raft::SnapshotInfo& checkpoint);
   raft::LogPosition last() const;
 
-  // Only the entries and their positions, as one record. Nonsense decodes as an empty log.
+  // Encodes only the entries and their positions, as one record. Malformed bytes decode as an empty
+  // log.
   std::string encode() const;
   static ReplayedLog decode(std::string_view bytes);
 
-  // Not `established` if anything that this replica once held is known to be missing.
+  // `established` is false if anything that this replica once held is known to be missing.
   raft::HardState hard_state;
   // Empty if every record is from a program that wrote no names.
   LogOwner owner;
-  // What the node store held when the last record was written.
+  // The index of the node store's checkpoint when the last record was written.
   raft::Index checkpointed{};
   raft::LogPosition before_entries;
   std::deque<raft::Entry> entries;
-  EntryPlaces places;
+  EntryLocations locations;
 
  private:
   bool holds(raft::LogPosition position) const;
@@ -73,9 +76,10 @@ struct ReplayedLog {
   void drop_through(raft::Index index);
 };
 
+// Writes a running replica's Raft state to the shared log, and reports which writes are durable.
 class GroupLog {
  public:
-  // Makes all earlier records of the group void.
+  // Appends a record that voids all earlier records of the group.
   static store::LogPosition forget(store::Log& log, const LogOwner& owner, GroupId group);
 
   // Carries on from a replay, after its `take_after`.
@@ -86,12 +90,13 @@ class GroupLog {
   bool has_synced_write() const {
     return !unsynced_.empty() && log_.is_durable(unsynced_.front().position);
   }
-  // The latest of them.
+  // Removes the writes that have become durable, and returns the ID of the latest.
   raft::WriteId take_synced_writes();
 
-  // A durable checkpoint holds everything up to `index`.
+  // Notes that a durable checkpoint holds everything up to `index`.
   void checkpointed(raft::Index index);
-  // The oldest record that will be needed once all that has been appended is durable.
+  // The position of the oldest record that the group will need once all that has been appended is
+  // durable. The shared log must not be released beyond this pin.
   store::LogPosition pin() const;
   // Moves the pin to the end of the log, by writing again what no checkpoint can take over.
   void rewrite(const raft::Raft& raft);
@@ -110,13 +115,13 @@ class GroupLog {
   const GroupId group_;
   raft::HardState hard_state_;
   raft::Index checkpointed_;
-  EntryPlaces places_;
+  EntryLocations locations_;
   store::LogPosition latest_{};
   // The last record that stated the generations, and whether the next one must.
   store::LogPosition generations_at_{};
   bool restate_generations_ = true;
   std::deque<Unsynced> unsynced_;
-  // Kept for their buffers.
+  // These are members only so that their buffers are reused.
   pb::LogRecord record_;
   std::string bytes_;
 };

@@ -94,7 +94,8 @@ void Host::Slot::set_hint(raft::Hint hint) {
   origin.hint = std::move(hint);
 }
 
-// They are the only copy of a damaged replica's last entries, until the quarantine has those.
+// The group's records are the only copy of a damaged replica's last entries until the quarantine
+// has stored those, so they are not voided before that.
 void Host::forget_records(GroupId group, Slot& slot) {
   if (!slot.must_forget || quarantined_.is_busy(group)) return;
   slot.must_forget = false;
@@ -116,8 +117,8 @@ void Host::restore(GroupId group, Era era, store::Quarantine::Work write_store) 
   RT_CHECK(find(group)->is_empty());
   if (!failure_.ok()) return;
   std::vector<PeerId> members = slots_.at(group).hint().members;
-  // It will ask nobody, so it must begin above every generation that anybody has heard from here.
-  // That includes the lost servers, which may return.
+  // The restored replica will ask nobody, so it must begin above every generation that any server
+  // has heard from this address. That includes the lost servers, which may return.
   raft::Generations generations = find(group)->generations();
   generations.raise(context_.transport.self(), std::max(generations.draw_next(context_.random),
                                                         raft::first_generation_of(era)));
@@ -132,7 +133,7 @@ void Host::restore(GroupId group, Era era, store::Quarantine::Work write_store) 
 
 void Host::close(GroupId group) {
   scrubber_.forget(group);
-  // A dying machine may look for replicas, and must not find its own.
+  // A machine's destructor may look for replicas, and must not find its own.
   std::erase(open_, find(group));
   slots_.extract(group);
 }
@@ -161,9 +162,9 @@ void Host::apply() {
   for (auto next = slots_.begin(); next != slots_.end() && failure_.ok();) {
     auto& [group, slot] = *next++;
     if (slot.replica == nullptr) {
-      go_on_opening(group, slot);
-    } else if (!slot.replica->trouble().ok()) {
-      rebuild(group, slot, slot.replica->trouble());
+      continue_opening(group, slot);
+    } else if (!slot.replica->error().ok()) {
+      rebuild(group, slot, slot.replica->error());
     }
   }
   if (!failure_.ok()) return;
@@ -172,7 +173,7 @@ void Host::apply() {
   release_quarantined();
 }
 
-void Host::go_on_opening(GroupId group, Slot& slot) {
+void Host::continue_opening(GroupId group, Slot& slot) {
   forget_records(group, slot);
   if (slot.opened) fail_if_fatal(slot.opened->status);
   if (slot.forgotten_at && context_.log.is_durable(*slot.forgotten_at)) {
@@ -182,7 +183,7 @@ void Host::go_on_opening(GroupId group, Slot& slot) {
   // A server whose identity is damaged cannot tell whose its files are until its peers have said.
   const uint64_t cluster = context_.transport.cluster();
   if (!slot.opened || cluster == 0 || quarantined_.is_busy(group)) return;
-  if (slot.origin.log.disown_unless(context_.log_owner())) {
+  if (slot.origin.log.discard_if_foreign(context_.log_owner())) {
     spdlog::warn("The log of group {} is damaged: another server wrote it.", raw(group));
   }
   store::Status& status = slot.opened->status;
@@ -197,13 +198,14 @@ void Host::go_on_opening(GroupId group, Slot& slot) {
   open_.insert(std::ranges::lower_bound(open_, group, {}, &Replica::group), slot.replica.get());
 }
 
-void Host::rebuild(GroupId group, const Slot& slot, const store::Status& trouble) {
-  fail_if_fatal(trouble);
+void Host::rebuild(GroupId group, const Slot& slot, const store::Status& error) {
+  fail_if_fatal(error);
   if (!failure_.ok()) return;
   RT_REACHED("replica: a damaged replica was discarded");
   spdlog::warn("{} The replica of group {} has been set aside, and will be rebuilt from its peers.",
-               trouble.sentence, raw(group));
-  // A log that is behind names members that are gone, and others would wait for those.
+               error.sentence, raw(group));
+  // The members come from the hint, because a log that is behind names members that are gone, and
+  // other replicas would wait for those.
   std::vector<PeerId> members = slot.hint().members;
   const Replica* replica = slot.replica.get();
   const bool is_empty = replica != nullptr && replica->is_empty();
@@ -221,7 +223,7 @@ void Host::rebuild(GroupId group, const Slot& slot, const store::Status& trouble
 void Host::release_quarantined() {
   if (quarantined_.copies().empty()) return;
   for (const Replica* replica : open_) {
-    if (replica->is_whole()) {
+    if (replica->is_healthy()) {
       quarantined_.release_replaced(replica->group(), replica->status().last);
     }
   }

@@ -6,8 +6,9 @@
 //   deadline = host.flush();
 //   transport.flush();
 //
-// Everything runs on the loop's thread, and a turn must follow whatever the disk calls back. A
-// Replica and its machine last until the next `apply` or `destroy`, or the end of the turn.
+// Everything runs on the loop's thread, and every callback from the disk must be followed by a
+// turn. A pointer to a Replica or its machine is valid until the next `apply` or `destroy`, or the
+// end of the turn.
 //
 // A replica whose store is damaged goes into quarantine. An empty one takes its place, and Raft
 // refills it.
@@ -37,32 +38,35 @@ class Host {
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 
-  // Null if there is none, or while it is being opened.
+  // Returns null if this server has no replica of the group, or is still opening it.
   Replica* find(GroupId group) const;
-  // Those that are open, in order of group. `apply` and `destroy` change the list.
+  // The open replicas, in order of group. `apply` and `destroy` change the list.
   const std::vector<Replica*>& replicas() const { return open_; }
   // These two include replicas that are being opened.
   bool holds(GroupId group) const { return slots_.contains(group); }
   std::vector<GroupId> groups() const;
-  // Every replica that was on the disk at the start has been opened or discarded.
+  // Whether every replica that was on the disk at the start has been opened or discarded.
   bool has_started() const;
 
-  // Creates an empty replica unless there is one. Either way, tells it whom to ask, and whether it
-  // may found the group if `members` all turn out to be empty. Cheap to repeat.
+  // Creates an empty replica of the group, unless one exists. Either way, gives the replica its
+  // raft::Hint: which `members` to ask, and whether it may found the group if they all turn out to
+  // be empty. The call is cheap to repeat.
   void create(GroupId group, std::vector<PeerId> members, bool may_found);
-  // Nothing of this replica is seen by a later one of the same group. A crash may undo the call.
+  // Deletes the replica, so that a later replica of the same group sees nothing of it. A crash may
+  // undo the call.
   void destroy(GroupId group);
   // Puts an open replica into quarantine, as if it were damaged.
   void withdraw(GroupId group, const std::string& why);
-  // Replaces an open, empty replica by one that trusts the store, of a new era, which
-  // `write_store` gives it. That is run by the disk's Quarantine. If it fails, the replica is empty
-  // again.
+  // For a rescue: replaces an open, empty replica by one that begins a new era from the store that
+  // `write_store` writes, and trusts that store. The disk's Quarantine runs `write_store`. If it
+  // fails, the replica is empty again.
   void restore(GroupId group, Era era, store::Quarantine::Work write_store);
 
-  // May take bytes out of the message.
+  // Passes a message to its group's replica, which may move bytes out of it.
   void receive(PeerId from, pb::ReplicaMessage& message);
-  // Optional, early in a turn: sends the entries received so far to the disk, and applies while it
-  // works. That is the turn's one batch, so `flush` leaves later entries to the next turn.
+  // An optional call, early in a turn: sends the entries received so far to the disk, and applies
+  // committed entries while the disk works. A turn has one batch, so `flush` then leaves later
+  // entries to the next turn.
   void head_start();
   // Applies what is committed.
   void apply();
@@ -72,9 +76,10 @@ class Host {
 
   // Not ok once the disk has failed. The host then does nothing more, and the server must stop.
   const store::Status& failure() const { return failure_; }
-  // How long the oldest unfinished write to the log, or read of nodes, had been running by then.
+  // How long the oldest unfinished write to the log, or read of nodes, had been running at `as_of`.
   Duration wait_for_disk(Instant as_of) const;
-  // How long the log's last write took, until the loop heard of it. Zero if it has been taken.
+  // How long the log's last write took, until the loop heard of it. Each write is reported once:
+  // the result is then zero until the next.
   Duration take_sync_time() { return std::exchange(sync_time_, {}); }
   const NodeCache& cache() const { return context_.cache; }
   const store::Log& log() const { return context_.log; }
@@ -85,8 +90,8 @@ class Host {
   uint64_t replicas_lost() const { return replicas_lost_; }
 
  private:
-  // A replica at any stage: waiting for its predecessor to be safe in quarantine, then for
-  // `forgotten_at`, then for its store, then open.
+  // A replica at any stage of opening. It waits in turn for its predecessor to be safe in
+  // quarantine, for the record at `forgotten_at` to be durable, and for its store to open.
   struct Slot {
     const raft::Hint& hint() const { return replica != nullptr ? replica->hint() : origin.hint; }
     void set_hint(raft::Hint hint);
@@ -95,7 +100,8 @@ class Host {
     bool must_forget = false;
     // The record that voids an earlier replica's. No store may exist until it is durable.
     std::optional<store::LogPosition> forgotten_at;
-    // Until it is open, nobody knows which records it needs.
+    // The replica was found at the start and is not open yet, so nobody knows which records it
+    // needs.
     bool found_on_disk = false;
     store::Quarantine::Work write_store;
     Replica::Origin origin;
@@ -107,9 +113,9 @@ class Host {
   void flush_log(Instant now);
   void log_synced(const store::Status& status);
   void open_store(GroupId group, Slot& slot);
-  void go_on_opening(GroupId group, Slot& slot);
+  void continue_opening(GroupId group, Slot& slot);
   void forget_records(GroupId group, Slot& slot);
-  void rebuild(GroupId group, const Slot& slot, const store::Status& trouble);
+  void rebuild(GroupId group, const Slot& slot, const store::Status& on_error);
   void close(GroupId group);
   void destroy_store(GroupId group);
   void release_quarantined();

@@ -35,7 +35,7 @@ class HostTest : public ::testing::Test {
       const auto leader = cluster.leader(kGroup);
       if (!leader) return false;
       cluster.propose(kGroup);
-      cluster.host(*leader).find(kGroup)->steer(wanted);
+      cluster.host(*leader).find(kGroup)->reconfigure(wanted);
       const Status status = cluster.replica(*leader, kGroup)->status();
       EXPECT_GE(status.membership.voters.size(), 3);
       return status.settled && std::ranges::is_permutation(status.membership.everybody(), wanted) &&
@@ -367,7 +367,7 @@ TEST_F(HostTest, ReplacesADeadMemberAfterDroppingALearnerThatNeverCame) {
   cluster.kill(3);
   const size_t leader = cluster.leader(kGroup).value();
   for (int step = 0; step < 100; ++step, cluster.run_for(10ms)) {
-    cluster.host(leader).find(kGroup)->steer(cluster.ids({0, 1, 3}));
+    cluster.host(leader).find(kGroup)->reconfigure(cluster.ids({0, 1, 3}));
   }
   const raft::Membership stuck = cluster.replica(leader, kGroup)->status().membership;
   EXPECT_EQ(stuck.voters, cluster.ids(kThree));

@@ -11,11 +11,12 @@ namespace {
 
 // Bounds a turn's pause when nearly every node is in use. The sweep goes on in the next turn.
 const Bound kMaxSparedPerTurn{"nodes spared from eviction in a turn", 2048, /*least=*/1};
-// About two milliseconds' worth. Beyond that, the disk's threads have enough to share.
+// These reads take about two milliseconds. Any more in one turn are enough to be worth sharing
+// among the disk's threads.
 const Bound kMaxReadsPerTurn{"nodes read at once in a turn", 512, /*least=*/1};
-// With its key, in a hash table that is about half full.
+// The memory of one fingerprint with its key, in a hash table that is about half full.
 constexpr size_t kFingerprintBytes = 48;
-// A queue this much longer than it need be is not worth a pass.
+// The queue is purged of freed nodes only when it has more excess entries than this.
 const Bound kQueueSlack{"freed nodes in the eviction queue", 1024, /*least=*/0};
 // A cache that has starved an operation may grow to this: room for an inner node's leaves, or for a
 // slice and its request ID table.
@@ -30,7 +31,7 @@ void NodeCache::end_turn(Instant now) {
   const size_t taken = std::min(stored_nodes_ * kFingerprintBytes, max_clean_bytes_ / 4 * 3);
   const size_t bound =
       std::max(max_clean_bytes_ - taken, now < overdraft_until_ ? kOverdraftBytes : 0);
-  // Twice round is enough: the first pass uses up every second chance.
+  // Two passes over the queue are enough, since the first uses up every second chance.
   const size_t may_spare = 2 * queue_.size();
   size_t spared = 0;
   while (clean_bytes_ > bound && spared < may_spare && !kMaxSparedPerTurn.is_reached_by(spared)) {

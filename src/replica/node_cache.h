@@ -1,7 +1,8 @@
-// One bound on the clean nodes of all a server's groups. The pagers hold the nodes; this decides
-// which must go, by giving each a second chance if it was used since it was last looked at.
+// One bound on the clean nodes of all a server's groups. The pagers hold the nodes, and the cache
+// chooses which to evict by the second-chance (CLOCK) algorithm: a node is spared if it has been
+// used since it was last examined.
 //
-// Nodes leave only in `end_turn`, so a pointer from Pager::get lasts the turn.
+// Nodes are evicted only in `end_turn`, so a pointer from Pager::get is valid for the whole turn.
 #pragma once
 
 #include <cstddef>
@@ -24,11 +25,12 @@ class NodeCache {
   // Evicts down to the bound, except for nodes that an operation waiting for a load may have used.
   void end_turn(Instant now);
 
-  // The stores keep a fingerprint of each of their nodes in memory, at the cache's expense.
+  // The stores keep a fingerprint of each of their nodes in memory, which counts against the
+  // cache's bound.
   void set_stored_nodes(uint64_t count) { stored_nodes_ = count; }
 
   size_t clean_bytes() const { return clean_bytes_; }
-  // Nodes that no finished checkpoint holds yet.
+  // The size of the changed nodes that no finished checkpoint holds yet.
   size_t dirty_bytes() const { return dirty_bytes_; }
 
  private:
@@ -41,12 +43,13 @@ class NodeCache {
   };
 
   void enqueue(Pager& pager, NodeId id) { queue_.push_back({&pager, id, turn_}); }
-  // Counts one attempt.
+  // Whether a miss may be read on the loop's thread. Each call counts against the turn's limit.
   bool may_read_at_once();
   void forget(const Pager& pager);
 
   const size_t max_clean_bytes_;
-  // An operation has given up waiting for a load, and what it gathered should await its retry.
+  // An operation has given up waiting for a load. The cache may grow for a while, so that the nodes
+  // which the operation gathered are still there for its retry.
   bool overdraft_wanted_ = false;
   Instant overdraft_until_{};
   uint64_t stored_nodes_ = 0;
@@ -55,7 +58,8 @@ class NodeCache {
   size_t clean_bytes_ = 0;
   size_t clean_nodes_ = 0;
   size_t dirty_bytes_ = 0;
-  // Every clean node once, and some that have been changed or freed since.
+  // The eviction queue. It holds every clean node once, and some nodes that have been changed or
+  // freed since they were queued.
   std::deque<Candidate> queue_;
 };
 

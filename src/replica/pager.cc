@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kOverheadBytes = 128;
 // Few enough that several of the disk's threads share a turn's misses.
 const Bound kNodesPerLoad{"nodes in a load", 32, /*least=*/1};
-// Beyond these a miss is not remembered, and is asked for again after a load has completed.
+// Beyond these two bounds a miss is dropped. The operation asks again after a load has completed.
 const Bound kMaxLoads{"loads at once", 64, /*least=*/1};
 const Bound kMaxWanted{"nodes waiting for a load", kMaxLoads.usual() * kNodesPerLoad.usual(),
                        /*least=*/1};
@@ -36,8 +36,8 @@ uint64_t scatter(NodeId id) {
 }  // namespace
 
 Pager::Pager(NodeCache& cache, store::NodeStore& store, const NodeTotals& node_totals,
-             Trouble trouble)
-    : cache_(cache), store_(store), trouble_(std::move(trouble)), node_totals_(node_totals) {}
+             ErrorHandler on_error)
+    : cache_(cache), store_(store), on_error_(std::move(on_error)), node_totals_(node_totals) {}
 
 Pager::~Pager() { clear(); }
 
@@ -136,7 +136,8 @@ void Pager::start_loads(Instant now) {
       found->second.load = static_cast<uint32_t>(number);
       load.ids.push_back(found->first);
     }
-    // Even with no IDs left, since somebody is waiting for a load to complete.
+    // The read is made even with no IDs left, since some operation is waiting for a load to
+    // complete.
     store_.read(load.ids, lifetime_.guard(
                               [this, number](auto result) { loaded(number, std::move(result)); }));
     loads_.emplace(number, std::move(load));
@@ -146,7 +147,7 @@ void Pager::start_loads(Instant now) {
 void Pager::loaded(uint64_t number, store::Result<std::vector<tree::NodeRef>> result) {
   const auto load = loads_.extract(number);
   if (load.empty()) return;
-  if (!result.ok()) return trouble_(result.status);
+  if (!result.ok()) return on_error_(result.status);
 
   const std::vector<NodeId>& ids = load.mapped().ids;
   for (size_t i = 0; i < ids.size(); ++i) {
@@ -156,7 +157,8 @@ void Pager::loaded(uint64_t number, store::Result<std::vector<tree::NodeRef>> re
       continue;
     }
     if (!result.value[i]) {
-      return trouble_({store::Status::kDamaged, fmt::format("Node {:x} is missing.", raw(ids[i]))});
+      return on_error_(
+          {store::Status::kDamaged, fmt::format("Node {:x} is missing.", raw(ids[i]))});
     }
     found->second.node = std::move(result.value[i]);
     found->second.used_in_turn = cache_.turn_;

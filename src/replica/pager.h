@@ -1,11 +1,13 @@
 // A group's current nodes: those in memory, laid over the last checkpoint in its store.
 //
-// A node that is not in memory is the same in the store. So a changed node stays until a checkpoint
-// of that very image is done, and a load counts only if its node was left alone while it ran.
+// A node that is not in memory has its current contents in the store. So a changed node stays in
+// memory until a checkpoint of those very contents is done, and the result of a load is used only
+// if the node was not changed while the load ran.
 //
-// While a load runs, nothing is evicted that was used since it was asked for. So an operation that
-// is tried again in the turn after each load gathers all its nodes, however small the cache.
-// One that gives up first must say so, or its retry may have to gather them all again.
+// While a load runs, no node is evicted that has been used since the load was requested. So an
+// operation that is retried in the turn after each load gathers all its nodes, however small the
+// cache. An operation that gives up first must call `note_abandoned_wait`, or its retry may have to
+// gather them all again.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -15,8 +17,8 @@
 #include <map>
 #include <vector>
 
+#include "replica/error_handler.h"
 #include "replica/node_cache.h"
-#include "replica/trouble.h"
 #include "store/lifetime.h"
 #include "store/node_store.h"
 #include "tree/branch.h"
@@ -34,12 +36,13 @@ struct NodeTotals {
 
 class Pager final : public tree::NodeSource {
  public:
-  Pager(NodeCache& cache, store::NodeStore& store, const NodeTotals& node_totals, Trouble trouble);
+  Pager(NodeCache& cache, store::NodeStore& store, const NodeTotals& node_totals,
+        ErrorHandler on_error);
   Pager(const Pager&) = delete;
   Pager& operator=(const Pager&) = delete;
   ~Pager() override;
 
-  // The node must exist. Null means that it is loading.
+  // Returns the node, which must exist, or null if it first has to be loaded.
   const tree::Node* get(NodeId id) override {
     const auto found = slots_.find(id);
     if (found == slots_.end()) [[unlikely]] {
@@ -48,16 +51,19 @@ class Pager final : public tree::NodeSource {
     found->second.used_in_turn = cache_.turn_;
     return found->second.node.get();
   }
-  // If a load is running, the cache makes room for a while to keep what has been gathered.
+  // Notes that an operation gave up waiting. If a load is running, the cache grows for a while to
+  // keep the nodes that the operation has gathered.
   void note_abandoned_wait();
   // Only for StateMachine::apply, and for the constructor of a new replica's machine.
   void commit(tree::Changes changes);
 
   uint64_t node_count() const { return node_totals_.node_count; }
-  // A sum over every node ever written or freed, so the same on all replicas at the same index. It
-  // covers the past too because a dropped branch's leaves are freed unread.
+  // A checksum over every node ever written or freed, which is equal on all replicas at the same
+  // index. It covers history, and not just the present nodes, because a dropped branch's leaves are
+  // freed unread.
   uint64_t digest() const { return node_totals_.digest; }
-  // When this has changed, whatever found a node missing should try again in the same turn.
+  // When this count changes, every operation that found a node missing should retry in the same
+  // turn.
   uint64_t loads_completed() const { return loads_completed_; }
   size_t dirty_bytes() const { return dirty_bytes_; }
 
@@ -72,13 +78,15 @@ class Pager final : public tree::NodeSource {
   }
   bool has_loads_to_start() const;
 
-  // All changes since the last call. One checkpoint at a time: report it with `checkpointed`.
+  // Returns all changes since the last call, for a checkpoint. Call `checkpointed` when that is
+  // durable, and before freezing again.
   store::Changes freeze();
   void checkpointed();
 
-  // While a snapshot may be taking the store's place, nothing read from it can be believed.
+  // Stops all loads. While a snapshot may be replacing the store, nothing read from it can be
+  // trusted.
   void suspend();
-  // The store is as it was.
+  // Restarts loads after an installation that left the store unchanged.
   void resume() { suspended_ = false; }
   // The store has been replaced: forgets every node, and resumes.
   void reset(const NodeTotals& node_totals);
@@ -122,7 +130,7 @@ class Pager final : public tree::NodeSource {
 
   NodeCache& cache_;
   store::NodeStore& store_;
-  Trouble trouble_;
+  ErrorHandler on_error_;
   NodeTotals node_totals_;
   absl::flat_hash_map<NodeId, Slot> slots_;
 
@@ -131,11 +139,12 @@ class Pager final : public tree::NodeSource {
   std::vector<NodeId> frozen_;
   std::vector<NodeId> freed_;
   size_t dirty_bytes_ = 0;
-  // The part of that which the running checkpoint holds, also images since replaced.
+  // The part of `dirty_bytes_` that the running checkpoint holds, including nodes changed again
+  // since.
   size_t frozen_bytes_ = 0;
 
   std::deque<NodeId> wanted_;
-  // By number, and so by age.
+  // The running loads by number, and so oldest first.
   std::map<uint64_t, Load> loads_;
   uint64_t last_load_ = 0;
   uint64_t loads_completed_ = 0;

@@ -10,27 +10,28 @@ namespace roamtree::replica {
 
 using Fate = store::Quarantine::Fate;
 
-Remains Remains::read(store::Quarantine& quarantine, store::QuarantineId id, uint64_t cluster) {
-  Remains remains{.store = quarantine.open(id)};
+QuarantinedData QuarantinedData::read(store::Quarantine& quarantine, store::QuarantineId id,
+                                      uint64_t cluster) {
+  QuarantinedData data{.store = quarantine.open(id)};
   store::Result<Checkpoint> parsed =
-      Checkpoint::parse(remains.store->checkpoint.value_or(store::Checkpoint{}));
-  remains.is_foreign = parsed.ok() && !parsed.value.check_owner(cluster, id.group).ok();
-  if (parsed.ok() && !remains.is_foreign) remains.checkpoint = std::move(parsed.value);
+      Checkpoint::parse(data.store->checkpoint.value_or(store::Checkpoint{}));
+  data.is_foreign = parsed.ok() && !parsed.value.check_owner(cluster, id.group).ok();
+  if (parsed.ok() && !data.is_foreign) data.checkpoint = std::move(parsed.value);
 
-  ReplayedLog log = ReplayedLog::decode(remains.store->note);
-  remains.store->note = {};
-  remains.end = std::max(log.last(), remains.checkpoint.raft.last);
-  remains.entries = log.take_after(remains.checkpoint.raft).entries;
-  return remains;
+  ReplayedLog log = ReplayedLog::decode(data.store->note);
+  data.store->note = {};
+  data.end = std::max(log.last(), data.checkpoint.raft.last);
+  data.entries = log.take_after(data.checkpoint.raft).entries;
+  return data;
 }
 
-raft::LogPosition Remains::usable_end() const {
+raft::LogPosition QuarantinedData::usable_end() const {
   if (entries.empty()) return checkpoint.raft.last;
   return {entries.back().term, checkpoint.raft.last.index + entries.size()};
 }
 
-QuarantinedReplicas::QuarantinedReplicas(store::Quarantine& quarantine, Trouble trouble)
-    : quarantine_(quarantine), trouble_(std::move(trouble)) {
+QuarantinedReplicas::QuarantinedReplicas(store::Quarantine& quarantine, ErrorHandler on_error)
+    : quarantine_(quarantine), on_error_(std::move(on_error)) {
   for (const store::QuarantineId id : quarantine_.list()) copies_[id] = {++last_serial_};
 }
 
@@ -53,21 +54,21 @@ store::QuarantineId QuarantinedReplicas::choose_slot(GroupId group) {
   const auto worth = [&](store::QuarantineId id) {
     return std::pair(copies_[id].end, copies_[id].committed);
   };
-  store::QuarantineId poorest{group, 0};
-  for (store::QuarantineId id = poorest; id.slot < store::Quarantine::kSlots; ++id.slot) {
+  store::QuarantineId least_valuable{group, 0};
+  for (store::QuarantineId id = least_valuable; id.slot < store::Quarantine::kSlots; ++id.slot) {
     if (!copies_.contains(id)) return id;
-    if (worth(id) <= worth(poorest)) poorest = id;
+    if (worth(id) <= worth(least_valuable)) least_valuable = id;
   }
-  if (copies_[poorest].is_foreign) remove(poorest, Fate::kLeaveToOperator);
-  return poorest;
+  if (copies_[least_valuable].is_foreign) remove(least_valuable, Fate::kLeaveToOperator);
+  return least_valuable;
 }
 
 void QuarantinedReplicas::read(store::QuarantineId id) {
   const auto found = std::make_shared<Copy>(copies_[id]);
   auto work = [&quarantine = quarantine_, id, cluster = cluster_, found] {
-    const Remains remains = Remains::read(quarantine, id, cluster);
-    *found = {found->serial, /*is_read=*/true, remains.end, remains.checkpoint.raft.last.index,
-              remains.is_foreign};
+    const QuarantinedData data = QuarantinedData::read(quarantine, id, cluster);
+    *found = {found->serial, /*is_read=*/true, data.end, data.checkpoint.raft.last.index,
+              data.is_foreign};
     return store::Status{};
   };
   quarantine_.run(id.group, std::move(work), lifetime_.guard([this, id, found](const auto&) {
@@ -121,7 +122,7 @@ raft::LogPosition QuarantinedReplicas::end_of(GroupId group) const {
 
 store::Done<store::Status> QuarantinedReplicas::reporter() {
   return lifetime_.guard([this](const store::Status& status) {
-    if (!status.ok()) trouble_(status);
+    if (!status.ok()) on_error_(status);
   });
 }
 

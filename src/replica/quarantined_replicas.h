@@ -1,11 +1,12 @@
 // The replicas that a server has had to give up, kept until they are known to have a replacement.
 //
-// Each is its node store as it was, and the entries of its log after that store's checkpoint. Raft
-// never sees one again, except that the replica which takes its place remembers how far its log
-// reached (raft::Start). If no replacement comes, `roamtree rescue` salvages them.
+// A quarantined replica consists of its node store as it was, and the entries of its log after that
+// store's checkpoint. Raft never uses it again, except that its replacement remembers how far its
+// log reached (raft::Start). If the group cannot fill a replacement, `roamtree rescue` salvages the
+// quarantined replicas.
 //
-// One is deleted only when the same group, in the same era, has refilled this server's replica.
-// When one is released for any other reason, its files are left for the operator.
+// A quarantined replica is deleted only when the same group, in the same era, has refilled this
+// server's replica. If it is released for any other reason, its files are left for the operator.
 #pragma once
 
 #include <map>
@@ -14,24 +15,25 @@
 #include <vector>
 
 #include "replica/checkpoint.h"
+#include "replica/error_handler.h"
 #include "replica/group_log.h"
-#include "replica/trouble.h"
 #include "store/lifetime.h"
 #include "store/quarantine.h"
 
 namespace roamtree::replica {
 
-// What can be read of one.
-struct Remains {
-  // Blocks, so it is for work that the Quarantine runs.
-  static Remains read(store::Quarantine& quarantine, store::QuarantineId id, uint64_t cluster);
-  // Of the last of `entries`, or else of the checkpoint.
+// What can still be read of a quarantined replica.
+struct QuarantinedData {
+  // This blocks, so call it only from work that the Quarantine runs.
+  static QuarantinedData read(store::Quarantine& quarantine, store::QuarantineId id,
+                              uint64_t cluster);
+  // The position of the last of `entries`, or of the checkpoint if there are none.
   raft::LogPosition usable_end() const;
 
   std::unique_ptr<store::DamagedStore> store;
-  // A new replica's, if the store's own is lost or foreign.
+  // Empty, like a new replica's, if the store's checkpoint is lost or foreign.
   Checkpoint checkpoint;
-  // Those that carry on from the checkpoint.
+  // The entries that continue the checkpoint.
   std::vector<raft::Entry> entries;
   // How far the replica had got. It is beyond `usable_end` if a checkpoint was lost.
   raft::LogPosition end;
@@ -42,32 +44,34 @@ struct Remains {
 class QuarantinedReplicas {
  public:
   struct Copy {
-    // Never the same for two.
+    // Distinguishes this copy from every other, also from an earlier one in the same slot.
     uint64_t serial = 0;
-    // The rest is unknown until it has been read.
+    // The fields below are unknown until the copy has been read.
     bool is_read = false;
     raft::LogPosition end;
-    // Its checkpoint's.
+    // The last index in the copy's checkpoint.
     raft::Index committed{};
     bool is_foreign = false;
   };
 
   // Lists what is on the disk, which blocks.
-  QuarantinedReplicas(store::Quarantine& quarantine, Trouble trouble);
+  QuarantinedReplicas(store::Quarantine& quarantine, ErrorHandler on_error);
 
-  // Begins to read those that were on the disk. Call it, once or often, before anything below.
+  // Begins to read the copies that were on the disk. Call this before any method below; repeating
+  // it is harmless.
   void start(uint64_t cluster);
-  // Takes the group's store, whose NodeStore is gone. The log's records must stay while `is_busy`.
+  // Quarantines the group's store, whose NodeStore has been destroyed, together with `log`. The
+  // group's records must stay in the shared log while `is_busy`.
   void add(GroupId group, const ReplayedLog& log);
-  // The server's replica of the group has caught up, and its log ends here.
+  // Releases the group's copies because the server's replica has caught up. Its log ends at `end`.
   void release_replaced(GroupId group, raft::LogPosition end);
-  // The server no longer has a replica of the group.
+  // Releases the group's copies because the server no longer has a replica of the group.
   void release_unwanted(GroupId group);
 
   const std::map<store::QuarantineId, Copy>& copies() const { return copies_; }
   // Whether any copy, of one group or of all, is still being written or read.
   bool is_busy(std::optional<GroupId> group = std::nullopt) const;
-  // The furthest that any of the group's had got.
+  // The furthest log position that any of the group's copies had reached.
   raft::LogPosition end_of(GroupId group) const;
 
  private:
@@ -77,7 +81,7 @@ class QuarantinedReplicas {
   store::Done<store::Status> reporter();
 
   store::Quarantine& quarantine_;
-  Trouble trouble_;
+  ErrorHandler on_error_;
   // Zero until `start`.
   uint64_t cluster_ = 0;
   std::map<store::QuarantineId, Copy> copies_;

@@ -15,7 +15,7 @@ bool change_a_learner(std::span<const PeerId> wanted, raft::Raft& raft, Instant 
   const raft::Membership& membership = raft.membership();
   const bool lacks_voters = membership.voters.size() < wanted.size();
   for (const PeerId learner : membership.learners) {
-    // One that was demoted may yet come back before its replacement has a copy.
+    // A demoted learner is kept, since it may yet come back before its replacement has a copy.
     const bool is_needed = lacks_voters && membership.is_demoted(learner);
     if (!contains(wanted, learner) && !is_needed) return raft.remove(learner);
   }
@@ -27,10 +27,10 @@ bool change_a_learner(std::span<const PeerId> wanted, raft::Raft& raft, Instant 
 }
 
 void remove_a_voter(std::span<const PeerId> wanted, raft::Raft& raft, Instant now,
-                    HandOver hand_over) {
+                    TransferLeadership transfer) {
   std::vector<raft::MemberStatus> voters = raft.members(now);
   std::erase_if(voters, [&](const auto& each) { return !raft.membership().is_voter(each.id); });
-  // Those who are of no use go first.
+  // Voters that are not up to date are removed first.
   std::ranges::stable_partition(voters, [](const auto& each) { return !each.up_to_date; });
   const size_t healthy = std::ranges::count_if(voters, &raft::MemberStatus::up_to_date);
   const size_t quorum_afterwards = (voters.size() - 1) / 2 + 1;
@@ -40,10 +40,10 @@ void remove_a_voter(std::span<const PeerId> wanted, raft::Raft& raft, Instant no
     if (healthy - (voter.up_to_date ? 1 : 0) >= quorum_afterwards) raft.remove(voter.id);
     return;
   }
-  // Only the leader is left to go, and its successor will see to that.
+  // Only the leader remains to be removed. It transfers leadership, and its successor removes it.
   for (const PeerId successor : wanted) {
     const auto voter = std::ranges::find(voters, successor, &raft::MemberStatus::id);
-    if (voter != voters.end() && voter->up_to_date && hand_over(successor)) {
+    if (voter != voters.end() && voter->up_to_date && transfer(successor)) {
       RT_REACHED("replica: a leader handed over in order to leave");
       return;
     }
@@ -53,10 +53,10 @@ void remove_a_voter(std::span<const PeerId> wanted, raft::Raft& raft, Instant no
 }  // namespace
 
 void take_step_towards(std::span<const PeerId> wanted, raft::Raft& raft, Instant now,
-                       HandOver hand_over) {
+                       TransferLeadership transfer) {
   if (wanted.empty() || !raft.membership_is_settled() || raft.is_transferring()) return;
   if (change_a_learner(wanted, raft, now)) return;
-  if (raft.membership().voters.size() > wanted.size()) remove_a_voter(wanted, raft, now, hand_over);
+  if (raft.membership().voters.size() > wanted.size()) remove_a_voter(wanted, raft, now, transfer);
 }
 
 }  // namespace roamtree::replica

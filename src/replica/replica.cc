@@ -29,19 +29,19 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
              .lost_log_end = origin.lost_log_end},
             context.settings.raft, context.random, context.clock.now()),
       log_(context.log, context.log_owner(), group, std::move(origin.log)),
-      pager_(context.cache, *store_, origin.checkpoint.node_totals, trouble_reporter()),
-      snapshots_(context, group, *store_, raft_, trouble_reporter()),
+      pager_(context.cache, *store_, origin.checkpoint.node_totals, error_handler()),
+      snapshots_(context, group, *store_, raft_, error_handler()),
       applied_(origin.checkpoint.raft.last.index) {
   note_checkpoint(applied_, origin.checkpoint.stored_bytes, origin.checkpoint.cluster != 0);
   machine_ = context_.make_machine(*this, origin.checkpoint.machine);
 }
 
-Trouble Replica::trouble_reporter() {
+ErrorHandler Replica::error_handler() {
   return [this](const store::Status& status) { report(status); };
 }
 
 void Replica::report(const store::Status& status) {
-  if (trouble_.code != store::Status::kFatal) trouble_ = status;
+  if (error_.code != store::Status::kFatal) error_ = status;
 }
 
 Status Replica::status() const {
@@ -77,7 +77,7 @@ bool Replica::transfer_leadership(PeerId to) {
   return machine_->prepare_to_hand_over() && raft_.transfer_leadership(to, context_.clock.now());
 }
 
-void Replica::steer(std::span<const PeerId> wanted) {
+void Replica::reconfigure(std::span<const PeerId> wanted) {
   if (!leads()) return;
   take_step_towards(wanted, raft_, context_.clock.now(),
                     [this](PeerId successor) { return transfer_leadership(successor); });
@@ -135,7 +135,8 @@ void Replica::apply_committed() {
   }
 }
 
-// From the same place after every stall: an inner node that has arrived reveals more leaves.
+// Starts from the same entry after every stall, since an inner node that has arrived reveals more
+// leaves.
 void Replica::prefetch() {
   const Settings& settings = context_.settings;
   const LogIndex last = std::min(raft_.commit_index(), applied_ + 1 + settings.prefetch_entries);
@@ -176,7 +177,7 @@ void Replica::warn_if_superseded() {
 }
 
 Instant Replica::deadline(Instant now) const {
-  if (can_apply() || can_report_syncs() || !trouble_.ok()) return now;
+  if (can_apply() || can_report_syncs() || !error_.ok()) return now;
   return std::min(raft_.deadline(), snapshots_due_);
 }
 
@@ -237,7 +238,7 @@ size_t Replica::checkpointed_bytes() const {
 }
 
 bool Replica::can_checkpoint() const {
-  return (applied_ > checkpointed_ || lacks_name_) && !checkpointing_ &&
+  return (applied_ > checkpointed_ || lacks_owner_) && !checkpointing_ &&
          !snapshots_.is_installing();
 }
 
@@ -258,16 +259,16 @@ void Replica::checkpoint() {
   });
 }
 
-// The store durably holds this checkpoint.
+// Called once the store durably holds this checkpoint.
 void Replica::note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool named) {
   checkpointed_ = checkpoint;
   stored_bytes_ = stored_bytes;
   log_.checkpointed(checkpoint);
-  // Drawn, so that groups which began together do not go on checkpointing together.
+  // The age is random, so that groups which began together do not go on checkpointing together.
   const Duration age = context_.settings.checkpoint_age;
   checkpoint_due_ = context_.clock.now() + context_.random.between(age / 2, age);
-  lacks_name_ = !named && checkpoint != LogIndex{};
-  if (lacks_name_) checkpoint_due_ = context_.clock.now();
+  lacks_owner_ = !named && checkpoint != LogIndex{};
+  if (lacks_owner_) checkpoint_due_ = context_.clock.now();
 }
 
 size_t Replica::compact(size_t allowance, Instant now) {
@@ -292,7 +293,7 @@ size_t Replica::compact(size_t allowance, Instant now) {
   return kept - std::min(kept, tail);
 }
 
-// Somebody who is alive still lacks the entries after this one.
+// Returns the index after which some live member still lacks entries.
 LogIndex Replica::oldest_needed(Instant now) const {
   LogIndex oldest = snapshots_.oldest_needed(now).value_or(checkpointed_);
   for (const raft::MemberStatus& member : raft_.members(now)) {

@@ -22,12 +22,13 @@
 
 namespace roamtree::replica {
 
-// For reports.
+// A replica's state, for status reports.
 struct Status {
   raft::Role role = raft::Role::kRecovering;
   Term term{};
   PeerId leader = kNobody;
-  // On a leader, the latest that is committed. Elsewhere the latest, by which it would stand.
+  // On a leader, the latest committed membership. Elsewhere, the latest in the log, which the
+  // replica would use in an election.
   raft::Membership membership;
   // This replica leads and no change is under way, so whoever `membership` leaves out may go.
   bool settled = false;
@@ -36,13 +37,13 @@ struct Status {
   LogIndex applied{};
   // On a leader: every member, and whether it is live and up to date.
   std::vector<raft::MemberStatus> members;
-  // On a recovering replica: those whose silence keeps it so.
+  // On a recovering replica: the servers that must answer before it can recover.
   std::vector<PeerId> waiting_for;
-  // It has caught up once, and is not known to have lost anything since.
+  // The replica has caught up once, and is not known to have lost anything since.
   bool established = false;
   // As Raft::is_superseded.
   bool superseded = false;
-  // As of the last checkpoint.
+  // The size of the nodes in the last checkpoint.
   uint64_t stored_bytes = 0;
 };
 
@@ -56,7 +57,7 @@ class Replica {
     raft::Hint hint;
     // As in raft::Start.
     raft::LogPosition lost_log_end;
-    // A rescue has just written its store, so there is nobody to ask.
+    // A rescue has just written the replica's store, so there is no member to recover from.
     bool is_salvaged = false;
   };
 
@@ -71,7 +72,8 @@ class Replica {
   const StateMachine& machine() const { return *machine_; }
 
   bool leads() const { return raft_.is_leader(); }
-  // It leads, its lease is live at this instant, and it has applied an entry of its own term.
+  // Whether this replica may serve reads: it leads, its lease is live at this instant, and it has
+  // applied an entry of its own term.
   bool can_serve() const { return raft_.may_serve_reads(context_.clock.now(), applied_); }
   // The same, as of an instant that the caller read after the requests in question had arrived.
   bool can_serve(Instant now) const { return raft_.may_serve_reads(now, applied_); }
@@ -91,18 +93,18 @@ class Replica {
   }
   Status status() const;
 
-  // The command took effect if the entry applied at that index has the present term. A refusal
-  // while `takes_proposals` is overload.
+  // Appends a command and returns its index. The command took effect if the entry applied at that
+  // index has the present term. A refusal while `takes_proposals` is true means overload.
   std::optional<LogIndex> propose(std::string command,
                                   raft::EntryKind kind = raft::EntryKind::kCommand);
   bool takes_proposals() const { return leads() && !is_transferring(); }
   bool is_transferring() const { return raft_.is_transferring(); }
-  // Gives up the lease at once. Refused unless `to` is a live, recovered voter, and until the
-  // machine is prepared: ask again soon.
+  // Gives up the lease at once. Refused unless `to` is a live, recovered voter. Also refused until
+  // the machine has prepared for the transfer, so the caller should try again soon.
   bool transfer_leadership(PeerId to);
-  // A leader takes the next step towards these voters, if one is safe now: call it until they are
-  // reached.
-  void steer(std::span<const PeerId> wanted);
+  // On a leader, makes the next change of membership towards the `wanted` voters, if one is safe
+  // now. Call this repeatedly until they are the voters.
+  void reconfigure(std::span<const PeerId> wanted);
   // As Raft::revive. The other members discard their replicas when they hear of it.
   bool revive(Era era, std::string command);
 
@@ -117,28 +119,31 @@ class Replica {
   void apply(Instant now);
   void flush(Instant now);
   Instant deadline(Instant now) const;
-  // Once this is not ok, the replica must be discarded or the server stopped.
-  const store::Status& trouble() const { return trouble_; }
-  // What its store does not hold yet.
+  // Once this is not ok, the Host must discard the replica or stop the server.
+  const store::Status& error() const { return error_; }
+  // The entries that the store's checkpoint does not hold yet.
   ReplayedLog log_after_checkpoint() const;
-  // It has caught up, so its disk is as good as any that it has had.
-  bool is_whole() const { return raft_.role() != raft::Role::kRecovering && trouble_.ok(); }
+  // Whether the replica has caught up and is undamaged, so that its disk is as good as any that it
+  // has had.
+  bool is_healthy() const { return raft_.role() != raft::Role::kRecovering && error_.ok(); }
   const raft::Generations& generations() const { return raft_.generations(); }
   bool is_empty() const { return raft_.last_index() == LogIndex{}; }
-  // Damage becomes its `trouble`, and `done` is then never called.
+  // Checks about `bytes` more of the store. Damage is reported in `error`, and `done` is then never
+  // called.
   void scrub(size_t bytes, store::Done<store::ScrubStep> done);
 
   // ---- For the CheckpointScheduler, after `flush` ----
 
-  // Committed entries that no checkpoint holds yet.
+  // The size of the committed entries that no checkpoint holds yet.
   size_t uncheckpointed_bytes() const;
-  // Entries that a checkpoint holds, and that are kept only for other members.
+  // The size of the entries that a checkpoint holds, and that are kept only for other members.
   size_t checkpointed_bytes() const;
   bool is_checkpointing() const { return checkpointing_; }
   bool can_checkpoint() const;
   Instant checkpoint_due() const { return checkpoint_due_; }
   void checkpoint();
-  // Forgets checkpointed entries. Returns how much of `allowance` it keeps beyond its tail.
+  // Discards checkpointed entries, but keeps Settings::tail_bytes of them, and up to `allowance`
+  // more for members that are catching up. Returns how much of the allowance it used.
   size_t compact(size_t allowance, Instant now);
   store::LogPosition log_pin() const { return log_.pin(); }
   size_t bytes_to_rewrite() const { return raft_.bytes_after(checkpointed_); }
@@ -154,7 +159,7 @@ class Replica {
   void set_backpressure(Backpressure backpressure) { backpressure_ = backpressure; }
 
  private:
-  Trouble trouble_reporter();
+  ErrorHandler error_handler();
   bool is_keeping_up() const;
   bool can_report_syncs() const;
   bool can_apply() const;
@@ -169,7 +174,7 @@ class Replica {
 
   Context& context_;
   const GroupId group_;
-  store::Status trouble_;
+  store::Status error_;
   raft::Hint hint_;
   std::unique_ptr<store::NodeStore> store_;
   raft::Raft raft_;
@@ -188,12 +193,13 @@ class Replica {
 
   LogIndex checkpointed_{};
   uint64_t stored_bytes_ = 0;
-  // The store is from a program that wrote no names in it, so a checkpoint is due at once.
-  bool lacks_name_ = false;
+  // An older program wrote the store without naming its cluster and group, so a checkpoint is due
+  // at once.
+  bool lacks_owner_ = false;
   bool checkpointing_ = false;
   Instant checkpoint_due_{};
 
-  // Last, so that it can use all the rest for as long as it lives.
+  // Declared last, so that the machine can use all the other members for as long as it lives.
   std::unique_ptr<StateMachine> machine_;
 };
 

@@ -1,8 +1,8 @@
 // Reads a server's node stores over and over, so that damage is found while the other replicas are
 // still sound. One step of one store runs at a time, and steps are spaced to keep a bounded rate.
 //
-// The log is not read. All that is needed of it is also in memory, so records that have stayed put
-// for a whole pass are written again instead, which repairs whatever a read would have found.
+// The shared log is not scrubbed. All that is needed of it is also in memory, so records that have
+// stayed in place for a whole pass are written again instead, which repairs any damage to them.
 #pragma once
 
 #include <map>
@@ -18,11 +18,12 @@ class Scrubber {
 
   // Call it every turn, after the replicas' `flush`. Returns when it next has something to do.
   Instant run(std::span<Replica* const> replicas, Instant now);
-  // Before that replica is destroyed.
+  // Call this before the group's replica is destroyed.
   void forget(GroupId group);
 
   uint64_t bytes_read() const { return bytes_read_; }
-  // Since the start of the last whole pass over the group's store, or since it was opened.
+  // The time since the last complete pass over the group's store began, or since the store was
+  // opened.
   Duration age_of(GroupId group, Instant now) const;
 
  private:

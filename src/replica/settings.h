@@ -10,11 +10,13 @@
 namespace roamtree::replica {
 
 struct SnapshotSettings {
-  // Each costs the receiver a sync. A heartbeat behind one waits 4 ms on a gigabit link.
+  // Each chunk costs the receiver a sync. A heartbeat behind a chunk waits 4 ms on a gigabit link.
   size_t chunk_bytes = 512 << 10;
-  // Chunks sent and not yet stored. Keeps up the rate below at a round trip of 40 ms.
+  // How many chunks may be sent and not yet stored: enough for the rate below at a round trip of 40
+  // ms.
   size_t window_chunks = 4;
-  // For the nodes that one server sends: a group of 200 MB takes four seconds.
+  // The rate at which one server sends nodes, in all its snapshots together. A group of 200 MB
+  // takes four seconds.
   size_t bytes_per_s = 48 << 20;
   // No chunk joins a link that has this much waiting.
   size_t max_backlog_bytes = 256 << 10;
@@ -22,7 +24,8 @@ struct SnapshotSettings {
   Duration resend_after = 100ms;
   // A transfer that has been silent for this long gives way to another, or to a rescue.
   Duration timeout = 2s;
-  // Failing those it waits this long, so that a short outage does not waste a long copy.
+  // If nothing else needs its place, a silent transfer waits this long, so that a short outage does
+  // not waste a long copy.
   Duration max_silence = 60s;
 };
 
@@ -41,17 +44,18 @@ struct Settings {
   SnapshotSettings snapshot;
   ScrubSettings scrub;
 
-  // The operator vouches for the replicas found at the start, so they need not ask their peers.
-  // Does not extend to one that is empty, half rebuilt or known to be damaged.
+  // The operator confirms that the replicas found at the start are current, so they need not ask
+  // their peers. This does not extend to a replica that is empty, half rebuilt or known to be
+  // damaged.
   bool trust_disk = false;
 
-  // Clean nodes, for all groups together.
+  // The bound on clean nodes in memory, for all groups together.
   size_t cache_bytes = 192 << 20;
 
   // One replica applies at most this much a turn, so that catching up delays no heartbeat.
   size_t apply_entries_per_turn = 1024;
   size_t apply_bytes_per_turn = 1 << 20;
-  // Entries behind one that waits for a node, whose own nodes are loaded in the meantime.
+  // While an entry waits for a node, the nodes of this many entries after it are loaded too.
   size_t prefetch_entries = 128;
   // A leader refuses proposals while this much is committed and not applied.
   size_t max_unapplied_bytes = 8 << 20;
@@ -62,20 +66,20 @@ struct Settings {
   Duration checkpoint_age = 30s;
   // or when it keeps the shared log longer than this.
   size_t max_log_bytes = 128 << 20;
-  // More would only compete with the log for the disk.
+  // More checkpoints at once would only compete with the log for the disk.
   size_t max_concurrent_checkpoints = 2;
 
-  // For all groups together. Beyond half of either, checkpoints run back to back. Beyond all of it,
-  // the groups that take more than their share wait.
+  // These two bounds are for all groups together. Beyond half of either, checkpoints run back to
+  // back. Beyond the whole, the groups that take more than their share wait.
   size_t max_dirty_bytes = 128 << 20;
   size_t max_uncheckpointed_entry_bytes = 128 << 20;
 
-  // Each group keeps so much of its checkpointed entries, to spare a member that was briefly away a
-  // snapshot.
+  // Each group keeps this many bytes of checkpointed entries, so that a member that was briefly
+  // away needs no snapshot.
   size_t tail_bytes = 4 << 20;
-  // More is kept, up to this for all groups together, for live members that are catching up.
-  // Entries travel with a snapshot, so this bounds how far they may fall behind, and not how long
-  // it takes.
+  // More entries are kept for live members that are catching up, up to this size for all groups
+  // together. Entries travel with a snapshot, so this bounds how far they may lag behind the log,
+  // and not how long a snapshot may take.
   size_t max_catch_up_bytes = 160 << 20;
 
   // How often the bounds above are looked at while there is work.

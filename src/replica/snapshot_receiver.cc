@@ -18,14 +18,15 @@ void SnapshotReceiver::send_ended(Context& context, GroupId group, PeerId to, ui
 }
 
 SnapshotReceiver::SnapshotReceiver(Context& context, GroupId group, store::NodeStore& store,
-                                   PeerId from, const pb::SnapshotOffer& offer, Trouble trouble)
+                                   PeerId from, const pb::SnapshotOffer& offer,
+                                   ErrorHandler on_error)
     : context_(context),
       settings_(context.settings.snapshot),
       group_(group),
       from_(from),
       transfer_(offer.transfer()),
       index_(LogIndex{offer.index()}),
-      trouble_(std::move(trouble)),
+      on_error_(std::move(on_error)),
       writer_(store.write_copy()),
       spool_(store.make_spool()),
       heard_at_(context.clock.now()) {}
@@ -68,7 +69,7 @@ void SnapshotReceiver::written(uint64_t sequence, const store::Status& status) {
 bool SnapshotReceiver::succeeded(const store::Status& status) {
   if (status.ok()) return true;
   if (status.code != store::Status::kAbandoned) {
-    trouble_(status);
+    on_error_(status);
   } else if (!failed_) {
     spdlog::warn("{} Group {} will ask for its snapshot again.", status.sentence, raw(group_));
   }
@@ -95,7 +96,7 @@ void SnapshotReceiver::replay(raft::Raft& raft, Instant now) {
     RT_REACHED("replica: entries that came with a snapshot were replayed");
     spooled_--;
     popping_ = false;
-    // They no longer fit if a leader has already brought this replica well beyond them.
+    // The entries no longer fit if a leader has already brought this replica well beyond them.
     failed_ = failed_ || !raft.add_committed(Term{chunk->term()}, chunk->entries(), now);
   }
   if (failed_ || spooled_ == 0 || std::exchange(popping_, true)) return;

@@ -1,7 +1,7 @@
-// Puts one sender's chunks in order. Their nodes go into a new store beside the group's own, and
-// their entries into a spool on the disk. Once the new store has been installed, the spool is
-// replayed into Raft's log, while more entries join it. When it is empty, the replica is within the
-// sender's log, and Raft does the rest.
+// Receives one snapshot, and puts its chunks in order. Their nodes go into a new store beside the
+// group's own, and their entries into a spool (a queue on the disk). Once the new store has been
+// installed, the spool is replayed into Raft's log, while more entries join it. When the spool is
+// empty, the replica is within reach of the sender's log, and Raft does the rest.
 //
 // Snapshots decides whether to begin, and the Replica when to install and when to replay. A crash
 // loses the spool, and leaves a replica that is merely behind.
@@ -15,20 +15,20 @@
 
 #include "raft/raft.h"
 #include "replica/context.h"
-#include "replica/trouble.h"
+#include "replica/error_handler.h"
 #include "store/node_store.h"
 
 namespace roamtree::replica {
 
 class SnapshotReceiver {
  public:
-  // Tells a sender that its transfer is over, or will not begin.
-  // A refusal says how many chunks of the transfer that is in its way have been `stored`.
+  // Tells a sender that its transfer is over, or will not begin. If another transfer is in the way,
+  // `stored` says how many of that transfer's chunks are on the disk.
   static void send_ended(Context& context, GroupId group, PeerId to, uint64_t transfer,
                          uint64_t stored = 0);
 
   SnapshotReceiver(Context& context, GroupId group, store::NodeStore& store, PeerId from,
-                   const pb::SnapshotOffer& offer, Trouble trouble);
+                   const pb::SnapshotOffer& offer, ErrorHandler on_error);
 
   bool is(PeerId from, uint64_t transfer) const { return from == from_ && transfer == transfer_; }
   // Takes the chunk's contents.
@@ -39,7 +39,7 @@ class SnapshotReceiver {
 
   // The snapshot includes at least this entry.
   LogIndex index() const { return index_; }
-  // It may yet go on, but should not keep another sender waiting.
+  // A stalled transfer may yet go on, but should not keep another sender waiting.
   bool is_stalled(Instant now) const { return now >= heard_at_ + settings_.timeout; }
   bool has_failed(Instant now) const { return failed_ || now >= heard_at_ + settings_.max_silence; }
 
@@ -65,10 +65,10 @@ class SnapshotReceiver {
   const PeerId from_;
   const uint64_t transfer_;
   const LogIndex index_;
-  Trouble trouble_;
+  ErrorHandler on_error_;
 
   std::unique_ptr<store::CopyWriter> writer_;
-  // By number: those that overtook an earlier one.
+  // The chunks that arrived ahead of an earlier one, by sequence number.
   std::map<uint64_t, pb::SnapshotChunk> early_;
   uint64_t received_ = 0;
   // A chunk's number, once for each of its writes that is under way.

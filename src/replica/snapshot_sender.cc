@@ -23,7 +23,7 @@ constexpr size_t kCatchUpDivisor = 4;
 
 SnapshotSender::SnapshotSender(Context& context, GroupId group, store::NodeStore& store,
                                const raft::Raft& raft, pb::SnapshotOffer offer, PeerId to,
-                               Trouble trouble)
+                               ErrorHandler on_error)
     : context_(context),
       settings_(context.settings.snapshot),
       group_(group),
@@ -31,16 +31,16 @@ SnapshotSender::SnapshotSender(Context& context, GroupId group, store::NodeStore
       raft_(raft),
       offer_(std::move(offer)),
       to_(to),
-      trouble_(std::move(trouble)),
+      on_error_(std::move(on_error)),
       delivered_through_(LogIndex{offer_.index()}),
       heard_at_(context.clock.now()) {
   offer_.set_transfer(context.random.next());
 }
 
-// Gives back an unused turn, or transfers that end early would put off all later ones without
-// bound.
+// Returns an unused reservation to the rate limiter. Otherwise transfers that end early would delay
+// all later ones without bound.
 SnapshotSender::~SnapshotSender() {
-  if (nodes_) context_.snapshots_paid_until -= time_for(*nodes_);
+  if (nodes_) context_.next_snapshot_send_at -= time_for(*nodes_);
 }
 
 void SnapshotSender::receive(const pb::SnapshotAck& ack, Instant now) {
@@ -101,7 +101,7 @@ bool SnapshotSender::succeeded(const store::Status& status) {
     spdlog::warn("{} Group {} will begin its snapshot for {} again.", status.sentence, raw(group_),
                  context_.transport.address_of(to_));
   } else {
-    trouble_(status);
+    on_error_(status);
   }
   return false;
 }
@@ -111,8 +111,8 @@ size_t SnapshotSender::waiting_entry_bytes() const {
   return raft_.bytes_after(*packed_through_) - raft_.bytes_after(raft_.commit_index());
 }
 
-// While nodes wait for their turn, entries go without them. After the
-// last node only full chunks are sent, so that the receiver can come to the end of them.
+// While nodes wait for the rate limit, entries go without them. After the last node only full
+// chunks are sent, so that the receiver can come to the end of them.
 void SnapshotSender::fill_window(Instant now) {
   if (!packed_through_) return;
   while (received_ + chunks_.size() < stored_ + settings_.window_chunks) {
@@ -149,17 +149,18 @@ pb::SnapshotChunk& SnapshotSender::add_chunk() {
   return chunk.message;
 }
 
-// Turns are booked ahead, so a server's senders share its rate and none is starved.
+// Each read reserves its time with the rate limiter in advance, so a server's senders share the
+// rate and none is starved.
 void SnapshotSender::read_nodes(size_t max_bytes) {
   reading_ = true;
   reader_->next(max_bytes, [this](store::Result<store::Chunk> read) {
     if (!succeeded(read.status)) return;
     reading_ = false;
     read_all_ = read.value.last;
-    Instant& paid_until = context_.snapshots_paid_until;
-    const Instant due = std::max(paid_until, context_.clock.now() - kMaxCredit);
+    Instant& next_send_at = context_.next_snapshot_send_at;
+    const Instant due = std::max(next_send_at, context_.clock.now() - kMaxCredit);
     nodes_ = Nodes{std::move(read.value.bytes), due};
-    paid_until = due + time_for(*nodes_);
+    next_send_at = due + time_for(*nodes_);
   });
 }
 
@@ -181,7 +182,8 @@ Instant SnapshotSender::send_chunks(Instant now) {
   return nodes_ && nodes_->due > now ? nodes_->due : kNever;
 }
 
-// A probe also keeps both sides patient while chunks wait for a disk or for their turn.
+// Repeats the offer, or sends a probe. Probes also keep both sides from timing out while chunks
+// wait for a disk or for the rate limit.
 void SnapshotSender::ask_again(Instant now) {
   pb::ReplicaMessage& message = context_.message_to(to_, group_);
   if (!is_accepted()) {

@@ -6,10 +6,10 @@
 // long as the link carries more than the group writes. If the sender's log is compacted beyond the
 // entries that have been sent, the transfer ends.
 //
-// It reads nothing until the peer has accepted, and holds at most a window of chunks. It yields to
-// a link's backlog. Its nodes also yield to the server's bound on the rate, and no entry waits
-// behind them meanwhile. A chunk is sent again only when a later probe has been answered, so a link
-// that is merely slow carries nothing twice.
+// The sender reads nothing until the peer has accepted, and holds at most a window of chunks. It
+// pauses while the link has a backlog. Nodes also wait for the server's rate limit, but entries
+// never wait behind them. A chunk is sent again only when a later probe has been answered, so a
+// link that is merely slow carries nothing twice.
 #pragma once
 
 #include <cstdint>
@@ -20,16 +20,16 @@
 
 #include "raft/raft.h"
 #include "replica/context.h"
-#include "replica/trouble.h"
+#include "replica/error_handler.h"
 #include "store/node_store.h"
 
 namespace roamtree::replica {
 
 class SnapshotSender {
  public:
-  // `offer` describes the store's checkpoint. The transfer is named here.
+  // `offer` describes the store's checkpoint. The constructor draws the transfer's ID.
   SnapshotSender(Context& context, GroupId group, store::NodeStore& store, const raft::Raft& raft,
-                 pb::SnapshotOffer offer, PeerId to, Trouble trouble);
+                 pb::SnapshotOffer offer, PeerId to, ErrorHandler on_error);
   SnapshotSender(const SnapshotSender&) = delete;
   SnapshotSender& operator=(const SnapshotSender&) = delete;
   ~SnapshotSender();
@@ -46,7 +46,7 @@ class SnapshotSender {
   void end() { ended_ = true; }
 
  private:
-  // Read, and waiting until the bound on the rate lets them go.
+  // Nodes that have been read from the store, and are waiting for the rate limit.
   struct Nodes {
     std::string bytes;
     Instant due;
@@ -64,7 +64,7 @@ class SnapshotSender {
   void resend_if_lost(const pb::SnapshotAck& ack);
   size_t waiting_entry_bytes() const;
   void fill_window(Instant now);
-  // With the entries that are waiting, and no nodes.
+  // Adds a chunk that holds the waiting entries, and no nodes.
   pb::SnapshotChunk& add_chunk();
   void read_nodes(size_t max_bytes);
   Duration time_for(const Nodes& nodes) const;
@@ -78,7 +78,7 @@ class SnapshotSender {
   const raft::Raft& raft_;
   pb::SnapshotOffer offer_;
   const PeerId to_;
-  Trouble trouble_;
+  ErrorHandler on_error_;
 
   std::unique_ptr<store::CopyReader> reader_;
   bool reading_ = false;

@@ -7,15 +7,19 @@
 namespace roamtree::replica {
 
 Snapshots::Snapshots(Context& context, GroupId group, store::NodeStore& store, raft::Raft& raft,
-                     Trouble trouble)
-    : context_(context), group_(group), store_(store), raft_(raft), trouble_(std::move(trouble)) {}
+                     ErrorHandler on_error)
+    : context_(context),
+      group_(group),
+      store_(store),
+      raft_(raft),
+      on_error_(std::move(on_error)) {}
 
 void Snapshots::send(PeerId to, LogIndex index, Instant now) {
   if (installing_) return raft_.snapshot_ended(to, now);
   pb::SnapshotOffer offer;
   offer.set_index(raw(index));
   offer.set_era(raw(raft_.era()));
-  senders_.try_emplace(to, context_, group_, store_, raft_, offer, to, trouble_);
+  senders_.try_emplace(to, context_, group_, store_, raft_, offer, to, on_error_);
 }
 
 void Snapshots::receive(PeerId from, pb::ReplicaMessage& message, Instant now) {
@@ -32,7 +36,7 @@ void Snapshots::receive(PeerId from, pb::ReplicaMessage& message, Instant now) {
   }
 }
 
-// Whatever is committed here can be applied from the own log.
+// Whatever is committed here can be applied from this replica's own log.
 bool Snapshots::is_useful(LogIndex index) const {
   return index > raft_.commit_index() && !raft_.is_leader();
 }
@@ -42,13 +46,13 @@ void Snapshots::consider(PeerId from, const pb::SnapshotOffer& offer, Instant no
   // A transfer under way is as good as any: a new leader can wait for the old one's.
   const bool busy = installing_ || (receiver_ && !receiver_->is_stalled(now));
   // A replica that has seen no term has yet to learn its era. After that it can have no other.
-  const bool is_kin = raft_.term() != Term{0} && Era{offer.era()} == raft_.era();
-  if (busy || !is_kin || !is_useful(LogIndex{offer.index()})) {
+  const bool is_same_era = raft_.term() != Term{0} && Era{offer.era()} == raft_.era();
+  if (busy || !is_same_era || !is_useful(LogIndex{offer.index()})) {
     return SnapshotReceiver::send_ended(context_, group_, from, offer.transfer(),
                                         receiver_ ? receiver_->stored() : 0);
   }
   if (receiver_) give_up_receiving();
-  receiver_.emplace(context_, group_, store_, from, offer, trouble_);
+  receiver_.emplace(context_, group_, store_, from, offer, on_error_);
 }
 
 Instant Snapshots::flush(Instant now) {

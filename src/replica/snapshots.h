@@ -13,7 +13,7 @@ namespace roamtree::replica {
 class Snapshots {
  public:
   Snapshots(Context& context, GroupId group, store::NodeStore& store, raft::Raft& raft,
-            Trouble trouble);
+            ErrorHandler on_error);
 
   // Begins to send the store's checkpoint, which includes the entry at `index`.
   void send(PeerId to, LogIndex index, Instant now);
@@ -27,10 +27,11 @@ class Snapshots {
   bool is_sending_to(PeerId peer) const;
   // How much of a snapshot the peer last said was on its disk. A former leader may be sending it.
   uint64_t chunks_stored_by(PeerId peer) const;
-  // Those who are taking a snapshot, or have just done so, want the entries after this one.
+  // The index after which entries are needed by peers that are receiving a snapshot, or have just
+  // received one.
   std::optional<LogIndex> oldest_needed(Instant now) const;
 
-  // A whole snapshot has arrived, and it is still ahead of this replica.
+  // Whether a whole snapshot has arrived, and is still ahead of this replica.
   bool can_install() const;
   // Until `done`, the store may hold either state: do not read it, and do not write to it. Call
   // `installed` or `stop_receiving` once the outcome has been dealt with.
@@ -53,7 +54,7 @@ class Snapshots {
   const GroupId group_;
   store::NodeStore& store_;
   raft::Raft& raft_;
-  Trouble trouble_;
+  ErrorHandler on_error_;
 
   std::map<PeerId, SnapshotSender> senders_;
   std::map<PeerId, uint64_t> stored_by_;

@@ -23,15 +23,17 @@ class StateMachine {
  public:
   virtual ~StateMachine() = default;
 
-  // False if a node is not in memory, and then nothing has changed: the command is shown again when
-  // loads have completed. Raft's own entries are not shown, so indexes have gaps. May propose.
+  // Applies a committed command. Returns false, having changed nothing, if a node is not in memory;
+  // the command is then offered again when loads have completed. Raft's own entries are skipped, so
+  // indexes have gaps. The machine may propose from within this call.
   virtual bool apply(LogIndex index, Term term, std::string_view command) = 0;
   // Asks for the nodes that a committed command is likely to need, and changes nothing.
   virtual void prefetch(std::string_view command) = 0;
-  // A leader's machine may have passed its lease on to others. It takes that back, and returns
-  // whether it has; until then it is asked again.
+  // Called before a transfer of leadership. The machine recalls any leases that it has granted
+  // under the leader's own, and returns whether they have all ended. Until they have, it is asked
+  // again.
   virtual bool prepare_to_hand_over() { return true; }
-  // All state outside the nodes. Never empty.
+  // Serializes all state outside the nodes. The result is never empty.
   virtual std::string save() const = 0;
   // A program must know this level to read that state.
   virtual FeatureLevel feature_level() const { return kFirstFeatureLevel; }

@@ -18,7 +18,7 @@
 namespace roamtree::replica {
 
 // So small that a few hundred commands reach every bound.
-inline Settings cramped_settings() {
+inline Settings tiny_settings() {
   Settings settings;
   settings.log = {.first_segment_bytes = 16 << 10, .max_segment_bytes = 64 << 10};
   settings.snapshot.chunk_bytes = 1000;
@@ -136,7 +136,7 @@ class TestCluster final : public Clock {
 
   Random random;
   // For servers started from now on.
-  Settings settings = cramped_settings();
+  Settings settings = tiny_settings();
   double loss = 0;
   double duplication = 0;
   Duration max_delay = 300us;

@@ -16,7 +16,7 @@ namespace roamtree::store {
 // therefore still read.
 inline constexpr uint16_t kFormatVersion = 2;
 
-// The refusal of `what`, which says that it is in a later format.
+// The error for `what`, which is in a later format than this program reads.
 Status newer_format(std::string_view what, uint16_t version);
 
 inline uint64_t checksum(std::string_view bytes, uint64_t seed = 0) {
@@ -50,9 +50,9 @@ inline bool take_sized(std::string_view& from, std::string_view& bytes) {
   return true;
 }
 
-// `contents` behind a checksum and the format's version.
+// Returns `contents` behind a checksum and the format's version.
 std::string seal(std::string_view contents);
-// A view of the contents. kDamaged or kFatal, in a sentence about `what`, if they cannot be read.
+// Returns a view of the contents, or else kDamaged or kFatal with a sentence about `what`.
 Result<std::string_view> unseal(std::string_view sealed, std::string_view what);
 
 }  // namespace roamtree::store

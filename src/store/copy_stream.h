@@ -38,8 +38,9 @@ class CopyEncoder {
 
   explicit CopyEncoder(Checkpoint checkpoint) : checkpoint_(std::move(checkpoint)) {}
 
-  // kDamaged if the nodes do not add up to the checkpoint. Its record, which goes last, is then
-  // never sent, so no receiver installs them.
+  // Returns the next chunk, of about `bytes`. Returns kDamaged if the nodes do not add up to the
+  // checkpoint's totals. The checkpoint's record, which goes last, is then never sent, so no
+  // receiver installs them.
   Result<Chunk> next(size_t bytes, NextNode next_node);
 
  private:
@@ -51,7 +52,8 @@ class CopyEncoder {
   size_t record_sent_ = 0;
 };
 
-// Safe on any bytes. Fails only with kAbandoned, and then for good.
+// Decodes a copy's chunks, and is safe on any bytes. The only failure is kAbandoned, which is
+// final.
 class CopyDecoder {
  public:
   // The chunk's nodes, verified.

@@ -7,7 +7,7 @@
 namespace roamtree::store {
 namespace {
 
-thread_local sigjmp_buf* volatile way_out = nullptr;
+thread_local sigjmp_buf* volatile jump_target = nullptr;
 
 template <int kSignal>
 void catch_signal() {
@@ -28,7 +28,7 @@ void catch_signal() {
 
 }  // namespace
 
-bool survives(absl::FunctionRef<void()> work) {
+bool run_guarded(absl::FunctionRef<void()> work) {
   static std::once_flag installed;
   std::call_once(installed, [] {
     catch_signal<SIGBUS>();
@@ -37,17 +37,17 @@ bool survives(absl::FunctionRef<void()> work) {
 
   sigjmp_buf here;
   if (sigsetjmp(here, 0) != 0) {
-    way_out = nullptr;
+    jump_target = nullptr;
     return false;
   }
-  way_out = &here;
+  jump_target = &here;
   work();
-  way_out = nullptr;
+  jump_target = nullptr;
   return true;
 }
 
 void abandon_guarded_work() {
-  if (way_out != nullptr) siglongjmp(*way_out, 1);
+  if (jump_target != nullptr) siglongjmp(*jump_target, 1);
 }
 
 }  // namespace roamtree::store

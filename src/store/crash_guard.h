@@ -9,11 +9,13 @@
 
 namespace roamtree::store {
 
-// False if `work` faulted. It is then left by a long jump, so it must hold nothing that has a
-// destructor, and what it was changing is not to be touched again. Calls do not nest.
-bool survives(absl::FunctionRef<void()> work);
+// Runs `work`, and returns false if it faulted. A fault leaves `work` by a long jump, so it must
+// hold nothing that has a destructor, and what it was changing must not be touched again. Calls do
+// not nest.
+bool run_guarded(absl::FunctionRef<void()> work);
 
-// Leaves the `survives` that this thread is in, as a fault would. Returns if it is in none.
+// Leaves the `run_guarded` that this thread is in, as a fault would. Returns if the thread is in
+// none.
 void abandon_guarded_work();
 
 }  // namespace roamtree::store

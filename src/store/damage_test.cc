@@ -216,7 +216,7 @@ TEST_F(Damage, ACrashInsideACheckpointCostsOneStore) {
 }
 
 TEST(CrashGuardDeathTest, AFaultOutsideItStillEndsTheProcess) {
-  EXPECT_TRUE(survives([] {}));
+  EXPECT_TRUE(run_guarded([] {}));
   EXPECT_DEATH(raise(SIGSEGV), "");
 }
 

@@ -46,17 +46,17 @@ Status DirectLogFiles::cut(FileId file, uint64_t size) {
 void DirectLogFiles::write(FileId file, uint64_t offset, std::string bytes, bool sync,
                            Done<Status> done) {
   auto work = [=, this, bytes = std::move(bytes)] { return write_now(file, offset, bytes, sync); };
-  committer_.run(completion_queue_.errand(std::move(work), std::move(done)));
+  committer_.run(completion_queue_.make_task(std::move(work), std::move(done)));
 }
 
 void DirectLogFiles::reserve(FileId file, uint64_t size, Done<Status> done) {
   preparer_.run(
-      completion_queue_.errand([=, this] { return reserve_now(file, size); }, std::move(done)));
+      completion_queue_.make_task([=, this] { return reserve_now(file, size); }, std::move(done)));
 }
 
 void DirectLogFiles::remove(FileId file, Done<Status> done) {
-  preparer_.run(
-      completion_queue_.errand([=, this] { return remove_file(path_of(file)); }, std::move(done)));
+  preparer_.run(completion_queue_.make_task([=, this] { return remove_file(path_of(file)); },
+                                            std::move(done)));
 }
 
 Path DirectLogFiles::path_of(FileId file) const {

@@ -33,7 +33,8 @@ class DirectLogFiles final : public LogFiles {
   const Path directory_;
   const CompletionQueue& completion_queue_;
 
-  // The committer's own: the file it last wrote, and whether that was opened to sync.
+  // Used only by the committing thread: the file that it last wrote, and whether that was opened
+  // with O_DSYNC.
   File tail_;
   std::optional<std::pair<FileId, bool>> tail_is_;
 

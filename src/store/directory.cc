@@ -53,7 +53,7 @@ class Directory final : public Disk {
       if (status.ok()) status = draft.sync();
       return status.ok() ? rename_file(path_ / kIdentityDraft, path_ / kIdentityFile) : status;
     };
-    identity_writer_.run(completion_queue_.errand(std::move(work), std::move(done)));
+    identity_writer_.run(completion_queue_.make_task(std::move(work), std::move(done)));
   }
 
   std::vector<GroupId> list_stores() override { return stores_.list(); }
@@ -69,7 +69,7 @@ class Directory final : public Disk {
   Quarantine& quarantine() override { return quarantine_; }
 
  private:
-  // The threads end first, and the lock goes last.
+  // The order matters: on destruction the threads end first, and the lock is released last.
   const Path path_;
   const File lock_;
   const CompletionQueue completion_queue_;
@@ -79,7 +79,7 @@ class Directory final : public Disk {
   Workers identity_writer_{"identity", 1, ThreadPriority::kPrompt};
 };
 
-// Durably, with any parents that are missing. `path` is absolute.
+// Durably creates a folder, with any parents that are missing. `path` is absolute.
 Status make_folder(const Path& path) {
   std::error_code error;
   if (std::filesystem::is_directory(path, error)) {
@@ -94,7 +94,7 @@ Status make_folder(const Path& path) {
   return sync_directory(path.parent_path());
 }
 
-// The kernel lets go of it when the process ends, however that happens.
+// The kernel releases the lock when the process ends, however that happens.
 Result<File> take_lock(const Path& directory) {
   Result<File> lock = File::open(directory / kLockFile, O_RDWR | O_CREAT);
   if (!lock.ok() || ::flock(lock.value.descriptor(), LOCK_EX | LOCK_NB) == 0) return lock;

@@ -2,13 +2,24 @@
 // it.
 #pragma once
 
+#include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 
-#include "store/directory_settings.h"
 #include "store/disk.h"
 
 namespace roamtree::store {
+
+// The threads and bounds of a real data directory.
+struct DirectorySettings {
+  // Reads of nodes that may wait for the disk at once. Threads start when first needed.
+  size_t read_threads = 4;
+  // Stores that may be writing at once. More of them would delay the log's syncs.
+  size_t write_threads = 2;
+  // Address space for each store. It grows when it must.
+  uint64_t first_map_bytes = 256 << 20;
+};
 
 // Creates the directory if it must, and holds it against other servers until the Disk is destroyed.
 Result<std::unique_ptr<Disk>> open_directory(const std::filesystem::path& path, Post post,

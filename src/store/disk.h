@@ -1,9 +1,9 @@
 // A server's disk, as all logic sees it: open_directory gives the real one, and SimulatedDisk one
 // that fails on purpose.
 //
-// Every call is made on the loop's thread. Those that take a Done return at once; the others block,
-// and are for start-up only. A Disk outlives all that was made from it, and calls nothing back once
-// it is destroyed.
+// Every call is made on the loop's thread. Calls that take a Done return at once; the others block,
+// and are for start-up only. A Disk must outlive every object that it has made, and runs no
+// callback once it is destroyed.
 #pragma once
 
 #include <cstdint>
@@ -53,10 +53,10 @@ class Disk {
 
   virtual LogFiles& log_files() = 0;
 
-  // A small blob that says whose disk this is. Nothing if none was ever written; kDamaged if it
-  // fails its checksum.
+  // Reads the identity, a small blob that says whose disk this is. Returns nothing if none was ever
+  // written, and kDamaged if it fails its checksum.
   virtual Result<std::optional<std::string>> load_identity() = 0;
-  // Replaces it atomically and durably. Calls take effect in order.
+  // Replaces the identity atomically and durably. Calls take effect in order.
   virtual void save_identity(std::string bytes, Done<Status> done) = 0;
 
   // The groups that have a node store here, in ascending order.

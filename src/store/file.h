@@ -1,4 +1,4 @@
-// Blocking file operations that fail in whole sentences.
+// Blocking file operations, whose errors are whole sentences for the operator.
 #pragma once
 
 #include <cstdint>
@@ -19,7 +19,7 @@ Status cannot(std::string_view verb, const Path& path, int error);
 
 class File {
  public:
-  // With open(2)'s flags. O_DIRECT is dropped where the file system has none.
+  // `flags` are those of open(2). O_DIRECT is dropped if the file system does not support it.
   static Result<File> open(const Path& path, int flags);
 
   File() = default;
@@ -34,7 +34,7 @@ class File {
   int descriptor() const { return descriptor_; }
   uint64_t size() const;
 
-  // kDamaged if the disk cannot give that many bytes.
+  // Returns kDamaged if `size` bytes cannot be read.
   Status read(uint64_t offset, size_t size, std::string& bytes) const;
   Status write(uint64_t offset, std::string_view bytes) const;
   Status truncate(uint64_t size) const;
@@ -48,7 +48,7 @@ class File {
   Path path_;
 };
 
-// All that is durably in a file.
+// Syncs a file, and returns all that is durably in it.
 Result<std::string> load_file(const Path& path);
 // Replaces a file's contents, and does not sync.
 Result<File> write_file(const Path& path, std::string_view bytes);

@@ -12,7 +12,8 @@ class Lifetime {
   Lifetime(const Lifetime&) = delete;
   Lifetime& operator=(const Lifetime&) = delete;
 
-  // `callback`, made to do nothing once this is gone. Call it on the thread that destroys this.
+  // Wraps `callback` so that it does nothing once this Lifetime is gone. The wrapper must be called
+  // on the thread that destroys the Lifetime.
   template <typename Callback>
   auto guard(Callback callback) const {
     return [alive = std::weak_ptr(token_), callback = std::move(callback)](auto&&... args) mutable {

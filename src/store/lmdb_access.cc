@@ -32,20 +32,20 @@ constexpr size_t kPageHeaderBytes = sizeof(lmdb::PageHeader);
 
 MDB_val value_of(std::string_view bytes) { return {bytes.size(), const_cast<char*>(bytes.data())}; }
 
-// A wrecked environment cannot be closed: its lock is on some thread's list of robust mutexes.
+// A poisoned environment cannot be closed: its lock is on some thread's list of robust mutexes.
 // Its file is left as it is, since it may be the last copy of its nodes.
-void entomb(MDB_env* environment) {
+void leak_environment(MDB_env* environment) {
   static std::mutex mutex;
-  static auto* const tombs = new std::vector<MDB_env*>;
+  static auto* const leaked = new std::vector<MDB_env*>;
   const std::lock_guard lock(mutex);
-  tombs->push_back(environment);
+  leaked->push_back(environment);
 }
 
 }  // namespace
 
 Lmdb::~Lmdb() {
-  if (wrecked_) {
-    entomb(environment_);
+  if (poisoned_) {
+    leak_environment(environment_);
   } else if (environment_ != nullptr) {
     mdb_env_close(environment_);
   }
@@ -75,13 +75,13 @@ int Lmdb::open(const Path& path, uint64_t map_bytes) {
   return 0;
 }
 
-std::unique_ptr<Lmdb> Lmdb::open_twin(const Path& path) const {
+std::unique_ptr<Lmdb> Lmdb::open_again(const Path& path) const {
   struct stat named {};
   struct stat held {};
   if (::stat(path.c_str(), &named) != 0 || ::fstat(file_.descriptor(), &held) != 0) return nullptr;
-  auto twin = std::make_unique<Lmdb>();
-  if (named.st_ino != held.st_ino || twin->open(path, map_bytes_) != 0) return nullptr;
-  return twin;
+  auto fresh = std::make_unique<Lmdb>();
+  if (named.st_ino != held.st_ino || fresh->open(path, map_bytes_) != 0) return nullptr;
+  return fresh;
 }
 
 bool Lmdb::read_if_cached(ValuePage page, std::span<char> value) const {
@@ -93,7 +93,7 @@ bool Lmdb::read_if_cached(ValuePage page, std::span<char> value) const {
 int Lmdb::grow_map() {
   map_bytes_ *= kMapGrowth;
   int error = MDB_CORRUPTED;
-  survives([&] { error = mdb_env_set_mapsize(environment_, map_bytes_); });
+  run_guarded([&] { error = mdb_env_set_mapsize(environment_, map_bytes_); });
   return error;
 }
 
@@ -179,8 +179,8 @@ void Transaction::commit() {
 bool Transaction::attempt(absl::FunctionRef<int()> call) {
   if (error_ != 0) return false;
   int result = MDB_CORRUPTED;
-  if (!survives([&] { result = call(); }) && mode_ == kWrite) {
-    lmdb_.wrecked_ = true;
+  if (!run_guarded([&] { result = call(); }) && mode_ == kWrite) {
+    lmdb_.poisoned_ = true;
     transaction_ = nullptr;
   }
   if (result != MDB_NOTFOUND) error_ = result;

@@ -1,4 +1,5 @@
-// The little of LMDB that a node store needs, with every call behind the crash guard.
+// A thin wrapper of the part of LMDB that a node store needs. Every call runs under the crash guard
+// (store/crash_guard.h).
 #pragma once
 
 #include <cstdint>
@@ -16,8 +17,8 @@ struct MDB_txn;
 
 namespace roamtree::store {
 
-// A value of over half a page has pages to itself, and stays there until it is replaced. This is
-// the first of them.
+// The first of a value's overflow pages. LMDB gives a value of over half a page its own pages, and
+// leaves it there until it is replaced.
 enum class ValuePage : uint32_t { kNone = 0 };
 
 // One open file. It keeps working if the file is renamed.
@@ -30,14 +31,15 @@ class Lmdb {
 
   // These return 0, an errno, or one of LMDB's own codes, which are negative.
   int open(const Path& path, uint64_t map_bytes);
-  // Needs every transaction ended. After a failure, none may begin.
+  // Enlarges the memory map. Every transaction must have ended, and after a failure none may begin.
   int grow_map();
 
-  // LMDB keeps the buffers of its largest commit until the file is closed. So it is opened a second
-  // time, and the two trade places. Null if `path` is no longer this file, or cannot be opened.
-  std::unique_ptr<Lmdb> open_twin(const Path& path) const;
-  // Needs every transaction ended, and no commit since the twin was opened.
-  void trade_places(Lmdb& twin) { std::swap(environment_, twin.environment_); }
+  // Opens the same file a second time. LMDB keeps the buffers of its largest commit until the file
+  // is closed, so the way to free them is to swap in a fresh environment. Returns null if `path` is
+  // no longer this file, or cannot be opened.
+  std::unique_ptr<Lmdb> open_again(const Path& path) const;
+  // Every transaction must have ended, and none may have committed since `fresh` was opened.
+  void swap_environment(Lmdb& fresh) { std::swap(environment_, fresh.environment_); }
 
   // For plain reads.
   const File& file() const { return file_; }
@@ -49,16 +51,16 @@ class Lmdb {
   friend class Transaction;
 
   MDB_env* environment_ = nullptr;
-  // Not the environment's own, since `read_if_cached` takes no lock.
+  // A descriptor separate from the environment's, since `read_if_cached` takes no lock.
   File file_;
   uint64_t page_bytes_ = 0;
   uint64_t map_bytes_ = 0;
   // A write was left half done, with LMDB's lock held and its memory in no known state.
-  bool wrecked_ = false;
+  bool poisoned_ = false;
 };
 
-// The first error sticks, and makes later calls do nothing. A reading transaction may pass between
-// threads; a writing one may not. Aborted unless committed.
+// One LMDB transaction, which is aborted unless it is committed. The first error is kept, and makes
+// later calls do nothing. A reading transaction may pass between threads; a writing one may not.
 class Transaction {
  public:
   enum Mode { kRead, kWrite };
@@ -70,15 +72,16 @@ class Transaction {
 
   int error() const { return error_; }
   bool map_was_full() const;
-  // The number of the commit that it reads, or will be.
+  // The number of the commit that this transaction reads, or that it will become.
   uint64_t number() const { return number_; }
 
   // Copies the first entry at or after `from`, if there is one.
   bool seek(std::string_view from, std::string& key, std::string& value);
-  // Only in a reading transaction. Does not touch the value.
+  // Finds a value's first overflow page, without touching the value. Only for a reading
+  // transaction.
   ValuePage page_of(std::string_view key);
   void put(std::string_view key, std::string_view value);
-  // It need not be there.
+  // The key need not exist.
   void erase(std::string_view key);
   void commit();
 

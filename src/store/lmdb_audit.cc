@@ -199,7 +199,7 @@ class Audit {
     });
   }
 
-  // Those that are passed over still have their pages to themselves.
+  // Leaves that are skipped must still have their pages to themselves.
   bool read_leaves(const std::vector<bool>& wanted, absl::FunctionRef<void(const Cell&)> visit) {
     for (size_t index = 0; index < leaves_.size(); ++index) {
       if (!(wanted[index] ? read_leaf(index, visit) : claim(leaves_[index].page))) return false;
@@ -275,7 +275,7 @@ class Audit {
   Meta older_{};
   std::vector<bool> claimed_;
 
-  // Of the tree that is being walked.
+  // The state of the tree that is being walked.
   bool integer_keys_ = false;
   std::vector<Leaf> leaves_;
   std::string buffer_;

@@ -25,15 +25,17 @@ struct Edits {
   std::vector<std::string> erasures;
 };
 
-// Each needs a file with a commit in it, and returns what is wrong with it, or "".
+// Each function below needs a file with at least one commit. It returns a description of the file's
+// flaw, or "" if it found none.
 
 // Visits every entry, in no useful order. The entries' own bytes are the visitor's to check.
 std::string_view audit(const File& file, VisitEntry visit);
-// Visits those of these entries that are there. Reads the branches, the free list, and no other
-// page that it does not need, in whole blocks, so `file` may be open with O_DIRECT.
+// Visits the entries with these keys, where they exist. Reads LMDB's branch pages, the free list,
+// and no other page that it does not need. It reads whole blocks, so `file` may be open with
+// O_DIRECT.
 std::string_view audit_entries(const std::vector<std::string>& keys, const File& file,
                                VisitEntry visit, uint64_t& bytes_read);
-// Reads only the pages that LMDB may believe as it makes these edits, and the branches.
+// Checks only the pages that LMDB may rely on as it makes these edits, and the branch pages.
 std::string_view audit_ahead_of(const Edits& edits, const File& file);
 
 }  // namespace roamtree::store::lmdb

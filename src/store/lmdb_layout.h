@@ -1,4 +1,5 @@
-// LMDB's pages as they lie in its file, for the little that must look at them without its help.
+// The layout of LMDB's pages in its file, for the audit and the salvage, which read them without
+// LMDB's help.
 #pragma once
 
 #include <cstdint>

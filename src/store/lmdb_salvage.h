@@ -14,7 +14,7 @@
 
 namespace roamtree::store::lmdb {
 
-// Nothing about it has been verified.
+// The place of an entry's value in the file. Nothing about the entry has been verified.
 struct FoundEntry {
   // Empty for a value whose leaf is lost. `size` is then that of all the pages that it lies in.
   std::string_view key;

@@ -20,8 +20,8 @@
 
 namespace roamtree::store {
 
-// Where a batch begins, in bytes; its records all share it. Positions may be used again after a
-// restart, so they are not for storing.
+// The byte offset in the log at which a batch begins; all its records share that position.
+// Positions may be reused after a restart, so they must not be stored.
 enum class LogPosition : uint64_t {};
 
 class Log {
@@ -32,12 +32,15 @@ class Log {
 
   Log(Disk& disk, const LogSettings& settings, Synced synced);
 
-  // Call it once, before anything else. Replays what is on the disk, which is then all durable.
+  // Replays what is on the disk, which is then all durable. Call this once, before anything else.
+  //
   // A torn last batch was never reported durable, and is dropped quietly. kDamaged means that
-  // batches once reported durable are lost: those before the hole were replayed, and the log is
-  // ready for use as if it were an old copy. After kFatal it is not.
-  // The records of the whole batches beyond the hole are no part of it any more. They are shown,
-  // in order, to `beyond_hole`, whose positions mean nothing.
+  // batches once reported durable are lost, leaving a hole. The batches before the hole have been
+  // replayed, and the log is ready for use as if it were an old copy. After kFatal the log cannot
+  // be used.
+  //
+  // Whole batches beyond the hole are no longer part of the log. Their records are passed in order
+  // to `beyond_hole`, with positions that mean nothing.
   Status recover(const Replay& replay, const Replay& beyond_hole = nullptr);
 
   // Copies the record into the gathering batch.
@@ -62,7 +65,8 @@ class Log {
   // Disk space taken from the last release to the end. A batch takes at least kBlockBytes.
   uint64_t size_bytes() const { return bytes_since(released_); }
   uint64_t bytes_since(LogPosition position) const { return raw(gathering_at_) - raw(position); }
-  // Appended and not yet durable. The caller bounds this, by refusing work.
+  // The bytes that have been appended and are not yet durable. The caller bounds them by refusing
+  // work.
   uint64_t backlog_bytes() const { return gathering_.size() + in_flight_bytes_; }
 
  private:
@@ -78,7 +82,7 @@ class Log {
   LogPosition gathering_at_{};
   LogPosition durable_{};
   LogPosition released_{};
-  // As much of that as needs no record that is still gathering.
+  // The part of `released_` that depends on no record which is still gathering.
   LogPosition safely_released_{};
   uint64_t last_checksum_ = 0;
   uint64_t in_flight_bytes_ = 0;

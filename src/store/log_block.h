@@ -14,7 +14,7 @@
 namespace roamtree::store {
 
 struct BlockHeader {
-  // Of the rest of the block.
+  // The checksum of the rest of the block.
   uint64_t checksum;
   uint32_t magic;
   uint16_t version;
@@ -32,12 +32,13 @@ static_assert(sizeof(BlockHeader) == 56);
 
 inline constexpr size_t kBlockPayloadBytes = kBlockBytes - sizeof(BlockHeader);
 
-// The blocks of a batch that begins at `position`; at least one. `chain` is the checksum of the
-// block before them, and becomes that of the last.
+// Encodes a batch that begins at `position`, as one or more blocks. `chain` is the checksum of the
+// block before them, and is set to that of the last.
 std::string encode_batch(std::string_view payload, uint64_t position, uint64_t released,
                          uint64_t& chain);
 
-// Nothing unless `block`, of kBlockBytes, is intact. If its version is not ours, only that counts.
+// Returns the header if `block`, of kBlockBytes, is intact. If the block is of another version,
+// only the header's `version` means anything.
 std::optional<BlockHeader> decode_block(std::string_view block);
 
 }  // namespace roamtree::store

@@ -1,4 +1,5 @@
-// Finds the log in whatever its files hold after a crash, or worse. Blocks, at start-up.
+// Rebuilds the log from whatever its files hold after a crash or damage. This blocks, and runs at
+// start-up.
 //
 // Only one batch is ever in flight. So an intact block of a *later* batch proves that a broken one
 // had been durable, and that is how damage is told from a torn tail.

@@ -200,11 +200,11 @@ int NodeFile::grow_map() {
 }
 
 void NodeFile::free_buffers() {
-  const std::unique_ptr<Lmdb> twin = lmdb_.open_twin(path_);
-  if (twin == nullptr) return;
+  const std::unique_ptr<Lmdb> fresh = lmdb_.open_again(path_);
+  if (fresh == nullptr) return;
   const std::lock_guard lock(mutex_);
   const std::lock_guard unmapped(map_mutex_);
-  lmdb_.trade_places(*twin);
+  lmdb_.swap_environment(*fresh);
 }
 
 // Readers of a staged commit look at fingerprints alone, so this needs no lock. An error is left

@@ -1,9 +1,11 @@
-// A group's checkpoint in an LMDB file (docs/formats/data-directory.md). All calls block but one.
+// A group's checkpoint in an LMDB file (docs/formats/data-directory.md). Every call blocks, except
+// `read_at_once`.
 //
-// A node's own checksum cannot show that it is the *latest* under its ID. So the file is checked as
-// a whole when it is opened, against the digest in its checkpoint's record; that leaves a
-// fingerprint of every node in memory, and each read is held against it. That also lets the loop
-// read a node straight from the page cache, with no transaction: stale bytes do not match.
+// A node's own checksum cannot show that it is the *latest* under its ID. So the whole file is
+// checked when it is opened, against the digest in its checkpoint's record. The check leaves a
+// fingerprint of every node in memory, and each read is compared with that. The fingerprints also
+// let the loop read a node straight from the page cache, with no transaction, since stale bytes do
+// not match.
 //
 // One thread at a time commits. Any number read meanwhile, and never wait for its sync. The first
 // failure is final: every later call repeats it.
@@ -19,7 +21,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "store/copy_stream.h"
-#include "store/directory_settings.h"
+#include "store/directory.h"
 #include "store/lmdb_access.h"
 #include "store/lmdb_audit.h"
 
@@ -30,11 +32,11 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   // In store/node_file_copy.h.
   class Copy;
 
-  // `path` is the name by which sentences know the file.
+  // `path` is the file's name in error messages.
   NodeFile(Path path, const DirectorySettings& settings)
       : path_(std::move(path)), settings_(settings) {}
 
-  // Call one of these first. `create` begins a new file under a passing name, where it is not a
+  // Call one of these first. `create` begins a new file under a temporary name. The file is not a
   // node store until its first commit.
   Result<Checkpoint> open();
   Status create(const Path& draft);
@@ -82,23 +84,25 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   const Path path_;
   const DirectorySettings settings_;
   Lmdb lmdb_;
-  // The committer's own. What the scrub's present pass has yet to read, in descending order.
+  // The next three members are used only by the committing thread.
+  //
+  // The nodes that the scrub's present pass has yet to read, in descending order.
   std::vector<NodeId> unscrubbed_;
-  // The committer's own. Zero until a new file's first commit.
+  // How many pieces the checkpoint's record is stored in. Zero until a new file's first commit.
   size_t record_pieces_ = 0;
-  // The committer's own too.
+  // The copies that are being read out.
   std::vector<std::weak_ptr<Copy>> copies_;
 
-  // Never held across a sync. Only the committing thread changes the three members after
-  // `failure_`, so it reads them without.
+  // Guards the next four members, and is never held across a sync. Only the committing thread
+  // changes the three after `failure_`, so that thread reads them without the lock.
   std::mutex mutex_;
   Status failure_;
   Checkpoint checkpoint_;
   Fingerprints fingerprints_;
   std::optional<Staged> staged_;
 
-  // Shared by reads, and taken alone to move the map. Always taken with `mutex_` held, so a stream
-  // of reads cannot keep the committer out.
+  // Reads hold this lock shared, and moving the map holds it exclusively. It is always taken with
+  // `mutex_` held, so a stream of reads cannot keep the committer out.
   std::shared_mutex map_mutex_;
 };
 

@@ -22,7 +22,7 @@ namespace roamtree::store {
 
 class NodeFile::Copy {
  public:
-  // Of the file's present checkpoint, whose highest node ID is `highest`.
+  // Begins a copy of the file's present checkpoint, whose highest node ID is `highest`.
   Copy(std::shared_ptr<NodeFile> file, NodeId highest);
 
   const Checkpoint& checkpoint() const { return checkpoint_; }
@@ -38,13 +38,14 @@ class NodeFile::Copy {
   const Checkpoint checkpoint_;
   const NodeId highest_;
 
-  // Taken before the file's own.
+  // This lock is taken before the file's.
   std::mutex mutex_;
   Status failure_;
   CopyEncoder encoder_;
   // The nodes in (passed_, highest_] have yet to be read out.
   NodeId passed_ = kNoNode;
-  // Those of them that have changed in the file. Empty for an ID that the checkpoint does not have.
+  // The old contents of the unread nodes that have changed in the file. The place is empty for an
+  // ID that the checkpoint does not have.
   absl::btree_map<NodeId, std::optional<ScratchFile::Place>> preserved_;
   ScratchFile scratch_;
 };

@@ -17,7 +17,7 @@ inline std::string node_key(NodeId id) {
   return key;
 }
 
-// Of a piece of the checkpoint's record.
+// The key of a piece of the checkpoint's record.
 inline std::string piece_key(uint32_t index) {
   std::string key = node_key(kNoNode);
   put(key, __builtin_bswap32(index));
@@ -30,7 +30,7 @@ inline NodeId node_of(std::string_view key) {
   return NodeId{__builtin_bswap64(tree::load<uint64_t>(key.data()))};
 }
 
-// Nothing if a piece is missing.
+// Joins the pieces of the checkpoint's record. The result is empty if a piece is missing.
 inline std::string join_record(const std::map<std::string, std::string>& pieces) {
   std::string record;
   uint32_t index = 0;

@@ -21,7 +21,7 @@
 
 namespace roamtree::store {
 
-// What a store holds, short of the nodes themselves. A new store's is all empty.
+// A store's checkpoint, apart from the nodes themselves. In a new store every field is empty.
 struct Checkpoint {
   std::string blob;
   uint64_t node_count = 0;
@@ -32,10 +32,10 @@ struct Checkpoint {
   bool operator==(const Checkpoint&) const = default;
 };
 
-// The way from one checkpoint to the next.
+// The difference between one checkpoint and the next.
 struct Changes {
   std::vector<std::pair<NodeId, tree::NodeRef>> written;
-  // Removed after those are written. IDs that the store never held are ignored.
+  // These nodes are removed after `written` is stored. IDs that the store never held are ignored.
   std::vector<NodeId> freed;
   std::string blob;
 };
@@ -52,12 +52,13 @@ struct Chunk {
   bool last = false;
 };
 
-// Streams one checkpoint while later ones are written, however long that takes. One call at a time.
-// It keeps the unsent nodes that those replace, and answers kAbandoned if the disk has no room.
+// Streams one checkpoint while later ones are written, however long that takes. Make one call at a
+// time. The reader saves any unsent nodes that later checkpoints replace, and fails with kAbandoned
+// if the disk has no room for them.
 class CopyReader {
  public:
   virtual ~CopyReader() = default;
-  // About `bytes` long: it may be over by one node.
+  // Reads the next chunk, which may exceed `bytes` by one node.
   virtual void next(size_t bytes, Done<Result<Chunk>> done) = 0;
 };
 
@@ -92,21 +93,22 @@ class NodeStore {
   // the last checkpoint done before this call, or from a later one. Never waits for a sync. Calls
   // may overlap, and may end in any order.
   virtual void read(std::vector<NodeId> ids, Done<Result<std::vector<tree::NodeRef>>> done) = 0;
-  // The same for one node, if that needs no wait for the disk or for another thread. Null says
-  // nothing about the node: `read` it.
+  // Like `read`, for one node, if that needs no wait for the disk or for another thread. Null says
+  // nothing about the node: the caller must then `read` it.
   virtual tree::NodeRef read_at_once(NodeId id) = 0;
 
   // Checks about `bytes` more of the store as it is on the disk, without using or disturbing any
   // cache. A pass covers every node that is left alone while it lasts. One call at a time.
   virtual void scrub(size_t bytes, Done<Result<ScrubStep>> done) = 0;
 
-  // Atomic, and durable when it is done. Calls take effect in order.
+  // Writes the next checkpoint atomically. It is durable when `done` is called. Calls take effect
+  // in order.
   virtual void checkpoint(Changes changes, Done<Result<Checkpoint>> done) = 0;
 
   // Begins a copy of the last checkpoint done before this call, or of a later one: `done` says
   // which, and comes before the first `next`.
   virtual std::unique_ptr<CopyReader> read_copy(Done<Result<Checkpoint>> done) = 0;
-  // One at a time.
+  // A store has at most one CopyWriter at a time.
   virtual std::unique_ptr<CopyWriter> write_copy() = 0;
   virtual std::unique_ptr<Spool> make_spool() = 0;
 };

@@ -1,5 +1,6 @@
 // Where a disk keeps node stores that can no longer be used, in case they hold the only copy of
-// something (docs/formats/data-directory.md). Each lies beside a note that is the caller's own.
+// something (docs/formats/data-directory.md). Beside each store lies a note: bytes that the caller
+// supplies, and that the quarantine does not interpret.
 //
 // Work on a group here and work on its NodeStore take effect in the order of their calls.
 #pragma once
@@ -34,14 +35,14 @@ class DamagedStore {
   // Null unless the node is there and passes its checksum.
   virtual tree::NodeRef read(NodeId id) const = 0;
 
-  // Each is empty if it is damaged too.
+  // Each of these two is empty if it is damaged too.
   std::string note;
   std::optional<Checkpoint> checkpoint;
 };
 
 class Quarantine {
  public:
-  // Bounds the space that a disk which keeps failing can take.
+  // How many stores of one group are kept, which bounds the space that a failing disk can fill.
   static constexpr uint32_t kSlots = 2;
 
   enum class Fate {
@@ -56,16 +57,17 @@ class Quarantine {
 
   // Blocks, and is for start-up only.
   virtual std::vector<QuarantineId> list() = 0;
-  // Durably moves here the group's store, whose NodeStore is gone, in place of any with that ID.
-  // The note is durable first. An open_store may follow at once, and finds an empty store.
+  // Durably moves the group's store, whose NodeStore has been destroyed, into the quarantine,
+  // replacing any store with that ID. The note is durable first. An open_store may follow at once,
+  // and finds an empty store.
   virtual void add(QuarantineId id, std::string note, Done<Status> done) = 0;
   virtual void remove(QuarantineId id, Fate fate, Done<Status> done) = 0;
 
   // Runs `work` off the loop's thread. Only such work may make the two calls below, which block.
   virtual void run(GroupId group, Work work, Done<Status> done) = 0;
   virtual std::unique_ptr<DamagedStore> open(QuarantineId id) = 0;
-  // Atomically and durably gives a group that has no store one of these nodes. kDamaged if `read`
-  // returns null.
+  // Atomically and durably writes a store of these nodes, for a group that has no store. Returns
+  // kDamaged if `read` returns null.
   virtual Status write_store(GroupId group, std::span<const NodeId> ids, ReadNode read,
                              std::string blob) = 0;
 };

@@ -34,7 +34,7 @@ Status ensure_folder(const Path& path) {
   return sync_directory(path.parent_path());
 }
 
-// Durable in both folders. A file that is not there needs no moving.
+// Moves a file, durably in both folders. A file that is not there needs no moving.
 Status move_file(const Path& from, const Path& to) {
   if (!is_there(from)) return {};
   const Status status = rename_file(from, to);
@@ -85,7 +85,7 @@ class DamagedFile final : public DamagedStore {
     return recorded.ok();
   }
 
-  // Not by its key, since only the node has a checksum.
+  // A node is identified by its contents and not by its key, since only the node has a checksum.
   NodeId id_of_node_at(Place place) const {
     const tree::NodeRef node = read(place);
     return node ? node->id() : kNoNode;
@@ -117,7 +117,7 @@ Path QuarantineFolder::path_of(QuarantineId id, std::string_view suffix) const {
   return folder_ / fmt::format("{}-{}{}", raw(id.group), id.slot, suffix);
 }
 
-// By their notes, which are written first and removed last.
+// Stores are listed by their notes, which are written first and removed last.
 std::vector<QuarantineId> QuarantineFolder::list() {
   std::vector<QuarantineId> ids;
   for (uint32_t slot = 0; slot < kSlots; ++slot) {
@@ -166,7 +166,7 @@ Status QuarantineFolder::leave_to_operator(QuarantineId id) const {
 }
 
 void QuarantineFolder::run(GroupId group, Work work, Done<Status> done) {
-  stores_.run_in_lane(group, std::move(work), std::move(done));
+  stores_.run_on_strand(group, std::move(work), std::move(done));
 }
 
 std::unique_ptr<DamagedStore> QuarantineFolder::open(QuarantineId id) {

@@ -1,8 +1,10 @@
-// Records that are too many for memory and needed only by this process, in a file with no name.
-// Nothing in it is synced, and its space is freed when it is destroyed or the process ends.
+// A temporary, unlinked file, for records that are too many for memory and needed only by this
+// process. Nothing in it is synced, and its space is freed when it is destroyed or the process
+// ends.
 //
-// Only copies of stores use one, and a copy can be begun again. So every failure is kAbandoned, and
-// the file never takes more of the disk than it leaves free. Calls block; make one at a time.
+// Only copies of stores use a scratch file, and a copy can be begun again. So every failure is
+// kAbandoned, and the file never takes more of the disk than it leaves free. Calls block; make one
+// at a time.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Which of the log's files holds which blocks, and which file comes next.
+// The shared log's segments: which file holds which blocks, and which file comes next.
 //
 // A sync into a file that already has its space costs no journal commit, so a spare file is always
 // made ready ahead of need, from a released one if there is one. A batch lies in one file, and

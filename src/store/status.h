@@ -1,4 +1,4 @@
-// How work on the disk ends.
+// The outcome of work on the disk, and the types of the callbacks that report it.
 #pragma once
 
 #include <functional>
@@ -42,7 +42,8 @@ struct Result {
   T value{};
 };
 
-// Runs at most once, on the loop's thread, and never inside the call that was given it.
+// A completion callback. It runs at most once, on the loop's thread, and never inside the call that
+// was given it.
 template <typename Outcome>
 using Done = absl::AnyInvocable<void(Outcome)>;
 

@@ -1,4 +1,5 @@
-// For this folder's tests: the two kinds of Disk behind one face, and calls on them that wait.
+// For this folder's tests: the real and the simulated Disk behind one interface, with blocking
+// calls.
 #pragma once
 
 #include <unistd.h>

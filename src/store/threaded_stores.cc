@@ -27,7 +27,7 @@ Path path_of(const Path& directory, uint32_t group, std::string_view suffix) {
 
 }  // namespace
 
-// Holds a group's current file. Any thread may get it; the rest runs in the group's lane.
+// Holds a group's current file. Any thread may get it; the rest runs in the group's strand.
 class ThreadedStores::Slot {
  public:
   Slot(const ThreadedStores& stores, GroupId group)
@@ -97,7 +97,7 @@ class ThreadedStores::Reader final : public CopyReader {
       *copy = std::move(begun);
       return (*copy)->checkpoint();
     };
-    stores_.writers_.run_in_order(raw(group), errand(std::move(begin), std::move(done)));
+    stores_.writers_.run_in_order(raw(group), make_task(std::move(begin), std::move(done)));
   }
 
   ~Reader() override {
@@ -107,12 +107,12 @@ class ThreadedStores::Reader final : public CopyReader {
   void next(size_t bytes, Done<Result<Chunk>> done) override {
     RT_CHECK(*copy_ != nullptr);
     auto work = [copy = *copy_, bytes] { return copy->next(bytes); };
-    stores_.readers_.run(errand(std::move(work), std::move(done)));
+    stores_.readers_.run(make_task(std::move(work), std::move(done)));
   }
 
  private:
-  Task errand(auto work, auto done) {
-    return stores_.completion_queue_.errand(std::move(work), lifetime_.guard(std::move(done)));
+  Task make_task(auto work, auto done) {
+    return stores_.completion_queue_.make_task(std::move(work), lifetime_.guard(std::move(done)));
   }
 
   ThreadedStores& stores_;
@@ -141,7 +141,7 @@ class ThreadedStores::Writer final : public CopyWriter {
       const Result<Changes> nodes = draft->decoder.add(chunk);
       return nodes.ok() ? spare_the_store(draft->file->commit(nodes.value)).status : nodes.status;
     };
-    run(stores_.completion_queue_.errand(std::move(work), lifetime_.guard(std::move(done))));
+    run(stores_.completion_queue_.make_task(std::move(work), lifetime_.guard(std::move(done))));
   }
 
   void install(Done<Result<Checkpoint>> done) override {
@@ -151,7 +151,7 @@ class ThreadedStores::Writer final : public CopyWriter {
       if (!copied.ok()) return copied;
       return spare_the_store(draft->slot->install(*draft->file, std::move(copied.value.blob)));
     };
-    run(stores_.completion_queue_.errand(std::move(work), lifetime_.guard(std::move(done))));
+    run(stores_.completion_queue_.make_task(std::move(work), lifetime_.guard(std::move(done))));
   }
 
  private:
@@ -192,7 +192,7 @@ class ThreadedStores::FileSpool final : public Spool {
       if (status.ok()) queue->places.push_back(place);
       return status;
     };
-    run(stores_.completion_queue_.errand(std::move(work), lifetime_.guard(std::move(done))));
+    run(stores_.completion_queue_.make_task(std::move(work), lifetime_.guard(std::move(done))));
   }
 
   void pop(Done<Result<std::string>> done) override {
@@ -203,7 +203,7 @@ class ThreadedStores::FileSpool final : public Spool {
       queue->places.pop_front();
       return record;
     };
-    run(stores_.completion_queue_.errand(std::move(work), lifetime_.guard(std::move(done))));
+    run(stores_.completion_queue_.make_task(std::move(work), lifetime_.guard(std::move(done))));
   }
 
  private:
@@ -225,7 +225,7 @@ class ThreadedStores::Store final : public NodeStore {
  public:
   Store(ThreadedStores& stores, GroupId group, Done<Result<Checkpoint>> done)
       : stores_(stores), group_(group), slot_(std::make_shared<Slot>(stores, group)) {
-    write(errand([slot = slot_] { return slot->open(); }, std::move(done)));
+    write(make_task([slot = slot_] { return slot->open(); }, std::move(done)));
   }
 
   ~Store() override {
@@ -234,18 +234,18 @@ class ThreadedStores::Store final : public NodeStore {
 
   void read(std::vector<NodeId> ids, Done<Result<std::vector<tree::NodeRef>>> done) override {
     auto work = [slot = slot_, ids = std::move(ids)] { return slot->file()->read(ids); };
-    stores_.readers_.run(errand(std::move(work), std::move(done)));
+    stores_.readers_.run(make_task(std::move(work), std::move(done)));
   }
 
   tree::NodeRef read_at_once(NodeId id) override { return slot_->read_at_once(id); }
 
   void scrub(size_t bytes, Done<Result<ScrubStep>> done) override {
-    write(errand([slot = slot_, bytes] { return slot->file()->scrub(bytes); }, std::move(done)));
+    write(make_task([slot = slot_, bytes] { return slot->file()->scrub(bytes); }, std::move(done)));
   }
 
   void checkpoint(Changes changes, Done<Result<Checkpoint>> done) override {
-    write(errand([slot = slot_, all = std::move(changes)] { return slot->file()->commit(all); },
-                 std::move(done)));
+    write(make_task([slot = slot_, all = std::move(changes)] { return slot->file()->commit(all); },
+                    std::move(done)));
   }
 
   std::unique_ptr<CopyReader> read_copy(Done<Result<Checkpoint>> done) override {
@@ -261,8 +261,8 @@ class ThreadedStores::Store final : public NodeStore {
   }
 
  private:
-  Task errand(auto work, auto done) {
-    return stores_.completion_queue_.errand(std::move(work), lifetime_.guard(std::move(done)));
+  Task make_task(auto work, auto done) {
+    return stores_.completion_queue_.make_task(std::move(work), lifetime_.guard(std::move(done)));
   }
   void write(Task task) { stores_.writers_.run_in_order(raw(group_), std::move(task)); }
 
@@ -303,7 +303,7 @@ std::unique_ptr<NodeStore> ThreadedStores::open(GroupId group, Done<Result<Check
 }
 
 void ThreadedStores::destroy(GroupId group, Done<Status> done) {
-  run_in_lane(
+  run_on_strand(
       group, [path = path_of_store(group)] { return remove_file(path); }, std::move(done));
 }
 
@@ -311,8 +311,8 @@ Path ThreadedStores::path_of_store(GroupId group) const {
   return path_of(directory_, raw(group), kStoreSuffix);
 }
 
-void ThreadedStores::run_in_lane(GroupId group, Quarantine::Work work, Done<Status> done) {
-  writers_.run_in_order(raw(group), completion_queue_.errand(std::move(work), std::move(done)));
+void ThreadedStores::run_on_strand(GroupId group, Quarantine::Work work, Done<Status> done) {
+  writers_.run_in_order(raw(group), completion_queue_.make_task(std::move(work), std::move(done)));
 }
 
 }  // namespace roamtree::store

@@ -1,13 +1,14 @@
 // The real node stores: a folder of NodeFiles, worked on by threads so that the loop never waits.
 //
-// All that changes a group's files runs in that group's lane, and so in the order it was asked for.
-// The loop's thread never holds the last reference to a NodeFile, since closing one is slow.
+// Everything that changes a group's files runs on that group's strand (store/workers.h), and so in
+// the order in which it was requested. The loop's thread never holds the last reference to a
+// NodeFile, since closing one is slow.
 #pragma once
 
 #include <memory>
 #include <vector>
 
-#include "store/directory_settings.h"
+#include "store/directory.h"
 #include "store/disk.h"
 #include "store/file.h"
 #include "store/workers.h"
@@ -29,7 +30,7 @@ class ThreadedStores {
 
   // For the quarantine, which takes stores away and puts others in their place.
   Path path_of_store(GroupId group) const;
-  void run_in_lane(GroupId group, Quarantine::Work work, Done<Status> done);
+  void run_on_strand(GroupId group, Quarantine::Work work, Done<Status> done);
 
  private:
   class Slot;

@@ -2,7 +2,50 @@
 
 #include <pthread.h>
 
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdint>
+
 namespace roamtree::store {
+namespace {
+
+// Since Linux 6.12, a waking thread preempts one with a longer slice. This is the least allowed.
+constexpr uint64_t kSliceNs = 100'000;
+// A tenth of a contended core: checkpoints go on, however busy the loop is.
+constexpr int kBackgroundNiceness = 10;
+constexpr int kNicest = 19;
+
+// The argument of sched_setattr(2), which Debian 12's C library does not declare.
+struct Attributes {
+  uint32_t size = sizeof(Attributes);
+  uint32_t policy = 0;
+  uint64_t flags = 0;
+  int32_t niceness = 0;
+  uint32_t priority = 0;
+  uint64_t slice_ns = 0;
+  uint64_t deadline_ns = 0;
+  uint64_t period_ns = 0;
+};
+
+// Sets the priority of the calling thread.
+void set_thread_priority(ThreadPriority priority) {
+  // An operator who chose another policy knows better.
+  if (sched_getscheduler(0) != SCHED_OTHER) return;
+  Attributes attributes{.policy = SCHED_OTHER, .niceness = getpriority(PRIO_PROCESS, getpid())};
+  if (priority == ThreadPriority::kPrompt) {
+    attributes.slice_ns = kSliceNs;
+  } else {
+    attributes.policy = SCHED_BATCH;
+    attributes.niceness = std::min(attributes.niceness + kBackgroundNiceness, kNicest);
+  }
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace
 
 Workers::~Workers() {
   {
@@ -24,19 +67,19 @@ void Workers::run(Task task) {
   wake_.notify_one();
 }
 
-void Workers::run_in_order(uint64_t lane, Task task) {
+void Workers::run_in_order(uint64_t strand, Task task) {
   {
     const std::lock_guard lock(mutex_);
-    const auto [entry, was_idle] = lanes_.try_emplace(lane);
+    const auto [entry, was_idle] = strands_.try_emplace(strand);
     entry->second.push_back(std::move(task));
     if (!was_idle) return;
   }
-  run([this, lane] { run_first(lane); });
+  run([this, strand] { run_first(strand); });
 }
 
-void Workers::run_first(uint64_t lane) {
+void Workers::run_first(uint64_t strand) {
   std::unique_lock lock(mutex_);
-  std::deque<Task>& waiting = lanes_[lane];
+  std::deque<Task>& waiting = strands_[strand];
   Task task = std::move(waiting.front());
   waiting.pop_front();
   lock.unlock();
@@ -44,15 +87,15 @@ void Workers::run_first(uint64_t lane) {
   task = nullptr;
   lock.lock();
   if (waiting.empty()) {
-    lanes_.erase(lane);
+    strands_.erase(strand);
   } else {
-    ready_.emplace_back([this, lane] { run_first(lane); });
+    ready_.emplace_back([this, strand] { run_first(strand); });
   }
 }
 
 void Workers::work() {
   pthread_setname_np(pthread_self(), name_);
-  set_thread_priority(thread_priority_);
+  set_thread_priority(priority_);
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_;

@@ -1,7 +1,7 @@
 // Threads that wait for the disk, so that the loop does not. Any thread may give them work.
 //
-// Asio's pool and strands would do the queueing, but it starts all its threads at once, and has no
-// way to name them or set their thread priority. Most of an idle server's are never needed.
+// Asio's pool and strands would do the queueing, but Asio starts all its threads at once, and has
+// no way to name them or set their priority. An idle server never needs most of its threads.
 #pragma once
 
 #include <condition_variable>
@@ -14,49 +14,60 @@
 
 #include "store/lifetime.h"
 #include "store/status.h"
-#include "store/thread_priority.h"
 
 namespace roamtree::store {
 
-// The queues are as long as their callers make them: each has a bounded number of calls pending.
+// What a thread asks of the kernel's scheduler, for when it shares a core with a server's loop
+// (journal/one-machine.md). These are hints, and need no privilege; a refusal is ignored.
+enum class ThreadPriority {
+  // The thread works briefly each time that it wakes, and a caller is waiting: it should run at
+  // once.
+  kPrompt,
+  // The thread works for long, and nobody is waiting: it should leave most of a contended core to
+  // others.
+  kBackground,
+};
+
+// A thread pool. Its queues have no bound of their own: each caller bounds its pending calls.
 class Workers {
  public:
   // Threads start when there is work that none is free for. `name` is what `top` shows.
-  Workers(const char* name, size_t max_threads, ThreadPriority thread_priority)
-      : name_(name), max_threads_(max_threads), thread_priority_(thread_priority) {}
+  Workers(const char* name, size_t max_threads, ThreadPriority priority)
+      : name_(name), max_threads_(max_threads), priority_(priority) {}
   // Finishes all the work that was given.
   ~Workers();
 
   void run(Task task);
-  // Tasks in one lane run one after another. Lanes take turns.
-  void run_in_order(uint64_t lane, Task task);
+  // Tasks on one strand run one after another, in order. Strands take turns.
+  void run_in_order(uint64_t strand, Task task);
 
  private:
   void work();
-  void run_first(uint64_t lane);
+  void run_first(uint64_t strand);
 
   const char* const name_;
   const size_t max_threads_;
-  const ThreadPriority thread_priority_;
+  const ThreadPriority priority_;
 
   std::mutex mutex_;
   std::condition_variable wake_;
   std::deque<Task> ready_;
-  // A lane is here from its first task's arrival to its last one's end.
-  std::map<uint64_t, std::deque<Task>> lanes_;
+  // A strand is here from its first task's arrival to its last one's end.
+  std::map<uint64_t, std::deque<Task>> strands_;
   std::vector<std::thread> threads_;
   size_t idle_ = 0;
   bool stopping_ = false;
 };
 
-// Carries outcomes from workers back to the loop, for as long as it lives. Outlives the workers.
+// Carries outcomes from the workers back to the loop. It must outlive the workers, and its
+// destruction cancels the callbacks that have not run.
 class CompletionQueue {
  public:
   explicit CompletionQueue(Post post) : post_(std::move(post)) {}
 
-  // A task that does `work`, and has the loop call `done` with what it returns.
+  // Returns a task that runs `work`, and then has the loop call `done` with the result.
   template <typename Work, typename Callback>
-  Task errand(Work work, Callback done) const {
+  Task make_task(Work work, Callback done) const {
     return [this, work = std::move(work), done = lifetime_.guard(std::move(done))]() mutable {
       post_([outcome = work(), done = std::move(done)]() mutable { done(std::move(outcome)); });
     };

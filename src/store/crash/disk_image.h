@@ -31,7 +31,7 @@ struct DiskImage {
     std::vector<Bytes> bytes;
   };
 
-  // The chance that each unsynced change survives a power cut.
+  // The chance that each unsynced change run_guarded a power cut.
   struct Survival {
     double of_names;
     double of_sectors;

@@ -6,16 +6,16 @@ void Device::run(Operation operation) {
   after_latency([this, operation = std::move(operation)]() mutable { after_latency(operation()); });
 }
 
-void Device::run_in_order(Lane lane, Operation operation) {
-  lanes_[lane].push_back(std::move(operation));
-  if (lanes_[lane].size() == 1) run_first(lane);
+void Device::run_in_order(Strand strand, Operation operation) {
+  strands_[strand].push_back(std::move(operation));
+  if (strands_[strand].size() == 1) run_first(strand);
 }
 
-void Device::run_first(Lane lane) {
-  run([this, lane]() -> Task {
-    return [this, lane, finish = lanes_[lane].front()()]() mutable {
-      lanes_[lane].pop_front();
-      if (!lanes_[lane].empty()) run_first(lane);
+void Device::run_first(Strand strand) {
+  run([this, strand]() -> Task {
+    return [this, strand, finish = strands_[strand].front()()]() mutable {
+      strands_[strand].pop_front();
+      if (!strands_[strand].empty()) run_first(strand);
       finish();
     };
   });

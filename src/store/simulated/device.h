@@ -14,17 +14,17 @@ class Device {
   // Acts on the drive, and returns the step that follows after a further latency. A kill may fall
   // before either.
   using Operation = absl::AnyInvocable<Task()>;
-  // Operations in one lane run one after another. Each group's store has a lane.
-  using Lane = uint64_t;
-  static constexpr Lane kIdentityLane = ~Lane{0};
+  // Operations in one strand run one after another. Each group's store has a strand.
+  using Strand = uint64_t;
+  static constexpr Strand kIdentityStrand = ~Strand{0};
   // Plus the group.
-  static constexpr Lane kSpoolLanes = Lane{1} << 32;
+  static constexpr Strand kSpoolStrands = Strand{1} << 32;
 
   Device(Drive& contents, Schedule schedule, Random& chance, DiskBehaviour initial)
       : drive(contents), random(chance), behaviour(initial), schedule_(std::move(schedule)) {}
 
   void run(Operation operation);
-  void run_in_order(Lane lane, Operation operation);
+  void run_in_order(Strand strand, Operation operation);
 
   Status take_space() const;
   Status sync();
@@ -38,10 +38,10 @@ class Device {
  private:
   void after_latency(Task task);
   void run_unless_hung(Duration delay, Task task);
-  void run_first(Lane lane);
+  void run_first(Strand strand);
 
   Schedule schedule_;
-  std::map<Lane, std::deque<Operation>> lanes_;
+  std::map<Strand, std::deque<Operation>> strands_;
   Lifetime lifetime_;
 };
 

@@ -62,7 +62,7 @@ struct Drive {
   std::map<FileId, File> log;
   std::map<GroupId, Store> stores;
   std::map<QuarantineId, Quarantined> quarantine;
-  // Those that have been left to the operator.
+  // The quarantined stores that have been left to the operator.
   std::multimap<GroupId, Quarantined> orphans;
   std::optional<std::string> identity;
   bool identity_rotten = false;

@@ -94,8 +94,8 @@ Result<std::optional<std::string>> SimulatedDisk::load_identity() {
 }
 
 void SimulatedDisk::save_identity(std::string bytes, Done<Status> done) {
-  device_->run_in_order(Device::kIdentityLane, [&device = *device_, bytes = std::move(bytes),
-                                                done = std::move(done)]() mutable {
+  device_->run_in_order(Device::kIdentityStrand, [&device = *device_, bytes = std::move(bytes),
+                                                  done = std::move(done)]() mutable {
     const auto replace = [&] {
       device.drive.identity = std::move(bytes);
       device.drive.identity_rotten = false;

@@ -19,23 +19,24 @@ namespace roamtree::store {
 // Runs a task after a delay, as the server's loop would, and lets the server take a turn after it.
 using Schedule = std::function<void(Duration delay, Task task)>;
 
-// May be changed at any time.
+// The fault model of a simulated disk. It may be changed at any time.
 struct DiskBehaviour {
   // Each step of an operation takes a time drawn from this range. Most have two steps.
   Duration min_latency = 50us;
   Duration max_latency = 500us;
-  // That a step stalls, for up to `max_stall` more.
+  // The chance that a step stalls, for up to `max_stall` more.
   double stall_chance = 0;
   Duration max_stall = 200ms;
-  // That a node can be read at once, as if from the page cache.
+  // The chance that a node can be read at once, as if from the page cache.
   double cached_chance = 0;
-  // For each chunk read or spooled: that its copy finds no room on the disk, and is abandoned.
+  // The chance, for each chunk read or spooled, that its copy finds no room on the disk and is
+  // abandoned.
   double copy_expiry_chance = 0;
   // No step ends for as long as this is set.
   bool hung = false;
   // Whatever needs new space fails with kFatal.
   bool full = false;
-  // The sync fails with kFatal, and any part of what it covered may be on the drive.
+  // The chance that a sync fails with kFatal. Any part of what it covered may then be on the drive.
   double sync_failure_chance = 0;
 };
 
@@ -60,7 +61,7 @@ class SimulatedDisk final : public Disk {
   std::unique_ptr<LogFiles> log_files_;
 };
 
-// The least scheduler, for tests that have none of their own.
+// A minimal scheduler, for tests that have none of their own.
 class TaskQueue {
  public:
   Schedule scheduler() {

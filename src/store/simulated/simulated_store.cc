@@ -160,7 +160,7 @@ class MemorySpool final : public Spool {
   template <typename Outcome>
   void finish(Done<Outcome> done, Outcome outcome) {
     Task task = report<Outcome>(lifetime_.guard(std::move(done)), std::move(outcome));
-    device_.run_in_order(Device::kSpoolLanes + raw(group_),
+    device_.run_in_order(Device::kSpoolStrands + raw(group_),
                          [task = std::move(task)]() mutable { return std::move(task); });
   }
 
