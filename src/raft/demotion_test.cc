@@ -147,7 +147,7 @@ TEST_F(Demotion, AnOldDiskAndTheDemotedMemberAreNoMajority) {
   expect_write_survives();
 }
 
-TEST_F(Demotion, AnOldDiskThatShowsTwoVotersDoesNotVouchForThem) {
+TEST_F(Demotion, AnOldDiskThatShowsTwoVotersIsNotTrustedAboutThem) {
   group.isolate(C);
   await_demotion_of(C);
   const Saved last_week = group[A].disk;

@@ -47,24 +47,26 @@ struct Outgoing {
   pb::RaftMessage message;
 };
 
+// All that one poll asks of the caller, like etcd's Ready.
 struct Effects {
   std::optional<Write> write;
-  // Send these at once. Those that must wait for the disk are held back inside.
+  // The caller sends these at once. Raft itself holds back messages that must wait for the disk.
   std::vector<Outgoing> messages;
-  // Each of these needs a snapshot, which a replica that does not lead may be asked for too. Answer
-  // every one with Raft::snapshot_ended, whatever happens; until then it is not named again.
+  // The peers that need a snapshot. A replica that does not lead may be asked for one too. The
+  // caller must answer each with Raft::snapshot_ended, whatever happens; until then that peer is
+  // not named again.
   std::vector<PeerId> snapshots_needed;
 };
 
 // A member as its leader sees it.
 struct MemberStatus {
   PeerId id = kNobody;
-  // Has replied within an election timeout.
+  // The member has replied within an election timeout.
   bool live = false;
   bool recovering = false;
-  // Live, recovered, and holds all that was committed a heartbeat or two ago.
+  // The member is live and recovered, and holds all that was committed a heartbeat or two ago.
   bool up_to_date = false;
-  // Its disk holds the leader's log up to here.
+  // The paper's matchIndex: the member's disk holds the leader's log up to here.
   Index match{};
 };
 

@@ -108,7 +108,7 @@ TEST_F(Election, ALeaderThatCanSpeakButNotHearMakesWay) {
   EXPECT_TRUE(group.run_until([&] { return group.leader() == B || group.leader() == C; }, 1500ms));
 }
 
-TEST_F(Election, AndItsFollowersNeedNotWaitOutASecondSilence) {
+TEST_F(Election, AndItsFollowersNeedNotWaitOutASecondTimeout) {
   group.cut(B, A);
   group.cut(C, A);
   const Duration one_silence = group.settings.election_max + group.settings.heartbeat;
@@ -116,7 +116,7 @@ TEST_F(Election, AndItsFollowersNeedNotWaitOutASecondSilence) {
       group.run_until([&] { return group.leader() == B || group.leader() == C; }, one_silence));
 }
 
-TEST_F(Election, AnSuccessorThatHasMissedEntriesCostsOnlyThatSecondSilence) {
+TEST_F(Election, ASuccessorThatHasMissedEntriesCostsOnlyThatSecondTimeout) {
   PeerId successor = kNobody;
   group.cut(B, A);
   group.cut(C, A);
@@ -131,7 +131,7 @@ TEST_F(Election, AnSuccessorThatHasMissedEntriesCostsOnlyThatSecondSilence) {
 }
 
 // The order spares its holder the pre-vote, and lets it ask for votes inside a lease.
-TEST_F(Election, AnOrderToStandThatComesAfterTheNextElectionDisturbsNobody) {
+TEST_F(Election, ATimeoutNowThatComesAfterTheNextElectionDisturbsNobody) {
   const Term term = raft(A).term();
   group.isolate(B);
   group.cut(C, A);
@@ -281,7 +281,7 @@ TEST_F(Transfer, ThatNeverGotFarLeavesTheLeaderInItsTerm) {
   EXPECT_EQ(raft(A).term(), term);
 }
 
-TEST_F(Transfer, WhoseOrderMayYetArriveCostsTheLeaderItsTerm) {
+TEST_F(Transfer, WhoseTimeoutNowMayYetArriveCostsTheLeaderItsTerm) {
   const Term term = raft(A).term();
   group.filter = [](PeerId, PeerId, const pb::RaftMessage& sent) {
     return !sent.has_timeout_now();

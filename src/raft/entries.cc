@@ -46,8 +46,9 @@ std::optional<EntryView> take_entry(std::string_view& in) {
   return entry;
 }
 
-// Looks at everything before anything changes, so that a message is taken whole or not at all.
-bool makes_sense(std::string_view packed, LogPosition previous, Term senders_term, const Log& log) {
+// Checks every entry before anything changes, so that a message is taken whole or not at all.
+bool is_well_formed(std::string_view packed, LogPosition previous, Term senders_term,
+                    const Log& log) {
   while (!packed.empty()) {
     const std::optional<EntryView> entry = take_entry(packed);
     if (!entry || entry->term < previous.term || entry->term > senders_term) return false;
@@ -93,10 +94,10 @@ void pack(const Log& log, Index previous, Index through, pb::RaftMessage::Entrie
 Merged merge(const pb::RaftMessage::Entries& message, Term senders_term, Log& log) {
   LogPosition at{Term{message.previous_term()}, Index{message.previous_index()}};
   if (!log.contains(at)) {
-    return {Merged::kDoesNotFit, log.last_possible_match(at).value_or(log.base())};
+    return {Merged::kMismatch, log.last_possible_match(at).value_or(log.base())};
   }
   std::string_view packed = message.packed();
-  if (!makes_sense(packed, at, senders_term, log)) return {Merged::kNonsense};
+  if (!is_well_formed(packed, at, senders_term, log)) return {Merged::kMalformed};
 
   while (const std::optional<EntryView> entry = take_entry(packed)) {
     at = {entry->term, at.index + 1};

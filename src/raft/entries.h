@@ -1,5 +1,5 @@
-// Carries a stretch of one log into another: the paper's consistency check, for a leader's appends
-// and a recovering replica's copies alike.
+// Packs a range of one log's entries, and merges it into another log with the consistency check of
+// the paper's AppendEntries. A leader's appends and a recovering replica's copies both use this.
 #pragma once
 
 #include "proto/raft.pb.h"
@@ -21,16 +21,16 @@ struct Merged {
     // The log now matches the sender's up to `position`.
     kMatches,
     // Nothing changed. The logs may agree up to `position`.
-    kDoesNotFit,
+    kMismatch,
     // Nothing changed. No correct member sends such a thing.
-    kNonsense,
+    kMalformed,
   };
   Outcome outcome;
   LogPosition position;
 };
 
 // Adds the entries that the log lacks, in place of any that conflict, and commits what the sender
-// has. The caller has made sure that the sender's log outranks this one.
+// has committed. The caller has made sure that the sender's log takes precedence over this one.
 Merged merge(const pb::RaftMessage::Entries& message, Term senders_term, Log& log);
 
 }  // namespace roamtree::raft

@@ -10,7 +10,7 @@ namespace roamtree::raft {
 Follower::Follower(State& state)
     : state_(state),
       election_timeout_(state.draw_election_timeout()),
-      silence_(state.now + election_timeout_) {}
+      election_timer_(state.now + election_timeout_) {}
 
 void Follower::receive(PeerId from, const pb::RaftMessage::Append& append) {
   Log& log = state_.log;
@@ -24,12 +24,12 @@ void Follower::receive(PeerId from, const pb::RaftMessage::Append& append) {
                      log.unsynced_bytes() >= state_.settings.max_unsynced_bytes)) {
     const Merged merged = merge(append.entries(), state_.term(), log);
     if (merged.outcome == Merged::kMatches) matched_ = std::max(matched_, merged.position.index);
-    if (merged.outcome == Merged::kDoesNotFit) retry_from = merged.position;
+    if (merged.outcome == Merged::kMismatch) retry_from = merged.position;
   }
   if (append.stamp() >= stamp_) {
     stamp_ = append.stamp();
-    // One reply answers them all. The append that began furthest back says the most, and a leader
-    // that heard only of its successors would guess the same again, for ever.
+    // One reply answers all of a turn's appends. The rejection that points furthest back says the
+    // most: a leader that heard only of the later ones would make the same guess again, for ever.
     if (retry_from && retry_from_) retry_from = std::min(*retry_from, *retry_from_);
     retry_from_ = retry_from;
   }
@@ -58,7 +58,8 @@ void Follower::reply(bool recovering) {
 }
 
 bool Follower::has_timed_out() {
-  return silence_.has_lasted(state_.now, silence_.deadline(), state_.settings.heartbeat);
+  return election_timer_.has_expired(state_.now, election_timer_.deadline(),
+                                     state_.settings.heartbeat);
 }
 
 }  // namespace roamtree::raft

@@ -1,11 +1,11 @@
-// Takes one term's appends and acknowledges them. A recovering replica follows like any other; only
-// its replies say that they do not count.
+// The follower's role in one term: it accepts the leader's appends and acknowledges them. A
+// recovering replica follows like any other, except that its replies say that they do not count.
 #pragma once
 
 #include <algorithm>
 #include <optional>
 
-#include "raft/silence.h"
+#include "raft/election_timer.h"
 #include "raft/state.h"
 
 namespace roamtree::raft {
@@ -22,22 +22,23 @@ class Follower {
   PeerId leader() const { return leader_; }
   bool hears_leader() const { return leader_ != kNobody && state_.now < state_.promised_until; }
 
-  Instant deadline() const { return std::min(silence_.deadline(), reply_by_); }
+  Instant deadline() const { return std::min(election_timer_.deadline(), reply_by_); }
   bool has_timed_out();
   // Waits a whole election timeout from `start`.
-  void wait_from(Instant start) { silence_.restart(start + election_timeout_); }
-  void time_out_at(Instant deadline) { silence_.restart(deadline); }
+  void wait_from(Instant start) { election_timer_.restart(start + election_timeout_); }
+  void time_out_at(Instant deadline) { election_timer_.restart(deadline); }
 
  private:
   State& state_;
   const Duration election_timeout_;
-  Silence silence_;
+  ElectionTimer election_timer_;
 
   PeerId leader_ = kNobody;
   // The log is known to match the leader's up to here.
   Index matched_{};
   int64_t stamp_ = INT64_MIN;
-  // Set if the append with that stamp did not fit: the earliest place found since the last reply.
+  // Set if the append with that stamp failed the consistency check: the earliest position to retry
+  // from that has been found since the last reply.
   std::optional<LogPosition> retry_from_;
 
   Instant reply_by_ = kNever;

@@ -55,7 +55,7 @@ void Generations::trim(size_t most, const std::vector<PeerId>& spared) {
     if (std::ranges::count(spared, peer) == 0) others.emplace_back(generation, peer);
   }
   if (others.size() <= most) return;
-  // One for whom the floor stands would rise with it, and so be superseded.
+  // A spared peer that is not listed would rise with the floor, and so be superseded.
   for (PeerId peer : spared) latest_.try_emplace(peer, floor_);
   std::ranges::sort(others, std::greater{});
   for (; others.size() > most; others.pop_back()) {

@@ -7,8 +7,9 @@
 // Michael, Ports, Sharma and Szekeres (DISC 2017); journal/twins.md has the argument.
 //
 // The table is bounded, and yet `of` never falls for any address: forgetting an entry raises a
-// floor that stands for all that are not listed. A replica that is still running below the floor
-// has to recover once more. So the leader chooses whom to forget, and never chooses a member.
+// floor, which stands for every address that is not listed. A replica that is still running below
+// the floor has to recover once more. So the leader chooses which entries to forget, and never
+// chooses a member's. raft/recovery.h tells how generations are used.
 #pragma once
 
 #include <map>
@@ -30,11 +31,12 @@ inline constexpr Generation kNoGeneration{0};
 // Keeps a table under 2 KiB, whatever messages claim. A leader trims it long before.
 inline constexpr size_t kMaxGenerations = 64;
 
-// No group has this many starts. Believing it would leave no room above.
+// No group has this many starts. Accepting such a generation would leave no room above it.
 constexpr bool is_credible(Generation generation) { return raw(generation) < uint64_t{1} << 63; }
 
-// For a replica that begins an era with no table. Eras count seconds, so this is above all earlier
-// generations unless the group has had a start every two seconds since its last rescue.
+// The generation of a replica that begins an era with no table. Eras count seconds, so this is
+// above all earlier generations unless the group has had a start every two seconds since its last
+// rescue.
 constexpr Generation first_generation_of(Era era) { return Generation{first_of(era) / 4}; }
 
 class Generations {
@@ -44,11 +46,11 @@ class Generations {
 
   Generation of(PeerId peer) const;
   bool empty() const { return *this == Generations{}; }
-  // Above all that this table has ever held. The step is random, so that two clones of one disk do
-  // not draw the same.
+  // Draws a generation above all that this table has ever held. The step is random, so that two
+  // clones of one disk do not draw the same.
   Generation draw_next(Random& random) const;
 
-  // Each returns whether that was news.
+  // Each returns whether the table changed.
   bool raise(PeerId peer, Generation generation);
   bool merge(const Generations& other);
   // Forgets the earliest entries until only `most` are left, not counting those of `spared`,

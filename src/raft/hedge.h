@@ -1,9 +1,10 @@
-// Tells a leader when the followers that it chose for a quorum are taking too long.
+// Hedged replication: tells a leader when the followers that it chose for a quorum are taking too
+// long.
 //
-// A commit needs only a quorum, so the other voters are spares: their entries wait, and go in
-// batches (journal/cold-servers.md). This times one entry after another. When one takes twice as
-// long as usual, some disk, link or server is slow or gone, and for a while nobody is spared.
-// Only latency depends on it.
+// A commit needs only a quorum, so the other voters are *spares*, whose entries wait and go in
+// batches (journal/cold-servers.md). The Hedge times the commit of one entry after another. When an
+// entry takes twice as long as usual, some disk, link or server is slow or gone, and for a while
+// every voter is sent its entries at once. Only latency depends on this, never safety.
 #pragma once
 
 #include <optional>
@@ -25,7 +26,8 @@ class Hedge {
   struct Timed {
     Index index;
     Instant since;
-    // Not once it has been counted, nor if it was sent to the spares late.
+    // Whether this entry's time should go into the average. False once it has been counted, or if
+    // the entry was sent to the spares late.
     bool is_sample = true;
   };
 

@@ -14,10 +14,10 @@ Leader::Leader(State& state)
       hedge_(state),
       term_start_(state.log.last_index() + 1),
       stamp_(state.now),
-      beat_at_(state.next_beat()),
-      quorum_silence_(state.now + state.settings.election_max),
-      commit_at_last_beat_(term_start_),
-      commit_a_beat_earlier_(term_start_) {
+      heartbeat_at_(state.next_heartbeat()),
+      check_quorum_timer_(state.now + state.settings.election_max),
+      commit_at_last_heartbeat_(term_start_),
+      commit_a_heartbeat_earlier_(term_start_) {
   tracker_.track(state.log.membership(), stamp_);
   state.log.append({state.term(), EntryKind::kNoOp});
 }
@@ -27,7 +27,8 @@ void Leader::receive(PeerId from, const pb::RaftMessage::AppendReply& reply) {
 }
 
 void Leader::receive(PeerId from, const pb::RaftMessage::Question& question) {
-  if (Progress* other = tracker_.find(from)) other->meet(question.incarnation(), stamp_);
+  if (Progress* other = tracker_.find(from))
+    other->observe_incarnation(question.incarnation(), stamp_);
 }
 
 Leader::Verdict Leader::poll() {
@@ -37,31 +38,31 @@ Leader::Verdict Leader::poll() {
   advance_commit();
   renew_lease();
 
-  if (quorum_silence_.has_lasted(state_.now, beat_at_, state_.settings.heartbeat)) {
+  if (check_quorum_timer_.has_expired(state_.now, heartbeat_at_, state_.settings.heartbeat)) {
     RT_REACHED("raft: leader lost its quorum");
-    abdicate();
+    send_timeout_now_to_any_voter();
     return Verdict::kStepDown;
   }
   if (has_left() && log.membership_is_committed()) return Verdict::kStepDown;
   if (transfer_ && state_.now >= transfer_->deadline) {
-    if (transfer_->lease_given_up) return Verdict::kStandAgain;
+    if (transfer_->lease_given_up) return Verdict::kCampaign;
     transfer_.reset();
   }
   if (log.membership().in_transit() != kNobody && may_change_membership()) finish_transit();
 
-  const bool beat = state_.now >= beat_at_;
-  if (beat) {
+  const bool heartbeat = state_.now >= heartbeat_at_;
+  if (heartbeat) {
     promote_demoted_learner();
     demote_silent_voter();
   }
-  send_appends(beat);
-  if (transfer_) urge_successor(beat);
-  return Verdict::kCarryOn;
+  send_appends(heartbeat);
+  if (transfer_) send_timeout_now_if_caught_up(heartbeat);
+  return Verdict::kKeepLeading;
 }
 
 Instant Leader::deadline() const {
   if (std::ranges::any_of(tracker_.all(), &Progress::has_entries_to_send)) return state_.now;
-  return std::min(beat_at_, hedge_.deadline());
+  return std::min(heartbeat_at_, hedge_.deadline());
 }
 
 std::optional<Index> Leader::propose(std::string command, EntryKind kind) {
@@ -89,27 +90,28 @@ void Leader::advance_commit() {
   state_.log.commit_through(held);
 }
 
-void Leader::send_appends(bool beat) {
-  if (beat) {
-    beat_at_ = state_.next_beat();
-    commit_a_beat_earlier_ = commit_at_last_beat_;
-    commit_at_last_beat_ = std::max(term_start_, state_.log.commit());
+void Leader::send_appends(bool heartbeat) {
+  if (heartbeat) {
+    heartbeat_at_ = state_.next_heartbeat();
+    commit_a_heartbeat_earlier_ = commit_at_last_heartbeat_;
+    commit_at_last_heartbeat_ = std::max(term_start_, state_.log.commit());
   }
   hedge_.update();
   tracker_.choose_spares(/*any=*/!hedge_.is_on() && membership_is_settled());
-  for (Progress& other : tracker_.all()) other.send(stamp_, beat);
+  for (Progress& other : tracker_.all()) other.send(stamp_, heartbeat);
 }
 
 // ---- The lease ----
 
 void Leader::renew_lease() {
-  const Instant backed_at = tracker_.quorum_backing(stamp_);
-  if (backed_at <= backed_at_) return;
-  backed_at_ = backed_at;
-  // Timed from the sending, which was before any follower began to time its promise.
+  const Instant acked_at = tracker_.quorum_acked_at(stamp_);
+  if (acked_at <= acked_at_) return;
+  acked_at_ = acked_at;
+  // The lease is timed from the append's sending, which was before any follower began to time its
+  // promise not to vote.
   const Settings& settings = state_.settings;
-  lease_end_ = backed_at + duration_cast<Duration>(settings.lease * (1 - settings.drift_margin));
-  quorum_silence_.restart(backed_at + settings.election_max);
+  lease_end_ = acked_at + duration_cast<Duration>(settings.lease * (1 - settings.drift_margin));
+  check_quorum_timer_.restart(acked_at + settings.election_max);
 }
 
 bool Leader::may_serve_reads(Instant now, Index applied) const {
@@ -120,21 +122,22 @@ bool Leader::may_serve_reads(Instant now, Index applied) const {
 bool Leader::transfer_to(PeerId successor) {
   const Membership& membership = state_.log.membership();
   if (transfer_ || successor == state_.self || !membership.is_voter(state_.self)) return false;
-  if (!membership.is_voter(successor) || !tracker_.is_able(successor)) return false;
+  if (!membership.is_voter(successor) || !tracker_.is_active(successor)) return false;
   transfer_ = Transfer{successor, state_.now + state_.settings.transfer_timeout};
   return true;
 }
 
-void Leader::urge_successor(bool beat) {
-  if (transfer_->lease_given_up && !beat) return;
+void Leader::send_timeout_now_if_caught_up(bool heartbeat) {
+  if (transfer_->lease_given_up && !heartbeat) return;
   if (tracker_.find(transfer_->successor)->counted_match() < state_.log.last_index()) return;
   transfer_->lease_given_up = true;
   state_.send(transfer_->successor).mutable_timeout_now();
 }
 
-// A leader that is deaf but not dumb has kept its followers loyal until now. Its lease is long
-// over, so they need not wait out another silence.
-void Leader::abdicate() {
+// A leader that can send but not receive has kept its followers from timing out until now. Its
+// lease is long over, so it tells a follower to campaign at once, which saves another election
+// timeout.
+void Leader::send_timeout_now_to_any_voter() {
   RT_CHECK(state_.now >= lease_end_);
   const auto is_voter = [&](PeerId peer) { return state_.log.membership().is_voter(peer); };
   const auto successor = std::ranges::find_if(tracker_.all(), is_voter, &Progress::id);
@@ -164,9 +167,9 @@ bool Leader::add_learner(PeerId peer) {
   return true;
 }
 
-// A demoted member may be one that always lags under load. If its vote does not enlarge the quorum
-// it can hold nobody up, and the group survives no failure until it has that vote back.
-bool Leader::is_fit_to_vote(const Progress& learner) const {
+// A demoted member may be one that always lags under load. If its vote does not enlarge the quorum,
+// promoting it delays no commit, and the group survives no failure until it has that vote back.
+bool Leader::is_promotable(const Progress& learner) const {
   const Membership& membership = state_.log.membership();
   const MemberStatus status = status_of(learner, state_.now);
   const bool may_lag = membership.is_demoted(learner.id()) && membership.voters.size() % 2 == 0;
@@ -176,7 +179,7 @@ bool Leader::is_fit_to_vote(const Progress& learner) const {
 bool Leader::promote(PeerId learner) {
   Membership membership = state_.log.membership();
   if (!membership_is_settled() || std::erase(membership.learners, learner) == 0) return false;
-  if (!is_fit_to_vote(*tracker_.find(learner))) return false;
+  if (!is_promotable(*tracker_.find(learner))) return false;
   std::erase(membership.demoted, learner);
   membership.joining = learner;
   change_membership(membership);
@@ -226,9 +229,9 @@ bool Leader::begin_removal(PeerId voter, Membership membership) {
   std::erase(membership.voters, voter);
   membership.leaving = voter;
   // Without a live quorum the change could never be committed, nor undone.
-  const size_t able = std::ranges::count_if(
-      membership.voters, [&](PeerId remaining) { return tracker_.is_able(remaining); });
-  if (membership.voters.size() < kFewestVoters || able < membership.quorum()) return false;
+  const size_t active = std::ranges::count_if(
+      membership.voters, [&](PeerId remaining) { return tracker_.is_active(remaining); });
+  if (membership.voters.size() < kFewestVoters || active < membership.quorum()) return false;
   change_membership(membership);
   return true;
 }
@@ -242,7 +245,8 @@ void Leader::finish_transit() {
 }
 
 void Leader::change_membership(Membership membership) {
-  // One who has just left is spared too, since a recovering replica may still have to ask it.
+  // The generation of a member that has just left is kept too, since a recovering replica may still
+  // have to ask that member.
   std::vector<PeerId> spared = state_.log.membership().everybody();
   std::ranges::copy(membership.everybody(), std::back_inserter(spared));
   membership.generations = state_.generations();
@@ -256,7 +260,7 @@ MemberStatus Leader::status_of(const Progress& other, Instant now) const {
   return {.id = other.id(),
           .live = live,
           .recovering = other.is_recovering(),
-          .up_to_date = live && other.counted_match() >= commit_a_beat_earlier_,
+          .up_to_date = live && other.counted_match() >= commit_a_heartbeat_earlier_,
           .match = other.match()};
 }
 

@@ -1,4 +1,5 @@
-// One term's leadership: commitment, the lease, changes of membership, and handing over.
+// The leader's role in one term: replication and commitment, the lease, changes of membership, and
+// the transfer of leadership.
 //
 // The caller decides who the members are. The leader makes two changes by itself: it demotes a
 // silent voter to a learner, and promotes it again as soon as it is back. Meanwhile every
@@ -10,8 +11,8 @@
 #include <string>
 #include <vector>
 
+#include "raft/election_timer.h"
 #include "raft/hedge.h"
-#include "raft/silence.h"
 #include "raft/tracker.h"
 
 namespace roamtree::raft {
@@ -19,10 +20,10 @@ namespace roamtree::raft {
 class Leader {
  public:
   enum class Verdict {
-    kCarryOn,
+    kKeepLeading,
     kStepDown,
     // The lease was given up and nobody took over. Only a new term can have another.
-    kStandAgain,
+    kCampaign,
   };
 
   explicit Leader(State& state);
@@ -55,13 +56,13 @@ class Leader {
 
   void advance_commit();
   void renew_lease();
-  void send_appends(bool beat);
-  void urge_successor(bool beat);
-  void abdicate();
+  void send_appends(bool heartbeat);
+  void send_timeout_now_if_caught_up(bool heartbeat);
+  void send_timeout_now_to_any_voter();
   bool may_change_membership() const;
-  // It has appended the entry that completes its own removal or demotion.
+  // Whether the leader has appended the entry that completes its own removal or demotion.
   bool has_left() const;
-  bool is_fit_to_vote(const Progress& learner) const;
+  bool is_promotable(const Progress& learner) const;
   void promote_demoted_learner();
   void demote_silent_voter();
   bool begin_removal(PeerId voter, Membership membership);
@@ -70,25 +71,26 @@ class Leader {
   MemberStatus status_of(const Progress& other, Instant now) const;
 
   State& state_;
-  Tracker tracker_;
+  ProgressTracker tracker_;
   Hedge hedge_;
   // This term's first entry.
   Index term_start_;
-  // The last that was put on an append: the time, made to rise strictly.
+  // The stamp of the latest append: the time, made to rise strictly (raft/progress.h).
   Instant stamp_;
-  Instant beat_at_;
+  Instant heartbeat_at_;
 
-  Instant backed_at_ = Instant::min();
+  Instant acked_at_ = Instant::min();
   Instant lease_end_{};
-  Silence quorum_silence_;
+  // CheckQuorum: the leader steps down when no quorum has answered for an election timeout.
+  ElectionTimer check_quorum_timer_;
   std::optional<Transfer> transfer_;
-  // An entry appended since a voter fell silent. Its commit shows that the others can do without
-  // it.
+  // An entry appended since a voter fell silent. Its commit shows that the other voters can do
+  // without the silent one.
   std::optional<Index> trial_entry_;
 
   // Under load nobody holds the very last entry, so "up to date" looks back a little.
-  Index commit_at_last_beat_;
-  Index commit_a_beat_earlier_;
+  Index commit_at_last_heartbeat_;
+  Index commit_a_heartbeat_earlier_;
 };
 
 }  // namespace roamtree::raft

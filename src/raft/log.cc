@@ -36,7 +36,8 @@ void Log::load(Index first_index, std::vector<Entry> entries) {
     return;
   }
   for (size_t i = covered; i < entries.size(); ++i) {
-    // What follows nonsense is dropped. That leaves an older disk, which recovery can mend.
+    // A malformed entry is dropped with all that follow. That leaves an older disk, which recovery
+    // can mend.
     Entry& entry = entries[i];
     if (entry.term < last().term) break;
     if (entry.kind == EntryKind::kMembership && !parse_membership(entry.data)) break;
@@ -131,7 +132,7 @@ void Log::install(const SnapshotInfo& snapshot) {
   compact(index);
 }
 
-void Log::hand_over(Write& write) {
+void Log::fill_write(Write& write) {
   write.reset = std::exchange(reset_, false);
   write.first = written_ + 1;
   write.end = last_index() + 1;

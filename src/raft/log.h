@@ -40,12 +40,8 @@ class Log {
   size_t bytes_between(Index after, Index through) const;
 
   const Membership& membership() const { return memberships_.back().membership; }
-  // Its entry, or the base if that has been compacted away.
+  // The position of the latest membership's entry, or the base if that has been compacted away.
   LogPosition membership_since() const {
-    return position(std::max(memberships_.back().since, base_.index));
-  }
-  // Of the entry that holds it, or the base if that is later.
-  LogPosition membership_position() const {
     return position(std::max(memberships_.back().since, base_.index));
   }
   bool membership_is_committed() const { return memberships_.back().since <= commit_; }
@@ -60,8 +56,8 @@ class Log {
   void install(const SnapshotInfo& snapshot);
 
   bool has_unwritten() const { return reset_ || written_ < last_index(); }
-  // Fills in the entries of a write that has its ID.
-  void hand_over(Write& write);
+  // Fills in the range of entries for a write that already has its ID, and notes them as written.
+  void fill_write(Write& write);
   void on_synced(WriteId id);
   // The disk holds this log, or a checkpoint of it, up to here.
   Index synced() const { return synced_; }

@@ -13,9 +13,9 @@ std::vector<Entry> of_terms(std::initializer_list<uint64_t> terms) {
 
 LogPosition at(uint64_t term, uint64_t index) { return {Term{term}, Index{index}}; }
 
-Write hand_over(Log& log, uint64_t id) {
+Write fill_write(Log& log, uint64_t id) {
   Write write{.id = WriteId{id}};
-  log.hand_over(write);
+  log.fill_write(write);
   return write;
 }
 
@@ -29,17 +29,17 @@ TEST(Log, DiscardsStoredEntriesThatDoNot) {
   for (uint64_t first_index : {1, 4, 7}) {
     Log log({at(2, 5)}, Index{first_index}, of_terms({1, 1, 3}));
     EXPECT_EQ(log.last(), at(2, 5));
-    EXPECT_TRUE(hand_over(log, 1).reset);
+    EXPECT_TRUE(fill_write(log, 1).reset);
   }
 }
 
 TEST(Log, ASyncOfReplacedEntriesSaysNothingOfTheirReplacements) {
   Log log({}, Index{1}, of_terms({1}));
   for (Entry& entry : of_terms({1, 1})) log.append(entry);
-  hand_over(log, 1);
+  fill_write(log, 1);
   log.truncate_from(Index{3});
   log.append({Term{2}});
-  EXPECT_EQ(hand_over(log, 2).first, Index{3});
+  EXPECT_EQ(fill_write(log, 2).first, Index{3});
 
   log.on_synced(WriteId{1});
   EXPECT_EQ(log.synced(), Index{2});
@@ -66,7 +66,7 @@ TEST(Log, ASnapshotKeepsTheEntriesAfterItOnlyIfTheyFollowFromIt) {
 
   log.install({at(3, 3)});
   EXPECT_EQ(log.last(), at(3, 3));
-  EXPECT_TRUE(hand_over(log, 1).reset);
+  EXPECT_TRUE(fill_write(log, 1).reset);
 }
 
 TEST(Log, SkipsWholeTermsInSearchOfAMatch) {

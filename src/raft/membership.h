@@ -17,23 +17,26 @@ namespace roamtree::raft {
 // Keeps every per-member structure small, whatever a message claims.
 inline constexpr size_t kMaxMembers = 16;
 
-// No removal leaves fewer. A lone voter's writes are on one disk, and it has nobody to recover
-// from.
+// No removal leaves fewer voters than this. A lone voter's writes are on one disk, and it has
+// nobody to recover from.
 inline constexpr size_t kFewestVoters = 2;
 
 // Nobody has two roles, and at most one server is in transit.
 struct Membership {
-  // The first is quickest to stand for election after a start.
+  // The first voter is the quickest to campaign after a start.
   std::vector<PeerId> voters;
   std::vector<PeerId> learners;
-  // Was a learner, and will be a voter in the next membership.
+  // A server that was a learner, and will be a voter in the next membership.
   PeerId joining = kNobody;
-  // Was a voter, and will be gone from the next membership, or a learner there if it is demoted.
+  // A server that was a voter, and will be gone from the next membership, or be a learner there if
+  // it is demoted.
   PeerId leaving = kNobody;
-  // Those of the learners and the leaver that lost their vote by silence, and are owed it back.
+  // The learners, or the leaving server, that lost their votes by being silent. Each is promoted
+  // again when it is back.
   std::vector<PeerId> demoted;
-  // What the leader knew when it made this change. So a new voter, whom no earlier start had to
-  // ask, cannot learn of its promotion without learning which processes are superseded.
+  // The generations that the leader knew when it made this change. So a new voter, which no earlier
+  // start had to ask, cannot learn of its promotion without learning which processes are
+  // superseded.
   Generations generations;
 
   bool is_voter(PeerId peer) const;

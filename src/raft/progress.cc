@@ -21,16 +21,17 @@ void Progress::receive(const pb::RaftMessage::AppendReply& reply, Instant stamp)
   const Index synced{reply.synced()};
   if (echoed <= forgotten_at_ || echoed > stamp || synced > state_->log.last_index()) return;
   if (incarnation_.value_or(reply.incarnation()) != reply.incarnation()) {
-    // Nothing says which of the two is the later, so believe neither until it answers afresh.
-    meet(reply.incarnation(), stamp);
+    // Nothing says which of the two incarnations is the later, so neither is believed until it
+    // answers afresh.
+    observe_incarnation(reply.incarnation(), stamp);
     return;
   }
   // An incarnation recovers only once, so a reply that says otherwise was overtaken.
   recovering_ = reply.recovering() && (recovering_ || !incarnation_);
   incarnation_ = reply.incarnation();
   heard_at_ = state_->now;
-  unanswered_beats_ = 0;
-  if (!reply.recovering()) backed_at_ = std::max(backed_at_, echoed);
+  unanswered_heartbeats_ = 0;
+  if (!reply.recovering()) acked_at_ = std::max(acked_at_, echoed);
 
   match_ = std::max(match_, synced);
   next_ = std::max(next_, match_ + 1);
@@ -38,7 +39,7 @@ void Progress::receive(const pb::RaftMessage::AppendReply& reply, Instant stamp)
   if (reply.has_retry_from() && echoed > rewound_at_) rewind(from_proto(reply.retry_from()), stamp);
 }
 
-void Progress::meet(uint64_t incarnation, Instant stamp) {
+void Progress::observe_incarnation(uint64_t incarnation, Instant stamp) {
   if (incarnation_ == incarnation) return;
   forget(stamp);
   incarnation_ = incarnation;
@@ -56,7 +57,7 @@ void Progress::forget(Instant stamp) {
   incarnation_.reset();
   recovering_ = true;
   match_ = Index{0};
-  backed_at_ = Instant::min();
+  acked_at_ = Instant::min();
   forgotten_at_ = stamp;
   probe_due_ = true;
 }
@@ -85,17 +86,17 @@ bool Progress::has_entries_to_send() const {
 // After a lull there is no batch to wait for.
 bool Progress::entries_may_wait() const {
   const Log& log = state_->log;
-  return spare_ && !in_lull_ && next_ > due_through_ &&
+  return spare_ && !is_idle_ && next_ > due_through_ &&
          log.bytes_between(next_ - 1, log.last_index()) < state_->settings.spare_batch_bytes;
 }
 
-void Progress::send(Instant stamp, bool beat) {
+void Progress::send(Instant stamp, bool heartbeat) {
   const Log& log = state_->log;
   const Settings& settings = state_->settings;
-  if (beat) {
-    unanswered_beats_++;
+  if (heartbeat) {
+    unanswered_heartbeats_++;
     due_through_ = log.last_index();
-    in_lull_ = true;
+    is_idle_ = true;
   }
   // A member behind the base is asked whether it has the base, as it will after a snapshot.
   const Index previous = std::max(next_ - 1, log.base().index);
@@ -103,8 +104,8 @@ void Progress::send(Instant stamp, bool beat) {
   if (has_entries_to_send()) {
     through = end_of_batch(log, previous, settings.max_append_bytes);
     next_ = through + 1;
-    in_lull_ = false;
-  } else if (!probe_due_ && !(beat && state_->now >= sent_at_ + settings.heartbeat / 2)) {
+    is_idle_ = false;
+  } else if (!probe_due_ && !(heartbeat && state_->now >= sent_at_ + settings.heartbeat / 2)) {
     return;
   }
   pb::RaftMessage::Append& append = *state_->send(id_).mutable_append();
@@ -119,7 +120,7 @@ bool Progress::is_live(Instant now) const {
 }
 
 bool Progress::is_silent() const {
-  return unanswered_beats_ * state_->settings.heartbeat > state_->settings.demote_after;
+  return unanswered_heartbeats_ * state_->settings.heartbeat > state_->settings.demote_after;
 }
 
 }  // namespace roamtree::raft

@@ -1,4 +1,5 @@
-// What a leader knows of one other member, and what it may send to it next.
+// What a leader knows of one other member (the paper's matchIndex and nextIndex), and what it may
+// send to that member next.
 //
 // Appends are always pipelined. A wrong guess at `next`, or a lost append, shows as a rejection of
 // a later one, if only of a heartbeat, and costs at most one window of bytes.
@@ -22,26 +23,29 @@ class Progress {
   void receive(const pb::RaftMessage::AppendReply& reply, Instant stamp);
   // Unless this is the incarnation already known, forgets all that the member has acknowledged,
   // and all that is still on its way.
-  void meet(uint64_t incarnation, Instant stamp);
-  // The same if a later process has started at its address, which the leader may hear from others.
+  void observe_incarnation(uint64_t incarnation, Instant stamp);
+  // Forgets the same if a later process has started at the member's address, which the leader may
+  // hear from others.
   void forget_if_superseded(Instant stamp);
 
-  // A spare's entries may wait for the next beat (raft/hedge.h).
+  // A spare's entries may wait for the next heartbeat (raft/hedge.h).
   void set_spare(bool spare) { spare_ = spare; }
   bool has_entries_to_send() const;
   // Sends the entries that fit the window; failing that, a heartbeat if one is owed.
-  void send(Instant stamp, bool beat);
+  void send(Instant stamp, bool heartbeat);
 
   PeerId id() const { return id_; }
   Index match() const { return match_; }
   bool is_live(Instant now) const;
-  // Counted in heartbeats, so that a pause of the leader's own is not held against the member.
+  // Whether the member has been silent for long enough to be demoted. The time is counted in
+  // heartbeats, so that a pause of the leader's own is not held against the member.
   bool is_silent() const;
   bool is_recovering() const { return recovering_; }
-  // What it adds to a quorum.
+  // The match index that counts towards a quorum: zero while the member is recovering.
   Index counted_match() const { return recovering_ ? Index{0} : match_; }
-  // It will not vote for a lease's length after this instant.
-  Instant backed_at() const { return backed_at_; }
+  // The stamp of the latest append that the member acknowledged. It will not vote for a lease's
+  // length after this instant.
+  Instant acked_at() const { return acked_at_; }
 
  private:
   void forget(Instant stamp);
@@ -63,14 +67,14 @@ class Progress {
   Instant forgotten_at_;
   Instant rewound_at_;
 
-  Instant backed_at_ = Instant::min();
+  Instant acked_at_ = Instant::min();
   Instant heard_at_ = Instant::min();
-  int64_t unanswered_beats_ = 0;
+  int64_t unanswered_heartbeats_ = 0;
   Instant sent_at_ = Instant::min();
-  // The end of the log at the last beat.
+  // The end of the log at the last heartbeat.
   Index due_through_{};
-  // No entries were sent at that beat, nor since.
-  bool in_lull_ = true;
+  // No entries were sent at that heartbeat, nor since.
+  bool is_idle_ = true;
   bool probe_due_ = true;
   bool spare_ = false;
 };

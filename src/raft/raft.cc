@@ -10,7 +10,8 @@
 namespace roamtree::raft {
 namespace {
 
-// No era has this many elections. Believing it would bring the terms near the next.
+// No era has this many elections. Accepting such a term would bring the terms close to the next
+// era's.
 constexpr uint64_t kMaxTermsInEra = uint64_t{1} << 31;
 // Questions are repeated, so those that pile up behind a stalled disk can be dropped.
 constexpr size_t kMaxOwedAnswers = 4 * kMaxMembers;
@@ -26,8 +27,8 @@ Raft::Raft(Start start, const Settings& settings, Random& random, Instant now)
       deadline_(now) {
   state_.lost_log_end = start.lost_log_end;
   if ((start.trust_disk || planted(Bug::kVoteWithOldDisk)) && state_.is_established()) {
-    // It has fenced nobody off, so it goes on as the process that last ran on this disk. A
-    // salvaged disk, which begins an era, has had none.
+    // The replica has fenced nobody off, so it keeps the generation of the process that last ran on
+    // this disk. A salvaged disk, which begins an era, has had no such process.
     if (generation() == kNoGeneration || state_.is_superseded()) state_.begin_generation();
     finish_recovery(Follower(state_));
   } else {
@@ -70,7 +71,7 @@ void Raft::begin_recovery() {
   role_.emplace<Recovering>(Recovering{Recovery(state_, hint_), Follower(state_)});
 }
 
-void Raft::step_aside_if_superseded() {
+void Raft::recover_if_superseded() {
   if (recovering() || !state_.is_superseded()) return;
   RT_REACHED("raft: a replica learnt that it was superseded");
   owed_vote_.reset();
@@ -143,7 +144,7 @@ bool Raft::admit(PeerId from, const pb::RaftMessage& message) {
     state_.learn(*theirs);
   }
   state_.learn(from, generation);
-  step_aside_if_superseded();
+  recover_if_superseded();
   if (!state_.is_superseded(from, generation)) return true;
 
   RT_REACHED("raft: ignored a superseded process");
@@ -281,7 +282,7 @@ void Raft::on_copy_request(PeerId from, const pb::RaftMessage::CopyRequest& requ
 
 void Raft::on_copy(const pb::RaftMessage::Copy& copy) {
   if (!recovering()->recovery.receive(copy)) return;
-  // It may have replaced entries that a leader, silent for now, was told are here.
+  // The copy may have replaced entries that a leader, silent for now, was told are here.
   state_.incarnation = state_.random.next();
   become_follower();
 }
@@ -291,7 +292,7 @@ void Raft::on_copy(const pb::RaftMessage::Copy& copy) {
 Effects Raft::poll(Instant now) {
   advance_to(now);
   state_.learn_from_log();
-  step_aside_if_superseded();
+  recover_if_superseded();
   send_owed_vote();
   send_owed_answers();
   std::optional<Instant> deadline;
@@ -340,12 +341,12 @@ std::optional<Instant> Raft::run(Candidate& candidate) {
 
 std::optional<Instant> Raft::run(Leader& leader) {
   switch (leader.poll()) {
-    case Leader::Verdict::kCarryOn:
+    case Leader::Verdict::kKeepLeading:
       return leader.deadline();
     case Leader::Verdict::kStepDown:
       become_follower();
       break;
-    case Leader::Verdict::kStandAgain:
+    case Leader::Verdict::kCampaign:
       become_candidate(Candidate::Reason::kLeaseGivenUp);
       break;
   }
@@ -387,8 +388,9 @@ Index Raft::pack_committed(Index previous, size_t max_bytes,
   return through;
 }
 
-// They were committed in the sender's term or before. So any leader that this replica listens to
-// from now on has them too, and they replace nothing that it has been told is here.
+// The entries were committed in the sender's term or before. So any leader that this replica
+// listens to from now on has them too, and they replace nothing that such a leader has been told is
+// here.
 bool Raft::add_committed(Term senders_term, const pb::RaftMessage::Entries& entries, Instant now) {
   if (!is_credible(raw(senders_term)) || era_of(raw(senders_term)) != era()) return false;
   advance_to(now);
@@ -461,7 +463,7 @@ bool Raft::is_outdated_by(const pb::RaftMessage& message) const {
   return era_of(message.term()) > era() && term() != Term{0} && is_credible(message.term());
 }
 
-// ---- Looking on ----
+// ---- Status ----
 
 Role Raft::role() const {
   if (leading()) return Role::kLeader;

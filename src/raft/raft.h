@@ -8,11 +8,8 @@
 // `now` never goes back, and the one given to `receive` was read after the message arrived.
 //
 // No start trusts its disk. A replica begins by recovering: it asks the other voters how far they
-// have got, and neither votes nor counts until its own disk is as good as the best of theirs. So
-// committed entries survive any crashes, and one disk at a time that goes back or is wiped.
-// So that a dead voter does not hold up another's recovery, the leader soon demotes it (leader.h).
-// Asking also fences off every earlier process at its address, in case one is still running.
-// journal/consensus.md, journal/old-disks.md and journal/twins.md give the arguments.
+// have got, and neither votes nor counts until its own disk is as up to date as the best of theirs.
+// raft/recovery.h tells that protocol, and journal/consensus.md argues for the rest.
 #pragma once
 
 #include <optional>
@@ -37,8 +34,8 @@ struct Start {
   PeerId self = kNobody;
   Saved saved;
   Hint hint;
-  // The operator vouches for the disk, so nobody is asked. Ignored if the replica is empty, or has
-  // not recovered since it was.
+  // The operator confirms that the disk is current, so recovery is skipped. Ignored if the replica
+  // is empty, or has not recovered since it was.
   bool trust_disk = false;
   // How far the log of a damaged replica had got, if this one is taking its place. Should another
   // voter have lost its log too, entries up to here may be committed and held by nobody. This
@@ -57,12 +54,12 @@ class Raft {
 
   // ---- Driving it ----
 
-  // Ignores whatever makes no sense.
+  // Malformed messages are ignored.
   void receive(PeerId from, const pb::RaftMessage& message, Instant now);
-  // This write and all before it are durable.
+  // Reports that this write, and all before it, are durable.
   void synced(WriteId id, Instant now);
   void set_hint(Hint hint);
-  // When to call `poll`: in the past if there is something to do. Costs one load.
+  // When to call `poll`: in the past if there is something to do. This only reads a member.
   Instant deadline() const { return deadline_; }
   // Runs the timers and hands over all that is owed: at most one append for each follower.
   Effects poll(Instant now);
@@ -93,7 +90,7 @@ class Raft {
   // and under a live lease, may a server that `membership` leaves out be told to delete its
   // replica.
   bool membership_is_settled() const;
-  // Every member, the leader too.
+  // On a leader, the status of every member, its own included.
   std::vector<MemberStatus> members(Instant now) const;
 
   // ---- The log, which is all in memory ----
@@ -139,7 +136,7 @@ class Raft {
   // replica: what it has committed may no longer be the group's history.
   bool is_outdated_by(const pb::RaftMessage& message) const;
 
-  // ---- Looking on ----
+  // ---- Status ----
 
   Role role() const;
   bool is_leader() const { return leading() != nullptr; }
@@ -149,14 +146,15 @@ class Raft {
   PeerId leader() const;
   // The latest in the log. It has no voters while the replica is empty.
   const Membership& membership() const { return state_.log.membership(); }
-  // Those whose silence keeps this replica recovering. Empty if it only has to catch up.
+  // The servers that must answer before this replica can recover. Empty if it only has to catch up.
   std::vector<PeerId> waiting_for() const;
   // Whether `trust_disk` would count for this replica: see HardState::established.
   bool is_established() const { return state_.is_established(); }
   Generation generation() const { return state_.generation(); }
   const Generations& generations() const { return state_.generations(); }
-  // It had recovered, and has since heard of a later process at its address. It is recovering, and
-  // waits for every member that is silent or is recovering too.
+  // Whether the replica had recovered, and has since heard of a later process at its address. It
+  // then stands by (raft/recovery.h), and waits for every member that is silent or is recovering
+  // too.
   bool is_superseded() const { return recovering() && recovering()->recovery.stands_by(); }
 
  private:
@@ -187,7 +185,7 @@ class Raft {
   void become_candidate(Candidate::Reason reason);
   void begin_recovery();
   void finish_recovery(Follower follower);
-  void step_aside_if_superseded();
+  void recover_if_superseded();
 
   // Notes the generations that a message tells of. Returns whether to act on the rest of it.
   bool admit(PeerId from, const pb::RaftMessage& message);
@@ -213,9 +211,9 @@ class Raft {
   State state_;
   Hint hint_;
   std::variant<Follower, Recovering, Candidate, Leader> role_;
-  // Granted, and waiting for the disk.
+  // A vote that has been granted, and is sent once it is on the disk.
   std::optional<OwedVote> owed_vote_;
-  // Waiting for the askers' generations to reach the disk.
+  // Answers to questions, which are sent once the askers' generations are on the disk.
   std::set<OwedAnswer> owed_answers_;
   Instant deadline_;
 };

@@ -9,7 +9,8 @@
 namespace roamtree::raft {
 namespace {
 
-// Has no leader. Its one entry is the founding membership, the same whoever writes it.
+// The founding term has no leader. Its one entry is the first membership, which is the same whoever
+// writes it.
 constexpr Term kFoundingTerm{1};
 
 }  // namespace
@@ -37,7 +38,7 @@ void Recovery::poll(bool hears_leader) {
   if (has_caught_up()) return state_.set_established(true);
 
   if (state_.now >= repeat_at_) {
-    repeat_at_ = state_.next_beat();
+    repeat_at_ = state_.next_heartbeat();
     if (survey_concluded_) begin_survey();
     survey_.repeat();
   }
@@ -52,7 +53,7 @@ void Recovery::poll(bool hears_leader) {
 
 void Recovery::stand_by() {
   if (state_.now < repeat_at_) return;
-  repeat_at_ = state_.next_beat();
+  repeat_at_ = state_.next_heartbeat();
   survey_.repeat();
   survey_.ask(hint_.members);
 }
@@ -62,7 +63,7 @@ bool Recovery::must_start_over() const {
 }
 
 bool Recovery::has_heard_enough() const {
-  if (is_adrift() && !survey_.found_leader()) return false;
+  if (has_no_trusted_membership() && !survey_.found_leader()) return false;
   return !survey_.best().is_empty() && survey_.missing(referrals()).empty();
 }
 
@@ -73,14 +74,15 @@ void Recovery::begin_survey() {
 }
 
 void Recovery::conclude_survey() {
-  if (!forgotten_by_all_) {
-    forgotten_by_all_ = true;
+  if (!has_fenced_predecessors_) {
+    has_fenced_predecessors_ = true;
     begin_survey();
     return;
   }
   survey_concluded_ = true;
   const Survey::Answer best = survey_.best();
-  // Every answer has raised the term to its own. An earlier incarnation may have voted in that one.
+  // Every answer has raised this replica's term to its sender's. An earlier process may have voted
+  // in that term, so the vote is spent.
   if (!target_ && state_.voted_for() == kNobody) state_.vote_for(state_.self);
   // An earlier process that is still running may have held or backed a lease until it was fenced.
   if (!target_) state_.promise_until(state_.now + state_.settings.lease);
@@ -88,7 +90,8 @@ void Recovery::conclude_survey() {
       survey_.others_hold_all_entries() ? best.last : std::max(best.last, state_.lost_log_end);
   target_ = std::min(wanted, target_.value_or(wanted));
 
-  // A stranger waits until it is added, and a leader that answered is about to send its log anyway.
+  // A replica that is not a member waits until it is added, and a leader that answered is about to
+  // send its log anyway.
   const bool should_copy =
       best.from != state_.self && best.membership.contains(state_.self) && !survey_.found_leader();
   source_ = should_copy ? best.from : kNobody;
@@ -119,15 +122,15 @@ bool Recovery::receive(const pb::RaftMessage::Copy& copy) {
   if (theirs <= state_.log.last()) return false;
 
   const Merged merged = merge(copy.entries(), state_.term(), state_.log);
-  if (merged.outcome == Merged::kNonsense) return false;
+  if (merged.outcome == Merged::kMalformed) return false;
   if (source_ != kNobody && merged.position != theirs) request_copy(merged.position);
-  if (merged.outcome == Merged::kDoesNotFit) return false;
+  if (merged.outcome == Merged::kMismatch) return false;
   RT_REACHED("raft: copied the log of a member that does not lead");
   return true;
 }
 
-// A leader may promote it once it is done. Had its disk no word of that, a restart would leave a
-// voter that not even the operator can vouch for.
+// A leader may promote the replica once it is done, so `established` must be on the disk first.
+// Otherwise a restart would leave a voter for which not even `trust_disk` counts.
 bool Recovery::is_done() const { return has_caught_up() && state_.is_established(); }
 
 bool Recovery::has_caught_up() const {

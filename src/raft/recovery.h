@@ -1,19 +1,75 @@
-// Brings a replica that has just started to the point where it may vote and count again.
+// Recovery: how a replica that has just started earns back the right to vote and to count towards
+// a quorum. This header tells the whole protocol, and names the file that holds each part.
 //
-// The first complete survey only fences off the earlier processes at this address: whoever answers
-// has this one's generation on its disk, and if it leads, has forgotten what they acknowledged.
-// After it, nothing more can be committed on their word, even if they are still running. So each
-// later survey yields a target: a log that holds all that they helped to commit. Any one target
-// will do, and surveys go on until one is reached, because the best log may have been unsynced, and
-// vanish.
+// Raft assumes that a server never forgets a vote or an entry that it has acknowledged. But a disk
+// may be *old* (restored from a backup, or cut short by damage) or *empty* (new or wiped), and an
+// old disk looks just like a current one. So no start trusts its disk. A *recovering* replica takes
+// appends like any follower, but it does not vote, and its replies say that they do not count.
 //
-// A leader brings the log up to date as it would any follower's. Without one, the replica copies
-// from whoever has the best log.
+// ---- The steps ----
+//
+// 1. The replica takes a new *generation*, a number above that of every earlier process that it
+//    knows of, and syncs it. Every message names its sender's generation, and a process is ignored
+//    once it is *superseded* by a later one at the same address (generations.h, Raft::admit).
+//
+// 2. The first round of questions, or *survey* (survey.h), fences off the earlier processes at this
+//    address, which may still be running. A member answers only once it has the asker's generation
+//    on its disk (Raft::send_owed_answers). A leader also forgets all that the earlier processes
+//    acknowledged (progress.h). After this round, nothing more can be committed on their word.
+//
+// 3. The second round finds a *target*: the end of the most up-to-date log among the answers, which
+//    holds every entry that the earlier processes helped to commit. The first round's answers would
+//    not do, since an entry may have been committed between two of them. The best log may have been
+//    unsynced, and vanish, so surveys are repeated, and reaching any one target is enough.
+//
+// 4. The replica catches up. A leader brings its log up to date as it would any follower's. Without
+//    a leader, the replica copies from the member with the best log (Recovery::request_copy).
+//
+// 5. Once its disk has reached the target, the replica is *established* (HardState, in types.h) and
+//    becomes a follower. It treats its vote in the latest term that it was told of as spent, and
+//    for one lease it helps elect nobody, since an earlier process may have voted or backed a
+//    lease.
+//
+// ---- Who must answer (Survey::missing) ----
+//
+// A voter needs an answer from every other voter, and from any member that is joining or leaving
+// (membership.h). A majority is not enough: any one of them may hold the only other copy of an
+// entry, or be a candidate that is counting on a forgotten vote. A learner needs only a majority.
+//
+// So a dead voter would block the recovery of all the others. To prevent that, the leader *demotes*
+// a silent voter to a learner, and promotes it again when it is back (leader.h). Demotion never
+// leaves fewer than two voters, and in a group of two, every commit is on both disks.
+//
+// ---- Empty disks ----
+//
+// The log of a replica that is not established may name members that left long ago, or none. Such a
+// replica also asks the servers in its Hint, and its own answers *refer* askers to those servers.
+// If all the hinted servers are empty and agree on the list, they may found the group. A replica
+// that replaces a damaged one remembers how far the lost log reached (Start::lost_log_end).
+//
+// ---- A superseded process ----
 //
 // A replica that had recovered, and then learns that it is superseded, knows that its disk is old.
 // It first *stands by*: it answers nobody, and leaves the address to the later process, until the
-// members that it needs have answered and none of them is recovering. One that is may have lost its
-// disk, and be waiting for the only other copy of an entry, which that later process holds.
+// members that it needs have answered and none of them is recovering. A recovering member may have
+// lost its disk, and be waiting for the only other copy of an entry, which the later process holds.
+// The replica then starts again from step 1.
+//
+// ---- Invariants ----
+//
+//  - A recovering replica casts no vote, and counts towards no commit and no lease.
+//  - A process sends nothing until its generation is durable, and the generation that a replica
+//    knows for an address never falls.
+//  - A replica finishes recovering only when its disk holds every entry that an earlier process at
+//    its address helped to commit.
+//  - A copy replaces entries only with those of a more up-to-date log.
+//
+// So committed entries survive any crashes, and one disk at a time that is old or empty. The price
+// is availability: when a server that must answer is silent, the replica waits, and says for whom.
+// The operator can skip recovery by confirming that a disk is current (Start::trust_disk).
+//
+// journal/old-disks.md, journal/twins.md and journal/demotion.md give the arguments, and
+// tools/model checks a model of the protocol.
 #pragma once
 
 #include <optional>
@@ -25,16 +81,18 @@ namespace roamtree::raft {
 
 // What the caller knows of the group from outside it.
 struct Hint {
-  // Who should hold a replica, this one included. They are asked as well as the members that the
-  // log names, who may all be gone. An empty replica has nobody else to ask.
+  // The servers that should hold a replica, this one included. They are asked as well as the
+  // members that the log names, who may all be gone. An empty replica has nobody else to ask.
   std::vector<PeerId> members;
   // If all of `members` are empty and were given the same list, they become the first voters.
   bool may_found = false;
 };
 
+// Runs steps 2 to 4 for one start of one replica. Raft owns it while the replica is recovering.
 class Recovery {
  public:
-  // Stands by if the replica is superseded. `hint` must outlive this, and may change.
+  // The replica stands by if it is already superseded. `hint` must outlive the Recovery, and may
+  // change.
   Recovery(State& state, const Hint& hint);
 
   void receive(PeerId from, Generation generation, const pb::RaftMessage::Answer& answer);
@@ -45,16 +103,19 @@ class Recovery {
 
   bool is_done() const;
   bool stands_by() const { return stands_by_; }
-  // The replica must take a new generation, and recover from the beginning.
+  // Whether the replica must take a new generation, and recover from the beginning.
   bool must_start_over() const;
+  // The servers that have yet to answer the present survey.
   std::vector<PeerId> waiting_for() const;
-  // Whom others should ask instead of relying on this replica's answer.
+  // The servers that others should ask instead of relying on this replica's answer.
   std::vector<PeerId> referrals() const;
-  bool may_answer() const { return !stands_by_ && !is_adrift(); }
+  bool may_answer() const { return !stands_by_ && !has_no_trusted_membership(); }
 
  private:
-  // It can neither vouch for its own log nor say whom to ask instead.
-  bool is_adrift() const { return !state_.is_established() && hint_.members.empty(); }
+  // The replica can neither rely on its own log nor say whom to ask instead.
+  bool has_no_trusted_membership() const {
+    return !state_.is_established() && hint_.members.empty();
+  }
   bool has_heard_enough() const;
   bool has_caught_up() const;
   void stand_by();
@@ -71,11 +132,13 @@ class Recovery {
   Instant survey_began_;
   bool survey_concluded_ = false;
   Instant repeat_at_;
-  bool forgotten_by_all_ = false;
-  // The lowest so far, or a busy group would never be caught up with.
+  // The first survey is complete.
+  bool has_fenced_predecessors_ = false;
+  // The lowest target of any survey so far. Otherwise the replica would never catch up with a busy
+  // group.
   std::optional<LogPosition> target_;
 
-  // Whom to copy from, if anybody. One request is out at a time.
+  // The member to copy from, if any. One request is outstanding at a time.
   PeerId source_ = kNobody;
   std::optional<uint64_t> copy_nonce_;
   Instant copy_again_at_;

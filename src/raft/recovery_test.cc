@@ -49,7 +49,7 @@ TEST_F(OldDisk, AnEmptyOneIsNoDifferentAndCannotBeTrusted) {
   expect_write_survives();
 }
 
-TEST_F(OldDisk, TheOperatorMayVouchForADisk) {
+TEST_F(OldDisk, TheOperatorMayConfirmADisk) {
   write_on_a_and_b_only();
   group[A].crash();
   group[B].crash();
@@ -315,7 +315,7 @@ TEST_F(OldDisk, NorDoesOneThatHasNotBeenToldWhoTheMembersAre) {
   for (PeerId id : {A, B, C}) EXPECT_TRUE(is_recovering(id));
 }
 
-TEST_F(OldDisk, TheOperatorCanVouchForAVoterThatCrashedTheMomentItWasPromoted) {
+TEST_F(OldDisk, TheOperatorCanConfirmAVoterThatCrashedTheMomentItWasPromoted) {
   group[C].crash();
   group[D].sync_time = 50ms;
   ASSERT_TRUE(add_learner(D));

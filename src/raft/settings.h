@@ -8,7 +8,7 @@
 namespace roamtree::raft {
 
 struct Settings {
-  // Several fit in a lease, so that one lost or late heartbeat interrupts no reads.
+  // Several heartbeats fit in a lease, so that one that is lost or late interrupts no reads.
   Duration heartbeat = 60ms;
   // How long a replica refuses to vote after it hears from a leader, and after it starts.
   Duration lease = 300ms;
@@ -27,19 +27,21 @@ struct Settings {
   // How long a superseded replica leaves its address to the other process. If both stay reachable
   // they take turns, so this must leave time to elect a leader and serve.
   Duration superseded_pause = 2s;
-  // The generations of so many servers that are not members are kept (raft/generations.h).
+  // How many servers that are no longer members keep their generations listed (raft/generations.h).
   size_t max_former_members = 32;
 
   // A voter that the quorum does not need is sent its entries with the heartbeats, or once they
   // take this much: about 16 small writes, which makes a packet and a sync cheap for each.
   size_t spare_batch_bytes = 2 << 10;
-  // Or when a commit has taken twice as long as usual, within these bounds.
+  // Such a voter is also sent its entries when a commit has taken twice as long as usual, within
+  // these bounds (raft/hedge.h).
   Duration min_hedge_delay = 1ms;
   Duration max_hedge_delay = 15ms;
 
   // One append holds this much, or a single larger entry.
   size_t max_append_bytes = 512 << 10;
-  // Sent to one follower and not yet on its disk. Enough for 100 MB/s at a round trip of 20 ms.
+  // The bytes that may be sent to one follower and not yet be on its disk (etcd's Inflights). This
+  // is enough for 100 MB/s at a round trip of 20 ms.
   size_t max_in_flight_bytes = 2 << 20;
   // Proposals are refused while this much waits for a quorum,
   size_t max_uncommitted_bytes = 16 << 20;

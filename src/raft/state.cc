@@ -64,7 +64,7 @@ void State::learn(const Generations& others) {
 }
 
 void State::learn_from_log() {
-  const LogPosition position = log.membership_position();
+  const LogPosition position = log.membership_since();
   if (std::exchange(learnt_from_, position) != position) learn(log.membership().generations);
 }
 
@@ -82,7 +82,7 @@ Duration State::draw_election_timeout() {
   return random.between(settings.election_min, settings.election_max);
 }
 
-Instant State::next_beat() const {
+Instant State::next_heartbeat() const {
   return now - now.time_since_epoch() % settings.heartbeat + settings.heartbeat;
 }
 
@@ -127,7 +127,7 @@ Effects State::take_effects() {
     last_write_ = next_write();
     Write& write = effects_.write.emplace(Write{.id = last_write_});
     if (hard_state_changed) write.hard_state = hard_state_;
-    log.hand_over(write);
+    log.fill_write(write);
   }
   return std::exchange(effects_, {});
 }

@@ -19,11 +19,13 @@ class State {
   const Settings settings;
   Random& random;
   Log log;
-  // The latest that the caller has given.
+  // The latest time that the caller has given.
   Instant now;
-  // A lease that this replica backed, or held, may be live until then. It helps elect nobody.
+  // A lease that this replica backed, or held, may be live until this instant. Before then, the
+  // replica helps elect nobody.
   Instant promised_until;
-  // Drawn afresh whenever the log may have lost something that a leader was told it had.
+  // A random number that names this log to its leader. It is drawn afresh whenever the log may have
+  // lost something that a leader was told it had.
   uint64_t incarnation;
   // As in Start.
   LogPosition lost_log_end;
@@ -34,18 +36,20 @@ class State {
   void vote_for(PeerId candidate);
   bool is_established() const { return hard_state_.established; }
   void set_established(bool established);
-  // And with it the rest of the hard state.
+  // Whether the vote, and with it the rest of the hard state, is on the disk.
   bool vote_is_durable() const { return hard_state_write_ <= last_synced_; }
 
-  // This process's own, and the latest that it knows of at each address (raft/generations.h).
+  // This process's generation, and the latest that it knows of at each address
+  // (raft/generations.h).
   Generation generation() const { return generation_; }
   const Generations& generations() const { return hard_state_.generations; }
-  // Nothing is sent until the new one is on the disk, so the next start will draw a later one.
+  // Takes a new generation. Nothing is sent until it is on the disk, so the next start will draw a
+  // later one.
   void begin_generation();
   bool generation_is_durable() const { return generation_write_ <= last_synced_; }
   void learn(PeerId peer, Generation generation);
   void learn(const Generations& others);
-  // From the latest membership. Costs little unless that is new.
+  // Learns the generations in the latest membership. This is cheap unless that membership is new.
   void learn_from_log();
   bool is_superseded(PeerId peer, Generation generation) const;
   bool is_superseded() const { return is_superseded(self, generation_); }
@@ -54,11 +58,11 @@ class State {
   Duration draw_election_timeout();
   // The next multiple of the heartbeat interval, so that all groups of a server share one wake-up
   // and one packet for each peer.
-  Instant next_beat() const;
+  Instant next_heartbeat() const;
 
   // A message of the current term, to be filled in before the next is begun.
   pb::RaftMessage& send(PeerId to);
-  // Does nothing while one is on its way, or shortly after.
+  // Asks the caller to send the peer a snapshot, unless one is on its way or has only just ended.
   void request_snapshot(PeerId peer);
   void snapshot_ended(PeerId peer);
 

@@ -7,7 +7,8 @@
 namespace roamtree::raft {
 namespace {
 
-// Old members, hinted ones and those they lead to. Only nonsense could fill it.
+// Room for former members, hinted ones, and those that they refer to. Only malformed messages could
+// fill it.
 constexpr size_t kMaxAnswers = 4 * kMaxMembers;
 
 void add_all(const std::vector<PeerId>& more, std::vector<PeerId>& peers) {
@@ -82,8 +83,9 @@ bool Survey::others_hold_all_entries() const {
   return voters != std::vector{state_->self} && referrals_of(voters).empty();
 }
 
-// A voter that is in every quorum has missed no change of membership, so the member that it says is
-// demoted has nothing to add. It excuses just that one, because it may be a twin that has only now
+// Returns the demoted member, if any, whose answer is not needed. A voter that is in every quorum
+// has missed no change of membership, so the member that it says is demoted has nothing to add.
+// Only that one member is excused, because the voter may be a superseded process that has only now
 // woken, and then any two members include one that knows better.
 PeerId Survey::excused() const {
   for (const auto& [peer, answer] : answers_) {
@@ -106,8 +108,9 @@ std::vector<PeerId> Survey::missing(const std::vector<PeerId>& referrals) const 
     silent = short_of_majority(membership.voters);
     add_all(short_of_majority(voters_and(membership.leaving, membership)), silent);
   }
-  // A new replica may stand where a member was deleted long ago. It cannot say that this membership
-  // is obsolete, as that member could have, but it knows who can. A leader settles the matter too.
+  // A new replica may be at the address of a member that was deleted long ago. The new replica
+  // cannot say that this membership is obsolete, as that member could have, but its referrals can.
+  // A leader settles the matter too.
   if (!found_leader()) {
     std::vector<PeerId> referred = referrals;
     add_all(referrals_of(deciding), referred);

@@ -1,4 +1,5 @@
 // One round of a recovering replica's questions, and the rule for when it has heard enough.
+// raft/recovery.h tells how the rounds fit together.
 //
 // The best log among the answers and the replica's own names the members that matter:
 //  - A voter, or a member in transit, needs every other such member. Any one of them may hold the
@@ -30,22 +31,23 @@ class Survey {
 
   explicit Survey(State& state) : state_(&state), nonce_(state.random.next()) {}
 
-  // Asks those not asked yet. `hinted` are asked in any case, but need not answer.
+  // Sends the question to the servers that have not been asked yet. `hinted` are always asked, but
+  // need not answer.
   void ask(const std::vector<PeerId>& hinted);
   // Lets `ask` ask everybody again, also those who answered: they may know of a newer membership.
   void repeat() { asked_.clear(); }
   void receive(PeerId from, Generation generation, const pb::RaftMessage::Answer& message);
-  // An answer counts only while no later process is known at its sender's address. That one may
-  // hold entries that the earlier lacks, and may not have heard of this replica's generation.
+  // Drops the answers of superseded processes. The later process at the same address may hold
+  // entries that the earlier lacks, and may not have heard of this replica's generation.
   void forget_superseded();
 
-  // The replica's own log, unless somebody has a better one.
+  // The answer with the most up-to-date log, or the replica's own log if none is better.
   Answer best() const;
   bool found_leader() const;
   // Whether every committed entry is sure to be on some other disk than this replica's: there are
   // other voters, and none says that it has lost anything.
   bool others_hold_all_entries() const;
-  // Who must still answer. `referrals` are the replica's own.
+  // The servers that must still answer. `referrals` are the replica's own.
   std::vector<PeerId> missing(const std::vector<PeerId>& referrals) const;
   // Whether all of `founders` are empty, and name the same founders.
   bool all_agree_to_found(const std::vector<PeerId>& founders) const;

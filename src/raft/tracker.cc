@@ -7,23 +7,23 @@
 
 namespace roamtree::raft {
 
-void Tracker::track(const Membership& membership, Instant stamp) {
+void ProgressTracker::track(const Membership& membership, Instant stamp) {
   std::erase_if(others_, [&](const Progress& other) { return !membership.contains(other.id()); });
   for (PeerId peer : membership.everybody()) {
     if (peer != state_.self && find(peer) == nullptr) others_.emplace_back(state_, peer, stamp);
   }
 }
 
-const Progress* Tracker::find(PeerId peer) const {
+const Progress* ProgressTracker::find(PeerId peer) const {
   const auto found = std::ranges::find(others_, peer, &Progress::id);
   return found == others_.end() ? nullptr : &*found;
 }
 
-Progress* Tracker::find(PeerId peer) {
+Progress* ProgressTracker::find(PeerId peer) {
   return const_cast<Progress*>(std::as_const(*this).find(peer));
 }
 
-void Tracker::choose_spares(bool any) {
+void ProgressTracker::choose_spares(bool any) {
   if (!std::ranges::is_sorted(others_, std::greater{}, &Progress::counted_match)) {
     std::ranges::stable_sort(others_, std::greater{}, &Progress::counted_match);
   }
@@ -35,7 +35,7 @@ void Tracker::choose_spares(bool any) {
 }
 
 template <typename Value>
-Value Tracker::reached_by_quorum(Value own, Value (Progress::*of)() const) const {
+Value ProgressTracker::reached_by_quorum(Value own, Value (Progress::*of)() const) const {
   const Membership& membership = state_.log.membership();
   std::array<Value, kMaxMembers> values;
   auto end = values.begin();
@@ -45,15 +45,15 @@ Value Tracker::reached_by_quorum(Value own, Value (Progress::*of)() const) const
   return *last_of_quorum;
 }
 
-Index Tracker::quorum_match() const {
+Index ProgressTracker::quorum_match() const {
   return reached_by_quorum(state_.log.synced(), &Progress::counted_match);
 }
 
-Instant Tracker::quorum_backing(Instant own) const {
-  return reached_by_quorum(own, &Progress::backed_at);
+Instant ProgressTracker::quorum_acked_at(Instant own) const {
+  return reached_by_quorum(own, &Progress::acked_at);
 }
 
-bool Tracker::is_able(PeerId peer) const {
+bool ProgressTracker::is_active(PeerId peer) const {
   const Progress* other = find(peer);
   return other == nullptr ? peer == state_.self
                           : other->is_live(state_.now) && !other->is_recovering();

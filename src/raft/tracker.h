@@ -8,29 +8,29 @@
 
 namespace roamtree::raft {
 
-class Tracker {
+class ProgressTracker {
  public:
-  explicit Tracker(State& state) : state_(state) {}
+  explicit ProgressTracker(State& state) : state_(state) {}
 
   // Tracks exactly these members. Newcomers are sent whatever is appended next.
   void track(const Membership& membership, Instant stamp);
 
   std::span<Progress> all() { return others_; }
   std::span<const Progress> all() const { return others_; }
-  // Null for a stranger, and for the leader itself.
+  // Returns null for a server that is not a member, and for the leader itself.
   Progress* find(PeerId peer);
   const Progress* find(PeerId peer) const;
 
-  // Of the voters, those who are furthest on make up the quorum, and keep their places until they
-  // are overtaken. The rest are spares, if there are to be any.
+  // The voters that are furthest ahead make up the quorum, and keep their places until they are
+  // overtaken. If `any`, the other voters become spares (raft/hedge.h).
   void choose_spares(bool any);
 
   // The highest index on a quorum's disks, which need not include the leader's.
   Index quorum_match() const;
   // The latest stamp that a quorum has seen.
-  Instant quorum_backing(Instant own) const;
+  Instant quorum_acked_at(Instant own) const;
   // Whether this is the leader itself, or a live member that has recovered.
-  bool is_able(PeerId peer) const;
+  bool is_active(PeerId peer) const;
 
  private:
   template <typename Value>

@@ -33,9 +33,9 @@ struct LogPosition {
 
 // These numbers are stored and sent.
 enum class EntryKind : uint8_t {
-  // The state machine's. It skips the other kinds.
+  // A command for the state machine.
   kCommand = 0,
-  // Opens a leader's term, or tries whether the group can commit.
+  // An empty entry, which opens a leader's term or tests whether the group can commit.
   kNoOp = 1,
   // Holds a pb::Membership.
   kMembership = 2,

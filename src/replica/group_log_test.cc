@@ -83,7 +83,7 @@ TEST_F(ReplayTest, AnOldStoreIsNoticedEvenIfTheGroupWasIdle) {
   EXPECT_EQ(log.hard_state, (raft::HardState{raft::Term{5}, PeerId{7}, false}));
 }
 
-TEST_F(ReplayTest, RefusesNonsenseAndNewerFormats) {
+TEST_F(ReplayTest, RefusesMalformedRecordsAndNewerFormats) {
   EXPECT_EQ(log.add({}, "nonsense").code, store::Status::kDamaged);
   common.add_sizes(1);
   EXPECT_EQ(add(0, 0, {1}).code, store::Status::kDamaged);

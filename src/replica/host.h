@@ -115,7 +115,7 @@ class Host {
   void open_store(GroupId group, Slot& slot);
   void continue_opening(GroupId group, Slot& slot);
   void forget_records(GroupId group, Slot& slot);
-  void rebuild(GroupId group, const Slot& slot, const store::Status& on_error);
+  void rebuild(GroupId group, const Slot& slot, const store::Status& error);
   void close(GroupId group);
   void destroy_store(GroupId group);
   void release_quarantined();

@@ -74,8 +74,8 @@ class PagerTest : public ::testing::Test {
   Instant now{};
   NodeCache cache{0};
   ManualStore store;
-  store::Status on_error;
-  Pager pager{cache, store, {}, [this](const store::Status& status) { on_error = status; }};
+  store::Status error;
+  Pager pager{cache, store, {}, [this](const store::Status& status) { error = status; }};
 };
 
 TEST_F(PagerTest, ANodeChangedDuringItsCheckpointStaysUntilTheNext) {
@@ -169,12 +169,12 @@ TEST_F(PagerTest, ANodeThatTheStoreLacksIsDamageUnlessItWasFreed) {
   end_turns();
   pager.commit({.freed = {kA}});
   store.answer_oldest();
-  EXPECT_TRUE(on_error.ok());
+  EXPECT_TRUE(error.ok());
 
   ASSERT_EQ(value_of(kB), "missing");
   end_turns();
   store.answer_oldest();
-  EXPECT_EQ(on_error.code, store::Status::kDamaged);
+  EXPECT_EQ(error.code, store::Status::kDamaged);
 }
 
 TEST_F(PagerTest, CountsNodesAndDigestsChangesWithoutReadingAny) {

@@ -1,7 +1,6 @@
 #include "store/workers.h"
 
 #include <pthread.h>
-
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>

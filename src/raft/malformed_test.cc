@@ -4,7 +4,7 @@
 namespace roamtree::raft::testing {
 namespace {
 
-using Nonsense = Story;
+using MalformedMessages = Story;
 
 // Real traffic of every kind, which makes the best raw material.
 std::vector<std::string> record_traffic(Group& group) {
@@ -51,7 +51,7 @@ TEST(MangledMessages, NeverCrashAReplica) {
   EXPECT_GT(delivered, 50'000);
 }
 
-TEST_F(Nonsense, AtTheEndsOfTheNumbersChangesNothing) {
+TEST_F(MalformedMessages, WithExtremeNumbersChangeNothing) {
   pb::RaftMessage last_term;
   last_term.set_term(UINT64_MAX);
   last_term.mutable_append();
