@@ -47,7 +47,7 @@ TEST_F(ReplayTest, LaterEntriesReplaceAConflictingSuffix) {
   add(2, 1, {2, 2, 2});
   add(3, 2, {3});
   EXPECT_THAT(terms_after(2, 1), ElementsAre(2, 3));
-  EXPECT_EQ(log.places.oldest(), store::LogPosition{1});
+  EXPECT_EQ(log.locations.oldest(), store::LogPosition{1});
   EXPECT_TRUE(log.hard_state.established);
 }
 
@@ -66,7 +66,7 @@ TEST_F(ReplayTest, EntriesAfterASnapshotSurviveTheOlderOnesUnderIt) {
 TEST_F(ReplayTest, EntriesThatCarryOnFromAnotherHistoryAreDropped) {
   add(3, 2, {4});
   EXPECT_THAT(terms_after(3, 3), ElementsAre());
-  EXPECT_EQ(log.places.oldest(), std::nullopt);
+  EXPECT_EQ(log.locations.oldest(), std::nullopt);
 }
 
 TEST_F(ReplayTest, ACheckpointAheadOfTheLogRaisesTheTermAndIsNoDamage) {

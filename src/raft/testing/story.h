@@ -44,7 +44,7 @@ class Story : public ::testing::Test {
   bool remove(PeerId id) {
     return change([&](Raft& leader) { return leader.remove(id); });
   }
-  bool fill_write(PeerId to) {
+  bool hand_over(PeerId to) {
     return raft(group.leader()).transfer_leadership(to, clock(group.leader())) &&
            group.run_until([&] { return group.leader() == to; });
   }
