@@ -31,7 +31,8 @@ void Candidate::receive(PeerId from, const pb::RaftMessage::VoteReply& reply) {
   }
 }
 
-// Chance would not part them: servers whose turns are longer than the random pauses stay in step.
+// Random timeouts would not break the tie: servers whose turns are longer than the random pauses
+// stay in step.
 void Candidate::saw_rival(PeerId rival, LogPosition rivals_last) {
   if (!vote_ || pre_vote_ || awaits_disk_) return;
   RT_REACHED("raft: two candidates in one term");

@@ -1,4 +1,5 @@
-// Stands for election: first a pre-vote, which disturbs nobody, and only then the vote itself.
+// The candidate's role: it campaigns first in a pre-vote, which raises no term and so disturbs
+// nobody, and only then in the vote itself.
 //
 // When a vote times out, the next pre-vote runs beside it. Late votes still count, so a group whose
 // disks take longer than an election timeout still gets a leader.
@@ -21,8 +22,9 @@ class Candidate {
   Candidate(State& state, Reason reason);
 
   void receive(PeerId from, const pb::RaftMessage::VoteReply& reply);
-  // Another stands in the same term, so the vote may be split. The one with the better log, or else
-  // the higher ID, soon tries again. The other waits out its time.
+  // Notes that another candidate is campaigning in the same term, so the vote may be split. The
+  // candidate with the more up-to-date log, or else the higher ID, soon tries again. The other
+  // waits at least `election_min`, so as not to split that vote too.
   void saw_rival(PeerId rival, LogPosition rivals_last);
   void poll();
   Instant deadline() const { return std::min(ask_at_, give_up_at_); }
@@ -44,7 +46,8 @@ class Candidate {
   std::optional<Ballot> pre_vote_;
   std::optional<Ballot> vote_;
   bool lease_given_up_ = false;
-  // The vote's requests go out, and its time begins, once the own vote is on the disk.
+  // The vote's requests go out, and its timeout begins, once the candidate's own vote is on the
+  // disk.
   bool awaits_disk_ = false;
   Instant ask_at_ = kNever;
   Instant give_up_at_ = kNever;
