@@ -135,7 +135,7 @@ void Walker::use_leaf(pb::Continuation& continuation, Copy* copy, Choice choice,
   }
   if (checks_.waiting() >= settings_.max_waiting) {
     RT_REACHED("bound: reads waiting for checks");
-    return refuse(continuation, pb::Reply::OVERLOADED);
+    return shipper_.ship(continuation, "too many reads are waiting for checks");
   }
   trace(continuation, transport_.self(), held ? pb::Step::CHECK : pb::Step::FETCH, 0, choice.why);
   if (!checks_.join(continuation, held, choice.move == Move::kLease)) {
@@ -186,6 +186,8 @@ void Walker::fetch(const WantedNode& wanted, pb::Continuation& continuation, std
   if (fetches_.waiting() >= settings_.max_waiting ||
       fetches_.waiting_bytes() >= settings_.max_waiting_bytes) {
     RT_REACHED("bound: operations waiting for fetches");
+    // A client's calls then wait their turn in its lanes. Refused, they would compete at random.
+    if (caller_ != nullptr) return shipper_.ship(continuation, "too many are waiting for fetches");
     return refuse(continuation, pb::Reply::OVERLOADED);
   }
   Fetch* fetch = fetches_.find_shared(wanted);

@@ -252,10 +252,24 @@ TEST_F(WalkerTest, AWrongFetchedNodeDoesNotSendItsWaitersRoundAgain) {
   EXPECT_THAT(outcomes, ElementsAre(Pair(1, pb::Reply::UNAVAILABLE)));
 }
 
-TEST_F(WalkerTest, TheContinuationsThatWaitForFetchesAreBounded) {
+TEST_F(WalkerTest, ReadsBeyondTheBoundOnWaitingForChecksAreShipped) {
   for (uint64_t call = 1; call <= 4; call++) start(lookup(call, "a"));
-  turn();
-  EXPECT_THAT(outcomes, ElementsAre(Pair(4, pb::Reply::OVERLOADED)));
+  const auto sent = turn();
+  ASSERT_THAT(sent, SizeIs(2));
+  EXPECT_EQ(sent[0].continuation.call(), 4);
+  EXPECT_EQ(sent[1].continuation.check().leaves(0).reads(), 3);
+  EXPECT_THAT(outcomes, IsEmpty());
+}
+
+TEST_F(WalkerTest, CallsBeyondTheBoundOnWaitingForFetchesAreShipped) {
+  Walker cold({.max_waiting = 3}, clock, random, transport, directory, this, nullptr);
+  for (uint64_t call = 1; call <= 10; call++) {
+    pb::Continuation read = lookup(call, "a");
+    cold.walk(read);
+  }
+  cold.turn();
+  EXPECT_EQ(cold.counters().ships, 7);
+  EXPECT_THAT(outcomes, IsEmpty());
 }
 
 TEST_F(WalkerTest, TheBytesThatWaitForFetchesAreBounded) {
@@ -269,11 +283,13 @@ TEST_F(WalkerTest, TheBytesThatWaitForFetchesAreBounded) {
   large.mutable_write()->mutable_value()->resize(WalkerSettings().max_waiting_bytes);
   walk(large);
   walk(lookup(2, "a"));
-  EXPECT_THAT(outcomes, ElementsAre(Pair(2, pb::Reply::OVERLOADED)));
+  EXPECT_EQ(cold.counters().ships, 1);
+  EXPECT_THAT(outcomes, IsEmpty());
 
   clock.elapsed += 1s;
   cold.turn();
   walk(lookup(3, "a"));
+  EXPECT_EQ(cold.counters().ships, 1);
   EXPECT_FALSE(outcomes.contains(3));
 }
 
