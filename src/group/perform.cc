@@ -32,6 +32,10 @@ bool load(std::string_view packed, uint64_t now_ms, tree::Edit& edit, tree::Bran
 
 }  // namespace
 
+bool returns_value(const pb::Write& write, const std::optional<tree::Row>& row) {
+  return row && (write.return_previous() || !condition_holds(write, row));
+}
+
 std::optional<pb::WriteResult> perform(const pb::Command::KeyWrite& logged, const tree::Path& path,
                                        uint64_t now_ms, tree::Edit& edit, tree::Branch& branch) {
   const pb::Write& write = logged.write();
@@ -50,7 +54,7 @@ std::optional<pb::WriteResult> perform(const pb::Command::KeyWrite& logged, cons
     row.reset();
   }
   result.set_done(condition_holds(write, row));
-  if (row && (!result.done() || write.return_previous())) {
+  if (returns_value(write, row)) {
     result.mutable_value()->assign(row->value);
     result.set_expiry_ms(row->expiry);
   }

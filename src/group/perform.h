@@ -8,6 +8,9 @@
 
 namespace roamtree::group {
 
+// Whether the result of a write that finds this row holds the row's value.
+bool returns_value(const pb::Write& write, const std::optional<tree::Row>& row);
+
 // Tests the write's condition and, if it holds, changes the branch. `path` leads to the key's leaf,
 // and `now_ms` is the group's time. A row that has expired by then counts as absent, and is erased
 // even if the condition fails. Returns nothing if a node is missing.

@@ -6,6 +6,7 @@
 #include "base/uuid.h"
 #include "group/fingerprint.h"
 #include "group/owned_branches.h"
+#include "group/perform.h"
 #include "group/request_id_table.h"
 
 namespace roamtree::group {
@@ -100,9 +101,8 @@ bool RetryRecords::has_room_for(std::string_view key, const pb::Write& write,
   };
   // The largest value nearly always fits, and then the leaf need not be searched.
   if (fits(kMaxValueBytes)) return true;
-  // A result holds at most the value that the key has now.
   const std::optional<tree::Row> row = leaf.find(key);
-  return fits(row ? row->value.size() : 0);
+  return fits(returns_value(write, row) ? row->value.size() : 0);
 }
 
 bool RetryRecords::record(tree::Edit& edit, std::string_view key, const pb::Write& write,

@@ -58,10 +58,17 @@ TEST_F(RetryRecordsTest, ASessionThatAcknowledgesNothingIsRefusedAndOthersAreNot
 
 TEST_F(RetryRecordsTest, ARefusedWriteHasNoEffectButARetryIsStillAnswered) {
   const uint64_t refused = hoard(group, 1);
-  EXPECT_EQ(write("large", session_write(kPut, "new", refused, 1)), pb::Reply::OVERLOADED);
+  pb::Write swap = session_write(kPut, "new", refused, 1);
+  swap.set_return_previous(true);
+  EXPECT_EQ(write("large", swap), pb::Reply::OVERLOADED);
   const ApplyResult retry = group.write("large", session_write(kInsert, "", 2, 1));
   EXPECT_EQ(retry.status, pb::Reply::NO);
   EXPECT_EQ(retry.result.value(), group.get("large"));
+}
+
+TEST_F(RetryRecordsTest, AWriteNeedsNoRoomForAValueThatItDoesNotReturn) {
+  const uint64_t refused = hoard(group, 1);
+  EXPECT_EQ(write("large", session_write(kPut, "new", refused, 1)), pb::Reply::DONE);
 }
 
 TEST_F(RetryRecordsTest, AFullSessionCanEndItsOldestWriteAndThenGoOn) {
