@@ -65,3 +65,19 @@ Only as many are open at a time as a home admits, and only in runs that shrink a
 That was first taken to mean the waiting room alone, and 1 of 1,000 seeds failed. Its homes logged one write at a time. They answered some of its 522 writes in every second,
 but soon only 6 to 25, and refused 38 as too many. So the bounds in bytes count too. The price is that those runs end without a burst of calls, and that a call which begins later
 gives its key longer to recover.
+
+## Eight seeds in 64,000
+
+A later batch had eight runs in which a healthy cluster left one of the last calls unanswered. There were three causes.
+
+**A client refused what had no room to wait (six seeds).** Under the fetch policy with a cache of a few nodes, each call fetches its whole path. Calls beyond the walker's
+bound were refused, backed off and competed at random for a place, and a write whose attempt timed out on the way down began again at the back. One such client
+made 22,244 attempts in ten seconds and finished 45 writes. Now a client ships such a call, which needs no place there and waits its turn in a lane.
+A queue in the walker was the other choice, but the lanes are that queue already, and fetching would still have been as slow as the cache is small. A server still refuses, since it has no lanes.
+
+**A put was charged for a value that it would not return (one seed, with no bound shrunk).** Room for a retry record was judged by the value that the key held, whatever the write.
+So a key with a large value could not be overwritten, though the table was only 24% full. Now only a write whose result holds the value is charged for it.
+
+**The test's last writes began before a fault had ended (one seed).** Ending a clock fault skipped the time ahead by 83 days, and the servers ignored that jump for a second or so.
+A write that was dated meanwhile, and one of whose attempts went unanswered, was then too old to recognise. That is rightly *unknown*. The last writes now wait
+until such a skip has reached the servers and the clients. Waiting for the servers alone was not enough, since a client goes on by their last word for 250 ms.

@@ -224,6 +224,15 @@ void Cluster::skip_ahead(Duration length) {
   for (Host* host : hosts()) set_wall_error(*host, 0s);
 }
 
+void Cluster::skip_to_furthest_clock() {
+  // A client goes on by a server's word on the time for a quarter of a second.
+  constexpr Duration kClientsHearWithin = 500ms;
+  if (furthest_ > skipped_) {
+    skip_is_known_at_ = now() + settings_.server.clock_jump_wait + kClientsHearWithin;
+  }
+  skip_ahead(std::max(furthest_, skipped_) - skipped_);
+}
+
 void Cluster::set_wall_error(Host& host, Duration error) {
   host.clock().set_wall_error(skipped_ + error);
   furthest_ = std::max(furthest_, skipped_ + error);

@@ -114,7 +114,9 @@ class Cluster {
   // Steps every wall clock ahead for good, so that retry records grow old without the wait.
   void skip_ahead(Duration length);
   // As far as any clock has been ahead, so that no group's time is in the future.
-  void skip_to_furthest_clock() { skip_ahead(std::max(furthest_, skipped_) - skipped_); }
+  void skip_to_furthest_clock();
+  // When servers will have followed that skip, and clients will have heard of it from them.
+  Instant skip_is_known_at() const { return skip_is_known_at_; }
   void set_wall_error(Host& host, Duration error);
   RequestId new_request_id();
 
@@ -132,6 +134,7 @@ class Cluster {
   pb::Directory directory_;
   Duration skipped_{};
   Duration furthest_{};
+  Instant skip_is_known_at_{};
   std::deque<SimulatedServer> servers_;
   std::deque<SimulatedServer> replacements_;
   std::deque<SimulatedClient> clients_;
