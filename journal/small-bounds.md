@@ -74,6 +74,7 @@ A later batch had eight runs in which a healthy cluster left one of the last cal
 bound were refused, backed off and competed at random for a place, and a write whose attempt timed out on the way down began again at the back. One such client
 made 22,244 attempts in ten seconds and finished 45 writes. Now a client ships such a call, which needs no place there and waits its turn in a lane.
 A queue in the walker was the other choice, but the lanes are that queue already, and fetching would still have been as slow as the cache is small. A server still refuses, since it has no lanes.
+With the client's bounds forced to their least, the fetch policy and a deep tree, 2 of 200 other seeds failed before the change and none after it.
 
 **A put was charged for a value that it would not return (one seed, with no bound shrunk).** Room for a retry record was judged by the value that the key held, whatever the write.
 So a key with a large value could not be overwritten, though the table was only 24% full. Now only a write whose result holds the value is charged for it.
