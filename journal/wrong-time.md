@@ -68,6 +68,11 @@ The simulator resets times at random moments with none of the command's checks, 
 ## Wrong guesses, and what is left
 
 - **That a wrong time does harm only by travelling.** The first story of a spread still lost its hold: its branch was a sliver, and was given back *to* the group that was ahead. So such a group now declines slices.
+- **That the servers can tell.** With two of three clocks a day ahead, the group and its servers agree, so `status` said healthy while every rightly dated ID was too old. The command now compares
+  each group's time with its own clock. That is a note and no outage, since the operator's clock may be the wrong one. The status page runs on a server, whose one wrong clock is harmless, so it does not compare.
+- **That barring too much is cheap.** An upgrade counted every date up to ten minutes ahead as used, since an ID may be dated so. A wrong time and a reset within those minutes then barred the present, and
+  old clients, which cannot take another date, could not write. The records that the group still holds show which dates were used, so it now reads them, as it does those in an old group's slice. One entry must not read gigabytes, so
+  a table of over 2,000 pages keeps the old guess; noting dates as their rows are purged would be exact at any size, but needs more replicated state. A barred present, whatever its cause, is now an outage that says when it ends.
 - Records that were dated by a wrong time stay until it really comes. Dropping them at a reset would bar every date of the episode, however short it was. But they count towards [the group's bounds](retry-bounds.md), and a group that
   is ahead purges nothing, so a review filled one and found that it still refused every write after the reset. A reset now drops all records if they take over a quarter of a bound, and otherwise none. Dropping only the
   future ones would need a scan of the ledger, and after a reset by more than the retention time there are no others worth keeping. Records that have moved to a right group still stay.

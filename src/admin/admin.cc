@@ -146,6 +146,7 @@ Instant Admin::turn() {
   const Instant now = clock_.now();
   if (auto status = job.survey.conclude()) {
     job.status = std::move(*status);
+    job.status.compare_clocks(clock_.wall());
     job.task->surveyed(job.status);
   }
   if (now >= job.ask_at) {

@@ -27,6 +27,7 @@ std::string state_of(const ClusterStatus::Server& server) {
 std::string headline(const ClusterStatus& status) {
   if (status.healthy()) return "healthy";
   if (!status.serving()) return "NOT SERVING ALL KEYS";
+  if (!status.refusing_own_date.empty()) return "REFUSING REQUEST IDS DATED BY THIS MACHINE";
   if (status.under_replicated.empty()) return "healthy, and moving replicas";
   return fmt::format("serving, with {} of {} groups under-replicated",
                      status.under_replicated.size(), status.groups.size());
@@ -116,7 +117,7 @@ bool ClusterStatus::all_groups_led() const {
 bool ClusterStatus::serving() const { return all_groups_led() && outages.empty(); }
 
 bool ClusterStatus::healthy() const {
-  return serving() && under_replicated.empty() &&
+  return serving() && under_replicated.empty() && refusing_own_date.empty() &&
          std::ranges::all_of(groups, [](const Group& group) { return group.leaving.empty(); });
 }
 
@@ -130,6 +131,7 @@ std::string ClusterStatus::to_json() const {
                {"servers", Json::array()},
                {"groups", Json::array()},
                {"under_replicated", under_replicated},
+               {"refusing_own_date", refusing_own_date},
                {"outages", Json::array()},
                {"notes", notes}};
   for (const pb::Outage& outage : outages) json["outages"].push_back(admin::to_json(outage));

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -75,6 +76,9 @@ struct ClusterStatus {
     uint64_t next_expiry_ms = 0;
     // How far its time is ahead of its members' clocks; zero unless it plainly is.
     std::chrono::milliseconds time_ahead{};
+    // The time by which it judges request IDs, if its leader has told, and how long it keeps them.
+    std::optional<WallTime> time;
+    std::chrono::milliseconds retention{};
     // Enough of its voters are up, and vote, to elect a leader.
     bool has_majority = false;
     // The server that is up and has the best log; "" if none has any.
@@ -114,15 +118,20 @@ struct ClusterStatus {
   // The keys that are not being served, according to each group's leader or, if it has none, a
   // member.
   std::vector<pb::Outage> outages;
+  // Groups that would refuse a request ID dated by the operator's clock; see `compare_clocks`.
+  std::vector<GroupId> refusing_own_date;
   // In plain words: who waits for whom, why, and what the operator can do.
   std::vector<std::string> notes;
+
+  // If most of a group's clocks are wrong together, no server can tell; the operator's clock can.
+  void compare_clocks(WallTime own);
 
   // Every group is founded and has a leader, and no rescue is under way.
   bool all_groups_led() const;
   // All groups are led, and there is no outage.
   bool serving() const;
   // The cluster is serving, every group has three healthy replicas, and none is changing its
-  // members.
+  // members or refusing the operator's date.
   bool healthy() const;
 
   std::string to_json() const;

@@ -7,6 +7,7 @@
 
 #include "admin/status.h"
 #include "balance/layout.h"
+#include "base/uuid.h"
 #include "tree/node.h"
 
 namespace roamtree::admin {
@@ -168,6 +169,8 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   group.feature_level = report.feature_level();
   group.next_expiry_ms = report.next_expiry_ms();
   group.time_ahead = std::chrono::milliseconds(report.time_ahead_ms());
+  if (report.time_ms() != 0) group.time = from_unix_ms(report.time_ms());
+  group.retention = std::chrono::milliseconds(report.retention_ms());
   status_.keys += group.keys;
 
   std::set<PeerId> healthy;
@@ -372,6 +375,26 @@ bool Summary::is_up(uint64_t server) const {
 ClusterStatus summarise(const pb::Directory& directory,
                         const std::map<PeerId, pb::ServerStatus>& answers) {
   return Summary(directory, answers).take();
+}
+
+void ClusterStatus::compare_clocks(WallTime own) {
+  constexpr std::chrono::milliseconds kMostFuture{kMostFutureMs};
+  std::chrono::milliseconds furthest{};
+  for (const Group& group : groups) {
+    if (!group.time || group.id == kTopGroup || group.branches == 0) continue;
+    const std::chrono::milliseconds ahead = *group.time - own;
+    if (ahead < group.retention && -ahead <= kMostFuture) continue;
+    refusing_own_date.push_back(group.id);
+    if (std::chrono::abs(ahead) > std::chrono::abs(furthest)) furthest = ahead;
+  }
+  if (refusing_own_date.empty()) return;
+  notes.push_back(fmt::format(
+      "The time in {} is up to {} s {} this machine's clock, so a request ID that is dated here is "
+      "refused there. Either most of the servers' clocks are or were wrong, or this machine's is. "
+      "Correct whichever is wrong; if it was the servers', then run `roamtree reset-time`.",
+      groups_in_words(refusing_own_date),
+      std::chrono::round<std::chrono::seconds>(std::chrono::abs(furthest)).count(),
+      furthest > 0s ? "ahead of" : "behind"));
 }
 
 }  // namespace roamtree::admin

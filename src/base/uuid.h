@@ -9,6 +9,8 @@
 namespace roamtree {
 
 inline constexpr size_t kUuidTimeBytes = 6;
+// A request ID dated further ahead is refused, since it would have to be remembered for too long.
+inline constexpr uint64_t kMostFutureMs = 10 * 60 * 1000;
 
 // Safe on any range of bytes, however short.
 uint64_t uuid_time_ms(const auto& bytes) {

@@ -29,6 +29,8 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   if (const home::Home* home = home::GroupStateMachine::of(replica).home();
       home && report.serving()) {
     report.set_time_ahead_ms(home->time_ahead().count());
+    report.set_time_ms(home->time_ms());
+    report.set_retention_ms(group.retention_ms());
   }
   for (const PeerId voter : status.membership.voters) report.add_voters(raw(voter));
   for (const PeerId member : status.membership.demoted) report.add_demoted(raw(member));

@@ -7,12 +7,16 @@
 #include "base/probes.h"
 #include "base/serialize.h"
 #include "group/perform.h"
+#include "group/slice.h"
 #include "group/top.h"
 #include "walk/continuation.h"
 
 namespace roamtree::group {
 namespace {
 
+// An upgrade reads the request ID table for its dates only if it has at most this many pages, which
+// bounds the time that one entry takes to apply.
+constexpr uint64_t kMostPagesReadAtUpgrade = 2000;
 // After the time is reset, the retry records that were dated by the wrong time may keep at most
 // their bound divided by this.
 constexpr uint64_t kWrongRecordsDivisor = 4;
@@ -144,10 +148,15 @@ bool Group::begin(const pb::Config& config, tree::Edit& edit) {
 }
 
 bool Group::raise_level(FeatureLevel level) {
-  level_ = std::max(level_, level);
-  if (level_ >= kResettableTime) {
-    time_.begin_noting_dates(/*has_records=*/has_old_records(kLatestExpiryMs));
+  if (level >= kResettableTime && !time_.notes_dates()) {
+    std::optional<pb::Slice> records;
+    if (has_begun() && request_id_table().summary.pages <= kMostPagesReadAtUpgrade) {
+      records = pack_retry_records(*this, nodes_);
+      if (!records) return false;
+    }
+    time_.begin_noting_dates(records);
   }
+  level_ = std::max(level_, level);
   return true;
 }
 

@@ -3,12 +3,13 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "base/uuid.h"
+#include "group/request_id_table.h"
+#include "tree/rows.h"
 
 namespace roamtree::group {
 namespace {
 
-// An ID dated further ahead would have to be remembered for too long.
-constexpr uint64_t kMostFutureMs = 10 * 60 * 1000;
 // For a group whose configuration is from before there was such a setting.
 constexpr size_t kDefaultMaxIntervals = 32;
 
@@ -65,9 +66,44 @@ void GroupTime::drop_old_bars() {
   std::erase_if(bars_, [&](const Bar& bar) { return !bar.dates.has_any_after(horizon_ms()); });
 }
 
-void GroupTime::begin_noting_dates(bool has_records) {
-  if (std::exchange(notes_dates_, true) || config_.retention_ms() == 0) return;
-  used_.add(0, has_records ? now_ms_ + kMostFutureMs : horizon_ms(), max_intervals());
+std::vector<std::pair<KeyRange, uint64_t>> GroupTime::bars_on(uint64_t date_ms) const {
+  std::vector<std::pair<KeyRange, uint64_t>> found;
+  for (const Bar& bar : bars_) {
+    if (!bar.dates.contains(date_ms)) continue;
+    const uint64_t end_ms = bar.dates.first_absent_from(date_ms);
+    const auto same = std::ranges::find(found, bar.keys, &std::pair<KeyRange, uint64_t>::first);
+    if (same == found.end()) {
+      found.emplace_back(bar.keys, end_ms);
+    } else {
+      same->second = std::max(same->second, end_ms);
+    }
+  }
+  return found;
+}
+
+void GroupTime::begin_noting_dates(const std::optional<pb::Slice>& records) {
+  notes_dates_ = true;
+  if (config_.retention_ms() == 0) return;
+  if (records) {
+    used_ = dates_used_before_noting(*records, now_ms_);
+  } else {
+    used_.add(0, now_ms_ + kMostFutureMs, max_intervals());
+  }
+}
+
+// While no dates are noted the time never goes back, so an ID that has been run is either behind
+// the horizon, or still has its row, or is no newer than its session's newest.
+DateSet GroupTime::dates_used_before_noting(const pb::Slice& records, uint64_t now_ms) const {
+  DateSet used;
+  used.add(0, horizon_at(now_ms), max_intervals());
+  for (const pb::Session& session : records.sessions()) {
+    used.add(0, session.newest_ms(), max_intervals());
+  }
+  for (tree::RowReader rows(records.request_id_table_rows()); const auto row = rows.next();) {
+    const uint64_t date_ms = request_id_table::date_of(row->key);
+    used.add(date_ms, date_ms, max_intervals());
+  }
+  return used;
 }
 
 void GroupTime::export_to(pb::Slice& slice) const {
@@ -90,7 +126,7 @@ void GroupTime::import_from(const pb::Slice& slice) {
   DateSet used(slice.used_dates(), max_intervals());
   DateSet forgotten(slice.forgotten_dates(), max_intervals());
   if (!slice.has_used_dates()) {
-    used.add(0, slice.time_ms() + kMostFutureMs, max_intervals());
+    used = dates_used_before_noting(slice, slice.time_ms());
     forgotten = used.through(horizon_at(slice.time_ms()));
   }
   used_.add(used, max_intervals());

@@ -38,6 +38,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -88,10 +89,14 @@ class GroupTime {
   // Drops the bars that the horizon has passed.
   void drop_old_bars();
 
-  // Call this on reaching the feature level kResettableTime. Earlier IDs were not noted, so every
-  // date up to the horizon counts as used. If the group has any retry records, so does every date
-  // up to the near future.
-  void begin_noting_dates(bool has_records);
+  // The ranges of keys for which this date is barred, each with the next date that is not.
+  std::vector<std::pair<KeyRange, uint64_t>> bars_on(uint64_t date_ms) const;
+
+  bool notes_dates() const { return notes_dates_; }
+  // Call this on reaching the feature level kResettableTime. Earlier IDs were not noted, so their
+  // dates are read from `records`, which holds all the group's retry records. Without those, every
+  // date up to the near future counts as used.
+  void begin_noting_dates(const std::optional<pb::Slice>& records);
 
   // Puts the time and the dates for a slice's keys in the slice, whose range must already be set.
   void export_to(pb::Slice& slice) const;
@@ -105,6 +110,7 @@ class GroupTime {
     DateSet dates;
   };
 
+  DateSet dates_used_before_noting(const pb::Slice& records, uint64_t now_ms) const;
   size_t max_intervals() const;
   void bar(KeyRange keys, DateSet dates);
 

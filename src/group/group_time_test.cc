@@ -126,17 +126,55 @@ TEST_P(GroupTimeTest, AResetFreesAGroupThatIsFullOfRecordsOfTheWrongTime) {
 }
 
 TEST_P(GroupTimeTest, WhatWasRunBeforeTheUpgradeIsNotRunAgain) {
-  const pb::Write early = put(kStartMs + kMinuteMs);
-  a.write("k", early);
-  a.write("x", early);
+  std::map<std::string, pb::Write> early;
+  for (const char* key : {"k", "x"}) {
+    early[key] = put(kStartMs + kMinuteMs);
+    a.write(key, early[key]);
+    ASSERT_TRUE(a.leaf_at({key}).find(key));
+  }
   b.raise_to(kResettableTime);
   a.move({"x", ""}, b);
   a.raise_to(kResettableTime);
   for (const auto& [group, key] : {std::pair(&a, "k"), std::pair(&b, "x")}) {
     purge_at(*group, kStartMs + kDayMs);
     reset_time(*group, kStartMs);
-    EXPECT_EQ(group->write(key, early).status, pb::Reply::ID_TOO_OLD);
+    EXPECT_EQ(group->write(key, early[key]).status, pb::Reply::ID_TOO_OLD);
   }
+}
+
+TEST_P(GroupTimeTest, AnUpgradeCountsNoLaterDateAsUsedThanItsRecordsShow) {
+  const pb::Write purged = put(kStartMs);
+  a.write("k", purged);
+  purge_at(a, kStartMs + kRetentionMs);
+  const uint64_t upgrade_ms = a.clock_ms;
+  a.write("k", put(upgrade_ms));
+  a.write("x", put(upgrade_ms));
+  b.raise_to(kResettableTime);
+  a.move({"x", ""}, b);
+  a.raise_to(kResettableTime);
+  for (const auto& [group, key] : {std::pair(&a, "k"), std::pair(&b, "x")}) {
+    purge_at(*group, kStartMs + kDayMs);
+    reset_time(*group, upgrade_ms + 1);
+    EXPECT_EQ(group->write(key, put(upgrade_ms + 1)).status, pb::Reply::DONE);
+  }
+  reset_time(a, kStartMs);
+  EXPECT_EQ(a.write("k", purged).status, pb::Reply::ID_TOO_OLD);
+}
+
+TEST_P(GroupTimeTest, NorIsAnythingRunAgainIfTheUpgradeHadTooManyRecordsToRead) {
+  const pb::Write early = put(kStartMs + kMinuteMs);
+  a.write("k", early);
+  const std::string large(kMaxValueBytes, 'v');
+  while (a->request_id_table().summary.pages <= 2000) {
+    pb::Write write = caller_write(pb::Write::PUT, large, ++serial, kStartMs);
+    write.set_return_previous(true);
+    a.write("x", write);
+  }
+  a.raise_to(kResettableTime);
+  purge_at(a, kStartMs + kDayMs);
+  reset_time(a, kStartMs);
+  EXPECT_EQ(a->time().date_for_new_id("k"), kStartMs + 10 * kMinuteMs + 1);
+  EXPECT_EQ(a.write("k", early).status, pb::Reply::ID_TOO_OLD);
 }
 
 TEST_P(GroupTimeTest, BeforeTheUpgradeTimeTravelsAndNeverGoesBack) {

@@ -1,12 +1,14 @@
 #include "group/request_id_table.h"
 
 #include "base/serialize.h"
+#include "base/uuid.h"
 #include "group/fingerprint.h"
 
 namespace roamtree::group::request_id_table {
 namespace {
 
 constexpr size_t kFingerprintBytes = sizeof(uint64_t);
+constexpr size_t kCallerIdBytes = 16;
 
 // A zero byte becomes 0 1, so that 0 0 can end the key and the order of keys is kept.
 std::string escaped(std::string_view key) {
@@ -38,6 +40,10 @@ std::string written_key(std::string_view row_key) {
     key.push_back(byte);
   }
   return key;
+}
+
+uint64_t date_of(std::string_view row_key) {
+  return uuid_time_ms(row_key.substr(row_key.size() - std::min(row_key.size(), kCallerIdBytes)));
 }
 
 KeyRange rows_for(const KeyRange& keys) { return {escaped(keys.low), escaped(keys.high)}; }

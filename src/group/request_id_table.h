@@ -18,6 +18,8 @@ namespace roamtree::group::request_id_table {
 std::string row_key(std::string_view key, std::string_view caller_id);
 // The key whose write a request ID table row records.
 std::string written_key(std::string_view row_key);
+// The date of the request ID that a row records.
+uint64_t date_of(std::string_view row_key);
 // The range of the table that holds the records for a range of keys.
 KeyRange rows_for(const KeyRange& keys);
 

@@ -58,6 +58,14 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   return packed;
 }
 
+std::optional<pb::Slice> pack_retry_records(const Group& group, tree::NodeSource& nodes) {
+  pb::Slice slice;
+  tree::RowWriter records(*slice.mutable_request_id_table_rows());
+  if (!pack_rows(nodes, group.request_id_table().root, KeyRange{}, records)) return std::nullopt;
+  group.sessions().export_to(*slice.mutable_sessions(), KeyRange{});
+  return slice;
+}
+
 bool is_well_formed(const pb::Slice& slice) {
   return is_movable({slice.low(), slice.high()}) && tree::count_sorted_rows(slice.rows()) &&
          tree::count_sorted_rows(slice.request_id_table_rows());

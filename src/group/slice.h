@@ -24,6 +24,9 @@ struct PackedSlice {
 std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& nodes,
                                       const KeyRange& range);
 
+// A slice that holds all the group's retry records, and nothing else.
+std::optional<pb::Slice> pack_retry_records(const Group& group, tree::NodeSource& nodes);
+
 // Whether a slice that has come from another server is safe to apply.
 bool is_well_formed(const pb::Slice& slice);
 

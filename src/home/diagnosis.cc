@@ -62,6 +62,12 @@ std::vector<Obstacle> diagnose(const replica::Replica& replica, replica::LogInde
   if (auto obstacle = diagnose_whole_group(replica, applied_before, cluster_time, now)) {
     obstacles.push_back(std::move(*obstacle));
   }
+  const bool stops_all_writes = !obstacles.empty();
+  for (const auto& [keys, end_ms] : group_of(replica).time().bars_on(to_unix_ms(cluster_time))) {
+    if (stops_all_writes || !owned_branches.overlaps(keys)) continue;
+    const auto range = keys == KeyRange{} ? std::nullopt : std::optional(keys);
+    obstacles.push_back({pb::Outage::DATE_BARRED, range, /*reads=*/false, /*writes=*/true, end_ms});
+  }
   for (const auto& [target, partner] : owned_branches.partners()) {
     // Once the target is known to have the slice, operations are sent after it.
     const bool forwards =
@@ -105,6 +111,15 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
           "that is dated now seems too old",
           "Correct any clock that is wrong, and run `roamtree reset-time`.",
           (from_unix_ms(group.time().now_ms()) - transport.median_wall_clock()) / 1s);
+    case pb::Outage::DATE_BARRED:
+      return say(
+          "the group has dropped records of request IDs of the present date under a wrong time, "
+          "so an ID that a caller or an older client dates now seems too old",
+          "This ends by itself in {1} s. Until then, write with a current client, and let it make "
+          "the request IDs.",
+          std::chrono::ceil<std::chrono::seconds>(
+              std::max(from_unix_ms(obstacle.end_ms) - transport.median_wall_clock(), 0ms))
+              .count());
     case pb::Outage::RETRY_RECORDS_FULL:
       return say(
           "the group has no room for more retry records: {1}% is used of the room for "

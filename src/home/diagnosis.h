@@ -22,10 +22,12 @@ struct Obstacle {
   std::optional<KeyRange> range;
   bool reads = true;
   bool writes = true;
+  // When it will end by itself, in Unix milliseconds; zero if that is not known.
+  uint64_t end_ms = 0;
 };
 
 // The obstacles at this instant, most of which will be gone in a moment: at most one for the whole
-// group, and one for each sealed range. `applied_before` is from the previous call, and
+// group, and one for each sealed or barred range. `applied_before` is from the previous call, and
 // `cluster_time` is the time by which callers date their request IDs.
 std::vector<Obstacle> diagnose(const replica::Replica& replica, replica::LogIndex applied_before,
                                WallTime cluster_time, Instant now);

@@ -64,6 +64,10 @@ class Home {
   // Logs that the group's time goes back to its members' clocks, if it is ahead of them.
   void reset_time();
   std::chrono::milliseconds time_ahead() const { return leadership_.time_ahead(); }
+  // About the time that a write would be judged by. The logged time of an idle group is earlier.
+  uint64_t time_ms() const {
+    return std::max(leadership_.group().time().now_ms(), leadership_.clocks().median_ms());
+  }
 
   GroupId id() const { return leadership_.group().id(); }
   const group::OwnedBranches& owned_branches() const {

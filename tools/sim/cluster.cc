@@ -126,13 +126,19 @@ std::string Cluster::reset_time() {
   return problem_in(administer(&admin::Admin::reset_time));
 }
 
-admin::ClusterStatus Cluster::status() { return administer(&admin::Admin::status).status; }
+admin::ClusterStatus Cluster::status() {
+  set_wall_error(admin_.host(), 0s);
+  return administer(&admin::Admin::status).status;
+}
 
-std::string Cluster::wait_until_healthy(Duration limit, std::optional<pb::Outage::Cause> excused) {
+std::string Cluster::wait_until_healthy(Duration limit,
+                                        const std::set<pb::Outage::Cause>& excused) {
   for (const Instant end = now() + limit;; wait(kStatusPause)) {
     admin::ClusterStatus seen = status();
     std::erase_if(seen.outages,
-                  [&](const pb::Outage& outage) { return outage.cause() == excused; });
+                  [&](const pb::Outage& outage) { return excused.contains(outage.cause()); });
+    // Servers may rightly be ignoring a jump that the operator's clock has made.
+    seen.refusing_own_date.clear();
     if (!seen.groups.empty() && seen.healthy()) return "";
     if (now() >= end) return "The cluster did not become healthy.\n" + seen.to_text();
   }

@@ -14,6 +14,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -82,9 +83,9 @@ class Cluster {
   [[nodiscard]] std::string reset_time();
   admin::ClusterStatus status();
   // Until every group has a leader and three healthy replicas, and no outage has another cause
-  // than the one excused.
+  // than those excused.
   [[nodiscard]] std::string wait_until_healthy(Duration limit = 60s,
-                                               std::optional<pb::Outage::Cause> excused = {});
+                                               const std::set<pb::Outage::Cause>& excused = {});
 
   // The network. See also Host::pause, and world().fabric for one-way cuts.
   void cut_between(const Host& a, const Host& b);

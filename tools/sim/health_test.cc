@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <sstream>
+
 #include "client/outages.h"
 #include "client/request_id.h"
 #include "proto/group.pb.h"
@@ -159,6 +161,58 @@ TEST(Outage, OfAGroupWhoseTimeIsAheadStopsWritesOnly) {
   EXPECT_THAT(outage.remedy(), HasSubstr("roamtree reset-time"));
   ASSERT_EQ(cluster.reset_time(), "");
   EXPECT_TRUE(cluster.status().healthy());
+}
+
+TEST(Outage, OfAGroupThatHasThePresentDateBarredSaysWhenItWillEnd) {
+  Cluster cluster({.servers = 3});
+  found(cluster);
+  SimulatedClient& alice = cluster.add_client();
+  const auto put = [&] { return alice.put("seat", "", {.request_id = cluster.new_request_id()}); };
+  cluster.skip_ahead(1h);
+  cluster.wait(1s);
+  for (int write = 0; write < 40; write++) {
+    ASSERT_TRUE(put().ok());
+    cluster.wait(500ms);
+  }
+  cluster.skip_ahead(1h);
+  cluster.wait(5s);
+  // Back to the first of those writes.
+  cluster.skip_ahead(-1h - 25s);
+  ASSERT_EQ(cluster.reset_time(), "");
+  cluster.wait(3s);
+
+  const pb::Outage outage = only_outage(cluster, pb::Outage::DATE_BARRED);
+  EXPECT_TRUE(outage.writes() && !outage.reads() && names_key(outage, "seat"));
+  int seconds = 0;
+  std::istringstream(outage.remedy().substr(outage.remedy().find(" in ") + 4)) >> seconds;
+  ASSERT_GT(seconds, 10) << outage.remedy();
+  cluster.wait(seconds * 1s - 2s);
+  EXPECT_EQ(put().outcome, Outcome::kUnknown);
+  cluster.wait(2s);
+  EXPECT_TRUE(put().ok());
+  cluster.wait(1s);
+  EXPECT_TRUE(cluster.status().healthy());
+}
+
+TEST(Status, IsNotHealthyIfTheGroupsWouldRefuseTheOperatorsDate) {
+  for (const auto& [error, words] : {std::pair(24h, "s ahead of"), std::pair(-24h, "s behind")}) {
+    Cluster cluster({.servers = 3});
+    // Every server starts with the same wrong time, so none can tell.
+    for (SimulatedServer& server : cluster.servers()) {
+      server.kill();
+      cluster.set_wall_error(server.host(), error);
+      server.start();
+    }
+    found(cluster);
+    const WriteOptions dated_here{.request_id = cluster.new_request_id()};
+    EXPECT_FALSE(cluster.add_client().put("seat", "", dated_here).ok());
+
+    const admin::ClusterStatus status = cluster.status();
+    EXPECT_FALSE(status.healthy());
+    EXPECT_THAT(status.to_text(), Not(HasSubstr("is healthy")));
+    EXPECT_THAT(status.to_text(), HasSubstr(std::string(words) + " this machine's clock"));
+    EXPECT_THAT(status.to_text(), HasSubstr("roamtree reset-time"));
+  }
 }
 
 TEST(Outage, OfAGroupWithNoRoomForRetryRecordsEndsWhenTheyAreDropped) {

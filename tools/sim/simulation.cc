@@ -108,8 +108,9 @@ class Simulation {
                          cluster_.status().to_text());
     }
     // A request ID table that the workload has filled stays full for as long as request IDs are
-    // kept.
-    return cluster_.wait_until_healthy(kRecoveryLimit, pb::Outage::RETRY_RECORDS_FULL);
+    // kept, and a date stays barred until it has passed.
+    return cluster_.wait_until_healthy(kRecoveryLimit,
+                                       {pb::Outage::RETRY_RECORDS_FULL, pb::Outage::DATE_BARRED});
   }
 
   std::string read_everything() {
