@@ -268,6 +268,8 @@ bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
   if (pending == nullptr || pending->attempt_of(continuation.call()) != pending->attempt) {
     return false;
   }
+  // A call that is backing off has given up this attempt, and a write perhaps its sequence number.
+  if (pending->backing_off) return false;
   // A scan that is partly read from copies may be shipped twice in one attempt.
   leave_lane(*pending);
   const GroupId group{continuation.group()};

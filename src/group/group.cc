@@ -160,8 +160,9 @@ bool Group::raise_level(FeatureLevel level) {
   return true;
 }
 
-// Records that were dated by the wrong time stay until that time really comes, which may be in a
-// year. That is better than barring their dates, unless they would crowd out the new ones.
+// Records that were dated by the wrong time are normally kept until that time really comes, which
+// may be in a year, because dropping them means refusing every ID with their dates. They are
+// dropped only if they take so much room that new records might not fit.
 bool Group::reset_time(uint64_t now_ms, tree::Edit& edit) {
   if (!time_.can_go_back_to(now_ms)) return true;
   const auto is_too_full = [](Usage usage) {

@@ -12,11 +12,9 @@ constexpr uint64_t kLongestStep = uint64_t{1} << 32;
 
 }  // namespace
 
-// Eras are numbered by the second, so this leaves room for a start every two seconds between
-// rescues.
 Generations Generations::at_start_of(Era era) {
   Generations generations;
-  generations.floor_ = Generation{raw(era) * (kLongestStep / 4)};
+  generations.floor_ = first_generation_of(era);
   return generations;
 }
 

@@ -68,8 +68,8 @@ Instant Leader::deadline() const {
 std::optional<Index> Leader::propose(std::string command, EntryKind kind) {
   Log& log = state_.log;
   const Settings& settings = state_.settings;
-  // A replica that recovers no longer asks a leader that has left, which would therefore go on
-  // counting what that replica acknowledged and has since forgotten.
+  // A leader that has removed itself takes no proposals. A member that restarts does not ask it
+  // any more, so it would never learn that the member may have lost what it acknowledged.
   if (has_left()) return std::nullopt;
   if (transfer_ ||
       RT_REACHED_IF("bound: a leader's unsynced bytes",

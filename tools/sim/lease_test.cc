@@ -25,10 +25,7 @@ class LeaseStory : public testing::Test {
  protected:
   void SetUp() override {
     found(cluster);
-    std::vector<Row> rows = {{"seat", "old"}};
-    for (int i = 0; i < 30; i++) rows.push_back({fmt::format("aisle {}", i), "in another leaf"});
-    ASSERT_TRUE(bob.load(rows).ok());
-    cluster.wait(1s);
+    load_seat_and_aisles(cluster, bob);
     home = &cluster.home_of("seat");
     source = cluster.owner_of("seat");
     // Brings the advice.

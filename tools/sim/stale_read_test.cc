@@ -26,10 +26,7 @@ class StaleReadStory : public testing::Test {
  protected:
   void SetUp() override {
     found(cluster);
-    std::vector<Row> rows = {{"seat", "old"}};
-    for (int i = 0; i < 30; i++) rows.push_back({fmt::format("aisle {}", i), "in another leaf"});
-    ASSERT_TRUE(bob.load(rows).ok());
-    cluster.wait(1s);
+    load_seat_and_aisles(cluster, bob);
   }
 
   void TearDown() override { expect_all_to_be_well(cluster); }

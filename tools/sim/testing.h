@@ -25,6 +25,14 @@ inline ClusterSettings generous_with_leases() {
   return settings;
 }
 
+// The key "seat" holds "old", and other keys fill the leaves before its own.
+inline void load_seat_and_aisles(Cluster& cluster, SimulatedClient& client) {
+  std::vector<Row> rows = {{"seat", "old"}};
+  for (int i = 0; i < 30; i++) rows.push_back({"aisle " + std::to_string(i), "in another leaf"});
+  ASSERT_TRUE(client.load(rows).ok());
+  cluster.wait(1s);
+}
+
 // How a story begins.
 inline void found(Cluster& cluster) {
   ASSERT_EQ(cluster.init(), "");
