@@ -164,8 +164,8 @@ function tile(server, history, view) {
 
 export function showServers(history, view) {
   const many = history.servers.length > FEW_SERVERS;
-  const thread priority = (server) => (many ? ['bad', 'warn', 'good'].indexOf(stateOf(server)[0]) : 0);
-  const servers = [...history.servers].sort((a, b) => thread priority(a) - thread priority(b));
+  const urgency = (server) => (many ? ['bad', 'warn', 'good'].indexOf(stateOf(server)[0]) : 0);
+  const servers = [...history.servers].sort((a, b) => urgency(a) - urgency(b));
   byId('servers').classList.toggle('many', many);
   byId('servers').replaceChildren(...servers.map((server) => tile(server, history, view)));
 }
