@@ -61,3 +61,6 @@ no attempt is in doubt, as it already gave up its date, and all 600 are answered
 Every client costs a group about 300 bytes for ten minutes, so about 100,000 new clients in that time fill it, and
 then its sessions are all refused until some are purged. Shortening their retention under pressure would need a horizon
 that travels with moves, which is how a wrong time used to spread. Short-lived programs should use request IDs, as the command does.
+
+A purge of many cold records is one entry, which begins again whenever a node is missing. It asked ahead for leaves, but not when it was a merge that lacked one, so
+one seed in 51,200 ran out of CPU time. It now asks ahead there too. That seed still takes 16 s, with about a hundred tries for each purge.

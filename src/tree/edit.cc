@@ -217,18 +217,21 @@ bool Edit::put_sorted(Branch& branch, std::string_view packed) {
 
 std::optional<size_t> Edit::erase_expired(Branch& branch, uint64_t now_ms, size_t limit) {
   size_t erased = 0;
+  // The next try repeats all the work so far, so it must not find only one more node in memory.
+  const auto ask_ahead = [&] {
+    size_t leaves_wanted = kMaxExpiredLeavesAsked.clamp(limit - erased);
+    ask_for_expired(nodes_, branch.root, now_ms, leaves_wanted);
+    return std::nullopt;
+  };
   for (Path path; erased < limit && branch.summary.has_expired_rows(now_ms);) {
-    if (!descend_to_expired(nodes_, branch, now_ms, path)) {
-      size_t leaves_wanted = kMaxExpiredLeavesAsked.clamp(limit - erased);
-      ask_for_expired(nodes_, branch.root, now_ms, leaves_wanted);
-      return std::nullopt;
-    }
+    if (!descend_to_expired(nodes_, branch, now_ms, path)) return ask_ahead();
     const Node& leaf = *path.back();
     const Draft kept = without_expired(leaf, 0, leaf.count(), now_ms, limit - erased);
     RT_CHECK(kept.count() < leaf.count());
-    erased += leaf.count() - kept.count();
+    const size_t from_leaf = leaf.count() - kept.count();
     const Siblings written = write_nodes(nodes_, Frame::of(leaf), kept);
-    if (!install_shrunken(nodes_, branch, path, written)) return std::nullopt;
+    if (!install_shrunken(nodes_, branch, path, written)) return ask_ahead();
+    erased += from_leaf;
   }
   row_change_ -= static_cast<int64_t>(erased);
   return erased;

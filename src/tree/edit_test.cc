@@ -124,6 +124,15 @@ TEST(Edit, ExpiryAsksForTheLeavesThatAreDueAndNoOthers) {
   EXPECT_EQ(inner.asked.size(), 4U);
 }
 
+TEST(Edit, ExpiryAsksAheadAlsoWhenItIsAMergeThatLacksANode) {
+  TestTree tree = loaded(2000, 300);
+  for (uint64_t n = 0; n < 2000; ++n) tree.put({held_seat(n), kSmallValue, 1});
+  NoLeaves inner(tree.nodes);
+  inner.spared = tree.level(0).front()->id();
+  EXPECT_FALSE(Edit(inner, tree.nodes.counters()).erase_expired(tree.branch, 4, 2000));
+  EXPECT_GT(inner.asked.size(), 100U);
+}
+
 TEST(Branch, MeasuresPagesWithoutReadingLeaves) {
   TestTree tree = loaded(5000, 400);
   NoLeaves inner(tree.nodes);

@@ -37,11 +37,13 @@ class NoLeaves : public NodeSource {
  public:
   explicit NoLeaves(NodeSource& all) : all_(all) {}
   const Node* get(NodeId id) override {
-    if (!all_.get(id)->is_leaf()) return all_.get(id);
+    if (id == spared || !all_.get(id)->is_leaf()) return all_.get(id);
     asked.insert(id);
     return nullptr;
   }
   std::set<NodeId> asked;
+  // One leaf that is in memory all the same.
+  NodeId spared = kNoNode;
 
  private:
   NodeSource& all_;
