@@ -85,6 +85,9 @@ missed its deadline, though nothing was sent twice. At 100 KB/s its whole store 
 **Entries behind nodes.** Three of 32,000 new seeds never finished a copy, on a fast link with a low bound on the rate. The window filled with chunks of nodes that waited
 for their turn, and the entries behind them were compacted away. The nodes now wait outside the window (see the table above).
 
+**A group that shrank.** Seed 4027531 looked like a stuck change of membership, but two copies that shared 43 KB/s were each still sending a checkpoint of 2.4 MB,
+two minutes after the group had shrunk to 0.1 MiB. A copy now begins again when what it has left exceeds twice the latest checkpoint plus a window, which cannot recur for ever, since the work halves each time.
+
 ## What remains
 
 - A copy begins again if either server restarts, or after 60 s of silence. Resuming would need the saved nodes and the spool to be durable.

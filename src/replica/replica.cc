@@ -264,6 +264,7 @@ void Replica::note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool n
   checkpointed_ = checkpoint;
   stored_bytes_ = stored_bytes;
   log_.checkpointed(checkpoint);
+  snapshots_.checkpointed(stored_bytes);
   // The age is random, so that groups which began together do not go on checkpointing together.
   const Duration age = context_.settings.checkpoint_age;
   checkpoint_due_ = context_.clock.now() + context_.random.between(age / 2, age);

@@ -65,8 +65,18 @@ void SnapshotSender::receive(const pb::SnapshotAck& ack, Instant now) {
 void SnapshotSender::open_store() {
   reader_ = store_.read_copy([this](const store::Result<store::Checkpoint>& opened) {
     const auto checkpoint = opened.ok() ? Checkpoint::parse(opened.value) : opened.status;
-    if (succeeded(checkpoint.status)) packed_through_ = checkpoint.value.raft.last.index;
+    if (!succeeded(checkpoint.status)) return;
+    packed_through_ = checkpoint.value.raft.last.index;
+    unread_bytes_ = opened.value.node_bytes;
   });
+}
+
+// Each new copy is under half of what the last had left, so beginning again cannot go on for ever.
+// What fits in one window is not worth a new offer.
+void SnapshotSender::checkpointed(uint64_t stored_bytes) {
+  const uint64_t window_bytes = settings_.window_chunks * settings_.chunk_bytes;
+  if (ended_ || unread_bytes_ <= 2 * stored_bytes + window_bytes) return;
+  succeeded({store::Status::kAbandoned, "Most of what was left to copy has gone."});
 }
 
 void SnapshotSender::resend_if_lost(const pb::SnapshotAck& ack) {
@@ -157,6 +167,7 @@ void SnapshotSender::read_nodes(size_t max_bytes) {
     if (!succeeded(read.status)) return;
     reading_ = false;
     read_all_ = read.value.last;
+    unread_bytes_ -= std::min<uint64_t>(unread_bytes_, read.value.bytes.size());
     Instant& next_send_at = context_.next_snapshot_send_at;
     const Instant due = std::max(next_send_at, context_.clock.now() - kMaxCredit);
     nodes_ = Nodes{std::move(read.value.bytes), due};

@@ -4,7 +4,8 @@
 // Each chunk takes the entries that are waiting first, and fills the rest of its room with nodes.
 // So the sender need not keep its log for as long as the copy takes, and a copy of any size ends as
 // long as the link carries more than the group writes. If the sender's log is compacted beyond the
-// entries that have been sent, the transfer ends.
+// entries that have been sent, the transfer ends. So it does if the group shrinks so far that a new
+// copy would be done much sooner.
 //
 // The sender reads nothing until the peer has accepted, and holds at most a window of chunks. It
 // pauses while the link has a backlog. Nodes also wait for the server's rate limit, but entries
@@ -37,6 +38,8 @@ class SnapshotSender {
   void receive(const pb::SnapshotAck& ack, Instant now);
   // Sends what it may. Returns when to call it again, unless the disk or the peer answers first.
   Instant flush(Instant now);
+  // The store has a later checkpoint, whose nodes take `stored_bytes`.
+  void checkpointed(uint64_t stored_bytes);
 
   bool is_accepted() const { return reader_ != nullptr; }
   // What the peer has received will bring it up to this entry. It needs the later ones from here.
@@ -81,6 +84,8 @@ class SnapshotSender {
   ErrorHandler on_error_;
 
   std::unique_ptr<store::CopyReader> reader_;
+  // About how much of the copy's nodes the reader has yet to return.
+  uint64_t unread_bytes_ = 0;
   bool reading_ = false;
   bool read_all_ = false;
   bool peer_takes_entries_ = false;

@@ -121,6 +121,17 @@ TEST_F(SnapshotTest, ThoseThatEndedEarlyDoNotDelayTheNext) {
                                 Duration(1s) * kStoreBytes / kBytesPerS + 15s));
 }
 
+// The first copy would take fifty seconds, and nearly all that it holds is soon gone.
+TEST_F(SnapshotTest, BeginsAgainWhenTheGroupHasShrunk) {
+  cluster.settings.snapshot.bytes_per_s = 20'000;
+  found_and_wipe();
+  cluster.run_for(3s);
+  cluster.model(kGroup).cell_bytes = kCellBytes;
+  ASSERT_TRUE(repairs_under_writes(100'000, 20s));
+  EXPECT_EQ(installed.times(), 1);
+  EXPECT_TRUE(cluster.converges(kGroup, kThree));
+}
+
 TEST_F(SnapshotTest, SeveralFromOneServerShareItsRateAndAllFinish) {
   groups = {GroupId{1}, GroupId{2}, GroupId{3}};
   cluster.settings.snapshot.bytes_per_s = 200'000;

@@ -61,6 +61,10 @@ Instant Snapshots::flush(Instant now) {
   return receiver_ ? std::min(due, now + context_.settings.snapshot.timeout) : due;
 }
 
+void Snapshots::checkpointed(uint64_t stored_bytes) {
+  for (auto& [peer, sender] : senders_) sender.checkpointed(stored_bytes);
+}
+
 Instant Snapshots::flush_senders(Instant now) {
   Instant due = kNever;
   for (auto& [peer, sender] : senders_) {

@@ -20,6 +20,8 @@ class Snapshots {
   void receive(PeerId from, pb::ReplicaMessage& message, Instant now);
   // Returns when to call it again.
   Instant flush(Instant now);
+  // The store has a later checkpoint, whose nodes take `stored_bytes`.
+  void checkpointed(uint64_t stored_bytes);
 
   bool is_idle() const { return senders_.empty() && !receiver_; }
   // Ends the transfers that have been silent for a while, rather than wait for them to go on.
