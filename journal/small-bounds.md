@@ -82,3 +82,8 @@ So a key with a large value could not be overwritten, though the table was only 
 **The test's last writes began before a fault had ended (one seed).** Ending a clock fault skipped the time ahead by 83 days, and the servers ignored that jump for a second or so.
 A write that was dated meanwhile, and one of whose attempts went unanswered, was then too old to recognise. That is rightly *unknown*. The last writes now wait
 until such a skip has reached the servers and the clients. Waiting for the servers alone was not enough, since a client goes on by their last word for 250 ms.
+
+## The write that a full session was waiting for
+
+Seed 4022019 seemed to be starved by its tiny bounds on mail, but its home was refusing all of a full session's writes except the oldest, which was in doubt and sat in the client's lane behind the retries of earlier calls.
+Now a write that must keep its sequence number goes first in its lane, lowest number first, so the one write that can make room is always the next to be sent.

@@ -274,7 +274,8 @@ bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
   leave_lane(*pending);
   const GroupId group{continuation.group()};
   const Instant now = clock_.now();
-  if (!lanes_.enter(group, {pending->serial, pending->attempt}, now)) {
+  if (!lanes_.enter(group, {pending->serial, pending->attempt, pending->write.held_sequence()},
+                    now)) {
     pending->queued = true;
     sessions_.release_if_unused(pending->write);
     pending_calls_.set_timer(*pending, pending->deadline);

@@ -204,6 +204,34 @@ TEST_F(EngineTest, AWriteThatIsOnlyEverRejectedHoldsBackNoAcknowledgement) {
   EXPECT_GT(id_of(next_attempt()).acknowledged(), id_of(first).sequence());
 }
 
+// A home whose session is full takes only the write with the lowest number. Were that write queued
+// behind the ones that are being refused, none would ever end.
+TEST_F(EngineTest, TheWriteThatHoldsBackAcknowledgementIsFirstInItsLane) {
+  const auto attempts_after_backoff = [&] {
+    clock.elapsed += EngineSettings().min_backoff;
+    engine.turn();
+    return network.take();
+  };
+  const auto width = static_cast<size_t>(LaneSettings().first_width);
+  for (size_t call = 1; call < width; call++) engine.put("early", "v", {}, [](const Result&) {});
+  engine.put("late", "v", {}, keep());
+  const std::vector<Sent> first = attempts_after_backoff();
+  ASSERT_THAT(first, SizeIs(width));
+
+  // The earlier calls take new numbers, and more than fill the lane that their refusals narrowed.
+  for (size_t call = 1; call < width; call++) answer(first[call - 1], pb::Reply::OVERLOADED);
+  const std::vector<Sent> second = attempts_after_backoff();
+  answer(first.back(), pb::Reply::IN_DOUBT);
+  engine.turn();
+  network.take();
+  ASSERT_THAT(attempts_after_backoff(), IsEmpty());
+
+  answer(second.at(0), pb::Reply::OVERLOADED);
+  const Sent next = next_attempt();
+  EXPECT_EQ(next.continuation.key(), "late");
+  EXPECT_EQ(id_of(next).sequence(), id_of(next).acknowledged());
+}
+
 TEST_F(EngineTest, ASessionThatACopyOfThisProcessHasAcknowledgedIsLeftToIt) {
   engine.put("k", "v", {}, keep());
   const Sent first = next_attempt();

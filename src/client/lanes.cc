@@ -28,7 +28,8 @@ bool Lanes::enter(GroupId group, Ticket ticket, Instant now) {
   RT_REACHED("client: a call queued for a full lane");
   queueing_.insert(group);
   const size_t before = lane.queue.size();
-  lane.queue.insert_or_assign(lane.queue.end(), ticket.serial, Queued{ticket, now});
+  const std::pair place{ticket.held_sequence.value_or(UINT64_MAX), ticket.serial};
+  lane.queue.insert_or_assign(lane.queue.end(), place, Queued{ticket, now});
   queued_ += lane.queue.size() - before;
   if (ticket.serial > lane.newest_serial) {
     lane.newest_serial = ticket.serial;

@@ -12,6 +12,7 @@
 
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "base/clock.h"
 #include "base/ids.h"
@@ -39,6 +40,10 @@ class Lanes {
   struct Ticket {
     uint64_t serial = 0;
     uint64_t attempt = 0;
+    // The sequence number that a write keeps while it waits (client/request_id.h), if any. Such
+    // writes go first, lowest number first: a home may refuse all of a session's later writes until
+    // the oldest has ended, and their retries would keep it out of the lane for ever.
+    std::optional<uint64_t> held_sequence;
     // It has waited too long for an overloaded group.
     bool hopeless = false;
   };
@@ -63,8 +68,9 @@ class Lanes {
   struct Lane {
     float width = 0;
     uint32_t out = 0;
-    // By serial number, so that a call that is tried again does not lose its place.
-    std::map<uint64_t, Queued> queue;
+    // By held sequence number, and then by serial number, so that a call that is tried again does
+    // not lose its place.
+    std::map<std::pair<uint64_t, uint64_t>, Queued> queue;
     Instant narrowed_at{};
     uint64_t newest_serial = 0;
     Instant newest_came_at{};

@@ -70,6 +70,10 @@ struct OpenWrite {
   absl::InlinedVector<Doubt, 2> in_doubt;
 
   bool is_undated() const { return uses_session && created == kUndated; }
+  // The sequence number, if the write must keep it because an attempt is in doubt.
+  std::optional<uint64_t> held_sequence() const {
+    return session != nullptr && !in_doubt.empty() ? std::optional(sequence) : std::nullopt;
+  }
   void note_sent(GroupId group, Doubt attempt);
   template <typename Value>
   void rule_out(Value Doubt::*field, Value value) {
