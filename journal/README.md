@@ -82,6 +82,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [small-bounds](small-bounds.md) | Shrinking every bound, and what lay beyond them |
 | [fault-tests](fault-tests.md) | Breaking real processes; the fuzzers |
 | [outside-check](outside-check.md) | The promises, checked from the documents alone |
+| [outside-check-2](outside-check-2.md) | The same after feature levels, demotion and salvage; and a review of the fault tests that changed |
 | [bugs-found](bugs-found.md) | What all of those found |
 
 ## Words

@@ -76,3 +76,14 @@ The first seed that broke a promise with each bug planted, a few commits before 
 
 037b3de built the simulated world, 997ecbe the clusters and faults, 279cf54 the aimed power cut, and d574915 the wider
 faults. 6658031 mended the run that differed.
+
+## Large batches after the fixes
+
+| Commit | New seeds | Failed | Causes |
+|---|---|---|---|
+| 6b6043b | 32,000 | 22 | Trimmed generations superseded a member; entries behind a snapshot's nodes; starved control messages; two losses at once; final calls beyond what a shrunken home admits |
+| Just before ae3632c | 64,000 | 14 | Calls that thrashed for a place to wait; room charged for a value that was not returned; `verify` waiting for a copy; a replacement's clock taken for a client's |
+| 7ca7719 | 51,200 | 3 | A purge that began again for each node; a full session's oldest write starved; a copy of a group that had shrunk |
+| 7625d06 | 51,200 | 2 | The simulated operator took a member for demoted after a late acknowledgement had promoted it; and seed 5045370 |
+
+None was a lost write or a stale read. A batch of 2,000, as in CI, would have shown almost none of them.

@@ -142,6 +142,15 @@ TEST_P(GroupTimeTest, WhatWasRunBeforeTheUpgradeIsNotRunAgain) {
   }
 }
 
+TEST_P(GroupTimeTest, WhatASourceOfLevelZeroHasPurgedIsNotRunInAGroupThatIsBehindIt) {
+  const pb::Write purged = put(kStartMs);
+  a.write("x", purged);
+  purge_at(a, kStartMs + kDayMs);
+  b.raise_to(kResettableTime);
+  a.move({"x", ""}, b);
+  EXPECT_EQ(b.write("x", purged).status, pb::Reply::ID_TOO_OLD);
+}
+
 TEST_P(GroupTimeTest, AnUpgradeCountsNoLaterDateAsUsedThanItsRecordsShow) {
   const pb::Write purged = put(kStartMs);
   a.write("k", purged);

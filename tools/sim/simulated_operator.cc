@@ -116,10 +116,16 @@ void SimulatedOperator::review(const pb::Directory::Group& group) {
   for (const raft::MemberStatus& member : best.members) {
     if (gone_.contains(member.id) && !member.live && best.settled &&
         best.membership.is_demoted(member.id)) {
-      demoted_.emplace(id, member.id);
+      demoted_[{id, member.id}] = best.committed;
     }
   }
   const std::vector<PeerId>& voters = best.membership.voters;
+  // A member that was demoted while it ran may be promoted again just after it has gone, by an
+  // acknowledgement that was on its way. The group must then demote it afresh.
+  for (const PeerId voter : voters) {
+    const auto demotion = demoted_.find({id, voter});
+    if (demotion != demoted_.end() && best.committed > demotion->second) demoted_.erase(demotion);
+  }
   const auto lost = std::ranges::find_if(
       voters, [&](PeerId voter) { return gone_.contains(voter) && names(group, voter); });
   int& looks = halved_[id];
@@ -131,7 +137,7 @@ void SimulatedOperator::reuse_address_of(SimulatedServer& lost) {
   spdlog::info("The operator starts an empty server at {}", lost.address());
   addresses_reused_++;
   gone_.erase(lost.id());
-  std::erase_if(demoted_, [&](const auto& entry) { return entry.second == lost.id(); });
+  std::erase_if(demoted_, [&](const auto& entry) { return entry.first.second == lost.id(); });
   lost.drive = {};
   restart(lost);
 }

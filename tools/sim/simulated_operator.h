@@ -51,7 +51,8 @@ class SimulatedOperator {
   // For how many looks in a row each group has had only two voters, of which one is lost.
   std::map<GroupId, int> halved_;
   // Lost servers that these groups were seen to have demoted, so that nobody should wait for them.
-  std::set<std::pair<GroupId, PeerId>> demoted_;
+  // Each with an entry by which the demotion was committed.
+  std::map<std::pair<GroupId, PeerId>, replica::LogIndex> demoted_;
   uint64_t disks_trusted_ = 0;
   uint64_t addresses_reused_ = 0;
 };
