@@ -66,6 +66,9 @@ That spared only the members that were *listed*. A server that had been forgotte
 one of the two voters that were left was superseded, and waited for the dead one. Six seeds of 32,000 ended so, all with the bound shrunk to 0. They looked like an empty disk that failed to excuse a demoted member,
 but a superseded replica is only reported like an empty one, and recovery was right to wait. Trimming now lists every member before it raises the floor (`Generations.OfAMemberThatWasOnceForgotten...`). The [model](model-check.md) has no floor, so it could not have found this.
 
+Sparing members was still too little: in seed 7000333 a drained server had left two groups and fallen below the floor while the directory still named it, so a member with a damaged log had to ask it, and each waited for the other.
+The leader now spares the hinted servers too (`Generations.OfAFormerMember...`), which only forgets less, whereas letting a replica below the floor recover at once would also let in a real twin whose entry was forgotten.
+
 ## A rescue forgets generations too
 
 A copy that is revived from a backup, or salvaged without its log, does not know of its address's later starts. The servers that were given up do, and when they came back they told it that it was superseded.

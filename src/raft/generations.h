@@ -9,7 +9,7 @@
 // The table is bounded, and yet `of` never falls for any address: forgetting an entry raises a
 // floor, which stands for every address that is not listed. A replica that is still running below
 // the floor has to recover once more. So the leader chooses which entries to forget, and never
-// chooses a member's. raft/recovery.h tells how generations are used.
+// chooses a member's, or a hinted server's. raft/recovery.h tells how generations are used.
 #pragma once
 
 #include <map>

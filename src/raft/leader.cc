@@ -8,8 +8,9 @@
 
 namespace roamtree::raft {
 
-Leader::Leader(State& state)
+Leader::Leader(State& state, const std::vector<PeerId>& hinted)
     : state_(state),
+      hinted_(hinted),
       tracker_(state),
       hedge_(state),
       term_start_(state.log.last_index() + 1),
@@ -245,10 +246,11 @@ void Leader::finish_transit() {
 }
 
 void Leader::change_membership(Membership membership) {
-  // The generation of a member that has just left is kept too, since a recovering replica may still
-  // have to ask that member.
+  // A recovering replica may have to ask a member that has just left, or any hinted server. Their
+  // generations are kept too, since one that the floor had superseded would not answer.
   std::vector<PeerId> spared = state_.log.membership().everybody();
   std::ranges::copy(membership.everybody(), std::back_inserter(spared));
+  std::copy_n(hinted_.begin(), std::min(hinted_.size(), kMaxMembers), std::back_inserter(spared));
   membership.generations = state_.generations();
   membership.generations.trim(state_.settings.max_former_members, spared);
   tracker_.track(membership, stamp_);

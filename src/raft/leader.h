@@ -26,7 +26,8 @@ class Leader {
     kCampaign,
   };
 
-  explicit Leader(State& state);
+  // `hinted` is Hint::members (recovery.h). It must outlive the Leader, and may change.
+  Leader(State& state, const std::vector<PeerId>& hinted);
 
   void receive(PeerId from, const pb::RaftMessage::AppendReply& reply);
   void receive(PeerId from, const pb::RaftMessage::Question& question);
@@ -71,6 +72,7 @@ class Leader {
   MemberStatus status_of(const Progress& other, Instant now) const;
 
   State& state_;
+  const std::vector<PeerId>& hinted_;
   ProgressTracker tracker_;
   Hedge hedge_;
   // This term's first entry.

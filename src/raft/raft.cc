@@ -335,7 +335,7 @@ std::optional<Instant> Raft::run(Follower& follower) {
 std::optional<Instant> Raft::run(Candidate& candidate) {
   candidate.poll();
   if (!candidate.has_won()) return candidate.deadline();
-  role_.emplace<Leader>(state_);
+  role_.emplace<Leader>(state_, hint_.members);
   return std::nullopt;
 }
 

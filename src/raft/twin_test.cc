@@ -330,6 +330,35 @@ TEST(Generations, OfAMemberThatWasOnceForgottenIsKeptThroughADemotion) {
   EXPECT_TRUE(group.commit("on A and D"));
 }
 
+TEST(Generations, OfAFormerMemberAreKeptWhileTheHintNamesIt) {
+  Group group(1, {.max_former_members = 0});
+  ASSERT_TRUE(group.found({A, B, C}));
+  Raft& leader = group.raft(A);
+  const auto eventually = [&](auto change) {
+    return group.run_until([&] { return leader.membership_is_settled() && change(); }) &&
+           group.run_until([&] { return leader.membership_is_settled(); });
+  };
+  // D's second start draws a generation above C's, and forgetting D raises the floor to it.
+  group[D].set_hint({{A, B, C, D}});
+  for (int start = 0; start < 2; ++start) {
+    group.start(D);
+    group.run_for(1s);
+    group[D].crash();
+  }
+  ASSERT_TRUE(eventually([&] { return leader.add_learner(E); }));
+  ASSERT_TRUE(eventually([&] { return leader.remove(C); }));
+  ASSERT_TRUE(eventually([&] { return leader.remove(E); }));
+  ASSERT_GT(Generation{to_proto(leader.generations()).floor()}, group.raft(C).generation());
+
+  // With no leader, an empty B has to ask C, which would stand by for as long as B is recovering.
+  group[B].crash();
+  group.run_for(5s);
+  group.restart_with(B, Saved{});
+  group.run_for(5s);
+  EXPECT_FALSE(group.raft(C).is_superseded());
+  EXPECT_TRUE(group.commit("on A and B"));
+}
+
 TEST(Generations, NeverFallThoughTheTableIsTrimmedAndMerged) {
   Random random(1);
   std::vector<Generations> tables(3);
