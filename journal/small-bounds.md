@@ -87,3 +87,8 @@ until such a skip has reached the servers and the clients. Waiting for the serve
 
 Seed 4022019 seemed to be starved by its tiny bounds on mail, but its home was refusing all of a full session's writes except the oldest, which was in doubt and sat in the client's lane behind the retries of earlier calls.
 Now a write that must keep its sequence number goes first in its lane, lowest number first, so the one write that can make room is always the next to be sent.
+
+## Fetches that no lane slowed down
+
+In seed 5045370 the servers had room for about one node in each turn's answers and refused most fetches, so calls under the fetch policy backed off, lost their paths from a tiny cache, and began again: 19,739 refusals for 119 writes in seven seconds.
+Fetches pass through no lane, so a client now ships a call whose fetch is refused for overload, as it does one that has no room to wait.

@@ -308,7 +308,7 @@ void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
     for (const Check::Read& read : fetch.check->reads) refuse(stub_of(*fetch.check, read), status);
     return checks_.finish(std::move(fetch.check));
   }
-  for (const pb::Continuation& continuation : fetch.waiting) {
+  for (pb::Continuation& continuation : fetch.waiting) {
     // While group 0 is away, an old copy of the top branch is better than none.
     const TreeLevel tree_level{.top = true, .level = continuation.fetch().level()};
     const Copy* copy = continuation.fetch().top()
@@ -316,6 +316,9 @@ void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
                            : nullptr;
     if (copy != nullptr) {
       give_copy(continuation, *copy->node);
+    } else if (caller_ != nullptr && status == pb::Reply::OVERLOADED) {
+      // Nothing slows a client's fetches down, but a shipped call waits its turn in a lane.
+      shipper_.ship(continuation, "the server is too busy to send a copy");
     } else {
       refuse(continuation, status);
     }

@@ -272,6 +272,23 @@ TEST_F(WalkerTest, CallsBeyondTheBoundOnWaitingForFetchesAreShipped) {
   EXPECT_THAT(outcomes, IsEmpty());
 }
 
+TEST_F(WalkerTest, ACallIsShippedIfItsFetchIsRefusedForOverload) {
+  Walker cold({}, clock, random, transport, directory, this, nullptr);
+  cold.routes().learn({}, {kFirstGroup, 1});
+  pb::Continuation read = lookup(1, "a");
+  cold.walk(read);
+  pb::Reply refusal;
+  refusal.set_call(turn().at(0).continuation.call());
+  refusal.set_status(pb::Reply::OVERLOADED);
+  cold.receive(refusal);
+  cold.turn();
+
+  EXPECT_THAT(outcomes, IsEmpty());
+  const auto sent = turn();
+  ASSERT_THAT(sent, SizeIs(1));
+  EXPECT_EQ(sent[0].continuation.call(), 1);
+}
+
 TEST_F(WalkerTest, TheBytesThatWaitForFetchesAreBounded) {
   Walker cold({}, clock, random, transport, directory, this, nullptr);
   cold.routes().learn({}, {kFirstGroup, 1});
