@@ -64,7 +64,7 @@ struct ClusterStatus {
     std::string leader;
     std::vector<std::string> members;
     std::vector<std::string> leaving;
-    // The servers whose replicas have yet to receive a whole copy.
+    // The servers whose replicas have yet to receive a whole copy, or are being sent a new one.
     std::vector<std::string> incomplete;
     // How many replicas are up, vote and keep up.
     uint32_t healthy_replicas = 0;

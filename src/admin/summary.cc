@@ -173,6 +173,10 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   group.retention = std::chrono::milliseconds(report.retention_ms());
   status_.keys += group.keys;
 
+  for (const pb::MemberProgress& member : report.progress()) {
+    if (member.caught_up() || member.stored_chunks() == 0) continue;
+    group.incomplete.push_back(address_of(member.server()));
+  }
   std::set<PeerId> healthy;
   for (const auto& [server, replica] : replicas) {
     if (replica->refilling()) group.incomplete.push_back(address_of(raw(server)));
