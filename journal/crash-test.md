@@ -51,3 +51,8 @@ test of its own. `MissingSync.*` keeps a part of this check running: it makes th
 
 A sector of 512 bytes is written whole or not at all, which LMDB's meta pages rely on. A rename is atomic. Of the quarantine, only adding a store is covered, not salvage or removal. Steps are covered exhaustively, but the subsets
 that survive are drawn: six for each moment.
+
+## A torn block that came back
+
+One run in about five found a record that an earlier start had dropped. Its block had been torn only in its padding, so recovery left it in place. The next batch went to the same
+block and was torn too, and its padding made the old block whole. Neither batch had been acknowledged. Recovery now cuts off a torn block that claims to follow the log's end.

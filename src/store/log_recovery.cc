@@ -17,10 +17,18 @@ struct Block {
   std::string payload;
 };
 
-// The intact blocks of a file's latest use, by position.
+// A block that fails its checksum, with what its header claims.
+struct TornBlock {
+  FileId file;
+  uint64_t offset = 0;
+  BlockHeader header;
+};
+
+// The intact blocks of a file's latest use, by position, and all its torn ones.
 struct Scan {
   Segment segment;
   std::map<uint64_t, Block> blocks;
+  std::vector<TornBlock> torn;
 };
 
 struct Batch {
@@ -35,7 +43,11 @@ Result<Scan> scan_file(FileId file, std::string_view bytes) {
   for (uint64_t offset = 0; offset < scan.segment.file_bytes; offset += kBlockBytes) {
     const std::string_view block = bytes.substr(offset, kBlockBytes);
     const std::optional<BlockHeader> header = decode_block(block);
-    if (!header) continue;
+    if (!header) {
+      const auto claimed = tree::load<BlockHeader>(block.data());
+      if (claimed.magic != 0) scan.torn.push_back({file, offset, claimed});
+      continue;
+    }
     if (header->version > kFormatVersion) return newer_format("The log", header->version);
     if (header->position < scan.segment.start + offset) {
       RT_REACHED("store: a recycled segment's stale block is passed over");
@@ -78,6 +90,7 @@ class Recovery {
     if (newest_batch_ > log_.end) log_.damaged = true;
     if (log_.damaged && beyond_hole) show_batches_beyond_end(beyond_hole);
     if (Status status = erase_beyond_end(); !status.ok()) return status;
+    if (Status status = erase_torn_successor(); !status.ok()) return status;
     return std::move(log_);
   }
 
@@ -101,6 +114,7 @@ class Recovery {
   }
 
   void add(Scan scan) {
+    torn_.insert(torn_.end(), scan.torn.begin(), scan.torn.end());
     for (const auto& [position, block] : scan.blocks) {
       log_.released = std::max(log_.released, block.header.released);
       newest_batch_ = std::max(newest_batch_, block.header.batch_begin);
@@ -160,7 +174,7 @@ class Recovery {
 
   // Positions from the end on will be used again, so no block may go on claiming one.
   Status erase_beyond_end() {
-    for (auto& [segment, blocks] : scans_) {
+    for (auto& [segment, blocks, torn] : scans_) {
       const bool live = segment.start < log_.end;
       if (blocks.rbegin()->first >= log_.end) {
         if (!log_.damaged) RT_REACHED("store: the log's torn tail is dropped");
@@ -174,10 +188,31 @@ class Recovery {
     return {};
   }
 
+  // The next batch will be written over the torn block that follows the end. If that write were
+  // torn too, its padding might complete the old block, and a dropped batch would come back.
+  Status erase_torn_successor() {
+    for (const auto& [file, offset, header] : torn_) {
+      if (header.position != log_.end || header.previous != log_.last_checksum) continue;
+      const auto live = std::ranges::find(log_.live, file, &Segment::file);
+      Segment& segment =
+          live != log_.live.end() ? *live : *std::ranges::find(log_.free, file, &Segment::file);
+      if (offset >= segment.file_bytes) continue;
+      segment.file_bytes = offset;
+      if (Status status = files_.cut(file, offset); !status.ok()) return status;
+      // It was a released file that was being used again.
+      if (offset == 0 && live != log_.live.end()) {
+        log_.free.push_back(segment);
+        log_.live.erase(live);
+      }
+    }
+    return {};
+  }
+
   static uint64_t start_of(const Scan& scan) { return scan.segment.start; }
 
   LogFiles& files_;
   std::vector<Scan> scans_;
+  std::vector<TornBlock> torn_;
   uint64_t newest_batch_ = 0;
   RecoveredLog log_;
 };

@@ -8,6 +8,7 @@
 
 #include "store/crash/recorder.h"
 #include "store/crash/workload.h"
+#include "store/log_block.h"
 
 namespace roamtree::store {
 namespace {
@@ -121,6 +122,38 @@ TEST_F(CrashTest, WhatIsWrittenAfterAPowerCutAtAnyStepSurvivesAnother) {
     check_power_cut(later.back(), kNothing);
     check_power_cut(random.pick(later), kHalf);
   }
+}
+
+// The next batch goes to the same place, and its padding alone could make the torn block whole.
+TEST_F(CrashTest, ATornBlockThatWasDroppedStaysGone) {
+  Moment moment = record({}, [](Workload& server) {
+                    for (int batch = 0; batch < 2; ++batch) server.append(100);
+                  }).back();
+  // The second batch is in the first segment, or in the next if that was ready in time.
+  DiskImage::InodeNumber segment = 0;
+  size_t end = 0;
+  for (DiskImage::InodeNumber number = 0; number < moment.image.inodes.size(); ++number) {
+    if (moment.image.inodes[number].is_directory()) continue;
+    const std::string_view bytes = *moment.image.inodes[number].bytes.back();
+    for (size_t offset = 0; offset + kBlockBytes <= bytes.size(); offset += kBlockBytes) {
+      const std::optional<BlockHeader> header = decode_block(bytes.substr(offset, kBlockBytes));
+      if (!header || header->position != kBlockBytes) continue;
+      segment = number;
+      end = offset + kBlockBytes;
+    }
+  }
+  ASSERT_NE(end, 0);
+  const auto set_padding = [&](char byte) {
+    std::string bytes = *moment.image.inodes[segment].bytes.back();
+    if (bytes.size() >= end) bytes[end - 1] = byte;
+    moment.image.inodes[segment].bytes = {std::make_shared<const std::string>(bytes)};
+  };
+  set_padding('?');
+  moment.promises.log.pop_back();
+  moment.promises.log_durable--;
+  moment = record(moment, only_start).back();
+  set_padding('\0');
+  check_power_cut(moment, kNothing);
 }
 
 TEST_F(CrashTest, WhatWasCutOffBeyondAHoleInTheLogStaysGone) {
