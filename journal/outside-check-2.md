@@ -93,3 +93,11 @@ A real cluster with 6.7 MB of retry records in one group, and a cache of 1 MiB, 
 3. The line of `GroupTime::import_from` that bars the purged dates of a slice from level 0 is right, but `GroupTimeTest.*` passes without it. Without it, writes ran twice in 32 of 500 seeds of the random test.
 
 Since then, cc6647b has fixed the wait of finding 1, and finding 3 has its test. The simulated operator still restarts any server that stays superseded, and finding 2 is open.
+
+## The check at d2fc30e
+
+It passed, with 1,325,016 client calls, 670,572 calls of the benchmark and 138 faults, and it caught all 32 errors that were planted in its records. The reproductions of the
+first defects were not run again. `status` gave the cause of 33 reports of an outage as `unexplained`. The erasing of a torn block in crash-test.md came after this check.
+
+The operator's change in d9ef214 was accepted, since the test was wrong. It is nearly as strict: its excuse has no limit in time, so it also covers a dead member that is
+promoted after 5 s. That is open.

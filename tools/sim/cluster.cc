@@ -225,17 +225,30 @@ WallTime Cluster::right_time() const {
                                                        now().time_since_epoch());
 }
 
+Instant Cluster::when_a_skip_now_is_known() const {
+  // A client goes on by a server's word on the time for a quarter of a second.
+  constexpr Duration kClientsHearWithin = 500ms;
+  return now() + settings_.server.clock_jump_wait + kClientsHearWithin;
+}
+
 void Cluster::skip_ahead(Duration length) {
+  if (length > 0s) skips_.emplace_back(when_a_skip_now_is_known(), length);
+  // A write's ID is outdated while the skips that are not yet known add up to the retention time,
+  // of which a tenth is left for the write's own retries.
+  Duration unknown{};
+  for (auto skip = skips_.rbegin(); skip != skips_.rend(); ++skip) {
+    const auto& [known_at, skipped] = *skip;
+    unknown += skipped;
+    if (unknown < settings_.server.home.retention * 9 / 10) continue;
+    skip_is_known_at_ = std::max(skip_is_known_at_, known_at);
+    break;
+  }
   skipped_ += length;
   for (Host* host : hosts()) set_wall_error(*host, 0s);
 }
 
 void Cluster::skip_to_furthest_clock() {
-  // A client goes on by a server's word on the time for a quarter of a second.
-  constexpr Duration kClientsHearWithin = 500ms;
-  if (furthest_ > skipped_) {
-    skip_is_known_at_ = now() + settings_.server.clock_jump_wait + kClientsHearWithin;
-  }
+  if (furthest_ > skipped_) skip_is_known_at_ = when_a_skip_now_is_known();
   skip_ahead(std::max(furthest_, skipped_) - skipped_);
 }
 

@@ -116,7 +116,8 @@ class Cluster {
   void skip_ahead(Duration length);
   // As far as any clock has been ahead, so that no group's time is in the future.
   void skip_to_furthest_clock();
-  // When servers will have followed that skip, and clients will have heard of it from them.
+  // When servers will have followed that skip, or any that outdates request IDs, and clients will
+  // have heard of it from them.
   Instant skip_is_known_at() const { return skip_is_known_at_; }
   void set_wall_error(Host& host, Duration error);
   RequestId new_request_id();
@@ -126,6 +127,7 @@ class Cluster {
   [[nodiscard]] std::string check_history() const;
 
  private:
+  Instant when_a_skip_now_is_known() const;
   admin::AdminResult administer(SimulatedAdmin::Request request);
 
   const ClusterSettings settings_;
@@ -136,6 +138,8 @@ class Cluster {
   Duration skipped_{};
   Duration furthest_{};
   Instant skip_is_known_at_{};
+  // When each skip is known, and its length.
+  std::vector<std::pair<Instant, Duration>> skips_;
   std::deque<SimulatedServer> servers_;
   std::deque<SimulatedServer> replacements_;
   std::deque<SimulatedClient> clients_;

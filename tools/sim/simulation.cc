@@ -168,8 +168,8 @@ class Simulation {
   }
 
   std::string write_everything() {
-    // Ending a clock fault may skip the time ahead by longer than request IDs are kept. A write
-    // that is dated before that skip and then loses an attempt rightly stays unknown.
+    // A fault, or the end of one, may skip the time ahead by longer than request IDs are kept. A
+    // write that is dated before that skip and then loses an attempt rightly stays unknown.
     if (const Duration left = cluster_.skip_is_known_at() - cluster_.now(); left > 0s) {
       cluster_.wait(left);
     }
