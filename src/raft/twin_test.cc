@@ -301,29 +301,31 @@ TEST(Generations, OfMembersAreKeptHoweverManyOthersComeAndGo) {
   EXPECT_EQ(group.safety_checker.elections(), 1);
 }
 
+// Tries the change until the leader accepts it, and waits for it to settle.
+bool change_membership(Group& group, Raft& leader, auto change) {
+  return group.run_until([&] { return leader.membership_is_settled() && change(); }) &&
+         group.run_until([&] { return leader.membership_is_settled(); });
+}
+
 // A server that was forgotten before it joined is known only by the floor, and must not rise too.
 TEST(Generations, OfAMemberThatWasOnceForgottenIsKeptThroughADemotion) {
   Group group(1, {.max_former_members = 0});
   ASSERT_TRUE(group.found({A, B, C}));
   Raft& leader = group.raft(A);
-  const auto eventually = [&](auto change) {
-    return group.run_until([&] { return leader.membership_is_settled() && change(); }) &&
-           group.run_until([&] { return leader.membership_is_settled(); });
-  };
   group[D].set_hint({{A, B, C, D}});
   group.start(D);
   group.run_for(1s);
-  ASSERT_TRUE(eventually([&] { return leader.add_learner(E); }));
-  ASSERT_TRUE(eventually([&] { return leader.remove(E); }));
+  ASSERT_TRUE(change_membership(group, leader, [&] { return leader.add_learner(E); }));
+  ASSERT_TRUE(change_membership(group, leader, [&] { return leader.remove(E); }));
   ASSERT_EQ(Generation{to_proto(leader.generations()).floor()}, group.raft(D).generation());
 
-  ASSERT_TRUE(eventually([&] { return leader.add_learner(D); }));
-  ASSERT_TRUE(eventually([&] { return leader.promote(D, group.now()); }));
+  ASSERT_TRUE(change_membership(group, leader, [&] { return leader.add_learner(D); }));
+  ASSERT_TRUE(change_membership(group, leader, [&] { return leader.promote(D, group.now()); }));
   // C leaves with a later generation than D's, and the demotion of B is what forgets it.
   group[C].crash();
   group.start(C);
   group.run_for(1s);
-  ASSERT_TRUE(eventually([&] { return leader.remove(C); }));
+  ASSERT_TRUE(change_membership(group, leader, [&] { return leader.remove(C); }));
   group[B].crash();
   group.run_for(5s);
   EXPECT_FALSE(group.raft(D).is_superseded());
@@ -334,10 +336,6 @@ TEST(Generations, OfAFormerMemberAreKeptWhileTheHintNamesIt) {
   Group group(1, {.max_former_members = 0});
   ASSERT_TRUE(group.found({A, B, C}));
   Raft& leader = group.raft(A);
-  const auto eventually = [&](auto change) {
-    return group.run_until([&] { return leader.membership_is_settled() && change(); }) &&
-           group.run_until([&] { return leader.membership_is_settled(); });
-  };
   // D's second start draws a generation above C's, and forgetting D raises the floor to it.
   group[D].set_hint({{A, B, C, D}});
   for (int start = 0; start < 2; ++start) {
@@ -345,9 +343,9 @@ TEST(Generations, OfAFormerMemberAreKeptWhileTheHintNamesIt) {
     group.run_for(1s);
     group[D].crash();
   }
-  ASSERT_TRUE(eventually([&] { return leader.add_learner(E); }));
-  ASSERT_TRUE(eventually([&] { return leader.remove(C); }));
-  ASSERT_TRUE(eventually([&] { return leader.remove(E); }));
+  ASSERT_TRUE(change_membership(group, leader, [&] { return leader.add_learner(E); }));
+  ASSERT_TRUE(change_membership(group, leader, [&] { return leader.remove(C); }));
+  ASSERT_TRUE(change_membership(group, leader, [&] { return leader.remove(E); }));
   ASSERT_GT(Generation{to_proto(leader.generations()).floor()}, group.raft(C).generation());
 
   // With no leader, an empty B has to ask C, which would stand by for as long as B is recovering.
