@@ -45,7 +45,7 @@ Each sync was removed from the source in turn.
 | The zeros of a spare segment | Never. They only make later syncs quick |
 
 The cut went unnoticed at first. What returns of a torn batch fails the chain of checksums, and was harmless in every case tried; whole batches beyond a hole are not. That got a
-test of its own. `MissingSync.*` keeps a part of this check running: it makes the syncs of each kind of file do nothing, and expects a failure.
+test of its own. (Those batches are now [skipped, and no longer cut](damage.md#a-crash-during-the-salvage-of-the-log).) `MissingSync.*` keeps a part of this check running: it makes the syncs of each kind of file do nothing, and expects a failure.
 
 ## What it assumes
 

@@ -92,6 +92,21 @@ A review found six more defects. Each is a story in `Salvage.*` that failed firs
 - After a power cut between the two steps of setting a replica aside, one slot held only entries. A rescue then made room by overwriting the other, which held the store.
 - A rescue set the sound replicas aside one in each survey. In a small group the others refilled each before the next, for ever. It now sets all aside at once.
 
+## A crash during the salvage of the log
+
+Recovery used to cut off everything beyond a hole, and only then append again the records that it kept. A crash between the two lost them, though they might be a group's last copy.
+Now nothing beyond a hole is cut. The log carries on after the last block on the disk, with one batch that holds the kept records and names the last block *before* the hole as its predecessor.
+Replay follows the chain of checksums to the newest successor, so that single write both saves the records and drops the stale batches. If it is torn, the next start salvages again.
+
+| Option, by argument | Falls short because |
+|---|---|
+| Copy the records to a file of their own, cut, append, and delete the file | It needs a new kind of file, and a crash before the deletion would offer the records twice |
+| Write the whole log again further on, and release the old one | A release takes a second batch, so the same gap opens between the two |
+| Leave the hole in the log, and salvage at every start until it is released | Each of those starts would report damage, and distrust every replica |
+| **Skip the hole with one batch** | The skipped blocks keep their space until the next release, and a program of feature level 0 sees the hole again |
+
+`Log.CrashesDuringASalvageLoseNoRecordAndRepeatNone` failed first. Only a torn tail is ever cut now, so the two passes that cut files became one.
+
 ## What remains
 
 A wiped replica cannot know that a damaged peer had got further. With one damaged, one wiped and the third behind, the group carries on from the third. The damaged copy is

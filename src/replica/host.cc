@@ -38,19 +38,16 @@ void Host::replay_log() {
     const auto found = slots_.find(group);
     if (found != slots_.end()) note(found->second.origin.log.add(at, record));
   };
-  std::map<GroupId, std::vector<std::string>> beyond_hole;
-  note(context_.log.recover(replay, [&](GroupId group, auto /*position*/, std::string_view record) {
-    beyond_hole[group].emplace_back(record);
+  note(context_.log.recover(replay, [&](store::Log::RecordsByGroup beyond_hole) {
+    for (auto& [group, slot] : slots_) {
+      slot.origin.log.add_from_beyond_hole(beyond_hole[group], context_.log, group,
+                                           context_.transport.self());
+    }
   }));
   if (damage.ok()) return;
   RT_REACHED("replica: started from a damaged log");
   spdlog::warn("{} This server's replicas will catch up from their peers.", damage.sentence);
-  for (auto& [group, slot] : slots_) {
-    ReplayedLog& log = slot.origin.log;
-    log.add_from_beyond_hole(beyond_hole[group], context_.log, group, context_.transport.self());
-    log.hard_state.established = false;
-  }
-  context_.log.flush();
+  for (auto& [group, slot] : slots_) slot.origin.log.hard_state.established = false;
 }
 
 void Host::open_store(GroupId group, Slot& slot) {

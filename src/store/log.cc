@@ -16,8 +16,8 @@ Log::Log(Disk& disk, const LogSettings& settings, Synced synced)
       synced_(std::move(synced)),
       segments_(files_, settings, [this](const Status& status) { fail(status); }) {}
 
-Status Log::recover(const Replay& replay, const Replay& beyond_hole) {
-  const Result<RecoveredLog> found = recover_log(files_, replay, beyond_hole);
+Status Log::recover(const Replay& replay, const Salvage& salvage) {
+  Result<RecoveredLog> found = recover_log(files_, replay);
   if (!found.ok()) {
     failed_ = true;
     return found.status;
@@ -29,7 +29,8 @@ Status Log::recover(const Replay& replay, const Replay& beyond_hole) {
   if (!found.value.damaged) return {};
 
   RT_REACHED("store: the log has a hole");
-  // The last release may have been recorded only beyond the hole. An empty batch says it again.
+  if (salvage) salvage(std::move(found.value.beyond_hole));
+  // Even if it is empty, this batch carries the log past the hole.
   write_batch();
   return {Status::kDamaged, "The log is damaged, and some of its records are lost."};
 }

@@ -19,7 +19,6 @@ struct Block {
 
 // A block that fails its checksum, with what its header claims.
 struct TornBlock {
-  FileId file;
   uint64_t offset = 0;
   BlockHeader header;
 };
@@ -33,6 +32,7 @@ struct Scan {
 
 struct Batch {
   std::string payload;
+  uint64_t begin = 0;
   uint64_t end = 0;
   uint64_t last_checksum = 0;
 };
@@ -45,7 +45,7 @@ Result<Scan> scan_file(FileId file, std::string_view bytes) {
     const std::optional<BlockHeader> header = decode_block(block);
     if (!header) {
       const auto claimed = tree::load<BlockHeader>(block.data());
-      if (claimed.magic != 0) scan.torn.push_back({file, offset, claimed});
+      if (claimed.magic != 0) scan.torn.push_back({offset, claimed});
       continue;
     }
     if (header->version > kFormatVersion) return newer_format("The log", header->version);
@@ -77,20 +77,23 @@ class Recovery {
  public:
   explicit Recovery(LogFiles& files) : files_(files) {}
 
-  Result<RecoveredLog> run(const Log::Replay& replay, const Log::Replay& beyond_hole) {
+  Result<RecoveredLog> run(const Log::Replay& replay) {
     if (Status status = scan_files(); !status.ok()) return status;
     log_.end = log_.released;
     while (const std::optional<Batch> batch = next_batch()) {
       for_each_record(batch->payload, [&](GroupId group, std::string_view record) {
-        replay(group, LogPosition{log_.end}, record);
+        replay(group, LogPosition{batch->begin}, record);
       });
       log_.end = batch->end;
       log_.last_checksum = batch->last_checksum;
     }
     if (newest_batch_ > log_.end) log_.damaged = true;
-    if (log_.damaged && beyond_hole) show_batches_beyond_end(beyond_hole);
-    if (Status status = erase_beyond_end(); !status.ok()) return status;
-    if (Status status = erase_torn_successor(); !status.ok()) return status;
+    if (log_.damaged) skip_to_last_block();
+    for (const auto* scans : {&blank_, &scans_}) {
+      for (const Scan& scan : *scans) {
+        if (Status status = erase_beyond_end(scan); !status.ok()) return status;
+      }
+    }
     return std::move(log_);
   }
 
@@ -114,16 +117,14 @@ class Recovery {
   }
 
   void add(Scan scan) {
-    torn_.insert(torn_.end(), scan.torn.begin(), scan.torn.end());
     for (const auto& [position, block] : scan.blocks) {
       log_.released = std::max(log_.released, block.header.released);
       newest_batch_ = std::max(newest_batch_, block.header.batch_begin);
+      if (position != block.header.batch_begin) continue;
+      uint64_t& successor = successors_[block.header.previous];
+      successor = std::max(successor, position);
     }
-    if (scan.blocks.empty()) {
-      log_.free.push_back(scan.segment);
-    } else {
-      scans_.push_back(std::move(scan));
-    }
+    (scan.blocks.empty() ? blank_ : scans_).push_back(std::move(scan));
   }
 
   const Block* find(uint64_t position) const {
@@ -134,21 +135,30 @@ class Recovery {
     return found == blocks.end() ? nullptr : &found->second;
   }
 
-  // The batch at the end of what has been replayed, if all of it is there.
+  // The batch that follows what has been replayed, if all of it is there.
   std::optional<Batch> next_batch() const {
+    const auto successor = successors_.find(log_.last_checksum);
+    if (successor != successors_.end() && successor->second > log_.end) {
+      return batch_at(successor->second, log_.last_checksum);
+    }
     // What came before the oldest batch may be gone.
     const bool oldest = log_.end == log_.released;
     return batch_at(log_.end, oldest ? std::nullopt : std::optional(log_.last_checksum));
   }
 
-  void show_batches_beyond_end(const Log::Replay& show) const {
+  // Moves the end past every intact block, and collects the records of the whole batches on the
+  // way.
+  void skip_to_last_block() {
+    const uint64_t hole = log_.end;
     for (const Scan& scan : scans_) {
       for (const auto& [position, block] : scan.blocks) {
-        if (position <= log_.end || find(position) != &block) continue;
+        log_.end = std::max(log_.end, position + kBlockBytes);
+        if (position <= hole || find(position) != &block) continue;
         const std::optional<Batch> batch = batch_at(position, std::nullopt);
         if (!batch) continue;
-        for_each_record(batch->payload,
-                        [&](GroupId group, std::string_view record) { show(group, {}, record); });
+        for_each_record(batch->payload, [&](GroupId group, std::string_view record) {
+          log_.beyond_hole[group].emplace_back(record);
+        });
       }
     }
   }
@@ -157,7 +167,8 @@ class Recovery {
   std::optional<Batch> batch_at(uint64_t begin, std::optional<uint64_t> previous) const {
     const Block* first = find(begin);
     if (first == nullptr) return {};
-    Batch batch{.end = first->header.batch_end,
+    Batch batch{.begin = begin,
+                .end = first->header.batch_end,
                 .last_checksum = previous.value_or(first->header.previous)};
     for (uint64_t position = begin; position < batch.end; position += kBlockBytes) {
       const Block* block = find(position);
@@ -172,56 +183,42 @@ class Recovery {
     return batch;
   }
 
-  // Positions from the end on will be used again, so no block may go on claiming one.
-  Status erase_beyond_end() {
-    for (auto& [segment, blocks, torn] : scans_) {
-      const bool live = segment.start < log_.end;
-      if (blocks.rbegin()->first >= log_.end) {
-        if (!log_.damaged) RT_REACHED("store: the log's torn tail is dropped");
-        segment.file_bytes = live ? log_.end - segment.start : 0;
-        if (Status status = files_.cut(segment.file, segment.file_bytes); !status.ok()) {
-          return status;
-        }
-      }
-      (live ? log_.live : log_.free).push_back(segment);
+  // Positions from the end on will be used again, so no block may go on claiming one. That includes
+  // a torn block at the end: if the next write over it were torn too, its padding might complete
+  // the old block, and a dropped batch would come back.
+  Status erase_beyond_end(const Scan& scan) {
+    Segment segment = scan.segment;
+    if (!scan.blocks.empty() && scan.blocks.rbegin()->first >= log_.end) {
+      RT_REACHED("store: the log's torn tail is dropped");
+      segment.file_bytes = log_.end - std::min(log_.end, segment.start);
     }
-    return {};
-  }
-
-  // The next batch will be written over the torn block that follows the end. If that write were
-  // torn too, its padding might complete the old block, and a dropped batch would come back.
-  Status erase_torn_successor() {
-    for (const auto& [file, offset, header] : torn_) {
-      if (header.position != log_.end || header.previous != log_.last_checksum) continue;
-      const auto live = std::ranges::find(log_.live, file, &Segment::file);
-      Segment& segment =
-          live != log_.live.end() ? *live : *std::ranges::find(log_.free, file, &Segment::file);
-      if (offset >= segment.file_bytes) continue;
-      segment.file_bytes = offset;
-      if (Status status = files_.cut(file, offset); !status.ok()) return status;
-      // It was a released file that was being used again.
-      if (offset == 0 && live != log_.live.end()) {
-        log_.free.push_back(segment);
-        log_.live.erase(live);
+    for (const auto& [offset, header] : scan.torn) {
+      if (header.position == log_.end && header.previous == log_.last_checksum) {
+        segment.file_bytes = std::min(segment.file_bytes, offset);
       }
     }
-    return {};
+    const bool live = !scan.blocks.empty() && segment.file_bytes > 0;
+    (live ? log_.live : log_.free).push_back(segment);
+    if (segment.file_bytes == scan.segment.file_bytes) return {};
+    return files_.cut(segment.file, segment.file_bytes);
   }
 
   static uint64_t start_of(const Scan& scan) { return scan.segment.start; }
 
   LogFiles& files_;
+  // The files that have intact blocks, in the log's order, and those that have none.
   std::vector<Scan> scans_;
-  std::vector<TornBlock> torn_;
+  std::vector<Scan> blank_;
+  // The position of the newest batch that names each checksum as its predecessor's.
+  std::map<uint64_t, uint64_t> successors_;
   uint64_t newest_batch_ = 0;
   RecoveredLog log_;
 };
 
 }  // namespace
 
-Result<RecoveredLog> recover_log(LogFiles& files, const Log::Replay& replay,
-                                 const Log::Replay& beyond_hole) {
-  return Recovery(files).run(replay, beyond_hole);
+Result<RecoveredLog> recover_log(LogFiles& files, const Log::Replay& replay) {
+  return Recovery(files).run(replay);
 }
 
 }  // namespace roamtree::store

@@ -3,6 +3,10 @@
 //
 // Only one batch is ever in flight. So an intact block of a *later* batch proves that a broken one
 // had been durable, and that is how damage is told from a torn tail.
+//
+// Nothing beyond a hole is erased. The log carries on after the last block on the disk, with a
+// batch that names the last one before the hole as its predecessor. That one write both saves what
+// was salvaged and drops the rest, so no crash can come between the two.
 #pragma once
 
 #include <cstdint>
@@ -15,18 +19,19 @@
 namespace roamtree::store {
 
 struct RecoveredLog {
-  // The batches in [released, end) were replayed. No block from `end` on is left on the disk.
+  // Replay began at `released`. The next batch goes at `end`, and follows `last_checksum`. No block
+  // from `end` on is left on the disk.
   uint64_t released = 0;
   uint64_t end = 0;
   uint64_t last_checksum = 0;
   // Whether durable batches were lost.
   bool damaged = false;
+  Log::RecordsByGroup beyond_hole;
   std::vector<Segment> live;
   std::vector<Segment> free;
 };
 
 // Fails only with kFatal.
-Result<RecoveredLog> recover_log(LogFiles& files, const Log::Replay& replay,
-                                 const Log::Replay& beyond_hole = nullptr);
+Result<RecoveredLog> recover_log(LogFiles& files, const Log::Replay& replay);
 
 }  // namespace roamtree::store

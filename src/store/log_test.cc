@@ -33,9 +33,14 @@ struct Machine {
     failures = 0;
     disk.emplace(drive, tasks.scheduler(), random);
     log.emplace(*disk, settings, [this](const Status& status) { failures += !status.ok(); });
-    return log->recover([this](GroupId group, LogPosition, std::string_view record) {
+    const auto replay = [this](GroupId group, LogPosition, std::string_view record) {
       EXPECT_EQ(group, kGroup);
       replayed.emplace_back(record);
+    };
+    return log->recover(replay, [this](Log::RecordsByGroup beyond_hole) {
+      for (const std::string& record : beyond_hole[kGroup]) {
+        if (record.starts_with("keep")) log->append(kGroup, replayed.emplace_back(record));
+      }
     });
   }
 
@@ -159,6 +164,59 @@ TEST(Log, DamageAnywhereElseIsReportedOnceAndNothingBeyondItReturns) {
     EXPECT_TRUE(machine.restart().ok()) << hole;
     machine.commit(expected.emplace_back("after"));
     EXPECT_TRUE(machine.restart().ok()) << hole;
+    EXPECT_EQ(machine.replayed, expected);
+  }
+}
+
+TEST(Log, CrashesDuringASalvageLoseNoRecordAndRepeatNone) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    Machine machine(seed);
+    Random& random = machine.random;
+    std::vector<std::string> expected;
+    const auto commit = [&](const std::string& name) {
+      const std::string record = name + std::string(random.below(2 * kBlockBytes), ' ');
+      if (name != "drop") expected.push_back(record);
+      return machine.commit(record);
+    };
+    for (uint64_t i = random.below(4); i > 0; --i) commit("before");
+    // The second hole is made while the first is still in the log.
+    for (int holes = 0; holes < 2; ++holes) {
+      const LogPosition hole = commit("drop");
+      for (int i = 0; i < 8; ++i) commit(random.chance(0.3) ? "drop" : "keep" + std::to_string(i));
+      machine.block_at(hole)[100] ^= 1;
+      for (int life = 0; life < 5; ++life) {
+        machine.restart();
+        ASSERT_TRUE(machine.replayed == expected) << "seed " << seed << ", life " << life;
+        for (uint64_t steps = random.below(3); steps > 0; --steps) machine.tasks.step();
+        machine.kill();
+        if (random.chance(0.8)) machine.drive.cut_power(random);
+      }
+      machine.restart();
+      machine.tasks.drain();
+      commit("after");
+      ASSERT_TRUE(machine.restart().ok()) << seed;
+      ASSERT_TRUE(machine.replayed == expected) << seed;
+    }
+  }
+}
+
+TEST(Log, WhatWasSkippedStaysOutEvenIfTheHoleHeals) {
+  for (const bool is_oldest : {false, true}) {
+    Machine machine;
+    const LogPosition first = machine.commit("first");
+    const LogPosition hole = machine.commit("hole");
+    if (is_oldest) machine.log->release_before(hole);
+    machine.commit("skipped");
+    const std::string sound(machine.block_at(hole), kBlockBytes);
+    const uint64_t offset = raw(hole) - raw(first);
+    machine.block_at(hole)[100] ^= 1;
+    EXPECT_EQ(machine.restart().code, Status::kDamaged);
+    machine.commit("after");
+    machine.drive.log[FileId{0}].put(offset, sound);
+
+    EXPECT_TRUE(machine.restart().ok());
+    std::vector<std::string> expected = {"first", "after"};
+    if (is_oldest) expected = {"after"};
     EXPECT_EQ(machine.replayed, expected);
   }
 }
