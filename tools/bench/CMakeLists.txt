@@ -1,4 +1,4 @@
-roamtree_layer(bench USES roamtree_check roamtree_cli Boost::headers)
+roamtree_layer(bench USES roamtree_traffic roamtree_cli)
 roamtree_program(roamtree-bench bench)
 
 # The drivers for etcd and Redis, if their libraries are here: see [peers] in scripts/packages.txt.

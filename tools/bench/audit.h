@@ -7,8 +7,8 @@
 #include <string>
 
 #include "bench/settings.h"
-#include "bench/tally.h"
 #include "check/history.h"
+#include "traffic/tally.h"
 
 namespace roamtree::bench {
 
@@ -23,33 +23,6 @@ class HistoryFile {
 
  private:
   std::unique_ptr<FILE, int (*)(FILE*)> file_;
-};
-
-// One client's recording.
-class Recorder {
- public:
-  Recorder(const Settings& settings, uint32_t client, const HistoryFile& file);
-
-  // A write sent make_value(key, writer, nonce).
-  void record(const Operation& operation, uint32_t writer, uint64_t nonce, Instant sent,
-              Instant answered, const Result& result);
-  void flush();
-
- private:
-  bool is_sampled(Key key) const { return mix(key.hash(), seed_) * 0x1p-64 < sample_; }
-  bool is_watched(Key key) const {
-    return seating_.role_of(key) == Role::kAudit || is_sampled(key);
-  }
-  bool meets_sample(const Operation& scan, const Result& result) const;
-  void narrow_scan(const Operation& scan, check::Call& call) const;
-
-  const Records records_;
-  const Seating seating_;
-  const uint64_t seed_;
-  const double sample_;
-  const uint32_t client_;
-  const HistoryFile& file_;
-  std::string lines_;
 };
 
 // Once the clients have stopped: reads every key that they wrote, checks the whole history, and

@@ -6,10 +6,10 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "bench/answers.h"
 #include "bench/commands.h"
 #include "bench/target.h"
 #include "cli/terminal.h"
+#include "traffic/answers.h"
 
 namespace roamtree::bench {
 namespace {
@@ -22,7 +22,7 @@ class Job {
  public:
   explicit Job(const Settings& settings)
       : settings_(settings),
-        records_(settings.shape),
+        records_(records_of(settings.workload)),
         batch_rows_(kBatchBytes / (records_.key_bytes() + records_.value_bytes())) {}
 
   // A stream covers the loaded keys numbered from `begin` to before `end`.
@@ -60,10 +60,7 @@ void Job::load_stream(Target& target, uint64_t begin, uint64_t end) {
     insist([&] {
       std::vector<Row> rows;
       rows.reserve(count);
-      for (uint64_t n = begin; n < begin + count; ++n) {
-        const Key key = Seating::key_of(Seating::held_seat(n));
-        rows.push_back({records_.encode(key), records_.make_value(key, kLoader, n)});
-      }
+      for (uint64_t n = begin; n < begin + count; ++n) rows.push_back(loaded_row(records_, n));
       return target.load(std::move(rows), settings_.client.timeout);
     });
     begin += count;

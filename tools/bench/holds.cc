@@ -14,7 +14,7 @@ constexpr uint64_t kMsInSecond = 1000;
 }  // namespace
 
 int hold(const Settings& settings, const Holds& holds) {
-  const Records records(settings.shape);
+  const Records records = records_of(settings.workload);
   const Seating seating(settings.workload.keys);
   const std::unique_ptr<Target> target = connect(settings);
   uint64_t seat = 0;

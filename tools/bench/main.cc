@@ -54,10 +54,7 @@ void add_index_options(CLI::App& app, Settings& settings) {
   app.add_option("--keys", settings.workload.keys, "As loaded; 10000 for the paper workloads")
       ->check(CLI::Range(kMinKeys, uint64_t{1} << 40));
   app.add_option_function<std::string>(
-         "--records",
-         [&](const std::string& name) {
-           settings.shape = name == "wide" ? Shape::kWide : Shape::kSmall;
-         },
+         "--records", [&](const std::string& name) { settings.workload.wide = name == "wide"; },
          "The shape of keys and values [small]")
       ->check(CLI::IsMember({"small", "wide"}));
   app.add_option_function<std::string>(
@@ -93,6 +90,11 @@ void add_run_options(CLI::App& app, Settings& settings) {
       ->check(CLI::Range(0.0, 1e9))
       ->excludes("--find-capacity");
   app.add_option("--skip-seconds", settings.skip_seconds, "Begin this far into the schedule");
+  app.add_option_function<uint32_t>(
+         "--opening-seconds",
+         [&](uint32_t period) { settings.workload.opening_period = std::chrono::seconds(period); },
+         "From one opening to the next; drop's peak is a third of it [30]")
+      ->check(CLI::Range(2, 86'400));
   app.add_option_function<std::string>(
       "--policy", [&](const std::string& name) { settings.client.policy = policy_named(name); },
       "How operations reach nodes [adaptive]");

@@ -44,11 +44,12 @@ Run merge_parts(const std::vector<std::string>& paths) {
 
 Chart p99_chart(const Run& run) {
   const Tally& tally = run.tally;
+  const std::vector<Latencies> windows = tally.judged_by(run.setup.limits().opening).windows;
   Chart chart{"p99 in each second, openings apart (ms)", "seconds", true};
   for (size_t category = 0; category < kCategoryNames.size(); ++category) {
     Series& series = chart.series.emplace_back(Series{kCategoryNames[category]});
     for (size_t second = 0; second < tally.seconds(); ++second) {
-      const Histogram& window = tally.windows[second][category];
+      const Histogram& window = windows[second][category];
       if (window.count() > 0) series.points.push_back({second + 0.5, window.quantile_ms(0.99)});
     }
   }
@@ -83,7 +84,7 @@ std::vector<Chart> timeline_charts(const Run& run) {
 
 Chart distribution_chart(const Run& run) {
   Chart chart{"Latency by percentile (ms)", "nines: 1 is p90, 2 is p99, 3 is p99.9", true};
-  const Latencies overall = run.tally.overall();
+  const Latencies overall = run.tally.judged_by(run.setup.limits().opening).overall;
   for (size_t category = 0; category < overall.size(); ++category) {
     const Histogram& histogram = overall[category];
     Series& series = chart.series.emplace_back(Series{kCategoryNames[category]});

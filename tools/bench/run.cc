@@ -5,14 +5,14 @@
 #include <future>
 #include <thread>
 
-#include "bench/capacity.h"
 #include "bench/client_processes.h"
 #include "bench/commands.h"
-#include "bench/early_stop.h"
 #include "bench/server_costs.h"
 #include "bench/summary.h"
 #include "bench/target.h"
 #include "cli/terminal.h"
+#include "traffic/capacity.h"
+#include "traffic/early_stop.h"
 
 namespace roamtree::bench {
 namespace {
@@ -44,7 +44,7 @@ void require_loaded(const Settings& settings) {
   const Seating seating(settings.workload.keys);
   const uint64_t seat = Seating::next_always_held((seating.whole_rows() - 1) * kSeatsPerRow);
   const Result result =
-      connect(settings)->call({.key = Records(settings.shape).encode(Seating::key_of(seat)),
+      connect(settings)->call({.key = records_of(settings.workload).encode(Seating::key_of(seat)),
                                .timeout = settings.client.timeout});
   if (result.outcome == Outcome::kNo) {
     throw Failure(Outcome::kBadInput,
@@ -86,7 +86,7 @@ uint32_t watch(ClientProcesses& client_processes, const Stage& stage, const Sett
 Run describe_run(const Settings& settings) {
   return {.setup = {.system = settings.system,
                     .workload = settings.workload.name,
-                    .records = settings.shape == Shape::kSmall ? "small" : "wide",
+                    .records = settings.workload.wide ? "wide" : "small",
                     .policy = std::string(name_of(settings.client.policy)),
                     .keys = settings.workload.keys,
                     .seed = settings.workload.seed,
@@ -94,6 +94,7 @@ Run describe_run(const Settings& settings) {
                     .parts = settings.part.of,
                     .p99_limit_ms = settings.p99_limit_ms,
                     .batch_ms = settings.batch_ms,
+                    .opening_seconds = static_cast<uint32_t>(settings.workload.opening_period / 1s),
                     .start_at = settings.start_at.value_or(0)},
           .parts_present = {settings.part.index},
           .client_cores = std::thread::hardware_concurrency()};
@@ -142,7 +143,8 @@ class Conductor {
     run_.setup.seconds = seconds;
     run_.measured_from = unix_seconds(stage.start);
     // The next stage begins with the events that are hot now, and opens ones that are still cold.
-    elapsed_ += std::chrono::seconds(lasted) / kOpeningPeriod * kOpeningPeriod;
+    const Duration period = settings_.workload.opening_period;
+    elapsed_ += std::chrono::seconds(lasted) / period * period;
     return lasted;
   }
 
@@ -158,9 +160,9 @@ class Conductor {
               .seconds = lasted,
               .confirming = confirming,
               .served_per_s = 1.0 * tally.total(&Tick::served) / lasted,
-              .why_not = why_not_served(tally, settings_.p99_limit_ms).value_or("")};
+              .why_not = why_not_served(tally, run_.setup.limits()).value_or("")};
     if (lasted < run_.setup.seconds && step.why_not.empty()) step.why_not = "too many were slow";
-    for (const Histogram& latencies : tally.overall()) {
+    for (const Histogram& latencies : tally.judged_by(run_.setup.limits().opening).overall) {
       step.p99_ms = std::max(step.p99_ms, latencies.quantile_ms(0.99));
     }
     fmt::print(stderr, "{}\n", describe(step));

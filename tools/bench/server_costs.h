@@ -5,7 +5,7 @@
 #include <future>
 
 #include "bench/settings.h"
-#include "bench/tally.h"
+#include "traffic/tally.h"
 
 namespace roamtree::bench {
 

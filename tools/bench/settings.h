@@ -5,14 +5,16 @@
 #include <string>
 #include <vector>
 
-#include "bench/workload.h"
 #include "cli/failure.h"
 #include "roamtree/client.h"
+#include "traffic/stage.h"
+#include "traffic/workload.h"
 #include "walk/checks.h"
 
 namespace roamtree::bench {
 
 using cli::Failure;
+using namespace traffic;
 
 // One of several equal shares of a job, numbered from zero.
 struct Part {
@@ -24,22 +26,12 @@ struct Part {
   uint64_t end(uint64_t total) const { return Part{index + 1, of}.begin(total); }
 };
 
-// Another rate, for part of a run.
-struct Surge {
-  double rate = 0;
-  double from_s = 0;
-  double seconds = 0;
-
-  bool covers(double at_s) const { return rate > 0 && at_s >= from_s && at_s < from_s + seconds; }
-};
-
 struct Settings {
   // One of system_names(). Of the client's options, a peer heeds only the addresses and time-out.
   std::string system = "roamtree";
   ClientOptions client{.own_thread = false};
   walk::Mechanisms mechanisms;
   WorkloadSettings workload;
-  Shape shape = Shape::kSmall;
   Part part;
   bool json = false;
 
@@ -75,12 +67,6 @@ struct Settings {
   double sample = 0;
 };
 
-inline Duration from_seconds(double seconds) {
-  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
-}
-inline double to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
 inline Instant now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace roamtree::bench

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "bench/capacity.h"
-
 namespace roamtree::bench {
 namespace {
 
@@ -24,6 +22,25 @@ void add_latencies(const Latencies& latencies, Json& json) {
   }
 }
 
+void add_verdict(const Tally& tally, const Limits& limits, Json& json) {
+  const std::optional<std::string> why_not = why_not_served(tally, limits);
+  const JudgedLatencies latencies = tally.judged_by(limits.opening);
+  json["within_limit"] = !why_not;
+  json["why_not"] = why_not.value_or("");
+  add_latencies(latencies.overall, json);
+  add_latencies(latencies.opening, json["opening"]);
+  json["late_seconds"] = late_seconds(tally, limits);
+  for (size_t category = 0; category < kCategoryNames.size(); ++category) {
+    Json& p99s = json["p99_ms_by_second"][kCategoryNames[category]];
+    for (const Latencies& window : latencies.windows) {
+      p99s.push_back(window[category].quantile_ms(0.99));
+    }
+  }
+}
+
+// `onsale` is judged by the stricter rule of `drop` as well as by its own.
+bool has_second_verdict(const Run& run) { return run.setup.workload == "onsale"; }
+
 Json per_operation(const Costs& costs, double operations) {
   Json json = Json::object();
   for (const auto& [name, cost] : costs) {
@@ -36,7 +53,6 @@ Json per_operation(const Costs& costs, double operations) {
 Json figures(const Run& run) {
   const Tally& tally = run.tally;
   const double served = tally.total(&Tick::served);
-  const std::optional<std::string> why_not = why_not_served(tally, run.setup.p99_limit_ms);
   Json json = nlohmann::json(run.setup);
   if (!run.steps.empty()) json["capacity_per_s"] = run.capacity;
   json["offered_per_s"] = ratio(tally.total(&Tick::offered), tally.seconds());
@@ -45,10 +61,10 @@ Json figures(const Run& run) {
   json["warmup_errors"] = tally.warmup_errors;
   json["wrong_answers"] = tally.wrong_answers;
   json["audited_calls"] = run.audited_calls;
-  json["within_limit"] = !why_not;
-  json["why_not"] = why_not.value_or("");
-  add_latencies(tally.overall(), json);
-  add_latencies(tally.opening, json["opening"]);
+  add_verdict(tally, run.setup.limits(), json);
+  if (has_second_verdict(run)) {
+    add_verdict(tally, {run.setup.p99_limit_ms, kQuarterSecondRule}, json["by_drop_rule"]);
+  }
   json["rows_per_s"] = ratio(tally.rows, tally.seconds());
   json["writes_changed_share"] = ratio(tally.writes_done, tally.writes_answered);
   json["per_operation"]["clients"] = per_operation(tally.client_costs, served);
@@ -67,7 +83,7 @@ std::string latency_rows(const Latencies& latencies, std::string_view suffix) {
   for (size_t category = 0; category < latencies.size(); ++category) {
     const Histogram& histogram = latencies[category];
     if (histogram.count() == 0) continue;
-    text += fmt::format("{:<18}{:>12}", kCategoryNames[category] + std::string(suffix),
+    text += fmt::format("{:<20}{:>12}", kCategoryNames[category] + std::string(suffix),
                         histogram.count());
     for (const auto& [field, share] : kQuantiles) {
       text += fmt::format("{:>10.2f}", histogram.quantile_ms(share));
@@ -90,6 +106,14 @@ std::string cost_rows(const Json& json) {
     text += fmt::format("{:.0f} operations for each CPU-second of the servers\n", speed);
   }
   return text;
+}
+
+std::string verdict_rows(const Json& verdict, double p99_limit_ms) {
+  const std::string why_not = verdict.at("why_not");
+  const std::vector<uint32_t> late = verdict.at("late_seconds");
+  return (why_not.empty() ? fmt::format("within the p99 limit of {} ms\n", p99_limit_ms)
+                          : fmt::format("not within the limit: {}\n", why_not)) +
+         (late.empty() ? "" : fmt::format("  late seconds: {}\n", fmt::join(late, " ")));
 }
 
 std::string heading(const Run& run) {
@@ -123,9 +147,11 @@ std::string to_table(const Run& run) {
   const Json json = figures(run);
   const auto number = [&](const char* field) { return json.at(field).get<double>(); };
   std::string text = heading(run);
-  text += fmt::format("\n{:<18}{:>12}{:>10}{:>10}{:>10}{:>10}\n", "", "operations", "p50 ms",
+  text += fmt::format("\n{:<20}{:>12}{:>10}{:>10}{:>10}{:>10}\n", "", "operations", "p50 ms",
                       "p99 ms", "p99.9 ms", "max ms");
-  text += latency_rows(run.tally.overall(), "") + latency_rows(run.tally.opening, " at opening");
+  const JudgedLatencies latencies = run.tally.judged_by(run.setup.limits().opening);
+  text += latency_rows(latencies.overall, "") + latency_rows(latencies.opening, " at opening");
+  if (has_second_verdict(run)) text += latency_rows(run.tally.opening, ", first 250ms");
   text += fmt::format(
       "\noffered {:.0f}/s, served {:.0f}/s, {:.0f} rows/s; {:.0f}% of writes changed something\n",
       number("offered_per_s"), number("served_per_s"), number("rows_per_s"),
@@ -134,9 +160,10 @@ std::string to_table(const Run& run) {
   text += fmt::format("{:.0f} errors, {:.0f} wrong answers; {} recorded calls checked\n",
                       number("errors"), number("wrong_answers"), run.audited_calls);
   for (const std::string& example : run.tally.examples) text += "  " + example + '\n';
-  const std::string why_not = json.at("why_not");
-  text += why_not.empty() ? fmt::format("within the p99 limit of {} ms\n", run.setup.p99_limit_ms)
-                          : fmt::format("not within the limit: {}\n", why_not);
+  text += verdict_rows(json, run.setup.p99_limit_ms);
+  if (has_second_verdict(run) && !run.tally.settling.empty()) {
+    text += "by the rule of drop, " + verdict_rows(json.at("by_drop_rule"), run.setup.p99_limit_ms);
+  }
   if (!run.steps.empty()) {
     text += run.capacity > 0 ? fmt::format("capacity: {:.0f} operations a second\n", run.capacity)
                              : "no capacity: no rate was confirmed\n";

@@ -5,7 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "bench/tally.h"
+#include "bench/settings.h"
+#include "traffic/verdict.h"
 
 namespace roamtree::bench {
 
@@ -23,9 +24,11 @@ struct Setup {
   double rate = 0;
   double p99_limit_ms = 0;
   double batch_ms = 0;
+  uint32_t opening_seconds = 0;
   // Zero if none was given.
   double start_at = 0;
 
+  Limits limits() const { return {p99_limit_ms, rule_of(workload)}; }
   bool operator==(const Setup&) const = default;
 };
 
@@ -57,7 +60,8 @@ struct Run {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setup, system, workload, records, policy, keys, seed, clients,
-                                   parts, seconds, rate, p99_limit_ms, batch_ms, start_at)
+                                   parts, seconds, rate, p99_limit_ms, batch_ms, opening_seconds,
+                                   start_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Step, rate, seconds, confirming, served_per_s, p99_ms, why_not)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, setup, parts_present, client_cores, measured_from,
                                    audited_calls, tally, steps, capacity)

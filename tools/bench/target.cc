@@ -19,14 +19,17 @@ class Roamtree final : public Target {
       : client_(client::Experiments::make_client(settings.client, settings.mechanisms)) {}
 
   void start(Request request, Callback done) override {
-    auto& [verb, key, value, to, limit, timeout] = request;
+    auto& [verb, key, value, to, limit, reverse, timeout] = request;
     switch (verb) {
       case Verb::kLookup:
         return client_.get(std::move(key), {.timeout = timeout}, std::move(done));
       case Verb::kScan:
-        return client_.scan(
-            {.from = std::move(key), .to = std::move(to), .limit = limit, .timeout = timeout},
-            std::move(done));
+        return client_.scan({.from = std::move(key),
+                             .to = std::move(to),
+                             .limit = limit,
+                             .reverse = reverse,
+                             .timeout = timeout},
+                            std::move(done));
       case Verb::kInsert:
         return client_.insert(std::move(key), std::move(value), {.timeout = timeout},
                               std::move(done));

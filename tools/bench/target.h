@@ -10,20 +10,9 @@
 #include <vector>
 
 #include "bench/settings.h"
-#include "bench/tally.h"
+#include "traffic/caller.h"
 
 namespace roamtree::bench {
-
-struct Request {
-  Verb verb = Verb::kLookup;
-  std::string key;
-  // For an insert or a put.
-  std::string value;
-  // A scan asks for the first `limit` rows in [key, to). An empty bound is open.
-  std::string to;
-  uint64_t limit = 0;
-  Duration timeout{};
-};
 
 class Target {
  public:

@@ -2,8 +2,8 @@
 
 #include "bench/peers/calls.h"
 #include "bench/peers/grpc.h"
-#include "bench/seating.h"
 #include "etcd.pb.h"
+#include "traffic/seating.h"
 
 namespace roamtree::bench {
 namespace {
@@ -32,7 +32,7 @@ Result holder_in(const etcd::RangeReply& reply, Outcome if_held) {
 class Etcd final : public Target {
  public:
   explicit Etcd(const Settings& settings)
-      : records_(settings.shape), seating_(settings.workload.keys) {
+      : records_(records_of(settings.workload)), seating_(settings.workload.keys) {
     for (const std::string& address : settings.client.cluster) members_.emplace_back(address);
   }
 

@@ -27,7 +27,7 @@ end))";
 class Redis final : public Target {
  public:
   explicit Redis(const Settings& settings)
-      : records_(settings.shape),
+      : records_(records_of(settings.workload)),
         stream_(settings.client.cluster.front(), std::bind_front(&Redis::receive, this)) {
     send(Verb::kPut, settings.client.timeout, {"FUNCTION", "LOAD", "REPLACE", kFunctions},
          [](const Result& result) {

@@ -1,13 +1,13 @@
-#include "bench/workload.h"
+#include "traffic/workload.h"
 
 #include <array>
 #include <deque>
 #include <numeric>
 
 #include "base/check.h"
-#include "bench/zipf.h"
+#include "traffic/zipf.h"
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 namespace {
 
 constexpr double kZipfExponent = 0.99;
@@ -75,22 +75,29 @@ class Seated : public Workload {
   const uint64_t seed_;
 };
 
-class Onsale final : public Seated {
+class Onsale : public Seated {
  public:
   explicit Onsale(const WorkloadSettings& settings)
-      : Seated(settings), rows_(kRowsPerEvent, kZipfExponent, seed_) {
+      : Seated(settings),
+        period_(settings.opening_period),
+        rows_(kRowsPerEvent, kZipfExponent, seed_) {
     // Walking by a stride coprime to their number, no event comes up twice before all have.
     stride_ = 1 + mix(seed_, 1) % events();
     while (std::gcd(stride_, events()) != 1) ++stride_;
   }
 
-  bool is_opening(Duration elapsed) const override {
-    return elapsed >= kOpeningPeriod && elapsed % kOpeningPeriod < 1s;
-  }
+  Duration last_opening(Duration elapsed) const override { return elapsed / period_ * period_; }
+
+ protected:
+  // Of the hot events, newest first, and then of all the rest.
+  using Shares = std::array<uint32_t, 5>;
+  static constexpr Shares kShares = {45, 20, 15, 10, 10};
+
+  virtual const Shares& shares_at(Duration /*elapsed*/) const { return kShares; }
+
+  const Duration period_;
 
  private:
-  // The hot events, newest first, and then all the rest.
-  static constexpr std::array<uint32_t, 5> kShares = {45, 20, 15, 10, 10};
   static constexpr size_t kHotEvents = 4;
   // Few, so that auditors often meet.
   static constexpr size_t kAuditedRanks = 2;
@@ -98,9 +105,9 @@ class Onsale final : public Seated {
   const Mix& mix_at(Duration) const override { return kOnsaleMix; }
 
   Draw draw_seat(Duration elapsed, Random& random) override {
-    const size_t place = draw_weighted(kShares, random);
+    const size_t place = draw_weighted(shares_at(elapsed), random);
     if (place == kHotEvents) return {random.below(seating_.seats())};
-    const uint64_t turn = elapsed / kOpeningPeriod + kHotEvents - place;
+    const uint64_t turn = elapsed / period_ + kHotEvents - place;
     const uint64_t event = (some_event() + turn * stride_) % events();
     const size_t rank = rows_.draw_rank(random);
     const uint64_t in_event = (rows_.place_of(rank) ^ mix(seed_, event)) % kRowsPerEvent;
@@ -111,6 +118,27 @@ class Onsale final : public Seated {
 
   const Zipf rows_;
   uint64_t stride_;
+};
+
+// `onsale`, where each opening brings a peak in the rate as well.
+class Drop final : public Onsale {
+ public:
+  using Onsale::Onsale;
+
+  double rate_share(Duration elapsed) const override { return is_peak(elapsed) ? 1 : kCalmShare; }
+
+ private:
+  static constexpr double kCalmShare = 0.2;
+  // The new event has 80%, and the others share the rest as they always do.
+  static constexpr Shares kPeakShares = {220, 20, 15, 10, 10};
+
+  // A peak lasts for a third of the period, which is 10 s unless that is shortened.
+  bool is_peak(Duration elapsed) const {
+    return elapsed >= period_ && elapsed % period_ < period_ / 3;
+  }
+  const Shares& shares_at(Duration elapsed) const override {
+    return is_peak(elapsed) ? kPeakShares : kShares;
+  }
 };
 
 // `browse`, and `shift`, whose every other phase has another mix.
@@ -230,8 +258,8 @@ class Append final : public Workload {
 }  // namespace
 
 const std::vector<std::string>& workload_names() {
-  static const std::vector<std::string> names = {"onsale", "append",  "browse",  "hotkey",
-                                                 "shift",  "uniform", "paper80", "paper50"};
+  static const std::vector<std::string> names = {"onsale",  "append", "browse",  "hotkey", "shift",
+                                                 "uniform", "drop",   "paper80", "paper50"};
   return names;
 }
 
@@ -239,10 +267,24 @@ uint64_t default_keys(std::string_view workload) {
   return workload.starts_with("paper") ? kPaperKeys : WorkloadSettings().keys;
 }
 
+OpeningRule rule_of(std::string_view workload) {
+  return workload == "drop" ? kQuarterSecondRule : kFirstSecondRule;
+}
+
+Records records_of(const WorkloadSettings& settings) {
+  return Records(settings.wide ? Shape::kWide : Shape::kSmall);
+}
+
+Row loaded_row(const Records& records, uint64_t n) {
+  const Key key = Seating::key_of(Seating::held_seat(n));
+  return {records.encode(key), records.make_value(key, kLoader, n)};
+}
+
 std::unique_ptr<Workload> make_workload(const WorkloadSettings& settings, uint32_t client) {
   RT_CHECK(settings.keys >= kMinKeys);
   const std::string& name = settings.name;
   if (name == "onsale") return std::make_unique<Onsale>(settings);
+  if (name == "drop") return std::make_unique<Drop>(settings);
   if (name == "append") return std::make_unique<Append>(settings, client);
   if (name == "browse") return std::make_unique<Browse>(settings, kBrowseMix);
   if (name == "hotkey") return std::make_unique<Hotkey>(settings);
@@ -253,4 +295,4 @@ std::unique_ptr<Workload> make_workload(const WorkloadSettings& settings, uint32
   return std::make_unique<Uniform>(settings, kPaper50Mix, kPaperKeys);
 }
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

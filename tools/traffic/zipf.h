@@ -8,7 +8,7 @@
 
 #include "base/random.h"
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 
 class Zipf {
  public:
@@ -36,4 +36,4 @@ class Zipf {
   std::vector<uint32_t> places_;
 };
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

@@ -1,4 +1,4 @@
-#include "bench/records.h"
+#include "traffic/records.h"
 
 #include <endian.h>
 #include <xxhash.h>
@@ -7,7 +7,7 @@
 #include <charconv>
 #include <cstring>
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 namespace {
 
 constexpr std::string_view kWideTemplate = "bookings/0000000000000000/seats/0000000000000000";
@@ -92,4 +92,4 @@ std::optional<uint32_t> Records::writer_of(Key key, std::string_view value) cons
   return le32toh(load<uint32_t>(&value[0]));
 }
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

@@ -1,10 +1,10 @@
-#include "bench/audit.h"
+#include "traffic/recorder.h"
 
 #include <gtest/gtest.h>
 
 #include "check/checker.h"
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 namespace {
 
 class AuditTest : public testing::Test {
@@ -14,15 +14,15 @@ class AuditTest : public testing::Test {
   Row row(Key key) const { return {records_.encode(key), records_.make_value(key, kWriter, 0)}; }
   void record(const Operation& operation, const Result& result = {}) {
     time_ += 2s;
-    Recorder recorder(settings_, 0, file_);
+    Recorder recorder({}, sample_, 0);
     recorder.record(operation, kWriter, 0, time_, time_ + 1s, result);
-    recorder.flush();
+    for (check::Call& call : recorder.take()) history_.calls.push_back(std::move(call));
   }
-  bool holds() const { return check::check_history(file_.read()).ok(); }
+  bool holds() const { return check::check_history(history_).ok(); }
 
-  Settings settings_;
+  double sample_ = 0;
   const Records records_{Shape::kSmall};
-  const HistoryFile file_{""};
+  check::History history_{.preloaded = true};
   const Key audited_ = Seating::key_of(Seating::audit_seat(0));
   Instant time_;
 };
@@ -32,14 +32,14 @@ TEST_F(AuditTest, CatchesAStaleReadThatLooksRightByItself) {
   record({Verb::kScan, audited_, 2}, {.rows = {row(audited_), row(audited_.next())}});
   record({Verb::kDelete, audited_});
   record({Verb::kDelete, audited_.next()});
-  EXPECT_EQ(file_.read().calls.size(), 3);
+  EXPECT_EQ(history_.calls.size(), 3);
   EXPECT_TRUE(holds());
   record({Verb::kLookup, audited_}, {Outcome::kDone, row(audited_).value});
   EXPECT_FALSE(holds());
 }
 
 TEST_F(AuditTest, AScanSpeaksForTheKeysThatItPassedAndNoMore) {
-  settings_.sample = 1;
+  sample_ = 1;
   record({Verb::kInsert, {0, 10}});
   record({Verb::kScan, {0, 5}, 1}, {.rows = {row({0, 9})}});
   EXPECT_TRUE(holds());
@@ -48,4 +48,4 @@ TEST_F(AuditTest, AScanSpeaksForTheKeysThatItPassedAndNoMore) {
 }
 
 }  // namespace
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

@@ -9,9 +9,10 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "bench/histogram.h"
+#include "traffic/histogram.h"
+#include "traffic/workload.h"
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 
 enum Category { kLookups, kScans, kWrites };
 inline constexpr std::array<const char*, 3> kCategoryNames = {"lookup", "scan", "write"};
@@ -40,6 +41,15 @@ struct Tick {
 // Such as CPU seconds and packets, by name.
 using Costs = std::map<std::string, double>;
 
+// A measurement's latencies as one rule for openings divides them.
+struct JudgedLatencies {
+  // What is held to the p99 limit: by the second in which it was due, and all together.
+  std::vector<Latencies> windows;
+  Latencies overall;
+  // What the rule sets apart.
+  Latencies opening;
+};
+
 struct Tally {
   Tally() = default;
   explicit Tally(uint32_t seconds) : windows(seconds), ticks(seconds * (1s / kTickLength)) {}
@@ -50,12 +60,16 @@ struct Tally {
 
   uint32_t seconds() const { return windows.size(); }
   uint64_t total(uint64_t Tick::*field) const;
-  Latencies overall() const;
+  // Where to count an operation that was due in this second, so long after the last opening.
+  Latencies& latencies_for(uint32_t second, Duration since_opening);
+  JudgedLatencies judged_by(const OpeningRule& rule) const;
 
   // By the second in which they were due. An operation that failed took the whole time-out.
   std::vector<Latencies> windows;
-  // Instead of there, if they were due in the first second after an event opened.
+  // Instead of there, those that both rules for openings set apart, and by their second those that
+  // only kFirstSecondRule does. So any run can be judged by either.
   Latencies opening;
+  std::map<uint32_t, Latencies> settling;
   std::vector<Tick> ticks;
 
   // Also those of the warm-up, which counts for nothing else.
@@ -71,8 +85,8 @@ struct Tally {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tick, offered, errors, slow, max_us, max_error_us,
                                                 served, in_flight, ships, fetches)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, windows, opening, ticks, wrong_answers, warmup_errors,
-                                   rows, writes_answered, writes_done, client_costs, server_costs,
-                                   examples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, windows, opening, settling, ticks, wrong_answers,
+                                   warmup_errors, rows, writes_answered, writes_done, client_costs,
+                                   server_costs, examples)
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

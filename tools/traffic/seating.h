@@ -8,9 +8,9 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "bench/records.h"
+#include "traffic/records.h"
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 
 inline constexpr uint64_t kSeatsPerEvent = 65'536;
 inline constexpr uint64_t kSeatsPerRow = 64;
@@ -79,4 +79,4 @@ class Seating {
   uint64_t seats_;
 };
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

@@ -1,8 +1,8 @@
-#include "bench/answers.h"
+#include "traffic/answers.h"
 
 #include <gtest/gtest.h>
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 namespace {
 
 using enum Outcome;
@@ -116,4 +116,4 @@ TEST_P(AnswersTest, AScanStopsShortOnlyAtTheEndOrOnFailure) {
 INSTANTIATE_TEST_SUITE_P(Shapes, AnswersTest, testing::Values(Shape::kSmall, Shape::kWide));
 
 }  // namespace
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

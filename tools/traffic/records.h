@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 
 // Spreads a number's bits, the same way on every machine (SplitMix64).
 constexpr uint64_t mix(uint64_t x) {
@@ -58,4 +58,4 @@ class Records {
   Shape shape_;
 };
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

@@ -1,9 +1,9 @@
-#include "bench/early_stop.h"
+#include "traffic/early_stop.h"
 
 #include <algorithm>
 #include <utility>
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 namespace {
 
 // The rule allows one in a hundred to be slow, and one second in twenty to be late.
@@ -40,4 +40,4 @@ EarlyStop::Counts EarlyStop::count() const {
   return counts;
 }
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

@@ -1,14 +1,14 @@
 // Tells, while a trial of a search is still running, that it has failed: most of a search's time
 // would otherwise go on such trials. It counts by when answers came and not by when they were due,
-// so it allows more than the rule in capacity.h does.
+// so it allows more than the rule in verdict.h does.
 #pragma once
 
 #include <array>
 #include <span>
 
-#include "bench/driver.h"
+#include "traffic/live_counts.h"
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 
 class EarlyStop {
  public:
@@ -36,4 +36,4 @@ class EarlyStop {
   ByCategory busiest_second_{};
 };
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

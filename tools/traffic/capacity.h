@@ -1,17 +1,9 @@
-// What it means for a rate to be served, and the search for the highest that is.
+// The search for the highest rate that is served.
 #pragma once
 
 #include <functional>
-#include <optional>
-#include <string>
 
-#include "bench/tally.h"
-
-namespace roamtree::bench {
-
-// Empty if, for each category, p99 is within the limit over the whole measurement and in 95% of its
-// windows, with no error, no wrong answer, and every opening served within 2 s.
-std::optional<std::string> why_not_served(const Tally& tally, double p99_limit_ms);
+namespace roamtree::traffic {
 
 enum class Trial { kShort, kConfirming };
 enum class TrialResult { kServed, kNearlyServed, kNotServed, kAbandon };
@@ -22,4 +14,4 @@ double find_capacity(double first_rate, const std::function<TrialResult(double, 
 // Its second half: the first rate that a long trial serves, going down from `most`.
 double confirm_capacity(double most, const std::function<TrialResult(double, Trial)>& run);
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

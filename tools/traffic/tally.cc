@@ -1,8 +1,8 @@
-#include "bench/tally.h"
+#include "traffic/tally.h"
 
 #include <algorithm>
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 namespace {
 
 constexpr size_t kMaxExamples = 8;
@@ -36,6 +36,7 @@ void merge_into(std::vector<Element>& into, const std::vector<Element>& from) {
 void Tally::merge(const Tally& other) {
   merge_into(windows, other.windows);
   merge_into(opening, other.opening);
+  for (const auto& [second, latencies] : other.settling) merge_into(settling[second], latencies);
   merge_into(ticks, other.ticks);
   wrong_answers += other.wrong_answers;
   warmup_errors += other.warmup_errors;
@@ -59,10 +60,18 @@ uint64_t Tally::total(uint64_t Tick::*field) const {
   return sum;
 }
 
-Latencies Tally::overall() const {
-  Latencies all;
-  for (const Latencies& window : windows) merge_into(all, window);
-  return all;
+Latencies& Tally::latencies_for(uint32_t second, Duration since_opening) {
+  if (since_opening < kQuarterSecondRule.exempt) return opening;
+  return since_opening < kFirstSecondRule.exempt ? settling[second] : windows[second];
 }
 
-}  // namespace roamtree::bench
+JudgedLatencies Tally::judged_by(const OpeningRule& rule) const {
+  JudgedLatencies judged{.windows = windows, .opening = opening};
+  for (const auto& [second, latencies] : settling) {
+    merge_into(rule == kFirstSecondRule ? judged.opening : judged.windows.at(second), latencies);
+  }
+  for (const Latencies& window : judged.windows) merge_into(judged.overall, window);
+  return judged;
+}
+
+}  // namespace roamtree::traffic

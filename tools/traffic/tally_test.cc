@@ -1,10 +1,10 @@
-#include "bench/tally.h"
+#include "traffic/tally.h"
 
 #include <gtest/gtest.h>
 
 #include "base/random.h"
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 namespace {
 
 TEST(TallyTest, QuantilesOfMergedPartsAreNeverLowAndBarelyHigh) {
@@ -21,7 +21,7 @@ TEST(TallyTest, QuantilesOfMergedPartsAreNeverLowAndBarelyHigh) {
     whole.merge(nlohmann::json::parse(nlohmann::json(part).dump()).get<Tally>());
   }
   std::ranges::sort(all);
-  const Histogram scans = whole.overall()[kScans];
+  const Histogram scans = whole.judged_by(kFirstSecondRule).overall[kScans];
   for (const size_t rank : {1, 2'000, 5'000, 9'900, 9'990, 10'000}) {
     EXPECT_GE(scans.quantile_ms(rank / 1e4), all[rank - 1] / 1e3);
     EXPECT_LE(scans.quantile_ms(rank / 1e4), all[rank - 1] / 1e3 * 1.016);
@@ -32,4 +32,4 @@ TEST(TallyTest, QuantilesOfMergedPartsAreNeverLowAndBarelyHigh) {
 }
 
 }  // namespace
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

@@ -1,11 +1,11 @@
-#include "bench/histogram.h"
+#include "traffic/histogram.h"
 
 #include <boost/histogram/algorithm/sum.hpp>
 #include <boost/histogram/indexed.hpp>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 namespace {
 
 using boost::histogram::coverage;
@@ -54,4 +54,4 @@ void from_json(const nlohmann::json& json, Histogram& histogram) {
   }
 }
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

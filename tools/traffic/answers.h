@@ -2,10 +2,10 @@
 // show a stale read; the audit does.
 #pragma once
 
-#include "bench/workload.h"
 #include "roamtree/client.h"
+#include "traffic/workload.h"
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 
 // What is wrong with an answer, or null.
 using Fault = const char*;
@@ -32,4 +32,4 @@ class AnswerChecker {
   Seating seating_;
 };
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

@@ -9,9 +9,10 @@
 
 #include "base/clock.h"
 #include "base/random.h"
-#include "bench/seating.h"
+#include "roamtree/client.h"
+#include "traffic/seating.h"
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 
 enum class Verb { kLookup, kScan, kInsert, kDelete, kPut };
 
@@ -39,7 +40,22 @@ struct WorkloadSettings {
   uint64_t seed = 1;
   // Over all machines.
   uint32_t clients = 1;
+  // Whether the records are `wide` rather than `small`.
+  bool wide = false;
+  // How often `onsale` and `drop` open an event.
+  Duration opening_period = 30s;
 };
+
+// The operations due within `exempt` of an opening are reported apart. They are not held to the p99
+// limit, but none may take longer than `longest`.
+struct OpeningRule {
+  Duration exempt;
+  Duration longest;
+
+  bool operator==(const OpeningRule&) const = default;
+};
+inline constexpr OpeningRule kFirstSecondRule = {1s, 2s};
+inline constexpr OpeningRule kQuarterSecondRule = {250ms, 500ms};
 
 class Workload {
  public:
@@ -48,18 +64,22 @@ class Workload {
   virtual Operation next(Moment moment, Random& random) = 0;
   // An insert of this client's own key was acknowledged.
   virtual void inserted(Key) {}
-  // Whether an event opened in the last second, this far into the schedule.
-  virtual bool is_opening(Duration /*elapsed*/) const { return false; }
+  // When an event last opened, this far into the schedule; zero if none has.
+  virtual Duration last_opening(Duration /*elapsed*/) const { return 0s; }
+  // The share of the stated rate that is offered this far into the schedule, at most 1.
+  virtual double rate_share(Duration /*elapsed*/) const { return 1; }
 };
 
-// How often `onsale` opens an event.
-inline constexpr Duration kOpeningPeriod = 30s;
 // Two whole rows.
 inline constexpr uint64_t kMinKeys = kSeatsPerRow;
 
 const std::vector<std::string>& workload_names();
 uint64_t default_keys(std::string_view workload);
+OpeningRule rule_of(std::string_view workload);
+Records records_of(const WorkloadSettings& settings);
+// The nth of the rows that an index holds before a run, in the order of their keys.
+Row loaded_row(const Records& records, uint64_t n);
 // The name must be one of workload_names(), and there must be at least kMinKeys.
 std::unique_ptr<Workload> make_workload(const WorkloadSettings& settings, uint32_t client);
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

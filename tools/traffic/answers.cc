@@ -1,6 +1,6 @@
-#include "bench/answers.h"
+#include "traffic/answers.h"
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 
 Fault AnswerChecker::check(const Operation& operation, uint32_t writer, uint64_t nonce,
                            const Result& result) const {
@@ -66,4 +66,4 @@ Fault AnswerChecker::check_rows(Key from, std::optional<Key> until,
   return until && expected < seating_.seat_of(*until) ? kMissed : nullptr;
 }
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

@@ -1,4 +1,4 @@
-#include "bench/workload.h"
+#include "traffic/workload.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@
 #include <set>
 #include <span>
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 namespace {
 
 constexpr int kDraws = 200'000;
@@ -91,9 +91,20 @@ TEST(WorkloadTest, AColdEventTakesFirstPlaceForAllClientsEveryThirtySeconds) {
   EXPECT_NE(shares(draw({.seed = 2}), event_of)[0].of, before[0].of);
 
   const auto onsale = make_workload({}, 0);
-  EXPECT_FALSE(onsale->is_opening(0s));
-  EXPECT_TRUE(onsale->is_opening(60'999ms));
-  EXPECT_FALSE(onsale->is_opening(61s));
+  EXPECT_EQ(onsale->last_opening(29s), 0s);
+  EXPECT_EQ(onsale->last_opening(61s), 60s);
+}
+
+TEST(WorkloadTest, DropPutsFourFifthsOnTheNewEventForTenSeconds) {
+  const std::vector<Share> before = shares(draw({.name = "drop"}, 29s), event_of);
+  const std::vector<Share> peak = shares(draw({.name = "drop"}, 39'999ms), event_of);
+  const std::vector<Share> after = shares(draw({.name = "drop"}, 40s), event_of);
+  EXPECT_NEAR(before[0].share, 0.45, 0.005);
+  EXPECT_NEAR(peak[0].share, 0.8, 0.005);
+  EXPECT_NEAR(after[0].share, 0.45, 0.005);
+  EXPECT_EQ(peak[0].of, after[0].of);
+  EXPECT_EQ(peak[1].of, before[0].of);
+  expect_mix("drop", 30s, {0.4, 0.4, 0.1, 0.1, 0});
 }
 
 TEST(WorkloadTest, HotRowsFollowZipfAndAreScattered) {
@@ -155,4 +166,4 @@ TEST(WorkloadTest, NoWorkloadWritesWhatAnotherReliesOn) {
 }
 
 }  // namespace
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

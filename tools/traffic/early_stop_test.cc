@@ -1,8 +1,8 @@
-#include "bench/early_stop.h"
+#include "traffic/early_stop.h"
 
 #include <gtest/gtest.h>
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 namespace {
 
 class EarlyStopTest : public testing::Test {
@@ -40,4 +40,4 @@ TEST_F(EarlyStopTest, OrAnError) {
 }
 
 }  // namespace
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic

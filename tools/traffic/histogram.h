@@ -9,7 +9,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <tuple>
 
-namespace roamtree::bench {
+namespace roamtree::traffic {
 
 class Histogram {
  public:
@@ -37,4 +37,4 @@ class Histogram {
   uint64_t max_us_ = 0;
 };
 
-}  // namespace roamtree::bench
+}  // namespace roamtree::traffic
