@@ -66,7 +66,7 @@ std::optional<Lanes::Ticket> Lanes::next(Instant now) {
     }
     Queued first = lane.queue.begin()->second;
     if (is_backed_up(lane, now)) {
-      strain_.note_backed_up(now);
+      strain_.note_backed_up(now - first.since, now);
       // Calls that all came at once are a burst, even just after an overload.
       const bool keeps_coming = lane.newest_came_at - first.since > settings_.overload_wait;
       first.ticket.hopeless = strain_.is_overload() && keeps_coming;

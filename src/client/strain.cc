@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kBackUpMemory = 100ms;
 // Nor is anything less than this much calm.
 constexpr Duration kCalm = 1s;
+// A queue that keeps growing comes to make a call wait this long.
+constexpr Duration kLongWait = 1s;
 // The trouble is wide when this share of so many calls has had to queue.
 constexpr float kWideShare = 0.2F;
 constexpr float kCallsAveraged = 256;
@@ -26,6 +28,11 @@ void Strain::note_call(bool had_to_queue) {
   queueing_share_ += (static_cast<float>(had_to_queue) - queueing_share_) / kCallsAveraged;
 }
 
+void Strain::note_backed_up(Duration waited, Instant now) {
+  backed_up_at_ = now;
+  if (waited > kLongWait && has_outlasted_a_surge()) is_overload_ = true;
+}
+
 void Strain::update(size_t queued, Instant now) {
   const Instant before = std::exchange(updated_at_, now);
   const Duration passed = now - before;
@@ -37,8 +44,11 @@ void Strain::update(size_t queued, Instant now) {
   advance(narrow_, strained, passed - strained, kLenience * surge_);
   // Or the last small queues of a long overload would be refused for seconds after it.
   if (wide_ > surge_) narrow_ = {};
+  if (!has_outlasted_a_surge()) is_overload_ = false;
 }
 
-bool Strain::is_overload() const { return wide_ > surge_ || narrow_ > kLenience * surge_; }
+bool Strain::has_outlasted_a_surge() const {
+  return wide_ > surge_ || narrow_ > kLenience * surge_;
+}
 
 }  // namespace roamtree::client

@@ -3,7 +3,11 @@
 // They differ only in how long they last. The time is counted for the whole client, because an
 // overloaded cluster keeps moving its queues from group to group. While most calls still flow, the
 // trouble is one home's, and a move or an election is likely to cure it. That is waited for longer,
-// and adds nothing to a surge that follows. See journal/overload.md.
+// and adds nothing to a surge that follows.
+//
+// Callers that each wait for one call before they make the next form a queue that stands but never
+// grows. Refusing them would only bring their next calls sooner. So an overload begins only once a
+// queue has grown long. See journal/overload.md.
 #pragma once
 
 #include <cstddef>
@@ -17,12 +21,14 @@ class Strain {
   explicit Strain(Duration surge) : surge_(surge) {}
 
   void note_call(bool had_to_queue);
-  // Some queue is long, its home is overworked, and calls are still joining it.
-  void note_backed_up(Instant now) { backed_up_at_ = now; }
+  // Some queue's first call has `waited`, its home is overworked, and calls are still joining it.
+  void note_backed_up(Duration waited, Instant now);
   void update(size_t queued, Instant now);
-  bool is_overload() const;
+  bool is_overload() const { return is_overload_; }
 
  private:
+  bool has_outlasted_a_surge() const;
+
   const Duration surge_;
   // Of recent calls.
   float queueing_share_ = 0;
@@ -33,6 +39,7 @@ class Strain {
   Instant backed_up_at_{};
   // Since the wide strain began.
   size_t most_queued_ = 0;
+  bool is_overload_ = false;
 };
 
 }  // namespace roamtree::client

@@ -62,6 +62,29 @@ TEST_F(Excess, ACrowdOfVersionedWritesToOneLeafTakesFewRoundTrips) {
   EXPECT_TRUE(cluster.wait_until([&] { return done == kWrites; }, 5s)) << done;
 }
 
+// Each of the callers waits for one read before it makes the next, so their queue cannot grow.
+TEST(AFewCallers, AreRefusedNothingByAHomeThatAlwaysSaysItIsBusy) {
+  ClusterSettings settings{.servers = 3};
+  settings.server.home.long_turn = -1ns;
+  Cluster cluster(settings);
+  found(cluster);
+  NetworkConditions& network = cluster.world().fabric.conditions();
+  network.least_delay = network.most_delay = 10ms;
+  SimulatedClient& alice = cluster.add_client(Policy::kShip);
+
+  int open = 0;
+  int refused = 0;
+  const auto done = [&](const check::Call& call) {
+    open--;
+    refused += call.result.outcome == Outcome::kRefused ? 1 : 0;
+  };
+  for (const Instant end = cluster.now() + 12s; cluster.now() < end; cluster.wait(3ms)) {
+    for (; open < 16; open++) alice.begin({.kind = check::Kind::kGet, .key = "seat"}, done);
+  }
+  EXPECT_TRUE(cluster.wait_until([&] { return open == 0; }));
+  EXPECT_EQ(refused, 0);
+}
+
 // The parameter says whether the caller brings a request ID of its own.
 using SlowHome = testing::TestWithParam<bool>;
 INSTANTIATE_TEST_SUITE_P(, SlowHome, testing::Bool());
