@@ -55,6 +55,11 @@ void Nemesis::stop() {
   while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
   for (Host* host : cluster.hosts()) host->clock().set_stalls(0, 0s);
   cluster.world().fabric.clear_lags();
+  for (SimulatedServer& server : cluster.servers()) {
+    store::DiskBehaviour behaviour = server.disk_behaviour();
+    behaviour.spares_copies_that_need_no_room = true;
+    server.set_disk_behaviour(behaviour);
+  }
 }
 
 void Nemesis::strike() {

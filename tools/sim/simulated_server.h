@@ -39,6 +39,7 @@ class SimulatedServer final : private Process {
   // What the process had written stays in the kernel's cache, and may still be lost with the power.
   void kill();
   void cut_power();
+  const store::DiskBehaviour& disk_behaviour() const { return disk_behaviour_; }
   void set_disk_behaviour(const store::DiskBehaviour& behaviour);
 
   // Read at each start.

@@ -62,6 +62,25 @@ TEST(Drive, AKillLeavesACheckpointWholeOrAbsent) {
   EXPECT_THAT(counts, testing::ElementsAre(0, 2));
 }
 
+TEST(Drive, ACopyThatIsSparedFindsNoRoomOnlyOnceItsStoreHasChanged) {
+  SimulatedTestDisk rig;
+  std::unique_ptr<NodeStore> store;
+  rig.open(store);
+  rig.checkpoint(*store, {.written = {{NodeId{1}, make_node(1, 1)}}});
+  DiskBehaviour& behaviour = static_cast<SimulatedDisk&>(*rig.disk).behaviour();
+  behaviour.copy_expiry_chance = 1;
+  std::unique_ptr<CopyReader> reader;
+  rig.begin_copy(*store, reader);
+  EXPECT_EQ(rig.read_chunks(*reader).status.code, Status::kAbandoned);
+
+  behaviour.spares_copies_that_need_no_room = true;
+  rig.begin_copy(*store, reader);
+  EXPECT_TRUE(rig.read_chunks(*reader).ok());
+  rig.begin_copy(*store, reader);
+  rig.checkpoint(*store, {.written = {{NodeId{1}, make_node(1, 2)}}});
+  EXPECT_EQ(rig.read_chunks(*reader).status.code, Status::kAbandoned);
+}
+
 TEST(Drive, RotIsFoundByReadsCopiesAndOpens) {
   SimulatedTestDisk rig;
   std::unique_ptr<NodeStore> store;

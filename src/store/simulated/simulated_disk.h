@@ -32,6 +32,9 @@ struct DiskBehaviour {
   // The chance, for each chunk read or spooled, that its copy finds no room on the disk and is
   // abandoned.
   double copy_expiry_chance = 0;
+  // A real reader needs room only once a later checkpoint has replaced some of its nodes. Unless
+  // this is set, that chance also applies to readers that need none.
+  bool spares_copies_that_need_no_room = false;
   // No step ends for as long as this is set.
   bool hung = false;
   // Whatever needs new space fails with kFatal.

@@ -70,7 +70,9 @@ class Reader final : public CopyReader {
   void next(size_t bytes, Done<Result<Chunk>> done) override {
     RT_CHECK(encoder_);
     device_.run(step(std::move(done), [this, bytes]() -> Result<Chunk> {
-      abandoned_ |= device_.random.chance(device_.behaviour.copy_expiry_chance);
+      const DiskBehaviour& behaviour = device_.behaviour;
+      abandoned_ |= device_.random.chance(behaviour.copy_expiry_chance) &&
+                    (!behaviour.spares_copies_that_need_no_room || may_need_room());
       if (abandoned_) return no_room();
       return encoder_->next(bytes, [&](NodeId after, std::string& node) -> Result<NodeId> {
         const auto found = frozen_.nodes.upper_bound(after);
@@ -83,6 +85,10 @@ class Reader final : public CopyReader {
   }
 
  private:
+  bool may_need_room() const {
+    return !same_nodes(contents(device_.drive, group_).checkpoint, frozen_.checkpoint);
+  }
+
   // An operation that does `work` and reports it, but only while this reader lives.
   template <typename Outcome, typename Work>
   Device::Operation step(Done<Outcome> done, Work work) {
