@@ -66,6 +66,12 @@ TEST_F(StatusTest, ALeaderThatHasNotMissedItsFollowerYetDoesNotMakeItHealthy) {
   EXPECT_THAT(status.notes, Contains(HasSubstr("in group 3, for want of " + address(2))));
 }
 
+TEST_F(StatusTest, AdvisesTheRestartOfASupersededServerAlsoInAGroupThatIsStillStarting) {
+  directory.mutable_groups(1)->set_founded(false);
+  answer(1).mutable_replicas(0)->set_superseded(true);
+  EXPECT_THAT(summarise(directory, answers).notes, Contains(HasSubstr("restart " + address(1))));
+}
+
 TEST_F(StatusTest, ARecoveringReplicaDoesNotCount) {
   answer(1).mutable_replicas(0)->set_recovering(true);
   EXPECT_EQ(safe_to_stop(), std::vector({false, true, false, true, true, true}));

@@ -243,14 +243,14 @@ void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaRe
     return down;
   };
   if (!listed.leaving().empty()) changing_.push_back(id);
+  for (const auto& [server, replica] : replicas_[id]) {
+    if (replica->superseded()) superseded_[address_of(raw(server))].push_back(id);
+  }
   if (!listed.founded()) return unfounded_[those_down(listed.members())].push_back(id);
   for (const uint64_t member : best.demoted()) demoted_[address_of(member)].push_back(id);
   std::set<uint64_t> awaited_leavers;
   for (const auto& [server, replica] : replicas_[id]) {
-    if (replica->superseded()) {
-      superseded_[address_of(raw(server))].push_back(id);
-      continue;
-    }
+    if (replica->superseded()) continue;
     if (!replica->recovering() || std::ranges::count(best.demoted(), raw(server)) != 0) continue;
     const Addresses down = those_down(replica->waiting_for());
     recovering_[{address_of(raw(server)), down, !down.empty() && replica->refilling()}].push_back(
