@@ -81,6 +81,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [stale-reads](stale-reads.md) | Racing reads against writes, so that a shared answer that is stale gets caught |
 | [small-bounds](small-bounds.md) | Shrinking every bound, and what lay beyond them |
 | [fault-tests](fault-tests.md) | Breaking real processes; the fuzzers |
+| [rare-seeds](rare-seeds.md) | The failures that took 50,000 seeds to find, and a stricter simulated operator |
 | [outside-check](outside-check.md) | The promises, checked from the documents alone |
 | [outside-check-2](outside-check-2.md) | The same after feature levels, demotion and salvage; and a review of the fault tests that changed |
 | [bugs-found](bugs-found.md) | What all of those found |

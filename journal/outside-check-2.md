@@ -92,7 +92,7 @@ A real cluster with 6.7 MB of retry records in one group, and a cache of 1 MiB, 
 2. In the other seed, 7002773, a replaced machine wakes while a group is being founded. `status` says only `Still starting: group 5`, and does not advise the restart that ends the wait.
 3. The line of `GroupTime::import_from` that bars the purged dates of a slice from level 0 is right, but `GroupTimeTest.*` passes without it. Without it, writes ran twice in 32 of 500 seeds of the random test.
 
-Since then, cc6647b has fixed the wait of finding 1, and finding 3 has its test. The simulated operator still restarts any server that stays superseded, and finding 2 is open.
+Since then, cc6647b has fixed the wait of finding 1, and finding 3 has its test. The simulated operator has been [narrowed](rare-seeds.md#the-simulated-operator), and finding 2 is fixed.
 
 ## The check at d2fc30e
 

@@ -85,17 +85,13 @@ faults. 6658031 mended the run that differed.
 | Just before ae3632c | 64,000 | 14 | Calls that thrashed for a place to wait; room charged for a value that was not returned; `verify` waiting for a copy; a replacement's clock taken for a client's |
 | 7ca7719 | 51,200 | 3 | A purge that began again for each node; a full session's oldest write starved; a copy of a group that had shrunk |
 | 7625d06 | 51,200 | 2 | The simulated operator took a member for demoted after a late acknowledgement had promoted it; and seed 5045370, whose refused fetches began again at the root |
-| d2fc30e | 51,200 | 5 | **All open**; see below |
+| d2fc30e | 51,200 | 5 | A standing queue taken for overload; a fault of the simulated store that never stopped |
 
 None was a lost write or a stale read. A batch of 2,000, as in CI, would have shown almost none of them.
 
-The five open seeds fail at 7625d06 too. In each the cluster fails to serve or to settle after the faults, and no answer is wrong.
-
-- 6010616, 6048375 and 6048987: one of the last calls is refused for overload within 100 ms.
-- 6018496: group 1 stays without a leader, though its members are up and one is catching up.
-- 6028463: the move of a replica of group 0 never ends.
+[rare-seeds.md](rare-seeds.md) tells of the last five, and of those that followed.
 
 Seed 3833 of CI's batch began to fail by d2fc30e, and there the test was wrong. A fault skipped the time by 810 s, with IDs kept for 600 s. Three of the last writes were dated
 before their clients heard of it, got no answer to their first attempts, and rightly stayed *unknown*. The first correction made the last writes wait after every skip, and an
 independent check refused it as less strict. So did another with the second, which counted skips that were already known. The third is the rule that the latter proposed:
-they wait only while the skips that are not yet known add up to nine tenths of the retention time.
+they wait only while the skips that are not yet known add up to nine tenths of the retention time. A third check found that [wider than it need be](rare-seeds.md#the-last-writes-after-a-skip), and that wait is gone.

@@ -240,7 +240,7 @@ void Cluster::skip_ahead(Duration length) {
     const auto& [known_at, skipped] = *skip;
     unknown += skipped;
     if (unknown < settings_.server.home.retention * 9 / 10) continue;
-    skip_is_known_at_ = std::max(skip_is_known_at_, known_at);
+    outdates_ids_until_ = std::max(outdates_ids_until_, known_at);
     break;
   }
   skipped_ += length;

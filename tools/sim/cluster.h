@@ -116,9 +116,10 @@ class Cluster {
   void skip_ahead(Duration length);
   // As far as any clock has been ahead, so that no group's time is in the future.
   void skip_to_furthest_clock();
-  // When servers will have followed that skip, or any that outdates request IDs, and clients will
-  // have heard of it from them.
+  // When servers will have followed that skip, and clients will have heard of it from them.
   Instant skip_is_known_at() const { return skip_is_known_at_; }
+  // A write that begins before this may get a date which skips of any kind have made too old.
+  Instant outdates_ids_until() const { return outdates_ids_until_; }
   void set_wall_error(Host& host, Duration error);
   RequestId new_request_id();
 
@@ -138,6 +139,7 @@ class Cluster {
   Duration skipped_{};
   Duration furthest_{};
   Instant skip_is_known_at_{};
+  Instant outdates_ids_until_{};
   // When each skip is known, and its length.
   std::vector<std::pair<Instant, Duration>> skips_;
   std::deque<SimulatedServer> servers_;

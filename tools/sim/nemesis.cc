@@ -179,6 +179,7 @@ bool Nemesis::claim_casualty(SimulatedServer& server) {
   }
   spdlog::info("{} is the casualty", server.address());
   casualty_ = &server;
+  simulated_operator.note_change_of_disk(server);
   return true;
 }
 

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kLookGap = 1s;
 // Long enough for a wait that can end by itself to have done so.
 constexpr int kLooksBeforeActing = 3;
+// A group that makes a lost server a voter again any later than this gets no help for it.
+constexpr Duration kLatestPromotion = 5s;
 
 }  // namespace
 
@@ -37,7 +39,7 @@ bool SimulatedOperator::begin_drain(SimulatedServer& server) {
 
 void SimulatedOperator::write_off(SimulatedServer& server) {
   if (&server != draining_) make_room_for_leaving(server);
-  gone_.insert(server.id());
+  gone_.emplace(server.id(), cluster_.now());
 }
 
 void SimulatedOperator::make_room_for_leaving(const SimulatedServer& server) {
@@ -62,7 +64,7 @@ void SimulatedOperator::ask_for_drain() {
       // A server that has died meanwhile may have been repaired away and forgotten.
       if (result.outcome != Outcome::kDone && !is_gone(*draining_)) return ask_for_drain();
       draining_->cut_power();
-      gone_.insert(std::exchange(draining_, nullptr)->id());
+      gone_.emplace(std::exchange(draining_, nullptr)->id(), cluster_.now());
     });
   });
 }
@@ -73,7 +75,7 @@ void SimulatedOperator::look_for_hopeless_waits() {
     for (const pb::Directory::Group& group : directory.groups()) review(group);
   }
   for (SimulatedServer& server : cluster_.servers()) {
-    restart_if_superseded(server);
+    restart_if_status_says_so(server);
     int& looks = waits_[server.id()];
     looks = waits_for_lost_member(server) ? looks + 1 : 0;
     if (looks < kLooksBeforeActing) continue;
@@ -86,20 +88,36 @@ void SimulatedOperator::look_for_hopeless_waits() {
   cluster_.world().scheduler.after(kLookGap, [this] { look_for_hopeless_waits(); });
 }
 
-void SimulatedOperator::restart_if_superseded(SimulatedServer& server) {
-  const auto is_held_up = [](const replica::Replica* replica) {
+// The later process must have been real, and be gone. Any other wait has to end unaided.
+bool SimulatedOperator::waits_for_vanished_process(SimulatedServer& server) {
+  if (!server.running() || !had_another_disk_.contains(server.id())) return false;
+  if (std::ranges::count(cluster_.hosts(), server.address(), &Host::address) > 1) return false;
+  return std::ranges::any_of(server.process().replicas().replicas(), [](const auto* replica) {
     const replica::Status status = replica->status();
     return status.superseded && !status.waiting_for.empty();
-  };
-  const bool waits =
-      server.running() && std::ranges::any_of(server.process().replicas().replicas(), is_held_up);
+  });
+}
+
+void SimulatedOperator::restart_if_status_says_so(SimulatedServer& server) {
   int& looks = superseded_[server.id()];
-  looks = waits ? looks + 1 : 0;
+  looks = waits_for_vanished_process(server) ? looks + 1 : 0;
   if (looks < 2 * kLooksBeforeActing) return;
-  spdlog::info("The operator restarts {}, which is superseded", server.address());
   looks = 0;
-  server.kill();
-  restart(server);
+  const auto follow_advice = [this, &server](const admin::AdminResult& result) {
+    const auto advises_restart = [&](const std::string& note) {
+      return note.ends_with("restart " + server.address() + ".");
+    };
+    if (std::ranges::none_of(result.status.notes, advises_restart)) return;
+    cluster_.world().scheduler.after(0s, [this, &server] {
+      if (!waits_for_vanished_process(server)) return;
+      spdlog::info("The operator restarts {}, which is superseded", server.address());
+      superseded_restarts_++;
+      server.kill();
+      restart(server);
+    });
+  };
+  if (!inquirer_) inquirer_.emplace(cluster_.world(), "inquirer");
+  inquirer_->begin({.cluster = cluster_.addresses()}, &admin::Admin::status, follow_advice);
 }
 
 void SimulatedOperator::review(const pb::Directory::Group& group) {
@@ -120,11 +138,12 @@ void SimulatedOperator::review(const pb::Directory::Group& group) {
     }
   }
   const std::vector<PeerId>& voters = best.membership.voters;
-  // A member that was demoted while it ran may be promoted again just after it has gone, by an
-  // acknowledgement that was on its way. The group must then demote it afresh.
+  // A member may be demoted before or after it goes, and either way be promoted again by an
+  // acknowledgement that was still on its way. The group must then demote it afresh.
   for (const PeerId voter : voters) {
     const auto demotion = demoted_.find({id, voter});
-    if (demotion != demoted_.end() && best.committed > demotion->second) demoted_.erase(demotion);
+    if (demotion == demoted_.end() || best.committed <= demotion->second) continue;
+    if (cluster_.now() <= gone_.at(voter) + kLatestPromotion) demoted_.erase(demotion);
   }
   const auto lost = std::ranges::find_if(
       voters, [&](PeerId voter) { return gone_.contains(voter) && names(group, voter); });

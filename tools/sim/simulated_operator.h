@@ -4,10 +4,12 @@
 // through. If a server is gone for good, two waits may also need the operator:
 //  - Another restarted before the group had demoted the lost one. It is given --trust-disk.
 //  - The lost one was one of only two voters. An empty server is started at its address.
-// And a server that stays superseded is restarted, as `status` advises.
+// A server that stays superseded is restarted only as docs/operations.md says: when a process has
+// run at its address on another disk, that process is gone, and `status` advises the restart.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "sim/cluster.h"
@@ -24,29 +26,37 @@ class SimulatedOperator {
   bool begin_drain(SimulatedServer& server);
   // The server is down and will never return.
   void write_off(SimulatedServer& server);
+  // The server's disk is about to be replaced, damaged or set back, or to get a twin.
+  void note_change_of_disk(const SimulatedServer& server) { had_another_disk_.insert(server.id()); }
 
   bool is_gone(const SimulatedServer& server) const { return gone_.contains(server.id()); }
   // Null if no drain is under way.
   const SimulatedServer* draining() const { return draining_; }
   uint64_t disks_trusted() const { return disks_trusted_; }
   uint64_t addresses_reused() const { return addresses_reused_; }
+  uint64_t superseded_restarts() const { return superseded_restarts_; }
 
  private:
   void make_room_for_leaving(const SimulatedServer& server);
   void ask_for_drain();
   void look_for_hopeless_waits();
-  void restart_if_superseded(SimulatedServer& server);
+  bool waits_for_vanished_process(SimulatedServer& server);
+  void restart_if_status_says_so(SimulatedServer& server);
   void review(const pb::Directory::Group& group);
   void reuse_address_of(SimulatedServer& lost);
   bool waits_for_lost_member(SimulatedServer& server);
 
   Cluster& cluster_;
   SimulatedAdmin admin_;
-  std::set<PeerId> gone_;
+  // Asks for the status, which `admin_` cannot do without giving up a drain.
+  std::optional<SimulatedAdmin> inquirer_;
+  std::set<PeerId> had_another_disk_;
+  // When each server went for good.
+  std::map<PeerId, Instant> gone_;
   SimulatedServer* draining_ = nullptr;
   // For how many looks in a row each server has been waiting for a lost one.
   std::map<PeerId, int> waits_;
-  // For how many looks in a row each server has been superseded, and waiting for somebody.
+  // For how many looks in a row each server has been waiting for a process that has vanished.
   std::map<PeerId, int> superseded_;
   // For how many looks in a row each group has had only two voters, of which one is lost.
   std::map<GroupId, int> halved_;
@@ -55,6 +65,7 @@ class SimulatedOperator {
   std::map<std::pair<GroupId, PeerId>, replica::LogIndex> demoted_;
   uint64_t disks_trusted_ = 0;
   uint64_t addresses_reused_ = 0;
+  uint64_t superseded_restarts_ = 0;
 };
 
 }  // namespace roamtree::sim

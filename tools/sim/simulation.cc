@@ -168,8 +168,8 @@ class Simulation {
   }
 
   std::string write_everything() {
-    // A fault, or the end of one, may skip the time ahead by longer than request IDs are kept. A
-    // write that is dated before that skip and then loses an attempt rightly stays unknown.
+    // Ending a clock fault may skip the time ahead by longer than request IDs are kept. A write
+    // that is dated before that skip and then loses an attempt rightly stays unknown.
     if (const Duration left = cluster_.skip_is_known_at() - cluster_.now(); left > 0s) {
       cluster_.wait(left);
     }
@@ -178,7 +178,10 @@ class Simulation {
       calls.push_back({.kind = Kind::kPut, .key = key, .value = "last"});
     }
     const size_t checked = cluster_.history().calls.size();
-    std::string failure = demand_answers(std::move(calls));
+    // Any other such skip is not waited for. A write that it leaves unknown is made once more.
+    std::vector<Call> outdated;
+    std::string failure = demand_answers(std::move(calls), &outdated);
+    if (failure.empty() && !outdated.empty()) failure = demand_answers(std::move(outdated));
     // They would make the final reads of a saved history not final.
     cluster_.history().calls.resize(checked);
     return failure;
@@ -188,13 +191,18 @@ class Simulation {
 
   // Through the clients that lived through the faults, with whatever they have cached. Each call is
   // made once, and as many are open at a time as a home is set to admit, which is usually all.
-  std::string demand_answers(std::vector<Call> calls) {
+  // Writes that stay unknown after a skip may have outdated their IDs go to `outdated`, if given.
+  std::string demand_answers(std::vector<Call> calls, std::vector<Call>* outdated = nullptr) {
     const size_t most_open = calls_admitted_at_once(model_, calls.front().kind == Kind::kPut);
     std::string failure;
     size_t open = 0;
     const auto returned = [&](const Call& call) {
       open--;
       if (call.result.ok() || call.result.outcome == Outcome::kNo || !failure.empty()) return;
+      if (outdated != nullptr && call.result.outcome == Outcome::kUnknown &&
+          call.start < cluster_.outdates_ids_until()) {
+        return outdated->push_back(call);
+      }
       failure = fmt::format("A healthy cluster did not answer: {}\n{}", describe(call),
                             call.result.message);
     };
@@ -222,6 +230,7 @@ class Simulation {
     report.faults.insert(world.fabric.mishaps().begin(), world.fabric.mishaps().end());
     report.faults["restart with --trust-disk"] = simulated_operator_.disks_trusted();
     report.faults["empty server at a lost one's address"] = simulated_operator_.addresses_reused();
+    report.faults["restart of a superseded server"] = simulated_operator_.superseded_restarts();
     for (const Call& call : cluster_.history().calls) {
       report.calls[kOutcomeNames.at(static_cast<size_t>(call.result.outcome))]++;
     }
