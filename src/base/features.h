@@ -24,7 +24,7 @@ enum class FeatureLevel : uint32_t {};
 // Programs of this level know nothing of levels.
 inline constexpr FeatureLevel kFirstFeatureLevel{0};
 // The newest that this program knows.
-inline constexpr FeatureLevel kNewestFeatureLevel{1};
+inline constexpr FeatureLevel kNewestFeatureLevel{2};
 
 // The format number for files that programs below `level` must refuse. A program refuses any format
 // number above its own.
@@ -38,5 +38,9 @@ inline constexpr FeatureLevel kBoundedRetryRecords{1};
 // A group notes the dates of its request IDs, so its time need not travel with moves, and can be
 // set back.
 inline constexpr FeatureLevel kResettableTime{1};
+
+// A write changes its leaf in place, and a group's digest covers only the last version of each run
+// of such changes.
+inline constexpr FeatureLevel kChangesInPlace{2};
 
 }  // namespace roamtree

@@ -202,6 +202,10 @@ const tree::Node* SalvagedGroup::get(NodeId id) {
 void SalvagedGroup::commit(const tree::Changes& changes) {
   for (const tree::NodeRef& node : changes.written) changed_[node->id()] = node;
   for (const NodeId id : changes.freed) changed_.erase(id);
+  if (changes.in_place) {
+    const NodeId id = changes.in_place->leaf;
+    changes.in_place->apply_to(changed_[id] = std::move(pinned_.at(id)));
+  }
   state_.set_next_node(changes.counters.next_node);
   state_.set_next_version(changes.counters.next_version);
   pinned_.clear();

@@ -209,7 +209,8 @@ bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit,
 
   tree::Branch& branch = scratch_branch_;
   branch = owned->branch;
-  std::optional<pb::WriteResult> result = perform(logged, path, time_.now_ms(), edit, branch);
+  std::optional<pb::WriteResult> result =
+      perform(logged, path, time_.now_ms(), level_, edit, branch);
   if (!result) return false;
   const int64_t row_change = edit.row_change();
   if (!retry_records_.record(edit, key, write, *result)) return false;

@@ -34,6 +34,26 @@ class RetryTest : public GroupTest, public ::testing::WithParamInterface<bool> {
 INSTANTIATE_TEST_SUITE_P(Ids, RetryTest, ::testing::Bool(),
                          [](const auto& test) { return test.param ? "Callers" : "Librarys"; });
 
+// The two levels differ only in that, so this holds each change in place against a rewritten leaf.
+TEST(Group, AChangeInPlaceLeavesTheSameBytesAsACopy) {
+  TestGroup copying(kFirstGroup, 1, kRetentionMs, kResettableTime);
+  TestGroup in_place(kFirstGroup, 1, kRetentionMs, kChangesInPlace);
+  Random random(1);
+  for (uint64_t number = 1; number <= 4000; number++) {
+    const bool is_growing = number / 1000 % 2 == 0;
+    const auto kind = random.chance(is_growing ? 0.8 : 0.1) ? pb::Write::PUT : pb::Write::DELETE;
+    pb::Write write = session_write(kind, std::string(random.below(20), 'v'), number, number);
+    if (kind == pb::Write::PUT && random.chance(0.2)) write.set_ttl_ms(1 + random.below(1000));
+    const std::string key = "key" + std::to_string(random.below(300));
+    copying.write(key, write);
+    in_place.write(key, write);
+    ASSERT_EQ(in_place.leaf_at({key}).bytes(), copying.leaf_at({key}).bytes());
+    ASSERT_EQ(in_place->rows(), copying->rows());
+    ASSERT_EQ(in_place->earliest_expiry_ms(), copying->earliest_expiry_ms());
+  }
+  in_place.inspect(in_place->owned_branches().find({""})->branch);
+}
+
 TEST_P(RetryTest, ARetryGetsTheFirstResultAlsoOfAWriteThatLost) {
   const pb::Write won = request(kInsert, "alice");
   const pb::Write lost = request(kInsert, "bob");

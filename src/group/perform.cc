@@ -37,7 +37,8 @@ bool returns_value(const pb::Write& write, const std::optional<tree::Row>& row) 
 }
 
 std::optional<pb::WriteResult> perform(const pb::Command::KeyWrite& logged, const tree::Path& path,
-                                       uint64_t now_ms, tree::Edit& edit, tree::Branch& branch) {
+                                       uint64_t now_ms, FeatureLevel level, tree::Edit& edit,
+                                       tree::Branch& branch) {
   const pb::Write& write = logged.write();
   pb::WriteResult result;
   if (write.kind() == pb::Write::LOAD) {
@@ -47,7 +48,10 @@ std::optional<pb::WriteResult> perform(const pb::Command::KeyWrite& logged, cons
     return result;
   }
 
-  std::optional<tree::Row> row = path.back()->find(logged.key());
+  const tree::Node& leaf = *path.back();
+  tree::Splice change{.index = leaf.lower_bound(logged.key())};
+  std::optional<tree::Row> row = leaf.row_at(change.index, logged.key());
+  change.removes = row.has_value();
   const bool has_expired = row && tree::has_expired(row->expiry, now_ms);
   if (has_expired) {
     RT_REACHED("expiry: a write came to a row before the expirer");
@@ -59,12 +63,13 @@ std::optional<pb::WriteResult> perform(const pb::Command::KeyWrite& logged, cons
     result.set_expiry_ms(row->expiry);
   }
 
-  bool made = true;
+  if (!result.done() && !has_expired) return result;
   if (result.done() && write.kind() != pb::Write::DELETE) {
-    made = edit.put(branch, path, {logged.key(), write.value(), expiry_of(logged, now_ms)});
-  } else if (result.done() || has_expired) {
-    made = edit.erase(branch, path, logged.key());
+    change.adds = {logged.key(), write.value(), expiry_of(logged, now_ms)};
   }
+  if (level >= kChangesInPlace && edit.change_in_place(path, change)) return result;
+  const bool made =
+      change.adds ? edit.put(branch, path, *change.adds) : edit.erase(branch, path, logged.key());
   return made ? std::optional(std::move(result)) : std::nullopt;
 }
 

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/features.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
 
@@ -12,9 +13,11 @@ namespace roamtree::group {
 bool returns_value(const pb::Write& write, const std::optional<tree::Row>& row);
 
 // Tests the write's condition and, if it holds, changes the branch. `path` leads to the key's leaf,
-// and `now_ms` is the group's time. A row that has expired by then counts as absent, and is erased
-// even if the condition fails. Returns nothing if a node is missing.
+// and `now_ms` and `level` are the group's. A row that has expired by then counts as absent, and is
+// erased even if the condition fails. Returns nothing if a node is missing. `logged` must live
+// until the edit is committed.
 std::optional<pb::WriteResult> perform(const pb::Command::KeyWrite& logged, const tree::Path& path,
-                                       uint64_t now_ms, tree::Edit& edit, tree::Branch& branch);
+                                       uint64_t now_ms, FeatureLevel level, tree::Edit& edit,
+                                       tree::Branch& branch);
 
 }  // namespace roamtree::group

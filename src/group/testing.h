@@ -191,6 +191,7 @@ class TestGroup {
     std::string bytes = std::to_string(effect.apply_result.status);
     bytes += effect.apply_result.result.SerializeAsString();
     for (const tree::NodeRef& node : effect.changes.written) bytes += node->bytes();
+    if (const auto& change = effect.changes.in_place) bytes += std::to_string(change->version);
     return bytes;
   }
 

@@ -27,7 +27,7 @@ constexpr Duration kFleeting = 50ms;
 // What a remembered version costs besides its node: its entry in the table, and a typical patch.
 constexpr size_t kVersionOverheadBytes = 256;
 
-size_t cost_of(const tree::Node& leaf) { return leaf.bytes().size() + kVersionOverheadBytes; }
+size_t cost_of(const tree::Node& leaf) { return leaf.size() + kVersionOverheadBytes; }
 
 bool is_adaptive(const pb::Continuation& continuation) {
   return walk::policy_of(continuation) == Policy::kAdaptive;

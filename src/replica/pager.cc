@@ -20,12 +20,11 @@ const Bound kMaxLoads{"loads at once", 64, /*least=*/1};
 const Bound kMaxWanted{"nodes waiting for a load", kMaxLoads.usual() * kNodesPerLoad.usual(),
                        /*least=*/1};
 
-size_t footprint(const tree::Node& node) { return node.bytes().size() + kOverheadBytes; }
+// Bounds the pause in which a checkpoint or an audit takes their checksums to about a millisecond.
+// A group with more leaves in use than this takes a checksum for some of its writes.
+const Bound kMaxOutOfDigest{"leaves that wait for their checksums", 1024, /*least=*/0};
 
-// A node's bytes end with their checksum.
-uint64_t checksum_of(const tree::Node& node) {
-  return tree::load<uint64_t>(node.bytes().end() - sizeof(uint64_t));
-}
+size_t footprint(const tree::Node& node) { return node.size() + kOverheadBytes; }
 
 // Spreads an ID over all bits, so that different sets of IDs seldom have the same sum.
 uint64_t scatter(NodeId id) {
@@ -47,10 +46,11 @@ void Pager::commit(tree::Changes changes) {
     const NodeId id = node->id();
     node_totals_.node_count += id > newest_before ? 1 : 0;
     node_totals_.newest = std::max(node_totals_.newest, id);
-    node_totals_.digest += checksum_of(*node);
+    node_totals_.digest += node->checksum();
 
     Slot& slot = slots_[id];
     if (slot.state != State::kDirty) dirty_.push_back(id);
+    return_to_digest(slot);
     retire_image(slot);
     add_dirty_bytes(footprint(*node));
     slot.node = std::move(node);
@@ -62,10 +62,42 @@ void Pager::commit(tree::Changes changes) {
     node_totals_.digest += scatter(id);
     freed_.push_back(id);
     if (const auto found = slots_.find(id); found != slots_.end()) {
+      return_to_digest(found->second);
       retire_image(found->second);
       slots_.erase(found);
     }
   }
+  if (changes.in_place) change_in_place(*changes.in_place);
+}
+
+// A checkpoint that is being written holds a reference to its image of the leaf, so that is copied.
+void Pager::change_in_place(const tree::LeafChange& change) {
+  Slot& slot = slots_.at(change.leaf);
+  if (!std::exchange(slot.out_of_digest, true)) {
+    node_totals_.digest -= slot.node->checksum();
+    out_of_digest_.push_back(change.leaf);
+  }
+  if (slot.state != State::kDirty) dirty_.push_back(change.leaf);
+  retire_image(slot);
+  change.apply_to(slot.node);
+  add_dirty_bytes(footprint(*slot.node));
+  slot.state = State::kDirty;
+  if (kMaxOutOfDigest.is_exceeded_by(out_of_digest_.size())) return_oldest_to_digest();
+}
+
+void Pager::return_to_digest(Slot& slot) {
+  if (std::exchange(slot.out_of_digest, false)) node_totals_.digest += slot.node->checksum();
+}
+
+void Pager::return_oldest_to_digest() {
+  const auto found = slots_.find(out_of_digest_.front());
+  out_of_digest_.pop_front();
+  if (found != slots_.end()) return_to_digest(found->second);
+}
+
+const NodeTotals& Pager::node_totals() {
+  while (!out_of_digest_.empty()) return_oldest_to_digest();
+  return node_totals_;
 }
 
 // Accounts for a slot's node going away.
@@ -194,6 +226,8 @@ Pager::Verdict Pager::try_to_evict(NodeId id, uint64_t queued_in_turn) {
 
 store::Changes Pager::freeze() {
   RT_CHECK(frozen_.empty());
+  // Every node then has its checksum, before the store's thread reads it.
+  while (!out_of_digest_.empty()) return_oldest_to_digest();
   frozen_ = std::exchange(dirty_, {});
   frozen_bytes_ = dirty_bytes_;
   std::ranges::sort(frozen_);
@@ -243,6 +277,7 @@ void Pager::clear() {
   dirty_.clear();
   frozen_.clear();
   freed_.clear();
+  out_of_digest_.clear();
   wanted_.clear();
   loads_.clear();
 }

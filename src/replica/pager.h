@@ -8,6 +8,11 @@
 // operation that is retried in the turn after each load gathers all its nodes, however small the
 // cache. An operation that gives up first must call `note_abandoned_wait`, or its retry may have to
 // gather them all again.
+//
+// The digest adds up the checksums of the nodes that were written. A leaf that is changed in place
+// has no checksum until somebody needs one, so it is taken *out of the digest*: its old checksum is
+// subtracted, and its latest is added at some later time. The sum is the same whenever and however
+// often that happens, so replicas agree although their checkpoints differ.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -58,10 +63,9 @@ class Pager final : public tree::NodeSource {
   void commit(tree::Changes changes);
 
   uint64_t node_count() const { return node_totals_.node_count; }
-  // A checksum over every node ever written or freed, which is equal on all replicas at the same
-  // index. It covers history, and not just the present nodes, because a dropped branch's leaves are
-  // freed unread.
-  uint64_t digest() const { return node_totals_.digest; }
+  // A checksum that is equal on all replicas at the same index. It covers every present node, and
+  // also those that were rewritten or freed, because a dropped branch's leaves are freed unread.
+  uint64_t digest() { return node_totals().digest; }
   // When this count changes, every operation that found a node missing should retry in the same
   // turn.
   uint64_t loads_completed() const { return loads_completed_; }
@@ -69,7 +73,7 @@ class Pager final : public tree::NodeSource {
 
   // ---- For the Replica ----
 
-  const NodeTotals& node_totals() const { return node_totals_; }
+  const NodeTotals& node_totals();
   // Asks the store for all that was missed since the last call.
   void start_loads(Instant now);
   // When the oldest running load began, or kNever.
@@ -109,6 +113,7 @@ class Pager final : public tree::NodeSource {
     uint32_t load = 0;
     State state = State::kLoading;
     bool queued = false;
+    bool out_of_digest = false;
   };
   struct Load {
     std::vector<NodeId> ids;
@@ -120,6 +125,9 @@ class Pager final : public tree::NodeSource {
   const tree::Node* miss(NodeId id);
   void want(NodeId id);
   void loaded(uint64_t number, store::Result<std::vector<tree::NodeRef>> result);
+  void change_in_place(const tree::LeafChange& change);
+  void return_to_digest(Slot& slot);
+  void return_oldest_to_digest();
   void make_clean(NodeId id, Slot& slot);
   void retire_image(const Slot& slot);
   void add_dirty_bytes(size_t bytes);
@@ -138,6 +146,8 @@ class Pager final : public tree::NodeSource {
   std::vector<NodeId> dirty_;
   std::vector<NodeId> frozen_;
   std::vector<NodeId> freed_;
+  // The leaves that were taken out of the digest, oldest first. Some may be back, or freed.
+  std::deque<NodeId> out_of_digest_;
   size_t dirty_bytes_ = 0;
   // The part of `dirty_bytes_` that the running checkpoint holds, including nodes changed again
   // since.

@@ -46,6 +46,12 @@ class ManualStore final : public store::NodeStore {
   bool cached = false;
 };
 
+void change_in_place(Pager& pager, NodeId id, std::string_view value) {
+  const tree::Node& leaf = *pager.get(id);
+  const std::string key = leaf.key_at(0);
+  pager.commit({.in_place = {{id, leaf.version() + 1, {0, true, tree::Row{key, value}}}}});
+}
+
 // Three nodes on the disk, and a cache with no room.
 class PagerTest : public ::testing::Test {
  protected:
@@ -90,6 +96,41 @@ TEST_F(PagerTest, ANodeChangedDuringItsCheckpointStaysUntilTheNext) {
   end_turns();
   EXPECT_EQ(cache.dirty_bytes() + cache.clean_bytes(), 0);
   EXPECT_EQ(store.nodes[kA]->value_at(0), "newer");
+}
+
+TEST_F(PagerTest, ALeafIsChangedInPlaceUnlessACheckpointHoldsIt) {
+  write(kA, "first");
+  change_in_place(pager, kA, "frozen");
+  const tree::Node* leaf = pager.get(kA);
+  change_in_place(pager, kA, "FROZEN");
+  EXPECT_EQ(pager.get(kA), leaf);
+
+  const store::Changes in_flight = pager.freeze();
+  change_in_place(pager, kA, "newer");
+  EXPECT_EQ(tree::Node::parse(in_flight.written.at(0).second->bytes())->value_at(0), "FROZEN");
+  pager.checkpointed();
+  end_turns();
+  EXPECT_EQ(value_of(kA), "newer");
+  checkpoint();
+  end_turns();
+  EXPECT_EQ(cache.dirty_bytes() + cache.clean_bytes(), 0);
+  EXPECT_EQ(store.nodes[kA]->value_at(0), "newer");
+}
+
+TEST_F(PagerTest, TheDigestCoversChangesInPlaceWheneverItsChecksumsAreTaken) {
+  const auto digest_after = [&](std::string_view last_value, bool is_asked_often) {
+    Pager other{cache, store, {}, nullptr};
+    const auto step = [&] { return is_asked_often ? other.digest() : 0; };
+    for (const NodeId id : {kA, kB, kC}) other.commit({.written = {node_holding(id, "old")}});
+    for (const std::string_view value : {std::string_view("one"), last_value}) {
+      for (const NodeId id : {kA, kB, kC}) change_in_place(other, id, id == kC ? value : "two");
+      step();
+    }
+    other.commit({.written = {node_holding(kA, "rewritten")}, .freed = {kB}});
+    return other.digest();
+  };
+  EXPECT_EQ(digest_after("two", false), digest_after("two", true));
+  EXPECT_NE(digest_after("two", false), digest_after("too", false));
 }
 
 TEST_F(PagerTest, AFrozenNodeStaysUntilItsCheckpointIsDone) {

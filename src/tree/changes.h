@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
 #include "tree/node.h"
+#include "tree/node_builder.h"
 
 namespace roamtree::tree {
 
@@ -23,11 +25,22 @@ struct Counters {
   bool operator==(const Counters&) const = default;
 };
 
+// A change to one row, which the holder of the leaf makes in place when it commits.
+struct LeafChange {
+  NodeId leaf = kNoNode;
+  uint64_t version = 0;
+  Splice splice;
+
+  void apply_to(NodeRef& node) const { NodeBuilder::splice(node, splice, version); }
+};
+
 struct Changes {
   // New and replaced nodes, and the IDs of those that existed before and no longer do. No ID occurs
   // twice, and both are in order of ID.
   std::vector<NodeRef> written;
   std::vector<NodeId> freed;
+  // Its leaf is in neither of those lists.
+  std::optional<LeafChange> in_place;
   Counters counters;
   // Rows added less rows erased. The rows of a dropped branch are not counted, since its leaves are
   // not read.

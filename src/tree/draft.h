@@ -1,5 +1,5 @@
-// A draft is a list of decoded entries with whole keys, from which new nodes are built. A node
-// never changes, so a split or a merge gathers its entries in a draft and writes them out again.
+// A draft is a list of decoded entries with whole keys, from which new nodes are built. A
+// split or a merge gathers its entries in a draft and writes them out again.
 #pragma once
 
 #include <array>

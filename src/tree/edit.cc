@@ -171,7 +171,7 @@ bool Edit::put(Branch& branch, const Path& path, const Row& row) {
   const bool appends = leaf->right() == kNoNode && index == leaf->count();
 
   const Siblings written =
-      write_change(nodes_, *leaf, {index, replaces, &row}, appends ? Fill::kTight : Fill::kEven);
+      write_change(nodes_, *leaf, {index, replaces, row}, appends ? Fill::kTight : Fill::kEven);
   row_change_ += replaces ? 0 : 1;
   if (leaves_parent_unchanged(*leaf, written)) return true;
   install(nodes_, branch, ancestors_of_last(path), written);
@@ -190,6 +190,22 @@ bool Edit::erase(Branch& branch, const Path& path, std::string_view key) {
   --row_change_;
   return install_shrunken(nodes_, branch, path,
                           write_change(nodes_, *leaf, {.index = index, .removes = true}));
+}
+
+bool Edit::change_in_place(const Path& path, const Splice& change) {
+  const Node& leaf = *path.back();
+  const std::optional<size_t> size = NodeBuilder::size_after(leaf, change);
+  if (!size || *size > nodes_.node_limit() || pages_for(*size) != leaf.pages()) return false;
+  const uint64_t earliest = leaf.summary().earliest_expiry;
+  if (NodeBuilder::removes_earliest(leaf, change)) return false;
+  if (change.adds && earlier_expiry(earliest, change.adds->expiry) != earliest) return false;
+  const bool may_merge = !change.adds && path.size() > 1;
+  if (may_merge && is_underfull(leaf, nodes_.node_limit(), leaf.size() - *size)) return false;
+
+  RT_CHECK(!in_place_);
+  in_place_ = {leaf.id(), nodes_.new_version(), change};
+  row_change_ += (change.adds ? 1 : 0) - (change.removes ? 1 : 0);
+  return true;
 }
 
 bool Edit::put_sorted(Branch& branch, std::string_view packed) {
@@ -286,6 +302,7 @@ bool Edit::drop(const Branch& branch) {
 
 Changes Edit::finish() const {
   Changes changes = nodes_.changes();
+  changes.in_place = in_place_;
   changes.row_change = row_change_;
   return changes;
 }

@@ -53,7 +53,7 @@ void count_leaf(const Node& leaf, std::string_view cursor, Inspection& inspectio
   inspection.rows += leaf.count() - leaf.lower_bound(cursor);
   if (leaf.low() < cursor) return;
   inspection.leaves++;
-  inspection.leaf_bytes += leaf.bytes().size();
+  inspection.leaf_bytes += leaf.size();
 }
 
 // Carries on past a missing leaf, so that all are asked for.

@@ -32,9 +32,9 @@ int compare(std::string_view a, std::string_view b) {
 
 }  // namespace
 
-Node* Node::allocate(size_t size) {
-  RT_CHECK(size <= kMaxNodeBytes);
-  return new (::operator new(sizeof(Node) + size + kSlackBytes)) Node(size);
+Node* Node::allocate(size_t size, size_t capacity) {
+  RT_CHECK(size <= capacity && capacity <= kMaxNodeBytes);
+  return new (::operator new(sizeof(Node) + capacity + kSlackBytes)) Node(size, capacity);
 }
 
 void Node::release() const {
@@ -83,8 +83,7 @@ std::optional<size_t> Node::floor(Position at) const {
   return passed - 1;
 }
 
-std::optional<Row> Node::find(std::string_view key) const {
-  const size_t index = lower_bound(key);
+std::optional<Row> Node::row_at(size_t index, std::string_view key) const {
   if (!key_is(index, key)) return std::nullopt;
   const Entry entry = entry_at(index);
   return Row{key, entry.value, entry.expiry};
@@ -102,7 +101,12 @@ Child Node::child_at(size_t index) const {
   return {child_id(index), {key_at(index), last ? std::string(high()) : key_at(index + 1)}};
 }
 
-uint64_t Node::checksum() const { return XXH3_64bits(data(), size_ - kChecksumBytes); }
+uint64_t Node::compute_checksum() const { return XXH3_64bits(data(), size_ - kChecksumBytes); }
+
+void Node::store_checksum() const {
+  put_fixed(const_cast<char*>(data()) + size_ - kChecksumBytes, compute_checksum());
+  checksum_is_stale_ = false;
+}
 
 Summary Node::summarise() const {
   Summary total{.nodes = 1, .pages = pages()};
@@ -149,7 +153,7 @@ std::string_view Node::frame_error() const {
   if (format > kFormat) return "its format is newer than this program knows";
   if (format < kFormat) return "its format is unknown";
   const size_t end = size_ - kChecksumBytes;
-  if (load<uint64_t>(data() + end) != checksum()) return "its checksum is wrong";
+  if (load<uint64_t>(data() + end) != compute_checksum()) return "its checksum is wrong";
   if (level() > kMaxLevel) return "its level is too high";
 
   size_t entries_at = kHeaderBytes + (count() + 1) * kOffsetBytes;

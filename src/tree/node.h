@@ -4,8 +4,11 @@
 // entries are rows. An inner node's entries are its children, each keyed by the child's low fence,
 // so the first key is the node's own low fence.
 //
-// A node never changes, and its references are counted atomically: any thread may read or release
-// one. It is one allocation, with the bytes behind this object.
+// A node is one allocation, with the bytes behind this object. Its references are counted
+// atomically, and a node that has more than one never changes: whoever keeps a NodeRef keeps that
+// version. The holder of the only reference may change a leaf in place (tree/in_place.h). The
+// checksum is then left for the next call of `bytes` or `checksum`, so one of those must be called
+// before the node is shared with another thread. After that, any thread may read or release it.
 #pragma once
 
 #include <atomic>
@@ -31,6 +34,10 @@ inline constexpr size_t kDefaultNodeLimitBytes = kPageBytes - kPageHeaderBytes;
 inline constexpr size_t kMaxNodeBytes = 65535;
 // Expiry times are Unix milliseconds.
 inline constexpr uint64_t kNoExpiry = 0;
+
+constexpr uint64_t pages_for(size_t node_bytes) {
+  return (node_bytes + kPageHeaderBytes + kPageBytes - 1) / kPageBytes;
+}
 
 constexpr bool has_expired(uint64_t expiry, uint64_t now_ms) {
   return expiry != kNoExpiry && expiry <= now_ms;
@@ -86,7 +93,14 @@ class Node {
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
 
-  std::string_view bytes() const { return {data(), size_}; }
+  // The node's encoding, which ends with its checksum.
+  std::string_view bytes() const {
+    if (checksum_is_stale_) store_checksum();
+    return {data(), size_};
+  }
+  uint64_t checksum() const { return load<uint64_t>(bytes().end() - kChecksumBytes); }
+  // The size of `bytes`, without the cost of bringing the checksum up to date.
+  size_t size() const { return size_; }
   NodeId id() const { return load<NodeId>(data() + kIdAt); }
   uint64_t version() const { return load<uint64_t>(data() + kVersionAt); }
   // Leaves are at level 0.
@@ -99,7 +113,7 @@ class Node {
   bool covers(Position at) const { return at.within(low(), high()); }
   const Summary& summary() const { return summary_; }
   // The pages that this node alone takes on disk.
-  uint64_t pages() const { return (size_ + kPageHeaderBytes + kPageBytes - 1) / kPageBytes; }
+  uint64_t pages() const { return pages_for(size_); }
 
   // Prefetches into the processor's cache as much as a typical node's header and offsets take,
   // without reading the node.
@@ -134,7 +148,9 @@ class Node {
   // The last entry at or before a position.
   std::optional<size_t> floor(Position at) const;
   // The row with this key, if any. The result's key is a view of the argument.
-  std::optional<Row> find(std::string_view key) const;
+  std::optional<Row> find(std::string_view key) const { return row_at(lower_bound(key), key); }
+  // The same, for a caller that has the key's lower bound.
+  std::optional<Row> row_at(size_t index, std::string_view key) const;
 
   // Inner nodes only. The node must cover `at`.
   size_t child_index(Position at) const { return floor(at).value(); }
@@ -164,9 +180,10 @@ class Node {
   static constexpr size_t kCacheLineBytes = 64;
   static constexpr size_t kFrontBytes = 6 * kCacheLineBytes;
 
-  explicit Node(size_t size) : size_(size) {}
+  Node(size_t size, size_t capacity) : size_(size), capacity_(capacity) {}
   // Allocates a node of `size` bytes, which the caller must fill before sharing the node.
-  static Node* allocate(size_t size);
+  static Node* allocate(size_t size, size_t capacity);
+  static Node* allocate(size_t size) { return allocate(size, size); }
   void release() const;
 
   const char* data() const { return reinterpret_cast<const char*>(this) + sizeof(Node); }
@@ -182,7 +199,8 @@ class Node {
 
   // How many entries have a key below `key`, or with `inclusive`, at or below it.
   size_t rank(std::string_view key, bool inclusive) const;
-  uint64_t checksum() const;
+  uint64_t compute_checksum() const;
+  void store_checksum() const;
   Summary summarise() const;
   // Each says what is wrong with the bytes, or returns "". Each assumes that the one before it has
   // passed.
@@ -191,7 +209,10 @@ class Node {
   std::string_view order_error() const;
 
   mutable std::atomic<uint32_t> references_ = 0;
-  uint32_t size_;
+  uint16_t size_;
+  // The size to which the node can grow in place.
+  uint16_t capacity_;
+  mutable bool checksum_is_stale_ = false;
   Summary summary_;
 };
 

@@ -17,18 +17,23 @@ char* put_entry(char* to, const Row& row, size_t prefix_size) {
   return put_bytes(to, row.value);
 }
 
-// Copies a table of offsets, adding `shift` to each. No result leaves 16 bits, so nothing carries
-// between neighbours and one addition moves four.
-char* put_shifted(char* to, const char* from, size_t count, int64_t shift) {
+// Adds `shift` to each of a table of offsets. No result leaves 16 bits, so nothing carries between
+// neighbours and one addition moves four.
+void shift_offsets(char* table, size_t count, int64_t shift) {
   const uint64_t four_shifts = static_cast<uint64_t>(shift) * 0x0001'0001'0001'0001;
-  for (; count >= 4; count -= 4, from += sizeof(uint64_t)) {
-    to = put_fixed<uint64_t>(to, load<uint64_t>(from) + four_shifts);
+  for (; count >= 4; count -= 4) {
+    table = put_fixed<uint64_t>(table, load<uint64_t>(table) + four_shifts);
   }
-  for (; count > 0; --count, from += sizeof(uint16_t)) {
-    to = put_fixed<uint16_t>(to, load<uint16_t>(from) + shift);
-  }
-  return to;
+  for (; count > 0; --count) table = put_fixed<uint16_t>(table, load<uint16_t>(table) + shift);
 }
+
+void slide(std::string_view bytes, ptrdiff_t by) {
+  if (by != 0) std::memmove(const_cast<char*>(bytes.data()) + by, bytes.data(), bytes.size());
+}
+
+// A node that is copied for a change is given the rest of an allocation of a multiple of this size,
+// to grow into. Allocators round nodes of the usual sizes up by about as much anyway.
+constexpr size_t kAllocationStepBytes = 512;
 
 }  // namespace
 
@@ -63,48 +68,83 @@ NodeRef NodeBuilder::build(const Frame& frame, const Draft& draft, size_t begin,
     next = put_entry(next, draft[index], prefix.size());
   }
   put_fixed<uint16_t>(table, next - entries);
-  seal(*node, node->summarise());
+  node->summary_ = node->summarise();
+  node->store_checksum();
   return NodeRef(node);
 }
 
-NodeRef NodeBuilder::splice(const Node& node, const Splice& change, uint64_t version,
-                            size_t limit) {
-  const Row* row = change.adds;
-  if (row != nullptr && !row->key.starts_with(node.prefix())) return {};
-  // The entries before `change.index` are kept, and so are those from `resume` on.
-  const size_t resume = change.index + (change.removes ? 1 : 0);
-  const size_t count = change.index + (row != nullptr ? 1 : 0) + (node.count() - resume);
-  const size_t added = row != nullptr ? Draft::encoded_size(*row) - node.prefix().size() : 0;
-  const auto growth = static_cast<int64_t>(added - node.raw_entries(change.index, resume).size());
-  const size_t size = node.size_ + growth + (count - node.count()) * Node::kOffsetBytes;
-  if (size > limit) return {};
-
-  Node* copy = Node::allocate(size);
-  const char* const table = node.offsets();
-  const size_t kept_offsets = change.index + (row != nullptr ? 1 : 0);
-  char* to = put_bytes(copy->data(), {node.data(), table + kept_offsets * Node::kOffsetBytes});
-  to = put_shifted(to, table + resume * Node::kOffsetBytes, node.count() + 1 - resume, growth);
-  to = put_bytes(to, node.raw_entries(0, change.index));
-  if (row != nullptr) to = put_entry(to, *row, node.prefix().size());
-  put_bytes(to, node.raw_entries(resume, node.count()));
-  put_fixed<uint16_t>(copy->data() + Node::kCountAt, count);
-  put_fixed(copy->data() + Node::kVersionAt, version);
-
-  // A leaf's summary follows from the old one, unless its first row to expire has gone.
-  const uint64_t earliest = node.summary().earliest_expiry;
-  const bool lost_earliest =
-      change.removes && earliest != kNoExpiry && node.expiry_at(change.index) == earliest;
-  if (!node.is_leaf() || lost_earliest) {
-    seal(*copy, copy->summarise());
-  } else {
-    seal(*copy, {1, copy->pages(), earlier_expiry(earliest, row ? row->expiry : kNoExpiry)});
-  }
-  return NodeRef(copy);
+std::optional<size_t> NodeBuilder::size_after(const Node& node, const Splice& change) {
+  size_t size = node.size();
+  if (change.removes) size -= node.entry_bytes(change.index, change.index + 1);
+  if (!change.adds) return size;
+  if (!change.adds->key.starts_with(node.prefix())) return std::nullopt;
+  return size + Node::kOffsetBytes + Draft::encoded_size(*change.adds) - node.prefix().size();
 }
 
-void NodeBuilder::seal(Node& node, const Summary& summary) {
-  put_fixed(node.data() + node.size_ - Node::kChecksumBytes, node.checksum());
-  node.summary_ = summary;
+bool NodeBuilder::removes_earliest(const Node& leaf, const Splice& change) {
+  const uint64_t earliest = leaf.summary().earliest_expiry;
+  return change.removes && earliest != kNoExpiry && leaf.expiry_at(change.index) == earliest;
+}
+
+void NodeBuilder::splice(NodeRef& reference, const Splice& change, uint64_t version) {
+  const size_t size = size_after(*reference, change).value();
+  Node& node = make_writable(reference, size);
+  const bool must_summarise = !node.is_leaf() || removes_earliest(node, change);
+  move_entries(node, change, size);
+  if (change.adds) {
+    char* const place = const_cast<char*>(node.entries()) + node.offset(change.index);
+    put_entry(place, *change.adds, node.prefix().size());
+  }
+  put_fixed(node.data() + Node::kVersionAt, version);
+  node.checksum_is_stale_ = true;
+
+  const uint64_t expiry = change.adds ? change.adds->expiry : kNoExpiry;
+  node.summary_ = must_summarise ? node.summarise()
+                                 : Summary{1, node.pages(),
+                                           earlier_expiry(node.summary_.earliest_expiry, expiry)};
+}
+
+Node& NodeBuilder::make_writable(NodeRef& node, size_t new_size) {
+  // The load acquires, because the last other reference may have been another thread's.
+  if (node->references_.load(std::memory_order_acquire) > 1 || new_size > node->capacity_) {
+    constexpr size_t kExtra = sizeof(Node) + Node::kSlackBytes;
+    const size_t needed = kExtra + std::max(new_size, node->size());
+    const size_t steps = (needed + kAllocationStepBytes - 1) / kAllocationStepBytes;
+    const size_t capacity = std::min(steps * kAllocationStepBytes - kExtra, kMaxNodeBytes);
+    Node* copy = Node::allocate(node->size(), capacity);
+    put_bytes(copy->data(), {node->data(), node->size()});
+    copy->summary_ = node->summary_;
+    node = NodeRef(copy);
+  }
+  return const_cast<Node&>(*node);
+}
+
+// Closes the gap of the entry that is removed, and opens one for the entry that is added.
+void NodeBuilder::move_entries(Node& node, const Splice& change, size_t new_size) {
+  // The entries before `change.index` are kept, and so are those from `resume` on.
+  const size_t resume = change.index + (change.removes ? 1 : 0);
+  const ptrdiff_t added = (change.adds ? 1 : 0) - (change.removes ? 1 : 0);
+  const ptrdiff_t table_growth = added * ptrdiff_t{Node::kOffsetBytes};
+  const auto growth = static_cast<ptrdiff_t>(new_size - node.size());
+  const std::string_view later_offsets{node.offsets() + resume * Node::kOffsetBytes,
+                                       node.entries()};
+  const std::string_view earlier = node.raw_entries(0, change.index);
+  const std::string_view later = node.raw_entries(resume, node.count());
+
+  // Each part moves only once its neighbour is out of the way.
+  if (added > 0) {
+    slide(later, growth);
+    slide(earlier, table_growth);
+    slide(later_offsets, table_growth);
+  } else {
+    slide(later_offsets, table_growth);
+    slide(earlier, table_growth);
+    slide(later, growth);
+  }
+  shift_offsets(const_cast<char*>(later_offsets.data()) + table_growth,
+                later_offsets.size() / Node::kOffsetBytes, growth - table_growth);
+  put_fixed<uint16_t>(node.data() + Node::kCountAt, node.count() + added);
+  node.size_ = new_size;
 }
 
 NodeRef Node::lone_leaf(const KeyRange& fences, std::span<const Row> rows, NodeId id,

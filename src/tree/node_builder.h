@@ -25,7 +25,8 @@ struct Frame {
 struct Splice {
   size_t index = 0;
   bool removes = false;
-  const Row* adds = nullptr;
+  // Must not be a view into the node that is changed.
+  std::optional<Row> adds;
 };
 
 class NodeBuilder {
@@ -35,12 +36,18 @@ class NodeBuilder {
   static NodeRef build(const Frame& frame, const Draft& draft, size_t begin, size_t end);
   static size_t size(const Frame& frame, const Draft& draft, size_t begin, size_t end);
 
-  // A copy with one change, made without decoding the other entries. Null if the new key lacks the
-  // node's prefix, or if the copy would be larger than `limit`.
-  static NodeRef splice(const Node& node, const Splice& change, uint64_t version, size_t limit);
+  // A splice moves the bytes of the other entries without decoding them. This gives the node's size
+  // after one, or nothing if the new key lacks the node's prefix.
+  static std::optional<size_t> size_after(const Node& node, const Splice& change);
+  // Makes a change for which `size_after` is at most kMaxNodeBytes. It is made in place if `node`
+  // is the only reference and has room, and otherwise `node` is pointed at a changed copy.
+  static void splice(NodeRef& node, const Splice& change, uint64_t version);
+  // Whether the change takes away the row of a leaf that is the first to expire.
+  static bool removes_earliest(const Node& leaf, const Splice& change);
 
  private:
-  static void seal(Node& node, const Summary& summary);
+  static Node& make_writable(NodeRef& node, size_t new_size);
+  static void move_entries(Node& node, const Splice& change, size_t new_size);
 };
 
 }  // namespace roamtree::tree

@@ -42,12 +42,17 @@ Siblings write_nodes(Workspace& nodes, const Frame& frame, const Draft& draft, F
 }
 
 Siblings write_change(Workspace& nodes, const Node& node, const Splice& change, Fill fill) {
-  if (NodeRef copy = NodeBuilder::splice(node, change, nodes.new_version(), nodes.node_limit())) {
+  const uint64_t version = nodes.new_version();
+  if (const auto size = NodeBuilder::size_after(node, change);
+      size && *size <= nodes.node_limit()) {
+    // The source, or the workspace, has a reference too, so this changes a copy.
+    NodeRef copy(&node);
+    NodeBuilder::splice(copy, change, version);
     return {nodes.write(std::move(copy))};
   }
   Draft draft;
   draft.add(node, 0, change.index);
-  if (change.adds != nullptr) draft.add(*change.adds);
+  if (change.adds) draft.add(*change.adds);
   draft.add(node, change.index + (change.removes ? 1 : 0), node.count());
   return write_nodes(nodes, Frame::of(node), draft, fill);
 }
@@ -73,8 +78,7 @@ void install(Workspace& nodes, Branch& branch, Ancestors ancestors, Siblings wri
     if (written.size() == 1 && end - begin == 1) {
       if (parent.child_summary(begin) == written.front()->summary()) return;
       const ChildRow child(*written.front());
-      const Row row = child.row();
-      written = write_change(nodes, parent, {.index = begin, .removes = true, .adds = &row});
+      written = write_change(nodes, parent, {.index = begin, .removes = true, .adds = child.row()});
     } else {
       Draft draft;
       draft.add(parent, 0, begin);

@@ -87,14 +87,16 @@ absl::InlinedVector<size_t, 2> split_points(const Frame& frame, const Draft& dra
 
 bool is_degenerate(const Node& node) { return node.count() < fewest_entries(node.level()); }
 
-bool is_underfull(const Node& node, size_t limit) {
+bool is_underfull(const Node& node, size_t limit, size_t lost_bytes) {
   const size_t used = node.entry_bytes(0, node.count());
-  const size_t room = limit - std::min(limit, node.bytes().size() - used);
-  return is_degenerate(node) || used * 100 < room * kUnderfullPercent;
+  const size_t room = limit - std::min(limit, node.size() - used);
+  const size_t count = node.count() - (lost_bytes > 0 ? 1 : 0);
+  return count < fewest_entries(node.level()) ||
+         (used - lost_bytes) * 100 < room * kUnderfullPercent;
 }
 
 bool is_tight(const Node& leaf, size_t limit) {
-  return leaf.bytes().size() * 100 >= limit * kTightEnoughPercent;
+  return leaf.size() * 100 >= limit * kTightEnoughPercent;
 }
 
 }  // namespace roamtree::tree

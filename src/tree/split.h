@@ -26,8 +26,9 @@ Frame part_of(const Frame& whole, const Draft& draft, size_t begin, size_t end);
 
 // Whether a node must be merged, unless it is a root: it is an empty leaf or has an only child.
 bool is_degenerate(const Node& node);
-// Whether a node is so small that it should be merged.
-bool is_underfull(const Node& node, size_t limit);
+// Whether a node is so small that it should be merged, or would be without an entry that takes
+// `lost_bytes`.
+bool is_underfull(const Node& node, size_t limit, size_t lost_bytes = 0);
 // Whether a leaf is about as full as Fill::kTight would make it.
 bool is_tight(const Node& leaf, size_t limit);
 

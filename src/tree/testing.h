@@ -106,7 +106,7 @@ struct TestTree {
   double fill() {
     const std::vector<const Node*> leaves = level(0);
     double bytes = 0;
-    for (const Node* leaf : leaves) bytes += static_cast<double>(leaf->bytes().size());
+    for (const Node* leaf : leaves) bytes += static_cast<double>(leaf->size());
     return bytes / static_cast<double>(leaves.size() * node_limit);
   }
 

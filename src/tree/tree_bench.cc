@@ -1,6 +1,7 @@
 // What the tree's operations cost on small records, and how full they leave its leaves.
 #include <benchmark/benchmark.h>
 
+#include "tree/in_place.h"
 #include "tree/node_builder.h"
 #include "tree/testing.h"
 
@@ -64,10 +65,26 @@ void splice_one_row(State& state) {
   const Node& leaf = *tree.level(0)[0];
   const std::string key = pair_key(0, 101);
   const Row row{key, kSmallValue};
-  const Splice change{.index = leaf.lower_bound(key), .adds = &row};
-  for (auto _ : state) DoNotOptimize(NodeBuilder::splice(leaf, change, 1, kMaxNodeBytes));
+  const Splice change{.index = leaf.lower_bound(key), .adds = row};
+  for (auto _ : state) {
+    NodeRef copy(&leaf);
+    NodeBuilder::splice(copy, change, 1);
+    DoNotOptimize(copy->checksum());
+  }
 }
 BENCHMARK(splice_one_row);
+
+void put_then_erase_in_place(State& state) {
+  TestTree tree = loaded_tree();
+  NodeRef leaf(tree.level(0)[0]);
+  Keys keys(leaf->count(), false);
+  for (auto _ : state) {
+    const std::string& key = keys.next();
+    DoNotOptimize(put_row(leaf, {key, kSmallValue}, 1));
+    erase_row(leaf, key, 2);
+  }
+}
+BENCHMARK(put_then_erase_in_place);
 
 void rebuild_a_leaf(State& state) {
   TestTree tree = loaded_tree();

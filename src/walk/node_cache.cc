@@ -13,7 +13,7 @@ const Bound kFewestCopies{"copies in the smallest cache", 32, /*least=*/2};
 constexpr size_t kOverheadBytes = 160;
 
 std::string_view high_of(std::list<Copy>::iterator entry) { return entry->node->high(); }
-size_t cost_of(const Copy& copy) { return copy.node->bytes().size() + kOverheadBytes; }
+size_t cost_of(const Copy& copy) { return copy.node->size() + kOverheadBytes; }
 
 }  // namespace
 

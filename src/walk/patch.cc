@@ -11,21 +11,25 @@ namespace {
 // cheaper.
 const Bound kMostRows{"rows in a patch", 8, /*least=*/1};
 
-uint64_t checksum_of(const tree::Node& node) {
-  return tree::load<uint64_t>(node.bytes().end() - sizeof(uint64_t));
-}
-
 bool have_same_frame(const tree::Node& a, const tree::Node& b) {
   return a.id() == b.id() && a.right() == b.right() && a.low() == b.low() && a.high() == b.high() &&
          a.prefix() == b.prefix();
+}
+
+tree::NodeRef spliced(const tree::Node& leaf, const tree::Splice& change, uint64_t version) {
+  const std::optional<size_t> size = tree::NodeBuilder::size_after(leaf, change);
+  if (!size || *size > tree::kMaxNodeBytes) return {};
+  tree::NodeRef copy(&leaf);
+  tree::NodeBuilder::splice(copy, change, version);
+  return copy;
 }
 
 tree::NodeRef with_row(const tree::Node& leaf, const tree::Row& row, bool present,
                        uint64_t version) {
   if (!leaf.covers(Position{row.key})) return {};
   const size_t index = leaf.lower_bound(row.key);
-  const tree::Splice change{index, leaf.key_is(index, row.key), present ? &row : nullptr};
-  return tree::NodeBuilder::splice(leaf, change, version, tree::kMaxNodeBytes);
+  const auto adds = present ? std::optional(row) : std::nullopt;
+  return spliced(leaf, {index, leaf.key_is(index, row.key), adds}, version);
 }
 
 }  // namespace
@@ -51,7 +55,7 @@ std::optional<pb::Patch> make_patch(const tree::Node& older, const tree::Node& n
     if (order >= 0) to++;
   }
   patch.set_version(newer.version());
-  patch.set_checksum(checksum_of(newer));
+  patch.set_checksum(newer.checksum());
   return patch;
 }
 
@@ -66,8 +70,8 @@ tree::NodeRef apply_patch(const tree::Node& older, const pb::Patch& patch) {
     }
   }
   // The leaf's rows have changed back to what they were, so only its version is new.
-  if (rows == 0) leaf = tree::NodeBuilder::splice(older, {}, patch.version(), tree::kMaxNodeBytes);
-  return checksum_of(*leaf) == patch.checksum() ? leaf : tree::NodeRef();
+  if (rows == 0) leaf = spliced(older, {}, patch.version());
+  return leaf->checksum() == patch.checksum() ? leaf : tree::NodeRef();
 }
 
 }  // namespace roamtree::walk

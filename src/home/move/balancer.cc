@@ -107,8 +107,7 @@ bool Balancer::is_needless(const group::OwnedBranch& owned) const {
   if (owned.lent) return true;
   if (owned.branch.root_level != 0) return false;
   const tree::Node* leaf = leadership_.nodes().get(owned.branch.root);
-  return leaf != nullptr &&
-         (leaf->count() == 0 || leaf->bytes().size() * kSliversPerNode <= node_bytes_);
+  return leaf != nullptr && (leaf->count() == 0 || leaf->size() * kSliversPerNode <= node_bytes_);
 }
 
 }  // namespace roamtree::home
