@@ -6,6 +6,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "base/keys.h"
 #include "bench/commands.h"
 #include "bench/target.h"
 #include "cli/terminal.h"
@@ -87,8 +88,8 @@ void Job::count_stream(Target& target, uint64_t begin, uint64_t end) {
     }
     keys_ += rows.size();
     if (ended) return;
-    from = records_.decode(rows.back().key)->next();
-    scan.key = records_.encode(from);
+    from = records_.decode(rows.back().key)->successor();
+    scan.key = successor_of(rows.back().key);
   }
 }
 

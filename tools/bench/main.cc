@@ -51,11 +51,14 @@ void add_index_options(CLI::App& app, Settings& settings) {
   app.add_option("--system", settings.system, "What runs there")
       ->check(CLI::IsMember(system_names()));
   app.add_option("--workload", settings.workload.name)->check(CLI::IsMember(workload_names()));
-  app.add_option("--keys", settings.workload.keys, "As loaded; 10000 for the paper workloads")
+  app.add_option("--shape", settings.workload.shape, "The number of a shape of `random`");
+  app.add_option("--keys", settings.workload.keys,
+                 "As loaded; fewer for the paper workloads and for large shapes")
       ->check(CLI::Range(kMinKeys, uint64_t{1} << 40));
   app.add_option_function<std::string>(
          "--records", [&](const std::string& name) { settings.workload.wide = name == "wide"; },
-         "The shape of keys and values [small]")
+         "The sizes of keys and values [small]")
+      ->excludes("--shape")
       ->check(CLI::IsMember({"small", "wide"}));
   app.add_option_function<std::string>(
       "--part", [&](const std::string& text) { settings.part = parse_part(text); },
@@ -75,6 +78,10 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_option("--rate", settings.rate, "Operations a second over all parts; a search's first")
       ->check(CLI::Range(1.0, 1e9));
   app.add_flag("--find-capacity", settings.find_capacity, "Search for the highest rate served");
+  app.add_flag("--held-still", settings.workload.held_still, "Stop all that moves in a shape");
+  app.add_flag("--at-fair-rate", settings.at_fair_rate,
+               "Find a shape's fair rate, and run it at that")
+      ->excludes("--find-capacity", "--held-still");
   app.add_option("--p99-ms", settings.p99_limit_ms, "The limit")->check(CLI::Range(0.01, 1e6));
   app.add_option("--step-seconds", settings.step_seconds,
                  "For each step of a search; 0 only confirms")
@@ -88,7 +95,7 @@ void add_run_options(CLI::App& app, Settings& settings) {
          },
          "RATE FROM SECONDS: offer another rate for part of the run")
       ->check(CLI::Range(0.0, 1e9))
-      ->excludes("--find-capacity");
+      ->excludes("--find-capacity", "--at-fair-rate");
   app.add_option("--skip-seconds", settings.skip_seconds, "Begin this far into the schedule");
   app.add_option_function<uint32_t>(
          "--opening-seconds",
@@ -118,7 +125,7 @@ void add_run_options(CLI::App& app, Settings& settings) {
       ->delimiter(',');
   app.add_option("--history", settings.history_path, "Keep the recorded calls in this file");
   app.add_option("--stop-file", settings.stop_file, "End early once this file exists")
-      ->excludes("--find-capacity");
+      ->excludes("--find-capacity", "--at-fair-rate");
   app.add_option("--sample", settings.sample, "Also record every call on this share of all keys")
       ->check(CLI::Range(0.0, 1.0));
 }
@@ -138,14 +145,26 @@ uint64_t new_seed(const Settings& settings) {
 
 int check_and_run(Settings& settings) {
   const bool alone = settings.part.of == 1;
-  require(settings.rate > 0 || settings.find_capacity, "Give --rate or --find-capacity.");
+  const bool searches = settings.find_capacity || settings.at_fair_rate;
+  require(settings.rate > 0 || searches, "Give --rate, --find-capacity or --at-fair-rate.");
+  require(settings.workload.name == "random" ||
+              !(settings.at_fair_rate || settings.workload.held_still),
+          "--at-fair-rate and --held-still are for --workload random.");
   require(settings.workload.clients >= settings.part.of,
           "--clients is the total over all parts, so give at least one for each.");
-  require(alone || !settings.find_capacity,
+  require(alone || !searches,
           "Parts cannot search together. Run them at each --rate, and let `report` judge it.");
   require(alone || settings.sample == 0, "--sample must see every client, so leave out --part.");
   if (settings.rate == 0) settings.rate = kFirstSearchRate;
   return run(settings);
+}
+
+int describe_shapes(const std::vector<uint64_t>& numbers) {
+  for (const uint64_t number : numbers) {
+    const uint64_t keys = default_keys({.name = "random", .shape = number});
+    fmt::print("{}: {} {}\n", number, keys, describe(draw_shape(number), keys));
+  }
+  return 0;
 }
 
 int dispatch(int argc, char** argv) {
@@ -166,6 +185,9 @@ int dispatch(int argc, char** argv) {
   add_run_options(*running, settings);
   Holds holds;
   add_hold_options(*holding, holds);
+  std::vector<uint64_t> shapes;
+  CLI::App* describing = app.add_subcommand("shapes", "Describe shapes of the random workload");
+  describing->add_option("NUMBER", shapes)->required();
   std::vector<std::string> paths;
   std::string plot_directory;
   reporting->add_option("FILE", paths, "What `run --json` printed, for each part")->required();
@@ -177,9 +199,15 @@ int dispatch(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : static_cast<int>(Outcome::kBadInput);
   }
 
+  if (*describing) return describe_shapes(shapes);
   if (*reporting) return report(paths, plot_directory, settings.json);
-  if (app.get_subcommands().front()->count("--keys") == 0) {
-    settings.workload.keys = default_keys(settings.workload.name);
+  const CLI::App& command = *app.get_subcommands().front();
+  const bool is_random = settings.workload.name == "random";
+  require(is_random == (command.count("--shape") > 0),
+          "--workload random and --shape go together.");
+  require(!is_random || settings.system == "roamtree", "Only roamtree's driver can run `random`.");
+  if (command.count("--keys") == 0) {
+    settings.workload.keys = default_keys(settings.workload);
   }
   if (*holding) return hold(settings, holds);
   if (running->count("--seed") == 0) settings.workload.seed = new_seed(settings);

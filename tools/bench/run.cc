@@ -49,7 +49,7 @@ void require_loaded(const Settings& settings) {
   if (result.outcome == Outcome::kNo) {
     throw Failure(Outcome::kBadInput,
                   "The index does not hold these keys. Run `roamtree-bench load` first, with the "
-                  "same --keys and --records.");
+                  "same --keys, and --records or --shape.");
   }
   if (!result.ok()) throw Failure(result.outcome, result.message);
 }
@@ -84,10 +84,15 @@ uint32_t watch(ClientProcesses& client_processes, const Stage& stage, const Sett
 }
 
 Run describe_run(const Settings& settings) {
+  const bool is_random = settings.workload.name == "random";
   return {.setup = {.system = settings.system,
                     .workload = settings.workload.name,
-                    .records = settings.workload.wide ? "wide" : "small",
+                    .records = is_random                ? "drawn"
+                               : settings.workload.wide ? "wide"
+                                                        : "small",
                     .policy = std::string(name_of(settings.client.policy)),
+                    .shape = is_random ? settings.workload.shape : 0,
+                    .held_still = settings.workload.held_still,
                     .keys = settings.workload.keys,
                     .seed = settings.workload.seed,
                     .clients = settings.workload.clients,
@@ -182,10 +187,29 @@ class Conductor {
   Duration elapsed_ = std::chrono::seconds(settings_.skip_seconds);
 };
 
+// The clients begin afresh for the shape itself. If it has no capacity, the search is the result.
+Run run_at_fair_rate(Settings settings) {
+  Settings still = settings;
+  still.workload.held_still = still.find_capacity = true;
+  still.seconds = still.step_seconds = kFairRateSeconds;
+  Run search = Conductor(still).conduct();
+  search.at_fair_rate = true;
+  if (search.capacity == 0) return search;
+
+  settings.rate = fair_rate(search.capacity);
+  settings.start_at.reset();
+  Run result = Conductor(settings).conduct();
+  result.at_fair_rate = true;
+  result.steps = std::move(search.steps);
+  result.capacity = search.capacity;
+  return result;
+}
+
 }  // namespace
 
 int run(const Settings& settings) {
-  const Run result = Conductor(settings).conduct();
+  const Run result =
+      settings.at_fair_rate ? run_at_fair_rate(settings) : Conductor(settings).conduct();
   fmt::print("{}", settings.json ? summarise(result).dump() + '\n' : to_table(result));
   return result.tally.wrong_answers == 0 ? 0 : kExitWrongAnswer;
 }

@@ -41,6 +41,8 @@ struct Settings {
   // Over all parts. In a search, the first to try.
   double rate = 0;
   bool find_capacity = false;
+  // Whether to find the fair rate of a shape first, and then to measure at that.
+  bool at_fair_rate = false;
   double p99_limit_ms = 10;
   uint32_t seconds = 65;
   uint32_t step_seconds = 4;

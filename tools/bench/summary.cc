@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "traffic/capacity.h"
+
 namespace roamtree::bench {
 namespace {
 
@@ -41,6 +43,16 @@ void add_verdict(const Tally& tally, const Limits& limits, Json& json) {
 // `onsale` is judged by the stricter rule of `drop` as well as by its own.
 bool has_second_verdict(const Run& run) { return run.setup.workload == "onsale"; }
 
+bool is_random(const Run& run) { return run.setup.workload == "random"; }
+
+std::string describe_shape(const Run& run) {
+  return describe(draw_shape(run.setup.shape), run.setup.keys);
+}
+
+bool has_passed(const Run& run) {
+  return run.capacity > 0 && !why_not_served(run.tally, run.setup.limits());
+}
+
 Json per_operation(const Costs& costs, double operations) {
   Json json = Json::object();
   for (const auto& [name, cost] : costs) {
@@ -54,7 +66,12 @@ Json figures(const Run& run) {
   const Tally& tally = run.tally;
   const double served = tally.total(&Tick::served);
   Json json = nlohmann::json(run.setup);
+  if (is_random(run)) json["shape_description"] = describe_shape(run);
   if (!run.steps.empty()) json["capacity_per_s"] = run.capacity;
+  if (run.at_fair_rate) {
+    json["fair_rate_per_s"] = fair_rate(run.capacity);
+    json["passed"] = has_passed(run);
+  }
   json["offered_per_s"] = ratio(tally.total(&Tick::offered), tally.seconds());
   json["served_per_s"] = ratio(served, tally.seconds());
   json["errors"] = tally.total(&Tick::errors);
@@ -121,6 +138,10 @@ std::string heading(const Run& run) {
   std::string text = fmt::format("{} on {}: {} {} keys, {} clients, policy {}, seed {}, {} s\n",
                                  setup.workload, setup.system, setup.keys, setup.records,
                                  setup.clients, setup.policy, setup.seed, setup.seconds);
+  if (is_random(run)) {
+    text += fmt::format("shape {}{}: {}\n", setup.shape, setup.held_still ? ", held still" : "",
+                        describe_shape(run));
+  }
   if (run.parts_present.size() < setup.parts) {
     text += fmt::format("ONLY {} OF {} PARTS\n", run.parts_present.size(), setup.parts);
   }
@@ -164,7 +185,10 @@ std::string to_table(const Run& run) {
   if (has_second_verdict(run) && !run.tally.settling.empty()) {
     text += "by the rule of drop, " + verdict_rows(json.at("by_drop_rule"), run.setup.p99_limit_ms);
   }
-  if (!run.steps.empty()) {
+  if (run.at_fair_rate) {
+    text += fmt::format("the shape {} at its fair rate of {:.0f} operations a second\n",
+                        has_passed(run) ? "passes" : "fails", fair_rate(run.capacity));
+  } else if (!run.steps.empty()) {
     text += run.capacity > 0 ? fmt::format("capacity: {:.0f} operations a second\n", run.capacity)
                              : "no capacity: no rate was confirmed\n";
   }

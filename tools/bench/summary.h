@@ -16,6 +16,9 @@ struct Setup {
   std::string workload;
   std::string records;
   std::string policy;
+  // For `random`.
+  uint64_t shape = 0;
+  bool held_still = false;
   uint64_t keys = 0;
   uint64_t seed = 0;
   uint32_t clients = 0;
@@ -57,14 +60,16 @@ struct Run {
   Tally tally;
   std::vector<Step> steps;
   double capacity = 0;
+  // Whether the search was of the shape held still, and the measurement at half of its capacity.
+  bool at_fair_rate = false;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setup, system, workload, records, policy, keys, seed, clients,
-                                   parts, seconds, rate, p99_limit_ms, batch_ms, opening_seconds,
-                                   start_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setup, system, workload, records, policy, shape, held_still,
+                                   keys, seed, clients, parts, seconds, rate, p99_limit_ms,
+                                   batch_ms, opening_seconds, start_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Step, rate, seconds, confirming, served_per_s, p99_ms, why_not)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, setup, parts_present, client_cores, measured_from,
-                                   audited_calls, tally, steps, capacity)
+                                   audited_calls, tally, steps, capacity, at_fair_rate)
 
 // The figures, and under "raw" the Run itself, which `report` reads.
 nlohmann::ordered_json summarise(const Run& run);

@@ -1,21 +1,32 @@
 #include "traffic/answers.h"
 
+#include <boost/range/adaptor/reversed.hpp>
+
 namespace roamtree::traffic {
+namespace {
+
+constexpr Fault kStrangeKey = "a scan returned a key that the benchmark does not write";
+
+}  // namespace
 
 Fault AnswerChecker::check(const Operation& operation, uint32_t writer, uint64_t nonce,
-                           const Result& result) const {
-  if (operation.verb == Verb::kScan) return check_scan(operation, result);
+                           const Result& result, Instant sent) const {
+  if (operation.verb == Verb::kScan) return check_scan(operation, result, sent);
   if (!result.ok() && result.outcome != Outcome::kNo) return nullptr;
-  if (operation.verb == Verb::kLookup) return check_lookup(operation, result);
-  if (result.ok()) return nullptr;
-  if (operation.verb == Verb::kPut) return "a put without a condition lost";
-  if (operation.verb == Verb::kDelete) return result.value ? "a delete lost to a value" : nullptr;
-  if (operation.own_key) return "an insert of a new key lost";
-  if (!result.value) return "a losing insert named no holder";
-  if (*result.value == records_.make_value(operation.key, writer, nonce)) {
-    return "an insert lost to itself";
-  }
-  return check_value(operation.key, *result.value);
+  if (operation.verb == Verb::kLookup) return check_lookup(operation, result, sent);
+  if (operation.verb == Verb::kInsert) return check_insert(operation, writer, nonce, result, sent);
+  if (operation.verb == Verb::kDelete) return check_delete(operation, result, sent);
+  return result.ok() ? nullptr : "a put without a condition lost";
+}
+
+bool AnswerChecker::must_be_present(Key key, Instant sent) const {
+  if (key.item != 0) return own_.is_present(key, sent);
+  const Role role = seating_.role_of(key);
+  return role == Role::kAlwaysHeld || role == Role::kPutOnly;
+}
+
+bool AnswerChecker::must_be_absent(Key key, Instant sent) const {
+  return seating_.role_of(key) == Role::kAlwaysFree || (key.item != 0 && own_.is_absent(key, sent));
 }
 
 Fault AnswerChecker::check_value(Key key, std::string_view value) const {
@@ -23,47 +34,98 @@ Fault AnswerChecker::check_value(Key key, std::string_view value) const {
   if (!writer) return "a value is damaged, or belongs to another key";
   const Role role = seating_.role_of(key);
   if (role == Role::kAlwaysFree) return "a key that nobody writes is present";
-  if (role == Role::kAlwaysHeld && writer != kLoader) return "a key that nobody writes has changed";
-  return nullptr;
-}
-
-Fault AnswerChecker::check_lookup(const Operation& lookup, const Result& result) const {
-  if (result.ok() != result.value.has_value()) return "a lookup's outcome and value disagree";
-  if (result.value) return check_value(lookup.key, *result.value);
-  const Role role = seating_.role_of(lookup.key);
-  if (lookup.own_key || role == Role::kAlwaysHeld || role == Role::kPutOnly) {
-    return "a lookup missed a key that nobody deletes";
+  if (role == Role::kAlwaysHeld &&
+      (writer != kLoader || value.size() != records_.size_of_value(seating_.seat_of(key) / 2))) {
+    return "a key that nobody writes has changed";
   }
   return nullptr;
 }
 
-Fault AnswerChecker::check_scan(const Operation& scan, const Result& result) const {
+Fault AnswerChecker::check_lookup(const Operation& lookup, const Result& result,
+                                  Instant sent) const {
+  if (result.ok() != result.value.has_value()) return "a lookup's outcome and value disagree";
+  if (!result.value) {
+    const bool missed = lookup.own_key || must_be_present(lookup.key, sent);
+    return missed ? "a lookup missed a key that nobody deletes" : nullptr;
+  }
+  if (const Fault fault = check_value(lookup.key, *result.value)) return fault;
+  return must_be_absent(lookup.key, sent) ? "a lookup found a key that was deleted" : nullptr;
+}
+
+Fault AnswerChecker::check_insert(const Operation& insert, uint32_t writer, uint64_t nonce,
+                                  const Result& result, Instant sent) const {
+  if (result.ok()) {
+    return must_be_present(insert.key, sent) ? "an insert won a key that was present" : nullptr;
+  }
+  if (insert.own_key) return "an insert of a new key lost";
+  if (!result.value) return "a losing insert named no holder";
+  if (const Fault fault = check_value(insert.key, *result.value)) return fault;
+  const bool is_own =
+      records_.writer_of(insert.key, *result.value) == writer &&
+      *result.value == records_.make_value(insert.key, writer, nonce, insert.recorded);
+  return is_own ? "an insert lost to itself" : nullptr;
+}
+
+Fault AnswerChecker::check_delete(const Operation& deletion, const Result& result,
+                                  Instant sent) const {
+  if (result.ok()) {
+    return must_be_absent(deletion.key, sent) ? "a delete won a key that was absent" : nullptr;
+  }
+  if (deletion.own_key) return "a delete missed an acknowledged insert";
+  return result.value ? "a delete lost to a value" : nullptr;
+}
+
+Fault AnswerChecker::check_scan(const Operation& scan, const Result& result, Instant sent) const {
   const std::vector<Row>& rows = result.rows;
   if (result.outcome == Outcome::kNo) return "a scan was answered with no";
   if (rows.size() > scan.limit) return "a scan went past its limit";
   if (scan.own_key && (rows.empty() ? result.ok() : records_.decode(rows[0].key) != scan.key)) {
     return "a scan missed an acknowledged insert";
   }
-  const bool reached_end = result.ok() && rows.size() < scan.limit;
-  return check_rows(scan.key, reached_end ? std::optional(kEnd) : std::nullopt, rows);
+  // A scan that failed or reached its limit speaks only for the keys up to its last row.
+  std::optional<Key> last;
+  if (!result.ok() || rows.size() == scan.limit) {
+    if (rows.empty()) return nullptr;
+    last = records_.decode(rows.back().key);
+    if (!last) return kStrangeKey;
+  }
+  if (scan.reverse) {
+    const Key from = std::max(scan.bound.value_or(Key{}), last.value_or(Key{}));
+    return check_ascending(from, scan.key.successor(), boost::adaptors::reverse(rows), sent);
+  }
+  const Key until = std::min(scan.bound.value_or(kEnd), last ? last->successor() : kEnd);
+  return check_ascending(scan.key, until, rows, sent);
 }
 
 Fault AnswerChecker::check_rows(Key from, std::optional<Key> until,
                                 const std::vector<Row>& rows) const {
+  return check_ascending(from, until, rows, {});
+}
+
+Fault AnswerChecker::check_ascending(Key from, std::optional<Key> until, const auto& rows,
+                                     Instant sent) const {
   constexpr Fault kMissed = "a scan missed a key that nobody deletes";
-  uint64_t expected = Seating::next_always_held(seating_.seat_of(from));
+  // The next seat that must come.
+  uint64_t expected = Seating::next_always_held(seating_.seats_below(from));
+  size_t own_keys_left = until ? own_.count_present(from, *until, sent) : 0;
   for (const Row& row : rows) {
     const std::optional<Key> key = records_.decode(row.key);
-    if (!key) return "a scan returned a key that the benchmark does not write";
-    if (*key < from) return "a scan's rows are out of order, repeated or before its start";
-    if (until && *key >= *until) return "a scan went past its end";
+    if (!key) return kStrangeKey;
+    if (*key < from) return "a scan's rows are out of order, repeated or below its range";
+    if (until && *key >= *until) return "a scan's rows are out of order or above its range";
     if (const Fault fault = check_value(*key, row.value)) return fault;
-    const uint64_t seat = seating_.seat_of(*key);
+    const uint64_t seat = seating_.seats_below(*key);
     if (seat > expected) return kMissed;
-    if (seat == expected) expected = Seating::next_always_held(seat + 1);
-    from = key->next();
+    if (key->item != 0) {
+      if (own_.is_absent(*key, sent)) return "a scan returned a key that was deleted";
+      own_keys_left -= own_.is_present(*key, sent);
+    } else if (seat == expected) {
+      expected = Seating::next_always_held(seat + 1);
+    }
+    from = key->successor();
   }
-  return until && expected < seating_.seat_of(*until) ? kMissed : nullptr;
+  if (own_keys_left > 0) return "a scan missed an acknowledged insert";
+  return until && expected < seating_.seats_below(*until) ? kMissed : nullptr;
 }
 
 }  // namespace roamtree::traffic

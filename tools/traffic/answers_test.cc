@@ -7,7 +7,7 @@ namespace {
 
 using enum Outcome;
 
-class AnswersTest : public testing::TestWithParam<Shape> {
+class AnswersTest : public testing::TestWithParam<Format> {
  protected:
   static constexpr uint64_t kKeys = 1'000;
   static constexpr uint32_t kMe = 5;
@@ -47,8 +47,8 @@ TEST_P(AnswersTest, KeysHaveTheirSizeAndSortAsNumbers) {
     EXPECT_LT(records_.encode(keys[i - 1]), records_.encode(keys[i]));
     EXPECT_EQ(records_.decode(records_.encode(keys[i])), keys[i]);
   }
-  EXPECT_EQ(row(open_).key.size(), GetParam() == Shape::kSmall ? 16 : 48);
-  EXPECT_EQ(row(open_).value.size(), GetParam() == Shape::kSmall ? 20 : 100);
+  EXPECT_EQ(row(open_).key.size(), GetParam() == Format::kSmall ? 16 : 48);
+  EXPECT_EQ(row(open_).value.size(), GetParam() == Format::kSmall ? 20 : 100);
 }
 
 TEST_P(AnswersTest, AnyDamagedByteIsCaught) {
@@ -108,12 +108,12 @@ TEST_P(AnswersTest, AScanStopsShortOnlyAtTheEndOrOnFailure) {
   std::vector<Row> last = rows(kKeys - 10, 10);
   EXPECT_FALSE(wrong_scan(2 * (kKeys - 10), 20, last));
   last.push_back(row(appended_));
-  last.push_back(row(appended_.next()));
+  last.push_back(row(appended_.next_seat()));
   EXPECT_FALSE(wrong_scan(2 * (kKeys - 10), 20, last));
   EXPECT_TRUE(wrong_scan(2 * (kKeys - 10), 20, {row(appended_)}));
 }
 
-INSTANTIATE_TEST_SUITE_P(Shapes, AnswersTest, testing::Values(Shape::kSmall, Shape::kWide));
+INSTANTIATE_TEST_SUITE_P(Formats, AnswersTest, testing::Values(Format::kSmall, Format::kWide));
 
 }  // namespace
 }  // namespace roamtree::traffic

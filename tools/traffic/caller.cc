@@ -55,7 +55,8 @@ void Caller::begin(const Stage& stage) {
 // highest rate, and each is kept in proportion to the rate at its own time. So a step is exact,
 // however long the gaps before it were.
 void Caller::draw_next_due() {
-  const double mean_gap_s = settings_.workload.clients / stage_.highest_rate();
+  const double mean_gap_s =
+      settings_.workload.clients / (stage_.highest_rate() * workload_->client_weight());
   while (true) {
     next_due_ += from_seconds(-std::log(1 - random_.fraction()) * mean_gap_s);
     if (next_due_ >= stage_.end()) break;
@@ -68,14 +69,17 @@ void Caller::draw_next_due() {
 
 Operation Caller::draw_operation() {
   const Duration unix_time = next_due_.time_since_epoch() + settings_.unix_offset;
-  Operation operation = workload_->next(
-      {stage_.elapsed_at(next_due_), static_cast<uint64_t>(unix_time / 1us)}, random_);
-  if (is_auditor_ && operation.audit_key && next_due_ >= next_audit_ &&
-      random_.chance(kAuditShare)) {
+  const Moment moment{
+      .elapsed = stage_.elapsed_at(next_due_),
+      .unix_us = static_cast<uint64_t>(unix_time / 1us),
+      .may_audit = is_auditor_ && next_due_ >= next_audit_ && random_.chance(kAuditShare)};
+  Operation operation = workload_->next(moment, random_);
+  if (moment.may_audit && operation.audit_key) {
     next_audit_ = next_due_ + kAuditGap;
     operation.key = *operation.audit_key;
     operation.own_key = false;
   }
+  operation.recorded = recorder_.is_watched(operation.key);
   return operation;
 }
 
@@ -84,6 +88,7 @@ std::optional<Caller::Call> Caller::take(Instant now) {
   draw_next_due();
   const Duration timeout = settings_.timeout - (now - flight.due);
   if (in_flight() >= kMaxInFlight || timeout <= 0s) {
+    workload_->ended(flight.operation, Outcome::kRefused);
     count(flight, {.outcome = Outcome::kRefused, .message = "the client fell too far behind"}, now);
     return std::nullopt;
   }
@@ -94,6 +99,7 @@ std::optional<Caller::Call> Caller::take(Instant now) {
   const uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
   flights_[slot] = flight;
+  if (flight.operation.verb == Verb::kDelete) checker_.own_keys().deleting(flight.operation.key);
   return Call{slot, request_for(flight, timeout)};
 }
 
@@ -102,26 +108,31 @@ Request Caller::request_for(const Flight& flight, Duration timeout) const {
   Request request{.verb = operation.verb,
                   .key = records_.encode(operation.key),
                   .limit = operation.limit,
+                  .reverse = operation.reverse,
                   .timeout = timeout};
   if (operation.verb == Verb::kInsert || operation.verb == Verb::kPut) {
-    request.value = records_.make_value(operation.key, writer(), flight.nonce);
+    request.value = records_.make_value(operation.key, writer(), flight.nonce, operation.recorded);
   }
+  if (operation.bound) request.to = records_.encode(*operation.bound);
+  if (operation.reverse) request.key = std::exchange(request.to, successor_of(request.key));
   return request;
 }
 
 void Caller::answered(uint32_t slot, const Result& result, Instant now) {
   const Flight& flight = flights_[slot];
   const Operation& operation = flight.operation;
-  if (const Fault fault = checker_.check(operation, writer(), flight.nonce, result)) {
+  if (const Fault fault = checker_.check(operation, writer(), flight.nonce, result, flight.sent)) {
     ++tally_.wrong_answers;
     bump(live_.wrong_answers);
     tally_.add_example(
         fmt::format("wrong answer at {}: {}", escape(records_.encode(operation.key)), fault));
   }
   recorder_.record(operation, writer(), flight.nonce, flight.sent, now, result);
-  if (operation.own_key && operation.verb == Verb::kInsert && result.ok()) {
-    workload_->inserted(operation.key);
+  if (operation.own_key && operation.key.item != 0 && result.ok()) {
+    if (operation.verb == Verb::kInsert) checker_.own_keys().inserted(operation.key, now);
+    if (operation.verb == Verb::kDelete) checker_.own_keys().deleted(operation.key, now);
   }
+  workload_->ended(operation, result.outcome);
   count(flight, result, now);
   free_slots_.push_back(slot);
 }

@@ -98,7 +98,7 @@ class Caller {
   const bool is_auditor_;
   const OpeningRule rule_;
   const Records records_;
-  const AnswerChecker checker_;
+  AnswerChecker checker_;
   const std::unique_ptr<Workload> workload_;
   Recorder recorder_;
   LiveCounts& live_;

@@ -1,9 +1,15 @@
 // The search for the highest rate that is served.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 
 namespace roamtree::traffic {
+
+// A shape's fair rate is half of its capacity when it is held still, found by trials of this
+// length.
+inline constexpr uint32_t kFairRateSeconds = 5;
+inline double fair_rate(double capacity_held_still) { return capacity_held_still / 2; }
 
 enum class Trial { kShort, kConfirming };
 enum class TrialResult { kServed, kNearlyServed, kNotServed, kAbandon };

@@ -29,7 +29,7 @@ void Recorder::record(const Operation& operation, uint32_t writer, uint64_t nonc
                    .start = sent,
                    .end = answered,
                    .key = records_.encode(operation.key),
-                   .value = records_.make_value(operation.key, writer, nonce),
+                   .value = records_.make_value(operation.key, writer, nonce, operation.recorded),
                    .result = result};
   if (is_scan) narrow_scan(operation, call);
   calls_.push_back(std::move(call));
@@ -39,7 +39,8 @@ void Recorder::record(const Operation& operation, uint32_t writer, uint64_t nonc
 bool Recorder::meets_sample(const Operation& scan, const Result& result) const {
   if (sample_ == 0 || result.rows.empty()) return false;
   const Key last = records_.decode(result.rows.back().key).value_or(scan.key);
-  for (uint64_t seat = seating_.seat_of(scan.key); seat <= seating_.seat_of(last); ++seat) {
+  const auto [low, high] = std::minmax(scan.key, last);
+  for (uint64_t seat = seating_.seat_of(low); seat <= seating_.seat_of(high); ++seat) {
     if (is_sampled(Seating::key_of(seat))) return true;
   }
   return false;
@@ -48,8 +49,14 @@ bool Recorder::meets_sample(const Operation& scan, const Result& result) const {
 // Leaves only the watched rows. The limit would then mislead, so a bound says how far the scan got.
 void Recorder::narrow_scan(const Operation& scan, check::Call& call) const {
   std::vector<Row>& rows = call.result.rows;
-  call.scan.from = call.key;
-  if (rows.size() >= scan.limit) call.scan.to = successor_of(rows.back().key);
+  const bool is_full = rows.size() >= scan.limit;
+  const std::string bound = scan.bound ? records_.encode(*scan.bound) : "";
+  if (scan.reverse) {
+    call.scan = {
+        .from = is_full ? rows.back().key : bound, .to = successor_of(call.key), .reverse = true};
+  } else {
+    call.scan = {.from = call.key, .to = is_full ? successor_of(rows.back().key) : bound};
+  }
   std::erase_if(rows, [&](const Row& row) {
     const std::optional<Key> key = records_.decode(row.key);
     return !key || !is_watched(*key);

@@ -15,6 +15,9 @@ class Recorder {
   // `sample` is the share of all keys that are watched besides the audit keys.
   Recorder(const WorkloadSettings& settings, double sample, uint32_t client);
 
+  bool is_watched(Key key) const {
+    return seating_.role_of(key) == Role::kAudit || is_sampled(key);
+  }
   // A write sent make_value(key, writer, nonce).
   void record(const Operation& operation, uint32_t writer, uint64_t nonce, Instant sent,
               Instant answered, const Result& result);
@@ -23,9 +26,6 @@ class Recorder {
  private:
   bool is_sampled(Key key) const {
     return sample_ > 0 && mix(key.hash(), seed_) * 0x1p-64 < sample_;
-  }
-  bool is_watched(Key key) const {
-    return seating_.role_of(key) == Role::kAudit || is_sampled(key);
   }
   bool meets_sample(const Operation& scan, const Result& result) const;
   void narrow_scan(const Operation& scan, check::Call& call) const;

@@ -21,7 +21,7 @@ class AuditTest : public testing::Test {
   bool holds() const { return check::check_history(history_).ok(); }
 
   double sample_ = 0;
-  const Records records_{Shape::kSmall};
+  const Records records_{Format::kSmall};
   check::History history_{.preloaded = true};
   const Key audited_ = Seating::key_of(Seating::audit_seat(0));
   Instant time_;
@@ -29,9 +29,9 @@ class AuditTest : public testing::Test {
 
 TEST_F(AuditTest, CatchesAStaleReadThatLooksRightByItself) {
   record({Verb::kInsert, audited_});
-  record({Verb::kScan, audited_, 2}, {.rows = {row(audited_), row(audited_.next())}});
+  record({Verb::kScan, audited_, 2}, {.rows = {row(audited_), row(audited_.next_seat())}});
   record({Verb::kDelete, audited_});
-  record({Verb::kDelete, audited_.next()});
+  record({Verb::kDelete, audited_.next_seat()});
   EXPECT_EQ(history_.calls.size(), 3);
   EXPECT_TRUE(holds());
   record({Verb::kLookup, audited_}, {Outcome::kDone, row(audited_).value});

@@ -14,6 +14,7 @@ constexpr std::string_view kWideTemplate = "bookings/0000000000000000/seats/0000
 constexpr size_t kWideMajorAt = 9;
 constexpr size_t kWideMinorAt = 32;
 constexpr size_t kHexDigits = 16;
+constexpr size_t kMaxRecordedValueBytes = 100;
 
 void write_hex(uint64_t number, char* digits) {
   for (size_t i = kHexDigits; number != 0; number >>= 4) {
@@ -42,10 +43,29 @@ uint32_t checksum(Key key, std::string_view value) {
   return htole32(XXH3_64bits_withSeed(value.data(), value.size() - sizeof(uint32_t), key.hash()));
 }
 
+// The whole of a value that is too short to be unique.
+std::string short_value(Key key, size_t size) {
+  const uint64_t first = mix(key.hash(), size);
+  const uint64_t words[] = {htole64(first), htole64(mix(first))};
+  static_assert(sizeof words >= kUniqueValueBytes);
+  return {reinterpret_cast<const char*>(words), size};
+}
+
 }  // namespace
 
+Records::Records(Format format)
+    : format_(format),
+      key_bytes_(format == Format::kSmall ? 16 : 48),
+      value_bytes_(format == Format::kSmall ? Sizes{20, 20} : Sizes{100, 100}) {}
+
+Records::Records(const Shape& shape, uint64_t seats)
+    : drawn_keys_(std::make_shared<DrawnKeys>(shape.keys, seats)),
+      key_bytes_(shape.keys.bytes.most),
+      value_bytes_(shape.value_bytes) {}
+
 std::string Records::encode(Key key) const {
-  if (shape_ == Shape::kWide) {
+  if (drawn_keys_) return drawn_keys_->encode(key);
+  if (format_ == Format::kWide) {
     std::string text(kWideTemplate);
     write_hex(key.major, &text[kWideMajorAt]);
     write_hex(key.minor, &text[kWideMinorAt]);
@@ -58,8 +78,9 @@ std::string Records::encode(Key key) const {
 }
 
 std::optional<Key> Records::decode(std::string_view bytes) const {
+  if (drawn_keys_) return drawn_keys_->decode(bytes);
   if (bytes.size() != key_bytes()) return std::nullopt;
-  if (shape_ == Shape::kSmall) {
+  if (format_ == Format::kSmall) {
     return Key{be64toh(load<uint64_t>(&bytes[0])), be64toh(load<uint64_t>(&bytes[8]))};
   }
   const auto as_in_template = [&](size_t from, size_t to) {
@@ -72,21 +93,27 @@ std::optional<Key> Records::decode(std::string_view bytes) const {
   return valid ? std::optional(key) : std::nullopt;
 }
 
-std::string Records::make_value(Key key, uint32_t writer, uint64_t nonce) const {
-  std::string value(value_bytes(), '\0');
+std::string Records::make_value(Key key, uint32_t writer, uint64_t nonce, bool recorded) const {
+  size_t size = size_of_value(nonce);
+  if (recorded) size = std::clamp(size, kUniqueValueBytes, kMaxRecordedValueBytes);
+  if (size < kUniqueValueBytes) return short_value(key, size);
+  std::string value(size, '\0');
   store(htole32(writer), &value[0]);
-  // Both sizes leave room for whole words. The checksum overwrites half of the last.
-  for (size_t at = sizeof writer; at < value.size(); at += sizeof nonce) {
+  for (size_t at = sizeof writer; at < size; at += sizeof nonce) {
     nonce = mix(nonce);
-    store(htole64(nonce), &value[at]);
+    store(htole64(nonce), &value[std::min(at, size - sizeof nonce)]);
   }
-  store(checksum(key, value), &value[value.size() - sizeof(uint32_t)]);
+  store(checksum(key, value), &value[size - sizeof(uint32_t)]);
   return value;
 }
 
 std::optional<uint32_t> Records::writer_of(Key key, std::string_view value) const {
-  if (value.size() != value_bytes() ||
-      load<uint32_t>(&value[value.size() - sizeof(uint32_t)]) != checksum(key, value)) {
+  if (value.size() < kUniqueValueBytes) {
+    const bool is_valid = value.size() >= value_bytes_.least && value.size() <= value_bytes_.most &&
+                          value == short_value(key, value.size());
+    return is_valid ? std::optional(kLoader) : std::nullopt;
+  }
+  if (load<uint32_t>(&value[value.size() - sizeof(uint32_t)]) != checksum(key, value)) {
     return std::nullopt;
   }
   return le32toh(load<uint32_t>(&value[0]));

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "traffic/random_workload.h"
 #include "traffic/zipf.h"
 
 namespace roamtree::traffic {
@@ -238,8 +239,9 @@ class Append final : public Workload {
     return operation;
   }
 
-  void inserted(Key key) override {
-    newest_.push_back(key);
+  void ended(const Operation& operation, Outcome outcome) override {
+    if (!operation.own_key || operation.verb != Verb::kInsert || outcome != Outcome::kDone) return;
+    newest_.push_back(operation.key);
     if (newest_.size() > share_) newest_.pop_front();
   }
 
@@ -258,26 +260,35 @@ class Append final : public Workload {
 }  // namespace
 
 const std::vector<std::string>& workload_names() {
-  static const std::vector<std::string> names = {"onsale",  "append", "browse",  "hotkey", "shift",
-                                                 "uniform", "drop",   "paper80", "paper50"};
+  static const std::vector<std::string> names = {"onsale",  "append",  "browse", "hotkey",
+                                                 "shift",   "uniform", "drop",   "random",
+                                                 "paper80", "paper50"};
   return names;
 }
 
-uint64_t default_keys(std::string_view workload) {
-  return workload.starts_with("paper") ? kPaperKeys : WorkloadSettings().keys;
+// The usual number, unless they would take more room than that many `wide` records do.
+uint64_t default_keys(const WorkloadSettings& settings) {
+  if (settings.name.starts_with("paper")) return kPaperKeys;
+  const auto bytes = [](const Records& records) {
+    return records.key_bytes() + records.value_bytes();
+  };
+  const uint64_t usual = WorkloadSettings().keys;
+  return std::min(usual, usual * bytes(Records(Format::kWide)) / bytes(records_of(settings)));
 }
 
 OpeningRule rule_of(std::string_view workload) {
-  return workload == "drop" ? kQuarterSecondRule : kFirstSecondRule;
+  return workload == "drop" || workload == "random" ? kQuarterSecondRule : kFirstSecondRule;
 }
 
 Records records_of(const WorkloadSettings& settings) {
-  return Records(settings.wide ? Shape::kWide : Shape::kSmall);
+  if (settings.name == "random") return {draw_shape(settings.shape), 2 * settings.keys};
+  return Records(settings.wide ? Format::kWide : Format::kSmall);
 }
 
 Row loaded_row(const Records& records, uint64_t n) {
   const Key key = Seating::key_of(Seating::held_seat(n));
-  return {records.encode(key), records.make_value(key, kLoader, n)};
+  const bool is_audited = Seating(n + 1).role_of(key) == Role::kAudit;
+  return {records.encode(key), records.make_value(key, kLoader, n, is_audited)};
 }
 
 std::unique_ptr<Workload> make_workload(const WorkloadSettings& settings, uint32_t client) {
@@ -285,6 +296,7 @@ std::unique_ptr<Workload> make_workload(const WorkloadSettings& settings, uint32
   const std::string& name = settings.name;
   if (name == "onsale") return std::make_unique<Onsale>(settings);
   if (name == "drop") return std::make_unique<Drop>(settings);
+  if (name == "random") return make_random_workload(draw_shape(settings.shape), settings, client);
   if (name == "append") return std::make_unique<Append>(settings, client);
   if (name == "browse") return std::make_unique<Browse>(settings, kBrowseMix);
   if (name == "hotkey") return std::make_unique<Hotkey>(settings);

@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "base/random.h"
 #include "roamtree/client.h"
+#include "traffic/records.h"
 #include "traffic/seating.h"
 
 namespace roamtree::traffic {
@@ -18,11 +19,16 @@ enum class Verb { kLookup, kScan, kInsert, kDelete, kPut };
 
 struct Operation {
   Verb verb = Verb::kLookup;
-  // A scan goes forwards from here.
+  // A scan begins here, in either direction.
   Key key;
   uint32_t limit = 0;
-  // Only this client writes the key, and only once: an insert must win, and a read must find it.
+  bool reverse = false;
+  // A scan ends before this key; or, in reverse, with it.
+  std::optional<Key> bound;
+  // Only this client writes the key: an insert must win, and a read or a delete must find it.
   bool own_key = false;
+  // Whether the key's calls go into the history. The Caller sets it.
+  bool recorded = false;
   // For an auditor: an audit key that may stand in for `key` without moving the heat elsewhere.
   std::optional<Key> audit_key;
 };
@@ -32,6 +38,8 @@ struct Moment {
   // How far the workload's schedule has got.
   Duration elapsed{};
   uint64_t unix_us = 0;
+  // Whether the client is an auditor that will turn to the operation's audit key, if it has one.
+  bool may_audit = false;
 };
 
 struct WorkloadSettings {
@@ -44,6 +52,9 @@ struct WorkloadSettings {
   bool wide = false;
   // How often `onsale` and `drop` open an event.
   Duration opening_period = 30s;
+  // For `random`: the number of its shape, and whether that is held still (see random_workload.h).
+  uint64_t shape = 1;
+  bool held_still = false;
 };
 
 // The operations due within `exempt` of an opening are reported apart. They are not held to the p99
@@ -62,19 +73,21 @@ class Workload {
   virtual ~Workload() = default;
 
   virtual Operation next(Moment moment, Random& random) = 0;
-  // An insert of this client's own key was acknowledged.
-  virtual void inserted(Key) {}
-  // When an event last opened, this far into the schedule; zero if none has.
+  // Every operation ends once.
+  virtual void ended(const Operation&, Outcome) {}
+  // When an event last opened, or a shape jumped or stepped; zero if that has not happened.
   virtual Duration last_opening(Duration /*elapsed*/) const { return 0s; }
   // The share of the stated rate that is offered this far into the schedule, at most 1.
   virtual double rate_share(Duration /*elapsed*/) const { return 1; }
+  // This client's rate, as a multiple of the mean of all.
+  virtual double client_weight() const { return 1; }
 };
 
 // Two whole rows.
 inline constexpr uint64_t kMinKeys = kSeatsPerRow;
 
 const std::vector<std::string>& workload_names();
-uint64_t default_keys(std::string_view workload);
+uint64_t default_keys(const WorkloadSettings& settings);
 OpeningRule rule_of(std::string_view workload);
 Records records_of(const WorkloadSettings& settings);
 // The nth of the rows that an index holds before a run, in the order of their keys.

@@ -22,7 +22,7 @@ std::vector<Operation> draw(const WorkloadSettings& settings, Duration elapsed =
   for (int i = 0; i < kDraws; ++i) {
     const Operation& operation =
         operations.emplace_back(workload->next({elapsed, kUnixUs + i}, random));
-    if (operation.own_key && operation.verb == Verb::kInsert) workload->inserted(operation.key);
+    workload->ended(operation, Outcome::kDone);
   }
   return operations;
 }
@@ -146,6 +146,8 @@ TEST(WorkloadTest, AppendInsertsAtTheRightEdgeAndReadsItsShareOfTheNewest) {
 
 TEST(WorkloadTest, NoWorkloadWritesWhatAnotherReliesOn) {
   for (const std::string& name : workload_names()) {
+    // It has an index of its own.
+    if (name == "random") continue;
     for (const uint64_t keys : {kMinKeys, uint64_t{1'001}, uint64_t{2'000'000'000}}) {
       const Seating seating(keys);
       size_t audits = 0;

@@ -44,7 +44,7 @@ class Redis final : public Target {
       return command({"ZRANGEBYLEX", kSet, from, request.to.empty() ? "+" : '(' + request.to,
                       "LIMIT", "0", std::to_string(request.limit)});
     }
-    const std::string to = '(' + records_.encode(records_.decode(request.key)->next());
+    const std::string to = '(' + records_.encode(records_.decode(request.key)->next_seat());
     if (request.verb == Verb::kLookup) {
       return command({"ZRANGEBYLEX", kSet, from, to, "LIMIT", "0", "1"});
     }
