@@ -15,7 +15,7 @@ include(cmake/layers.cmake)
 foreach(layer
     src/base proto src/tree src/net src/store src/raft src/replica src/routing src/walk src/group
     src/balance src/home src/client src/admin src/control src/server src/monitor src/gateway src/cli
-    tools/check tools/traffic tools/model tools/sim tools/bench tools/fuzz)
+    tools/check tools/traffic tools/model tools/sim tools/simbench tools/bench tools/fuzz)
   add_subdirectory(${layer})
 endforeach()
 

@@ -6,6 +6,7 @@
 
 #include "base/bound.h"
 #include "base/keys.h"
+#include "base/work.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
 
@@ -205,6 +206,7 @@ class ScanCall final : public ResultCall {
   Next append(const pb::Chunk& chunk) {
     result_.rows.reserve(std::min<uint64_t>(limit_, kMostRowsToReserve));
     for (tree::RowReader reader(chunk.rows()); const auto row = reader.next();) {
+      note_work(Work::kRowDelivered);
       result_.rows.push_back(
           {std::string(row->key), std::string(row->value), expires_at(row->expiry)});
       if (result_.rows.size() == limit_) return Next::kFinish;

@@ -4,6 +4,7 @@
 
 #include "base/bound.h"
 #include "base/probes.h"
+#include "base/work.h"
 #include "client/request_id.h"
 
 namespace roamtree::client {
@@ -184,6 +185,7 @@ void Engine::take_new_identity() {
 }
 
 void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
+  note_work(Work::kCall);
   PendingCall& pending = pending_calls_.add(std::move(call));
   pending.timeout = std::min<Duration>(timeout.value_or(settings_.options.timeout), 24h * 365);
   pending.deadline = clock_.now() + pending.timeout;

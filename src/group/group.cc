@@ -6,6 +6,7 @@
 #include "base/era.h"
 #include "base/probes.h"
 #include "base/serialize.h"
+#include "base/work.h"
 #include "group/perform.h"
 #include "group/slice.h"
 #include "group/top.h"
@@ -181,6 +182,7 @@ bool Group::reset_time(uint64_t now_ms, tree::Edit& edit) {
 
 bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit,
                   ApplyResult& apply_result) {
+  note_work(Work::kApplication);
   const std::string& key = logged.key();
   const pb::Write& write = logged.write();
   OwnedBranch* owned = owned_branches_.find(Position{key});

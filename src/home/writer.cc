@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "base/work.h"
 #include "tree/rows.h"
 
 namespace roamtree::home {
@@ -103,6 +104,7 @@ bool Writer::is_sure_to_conflict(const pb::Continuation& continuation,
 }
 
 void Writer::log(pb::Continuation& continuation, Instant now) {
+  note_work(Work::kProposal);
   pb::Command::KeyWrite& logged = *command_.mutable_write();
   logged.set_key(continuation.key());
   const bool is_dated = continuation.write().ttl_ms() != 0 && !planted(Bug::kCountTtlFromGroupTime);

@@ -1,9 +1,8 @@
 // Drives one Process with real time and real sockets.
 //
 // Each turn delivers all that has arrived, runs the posted tasks, calls Process::turn once, and
-// writes once to each link. An idle loop does that as soon as anything arrives; a busy one pauses
-// between turns so that work gathers, and attends to other servers first and last in each
-// (journal/one-machine.md). Only `post` and `stop` may be called from other threads.
+// writes once to each link. net/turns.h decides when, and in which order. Only `post` and `stop`
+// may be called from other threads.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
@@ -13,10 +12,10 @@
 #include <vector>
 
 #include "base/network.h"
-#include "net/pacer.h"
 #include "net/poller.h"
 #include "net/system_clock.h"
 #include "net/tcp_network.h"
+#include "net/turns.h"
 
 namespace roamtree::net {
 
@@ -26,7 +25,7 @@ struct LoopSettings {
   LinkSettings links;
 };
 
-class EventLoop {
+class EventLoop final : private Turns::Inputs {
  public:
   using Task = absl::AnyInvocable<void()>;
 
@@ -36,7 +35,7 @@ class EventLoop {
   TcpNetwork& network() { return network_; }
 
   // The time spent in turns and in writing what they sent.
-  Duration busy_time() const { return busy_time_; }
+  Duration busy_time() const { return turns_.busy_time(); }
 
   // Runs `task` in the next turn, after those posted before it. Costs a system call only if the
   // loop is idle. The poster must bound how many it has waiting.
@@ -54,23 +53,22 @@ class EventLoop {
   // Ends the current run after its turn, or else the next run. Safe in a signal handler.
   void stop();
   // Runs the tasks that are waiting, as every turn does. Returns how many there were.
-  size_t run_posted();
+  size_t run_posted() override;
 
  private:
   bool pause(Instant deadline);
   bool wait(Instant deadline);
   bool has_posted();
-  void take_turn(Process& process, Instant start);
-  size_t deliver_in_stages(Process& process);
+
+  size_t deliver(Process& process) override { return network_.deliver(process); }
+  size_t deliver_favoured(Process& process) override { return network_.deliver_favoured(process); }
+  bool favours_any() const override { return network_.favours_any(); }
+  void poll() override { network_.note(poller_.wait(0ns)); }
 
   SystemClock clock_;
   Poller poller_;
-  Pace pace_;
+  Turns turns_;
   TcpNetwork network_;
-  Pacer pacer_;
-  // When the process wants its next turn. The first is due at once.
-  Instant turn_at_{};
-  Duration busy_time_{};
 
   std::mutex mutex_;
   std::vector<Task> posted_;

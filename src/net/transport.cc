@@ -9,6 +9,7 @@
 #include "base/bound.h"
 #include "base/check.h"
 #include "base/serialize.h"
+#include "base/work.h"
 #include "net/parse_packet.h"
 #include "net/permissions.h"
 #include "net/warnings.h"
@@ -110,6 +111,7 @@ void Transport::post(PeerId peer, Duration gap, const pb::Continuation& continua
   finish_reply();
   Peer& recipient = schedule(peer, gap);
   recipient.continuations++;
+  note_work(Work::kContinuationOut);
   encoded_bytes_ +=
       append_field(recipient.encoded, pb::Packet::kContinuationsFieldNumber, continuation);
 }
@@ -117,6 +119,7 @@ void Transport::post(PeerId peer, Duration gap, const pb::Continuation& continua
 pb::Reply& Transport::reply_to(PeerId peer, Duration gap) {
   finish_reply();
   reply_for_ = &schedule(peer, gap);
+  note_work(Work::kReplyOut);
   return reply_;
 }
 
@@ -188,6 +191,7 @@ Instant Transport::flush() {
 
 void Transport::send(Peer& peer) {
   if (const LinkId link = link_to(peer); link != kNoLink) {
+    network_.note_gap(link, peer.due_at - peer.sent_at);
     serialize(peer, link, peer.packet);
     if (!kMostBytesInPacket.is_exceeded_by(outgoing_.size() + peer.encoded.size()) &&
         peer.continuations <= kMaxContinuationsPerPacket) {

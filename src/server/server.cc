@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/probes.h"
+#include "base/work.h"
 #include "home/maintenance.h"
 #include "walk/continuation.h"
 
@@ -65,6 +66,7 @@ void Server::receive_control(LinkId from, const pb::Packet& packet) {
 }
 
 void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogged) {
+  note_work(Work::kContinuationIn);
   walk::Walker& walker = homes_.walker();
   continuation.add_path(raw(sender));
   if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);

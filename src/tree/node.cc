@@ -7,6 +7,7 @@
 #include <new>
 
 #include "base/check.h"
+#include "base/work.h"
 
 namespace roamtree::tree {
 namespace {
@@ -127,6 +128,7 @@ NodeRef Node::parse(std::string_view bytes, std::string_view* why) {
   if (bytes.size() < kHeaderBytes + kChecksumBytes) return refuse("it is too short");
   if (bytes.size() > kMaxNodeBytes) return refuse("it is too long");
 
+  note_work(Work::kNodeParse);
   Node* node = allocate(bytes.size());
   NodeRef parsed(node);
   put_bytes(node->data(), bytes);

@@ -1,5 +1,7 @@
 #include "tree/node_builder.h"
 
+#include "base/work.h"
+
 namespace roamtree::tree {
 namespace {
 
@@ -87,6 +89,7 @@ bool NodeBuilder::removes_earliest(const Node& leaf, const Splice& change) {
 }
 
 void NodeBuilder::splice(NodeRef& reference, const Splice& change, uint64_t version) {
+  note_work(Work::kLeafChange);
   const size_t size = size_after(*reference, change).value();
   Node& node = make_writable(reference, size);
   const bool must_summarise = !node.is_leaf() || removes_earliest(node, change);

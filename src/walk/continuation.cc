@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "base/work.h"
 #include "tree/rows.h"
 
 namespace roamtree::walk {
@@ -111,6 +112,7 @@ void trace(pb::Continuation& continuation, PeerId process, pb::Step::Move move, 
 }
 
 void look_up(const tree::Node& leaf, std::string_view key, pb::Reply& reply) {
+  note_work(Work::kLeafRead);
   if (const auto row = leaf.find(key)) {
     reply.mutable_value()->assign(row->value);
     reply.set_expiry_ms(row->expiry);
@@ -150,6 +152,8 @@ bool ChunkWriter::cross(const tree::Node& leaf) {
     rows_.add_leaf(leaf, cursor, edge, tree::Direction::kForwards, limit);
   }
   const size_t taken = rows_.count() - rows_before;
+  note_work(Work::kLeafRead);
+  note_work(Work::kRowRead, taken);
 
   std::string& reached = *(reverse ? chunk_.mutable_low() : chunk_.mutable_high());
   if (taken == limit) {

@@ -1,6 +1,7 @@
 #include "walk/walker.h"
 
 #include "base/probes.h"
+#include "base/work.h"
 
 namespace roamtree::walk {
 namespace {
@@ -326,6 +327,7 @@ void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
 }
 
 void Walker::receive(pb::Reply& reply) {
+  note_work(Work::kReplyIn);
   if (!reply.path().empty()) {
     take_corrections(reply);
     if (reply.has_hot_leaf() && reply.path_size() == 1) {

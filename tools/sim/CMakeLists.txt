@@ -5,7 +5,6 @@ roamtree_layer(sim USES roamtree_world roamtree_server roamtree_admin roamtree_s
                         nlohmann_json::nlohmann_json
                TEST_SHARDS 8)
 roamtree_program(roamtree-sim sim)
-add_subdirectory(scale)
 
 if(ROAMTREE_TESTS)
   set(sim $<TARGET_FILE:roamtree-sim>)

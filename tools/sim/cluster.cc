@@ -32,6 +32,7 @@ Cluster::Cluster(ClusterSettings settings)
       world_(settings_.seed),
       interceptor_(world_.fabric),
       admin_(world_, "operator") {
+  world_.fabric.set_host_maker(settings_.host_maker);
   for (size_t i = 0; i < settings_.servers; i++) {
     add_server(settings_.zones == 0 ? "" : fmt::format("zone{}", i % settings_.zones));
   }
@@ -46,6 +47,10 @@ SimulatedServer& Cluster::server(PeerId id) {
 SimulatedServer& Cluster::add_server(std::string zone) {
   server::ServerSettings settings = settings_.server;
   settings.control_plane.address = address_of_server(servers_.size());
+  if (settings_.servers_per_machine > 1) {
+    settings.control_plane.machine =
+        fmt::format("machine{}", servers_.size() / settings_.servers_per_machine);
+  }
   settings.control_plane.zone = std::move(zone);
   settings.control_plane.join = addresses();
   if (settings_.retention_spread > 1) {

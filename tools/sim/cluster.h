@@ -33,12 +33,16 @@ struct ClusterSettings {
   size_t servers = 3;
   // Servers are dealt to this many zones in turn. With zero they name none.
   size_t zones = 0;
+  // So many in a row say that they share a machine.
+  size_t servers_per_machine = 1;
   // Each server is set to keep request IDs for up to this many times as long as `server` says.
   double retention_spread = 1;
   // The addresses in these are filled in. Servers follow every step of their clocks at once, unless
   // a story says otherwise, so that a wrong clock need not last for minutes to be put to the test.
   server::ServerSettings server{.clock_jump_wait = 0s};
   client::EngineSettings client;
+  // For the servers and the clients, if their hosts are not to be plain ones.
+  Fabric::HostMaker host_maker;
 };
 
 using balance::names;

@@ -52,6 +52,7 @@ class SimulatedServer final : private Process {
  private:
   void receive(LinkId from, std::string_view packet) override { server_->receive(from, packet); }
   void link_closed(LinkId link, bool connected) override { server_->link_closed(link, connected); }
+  void head_start() override { server_->head_start(); }
   Instant turn() override;
   const replica::Replica* find(GroupId group);
 

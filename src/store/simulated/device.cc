@@ -3,6 +3,7 @@
 namespace roamtree::store {
 
 void Device::run(Operation operation) {
+  if (behaviour.acts_at_once) return after_latency(operation());
   after_latency([this, operation = std::move(operation)]() mutable { after_latency(operation()); });
 }
 

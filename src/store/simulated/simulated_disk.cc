@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/work.h"
 #include "store/simulated/device.h"
 #include "store/simulated/simulated_quarantine.h"
 #include "store/simulated/simulated_store.h"
@@ -36,6 +37,7 @@ class SimulatedLogFiles final : public LogFiles {
   void write(FileId file, uint64_t offset, std::string bytes, bool sync,
              Done<Status> done) override {
     RT_CHECK(offset % kBlockBytes == 0 && bytes.size() % kBlockBytes == 0);
+    if (sync) note_work(Work::kSync);
     device_.run([=, this, bytes = std::move(bytes), done = std::move(done)]() mutable -> Task {
       const bool grows = offset + bytes.size() > files_[file].durable.size();
       if (grows && device_.behaviour.full) return report(std::move(done), device_.take_space());

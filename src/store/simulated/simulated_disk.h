@@ -24,6 +24,9 @@ struct DiskBehaviour {
   // Each step of an operation takes a time drawn from this range. Most have two steps.
   Duration min_latency = 50us;
   Duration max_latency = 500us;
+  // Leaves out the wait before an operation's first step, so that the process is woken only once,
+  // as by a real disk.
+  bool acts_at_once = false;
   // The chance that a step stalls, for up to `max_stall` more.
   double stall_chance = 0;
   Duration max_stall = 200ms;

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/work.h"
 #include "store/copy_stream.h"
 
 namespace roamtree::store {
@@ -225,6 +226,7 @@ class Store final : public NodeStore {
   }
 
   void checkpoint(Changes changes, Done<Result<Checkpoint>> done) override {
+    note_work(Work::kNodeStored, changes.written.size());
     device_.run_in_order(
         raw(group_), [&device = device_, group = group_, changes = std::move(changes),
                       done = lifetime_.guard(std::move(done))]() mutable {

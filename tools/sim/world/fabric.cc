@@ -19,7 +19,9 @@ constexpr Duration kMostRetransmitPause = 300ms;
 
 Host& Fabric::add_host(const std::string& address) {
   RT_CHECK(!holders_.contains(address));
-  hosts_.push_back(std::make_unique<Host>(scheduler_, *this, address, random_.next()));
+  const uint64_t seed = random_.next();
+  hosts_.push_back(host_maker_ ? host_maker_(scheduler_, *this, address, seed) : nullptr);
+  if (!hosts_.back()) hosts_.back() = std::make_unique<Host>(scheduler_, *this, address, seed);
   return *(holders_[address] = hosts_.back().get());
 }
 
@@ -83,7 +85,7 @@ void Fabric::retry_later(LinkId link, void (Fabric::*attempt)(LinkId)) {
                    [this, link, attempt] { (this->*attempt)(link); });
 }
 
-void Fabric::send(LinkId link, std::string_view packet) {
+void Fabric::send(LinkId link, std::string packet, const Postmark& postmark) {
   RT_CHECK(packet.size() <= kMaxPacketBytes);
   End* end = find(link);
   if (end == nullptr) return;
@@ -93,8 +95,8 @@ void Fabric::send(LinkId link, std::string_view packet) {
     spdlog::trace("sends {} bytes on link {}; trace hash {:016x}", packet.size(), raw(link),
                   scheduler_.trace_hash());
   }
-  end->waiting.emplace_back(packet);
   end->waiting_bytes += packet.size();
+  end->waiting.push_back({std::move(packet), postmark});
   if (end->far_end != kNoLink && end->waiting.size() == 1) {
     end->waiting_since = end->host->clock().busy_until();
     send_waiting(link);
@@ -112,10 +114,11 @@ void Fabric::send_waiting(LinkId link) {
   }
   if (!open && conditions_.cuts_hold_packets) return retry_later(link, &Fabric::send_waiting);
   for (; !end->waiting.empty(); end->waiting.pop_front()) {
-    std::string& packet = end->waiting.front();
+    Outgoing& packet = end->waiting.front();
+    const size_t bytes = packet.bytes.size();
     const bool leaves = open && !end->failed;
-    if (leaves && !fits(*end, packet.size())) return retry_later(link, &Fabric::send_waiting);
-    end->waiting_bytes -= packet.size();
+    if (leaves && !fits(*end, bytes)) return retry_later(link, &Fabric::send_waiting);
+    end->waiting_bytes -= bytes;
     if (leaves) transmit(link, *end, std::move(packet));
   }
 }
@@ -126,12 +129,13 @@ bool Fabric::fits(const End& end, size_t bytes) const {
   });
 }
 
-void Fabric::transmit(LinkId link, End& end, std::string packet) {
+void Fabric::transmit(LinkId link, End& end, Outgoing packet) {
   if (strikes(conditions_.reset, "link reset")) return fail(link);
-  const std::chrono::duration<double> on_wire(static_cast<double>(packet.size()) /
+  const std::chrono::duration<double> on_wire(static_cast<double>(packet.bytes.size()) /
                                               conditions_.bytes_per_s);
-  end.wire_free_at = std::max(end.wire_free_at, end.host->clock().busy_until()) +
-                     std::chrono::ceil<Duration>(on_wire);
+  const Instant leaves_at = std::max(
+      scheduler_.now(), packet.postmark.leaves_at.value_or(end.host->clock().busy_until()));
+  end.wire_free_at = std::max(end.wire_free_at, leaves_at) + std::chrono::ceil<Duration>(on_wire);
   if (strikes(conditions_.loss, "packet lost")) return;
 
   const auto lag = lags_.find({end.host, end.remote});
@@ -139,11 +143,13 @@ void Fabric::transmit(LinkId link, End& end, std::string packet) {
   end.last_arrival = std::max(end.last_arrival, end.wire_free_at + delay);
   const auto launch = [&](Parcel parcel, bool late) {
     const Duration lateness = late ? random_.between(0s, conditions_.most_lateness) : 0s;
-    scheduler_.at(end.last_arrival + lateness, [this, link, parcel = std::move(parcel)]() mutable {
+    const Instant arrives_at = parcel.arrives_at = end.last_arrival + lateness;
+    if (end.remote->looks_ahead()) return arrive(link, std::move(parcel));
+    scheduler_.at(arrives_at, [this, link, parcel = std::move(parcel)]() mutable {
       arrive(link, std::move(parcel));
     });
   };
-  Parcel parcel{end.host, end.remote, end.far_end, std::move(packet)};
+  Parcel parcel{end.host, end.remote, end.far_end, std::move(packet.bytes), packet.postmark};
   if (strikes(conditions_.duplication, "packet duplicated")) launch(parcel, true);
   launch(std::move(parcel), strikes(conditions_.reordering, "packet reordered"));
 }
@@ -161,24 +167,19 @@ void Fabric::arrive(LinkId sent_on, Parcel parcel) {
 
 void Fabric::deliver(Parcel parcel) {
   const End* end = find(parcel.link);
-  if (end == nullptr) return;
-  end->host->post([this, host = end->host, parcel = std::move(parcel)] {
-    // The process may have closed the link since.
-    if (ends_.contains(parcel.link)) host->process().receive(parcel.link, parcel.bytes);
-  });
+  if (end != nullptr) end->host->accept(std::move(parcel));
 }
 
 size_t Fabric::backlog(LinkId link) const {
-  const auto found = ends_.find(link);
-  if (found == ends_.end()) return 0;
-  const End& end = found->second;
+  if (!is_open(link)) return 0;
+  const End& end = *end_of(link);
   const Duration queued = std::max<Duration>(end.wire_free_at - end.host->clock().busy_until(), 0s);
   return end.waiting_bytes + static_cast<size_t>(to_seconds(queued) * conditions_.bytes_per_s);
 }
 
 void Fabric::close(LinkId link) {
   if (const End* end = find(link)) tell_far_end(*end);
-  ends_.erase(link);
+  if (is_open(link)) ends_[raw(link) - 1].reset();
 }
 
 void Fabric::close_all(const Host& host) {
@@ -191,7 +192,9 @@ void Fabric::fail(LinkId link) {
   end->failed = true;
   tell_far_end(*end);
   end->host->post([this, link, host = end->host, ever_connected = end->far_end != kNoLink] {
-    if (ends_.erase(link) != 0) host->process().link_closed(link, ever_connected);
+    if (!is_open(link)) return;
+    ends_[raw(link) - 1].reset();
+    host->process().link_closed(link, ever_connected);
   });
 }
 
@@ -203,18 +206,23 @@ void Fabric::tell_far_end(const End& end) {
 }
 
 LinkId Fabric::add_end(End end) {
-  return ends_.emplace(LinkId{++links_made_}, std::move(end)).first->first;
+  ends_.push_back(std::make_unique<End>(std::move(end)));
+  return LinkId{ends_.size()};
+}
+
+Fabric::End* Fabric::end_of(LinkId link) const {
+  return link == kNoLink || raw(link) > ends_.size() ? nullptr : ends_[raw(link) - 1].get();
 }
 
 Fabric::End* Fabric::find(LinkId link) {
-  const auto found = ends_.find(link);
-  return found == ends_.end() || found->second.failed ? nullptr : &found->second;
+  End* end = end_of(link);
+  return end == nullptr || end->failed ? nullptr : end;
 }
 
 std::vector<LinkId> Fabric::links_of(const Host& host) const {
   std::vector<LinkId> links;
-  for (const auto& [link, end] : ends_) {
-    if (end.host == &host) links.push_back(link);
+  for (size_t index = 0; index < ends_.size(); index++) {
+    if (ends_[index] && ends_[index]->host == &host) links.push_back(LinkId{index + 1});
   }
   return links;
 }

@@ -5,8 +5,8 @@
 // reorder and duplicate packets on a link that stays open.
 #pragma once
 
-#include <deque>
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <string>
@@ -41,18 +41,14 @@ struct NetworkConditions {
   size_t most_backlog_bytes = 64 << 20;
 };
 
-// A packet on its way.
-struct Parcel {
-  const Host* from;
-  const Host* to;
-  // The receiver's name for the link.
-  LinkId link;
-  std::string bytes;
-};
-
 class Fabric {
  public:
   Fabric(Scheduler& scheduler, uint64_t seed) : scheduler_(scheduler), random_(seed) {}
+
+  // Makes a Host of another kind than the plain one, or returns null.
+  using HostMaker =
+      std::function<std::unique_ptr<Host>(Scheduler&, Fabric&, const std::string&, uint64_t seed)>;
+  void set_host_maker(HostMaker maker) { host_maker_ = std::move(maker); }
 
   Host& add_host(const std::string& address);
   NetworkConditions& conditions() { return conditions_; }
@@ -91,6 +87,11 @@ class Fabric {
  private:
   friend class Host;
 
+  struct Outgoing {
+    std::string bytes;
+    Postmark postmark;
+  };
+
   // One side of a link.
   struct End {
     Host* host;
@@ -99,7 +100,7 @@ class Fabric {
     // kNoLink until connected.
     LinkId far_end = kNoLink;
     // Not connected yet, or behind a cut.
-    std::deque<std::string> waiting;
+    std::list<Outgoing> waiting;
     size_t waiting_bytes = 0;
     Instant waiting_since{};
     Instant wire_free_at{};
@@ -109,12 +110,16 @@ class Fabric {
   };
 
   LinkId dial(Host& host, const std::string& address);
-  void send(LinkId link, std::string_view packet);
+  void send(LinkId link, std::string packet, const Postmark& postmark);
+  // Until its process closes it, or has heard that it failed.
+  bool is_open(LinkId link) const { return end_of(link) != nullptr; }
   size_t backlog(LinkId link) const;
   void close(LinkId link);
   void close_all(const Host& host);
 
   LinkId add_end(End end);
+  End* end_of(LinkId link) const;
+  // Null also if the link has failed.
   End* find(LinkId link);
   std::vector<LinkId> links_of(const Host& host) const;
   Host* machine_at(const std::string& address, const Host& seen_by) const;
@@ -125,7 +130,7 @@ class Fabric {
   void try_to_connect(LinkId link);
   void retry_later(LinkId link, void (Fabric::*attempt)(LinkId));
   void send_waiting(LinkId link);
-  void transmit(LinkId link, End& end, std::string packet);
+  void transmit(LinkId link, End& end, Outgoing packet);
   void arrive(LinkId sent_on, Parcel parcel);
   void tell_far_end(const End& end);
   void fail(LinkId link);
@@ -133,13 +138,14 @@ class Fabric {
   Scheduler& scheduler_;
   Random random_;
   NetworkConditions conditions_;
+  HostMaker host_maker_;
   std::vector<std::unique_ptr<Host>> hosts_;
   std::map<std::string, Host*> holders_;
   // The exceptions to that, by address and peer. Only looked up.
   std::map<std::string, std::map<const Host*, Host*>> routes_;
   bool twins_dial_out_ = false;
-  std::map<LinkId, End> ends_;
-  uint64_t links_made_ = 0;
+  // By LinkId, less one. Null once closed.
+  std::vector<std::unique_ptr<End>> ends_;
   // Only looked up, so the order of the pointers does not matter.
   std::map<std::pair<const Host*, const Host*>, int> cuts_;
   std::map<std::pair<const Host*, const Host*>, Duration> lags_;

@@ -46,7 +46,7 @@ void Host::stop() {
   stops_++;
   paused_ = false;
   next_turn_ = kNever;
-  inbox_.clear();
+  forget_process();
 }
 
 void Host::resume() {
@@ -80,16 +80,33 @@ void Host::wake_at(Instant when) {
 
 void Host::turn() {
   current_host = this;
+  const Instant again = run();
+  current_host = nullptr;
+  wake_at(again);
+}
+
+Instant Host::run() {
   earliest_turn_ = scheduler_.now() + pace_;
   for (Task& task : std::exchange(inbox_, {})) task();
   const Instant due = process_->turn();
   clock_.spend(kTurnCost);
-  current_host = nullptr;
-  wake_at(inbox_.empty() ? clock_.when_it_shows(due) : scheduler_.now());
+  return inbox_.empty() ? clock_.when_it_shows(due) : scheduler_.now();
+}
+
+void Host::accept(Parcel parcel) {
+  post([this, parcel = std::move(parcel)] { hand_over(parcel); });
+}
+
+void Host::hand_over(const Parcel& parcel) {
+  if (fabric_.is_open(parcel.link)) process_->receive(parcel.link, parcel.bytes);
+}
+
+void Host::transmit(LinkId link, std::string packet, const Postmark& postmark) {
+  fabric_.send(link, std::move(packet), postmark);
 }
 
 LinkId Host::dial(const std::string& address) { return fabric_.dial(*this, address); }
-void Host::send(LinkId link, std::string_view packet) { fabric_.send(link, packet); }
+void Host::send(LinkId link, std::string_view packet) { transmit(link, std::string(packet), {}); }
 size_t Host::backlog(LinkId link) const { return fabric_.backlog(link); }
 void Host::close(LinkId link) { fabric_.close(link); }
 

@@ -3,8 +3,11 @@
 // Like the real loop, a turn delivers all that has arrived and then calls Process::turn. Whatever
 // was on its way to a process is dropped when that process stops. A Host lasts as long as its
 // Fabric, and must not be stopped from inside its own turn.
+//
+// Here a turn takes next to no time. tools/simbench/priced_host.h has a Host whose work has costs.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,8 +18,30 @@
 namespace roamtree::sim {
 
 class Fabric;
+class Host;
 
-class Host final : public Network {
+// What a sender that has costs notes on a packet.
+struct Postmark {
+  // When the packet leaves its machine. By default, when it is sent.
+  std::optional<Instant> leaves_at;
+  // How many real packets it stands for, and how many bytes and replication messages they hold.
+  float packets = 1;
+  float bytes = 0;
+  float replication_messages = 0;
+};
+
+// A packet on its way.
+struct Parcel {
+  const Host* from;
+  const Host* to;
+  // The receiver's name for the link.
+  LinkId link;
+  std::string bytes;
+  Postmark postmark;
+  Instant arrives_at;
+};
+
+class Host : public Network {
  public:
   Host(Scheduler& scheduler, Fabric& fabric, std::string address, uint64_t seed);
 
@@ -42,20 +67,41 @@ class Host final : public Network {
   void set_pace(Duration pace) { pace_ = pace; }
 
   // Runs `task` at the start of the process's next turn.
-  void post(Task task);
+  virtual void post(Task task);
   // The same after a delay, unless the process has stopped by then. Disks complete this way.
-  void post_after(Duration delay, Task task);
+  virtual void post_after(Duration delay, Task task);
   // For tasks that hand something to the process.
   Process& process() { return *process_; }
+
+  // The time that the event loop has spent in turns. Empty if this host's work has no costs.
+  virtual std::optional<Duration> busy_time() const { return std::nullopt; }
 
   LinkId dial(const std::string& address) override;
   void send(LinkId link, std::string_view packet) override;
   size_t backlog(LinkId link) const override;
   void close(LinkId link) override;
 
+ protected:
+  friend class Fabric;
+
+  // Runs the process, and returns when to do so again if nothing arrives, in true time.
+  virtual Instant run();
+  // Forgets all that was on its way to the process.
+  virtual void forget_process() { inbox_.clear(); }
+  // Whether `accept` wants each packet as soon as it is sent, rather than when it arrives.
+  virtual bool looks_ahead() const { return false; }
+  virtual void accept(Parcel parcel);
+
+  // Has `run` called at this time, unless it will be called sooner.
+  void wake_at(Instant when);
+  void sleep_until(Instant when) { earliest_turn_ = when; }
+  // Does nothing if the process has closed the link.
+  void hand_over(const Parcel& parcel);
+  void transmit(LinkId link, std::string packet, const Postmark& postmark);
+  Instant true_time() const { return scheduler_.now(); }
+
  private:
   void stop();
-  void wake_at(Instant when);
   void turn();
 
   Scheduler& scheduler_;

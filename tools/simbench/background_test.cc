@@ -1,4 +1,4 @@
-#include "sim/scale/experiment.h"
+#include "simbench/background.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@ namespace {
 
 std::vector<Phase> phases_of(size_t servers) {
   std::vector<Phase> phases;
-  run_scale_experiment(servers, 1, [&](Phase phase) { phases.push_back(std::move(phase)); });
+  measure_background(servers, 1, [&](Phase phase) { phases.push_back(std::move(phase)); });
   return phases;
 }
 
@@ -20,7 +20,7 @@ double background_on_busiest(const Flows& flows) {
   return messages;
 }
 
-TEST(Scale, FourTimesTheServersHaveNoMoreBackgroundWorkEach) {
+TEST(Background, FourTimesTheServersHaveNoMoreBackgroundWorkEach) {
   const std::vector<Phase> small = phases_of(12);
   const std::vector<Phase> large = phases_of(48);
   ASSERT_EQ(large.size(), 5);

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "sim/scale/meter.h"
+#include "simbench/meter.h"
 
 namespace roamtree::sim {
 
@@ -19,6 +19,7 @@ struct Phase {
 };
 
 // The phases are: idle; all clients start at once; steady; a server is lost; it is replaced.
-void run_scale_experiment(size_t servers, uint64_t seed, absl::FunctionRef<void(Phase)> ended);
+void measure_background(size_t servers, uint64_t seed, absl::FunctionRef<void(Phase)> ended);
+void print(const Phase& phase);
 
 }  // namespace roamtree::sim

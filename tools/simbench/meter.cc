@@ -1,4 +1,4 @@
-#include "sim/scale/meter.h"
+#include "simbench/meter.h"
 
 #include "base/check.h"
 

@@ -1,0 +1,33 @@
+#include "net/turns.h"
+
+namespace roamtree::net {
+namespace {
+
+// A busy turn is long. What other servers sent is begun first, so that the disk works meanwhile,
+// and what they have sent since is taken last, so that it need not wait for the next turn.
+size_t deliver_in_stages(Process& process, Turns::Inputs& inputs) {
+  size_t arrivals = inputs.deliver_favoured(process);
+  arrivals += inputs.run_posted();
+  process.head_start();
+  arrivals += inputs.deliver(process);
+  inputs.poll();
+  return arrivals + inputs.deliver_favoured(process);
+}
+
+}  // namespace
+
+void Turns::take(Process& process, Inputs& inputs, Instant start) {
+  const bool in_stages = pacer_.is_pacing() && inputs.favours_any();
+  const size_t arrivals = in_stages ? deliver_in_stages(process, inputs) : inputs.deliver(process);
+  pacer_.set_pace(pace_.of_turns());
+  if (pace_.is_kept()) pacer_.insist();
+  pacer_.note_turn(start, arrivals + inputs.run_posted());
+  wanted_at_ = process.turn();
+}
+
+void Turns::note_work(Instant start, Instant end) {
+  busy_time_ += end - start;
+  pace_.note_work(start, end);
+}
+
+}  // namespace roamtree::net

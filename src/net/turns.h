@@ -1,0 +1,56 @@
+// What an event loop does in a turn, and when it takes the next. This does no I/O and never waits,
+// so the real loop (net/event_loop.h) and the simulator's run the same rules.
+//
+// An idle loop takes a turn as soon as anything arrives. A busy one pauses between turns so that
+// work gathers, and attends to other servers first and last in each (journal/one-machine.md).
+#pragma once
+
+#include "base/network.h"
+#include "net/pace.h"
+#include "net/pacer.h"
+
+namespace roamtree::net {
+
+class Turns {
+ public:
+  // Where a turn finds its work. Each count is of the packets or tasks that were handed over.
+  class Inputs {
+   public:
+    virtual ~Inputs() = default;
+    virtual size_t deliver(Process& process) = 0;
+    // Only what came over favoured links (Network::favour).
+    virtual size_t deliver_favoured(Process& process) = 0;
+    virtual bool favours_any() const = 0;
+    virtual size_t run_posted() = 0;
+    // Takes note of what has arrived since the turn began.
+    virtual void poll() = 0;
+  };
+
+  explicit Turns(Duration usual_pace) : pace_(usual_pace), pacer_(usual_pace) {}
+
+  // Delivers all that has arrived, runs the posted tasks, and calls Process::turn once.
+  void take(Process& process, Inputs& inputs, Instant start);
+  // The loop has worked from `start` until `end`, on a turn or on writing what one sent.
+  void note_work(Instant start, Instant end);
+  Duration busy_time() const { return busy_time_; }
+
+  // While this is true, the next turn is at `resume_at`, whatever arrives.
+  bool is_pacing() const { return pacer_.is_pacing(); }
+  Instant resume_at() const { return pacer_.resume_at(); }
+  // Otherwise it is at the first arrival, or at this time, which the process asked for.
+  Instant wanted_at() const { return wanted_at_; }
+  // The thread that runs the loop has brought a batch of tasks, which should not wait twice.
+  void cut_pause_short(Instant now) { pacer_.cut_pause_short(now); }
+
+  Pace& pace() { return pace_; }
+  const Pace& pace() const { return pace_; }
+
+ private:
+  Pace pace_;
+  Pacer pacer_;
+  // The first turn is due at once.
+  Instant wanted_at_{};
+  Duration busy_time_{};
+};
+
+}  // namespace roamtree::net

@@ -1,0 +1,2 @@
+roamtree_layer(simbench USES roamtree_sim roamtree_traffic)
+roamtree_program(roamtree-simbench simbench)

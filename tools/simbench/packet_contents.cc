@@ -1,0 +1,83 @@
+#include "simbench/packet_contents.h"
+
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
+#include "proto/packet.pb.h"
+
+namespace roamtree::sim {
+namespace {
+
+using google::protobuf::io::CodedInputStream;
+using Wire = google::protobuf::internal::WireFormatLite;
+
+// A larger log entry is a slice that is moving, whose size does not depend on the rate.
+constexpr size_t kLargestWriteBytes = 4096;
+
+CodedInputStream stream_of(std::string_view bytes) {
+  return CodedInputStream(reinterpret_cast<const uint8_t*>(bytes.data()),
+                          static_cast<int>(bytes.size()));
+}
+
+// Parsing the packet a second time would slow the simulator by a fifth.
+void for_each_nested(std::string_view message, const auto& visit) {
+  CodedInputStream stream = stream_of(message);
+  while (const uint32_t tag = stream.ReadTag()) {
+    if (Wire::GetTagWireType(tag) != Wire::WIRETYPE_LENGTH_DELIMITED) {
+      Wire::SkipField(&stream, tag);
+    } else if (int size = 0; stream.ReadVarintSizeAsInt(&size)) {
+      visit(Wire::GetTagFieldNumber(tag), message.substr(stream.CurrentPosition(), size));
+      stream.Skip(size);
+    }
+  }
+}
+
+std::string_view nested(std::string_view message, int number) {
+  std::string_view found;
+  for_each_nested(message, [&](int each, std::string_view bytes) {
+    if (each == number) found = bytes;
+  });
+  return found;
+}
+
+// See raft/entries.cc.
+void add_entries(std::string_view packed, PacketContents& contents) {
+  CodedInputStream stream = stream_of(packed);
+  uint64_t term = 0;
+  uint64_t size_and_kind = 0;
+  while (stream.ReadVarint64(&term) && stream.ReadVarint64(&size_and_kind)) {
+    const size_t size = size_and_kind >> 2;
+    stream.Skip(static_cast<int>(size));
+    if (size > kLargestWriteBytes) continue;
+    contents.operations++;
+    contents.operation_bytes += size;
+  }
+}
+
+void add_replication(std::string_view message, PacketContents& contents) {
+  using Raft = pb::RaftMessage;
+  contents.replication_messages++;
+  const std::string_view raft = nested(message, pb::ReplicaMessage::kRaftFieldNumber);
+  contents.acknowledges |= !nested(raft, Raft::kAppendReplyFieldNumber).empty();
+  const std::string_view entries =
+      nested(nested(raft, Raft::kAppendFieldNumber), Raft::Append::kEntriesFieldNumber);
+  add_entries(nested(entries, Raft::Entries::kPackedFieldNumber), contents);
+}
+
+}  // namespace
+
+PacketContents contents_of(std::string_view packet) {
+  PacketContents contents;
+  for_each_nested(packet, [&](int number, std::string_view message) {
+    if (number == pb::Packet::kReplicationFieldNumber) {
+      add_replication(message, contents);
+    } else if (number == pb::Packet::kContinuationsFieldNumber ||
+               number == pb::Packet::kRepliesFieldNumber) {
+      contents.operations++;
+      contents.operation_bytes += message.size();
+    }
+  });
+  return contents;
+}
+
+}  // namespace roamtree::sim
