@@ -54,13 +54,9 @@ Benchmark::Benchmark(BenchmarkSettings settings)
   network.least_delay = fleet.round_trip * 45 / 100;
   network.most_delay = fleet.round_trip * 55 / 100;
   tariff_ = {fleet.prices, fleet.scale};
-  const traffic::CallerSettings caller{.workload = settings_.workload,
-                                       .timeout = settings_.timeout,
-                                       .p99_limit = fleet.p99_limit,
-                                       .unix_offset = MachineClock::kBeginning.time_since_epoch()};
   for (uint32_t index = 0; index < fleet.clients; index++) {
     client::Engine& engine = cluster_.add_client(settings_.client).engine();
-    clients_.emplace_back(caller, index, *client_hosts_.back(), engine, history_);
+    clients_.emplace_back(index, *client_hosts_.back(), engine, history_);
   }
 }
 
@@ -102,12 +98,18 @@ Report Benchmark::run(const RunSettings& settings) {
                        .ramp = settings.ramp ? settings.warmup * 2 / 3 : 0ns,
                        .surge = settings.surge};
   stage.surge.rate /= scale;
-  for (TrafficClient& client : clients_) client.begin(stage);
+  traffic::CallerSettings caller{.workload = settings_.workload,
+                                 .timeout = settings_.timeout,
+                                 .p99_limit = settings_.fleet.p99_limit,
+                                 .first_nonce = cluster_.world().random.next(),
+                                 .unix_offset = MachineClock::kBeginning.time_since_epoch()};
+  caller.workload.held_still = settings.held_still;
+  for (TrafficClient& client : clients_) client.begin(caller, stage);
   for (auto& [time, action] : std::exchange(actions_, {})) {
     cluster_.world().scheduler.at(stage.start + time, std::move(action));
   }
 
-  Report report{.workload = settings_.workload,
+  Report report{.workload = caller.workload,
                 .fleet = settings_.fleet,
                 .policy = settings_.policy,
                 .rate = settings.rate,

@@ -46,6 +46,8 @@ struct RunSettings {
   // How far into the workload's schedule the measurement begins.
   Duration skip{};
   traffic::Surge surge;
+  // For a shape of `random`.
+  bool held_still = false;
 };
 
 class Benchmark {

@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "traffic/capacity.h"
 
 namespace roamtree::sim {
 namespace {
@@ -68,15 +69,7 @@ Findings in_copy(absl::FunctionRef<Findings()> work) {
   return {both.at(0), both.at(1)};
 }
 
-}  // namespace
-
-Findings measure(const Experiment& experiment) {
-  Benchmark benchmark(experiment.benchmark);
-  return run_once(benchmark, experiment);
-}
-
-Findings search_capacity(const Experiment& experiment) {
-  Benchmark benchmark(experiment.benchmark);
+Findings search(Benchmark& benchmark, const Experiment& experiment) {
   Experiment trial = experiment;
   double& rate = trial.run.rate;
   double served = 0;
@@ -97,6 +90,38 @@ Findings search_capacity(const Experiment& experiment) {
   kept.json["capacity_per_s"] = served;
   kept.text += fmt::format("capacity: {:.0f} operations a second\n", served);
   return kept;
+}
+
+}  // namespace
+
+Findings measure(const Experiment& experiment) {
+  Benchmark benchmark(experiment.benchmark);
+  return run_once(benchmark, experiment);
+}
+
+Findings search_capacity(const Experiment& experiment) {
+  Benchmark benchmark(experiment.benchmark);
+  return search(benchmark, experiment);
+}
+
+Findings judge_shape(const Experiment& experiment) {
+  Benchmark benchmark(experiment.benchmark);
+  Experiment still{.benchmark = experiment.benchmark, .run = experiment.run};
+  still.run.held_still = true;
+  still.run.seconds = traffic::kFairRateSeconds;
+  Findings findings = search(benchmark, still);
+  const double capacity = findings.json.value("capacity_per_s", 0.0);
+  if (capacity > 0) {
+    Experiment moving = experiment;
+    moving.run.rate = traffic::fair_rate(capacity);
+    findings = run_once(benchmark, moving);
+  }
+  const bool passed = capacity > 0 && findings.json.at("within_limit");
+  findings.json["capacity_per_s"] = capacity;
+  findings.json["passed"] = passed;
+  findings.text += fmt::format("capacity when held still {:.0f}: the shape {}\n", capacity,
+                               passed ? "passed" : "failed");
+  return findings;
 }
 
 }  // namespace roamtree::sim

@@ -1,7 +1,7 @@
-// What roamtree-simbench does: one run, or a search for a capacity.
+// What roamtree-simbench does: one run, a search for a capacity, or the judging of a shape.
 //
-// The cluster is founded and loaded once. Each run then takes place in a forked copy of it, so that
-// no run depends on those before it, and nothing need be taken down.
+// The cluster is founded and loaded once. Each run of a search takes place in a forked copy of it,
+// so that no run depends on those before it.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -38,5 +38,8 @@ Findings measure(const Experiment& experiment);
 // Begins at the experiment's rate, and narrows to within 5%. The findings are those of the highest
 // rate that was served, or else of the lowest that was tried.
 Findings search_capacity(const Experiment& experiment);
+// Searches for the capacity of a shape of `random` that is held still, and runs the shape itself at
+// half of that. If there is no capacity, the findings are those of the search.
+Findings judge_shape(const Experiment& experiment);
 
 }  // namespace roamtree::sim

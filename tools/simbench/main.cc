@@ -60,6 +60,15 @@ void add_workload_options(CLI::App& app, Experiment& experiment) {
   app.add_option("--seed", workload.seed, "Of the workload, the machines and the network [1]");
   app.add_option("--keys", settings.keys, "[an event for each server]")
       ->check(CLI::Range(traffic::kMinKeys, uint64_t{1} << 30));
+  app.add_option_function<uint64_t>(
+         "--shape",
+         [&](uint64_t number) {
+           workload.name = "random";
+           workload.shape = number;
+         },
+         "The number of a shape of `random`")
+      ->excludes("--workload");
+  app.add_flag("--held-still", experiment.run.held_still, "Stop all that moves in a shape");
   app.add_flag("--wide", workload.wide, "Use wide records");
   app.add_option_function<std::string>(
       "--policy",
@@ -109,12 +118,14 @@ int main(int argc, char** argv) {
   bool json = false;
   CLI::App* run = app.add_subcommand("run", "Measure at one rate");
   CLI::App* capacity = app.add_subcommand("capacity", "Search for the highest rate that is served");
-  for (CLI::App* command : {run, capacity}) {
+  CLI::App* shape = app.add_subcommand("shape", "Find a shape's fair rate, and run it at that");
+  for (CLI::App* command : {run, capacity, shape}) {
     add_fleet_options(*command, experiment.benchmark.fleet);
     add_workload_options(*command, experiment);
     add_run_options(*command, experiment);
     command->add_flag("--json", json, "Print one JSON object");
   }
+  shape->get_option("--shape")->required();
   size_t servers = 1000;
   CLI::App* background = app.add_subcommand(
       "background", "Count the messages of the mean and the busiest server, in a large cluster");
@@ -131,12 +142,17 @@ int main(int argc, char** argv) {
   if (workload.name == "drop" && app.get_subcommands().front()->count("--skip-seconds") == 0) {
     experiment.run.skip = workload.opening_period - 2s;
   }
-  const Findings findings = run->parsed() ? measure(experiment) : search_capacity(experiment);
+  const Findings findings = run->parsed()        ? measure(experiment)
+                            : capacity->parsed() ? search_capacity(experiment)
+                                                 : judge_shape(experiment);
   fmt::print("{}", json ? findings.json.dump() + '\n' : findings.text);
   return findings.json.value("wrong_answers", 0) == 0 ? 0 : 1;
 }
 
 }  // namespace
 }  // namespace roamtree::sim
+
+// Hundreds of processes share one core's TLB, so huge pages save much time.
+const char* malloc_conf = "thp:always,narenas:1,dirty_decay_ms:-1";
 
 int main(int argc, char** argv) { return roamtree::sim::main(argc, argv); }

@@ -11,7 +11,10 @@ namespace {
 
 constexpr uint64_t kKeysPerEvent = traffic::kSeatsPerEvent / 2;
 constexpr size_t kFewestEvents = 6;
-// Bounds the memory that rows take on their way in.
+// A shape's records may be large, and all three replicas are in memory.
+constexpr uint64_t kMostShapeBytes = 150 << 20;
+// These bound the memory that rows take on their way in.
+constexpr size_t kLoadBytes = 1 << 20;
 constexpr size_t kLoadsAtOnce = 16;
 
 // The data groups, in an order that goes round their leaders. It begins with the one that owns all
@@ -49,9 +52,10 @@ void load(Cluster& cluster, const traffic::WorkloadSettings& workload) {
   const traffic::Records records = traffic::records_of(workload);
   SimulatedClient& loader = cluster.add_client(Policy::kRoute);
   size_t loading = 0;
-  for (uint64_t first = 0; first < workload.keys; first += kKeysPerEvent) {
+  const uint64_t batch = kLoadBytes / (records.key_bytes() + records.value_bytes());
+  for (uint64_t first = 0; first < workload.keys; first += batch) {
     std::vector<Row> rows;
-    for (uint64_t n = first; n < std::min(first + kKeysPerEvent, workload.keys); n++) {
+    for (uint64_t n = first; n < std::min(first + batch, workload.keys); n++) {
       rows.push_back(traffic::loaded_row(records, n));
     }
     loading++;
@@ -70,7 +74,10 @@ void load(Cluster& cluster, const traffic::WorkloadSettings& workload) {
 
 uint64_t few_keys(const traffic::WorkloadSettings& workload, size_t servers) {
   const uint64_t events = (kFewestEvents + servers - 1) / servers * servers;
-  return std::min(events * kKeysPerEvent, traffic::default_keys(workload.name));
+  const uint64_t keys = std::min(events * kKeysPerEvent, traffic::default_keys(workload));
+  if (workload.name != "random") return keys;
+  const traffic::Records records = traffic::records_of(workload);
+  return std::min(keys, kMostShapeBytes / (records.key_bytes() + records.value_bytes()));
 }
 
 void leave_data_in_place(server::ServerSettings& settings) {
@@ -83,12 +90,16 @@ void preload(Cluster& cluster, const traffic::WorkloadSettings& workload) {
   RT_CHECK(cluster.init().empty());
   RT_CHECK(cluster.wait_until_healthy().empty());
   const std::vector<GroupId> groups = groups_by_turns(cluster);
-  const uint64_t events = std::max<uint64_t>(workload.keys / kKeysPerEvent, 1);
+  // A shape knows nothing of events, so each server gets an equal share of its keys.
+  const uint64_t event_keys = workload.name != "random"
+                                  ? kKeysPerEvent
+                                  : std::max<uint64_t>(workload.keys / cluster.servers().size(), 1);
+  const uint64_t events = std::max<uint64_t>(workload.keys / event_keys, 1);
   const uint64_t pieces = std::min<uint64_t>(events, groups.size());
   const traffic::Records records = traffic::records_of(workload);
   std::vector<std::string> lows = {""};
   while (lows.size() < pieces) {
-    lows.push_back(traffic::loaded_row(records, events * lows.size() / pieces * kKeysPerEvent).key);
+    lows.push_back(traffic::loaded_row(records, events * lows.size() / pieces * event_keys).key);
   }
   divide(cluster, lows, groups);
   load(cluster, workload);

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "sim/world/scheduler.h"
+#include "traffic/shape.h"
 
 namespace roamtree::sim {
 namespace {
@@ -251,6 +252,7 @@ Json to_json(const Report& report) {
                {"audited_calls", report.audited_calls},
                {"moves", report.count("moves")},
                {"late_seconds", traffic::late_seconds(report.tally, report.limits())}};
+  if (report.workload.name == "random") json["shape"] = report.workload.shape;
   json.update(latencies(judged.overall));
   json["opening"] = latencies(judged.opening);
   json["per_operation"] = per_operation(report);
@@ -270,6 +272,11 @@ std::string to_text(const Report& report) {
       "{}\n\n",
       report.workload.name, report.rate, name_of(report.policy), report.workload.seed,
       report.fleet.servers, report.fleet.clients, report.fleet.machine.cores, report.fleet.scale);
+  if (report.workload.name == "random") {
+    text += fmt::format("shape {}{}: {}\n\n", report.workload.shape,
+                        report.workload.held_still ? ", held still" : "",
+                        describe(traffic::draw_shape(report.workload.shape), report.workload.keys));
+  }
   text += seconds_table(json.at("seconds"));
   text += fmt::format("\n{:<18}{:>10}{:>10}{:>10}{:>10}\n", "", "p50 ms", "p99 ms", "p99.9 ms",
                       "max ms");

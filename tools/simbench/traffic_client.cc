@@ -12,14 +12,15 @@ constexpr size_t kMaxSendsPerTurn = 1'000;
 
 }  // namespace
 
-void TrafficClient::begin(const traffic::Stage& stage) {
-  caller_.begin(stage);
+void TrafficClient::begin(const traffic::CallerSettings& settings, const traffic::Stage& stage) {
+  caller_.emplace(settings, index_, live_);
+  caller_->begin(stage);
   host_.set_program([this] { return send_due(); });
 }
 
 traffic::Tally TrafficClient::finish() {
-  std::ranges::move(caller_.take_recorded(), std::back_inserter(history_.calls));
-  return caller_.finish();
+  std::ranges::move(caller_->take_recorded(), std::back_inserter(history_.calls));
+  return caller_->finish();
 }
 
 std::map<std::string, double> TrafficClient::counters() const {
@@ -34,15 +35,15 @@ std::map<std::string, double> TrafficClient::counters() const {
 std::pair<size_t, Instant> TrafficClient::send_due() {
   const Instant turn = now();
   size_t sent = 0;
-  for (; sent < kMaxSendsPerTurn && caller_.next_due() <= turn; sent++) {
-    if (std::optional<traffic::Caller::Call> call = caller_.take(turn)) send(std::move(*call));
+  for (; sent < kMaxSendsPerTurn && caller_->next_due() <= turn; sent++) {
+    if (std::optional<traffic::Caller::Call> call = caller_->take(turn)) send(std::move(*call));
   }
-  return {sent, caller_.next_due() <= turn ? turn : std::max(caller_.next_due(), turn + kBatch)};
+  return {sent, caller_->next_due() <= turn ? turn : std::max(caller_->next_due(), turn + kBatch)};
 }
 
 void TrafficClient::send(traffic::Caller::Call call) {
   const auto done = [this, slot = call.slot](const Result& result) {
-    caller_.answered(slot, result, now());
+    caller_->answered(slot, result, now());
   };
   traffic::Request& request = call.request;
   std::string& key = request.key;

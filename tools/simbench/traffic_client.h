@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "client/engine.h"
@@ -14,12 +15,11 @@ namespace roamtree::sim {
 class TrafficClient {
  public:
   // Adds the calls that are to be audited to `history`.
-  TrafficClient(const traffic::CallerSettings& settings, uint32_t index, PricedHost& host,
-                client::Engine& engine, check::History& history)
-      : host_(host), engine_(engine), history_(history), caller_(settings, index, live_) {}
+  TrafficClient(uint32_t index, PricedHost& host, client::Engine& engine, check::History& history)
+      : index_(index), host_(host), engine_(engine), history_(history) {}
 
-  void begin(const traffic::Stage& stage);
-  bool is_done() const { return caller_.next_due() == kNever && caller_.in_flight() == 0; }
+  void begin(const traffic::CallerSettings& settings, const traffic::Stage& stage);
+  bool is_done() const { return caller_->next_due() == kNever && caller_->in_flight() == 0; }
   traffic::Tally finish();
   std::map<std::string, double> counters() const;
 
@@ -29,11 +29,12 @@ class TrafficClient {
   // True time, so that all clients' histories agree.
   Instant now() const { return host_.clock().busy_until(); }
 
+  const uint32_t index_;
   PricedHost& host_;
   client::Engine& engine_;
   check::History& history_;
   traffic::LiveCounts live_{};
-  traffic::Caller caller_;
+  std::optional<traffic::Caller> caller_;
 };
 
 }  // namespace roamtree::sim
