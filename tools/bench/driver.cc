@@ -28,6 +28,7 @@ CallerSettings caller_settings(const Settings& settings) {
 Driver::Driver(const Settings& settings, uint32_t client, const HistoryFile& history,
                LiveCounts& live)
     : batch_(from_seconds(settings.batch_ms / 1e3)),
+      p99_limit_(caller_settings(settings).p99_limit),
       history_(history),
       live_(live),
       caller_(caller_settings(settings), client, live),
@@ -40,7 +41,10 @@ Tally Driver::run(const Stage& stage) {
   offer_until(stage.end());
   const Costs after = costs();
 
-  while (caller_.in_flight() > 0) target_->run_until(now() + 1ms);
+  // A client that stopped answering the servers could hold up the last operations of the others, if
+  // it has a lease. So it goes on until those are either done or too late anyway.
+  const Instant others_done = now() + p99_limit_;
+  while (caller_.in_flight() > 0 || now() < others_done) target_->run_until(now() + 1ms);
   live_.in_flight = 0;
   save_recorded(0);
   Tally tally = caller_.finish();
@@ -53,8 +57,10 @@ void Driver::offer_until(Instant end) {
     const Instant turn = now();
     const auto is_due = [&] { return caller_.next_due() <= turn && caller_.next_due() < end; };
     for (size_t sends = 0; sends < kMaxSendsPerTurn && is_due(); ++sends) send_next(turn);
-    caller_.note(target_->counters(), turn);
-    save_recorded(kHistoryWriteBytes);
+    own_cpu_.spend([&] {
+      caller_.note(target_->counters(), turn);
+      save_recorded(kHistoryWriteBytes);
+    });
     if (turn >= end && caller_.next_due() >= end) return;
     const Instant wake =
         std::min({std::max(caller_.next_due(), turn + batch_), turn + kTickLength / 2, end});
@@ -63,11 +69,12 @@ void Driver::offer_until(Instant end) {
 }
 
 void Driver::send_next(Instant turn) {
-  std::optional<Caller::Call> call = caller_.take(turn);
+  std::optional<Caller::Call> call;
+  own_cpu_.spend([&] { call = caller_.take(turn); });
   if (!call) return;
   // Small enough that std::function does not allocate.
   target_->start(std::move(call->request), [this, slot = call->slot](const Result& result) {
-    caller_.answered(slot, result, now());
+    own_cpu_.spend([&] { caller_.answered(slot, result, now()); });
   });
 }
 
@@ -80,6 +87,8 @@ void Driver::save_recorded(size_t from_bytes) {
 Costs Driver::costs() const {
   Costs costs = target_->costs();
   costs["cpu_seconds"] = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  costs["benchmark_cpu_seconds"] = to_seconds(own_cpu_.total());
+  costs["library_cpu_seconds"] = costs["cpu_seconds"] - costs["benchmark_cpu_seconds"];
   return costs;
 }
 

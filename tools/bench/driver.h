@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "bench/audit.h"
+#include "bench/own_cpu.h"
 #include "bench/settings.h"
 #include "bench/target.h"
 #include "traffic/caller.h"
@@ -25,9 +26,11 @@ class Driver {
   Costs costs() const;
 
   const Duration batch_;
+  const Duration p99_limit_;
   const HistoryFile& history_;
   LiveCounts& live_;
   Caller caller_;
+  OwnCpu own_cpu_;
   // Lines for the history that are not written yet.
   std::string recorded_;
   // Last, so that the callbacks of its destructor find the rest alive.

@@ -37,6 +37,7 @@ Run merge_parts(const std::vector<std::string>& paths) {
     std::ranges::copy(part.parts_present, std::back_inserter(whole.parts_present));
     whole.client_cores += part.client_cores;
     whole.audited_calls += part.audited_calls;
+    whole.servers_left_out += part.servers_left_out;
     whole.tally.merge(part.tally);
   }
   return whole;
@@ -96,9 +97,9 @@ Chart distribution_chart(const Run& run) {
 }
 
 Chart search_chart(Run run) {
-  std::ranges::sort(run.steps, {}, &Step::rate);
+  std::ranges::sort(run.steps, {}, &SearchStep::rate);
   Series p99{"worst p99"};
-  for (const Step& step : run.steps) p99.points.push_back({step.rate, step.p99_ms});
+  for (const SearchStep& step : run.steps) p99.points.push_back({step.rate, step.p99_ms});
   const double limit = run.setup.p99_limit_ms;
   return {"The search for the capacity (ms)",
           "operations offered a second",

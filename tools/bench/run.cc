@@ -22,8 +22,6 @@ constexpr Duration kLeadTime = 200ms;
 constexpr Duration kRestAfterOverload = 2s;
 // After a step that passed, caches are warm and hot ranges spread, so only the queues have to fill.
 constexpr double kStepWarmupSeconds = 1;
-// A p99 of under so many times the limit may come from one hiccup. Overload gives far more.
-constexpr double kNearMiss = 4;
 
 double unix_seconds(Instant instant) {
   return to_seconds(std::chrono::system_clock::now().time_since_epoch() + (instant - now()));
@@ -55,17 +53,19 @@ void require_loaded(const Settings& settings) {
 }
 
 // Returns for how many seconds the stage was measured.
-uint32_t watch(ClientProcesses& client_processes, const Stage& stage, const Settings& settings) {
+uint32_t watch(ClientProcesses& client_processes, const Stage& stage, const Settings& settings,
+               bool may_stop_early) {
   cli::ProgressLine line(/*log_period=*/0s);
   const auto total = [&](auto field) { return client_processes.live_total(field); };
   const uint64_t earlier_errors = total(&LiveCounts::errors);
-  EarlyStop early_stop(stage.seconds, client_processes.live());
+  EarlyStop early_stop(stage.seconds, client_processes.live(),
+                       make_workload(settings.workload, 0)->rate_share(stage.elapsed));
   uint64_t served = total(&LiveCounts::served);
   uint64_t slow = total(&LiveCounts::slow);
   for (Instant at = stage.warmup_start + 1s; at <= stage.end(); at += 1s) {
     std::this_thread::sleep_until(at);
     if (std::filesystem::exists(settings.stop_file) ||
-        (settings.find_capacity && early_stop.has_failed())) {
+        (may_stop_early && early_stop.has_failed())) {
       client_processes.dismiss();
       return std::max<int64_t>((at - stage.start) / 1s, 1);
     }
@@ -116,11 +116,12 @@ class Conductor {
   Run conduct() && {
     require_loaded(settings_);
     next_start_ = first_warmup_start(settings_);
+    const Duration skip = std::chrono::seconds(settings_.skip_seconds);
     if (settings_.find_capacity) {
-      const auto search = settings_.step_seconds == 0 ? confirm_capacity : find_capacity;
-      run_.capacity = search(settings_.rate, std::bind_front(&Conductor::try_rate, this));
+      search(skip);
     } else {
-      measure(settings_.rate, settings_.warmup_seconds, settings_.seconds);
+      const Trial only{.rate = settings_.rate, .seconds = settings_.seconds, .elapsed = skip};
+      report(0, measure(only).tally);
     }
     run_.audited_calls = finish_audit(settings_, history_, run_.tally);
     if (run_.tally.wrong_answers > 0) run_.capacity = 0;
@@ -128,55 +129,59 @@ class Conductor {
   }
 
  private:
-  // Returns the seconds that it lasted.
-  uint32_t measure(double rate, double warmup_seconds, uint32_t seconds) {
-    const Duration warmup = from_seconds(warmup_seconds);
-    const Duration ramp = settings_.ramp ? warmup * 2 / 3 : 0ns;
-    const Stage stage{rate,     next_start_, next_start_ + warmup, seconds,
-                      elapsed_, ramp,        settings_.surge};
-    client_processes_.begin(stage);
-    std::promise<void> cut_short;
-    std::future<Costs> server_costs = std::async(std::launch::async, [&] {
-      if (settings_.part.index != 0 || !settings_.stop_file.empty()) return Costs();
-      return measure_servers(settings_, stage.start, stage.end(), cut_short.get_future());
-    });
-    const uint32_t lasted = watch(client_processes_, stage, settings_);
-    if (lasted < seconds) cut_short.set_value();
-    run_.tally = client_processes_.collect();
-    run_.tally.server_costs = server_costs.get();
-    run_.setup.rate = rate;
-    run_.setup.seconds = seconds;
-    run_.measured_from = unix_seconds(stage.start);
-    // The next stage begins with the events that are hot now, and opens ones that are still cold.
-    const Duration period = settings_.workload.opening_period;
-    elapsed_ += std::chrono::seconds(lasted) / period * period;
-    return lasted;
+  // What a Run says of a trial besides its tally.
+  struct Past {
+    Stage stage;
+    uint32_t servers_left_out = 0;
+  };
+
+  void search(Duration skip) {
+    const auto show = [&](const SearchStep& step) {
+      fmt::print(stderr, "{}\n", describe(step));
+      next_start_ = now() + (step.why_not.empty() ? kLeadTime : kRestAfterOverload);
+    };
+    Search found = find_capacity({.workload = settings_.workload,
+                                  .p99_limit_ms = settings_.p99_limit_ms,
+                                  .first_rate = settings_.rate,
+                                  .step_seconds = settings_.step_seconds,
+                                  .confirm_seconds = settings_.seconds,
+                                  .skip = skip},
+                                 std::bind_front(&Conductor::measure, this), show);
+    run_.capacity = found.capacity;
+    run_.steps = std::move(found.steps);
+    report(found.reported, std::move(found.tally));
   }
 
-  TrialResult try_rate(double rate, Trial trial) {
-    const bool confirming = trial == Trial::kConfirming;
-    const bool is_warm = !confirming && !run_.steps.empty() && run_.steps.back().why_not.empty();
-    const double warmup = settings_.warmup_seconds;
-    const uint32_t lasted = measure(rate, is_warm ? std::min(warmup, kStepWarmupSeconds) : warmup,
-                                    confirming ? settings_.seconds : settings_.step_seconds);
+  Measured measure(const Trial& trial) {
+    const bool is_warm = trial.follows_success && !trial.confirming;
+    const Duration warmup =
+        from_seconds(is_warm ? std::min(settings_.warmup_seconds, kStepWarmupSeconds)
+                             : settings_.warmup_seconds);
+    const Duration ramp = settings_.ramp ? warmup * 2 / 3 : 0ns;
+    const Stage stage{trial.rate,    next_start_, next_start_ + warmup, trial.seconds,
+                      trial.elapsed, ramp,        settings_.surge};
+    client_processes_.begin(stage);
+    std::promise<void> cut_short;
+    std::future<ServerCosts> measuring = std::async(std::launch::async, [&] {
+      if (settings_.part.index != 0 || !settings_.stop_file.empty()) return ServerCosts();
+      return measure_servers(settings_, stage.start, stage.end(), cut_short.get_future());
+    });
+    const uint32_t lasted = watch(client_processes_, stage, settings_, trial.confirming);
+    if (lasted < trial.seconds) cut_short.set_value();
+    Tally tally = client_processes_.collect();
+    const ServerCosts costs = measuring.get();
+    tally.server_costs = costs.spent;
+    past_.push_back({stage, costs.servers_left_out});
+    return {std::move(tally), lasted};
+  }
 
-    const Tally& tally = run_.tally;
-    Step step{.rate = rate,
-              .seconds = lasted,
-              .confirming = confirming,
-              .served_per_s = 1.0 * tally.total(&Tick::served) / lasted,
-              .why_not = why_not_served(tally, run_.setup.limits()).value_or("")};
-    if (lasted < run_.setup.seconds && step.why_not.empty()) step.why_not = "too many were slow";
-    for (const Histogram& latencies : tally.judged_by(run_.setup.limits().opening).overall) {
-      step.p99_ms = std::max(step.p99_ms, latencies.quantile_ms(0.99));
-    }
-    fmt::print(stderr, "{}\n", describe(step));
-    run_.steps.push_back(step);
-    next_start_ = now() + (step.why_not.empty() ? kLeadTime : kRestAfterOverload);
-    if (tally.wrong_answers > 0) return TrialResult::kAbandon;
-    if (step.why_not.empty()) return TrialResult::kServed;
-    return step.p99_ms < kNearMiss * settings_.p99_limit_ms ? TrialResult::kNearlyServed
-                                                            : TrialResult::kNotServed;
+  void report(size_t trial, Tally tally) {
+    const auto& [stage, servers_left_out] = past_.at(trial);
+    run_.tally = std::move(tally);
+    run_.servers_left_out = servers_left_out;
+    run_.setup.rate = stage.rate;
+    run_.setup.seconds = stage.seconds;
+    run_.measured_from = unix_seconds(stage.start);
   }
 
   const Settings& settings_;
@@ -184,7 +189,7 @@ class Conductor {
   ClientProcesses client_processes_;
   Run run_;
   Instant next_start_;
-  Duration elapsed_ = std::chrono::seconds(settings_.skip_seconds);
+  std::vector<Past> past_;
 };
 
 // The clients begin afresh for the shape itself. If it has no capacity, the search is the result.

@@ -1,5 +1,6 @@
 #include "bench/server_costs.h"
 
+#include <algorithm>
 #include <ctime>
 
 #include "admin/admin.h"
@@ -10,8 +11,8 @@ namespace {
 // A cluster that is down must not hold up the run.
 constexpr Duration kStatusTimeout = 3s;
 
-std::map<std::string, Costs> cpu_of(const std::vector<int>& pids) {
-  std::map<std::string, Costs> counters;
+Counters cpu_of(const std::vector<int>& pids) {
+  Counters counters;
   for (const int pid : pids) {
     clockid_t clock;
     timespec used;
@@ -21,7 +22,7 @@ std::map<std::string, Costs> cpu_of(const std::vector<int>& pids) {
   return counters;
 }
 
-std::map<std::string, Costs> counters_of(const Settings& settings) {
+Counters counters_of(const Settings& settings) {
   if (!settings.server_pids.empty() || settings.system != "roamtree") {
     return cpu_of(settings.server_pids);
   }
@@ -33,7 +34,7 @@ std::map<std::string, Costs> counters_of(const Settings& settings) {
     admin.tls = std::get<0>(loaded);
   }
   const admin::AdminResult result = admin::cluster_status(admin);
-  std::map<std::string, Costs> counters;
+  Counters counters;
   for (const admin::ClusterStatus::Server& server : result.status.servers) {
     if (server.up) counters[server.address] = server.counters;
   }
@@ -42,20 +43,27 @@ std::map<std::string, Costs> counters_of(const Settings& settings) {
 
 }  // namespace
 
-Costs measure_servers(const Settings& settings, Instant start, Instant end,
-                      const std::future<void>& cut_short) {
-  cut_short.wait_until(start);
-  std::map<std::string, Costs> before = counters_of(settings);
-  cut_short.wait_until(end);
-  Costs spent;
-  for (auto& [address, counters] : counters_of(settings)) {
-    const auto earlier = before.find(address);
-    if (earlier == before.end() || counters["cpu_seconds"] < earlier->second["cpu_seconds"]) {
+ServerCosts growth_between(const Counters& before, const Counters& after) {
+  ServerCosts costs;
+  for (const auto& [server, totals] : before) costs.servers_left_out += !after.contains(server);
+  for (const auto& [server, totals] : after) {
+    Costs earlier = before.contains(server) ? before.at(server) : Costs();
+    const auto fell = [&](const auto& total) { return total.second < earlier[total.first]; };
+    if (earlier.empty() || totals.empty() || std::ranges::any_of(totals, fell)) {
+      ++costs.servers_left_out;
       continue;
     }
-    for (const auto& [name, total] : counters) spent[name] += total - earlier->second[name];
+    for (const auto& [name, total] : totals) costs.spent[name] += total - earlier[name];
   }
-  return spent;
+  return costs;
+}
+
+ServerCosts measure_servers(const Settings& settings, Instant start, Instant end,
+                            const std::future<void>& cut_short) {
+  cut_short.wait_until(start);
+  const Counters before = counters_of(settings);
+  cut_short.wait_until(end);
+  return growth_between(before, counters_of(settings));
 }
 
 }  // namespace roamtree::bench

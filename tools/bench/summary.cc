@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "traffic/capacity.h"
-
 namespace roamtree::bench {
 namespace {
 
@@ -56,8 +54,12 @@ bool has_passed(const Run& run) {
 Json per_operation(const Costs& costs, double operations) {
   Json json = Json::object();
   for (const auto& [name, cost] : costs) {
-    const bool is_cpu = name == "cpu_seconds";
-    json[is_cpu ? "cpu_us" : name] = ratio(is_cpu ? cost * 1e6 : cost, operations);
+    const size_t cpu = name.find("cpu_seconds");
+    if (cpu == name.npos) {
+      json[name] = ratio(cost, operations);
+    } else {
+      json[name.substr(0, cpu) + "cpu_us"] = ratio(cost * 1e6, operations);
+    }
   }
   return json;
 }
@@ -88,6 +90,7 @@ Json figures(const Run& run) {
   // The servers' totals hold the work of every part.
   if (run.parts_present.size() == run.setup.parts && tally.server_costs.contains("cpu_seconds")) {
     json["per_operation"]["servers"] = per_operation(tally.server_costs, served);
+    json["servers_left_out"] = run.servers_left_out;
     json["operations_per_server_cpu_s"] = ratio(served, tally.server_costs.at("cpu_seconds"));
   }
   json["examples"] = tally.examples;
@@ -122,6 +125,9 @@ std::string cost_rows(const Json& json) {
   if (const double speed = json.value("operations_per_server_cpu_s", 0.0); speed > 0) {
     text += fmt::format("{:.0f} operations for each CPU-second of the servers\n", speed);
   }
+  if (const int left_out = json.value("servers_left_out", 0); left_out > 0) {
+    text += fmt::format("those leave out {} servers that were down or restarted\n", left_out);
+  }
   return text;
 }
 
@@ -145,7 +151,7 @@ std::string heading(const Run& run) {
   if (run.parts_present.size() < setup.parts) {
     text += fmt::format("ONLY {} OF {} PARTS\n", run.parts_present.size(), setup.parts);
   }
-  for (const Step& step : run.steps) text += describe(step) + '\n';
+  for (const SearchStep& step : run.steps) text += describe(step) + '\n';
   return text;
 }
 
@@ -157,7 +163,7 @@ Json summarise(const Run& run) {
   return json;
 }
 
-std::string describe(const Step& step) {
+std::string describe(const SearchStep& step) {
   return fmt::format("{:<10} {:>9.0f}/s for {:>3} s: served {:>9.0f}/s, p99 {:>8.2f} ms, {}",
                      step.confirming ? "confirming" : "trying", step.rate, step.seconds,
                      step.served_per_s, step.p99_ms,

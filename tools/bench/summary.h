@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "bench/settings.h"
-#include "traffic/verdict.h"
+#include "traffic/capacity.h"
 
 namespace roamtree::bench {
 
@@ -35,20 +35,8 @@ struct Setup {
   bool operator==(const Setup&) const = default;
 };
 
-// One step of a search for the capacity.
-struct Step {
-  double rate = 0;
-  uint32_t seconds = 0;
-  bool confirming = false;
-  double served_per_s = 0;
-  // The worst of the categories'.
-  double p99_ms = 0;
-  // Empty if the rate was served.
-  std::string why_not;
-};
-
 // All that is known of a run, or of some of its parts. After a search, `setup` and `tally` are
-// those of its last step.
+// those of the step that confirmed the capacity, or else of the last.
 struct Run {
   Setup setup;
   std::vector<uint32_t> parts_present;
@@ -57,8 +45,10 @@ struct Run {
   // When the measurement began, in seconds since 1970.
   double measured_from = 0;
   uint64_t audited_calls = 0;
+  // Those that are missing from the servers' costs.
+  uint32_t servers_left_out = 0;
   Tally tally;
-  std::vector<Step> steps;
+  std::vector<SearchStep> steps;
   double capacity = 0;
   // Whether the search was of the shape held still, and the measurement at half of its capacity.
   bool at_fair_rate = false;
@@ -67,13 +57,13 @@ struct Run {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setup, system, workload, records, policy, shape, held_still,
                                    keys, seed, clients, parts, seconds, rate, p99_limit_ms,
                                    batch_ms, opening_seconds, start_at)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Step, rate, seconds, confirming, served_per_s, p99_ms, why_not)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, setup, parts_present, client_cores, measured_from,
-                                   audited_calls, tally, steps, capacity, at_fair_rate)
+                                   audited_calls, servers_left_out, tally, steps, capacity,
+                                   at_fair_rate)
 
 // The figures, and under "raw" the Run itself, which `report` reads.
 nlohmann::ordered_json summarise(const Run& run);
 std::string to_table(const Run& run);
-std::string describe(const Step& step);
+std::string describe(const SearchStep& step);
 
 }  // namespace roamtree::bench

@@ -22,8 +22,8 @@ bool EarlyStop::has_failed() {
     busiest_second_[kind] = std::max(busiest_second_[kind], judged);
     if ((last_.slow[kind] - before.slow[kind]) * kSlowOneIn > judged) late_seconds_[kind]++;
     failed |= late_seconds_[kind] > seconds_ / kLateOneIn + kSpareSeconds;
-    failed |=
-        (last_.slow[kind] - first_.slow[kind]) * kSlowOneIn > busiest_second_[kind] * seconds_;
+    const double most_in_trial = busiest_second_[kind] * seconds_ / first_share_;
+    failed |= (last_.slow[kind] - first_.slow[kind]) * kSlowOneIn > most_in_trial;
   }
   return failed;
 }

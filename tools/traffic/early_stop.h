@@ -12,8 +12,13 @@ namespace roamtree::traffic {
 
 class EarlyStop {
  public:
-  EarlyStop(uint32_t seconds, std::span<const LiveCounts> clients)
-      : seconds_(seconds), clients_(clients), first_(count()), last_(first_) {}
+  // `first_share` is the workload's share of the stated rate when the trial begins.
+  EarlyStop(uint32_t seconds, std::span<const LiveCounts> clients, double first_share = 1)
+      : seconds_(seconds),
+        first_share_(first_share),
+        clients_(clients),
+        first_(count()),
+        last_(first_) {}
 
   // Ask once a second.
   bool has_failed();
@@ -29,6 +34,7 @@ class EarlyStop {
   Counts count() const;
 
   const uint32_t seconds_;
+  const double first_share_;
   const std::span<const LiveCounts> clients_;
   const Counts first_;
   Counts last_;

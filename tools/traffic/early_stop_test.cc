@@ -34,6 +34,12 @@ TEST_F(EarlyStopTest, OrThatHasHadItsWholeShareOfSlowOnes) {
   EXPECT_TRUE(fails_after_a_second_with(700));
 }
 
+TEST_F(EarlyStopTest, WhichIsLargerIfTheRateIsYetToRise) {
+  EarlyStop before_a_peak(65, {&client, 1}, 0.2);
+  EXPECT_TRUE(fails_after_a_second_with(700));
+  EXPECT_FALSE(before_a_peak.has_failed());
+}
+
 TEST_F(EarlyStopTest, OrAnError) {
   client.judged_errors++;
   EXPECT_TRUE(early_stop.has_failed());

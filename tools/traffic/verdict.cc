@@ -24,16 +24,11 @@ std::optional<std::string> why_late(const JudgedLatencies& latencies, size_t cat
   if (late * kLateWindowsOneIn > windows) {
     return fmt::format("{} p99 is over the limit in {} of {} seconds", name, late, windows);
   }
-  if (const double worst = latencies.opening[category].max_ms();
-      worst > limits.opening.longest / 1ms) {
-    return fmt::format("a {} took {:.0f} ms as an event opened", name, worst);
-  }
   return std::nullopt;
 }
 
-}  // namespace
-
-std::optional<std::string> why_not_served(const Tally& tally, const Limits& limits) {
+// The faults that no share of good seconds makes up for.
+std::optional<std::string> why_failed(const Tally& tally, const Limits& limits) {
   if (tally.wrong_answers > 0) return fmt::format("{} wrong answers", tally.wrong_answers);
   if (const uint64_t errors = tally.total(&Tick::errors)) {
     // A search keeps nothing else of the steps that it has left behind.
@@ -41,11 +36,31 @@ std::optional<std::string> why_not_served(const Tally& tally, const Limits& limi
                        tally.examples.empty() ? "" : " (" + tally.examples.front() + ")");
   }
   if (tally.total(&Tick::served) == 0) return "nothing was answered";
+  const Latencies opening = tally.judged_by(limits.opening).opening;
+  for (size_t category = 0; category < opening.size(); ++category) {
+    if (const double worst = opening[category].max_ms(); worst > limits.opening.longest / 1ms) {
+      return fmt::format("a {} took {:.0f} ms as an event opened", kCategoryNames[category], worst);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> why_not_served(const Tally& tally, const Limits& limits) {
+  if (auto why = why_failed(tally, limits)) return why;
   const JudgedLatencies latencies = tally.judged_by(limits.opening);
   for (size_t category = 0; category < kCategoryNames.size(); ++category) {
     if (auto why = why_late(latencies, category, limits)) return why;
   }
   return std::nullopt;
+}
+
+std::optional<std::string> why_not_keeping_up(const Tally& tally, const Limits& limits) {
+  if (auto why = why_failed(tally, limits)) return why;
+  const size_t late = late_seconds(tally, limits).size();
+  if (2 * late < tally.seconds()) return std::nullopt;
+  return fmt::format("p99 is over the limit in {} of {} seconds", late, tally.seconds());
 }
 
 std::vector<uint32_t> late_seconds(const Tally& tally, const Limits& limits) {
