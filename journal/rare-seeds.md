@@ -2,8 +2,10 @@
 
 **Decision.** A client calls nothing overload until one of its queues has grown long, since a queue that only stands is made by callers who wait their turn.
 Once the faults stop, the simulated store abandons a copy only where a real one could.
+A copy without which its group cannot commit skips the rate limit.
 The simulated operator restarts a superseded server only in the case that the documents give, and only if `status` advises it.
 The last writes no longer wait for a fault's skip of the time; one that the skip leaves *unknown* is made once more.
+
 The batches are listed in [simulator.md](simulator.md#large-batches-after-the-fixes).
 
 ## A queue that stands is no overload
@@ -35,6 +37,15 @@ Here the test was wrong. A real reader uses the disk only to save nodes that a l
 | Send only the nodes that differ from an abandoned copy's | It would help on a disk that stays nearly full, but is a new protocol. Not built |
 | Stop the fault with the others | Then no run would have to heal through it |
 | **After the faults, abandon only copies whose store has changed** | Chosen. Among the faults every copy is abandoned as before, and the random draws are the same |
+
+## An outage that waited for the rate limit
+
+In seed 8208098 two groups had one voter with the log, and two that needed copies. Their leader was also sending to other groups and to a new member, and all its copies shared one
+low rate limit equally. None of those two groups' copies had ended after two minutes, and both groups refused every call meanwhile.
+
+The limit is there so that repairs do not delay calls, and here it delayed nothing else. So a copy without which its group cannot commit now skips it, as the entries that travel with a copy
+already do. It still waits for its window and for the link's backlog. Sending copies one after another was the other option. It would end some early, but not
+these in particular, and one that stood still for 30 s would have its receiver [replaced](stalled-members.md). (`SnapshotTest.NorToOneWithoutWhich...`)
 
 ## The simulated operator
 

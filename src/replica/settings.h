@@ -16,7 +16,7 @@ struct SnapshotSettings {
   // ms.
   size_t window_chunks = 4;
   // The rate at which one server sends nodes, in all its snapshots together. A group of 200 MB
-  // takes four seconds.
+  // takes four seconds. A snapshot without which its group cannot commit does not count.
   size_t bytes_per_s = 48 << 20;
   // No chunk joins a link that has this much waiting.
   size_t max_backlog_bytes = 256 << 10;

@@ -40,7 +40,7 @@ SnapshotSender::SnapshotSender(Context& context, GroupId group, store::NodeStore
 // Returns an unused reservation to the rate limiter. Otherwise transfers that end early would delay
 // all later ones without bound.
 SnapshotSender::~SnapshotSender() {
-  if (nodes_) context_.next_snapshot_send_at -= time_for(*nodes_);
+  if (nodes_) context_.next_snapshot_send_at -= nodes_->reserved;
 }
 
 void SnapshotSender::receive(const pb::SnapshotAck& ack, Instant now) {
@@ -168,15 +168,30 @@ void SnapshotSender::read_nodes(size_t max_bytes) {
     reading_ = false;
     read_all_ = read.value.last;
     unread_bytes_ -= std::min<uint64_t>(unread_bytes_, read.value.bytes.size());
+    Nodes& nodes = nodes_.emplace(Nodes{.bytes = std::move(read.value.bytes)});
+    if (RT_REACHED_IF("replica: a snapshot that a quorum needed skipped the rate limit",
+                      is_needed_for_a_quorum())) {
+      return;
+    }
     Instant& next_send_at = context_.next_snapshot_send_at;
-    const Instant due = std::max(next_send_at, context_.clock.now() - kMaxCredit);
-    nodes_ = Nodes{std::move(read.value.bytes), due};
-    next_send_at = due + time_for(*nodes_);
+    nodes.due = std::max(next_send_at, context_.clock.now() - kMaxCredit);
+    nodes.reserved = Duration(1s) * nodes.bytes.size() / settings_.bytes_per_s;
+    next_send_at = nodes.due + nodes.reserved;
   });
 }
 
-Duration SnapshotSender::time_for(const Nodes& nodes) const {
-  return Duration(1s) * nodes.bytes.size() / settings_.bytes_per_s;
+// The rate limit is there so that repairs do not delay calls, and such a group's calls all wait for
+// the copy. A sender that does not lead can only tell that nobody does.
+bool SnapshotSender::is_needed_for_a_quorum() const {
+  const raft::Membership& membership = raft_.membership();
+  if (!membership.is_voter(to_)) return false;
+  if (!raft_.is_leader()) return raft_.leader() == kNobody;
+  const auto follows_the_log = [&](const raft::MemberStatus& member) {
+    return membership.is_voter(member.id) && member.live && member.match + 1 >= raft_.first_index();
+  };
+  const size_t following =
+      std::ranges::count_if(raft_.members(context_.clock.now()), follows_the_log);
+  return following < membership.quorum();
 }
 
 Instant SnapshotSender::send_chunks(Instant now) {

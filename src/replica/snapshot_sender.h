@@ -9,8 +9,9 @@
 //
 // The sender reads nothing until the peer has accepted, and holds at most a window of chunks. It
 // pauses while the link has a backlog. Nodes also wait for the server's rate limit, but entries
-// never wait behind them. A chunk is sent again only when a later probe has been answered, so a
-// link that is merely slow carries nothing twice.
+// never wait behind them. Nor does a copy without which its group cannot commit. A chunk is sent
+// again only when a later probe has been answered, so a link that is merely slow carries nothing
+// twice.
 #pragma once
 
 #include <cstdint>
@@ -52,7 +53,9 @@ class SnapshotSender {
   // Nodes that have been read from the store, and are waiting for the rate limit.
   struct Nodes {
     std::string bytes;
-    Instant due;
+    Instant due{};
+    // The time that they have reserved with the rate limiter.
+    Duration reserved{};
   };
 
   struct PendingChunk {
@@ -70,7 +73,7 @@ class SnapshotSender {
   // Adds a chunk that holds the waiting entries, and no nodes.
   pb::SnapshotChunk& add_chunk();
   void read_nodes(size_t max_bytes);
-  Duration time_for(const Nodes& nodes) const;
+  bool is_needed_for_a_quorum() const;
   Instant send_chunks(Instant now);
   void ask_again(Instant now);
 

@@ -83,6 +83,18 @@ TEST_F(SnapshotTest, TheBoundOnItsRateDoesNotApplyToTheWrites) {
   EXPECT_EQ(given_up.times(), 0);
 }
 
+// At this rate the copy would take fifty seconds.
+TEST_F(SnapshotTest, NorToOneWithoutWhichTheGroupCannotCommit) {
+  cluster.settings.snapshot.bytes_per_s = 20'000;
+  cluster.settings.raft.demote_after = 1h;
+  found_and_wipe();
+  cluster.run_for(5s);
+  ASSERT_EQ(installed.times(), 0);
+  cluster.kill(1 - cluster.leader(kGroup).value());
+  EXPECT_TRUE(cluster.run_until([&] { return installed.times() > 0; }, 5s));
+  EXPECT_TRUE(cluster.write(kGroup, 1));
+}
+
 // A window of nodes takes eight seconds at this rate, and the sender keeps two seconds of writes.
 TEST_F(SnapshotTest, WritesDoNotQueueBehindNodesThatWaitForTheRate) {
   cluster.settings.snapshot.chunk_bytes = 100'000;
