@@ -47,6 +47,9 @@ The limit is there so that repairs do not delay calls, and here it delayed nothi
 already do. It still waits for its window and for the link's backlog. Sending copies one after another was the other option. It would end some early, but not
 these in particular, and one that stood still for 30 s would have its receiver [replaced](stalled-members.md). (`SnapshotTest.NorToOneWithoutWhich...`)
 
+At first it skipped the limit at once. But a sender that does not lead sees only that nobody does, so a routine copy raced through every hand-over, as
+`StalledMember.IsNotOneThatReceivesALongCopyFromAFormerLeader` showed. The need must now have lasted for 2 s.
+
 ## The simulated operator
 
 [An outside check](outside-check-2.md) judged two of its rules less strict than the test had been.

@@ -33,7 +33,8 @@ SnapshotSender::SnapshotSender(Context& context, GroupId group, store::NodeStore
       to_(to),
       on_error_(std::move(on_error)),
       delivered_through_(LogIndex{offer_.index()}),
-      heard_at_(context.clock.now()) {
+      heard_at_(context.clock.now()),
+      dispensable_at_(heard_at_) {
   offer_.set_transfer(context.random.next());
 }
 
@@ -95,6 +96,7 @@ Instant SnapshotSender::flush(Instant now) {
     succeeded({store::Status::kAbandoned, "Entries were written faster than they could be sent."});
   }
   if (ended_) return kNever;
+  if (!is_needed_for_a_quorum()) dispensable_at_ = now;
   fill_window(now);
   if (now >= ask_again_at_) {
     ask_again(now);
@@ -169,8 +171,9 @@ void SnapshotSender::read_nodes(size_t max_bytes) {
     read_all_ = read.value.last;
     unread_bytes_ -= std::min<uint64_t>(unread_bytes_, read.value.bytes.size());
     Nodes& nodes = nodes_.emplace(Nodes{.bytes = std::move(read.value.bytes)});
-    if (RT_REACHED_IF("replica: a snapshot that a quorum needed skipped the rate limit",
-                      is_needed_for_a_quorum())) {
+    // Every election makes a copy seem needed for a moment.
+    if (context_.clock.now() > dispensable_at_ + settings_.timeout && is_needed_for_a_quorum()) {
+      RT_REACHED("replica: a snapshot that a quorum needed skipped the rate limit");
       return;
     }
     Instant& next_send_at = context_.next_snapshot_send_at;

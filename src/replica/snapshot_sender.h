@@ -105,6 +105,8 @@ class SnapshotSender {
 
   uint64_t probes_ = 0;
   Instant heard_at_;
+  // When the group could last have done without this copy.
+  Instant dispensable_at_;
   Instant ask_again_at_{};
   bool ended_ = false;
 };
