@@ -43,4 +43,7 @@ inline constexpr FeatureLevel kResettableTime{1};
 // of such changes.
 inline constexpr FeatureLevel kChangesInPlace{2};
 
+// A log entry may hold many writes (group/logged_write.h).
+inline constexpr FeatureLevel kWriteBatches{2};
+
 }  // namespace roamtree

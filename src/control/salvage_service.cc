@@ -22,7 +22,15 @@ std::optional<SalvagedGroup::Commands> commands_after(raft::Index index,
   for (const raft::Entry& entry : entries) {
     ++index;
     if (!raft::is_command(entry.kind)) continue;
-    pb::Command& command = commands[raw(index)];
+    if (group::is_batch(entry.data)) {
+      group::BatchReader batch(entry.data);
+      while (const std::optional<group::LoggedWrite> write = batch.next()) {
+        commands.emplace(raw(index), group::to_command(*write, batch.time_ms()));
+      }
+      if (batch.malformed()) return std::nullopt;
+      continue;
+    }
+    pb::Command& command = commands.emplace(raw(index), pb::Command())->second;
     if (!command.ParseFromString(entry.data) || !group::Group::knows(command)) return std::nullopt;
   }
   return commands;

@@ -139,9 +139,8 @@ bool SalvagedGroup::fill(const pb::SalvagedRows& rows) {
     pb::SavedBranch& saved = *branch_at(row->key);
     tree::Branch branch = group::restore_branch(saved);
     tree::Edit edit(*this, counters(), state_.config().node_bytes());
-    tree::Path path;
-    const tree::Node* leaf = tree::descend(edit, branch, Position{row->key}, 0, &path);
-    if (leaf == nullptr || (!leaf->find(row->key) && !edit.put(branch, path, *row))) return false;
+    const tree::Node* leaf = tree::descend(edit, branch, Position{row->key});
+    if (leaf == nullptr || (!leaf->find(row->key) && !edit.put(branch, *row))) return false;
     group::save_branch(branch, saved);
     commit(edit.finish());
   }

@@ -25,8 +25,8 @@ namespace roamtree::control {
 
 class SalvagedGroup final : private tree::NodeSource {
  public:
-  // The logged commands, by the indexes of their entries.
-  using Commands = std::map<uint64_t, pb::Command>;
+  // The logged commands, by the indexes of their entries. Each write of a batch is a command.
+  using Commands = std::multimap<uint64_t, pb::Command>;
   // What a new checkpoint must hold.
   struct Image {
     std::string saved;

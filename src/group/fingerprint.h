@@ -9,7 +9,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "proto/walk.pb.h"
+#include "group/logged_write.h"
 
 namespace roamtree::group {
 
@@ -18,18 +18,17 @@ inline uint64_t hash_with_seed(std::string_view bytes, uint64_t seed) {
 }
 
 // Covers what the write asks for, but not how it travels: a retry may come under another policy.
-inline uint64_t fingerprint(const pb::Write& write) {
-  const uint64_t options = write.ttl_ms() << 5 | uint64_t{write.return_previous()} << 4 |
-                           uint64_t{write.if_present()} << 3 |
-                           uint64_t{static_cast<uint32_t>(write.kind())} << 1 |
-                           uint64_t{write.has_if_value()};
-  return hash_with_seed(write.if_value(), hash_with_seed(write.value(), options));
+inline uint64_t fingerprint(const LoggedWrite& write) {
+  const uint64_t options =
+      write.ttl_ms << 5 | uint64_t{write.return_previous} << 4 | uint64_t{write.if_present} << 3 |
+      uint64_t{static_cast<uint32_t>(write.kind)} << 1 | uint64_t{write.if_value.has_value()};
+  return hash_with_seed(write.if_value.value_or(""), hash_with_seed(write.value, options));
 }
 
 // For a write with a session ID. Its record is not filed by key or by date, so the fingerprint
 // covers those too. It is never zero.
-inline uint64_t fingerprint(std::string_view key, const pb::Write& write) {
-  return hash_with_seed(key, fingerprint(write) ^ write.session_id().created_ms()) | 1;
+inline uint64_t session_fingerprint(const LoggedWrite& write) {
+  return hash_with_seed(write.key, fingerprint(write) ^ write.session_id.created_ms) | 1;
 }
 
 }  // namespace roamtree::group

@@ -24,9 +24,8 @@ constexpr uint64_t kWrongRecordsDivisor = 4;
 // More node versions than a group can have used in the part of its log that a rescue forgets.
 constexpr uint64_t kForgottenVersions = uint64_t{1} << 40;
 
-void set_result(ApplyResult& apply_result, pb::WriteResult result) {
-  apply_result.status = result.done() ? pb::Reply::DONE : pb::Reply::NO;
-  apply_result.result = std::move(result);
+pb::Reply::Status status_of(const pb::WriteResult& result) {
+  return result.done() ? pb::Reply::DONE : pb::Reply::NO;
 }
 
 }  // namespace
@@ -69,33 +68,56 @@ bool Group::knows(const pb::Command& command) {
          command.feature_level() <= raw(kNewestFeatureLevel);
 }
 
+template <typename Run>
+bool Group::transact(uint64_t time_ms, tree::Changes& changes, Run run) {
+  const uint64_t time_before = time_.advance(time_ms);
+  tree::Edit edit(nodes_, counters_,
+                  has_begun() ? config_.node_bytes() : tree::kDefaultNodeLimitBytes);
+  if (!run(edit)) {
+    RT_REACHED("home: an entry waited for a node");
+    time_.undo_advance(time_before);
+    return false;
+  }
+  changes = edit.finish();
+  counters_ = changes.counters;
+  return true;
+}
+
 std::optional<Effect> Group::apply(const pb::Command& command) {
-  const uint64_t time_before = time_.advance(command.time_ms());
   if (command.rescue().has_revive()) {
     // Skip every node version that the forgotten part of the log may have used. That part may hold
     // the skip of an earlier rescue, and only the new era's first number is sure to be beyond it.
     counters_.next_version = std::max(counters_.next_version + kForgottenVersions,
                                       first_of(Era{command.rescue().era()}));
   }
-  tree::Edit edit(nodes_, counters_,
-                  has_begun() ? config_.node_bytes() : tree::kDefaultNodeLimitBytes);
   Effect effect;
-  if (!run(command, edit, effect.apply_result)) {
-    RT_REACHED("home: an entry waited for a node");
-    time_.undo_advance(time_before);
-    return std::nullopt;
-  }
-  effect.changes = edit.finish();
-  counters_ = effect.changes.counters;
+  const auto body = [&](tree::Edit& edit) { return run(command, edit, effect.apply_result); };
+  if (!transact(command.time_ms(), effect.changes, body)) return std::nullopt;
   if (!command.has_write()) earliest_expiry_ms_ = owned_branches_.earliest_expiry();
   return effect;
 }
 
-void Group::prefetch(std::string_view key, const pb::Write& write) const {
-  const OwnedBranch* owned = owned_branches_.find(Position{key});
+bool Group::apply(const LoggedWrite& logged, uint64_t time_ms, Effect& effect) {
+  effect.apply_result.clear();
+  return transact(time_ms, effect.changes,
+                  [&](tree::Edit& edit) { return write(logged, edit, effect.apply_result); });
+}
+
+void Group::prefetch(const LoggedWrite& write) const {
+  const OwnedBranch* owned = owned_branches_.find(Position{write.key});
   if (owned == nullptr) return;
-  tree::descend(nodes_, owned->branch, Position{key});
-  retry_records_.prefetch(nodes_, key, write);
+  leaf_for(write, owned->branch);
+  retry_records_.prefetch(nodes_, write);
+}
+
+// A hint names a leaf of rows, not of the request ID table, and no ID is used twice. So if that
+// leaf still exists and covers the key, the descent would end there.
+const tree::Node* Group::leaf_for(const LoggedWrite& write, const tree::Branch& branch) const {
+  const Position at{write.key};
+  const tree::Node* hinted = nodes_.peek(write.leaf_hint);
+  if (hinted != nullptr && hinted->is_leaf() && hinted->covers(at)) return hinted;
+  if (hinted != nullptr) RT_REACHED("home: a write's leaf had split since it was logged");
+  return tree::descend(nodes_, branch, at);
 }
 
 bool Group::has_old_records(uint64_t now_ms) const {
@@ -105,7 +127,7 @@ bool Group::has_old_records(uint64_t now_ms) const {
 bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply_result) {
   switch (command.body_case()) {
     case pb::Command::kWrite:
-      return write(command.write(), edit, apply_result);
+      return write(LoggedWrite::of(command.write()), edit, apply_result);
     case pb::Command::kBegin:
       return begin(command.begin(), edit);
     case pb::Command::kSeal:
@@ -180,28 +202,24 @@ bool Group::reset_time(uint64_t now_ms, tree::Edit& edit) {
   return true;
 }
 
-bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit,
-                  ApplyResult& apply_result) {
+bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
   note_work(Work::kApplication);
-  const std::string& key = logged.key();
-  const pb::Write& write = logged.write();
-  OwnedBranch* owned = owned_branches_.find(Position{key});
+  OwnedBranch* owned = owned_branches_.find(Position{write.key});
   if (owned == nullptr || owned->sealed_for) {
     RT_REACHED("home: a write admitted before a seal landed after it");
     apply_result.owned = false;
     return true;
   }
-  if (const IdCheck check = check_request_id(key, write, apply_result); check != IdCheck::kMayRun) {
+  if (const IdCheck check = check_request_id(write, apply_result); check != IdCheck::kMayRun) {
     return check == IdCheck::kAnswered;
   }
-  tree::Path path;
-  const tree::Node* leaf = tree::descend(nodes_, owned->branch, Position{key}, 0, &path);
+  const tree::Node* leaf = leaf_for(write, owned->branch);
   if (leaf == nullptr) return false;
-  if (write.has_leaf() && !walk::is_version(write.leaf(), *leaf)) {
+  if (write.leaf_version != nullptr && !walk::is_version(*write.leaf_version, *leaf)) {
     apply_result.status = pb::Reply::LEAF_CHANGED;
     return true;
   }
-  if (!retry_records_.has_room_for(key, write, *leaf)) {
+  if (!retry_records_.has_room_for(write, *leaf)) {
     RT_REACHED("home: a write was refused for want of room for its record");
     // Dropping what this attempt acknowledges may make room for the next attempt.
     retry_records_.acknowledge(write);
@@ -209,33 +227,32 @@ bool Group::write(const pb::Command::KeyWrite& logged, tree::Edit& edit,
     return true;
   }
 
-  tree::Branch& branch = scratch_branch_;
-  branch = owned->branch;
-  std::optional<pb::WriteResult> result =
-      perform(logged, path, time_.now_ms(), level_, edit, branch);
-  if (!result) return false;
+  Target target{owned->branch, *leaf};
+  if (!perform(write, time_.now_ms(), level_, edit, target, apply_result.result)) return false;
   const int64_t row_change = edit.row_change();
-  if (!retry_records_.record(edit, key, write, *result)) return false;
+  if (!retry_records_.record(edit, write, apply_result.result)) return false;
 
   // Nothing can fail from here on, so the write takes effect.
   time_.note_used(request_date_ms(write));
-  const bool moves_expiry = branch.summary.earliest_expiry != owned->branch.summary.earliest_expiry;
-  owned->branch = branch;
-  if (moves_expiry) earliest_expiry_ms_ = owned_branches_.earliest_expiry();
+  if (target.changed) {
+    const uint64_t earliest_before = owned->branch.summary.earliest_expiry;
+    owned->branch = std::move(*target.changed);
+    if (owned->branch.summary.earliest_expiry != earliest_before) {
+      earliest_expiry_ms_ = owned_branches_.earliest_expiry();
+    }
+  }
   rows_ += row_change;
-  set_result(apply_result, std::move(*result));
+  apply_result.status = status_of(apply_result.result);
   return true;
 }
 
 // Answers a write that must not run: its ID has a record, may have had one, or is from the future.
-Group::IdCheck Group::check_request_id(std::string_view key, const pb::Write& write,
-                                       ApplyResult& apply_result) const {
-  RetryRecords::Lookup record = retry_records_.find(nodes_, key, write);
-  switch (record.kind) {
+Group::IdCheck Group::check_request_id(const LoggedWrite& write, ApplyResult& apply_result) const {
+  switch (retry_records_.find(nodes_, write, apply_result.result)) {
     case RetryRecords::Lookup::kNodeMissing:
       return IdCheck::kNodeMissing;
     case RetryRecords::Lookup::kFound:
-      set_result(apply_result, std::move(record.result));
+      apply_result.status = status_of(apply_result.result);
       return IdCheck::kAnswered;
     case RetryRecords::Lookup::kIdReused:
       apply_result.status = pb::Reply::ID_REUSED;
@@ -245,12 +262,12 @@ Group::IdCheck Group::check_request_id(std::string_view key, const pb::Write& wr
   }
 
   apply_result.acknowledged = retry_records_.is_acknowledged(write);
-  if (time_.is_too_old(key, request_date_ms(write)) || apply_result.acknowledged) {
+  if (time_.is_too_old(write.key, request_date_ms(write)) || apply_result.acknowledged) {
     RT_REACHED("home: an ID was too old to run");
     apply_result.status = pb::Reply::ID_TOO_OLD;
     return IdCheck::kAnswered;
   }
-  if (time_.is_too_new(key, request_date_ms(write))) {
+  if (time_.is_too_new(write.key, request_date_ms(write))) {
     apply_result.status = pb::Reply::ID_FROM_FUTURE;
     return IdCheck::kAnswered;
   }
@@ -340,7 +357,7 @@ bool Group::expire(const pb::Command::Expire& expire, tree::Edit& edit) {
     tree::Branch& branch =
         branches.try_emplace(owned->branch.range.low, owned->branch).first->second;
     if (!edit.erase_expired_in_leaf(branch, leaf.low(), leaf.high(), time_.now_ms())) {
-      for (const auto& wanted : expire.leaves()) prefetch(wanted.low(), {});
+      for (const auto& wanted : expire.leaves()) prefetch({.key = wanted.low()});
       return false;
     }
   }

@@ -22,6 +22,7 @@
 
 #include "base/features.h"
 #include "group/group_time.h"
+#include "group/logged_write.h"
 #include "group/owned_branches.h"
 #include "group/retry_records.h"
 #include "proto/group.pb.h"
@@ -38,6 +39,13 @@ struct ApplyResult {
   pb::WriteResult result;
   // With ID_TOO_OLD: the write's session has already acknowledged this ID.
   bool acknowledged = false;
+
+  void clear() {
+    owned = true;
+    status = pb::Reply::DONE;
+    result.Clear();
+    acknowledged = false;
+  }
 };
 
 // What applying one command produced. `apply_result` has a meaning only for a write.
@@ -57,8 +65,11 @@ class Group {
   // Applies one committed command. The caller must commit the changed nodes. Returns nothing, and
   // changes nothing, if a node is not in memory.
   std::optional<Effect> apply(const pb::Command& command);
+  // The same for one write of a batch with this time. `effect` is overwritten, and reuses its
+  // memory.
+  [[nodiscard]] bool apply(const LoggedWrite& write, uint64_t time_ms, Effect& effect);
   // Begins to load the nodes that a write will need.
-  void prefetch(std::string_view key, const pb::Write& write) const;
+  void prefetch(const LoggedWrite& write) const;
 
   GroupId id() const { return id_; }
   FeatureLevel level() const { return level_; }
@@ -92,13 +103,16 @@ class Group {
   bool awaits(const pb::Rescue& step) const;
 
  private:
+  // Runs a command of this time, given as a function of the edit, and gathers its changes.
+  template <typename Run>
+  bool transact(uint64_t time_ms, tree::Changes& changes, Run run);
   // One method for each kind of command. Each returns false if a node is missing, and changes the
   // group only once that can no longer happen. A command that is refused or ignored returns true.
   bool run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply_result);
   bool begin(const pb::Config& config, tree::Edit& edit);
   bool raise_level(FeatureLevel level);
   bool reset_time(uint64_t now_ms, tree::Edit& edit);
-  bool write(const pb::Command::KeyWrite& logged, tree::Edit& edit, ApplyResult& apply_result);
+  bool write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
   bool seal(const pb::Command::Seal& seal, tree::Edit& edit);
   bool adopt(GroupId source, const pb::Slice& slice, tree::Edit& edit);
   bool end_move(const pb::Command::EndMove& end, tree::Edit& edit);
@@ -108,9 +122,9 @@ class Group {
   bool take_rescue_step(const pb::Rescue& step, tree::Edit& edit);
   bool settle(const pb::Settlement& settlement, tree::Edit& edit);
 
+  const tree::Node* leaf_for(const LoggedWrite& write, const tree::Branch& branch) const;
   enum class IdCheck { kMayRun, kAnswered, kNodeMissing };
-  IdCheck check_request_id(std::string_view key, const pb::Write& write,
-                           ApplyResult& apply_result) const;
+  IdCheck check_request_id(const LoggedWrite& write, ApplyResult& apply_result) const;
 
   const GroupId id_;
   tree::NodeSource& nodes_;
@@ -126,9 +140,6 @@ class Group {
   RetryRecords retry_records_{config_, level_};
   pb::Directory directory_;
   pb::RescueState rescue_;
-  // Not part of the state. Each write copies its branch here, which reuses the memory of the
-  // fences.
-  tree::Branch scratch_branch_;
 };
 
 }  // namespace roamtree::group

@@ -6,15 +6,14 @@
 namespace roamtree::group {
 namespace {
 
-bool condition_holds(const pb::Write& write, const std::optional<tree::Row>& row) {
-  if (write.kind() == pb::Write::INSERT) return !row;
-  if (write.has_if_value()) return row && row->value == write.if_value();
-  return row || (write.kind() == pb::Write::PUT && !write.if_present());
+bool condition_holds(const LoggedWrite& write, const std::optional<tree::Row>& row) {
+  if (write.kind == pb::Write::INSERT) return !row;
+  if (write.if_value) return row && row->value == *write.if_value;
+  return row || (write.kind == pb::Write::PUT && !write.if_present);
 }
 
-uint64_t expiry_of(const pb::Command::KeyWrite& logged, uint64_t now_ms) {
-  if (logged.write().ttl_ms() == 0) return tree::kNoExpiry;
-  return std::max(now_ms, logged.ttl_from_ms()) + logged.write().ttl_ms();
+uint64_t expiry_of(const LoggedWrite& write, uint64_t now_ms) {
+  return write.ttl_ms == 0 ? tree::kNoExpiry : std::max(now_ms, write.ttl_from_ms) + write.ttl_ms;
 }
 
 // Loaded rows that have already expired are erased at once, so that restoring a backup revives
@@ -32,25 +31,20 @@ bool load(std::string_view packed, uint64_t now_ms, tree::Edit& edit, tree::Bran
 
 }  // namespace
 
-bool returns_value(const pb::Write& write, const std::optional<tree::Row>& row) {
-  return row && (write.return_previous() || !condition_holds(write, row));
+bool returns_value(const LoggedWrite& write, const std::optional<tree::Row>& row) {
+  return row && (write.return_previous || !condition_holds(write, row));
 }
 
-std::optional<pb::WriteResult> perform(const pb::Command::KeyWrite& logged, const tree::Path& path,
-                                       uint64_t now_ms, FeatureLevel level, tree::Edit& edit,
-                                       tree::Branch& branch) {
-  const pb::Write& write = logged.write();
-  pb::WriteResult result;
-  if (write.kind() == pb::Write::LOAD) {
+bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level, tree::Edit& edit,
+             Target& target, pb::WriteResult& result) {
+  if (write.kind == pb::Write::LOAD) {
     result.set_done(true);
-    result.set_value(branch.range.high);
-    if (!load(write.value(), now_ms, edit, branch)) return std::nullopt;
-    return result;
+    result.set_value(target.branch.range.high);
+    return load(write.value, now_ms, edit, target.changed.emplace(target.branch));
   }
 
-  const tree::Node& leaf = *path.back();
-  tree::Splice change{.index = leaf.lower_bound(logged.key())};
-  std::optional<tree::Row> row = leaf.row_at(change.index, logged.key());
+  tree::Splice change{.index = target.leaf.lower_bound(write.key)};
+  std::optional<tree::Row> row = target.leaf.row_at(change.index, write.key);
   change.removes = row.has_value();
   const bool has_expired = row && tree::has_expired(row->expiry, now_ms);
   if (has_expired) {
@@ -63,14 +57,15 @@ std::optional<pb::WriteResult> perform(const pb::Command::KeyWrite& logged, cons
     result.set_expiry_ms(row->expiry);
   }
 
-  if (!result.done() && !has_expired) return result;
-  if (result.done() && write.kind() != pb::Write::DELETE) {
-    change.adds = {logged.key(), write.value(), expiry_of(logged, now_ms)};
+  if (!result.done() && !has_expired) return true;
+  if (result.done() && write.kind != pb::Write::DELETE) {
+    change.adds = {write.key, write.value, expiry_of(write, now_ms)};
   }
-  if (level >= kChangesInPlace && edit.change_in_place(path, change)) return result;
-  const bool made =
-      change.adds ? edit.put(branch, path, *change.adds) : edit.erase(branch, path, logged.key());
-  return made ? std::optional(std::move(result)) : std::nullopt;
+  if (level >= kChangesInPlace && edit.change_in_place(target.branch, target.leaf, change)) {
+    return true;
+  }
+  tree::Branch& branch = target.changed.emplace(target.branch);
+  return change.adds ? edit.put(branch, *change.adds) : edit.erase(branch, write.key);
 }
 
 }  // namespace roamtree::group

@@ -4,20 +4,27 @@
 #include <optional>
 
 #include "base/features.h"
-#include "proto/group.pb.h"
+#include "group/logged_write.h"
 #include "tree/edit.h"
 
 namespace roamtree::group {
 
 // Whether the result of a write that finds this row holds the row's value.
-bool returns_value(const pb::Write& write, const std::optional<tree::Row>& row);
+bool returns_value(const LoggedWrite& write, const std::optional<tree::Row>& row);
 
-// Tests the write's condition and, if it holds, changes the branch. `path` leads to the key's leaf,
-// and `now_ms` and `level` are the group's. A row that has expired by then counts as absent, and is
-// erased even if the condition fails. Returns nothing if a node is missing. `logged` must live
-// until the edit is committed.
-std::optional<pb::WriteResult> perform(const pb::Command::KeyWrite& logged, const tree::Path& path,
-                                       uint64_t now_ms, FeatureLevel level, tree::Edit& edit,
-                                       tree::Branch& branch);
+// The branch and the leaf that hold a write's key.
+struct Target {
+  const tree::Branch& branch;
+  const tree::Node& leaf;
+  // What the branch has become, unless the write has changed no more than the leaf, in place.
+  std::optional<tree::Branch> changed;
+};
+
+// Tests the write's condition, changes the target if it holds, and fills in the empty `result`.
+// `now_ms` and `level` are the group's. A row that has expired by then counts as absent, and is
+// erased even if the condition fails. Returns false if a node is missing. The write's bytes must
+// live until the edit is committed.
+[[nodiscard]] bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level,
+                           tree::Edit& edit, Target& target, pb::WriteResult& result);
 
 }  // namespace roamtree::group

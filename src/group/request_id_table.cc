@@ -20,7 +20,7 @@ std::string escaped(std::string_view key) {
   return bytes;
 }
 
-std::string fingerprint_bytes(const pb::Write& write) {
+std::string fingerprint_bytes(const LoggedWrite& write) {
   std::string bytes(kFingerprintBytes, '\0');
   tree::put_fixed(bytes.data(), fingerprint(write));
   return bytes;
@@ -48,11 +48,11 @@ uint64_t date_of(std::string_view row_key) {
 
 KeyRange rows_for(const KeyRange& keys) { return {escaped(keys.low), escaped(keys.high)}; }
 
-std::string row_value(const pb::Write& write, const pb::WriteResult& result) {
+std::string row_value(const LoggedWrite& write, const pb::WriteResult& result) {
   return fingerprint_bytes(write) + serialize(result);
 }
 
-bool read_result(std::string_view row_value, const pb::Write& write, pb::WriteResult& result) {
+bool read_result(std::string_view row_value, const LoggedWrite& write, pb::WriteResult& result) {
   if (!row_value.starts_with(fingerprint_bytes(write))) return false;
   row_value.remove_prefix(kFingerprintBytes);
   return result.ParseFromArray(row_value.data(), static_cast<int>(row_value.size()));

@@ -10,7 +10,7 @@
 #include <string_view>
 
 #include "base/keys.h"
-#include "proto/move.pb.h"
+#include "group/logged_write.h"
 #include "tree/edit.h"
 
 namespace roamtree::group::request_id_table {
@@ -23,9 +23,9 @@ uint64_t date_of(std::string_view row_key);
 // The range of the table that holds the records for a range of keys.
 KeyRange rows_for(const KeyRange& keys);
 
-std::string row_value(const pb::Write& write, const pb::WriteResult& result);
+std::string row_value(const LoggedWrite& write, const pb::WriteResult& result);
 // False if the row records some other request than this one.
-bool read_result(std::string_view row_value, const pb::Write& write, pb::WriteResult& result);
+bool read_result(std::string_view row_value, const LoggedWrite& write, pb::WriteResult& result);
 
 // Erases the rows for a range of keys. False if a node is missing.
 [[nodiscard]] bool erase(tree::Edit& edit, tree::Branch& request_id_table, const KeyRange& keys);

@@ -23,8 +23,8 @@ constexpr size_t kSlicesPerSessionBound = 8;
 
 }  // namespace
 
-uint64_t request_date_ms(const pb::Write& write) {
-  return write.has_session_id() ? write.session_id().created_ms() : uuid_time_ms(write.caller_id());
+uint64_t request_date_ms(const LoggedWrite& write) {
+  return write.has_caller_id() ? uuid_time_ms(write.caller_id) : write.session_id.created_ms;
 }
 
 bool has_room_for_session(Usage all_sessions, uint64_t bytes) {
@@ -55,45 +55,41 @@ Usage RetryRecords::request_id_table_usage() const {
   return {table_.summary.pages * tree::kPageBytes, limit != 0 ? limit : kUsualRequestIdTableBytes};
 }
 
-void RetryRecords::prefetch(tree::NodeSource& nodes, std::string_view key,
-                            const pb::Write& write) const {
+void RetryRecords::prefetch(tree::NodeSource& nodes, const LoggedWrite& write) const {
   if (!write.has_caller_id()) return;
-  tree::descend(nodes, table_, Position{request_id_table::row_key(key, write.caller_id())});
+  tree::descend(nodes, table_, Position{request_id_table::row_key(write.key, write.caller_id)});
 }
 
-RetryRecords::Lookup RetryRecords::find(tree::NodeSource& nodes, std::string_view key,
-                                        const pb::Write& write) const {
+RetryRecords::Lookup RetryRecords::find(tree::NodeSource& nodes, const LoggedWrite& write,
+                                        pb::WriteResult& result) const {
   if (!write.has_caller_id()) {
-    std::optional<pb::WriteResult> result = sessions_.find(key, write);
-    if (!result) return {Lookup::kAbsent};
+    if (!sessions_.find(write, result)) return Lookup::kAbsent;
     RT_REACHED("home: the library's ID was retried");
-    return {Lookup::kFound, std::move(*result)};
+    return Lookup::kFound;
   }
 
-  const std::string row_key = request_id_table::row_key(key, write.caller_id());
+  const std::string row_key = request_id_table::row_key(write.key, write.caller_id);
   const tree::Node* leaf = tree::descend(nodes, table_, Position{row_key});
-  if (leaf == nullptr) return {Lookup::kNodeMissing};
+  if (leaf == nullptr) return Lookup::kNodeMissing;
   const std::optional<tree::Row> row = leaf->find(row_key);
-  if (!row) return {Lookup::kAbsent};
+  if (!row) return Lookup::kAbsent;
   RT_REACHED("home: a caller's ID was retried");
-  pb::WriteResult result;
-  if (!request_id_table::read_result(row->value, write, result)) return {Lookup::kIdReused};
-  return {Lookup::kFound, std::move(result)};
+  if (!request_id_table::read_result(row->value, write, result)) return Lookup::kIdReused;
+  return Lookup::kFound;
 }
 
-bool RetryRecords::is_acknowledged(const pb::Write& write) const {
-  return write.has_session_id() && sessions_.is_acknowledged(write.session_id());
+bool RetryRecords::is_acknowledged(const LoggedWrite& write) const {
+  return !write.has_caller_id() && sessions_.is_acknowledged(write.session_id);
 }
 
-void RetryRecords::acknowledge(const pb::Write& write) {
-  if (write.has_session_id()) sessions_.acknowledge(write.session_id());
+void RetryRecords::acknowledge(const LoggedWrite& write) {
+  if (!write.has_caller_id()) sessions_.acknowledge(write.session_id);
 }
 
-bool RetryRecords::has_room_for(std::string_view key, const pb::Write& write,
-                                const tree::Node& leaf) const {
+bool RetryRecords::has_room_for(const LoggedWrite& write, const tree::Node& leaf) const {
   if (!is_bounded()) return true;
   const uint64_t needed =
-      write.has_caller_id() ? 0 : sessions_.bytes_needed(write.session_id(), key);
+      write.has_caller_id() ? 0 : sessions_.bytes_needed(write.session_id, write.key);
   const auto fits = [&](uint64_t value_bytes) {
     return write.has_caller_id()
                ? has_room_in_request_id_table(request_id_table_usage(), value_bytes)
@@ -101,19 +97,19 @@ bool RetryRecords::has_room_for(std::string_view key, const pb::Write& write,
   };
   // The largest value nearly always fits, and then the leaf need not be searched.
   if (fits(kMaxValueBytes)) return true;
-  const std::optional<tree::Row> row = leaf.find(key);
+  const std::optional<tree::Row> row = leaf.find(write.key);
   return fits(returns_value(write, row) ? row->value.size() : 0);
 }
 
-bool RetryRecords::record(tree::Edit& edit, std::string_view key, const pb::Write& write,
+bool RetryRecords::record(tree::Edit& edit, const LoggedWrite& write,
                           const pb::WriteResult& result) {
   if (!write.has_caller_id()) {
-    const uint64_t request = is_bounded() ? fingerprint(key, write) : Sessions::kAnyRequest;
-    sessions_.record(write.session_id(), request, key, result);
+    const uint64_t request = is_bounded() ? session_fingerprint(write) : Sessions::kAnyRequest;
+    sessions_.record(write.session_id, request, write.key, result);
     return true;
   }
 
-  const std::string row_key = request_id_table::row_key(key, write.caller_id());
+  const std::string row_key = request_id_table::row_key(write.key, write.caller_id);
   const std::string row_value = request_id_table::row_value(write, result);
   const uint64_t expiry_ms = request_date_ms(write) + config_.retention_ms();
   tree::Branch table = table_;

@@ -63,7 +63,7 @@ inline constexpr uint64_t kUsualSessionBytes = 32 << 20;
 inline constexpr uint64_t kUsualRequestIdTableBytes = uint64_t{2} << 30;
 
 // The date in a write's request ID, of either kind.
-uint64_t request_date_ms(const pb::Write& write);
+uint64_t request_date_ms(const LoggedWrite& write);
 
 // How many bytes one kind of record takes, and how many it may take.
 struct Usage {
@@ -87,12 +87,7 @@ bool has_room_in_request_id_table(Usage request_id_table, uint64_t value_bytes);
 // if it needs a node that is not in memory, and has then changed no record.
 class RetryRecords {
  public:
-  struct Lookup {
-    enum Kind { kAbsent, kFound, kIdReused, kNodeMissing };
-    Kind kind = kAbsent;
-    // Set if the record was found.
-    pb::WriteResult result;
-  };
+  enum class Lookup { kAbsent, kFound, kIdReused, kNodeMissing };
 
   // Both arguments are the group's own, and are read afresh at each use.
   RetryRecords(const pb::Config& config, const FeatureLevel& level)
@@ -111,14 +106,15 @@ class RetryRecords {
   // Writes.
 
   // Begins to load the nodes that `find` will need.
-  void prefetch(tree::NodeSource& nodes, std::string_view key, const pb::Write& write) const;
-  Lookup find(tree::NodeSource& nodes, std::string_view key, const pb::Write& write) const;
-  bool is_acknowledged(const pb::Write& write) const;
+  void prefetch(tree::NodeSource& nodes, const LoggedWrite& write) const;
+  // Sets `result` if the record is found.
+  Lookup find(tree::NodeSource& nodes, const LoggedWrite& write, pb::WriteResult& result) const;
+  bool is_acknowledged(const LoggedWrite& write) const;
   // Drops the records that this attempt acknowledges. `record` does so too.
-  void acknowledge(const pb::Write& write);
-  // Whether this write's record would fit. `leaf` is the leaf that covers `key`.
-  bool has_room_for(std::string_view key, const pb::Write& write, const tree::Node& leaf) const;
-  [[nodiscard]] bool record(tree::Edit& edit, std::string_view key, const pb::Write& write,
+  void acknowledge(const LoggedWrite& write);
+  // Whether this write's record would fit. `leaf` is the leaf that covers its key.
+  bool has_room_for(const LoggedWrite& write, const tree::Node& leaf) const;
+  [[nodiscard]] bool record(tree::Edit& edit, const LoggedWrite& write,
                             const pb::WriteResult& result);
 
   // Moves.

@@ -12,11 +12,14 @@ namespace {
 // Replicas must agree on these, so they are constants rather than sizeof.
 constexpr uint64_t kBytesPerSession = 160;
 constexpr uint64_t kBytesPerRecord = 80;
+// A session keeps room for this many records more than it needs, so that a steady one allocates
+// nothing.
+constexpr size_t kSpareSlots = 16;
 
 }  // namespace
 
-Sessions::Record::Record(std::string_view key, const pb::WriteResult& result)
-    : bytes_(key.size() + result.ByteSizeLong()), key_size_(key.size()) {
+Sessions::Record::Record(Request request, std::string_view key, const pb::WriteResult& result)
+    : request_(request), bytes_(key.size() + result.ByteSizeLong()), key_size_(key.size()) {
   char* encoding = std::ranges::copy(key, bytes_.data()).out;
   result.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(encoding));
 }
@@ -36,29 +39,44 @@ void Sessions::Session::widen(const KeyRange& keys) {
   if (lower_high(written.high, keys.high) == written.high) written.high = keys.high;
 }
 
-void Sessions::Session::add(Request request, Record record) {
-  highest = std::max(highest, request.first);
-  const size_t count = records.size();
-  const size_t size = record.size();
-  records.try_emplace(records.end(), request, std::move(record));
-  if (records.size() > count) record_bytes += kBytesPerRecord + size;
+const Sessions::Record* Sessions::Session::find(Request request) const {
+  const auto found = std::ranges::lower_bound(records(), request, {}, &Record::request);
+  return found != records().end() && found->request() == request ? &*found : nullptr;
+}
+
+void Sessions::Session::add(Request request, std::string_view key, const pb::WriteResult& result) {
+  const bool is_last = records().empty() || slots.back().request() < request;
+  if (!is_last && find(request) != nullptr) return;
+  record_bytes += kBytesPerRecord + slots.emplace_back(request, key, result).size();
+  if (is_last) return;
+  const auto added = slots.end() - 1;
+  const auto first = slots.begin() + static_cast<ptrdiff_t>(dropped);
+  std::rotate(std::ranges::lower_bound(first, added, request, {}, &Record::request), added,
+              slots.end());
 }
 
 void Sessions::Session::advance(uint64_t mark) {
   acknowledged = std::max(acknowledged, mark);
-  auto kept = records.begin();
-  for (; kept != records.end() && kept->first.first < acknowledged; ++kept) {
-    record_bytes -= kBytesPerRecord + kept->second.size();
+  for (; dropped < slots.size() && slots[dropped].request().first < acknowledged; ++dropped) {
+    record_bytes -= kBytesPerRecord + slots[dropped].size();
+    slots[dropped].release();
   }
-  records.erase(records.begin(), kept);
+  if (dropped > 0 && 2 * dropped >= slots.size()) compact();
 }
 
 void Sessions::Session::forget(const KeyRange& keys) {
-  absl::erase_if(records, [&](const auto& entry) {
-    if (!keys.contains(entry.second.key())) return false;
-    record_bytes -= kBytesPerRecord + entry.second.size();
+  compact();
+  std::erase_if(slots, [&](const Record& record) {
+    if (!keys.contains(record.key())) return false;
+    record_bytes -= kBytesPerRecord + record.size();
     return true;
   });
+  compact();
+}
+
+void Sessions::Session::compact() {
+  slots.erase(slots.begin(), slots.begin() + static_cast<ptrdiff_t>(std::exchange(dropped, 0)));
+  if (slots.capacity() > 4 * slots.size() + kSpareSlots) slots.shrink_to_fit();
 }
 
 template <typename Change>
@@ -68,46 +86,48 @@ void Sessions::change(Session& session, Change how) {
   bytes_ += session.bytes();
 }
 
-std::optional<pb::WriteResult> Sessions::find(std::string_view key, const pb::Write& write) const {
-  const pb::SessionId& id = write.session_id();
-  const auto session = sessions_.find(id.session());
-  if (session == sessions_.end() || id.sequence() > session->second.highest) return std::nullopt;
-  const auto& records = session->second.records;
-  auto record = records.find({id.sequence(), fingerprint(key, write)});
-  if (record == records.end()) record = records.find({id.sequence(), kAnyRequest});
-  if (record == records.end()) return std::nullopt;
-  return record->second.result();
+bool Sessions::find(const LoggedWrite& write, pb::WriteResult& result) const {
+  const SessionId& id = write.session_id;
+  const auto found = sessions_.find(id.session);
+  if (found == sessions_.end()) return false;
+  const Session& session = found->second;
+  // A new write need not search the records.
+  if (session.records().empty() || id.sequence > session.slots.back().request().first) return false;
+  const Record* record = session.find({id.sequence, session_fingerprint(write)});
+  if (record == nullptr) record = session.find({id.sequence, kAnyRequest});
+  if (record != nullptr) result = record->result();
+  return record != nullptr;
 }
 
-bool Sessions::is_acknowledged(const pb::SessionId& id) const {
-  const auto session = sessions_.find(id.session());
-  return session != sessions_.end() && id.sequence() < session->second.acknowledged;
+bool Sessions::is_acknowledged(const SessionId& id) const {
+  const auto session = sessions_.find(id.session);
+  return session != sessions_.end() && id.sequence < session->second.acknowledged;
 }
 
-void Sessions::acknowledge(const pb::SessionId& id) {
-  const auto found = sessions_.find(id.session());
+void Sessions::acknowledge(const SessionId& id) {
+  const auto found = sessions_.find(id.session);
   if (found == sessions_.end()) return;
-  change(found->second, [&] { found->second.advance(id.acknowledged()); });
+  change(found->second, [&] { found->second.advance(id.acknowledged); });
 }
 
-void Sessions::record(const pb::SessionId& id, uint64_t fingerprint, std::string_view key,
+void Sessions::record(const SessionId& id, uint64_t fingerprint, std::string_view key,
                       const pb::WriteResult& result) {
-  const auto known = sessions_.find(id.session());
+  const auto known = sessions_.find(id.session);
   Session& session = known != sessions_.end() && known->second.written.contains(key)
                          ? known->second
-                         : find_or_add(id.session(), {std::string(key), std::string(key) + '\0'});
+                         : find_or_add(id.session, {std::string(key), std::string(key) + '\0'});
   change(session, [&] {
-    session.add({id.sequence(), fingerprint}, {key, result});
-    session.advance(id.acknowledged());
-    session.newest_ms = std::max(session.newest_ms, id.created_ms());
+    session.add({id.sequence, fingerprint}, key, result);
+    session.advance(id.acknowledged);
+    session.newest_ms = std::max(session.newest_ms, id.created_ms);
   });
 }
 
-uint64_t Sessions::bytes_needed(const pb::SessionId& id, std::string_view key) const {
+uint64_t Sessions::bytes_needed(const SessionId& id, std::string_view key) const {
   // The key may become both ends of what the session has written.
   const uint64_t alone = kBytesPerSession + kBytesPerRecord + 3 * key.size();
-  const auto found = sessions_.find(id.session());
-  if (found == sessions_.end() || id.sequence() <= id.acknowledged()) return alone;
+  const auto found = sessions_.find(id.session);
+  if (found == sessions_.end() || id.sequence <= id.acknowledged) return alone;
   return alone + found->second.record_bytes;
 }
 
@@ -128,11 +148,11 @@ void Sessions::export_to(List& list, const KeyRange& range) const {
     exported.set_id(id);
     exported.set_acknowledged(session.acknowledged);
     exported.set_newest_ms(session.newest_ms);
-    for (const auto& [request, record] : session.records) {
+    for (const Record& record : session.records()) {
       if (!range.contains(record.key())) continue;
       pb::Session::Record& copy = *exported.add_records();
-      copy.set_sequence(request.first);
-      copy.set_fingerprint(request.second);
+      copy.set_sequence(record.request().first);
+      copy.set_fingerprint(record.request().second);
       copy.mutable_key()->assign(record.key());
       *copy.mutable_result() = record.result();
     }
@@ -149,7 +169,7 @@ size_t Sessions::export_bytes(const KeyRange& range) const {
   for (const auto& [id, session] : sessions_) {
     if (!session.written.overlaps(range)) continue;
     bytes += kOverheadBytes + session.written.low.size() + session.written.high.size();
-    for (const auto& [request, record] : session.records) {
+    for (const Record& record : session.records()) {
       if (!range.contains(record.key())) continue;
       bytes += kOverheadBytes + record.size();
     }
@@ -162,7 +182,7 @@ void Sessions::import_from(const List& list) {
     Session& session = find_or_add(imported.id(), {imported.low(), imported.high()});
     change(session, [&] {
       for (const pb::Session::Record& record : imported.records()) {
-        session.add({record.sequence(), record.fingerprint()}, {record.key(), record.result()});
+        session.add({record.sequence(), record.fingerprint()}, record.key(), record.result());
       }
       session.advance(imported.acknowledged());
       session.newest_ms = std::max(session.newest_ms, imported.newest_ms());

@@ -9,15 +9,16 @@
 // use one number for different writes, each write runs and has a record of its own.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
-#include <optional>
+#include <span>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/keys.h"
+#include "group/logged_write.h"
 #include "proto/move.pb.h"
 
 namespace roamtree::group {
@@ -30,11 +31,12 @@ class Sessions {
   // answer any request with their number.
   static constexpr uint64_t kAnyRequest = 0;
 
-  std::optional<pb::WriteResult> find(std::string_view key, const pb::Write& write) const;
-  bool is_acknowledged(const pb::SessionId& id) const;
+  // Whether the write has a record. If so, this sets `result`.
+  bool find(const LoggedWrite& write, pb::WriteResult& result) const;
+  bool is_acknowledged(const SessionId& id) const;
   // Drops the records that `id` acknowledges. `record` does so too.
-  void acknowledge(const pb::SessionId& id);
-  void record(const pb::SessionId& id, uint64_t fingerprint, std::string_view key,
+  void acknowledge(const SessionId& id);
+  void record(const SessionId& id, uint64_t fingerprint, std::string_view key,
               const pb::WriteResult& result);
 
   // Roughly the memory that all the sessions take. The figure is the same on every replica.
@@ -42,7 +44,7 @@ class Sessions {
   // The bytes that a session must be allowed to hold for this write to run, if its result holds no
   // value. For the session's oldest open write only its own record counts, since nothing can be
   // acknowledged until that write has ended.
-  uint64_t bytes_needed(const pb::SessionId& id, std::string_view key) const;
+  uint64_t bytes_needed(const SessionId& id, std::string_view key) const;
 
   // Adds to `list` the marks and the records that concern the keys in `range`.
   void export_to(List& list, const KeyRange& range) const;
@@ -58,38 +60,45 @@ class Sessions {
   size_t size() const { return sessions_.size(); }
 
  private:
+  // A sequence number and a fingerprint.
+  using Request = std::pair<uint64_t, uint64_t>;
   // Every write leaves a record on every replica, and few are ever read. So a record is kept
   // encoded, and a small one allocates nothing.
   class Record {
    public:
-    Record(std::string_view key, const pb::WriteResult& result);
+    Record(Request request, std::string_view key, const pb::WriteResult& result);
 
+    const Request& request() const { return request_; }
     std::string_view key() const { return {bytes_.data(), key_size_}; }
     pb::WriteResult result() const;
     size_t size() const { return bytes_.size(); }
+    void release() { bytes_.clear(); }
 
    private:
+    Request request_;
     // The key, and then the result's encoding.
     absl::InlinedVector<char, 48> bytes_;
     size_t key_size_;
   };
-  // A sequence number and a fingerprint.
-  using Request = std::pair<uint64_t, uint64_t>;
   struct Session {
     uint64_t acknowledged = 0;
     uint64_t newest_ms = 0;
-    // No record has a higher sequence number, so a new write need not search the records.
-    uint64_t highest = 0;
     uint64_t record_bytes = 0;
     // Covers every key that the session has written.
     KeyRange written;
-    absl::btree_map<Request, Record> records;
+    // In order of request, which is nearly always the order of arrival. The first `dropped` have
+    // been acknowledged, and are removed once they are half of all.
+    std::vector<Record> slots;
+    size_t dropped = 0;
 
+    std::span<const Record> records() const { return std::span(slots).subspan(dropped); }
+    const Record* find(Request request) const;
     uint64_t bytes() const;
     void widen(const KeyRange& keys);
-    void add(Request request, Record record);
+    void add(Request request, std::string_view key, const pb::WriteResult& result);
     void advance(uint64_t mark);
     void forget(const KeyRange& keys);
+    void compact();
   };
 
   // Every change to a session goes through here, so that `bytes_` stays right.

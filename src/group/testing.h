@@ -26,6 +26,9 @@ class ForgetfulNodes : public tree::MemoryNodes {
     asked_.insert(id);
     return nullptr;
   }
+  const tree::Node* peek(NodeId id) override {
+    return in_memory_.contains(id) && holds(id) ? get(id) : nullptr;
+  }
   // False if nothing was asked for.
   bool load() {
     in_memory_.insert(asked_.begin(), asked_.end());
@@ -41,7 +44,8 @@ class ForgetfulNodes : public tree::MemoryNodes {
 };
 
 // A group of two replicas with tiny nodes. One replica has all its nodes in memory. The other keeps
-// losing nodes, and restarting from what it saved. Every command must leave the two the same.
+// losing nodes, and restarting from what it saved, and takes its writes from batches, with hints
+// that are often stale. Every command must leave the two the same.
 class TestGroup {
  public:
   explicit TestGroup(GroupId id, uint64_t seed = 1, uint64_t retention_ms = kRetentionMs,
@@ -177,7 +181,7 @@ class TestGroup {
     if (random_.chance(0.1)) restarting_ = std::make_unique<Group>(steady_.id(), forgetful_, saved);
     forgetful_.forget_some(random_);
     while (true) {
-      if (std::optional<Effect> effect = restarting_->apply(command)) {
+      if (std::optional<Effect> effect = apply_from_batch_if_it_fits(command)) {
         forgetful_.load();
         forgetful_.commit(effect->changes);
         return std::move(*effect);
@@ -185,6 +189,20 @@ class TestGroup {
       EXPECT_EQ(restarting_->save(), saved);
       RT_CHECK(forgetful_.load());
     }
+  }
+
+  std::optional<Effect> apply_from_batch_if_it_fits(const pb::Command& command) {
+    LoggedWrite write = LoggedWrite::of(command.write());
+    if (!command.has_write() || !write.fits_in_batch()) return restarting_->apply(command);
+    if (serves(command.write().key())) hints_.push_back(leaf_at({write.key}).id());
+    if (!hints_.empty())
+      write.leaf_hint = random_.chance(0.5) ? hints_.back() : random_.pick(hints_);
+    batch_ = batch_header(command.time_ms());
+    append_to_batch(write, batch_);
+    BatchReader reader(batch_);
+    Effect effect;
+    if (!restarting_->apply(reader.next().value(), reader.time_ms(), effect)) return std::nullopt;
+    return effect;
   }
 
   static std::string bytes_of(const Effect& effect) {
@@ -200,6 +218,8 @@ class TestGroup {
   ForgetfulNodes forgetful_;
   Group steady_;
   std::unique_ptr<Group> restarting_;
+  std::vector<NodeId> hints_;
+  std::string batch_;
 };
 
 // A write under a session ID.

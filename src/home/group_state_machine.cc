@@ -18,6 +18,7 @@ std::unique_ptr<replica::StateMachine> GroupStateMachine::make(replica::Replica&
 
 bool GroupStateMachine::apply(replica::LogIndex index, replica::Term term,
                               std::string_view command) {
+  if (group::is_batch(command)) return apply_batch(index, term, command);
   parse(command);
   if (!group::Group::knows(command_)) {
     replica_.report(
@@ -34,9 +35,27 @@ bool GroupStateMachine::apply(replica::LogIndex index, replica::Term term,
   return true;
 }
 
+bool GroupStateMachine::apply_batch(replica::LogIndex index, replica::Term term,
+                                    std::string_view entry) {
+  group::BatchReader batch(entry, position_in_batch_);
+  while (const std::optional<group::LoggedWrite> write = batch.next()) {
+    if (!group_.apply(*write, batch.time_ms(), effect_)) return false;
+    replica_.nodes().commit(std::move(effect_.changes));
+    position_in_batch_ = batch.position();
+    if (home_ != nullptr) home_->applied(index, term, effect_.apply_result);
+  }
+  RT_CHECK(!batch.malformed());
+  position_in_batch_ = 0;
+  return true;
+}
+
 void GroupStateMachine::prefetch(std::string_view command) {
+  if (group::is_batch(command)) {
+    for (group::BatchReader batch(command); auto write = batch.next();) group_.prefetch(*write);
+    return;
+  }
   parse(command);
-  if (command_.has_write()) group_.prefetch(command_.write().key(), command_.write().write());
+  if (command_.has_write()) group_.prefetch(group::LoggedWrite::of(command_.write()));
 }
 
 void GroupStateMachine::parse(std::string_view command) {

@@ -33,6 +33,7 @@ class GroupStateMachine final : public replica::StateMachine {
   }
 
   bool apply(replica::LogIndex index, replica::Term term, std::string_view command) override;
+  bool is_within_command() const override { return position_in_batch_ != 0; }
   void prefetch(std::string_view command) override;
   bool prepare_to_hand_over() override { return !home_ || home_->prepare_to_hand_over(); }
   std::string save() const override { return group_.save(); }
@@ -48,6 +49,7 @@ class GroupStateMachine final : public replica::StateMachine {
   std::unique_ptr<Home> take_home() { return std::move(home_); }
 
  private:
+  bool apply_batch(replica::LogIndex index, replica::Term term, std::string_view entry);
   void parse(std::string_view command);
   void audit(uint64_t nonce, replica::LogIndex index);
 
@@ -55,8 +57,11 @@ class GroupStateMachine final : public replica::StateMachine {
   group::Group group_;
   std::unique_ptr<Home> home_;
   Audit last_audit_;
+  // Where the next write is in a batch that is half applied, or zero.
+  size_t position_in_batch_ = 0;
   // Reused, so that applying allocates little.
   pb::Command command_;
+  group::Effect effect_;
 };
 
 const group::Group& group_of(const replica::Replica& replica);

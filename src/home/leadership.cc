@@ -1,14 +1,36 @@
 #include "home/leadership.h"
 
+#include "base/bound.h"
 #include "base/serialize.h"
 
 namespace roamtree::home {
+namespace {
+
+// An entry is the least that is sent or applied in a turn. By this size its fixed cost is nothing.
+const Bound kMaxBatchBytes{"bytes in a batch of writes", 16 << 10, /*least=*/1};
+
+}  // namespace
 
 std::optional<replica::LogIndex> Leadership::propose(pb::Command& command) {
   if (!is_held()) return std::nullopt;
   command.set_time_ms(clocks_.earliest_ms());
   using enum raft::EntryKind;
   return replica_.propose(serialize(command), command.has_feature_level() ? kUpgrade : kCommand);
+}
+
+std::optional<replica::LogIndex> Leadership::propose(const group::LoggedWrite& write) {
+  if (!is_held()) return std::nullopt;
+  encoded_.clear();
+  group::append_to_batch(write, encoded_);
+  const uint64_t time_ms = clocks_.earliest_ms();
+  if (last_batch_.time_ms == time_ms && !kMaxBatchBytes.is_reached_by(last_batch_.bytes) &&
+      replica_.extend(last_batch_.index, encoded_)) {
+    last_batch_.bytes += encoded_.size();
+    return last_batch_.index;
+  }
+  const auto index = replica_.propose(group::batch_header(time_ms) + encoded_);
+  if (index) last_batch_ = {*index, time_ms, encoded_.size()};
+  return index;
 }
 
 std::chrono::milliseconds Leadership::time_ahead() const {

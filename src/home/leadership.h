@@ -35,6 +35,9 @@ class Leadership {
   bool takes_proposals() const { return replica_.takes_proposals(); }
   // Stamps the command with the time, and logs it if the replica will take it now.
   std::optional<replica::LogIndex> propose(pb::Command& command);
+  // The same for a write that fits in a batch. It shares an entry with the writes before it, unless
+  // that entry is full or on its way, or has another time.
+  std::optional<replica::LogIndex> propose(const group::LoggedWrite& write);
   // Whether a command that was proposed in this term has been applied. Valid while `is_held`.
   bool has_applied(replica::LogIndex index) const { return replica_.applied_index() >= index; }
 
@@ -60,6 +63,15 @@ class Leadership {
   const replica::Term term_;
   const Duration most_time_ahead_;
   MemberClocks clocks_;
+
+  struct Batch {
+    replica::LogIndex index{};
+    uint64_t time_ms = 0;
+    size_t bytes = 0;
+  };
+  Batch last_batch_;
+  // Reused for each write.
+  std::string encoded_;
 };
 
 }  // namespace roamtree::home

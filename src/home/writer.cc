@@ -4,13 +4,9 @@
 
 #include "base/probes.h"
 #include "base/work.h"
-#include "tree/rows.h"
 
 namespace roamtree::home {
 namespace {
-
-// What LoggedWrites spends on a row with a time to live, besides its key.
-constexpr size_t kHoldBytes = 96;
 
 // A load may reach to the end of its branch, wherever that is by the time it is applied.
 KeyRange keys_written_by(const pb::Continuation& write) {
@@ -21,23 +17,9 @@ KeyRange keys_written_by(const pb::Continuation& write) {
 // refusal is an outage and not the caller's own doing. The request ID table's room is shared, but a
 // session is also charged for the records that it holds already.
 bool needs_only_usual_room(const pb::Continuation& continuation, const group::Group& group) {
-  const pb::Write& write = continuation.write();
-  return write.has_caller_id() ||
-         group.sessions().bytes_needed(write.session_id(), continuation.key()) ==
-             group.sessions().bytes_needed({}, continuation.key());
-}
-
-// Calls `use` with the key and the end of each row that the write gives a time to live.
-template <typename Use>
-void for_each_hold(const pb::Continuation& continuation, uint64_t ttl_from_ms, Use use) {
-  const pb::Write& write = continuation.write();
-  if (write.kind() != pb::Write::LOAD) {
-    if (write.ttl_ms() != 0) use(continuation.key(), ttl_from_ms + write.ttl_ms());
-    return;
-  }
-  for (tree::RowReader reader(write.value()); const auto row = reader.next();) {
-    if (row->expiry != tree::kNoExpiry) use(row->key, row->expiry);
-  }
+  const auto write = group::LoggedWrite::of(continuation.key(), continuation.write());
+  return write.has_caller_id() || group.sessions().bytes_needed(write.session_id, write.key) ==
+                                      group.sessions().bytes_needed({}, write.key);
 }
 
 }  // namespace
@@ -64,7 +46,7 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
     }
     copies_.note_write(*leaf, now);
   }
-  log(continuation, now);
+  log(continuation, leaf, now);
   return true;
 }
 
@@ -99,30 +81,46 @@ bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBra
 bool Writer::is_sure_to_conflict(const pb::Continuation& continuation,
                                  const tree::Node& leaf) const {
   const pb::Write& write = continuation.write();
-  return write.has_leaf() && !walk::is_version(write.leaf(), leaf) && write.has_session_id() &&
-         !leadership_.group().sessions().find(continuation.key(), write);
+  if (!write.has_leaf() || walk::is_version(write.leaf(), leaf) || write.has_caller_id()) {
+    return false;
+  }
+  pb::WriteResult recorded;
+  return !leadership_.group().sessions().find(group::LoggedWrite::of(continuation.key(), write),
+                                              recorded);
 }
 
-void Writer::log(pb::Continuation& continuation, Instant now) {
+void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, Instant now) {
   note_work(Work::kProposal);
-  pb::Command::KeyWrite& logged = *command_.mutable_write();
-  logged.set_key(continuation.key());
   const bool is_dated = continuation.write().ttl_ms() != 0 && !planted(Bug::kCountTtlFromGroupTime);
-  logged.set_ttl_from_ms(is_dated ? leadership_.clocks().median_ms() : 0);
-  // The write is swapped into the command and back, so that its value is not copied.
-  logged.mutable_write()->Swap(continuation.mutable_write());
-  const std::optional<replica::LogIndex> index = leadership_.propose(command_);
-  logged.mutable_write()->Swap(continuation.mutable_write());
+  const uint64_t ttl_from_ms = is_dated ? leadership_.clocks().median_ms() : 0;
+  auto write = group::LoggedWrite::of(continuation.key(), continuation.write(), ttl_from_ms);
+  if (leaf != nullptr) write.leaf_hint = leaf->id();
+  const bool joins_batch = write.fits_in_batch() && command_.write().conflicts().empty() &&
+                           leadership_.group().level() >= kWriteBatches;
+  const std::optional<replica::LogIndex> index =
+      joins_batch ? leadership_.propose(write) : propose_alone(continuation, ttl_from_ms);
   if (!index) {
     outages_.note_refusal(leadership_.replica(), continuation, pb::Outage::LOG_FULL, now);
     return responder_.reject(continuation, pb::Reply::OVERLOADED);
   }
-  logged.clear_conflicts();
   counters_.writes++;
   leases_.note_write(now);
   if (continuation.write().has_leaf()) contention_.logged(continuation);
   if (walk::is_load(continuation)) spreader_.logged(continuation);
-  logged_.add({*index, std::move(continuation), now}, logged.ttl_from_ms());
+  logged_.add(*index, continuation, now, ttl_from_ms);
+}
+
+std::optional<replica::LogIndex> Writer::propose_alone(pb::Continuation& continuation,
+                                                       uint64_t ttl_from_ms) {
+  pb::Command::KeyWrite& logged = *command_.mutable_write();
+  logged.set_key(continuation.key());
+  logged.set_ttl_from_ms(ttl_from_ms);
+  // The write is swapped into the command and back, so that its value is not copied.
+  logged.mutable_write()->Swap(continuation.mutable_write());
+  const std::optional<replica::LogIndex> index = leadership_.propose(command_);
+  logged.mutable_write()->Swap(continuation.mutable_write());
+  if (index) logged.clear_conflicts();
+  return index;
 }
 
 void Writer::applied(replica::LogIndex index, group::ApplyResult& apply_result) {
@@ -189,55 +187,6 @@ void Writer::step_down() {
     RT_REACHED("home: deposed with a write in its log");
     responder_.report_in_doubt(logged.continuation);
   }
-}
-
-bool LoggedWrites::has_attempt_at(const pb::Continuation& write) const {
-  return requests_.contains(request_of(write));
-}
-
-bool LoggedWrites::has_outlasted_a_hold(const std::string& key, const Clock& clock) const {
-  if (holds_.empty()) return false;
-  const auto holds = holds_.find(key);
-  return holds != holds_.end() && to_unix_ms(clock.wall()) >= holds->second.first_end_ms;
-}
-
-void LoggedWrites::add(Entry entry, uint64_t ttl_from_ms) {
-  entry.bytes = walk::footprint(entry.continuation);
-  for_each_hold(entry.continuation, ttl_from_ms, [&](std::string_view key, uint64_t end_ms) {
-    KeyHolds& of_key = *holds_.try_emplace(std::string(key)).first;
-    Holds& holds = of_key.second;
-    holds.count++;
-    holds.first_end_ms = std::min(holds.first_end_ms, end_ms);
-    holds_in_order_.push_back({entry.index, &of_key});
-    entry.bytes += kHoldBytes + key.size();
-  });
-  bytes_ += entry.bytes;
-  entries_.push_back(std::move(entry));
-  requests_.insert(request_of(entries_.back().continuation));
-}
-
-template <typename Use>
-void LoggedWrites::take(replica::LogIndex index, Use use) {
-  if (entries_.empty() || entries_.front().index != index) return;
-  requests_.erase(request_of(entries_.front().continuation));
-  forget_holds_at(index);
-  bytes_ -= entries_.front().bytes;
-  use(entries_.front());
-  entries_.pop_front();
-}
-
-void LoggedWrites::forget_holds_at(replica::LogIndex index) {
-  while (!holds_in_order_.empty() && holds_in_order_.front().index == index) {
-    auto& [key, holds] = *holds_in_order_.front().of_key;
-    holds_in_order_.pop_front();
-    if (--holds.count == 0) holds_.erase(key);
-  }
-}
-
-LoggedWrites::Request LoggedWrites::request_of(const pb::Continuation& continuation) {
-  const pb::Write& write = continuation.write();
-  if (write.has_caller_id()) return {0, 0, write.caller_id(), continuation.key()};
-  return {write.session_id().session(), write.session_id().sequence(), {}, {}};
 }
 
 }  // namespace roamtree::home

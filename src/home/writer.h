@@ -2,7 +2,8 @@
 //
 //   1. `write` makes a write wait until it may be logged: until the log has room, for one thing,
 //      and every lease on its key has ended (home/leases.h).
-//   2. `log` proposes it to the group's replicas. Raft commits it once a majority has stored it.
+//   2. `log` proposes it to the group's replicas, in one entry with the turn's other writes
+//      (group/logged_write.h). Raft commits that once a majority has stored it.
 //   3. Every replica applies the entry alike, and the Group decides its result (group/group.h).
 //   4. `applied` is given that result, and only then is the caller answered.
 //
@@ -11,13 +12,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-#include <absl/container/node_hash_map.h>
 
-#include <deque>
-#include <string>
-#include <string_view>
-#include <tuple>
+#include <optional>
 #include <utility>
 
 #include "balance/activity_recorder.h"
@@ -25,62 +21,13 @@
 #include "home/expirer.h"
 #include "home/leadership.h"
 #include "home/leases.h"
+#include "home/logged_writes.h"
 #include "home/move/load_spreader.h"
 #include "home/outage_tracker.h"
 #include "home/responder.h"
 #include "home/wait_queue.h"
 
 namespace roamtree::home {
-
-// The writes that a home has logged and not yet applied: in the log's order, and by request ID.
-class LoggedWrites {
- public:
-  struct Entry {
-    replica::LogIndex index;
-    pb::Continuation continuation;
-    Instant at;
-    size_t bytes = 0;
-  };
-
-  const std::deque<Entry>& all() const { return entries_; }
-  // About the memory that the entries take.
-  size_t bytes() const { return bytes_; }
-  // Whether an earlier attempt at the same request is among them.
-  bool has_attempt_at(const pb::Continuation& write) const;
-  // Whether one of them gives the key a time to live that may have run out already.
-  bool has_outlasted_a_hold(const std::string& key, const Clock& clock) const;
-
-  // `ttl_from_ms` is the time from which the write's time to live counts.
-  void add(Entry entry, uint64_t ttl_from_ms);
-  // Removes the write that was logged at `index`, if there is one, and passes its entry to `use`.
-  template <typename Use>
-  void take(replica::LogIndex index, Use use);
-
- private:
-  // The library's request ID, or else the caller's own with its key. The views are into `entries_`.
-  using Request = std::tuple<uint64_t, uint64_t, std::string_view, std::string_view>;
-
-  // A key's logged holds, which are writes with a time to live.
-  struct Holds {
-    size_t count = 0;
-    uint64_t first_end_ms = UINT64_MAX;
-  };
-  using KeyHolds = std::pair<const std::string, Holds>;
-  struct Hold {
-    replica::LogIndex index;
-    KeyHolds* of_key;
-  };
-
-  static Request request_of(const pb::Continuation& continuation);
-  void forget_holds_at(replica::LogIndex index);
-
-  std::deque<Entry> entries_;
-  size_t bytes_ = 0;
-  absl::flat_hash_set<Request> requests_;
-  absl::node_hash_map<std::string, Holds> holds_;
-  // These point into `holds_`, whose elements never move.
-  std::deque<Hold> holds_in_order_;
-};
 
 // Keeps up the progress of many versioned writes to one leaf.
 //
@@ -151,7 +98,7 @@ class Writer {
   // The home must be able to serve, and the branch must not be sealed. Returns false if the write
   // must wait.
   bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
-  // Call this for each applied entry of this home's term.
+  // Call this for each command, and each write of a batch, that is applied in this home's term.
   void applied(replica::LogIndex index, group::ApplyResult& apply_result);
   void end_turn() { contention_.end_turn(); }
   // Tells the callers of logged writes that their outcome is in doubt.
@@ -164,7 +111,10 @@ class Writer {
  private:
   bool may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool is_sure_to_conflict(const pb::Continuation& continuation, const tree::Node& leaf) const;
-  void log(pb::Continuation& continuation, Instant now);
+  // `leaf` covers the key, and is null if it is not in memory.
+  void log(pb::Continuation& continuation, const tree::Node* leaf, Instant now);
+  std::optional<replica::LogIndex> propose_alone(pb::Continuation& continuation,
+                                                 uint64_t ttl_from_ms);
   void finish(LoggedWrites::Entry& logged, group::ApplyResult& apply_result);
   void answer(const pb::Continuation& continuation, group::ApplyResult& apply_result);
 
@@ -183,8 +133,8 @@ class Writer {
 
   LoggedWrites logged_;
   Contention contention_;
-  // Reused, so that a write allocates little. The indexes of entries that met a conflict gather in
-  // it until the next write is logged.
+  // For writes that are logged alone. The indexes of entries that met a conflict gather in it, and
+  // the next write is then logged alone, to carry them.
   pb::Command command_;
 };
 

@@ -85,6 +85,7 @@ void pack(const Log& log, Index previous, Index through, pb::RaftMessage::Entrie
   message.set_previous_index(raw(previous));
   message.set_commit(raw(log.commit()));
   if (previous == through) return;
+  RT_CHECK(!log.is_open(through));
 
   std::string& packed = *message.mutable_packed();
   packed.reserve(log.bytes_between(previous, through));

@@ -67,19 +67,29 @@ Instant Leader::deadline() const {
 }
 
 std::optional<Index> Leader::propose(std::string command, EntryKind kind) {
-  Log& log = state_.log;
+  if (!takes_commands()) return std::nullopt;
+  const Index index = state_.log.append({state_.term(), kind, std::move(command)});
+  state_.log.leave_last_open();
+  return index;
+}
+
+bool Leader::extend(Index index, std::string_view more) {
+  if (!state_.log.is_open(index) || !takes_commands()) return false;
+  state_.log.extend_last(more);
+  return true;
+}
+
+bool Leader::takes_commands() const {
+  const Log& log = state_.log;
   const Settings& settings = state_.settings;
   // A leader that has removed itself takes no proposals. A member that restarts does not ask it
   // any more, so it would never learn that the member may have lost what it acknowledged.
-  if (has_left()) return std::nullopt;
-  if (transfer_ ||
-      RT_REACHED_IF("bound: a leader's unsynced bytes",
-                    log.unsynced_bytes() >= settings.max_unsynced_bytes) ||
-      RT_REACHED_IF("bound: uncommitted bytes", log.bytes_between(log.commit(), log.last_index()) >=
-                                                    settings.max_uncommitted_bytes)) {
-    return std::nullopt;
-  }
-  return log.append({state_.term(), kind, std::move(command)});
+  return !has_left() && !transfer_ &&
+         !RT_REACHED_IF("bound: a leader's unsynced bytes",
+                        log.unsynced_bytes() >= settings.max_unsynced_bytes) &&
+         !RT_REACHED_IF(
+             "bound: uncommitted bytes",
+             log.bytes_between(log.commit(), log.last_index()) >= settings.max_uncommitted_bytes);
 }
 
 void Leader::advance_commit() {

@@ -36,6 +36,7 @@ class Leader {
 
   // raft.h describes the rest.
   std::optional<Index> propose(std::string command, EntryKind kind);
+  bool extend(Index index, std::string_view more);
   Instant lease_end() const { return transfer_ ? Instant{} : lease_end_; }
   bool may_serve_reads(Instant now, Index applied) const;
   bool transfer_to(PeerId successor);
@@ -55,6 +56,7 @@ class Leader {
     bool lease_given_up = false;
   };
 
+  bool takes_commands() const;
   void advance_commit();
   void renew_lease();
   void send_appends(bool heartbeat);

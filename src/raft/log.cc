@@ -19,6 +19,7 @@ Log::Log(const SnapshotInfo& snapshot, Index first_index, std::vector<Entry> ent
 }
 
 void Log::start_from(const SnapshotInfo& snapshot) {
+  close_last();
   base_ = snapshot.last;
   slots_.clear();
   memberships_ = {{base_.index, snapshot.membership}};
@@ -79,6 +80,7 @@ void Log::commit_through(Index index) {
 }
 
 Index Log::append(Entry entry) {
+  close_last();
   const Index index = last_index() + 1;
   if (entry.kind == EntryKind::kMembership) {
     std::optional<Membership> membership = parse_membership(entry.data);
@@ -90,7 +92,19 @@ Index Log::append(Entry entry) {
   return index;
 }
 
+void Log::extend_last(std::string_view data) {
+  RT_CHECK(is_last_open_);
+  slots_.back().entry.data += data;
+  slots_.back().bytes_through += data.size();
+}
+
+void Log::close_last() {
+  // The memory that was set aside for growth is not counted, so it must not stay.
+  if (std::exchange(is_last_open_, false)) slots_.back().entry.data.shrink_to_fit();
+}
+
 void Log::truncate_from(Index index) {
+  close_last();
   RT_CHECK(commit_ < index && index <= last_index());
   RT_REACHED("raft: replaced entries that were never committed");
   const Index kept = index - 1;
@@ -115,6 +129,7 @@ void Log::compact(Index through) {
 }
 
 void Log::install(const SnapshotInfo& snapshot) {
+  close_last();
   const Index index = snapshot.last.index;
   if (index <= base_.index) return;
   if (!contains(snapshot.last)) {

@@ -51,6 +51,12 @@ class Log {
   void commit_through(Index index);
 
   Index append(Entry entry);
+  // A leader may add to the entry that it has just appended, until the entry is closed. That must
+  // happen before the entry is sent or written, since an index and a term name one entry for good.
+  void leave_last_open() { is_last_open_ = true; }
+  bool is_open(Index index) const { return is_last_open_ && index == last_index(); }
+  void extend_last(std::string_view data);
+  void close_last();
   void truncate_from(Index index);
   void compact(Index through);
   void install(const SnapshotInfo& snapshot);
@@ -93,6 +99,7 @@ class Log {
   // Never empty: the first is the one in force at the base.
   std::vector<MembershipSince> memberships_;
   Index commit_{};
+  bool is_last_open_ = false;
 
   Index written_{};
   Index synced_{};

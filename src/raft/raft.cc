@@ -267,7 +267,8 @@ void Raft::send_answer(PeerId to, uint64_t nonce) {
 }
 
 void Raft::on_copy_request(PeerId from, const pb::RaftMessage::CopyRequest& request) {
-  const Log& log = state_.log;
+  Log& log = state_.log;
+  log.close_last();
   const std::optional<LogPosition> previous = log.last_possible_match(from_proto(request.from()));
   if (!previous) {
     if (membership().contains(from)) state_.request_snapshot(from);
@@ -291,6 +292,7 @@ void Raft::on_copy(const pb::RaftMessage::Copy& copy) {
 
 Effects Raft::poll(Instant now) {
   advance_to(now);
+  state_.log.close_last();
   state_.learn_from_log();
   recover_if_superseded();
   send_owed_vote();
@@ -405,6 +407,10 @@ std::optional<Index> Raft::propose(std::string command, EntryKind kind) {
   if (!leading()) return std::nullopt;
   wake();
   return leading()->propose(std::move(command), kind);
+}
+
+bool Raft::extend(Index index, std::string_view more) {
+  return leading() && leading()->extend(index, more);
 }
 
 Instant Raft::lease_end() const { return leading() ? leading()->lease_end() : Instant{}; }

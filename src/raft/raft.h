@@ -69,6 +69,10 @@ class Raft {
   // The command took effect if the entry committed at that index has the present term. Refused
   // during a transfer, when too much is waiting, and by a leader that is about to leave.
   std::optional<Index> propose(std::string command, EntryKind kind = EntryKind::kCommand);
+  // Adds bytes to the command that `propose` has put at `index`, so that one entry can gather a
+  // turn's work. Refused as a proposal is, and once the entry may have been sent, written or
+  // followed by another, which is at the next `poll` at the latest.
+  bool extend(Index index, std::string_view more);
   // No other replica can lead before this instant. In the past if there is no lease.
   Instant lease_end() const;
   // Whether the lease is live, and the caller has applied an entry of this term.

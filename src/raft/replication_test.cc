@@ -31,6 +31,25 @@ TEST_F(Replication, ATurnsProposalsTakeOneAppendAndOneReplyForEachFollower) {
   EXPECT_EQ(group[B].applied, group[A].applied);
 }
 
+TEST_F(Replication, AnEntryGrowsOnlyUntilAnotherReplicaMayHaveSeenIt) {
+  const Index followed = raft(A).propose("a").value();
+  EXPECT_TRUE(raft(A).extend(followed, "b"));
+  const Index copied = raft(A).propose("c").value();
+  EXPECT_FALSE(raft(A).extend(followed, "!"));
+
+  pb::RaftMessage request;
+  request.set_term(raw(raft(A).term()));
+  request.mutable_copy_request();
+  raft(A).receive(B, request, clock(A));
+  EXPECT_FALSE(raft(A).extend(copied, "!"));
+
+  const Index sent = raft(A).propose("d").value();
+  group.run_until([&] { return raft(B).last_index() == sent || raft(C).last_index() == sent; });
+  EXPECT_FALSE(raft(A).extend(sent, "!"));
+  group.run_for(20ms);
+  EXPECT_EQ(history(), (std::vector<std::string>{"ab", "c", "d"}));
+}
+
 TEST_F(Replication, OneSlowDiskHoldsNobodyUpEvenIfItIsTheLeaders) {
   for (PeerId slow : {A, B}) {
     group[slow].sync_time = 2s;

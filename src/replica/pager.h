@@ -53,8 +53,11 @@ class Pager final : public tree::NodeSource {
     if (found == slots_.end()) [[unlikely]] {
       return miss(id);
     }
-    found->second.used_in_turn = cache_.turn_;
-    return found->second.node.get();
+    return use(found->second);
+  }
+  const tree::Node* peek(NodeId id) override {
+    const auto found = slots_.find(id);
+    return found == slots_.end() ? nullptr : use(found->second);
   }
   // Notes that an operation gave up waiting. If a load is running, the cache grows for a while to
   // keep the nodes that the operation has gathered.
@@ -122,6 +125,10 @@ class Pager final : public tree::NodeSource {
   };
   enum class Verdict { kGone, kSpared };
 
+  const tree::Node* use(Slot& slot) const {
+    slot.used_in_turn = cache_.turn_;
+    return slot.node.get();
+  }
   const tree::Node* miss(NodeId id);
   void want(NodeId id);
   void loaded(uint64_t number, store::Result<std::vector<tree::NodeRef>> result);

@@ -116,12 +116,13 @@ bool Replica::can_report_syncs() const {
 
 bool Replica::can_apply() const {
   return applied_ < raft_.commit_index() && stalled_at_ != pager_.loads_completed() &&
-         !backpressure_.applying && !snapshots_.is_installing();
+         (may_begin_entry() || machine_->is_within_command()) && !snapshots_.is_installing();
 }
 
 void Replica::apply_committed() {
   const Settings& settings = context_.settings;
-  const LogIndex last = std::min(raft_.commit_index(), applied_ + settings.apply_entries_per_turn);
+  const size_t entries = may_begin_entry() ? settings.apply_entries_per_turn : 1;
+  const LogIndex last = std::min(raft_.commit_index(), applied_ + entries);
   stalled_at_.reset();
   for (size_t bytes = 0; applied_ < last && bytes < settings.apply_bytes_per_turn; ++applied_) {
     const raft::Entry& entry = raft_.entry(applied_ + 1);
@@ -141,7 +142,7 @@ void Replica::prefetch() {
   const Settings& settings = context_.settings;
   const LogIndex last = std::min(raft_.commit_index(), applied_ + 1 + settings.prefetch_entries);
   size_t bytes = 0;
-  for (LogIndex i = applied_ + 2; i <= last && bytes < settings.apply_bytes_per_turn; ++i) {
+  for (LogIndex i = applied_ + 1; i <= last && bytes < settings.apply_bytes_per_turn; ++i) {
     const raft::Entry& entry = raft_.entry(i);
     if (entry.kind == raft::EntryKind::kCommand) machine_->prefetch(entry.data);
     bytes += entry.data.size();
@@ -154,6 +155,7 @@ void Replica::flush(Instant now) {
   poll(now);
   snapshots_due_ = snapshots_.is_idle() ? kNever : snapshots_.flush(now);
   pager_.start_loads(now);
+  if (checkpoint_waits_) checkpoint();
 }
 
 void Replica::poll(Instant now) {
@@ -243,6 +245,11 @@ bool Replica::can_checkpoint() const {
 }
 
 void Replica::checkpoint() {
+  checkpointing_ = true;
+  checkpoint_waits_ = machine_->is_within_command();
+  if (RT_REACHED_IF("replica: a checkpoint waited for the rest of an entry", checkpoint_waits_)) {
+    return;
+  }
   store::Changes changes = pager_.freeze();
   const Checkpoint checkpoint{.raft = raft_.snapshot_info(applied_),
                               .node_totals = pager_.node_totals(),
@@ -250,7 +257,6 @@ void Replica::checkpoint() {
                               .cluster = context_.transport.cluster(),
                               .group = group_};
   changes.blob = checkpoint.blob(machine_->feature_level());
-  checkpointing_ = true;
   store_->checkpoint(std::move(changes), [this, index = applied_](const auto& stored) {
     if (!stored.ok()) return report(stored.status);
     checkpointing_ = false;

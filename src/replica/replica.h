@@ -97,6 +97,10 @@ class Replica {
   // index has the present term. A refusal while `takes_proposals` is true means overload.
   std::optional<LogIndex> propose(std::string command,
                                   raft::EntryKind kind = raft::EntryKind::kCommand);
+  // As Raft::extend.
+  bool extend(LogIndex index, std::string_view more) {
+    return !backpressure_.accepting && raft_.extend(index, more);
+  }
   bool takes_proposals() const { return leads() && !is_transferring(); }
   bool is_transferring() const { return raft_.is_transferring(); }
   // Gives up the lease at once. Refused unless `to` is a live, recovered voter. Also refused until
@@ -141,6 +145,7 @@ class Replica {
   bool is_checkpointing() const { return checkpointing_; }
   bool can_checkpoint() const;
   Instant checkpoint_due() const { return checkpoint_due_; }
+  // If a command is half applied, the checkpoint begins when that is done.
   void checkpoint();
   // Discards checkpointed entries, but keeps Settings::tail_bytes of them, and up to `allowance`
   // more for members that are catching up. Returns how much of the allowance it used.
@@ -163,6 +168,7 @@ class Replica {
   bool is_keeping_up() const;
   bool can_report_syncs() const;
   bool can_apply() const;
+  bool may_begin_entry() const { return !backpressure_.applying && !checkpoint_waits_; }
   void apply_committed();
   void prefetch();
   void poll(Instant now);
@@ -197,6 +203,8 @@ class Replica {
   // at once.
   bool lacks_owner_ = false;
   bool checkpointing_ = false;
+  // The checkpoint has yet to begin.
+  bool checkpoint_waits_ = false;
   Instant checkpoint_due_{};
 
   // Declared last, so that the machine can use all the other members for as long as it lives.

@@ -54,7 +54,7 @@ struct Settings {
 
   // One replica applies at most this much a turn, so that catching up delays no heartbeat.
   size_t apply_entries_per_turn = 1024;
-  size_t apply_bytes_per_turn = 1 << 20;
+  size_t apply_bytes_per_turn = 256 << 10;
   // While an entry waits for a node, the nodes of this many entries after it are loaded too.
   size_t prefetch_entries = 128;
   // A leader refuses proposals while this much is committed and not applied.

@@ -23,10 +23,13 @@ class StateMachine {
  public:
   virtual ~StateMachine() = default;
 
-  // Applies a committed command. Returns false, having changed nothing, if a node is not in memory;
-  // the command is then offered again when loads have completed. Raft's own entries are skipped, so
-  // indexes have gaps. The machine may propose from within this call.
+  // Applies a committed command. Returns false if a node is not in memory; the command is then
+  // offered again when loads have completed. Raft's own entries are skipped, so indexes have gaps.
+  // The machine may propose from within this call.
   virtual bool apply(LogIndex index, Term term, std::string_view command) = 0;
+  // Whether the last `apply` returned false after doing a part of its command, which the next will
+  // carry on from. The machine is not saved meanwhile. Otherwise a failed `apply` changes nothing.
+  virtual bool is_within_command() const { return false; }
   // Asks for the nodes that a committed command is likely to need, and changes nothing.
   virtual void prefetch(std::string_view command) = 0;
   // Called before a transfer of leadership. The machine recalls any leases that it has granted

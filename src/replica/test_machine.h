@@ -80,13 +80,21 @@ class CellMachine final : public StateMachine {
 
   bool apply(LogIndex index, Term /*term*/, std::string_view bytes) override {
     const CellCommand command(bytes);
-    uint64_t hash = fold(state_.hash, command.salt);
+    uint64_t hash = sources_read_ > 0 ? state_.hash : fold(state_.hash, command.salt);
     // One at a time, like a descent.
-    for (const size_t source : command.sources()) {
-      const tree::Node* node = nodes_.get(state_.cells[source]);
-      if (node == nullptr) return false;
+    const auto sources = command.sources();
+    for (size_t next = sources_read_; next < sources.size(); ++next) {
+      const tree::Node* node = nodes_.get(state_.cells[sources[next]]);
+      if (node == nullptr) {
+        // Some commands keep what they have done, like a batch, and leave a state that must not be
+        // saved.
+        if (next > 0 && command.salt % 3 == 0)
+          std::tie(state_.hash, sources_read_) = std::pair(hash, next);
+        return false;
+      }
       hash = fold(hash, tree::load<uint64_t>(node->value_at(0).data()));
     }
+    sources_read_ = 0;
     tree::Changes changes;
     NodeId& target = state_.cells[command.target()];
     if (command.renews()) changes.freed.push_back(std::exchange(target, new_id()));
@@ -97,6 +105,8 @@ class CellMachine final : public StateMachine {
     EXPECT_EQ(nodes_.node_count(), kCells);
     return true;
   }
+
+  bool is_within_command() const override { return sources_read_ > 0; }
 
   void prefetch(std::string_view bytes) override {
     for (const size_t source : CellCommand(bytes).sources()) nodes_.get(state_.cells[source]);
@@ -121,6 +131,7 @@ class CellMachine final : public StateMachine {
     uint64_t last_id = 0;
     uint64_t hash = 0;
   } state_;
+  size_t sources_read_ = 0;
   Pager& nodes_;
   CellModel& model_;
 };

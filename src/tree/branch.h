@@ -24,6 +24,8 @@ class NodeSource {
   // Null means that the node is not in memory and has begun to load: try again later. A pointer
   // stays valid until the end of the turn or the next commit.
   virtual const Node* get(NodeId id) = 0;
+  // The node, if it exists and is at hand. This loads nothing, and a source may always return null.
+  virtual const Node* peek(NodeId /*id*/) { return nullptr; }
 };
 
 // A handle on one branch. It is a plain value; the nodes themselves are in a NodeSource.

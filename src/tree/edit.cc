@@ -161,11 +161,8 @@ Branch Edit::create(KeyRange range) {
 
 bool Edit::put(Branch& branch, const Row& row) {
   Path path;
-  return descend(nodes_, branch, {row.key}, 0, &path) != nullptr && put(branch, path, row);
-}
-
-bool Edit::put(Branch& branch, const Path& path, const Row& row) {
-  const Node* leaf = path.back();
+  const Node* leaf = descend(nodes_, branch, {row.key}, 0, &path);
+  if (leaf == nullptr) return false;
   const size_t index = leaf->lower_bound(row.key);
   const bool replaces = leaf->key_is(index, row.key);
   const bool appends = leaf->right() == kNoNode && index == leaf->count();
@@ -180,11 +177,8 @@ bool Edit::put(Branch& branch, const Path& path, const Row& row) {
 
 bool Edit::erase(Branch& branch, std::string_view key) {
   Path path;
-  return descend(nodes_, branch, {key}, 0, &path) != nullptr && erase(branch, path, key);
-}
-
-bool Edit::erase(Branch& branch, const Path& path, std::string_view key) {
-  const Node* leaf = path.back();
+  const Node* leaf = descend(nodes_, branch, {key}, 0, &path);
+  if (leaf == nullptr) return false;
   const size_t index = leaf->lower_bound(key);
   if (!leaf->key_is(index, key)) return true;
   --row_change_;
@@ -192,14 +186,13 @@ bool Edit::erase(Branch& branch, const Path& path, std::string_view key) {
                           write_change(nodes_, *leaf, {.index = index, .removes = true}));
 }
 
-bool Edit::change_in_place(const Path& path, const Splice& change) {
-  const Node& leaf = *path.back();
+bool Edit::change_in_place(const Branch& branch, const Node& leaf, const Splice& change) {
   const std::optional<size_t> size = NodeBuilder::size_after(leaf, change);
   if (!size || *size > nodes_.node_limit() || pages_for(*size) != leaf.pages()) return false;
   const uint64_t earliest = leaf.summary().earliest_expiry;
   if (NodeBuilder::removes_earliest(leaf, change)) return false;
   if (change.adds && earlier_expiry(earliest, change.adds->expiry) != earliest) return false;
-  const bool may_merge = !change.adds && path.size() > 1;
+  const bool may_merge = !change.adds && branch.root_level > 0;
   if (may_merge && is_underfull(leaf, nodes_.node_limit(), leaf.size() - *size)) return false;
 
   RT_CHECK(!in_place_);

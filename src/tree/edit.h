@@ -44,15 +44,11 @@ class Edit final : public NodeSource {
   [[nodiscard]] bool put(Branch& branch, const Row& row);
   // An absent key changes nothing, and returns true.
   [[nodiscard]] bool erase(Branch& branch, std::string_view key);
-  // The same two, for a caller that has descended to the key's leaf since the last change.
-  [[nodiscard]] bool put(Branch& branch, const Path& path, const Row& row);
-  [[nodiscard]] bool erase(Branch& branch, const Path& path, std::string_view key);
-  // The cheap way to make the usual change, which touches nothing but the leaf at the end of
-  // `path`. The change is only noted, and is made in place when it is committed. So its row must
-  // live until then, and this must be the edit's only use of that branch. Returns false, having
-  // done nothing, if the leaf would split or merge or its parent would change; use `put` or `erase`
-  // then.
-  [[nodiscard]] bool change_in_place(const Path& path, const Splice& change);
+  // The cheap way to make the usual change, which touches nothing but one leaf. The change is only
+  // noted, and is made in place when it is committed. So its row must live until then, and this
+  // must be the edit's only use of that branch. Returns false, having done nothing, if the leaf
+  // would split or merge or its parent would change; use `put` or `erase` then.
+  [[nodiscard]] bool change_in_place(const Branch& branch, const Node& leaf, const Splice& change);
   // Puts those of the packed rows that are in the branch. They must have passed count_sorted_rows.
   [[nodiscard]] bool put_sorted(Branch& branch, std::string_view packed);
   // Erases the first `limit` rows whose expiry is at or before `now_ms`, and returns how many.

@@ -14,6 +14,8 @@ class MemoryNodes : public NodeSource {
   explicit MemoryNodes(GroupId group = kFirstGroup) : counters_(Counters::first(group)) {}
 
   const Node* get(NodeId id) override { return nodes_.at(id).get(); }
+  const Node* peek(NodeId id) override { return holds(id) ? get(id) : nullptr; }
+  bool holds(NodeId id) const { return nodes_.contains(id); }
   Counters counters() const { return counters_; }
   size_t size() const { return nodes_.size(); }
 

@@ -1,0 +1,168 @@
+#include "group/logged_write.h"
+
+#include "base/check.h"
+#include "base/keys.h"
+#include "tree/encoding.h"
+
+namespace roamtree::group {
+namespace {
+
+// No Protocol Buffers message begins with this byte, since no field has the number zero.
+constexpr char kBatchMark = 0;
+
+// A write's first byte holds its kind, and these flags.
+constexpr uint8_t kKindMask = 3;
+constexpr uint8_t kIfPresent = 1 << 2;
+constexpr uint8_t kReturnPrevious = 1 << 3;
+constexpr uint8_t kHasIfValue = 1 << 4;
+constexpr uint8_t kHasCallerId = 1 << 5;
+constexpr uint8_t kHasTtl = 1 << 6;
+constexpr uint8_t kReserved = 1 << 7;
+
+constexpr size_t kCallerIdBytes = 16;
+// All of a write but its key and values: its flags, two fixed numbers and eight varints.
+constexpr size_t kMaxFramingBytes = 1 + 2 * sizeof(uint64_t) + 8 * tree::kMaxVarintBytes;
+
+char* put_sized(char* to, std::string_view bytes) {
+  return tree::put_bytes(tree::put_varint(to, bytes.size()), bytes);
+}
+
+// Each of these removes something from the front of `from`, and returns false if it is not there.
+bool take_bytes(std::string_view& from, uint64_t size, std::string_view& bytes) {
+  if (size > from.size()) return false;
+  bytes = {from.data(), size};
+  from.remove_prefix(size);
+  return true;
+}
+
+bool take_sized(std::string_view& from, size_t most, std::string_view& bytes) {
+  uint64_t size = 0;
+  return tree::take_varint(from, size) && size <= most && take_bytes(from, size, bytes);
+}
+
+template <typename T>
+bool take_fixed(std::string_view& from, T& value) {
+  if (sizeof(T) > from.size()) return false;
+  value = tree::load<T>(from.data());
+  from.remove_prefix(sizeof(T));
+  return true;
+}
+
+bool take_session_id(std::string_view& from, SessionId& id) {
+  return take_fixed(from, id.session) && tree::take_varint(from, id.sequence) &&
+         tree::take_varint(from, id.acknowledged) && tree::take_varint(from, id.created_ms);
+}
+
+bool take_write(std::string_view& from, LoggedWrite& write) {
+  uint8_t flags = 0;
+  if (!take_fixed(from, flags) || (flags & kReserved) != 0) return false;
+  write.kind = static_cast<pb::Write::Kind>(flags & kKindMask);
+  write.if_present = (flags & kIfPresent) != 0;
+  write.return_previous = (flags & kReturnPrevious) != 0;
+  if (!write.fits_in_batch() || !take_fixed(from, write.leaf_hint)) return false;
+  if (!take_sized(from, kMaxKeyBytes, write.key)) return false;
+  if (!take_sized(from, kMaxValueBytes, write.value)) return false;
+  if ((flags & kHasIfValue) != 0 && !take_sized(from, kMaxValueBytes, write.if_value.emplace())) {
+    return false;
+  }
+  if ((flags & kHasTtl) != 0) {
+    if (!tree::take_varint(from, write.ttl_ms) || write.ttl_ms == 0) return false;
+    if (!tree::take_varint(from, write.ttl_from_ms)) return false;
+  }
+  return (flags & kHasCallerId) != 0 ? take_bytes(from, kCallerIdBytes, write.caller_id)
+                                     : take_session_id(from, write.session_id);
+}
+
+uint8_t flags_of(const LoggedWrite& write) {
+  return write.kind | (write.if_present ? kIfPresent : 0) |
+         (write.return_previous ? kReturnPrevious : 0) | (write.if_value ? kHasIfValue : 0) |
+         (write.has_caller_id() ? kHasCallerId : 0) | (write.ttl_ms != 0 ? kHasTtl : 0);
+}
+
+}  // namespace
+
+LoggedWrite LoggedWrite::of(std::string_view key, const pb::Write& write, uint64_t ttl_from_ms) {
+  LoggedWrite view{.key = key,
+                   .kind = write.kind(),
+                   .if_present = write.if_present(),
+                   .return_previous = write.return_previous(),
+                   .value = write.value(),
+                   .caller_id = write.caller_id(),
+                   .ttl_ms = write.ttl_ms(),
+                   .ttl_from_ms = ttl_from_ms,
+                   .leaf_version = write.has_leaf() ? &write.leaf() : nullptr};
+  if (write.has_if_value()) view.if_value = write.if_value();
+  const pb::SessionId& id = write.session_id();
+  view.session_id = {id.session(), id.sequence(), id.acknowledged(), id.created_ms()};
+  return view;
+}
+
+std::string batch_header(uint64_t time_ms) {
+  char header[1 + tree::kMaxVarintBytes] = {kBatchMark};
+  return {header, tree::put_varint(header + 1, time_ms)};
+}
+
+void append_to_batch(const LoggedWrite& write, std::string& batch) {
+  RT_CHECK(write.fits_in_batch());
+  const size_t start = batch.size();
+  batch.resize(start + kMaxFramingBytes + write.key.size() + write.value.size() +
+               write.if_value.value_or("").size());
+  char* to = tree::put_fixed(tree::put_fixed(&batch[start], flags_of(write)), write.leaf_hint);
+  to = put_sized(put_sized(to, write.key), write.value);
+  if (write.if_value) to = put_sized(to, *write.if_value);
+  if (write.ttl_ms != 0) {
+    to = tree::put_varint(tree::put_varint(to, write.ttl_ms), write.ttl_from_ms);
+  }
+  if (write.has_caller_id()) {
+    RT_CHECK(write.caller_id.size() == kCallerIdBytes);
+    to = tree::put_bytes(to, write.caller_id);
+  } else {
+    const SessionId& id = write.session_id;
+    to = tree::put_varint(tree::put_fixed(to, id.session), id.sequence);
+    to = tree::put_varint(tree::put_varint(to, id.acknowledged), id.created_ms);
+  }
+  batch.resize(to - batch.data());
+}
+
+bool is_batch(std::string_view entry) { return entry.starts_with(kBatchMark); }
+
+BatchReader::BatchReader(std::string_view entry, size_t position) : size_(entry.size()) {
+  rest_ = is_batch(entry) ? entry.substr(1) : "";
+  malformed_ = !tree::take_varint(rest_, time_ms_);
+  if (position != 0) rest_ = entry.substr(position);
+}
+
+std::optional<LoggedWrite> BatchReader::next() {
+  std::optional<LoggedWrite> write;
+  if (malformed_ || rest_.empty()) return write;
+  malformed_ = !take_write(rest_, write.emplace());
+  if (malformed_) write.reset();
+  return write;
+}
+
+pb::Command to_command(const LoggedWrite& write, uint64_t time_ms) {
+  pb::Command command;
+  command.set_time_ms(time_ms);
+  pb::Command::KeyWrite& logged = *command.mutable_write();
+  logged.set_key(std::string(write.key));
+  logged.set_ttl_from_ms(write.ttl_from_ms);
+  pb::Write& copy = *logged.mutable_write();
+  copy.set_kind(write.kind);
+  copy.set_if_present(write.if_present);
+  copy.set_return_previous(write.return_previous);
+  copy.set_value(std::string(write.value));
+  if (write.if_value) copy.set_if_value(std::string(*write.if_value));
+  copy.set_ttl_ms(write.ttl_ms);
+  if (write.has_caller_id()) {
+    copy.set_caller_id(std::string(write.caller_id));
+    return command;
+  }
+  pb::SessionId& id = *copy.mutable_session_id();
+  id.set_session(write.session_id.session);
+  id.set_sequence(write.session_id.sequence);
+  id.set_acknowledged(write.session_id.acknowledged);
+  id.set_created_ms(write.session_id.created_ms);
+  return command;
+}
+
+}  // namespace roamtree::group

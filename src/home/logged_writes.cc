@@ -1,0 +1,82 @@
+#include "home/logged_writes.h"
+
+#include <algorithm>
+
+#include "group/fingerprint.h"
+#include "tree/rows.h"
+#include "walk/continuation.h"
+
+namespace roamtree::home {
+namespace {
+
+// What a row with a time to live takes, besides its key.
+constexpr size_t kHoldBytes = 96;
+// Odd, so that no two sequence numbers of a session have the same product.
+constexpr uint64_t kScatter = 0x9e3779b97f4a7c15;
+
+// A hash of the library's request ID, or else of the caller's own with its key.
+uint64_t request_of(const pb::Continuation& continuation) {
+  const pb::Write& write = continuation.write();
+  if (!write.has_caller_id()) {
+    return write.session_id().session() + write.session_id().sequence() * kScatter;
+  }
+  return group::hash_with_seed(continuation.key(), group::hash_with_seed(write.caller_id(), 0));
+}
+
+// Calls `use` with the key and the end of each row that the write gives a time to live.
+template <typename Use>
+void for_each_hold(const pb::Continuation& continuation, uint64_t ttl_from_ms, Use use) {
+  const pb::Write& write = continuation.write();
+  if (write.kind() != pb::Write::LOAD) {
+    if (write.ttl_ms() != 0) use(continuation.key(), ttl_from_ms + write.ttl_ms());
+    return;
+  }
+  for (tree::RowReader reader(write.value()); const auto row = reader.next();) {
+    if (row->expiry != tree::kNoExpiry) use(row->key, row->expiry);
+  }
+}
+
+}  // namespace
+
+bool LoggedWrites::has_attempt_at(const pb::Continuation& write) const {
+  return requests_.contains(request_of(write));
+}
+
+bool LoggedWrites::has_outlasted_a_hold(const std::string& key, const Clock& clock) const {
+  if (holds_.empty()) return false;
+  const auto holds = holds_.find(key);
+  return holds != holds_.end() && to_unix_ms(clock.wall()) >= holds->second.first_end_ms;
+}
+
+void LoggedWrites::add(replica::LogIndex index, pb::Continuation& continuation, Instant now,
+                       uint64_t ttl_from_ms) {
+  Entry& entry = entries_.emplace_back();
+  entry.index = index;
+  entry.at = now;
+  entry.request = request_of(continuation);
+  entry.bytes = walk::footprint(continuation);
+  for_each_hold(continuation, ttl_from_ms, [&](std::string_view key, uint64_t end_ms) {
+    KeyHolds& of_key = *holds_.try_emplace(std::string(key)).first;
+    Holds& holds = of_key.second;
+    holds.count++;
+    holds.first_end_ms = std::min(holds.first_end_ms, end_ms);
+    holds_in_order_.push_back(&of_key);
+    entry.holds++;
+    entry.bytes += kHoldBytes + key.size();
+  });
+  entry.continuation = std::move(continuation);
+  bytes_ += entry.bytes;
+  requests_.insert(entry.request);
+}
+
+void LoggedWrites::forget(const Entry& oldest) {
+  requests_.erase(oldest.request);
+  bytes_ -= oldest.bytes;
+  for (size_t count = 0; count < oldest.holds; ++count) {
+    auto& [key, holds] = *holds_in_order_.front();
+    holds_in_order_.pop_front();
+    if (--holds.count == 0) holds_.erase(key);
+  }
+}
+
+}  // namespace roamtree::home

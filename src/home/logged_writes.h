@@ -1,0 +1,69 @@
+// The writes that a home has logged and not yet applied: in the log's order, and by request ID.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/clock.h"
+#include "proto/walk.pb.h"
+#include "replica/state_machine.h"
+
+namespace roamtree::home {
+
+class LoggedWrites {
+ public:
+  struct Entry {
+    // The writes of a batch share an index.
+    replica::LogIndex index;
+    pb::Continuation continuation;
+    Instant at;
+    uint64_t request = 0;
+    size_t bytes = 0;
+    size_t holds = 0;
+  };
+
+  const std::deque<Entry>& all() const { return entries_; }
+  // About the memory that the entries take.
+  size_t bytes() const { return bytes_; }
+  // Whether an earlier attempt at the same request is among them. Requests are known by a hash, so
+  // once in a very long while this is true of another write, which then waits for nothing.
+  bool has_attempt_at(const pb::Continuation& write) const;
+  // Whether one of them gives the key a time to live that may have run out already.
+  bool has_outlasted_a_hold(const std::string& key, const Clock& clock) const;
+
+  // Takes the continuation's contents. The write's time to live counts from `ttl_from_ms`.
+  void add(replica::LogIndex index, pb::Continuation& continuation, Instant now,
+           uint64_t ttl_from_ms);
+  // If the oldest write was logged at `index`, passes its entry to `use` and removes it.
+  template <typename Use>
+  void take(replica::LogIndex index, Use use) {
+    if (entries_.empty() || entries_.front().index != index) return;
+    forget(entries_.front());
+    use(entries_.front());
+    entries_.pop_front();
+  }
+
+ private:
+  // A key's logged holds, which are writes with a time to live.
+  struct Holds {
+    size_t count = 0;
+    uint64_t first_end_ms = UINT64_MAX;
+  };
+  using KeyHolds = std::pair<const std::string, Holds>;
+
+  void forget(const Entry& oldest);
+
+  std::deque<Entry> entries_;
+  size_t bytes_ = 0;
+  absl::flat_hash_set<uint64_t> requests_;
+  absl::node_hash_map<std::string, Holds> holds_;
+  // These point into `holds_`, whose elements never move.
+  std::deque<KeyHolds*> holds_in_order_;
+};
+
+}  // namespace roamtree::home
