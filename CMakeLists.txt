@@ -13,8 +13,9 @@ include(cmake/layers.cmake)
 
 # From the bottom up. A layer may use only those before it.
 foreach(layer
-    src/base proto src/tree src/net src/store src/raft src/replica src/routing src/walk src/group
-    src/balance src/home src/client src/admin src/control src/server src/monitor src/gateway src/cli
+    src/base proto src/tree src/flow src/net src/store src/raft src/replica src/routing src/walk
+    src/group src/balance src/home src/client src/admin src/control src/server src/monitor
+    src/gateway src/cli
     tools/check tools/traffic tools/model tools/sim tools/simbench tools/bench tools/fuzz)
   add_subdirectory(${layer})
 endforeach()

@@ -23,6 +23,21 @@ inline constexpr LinkId kNoLink{0};
 
 inline constexpr size_t kMaxPacketBytes = 16 << 20;
 
+// How the loop that drives a process has fared since it began.
+struct LoopTimes {
+  // The time spent in turns and in writing their packets, and when the present turn began.
+  Duration busy{};
+  Instant turn_began = kNever;
+  // How often it was due to wake at a set time, and by how much in all it woke later than that.
+  int64_t timed_wake_ups = 0;
+  Duration lateness{};
+
+  void note_wake_up(Duration late) {
+    timed_wake_ups++;
+    lateness += late;
+  }
+};
+
 class Network {
  public:
   virtual ~Network() = default;
@@ -35,6 +50,7 @@ class Network {
   virtual size_t backlog(LinkId link) const = 0;
   // Closes the link. No call of link_closed follows.
   virtual void close(LinkId link) = 0;
+  virtual LoopTimes loop_times() const { return {}; }
   // How far apart each client's packets should be, for this process to keep up with all its
   // clients.
   virtual Duration wanted_pace() const { return {}; }

@@ -113,11 +113,12 @@ ClientCounters Engine::counters() const {
 }
 
 void Engine::receive(LinkId from, std::string_view bytes) {
-  pb::Packet* packet = transport_.open(from, bytes);
+  const flow::Working working(transport_.meter());
+  pb::Packet* packet = transport_.open(from, bytes, working.began());
   if (packet == nullptr) return link_closed(from, true);
   directory_.heard_from(PeerId{packet->sender()});
   if (packet->leaving()) directory_.suspect(PeerId{packet->sender()});
-  heard_at_ = clock_.now();
+  heard_at_ = working.began();
   walker_.relays().note_lag(PeerId{packet->sender()}, packet->lag_us() * 1us, heard_at_);
   const Duration asked =
       std::min<Duration>(std::chrono::microseconds(packet->pace_us()), kLongestPace);
@@ -150,7 +151,8 @@ void Engine::link_closed(LinkId link, bool ever_connected) {
 }
 
 Instant Engine::turn() {
-  const Instant now = clock_.now();
+  std::optional<flow::Working> working(transport_.meter());
+  const Instant now = working->began();
   const WallTime wall = clock_.wall();
   if (sleep_detector_.has_slept(now, wall)) take_new_identity();
   while (PendingCall* pending = pending_calls_.due(now)) timer_fired(*pending);
@@ -170,6 +172,7 @@ Instant Engine::turn() {
   wake = std::min(wake, discovery_.turn());
   if (lanes_.has_room_for_queued()) wake = now;
   report_.send_if_due(transport_, now);
+  working.reset();
   wake = std::min(wake, transport_.flush());
   large_bytes_this_turn_ = 0;
   wake = std::min(wake, pending_calls_.next_due());

@@ -84,6 +84,7 @@ Duration SlowServerDetector::measure_wait(Instant due, Instant last_turn, Instan
   const double passed = (now - std::exchange(ticked_at_, now)) / 1.0s;
   if (used >= kSaturatedShare * passed) saturated_until_tick_ = ticks_ + kSaturatedTicks;
   const Duration sync_time = host_.take_sync_time();
+  transport_.meter().note_surroundings(std::max(host_.wait_for_disk(now), sync_time), remoteness_);
   // A busy process may itself have caused any delay since the last turn. And the disk is given
   // work, and heard from, only between turns, so one turn's length of the wait for the disk is
   // discounted too.

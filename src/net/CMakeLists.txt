@@ -1,1 +1,1 @@
-roamtree_layer(net USES roamtree_base roamtree_proto OpenSSL::SSL)
+roamtree_layer(net USES roamtree_flow OpenSSL::SSL)

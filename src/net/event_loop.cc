@@ -6,7 +6,7 @@
 namespace roamtree::net {
 
 EventLoop::EventLoop(const LoopSettings& settings)
-    : turns_(settings.pace), network_(settings.links, clock_, poller_, turns_.pace()) {}
+    : turns_(settings.pace), network_(settings.links, clock_, poller_, turns_) {}
 
 void EventLoop::post(Task task) {
   {
@@ -37,9 +37,11 @@ bool EventLoop::pause(Instant deadline) {
   if (!turns_.is_pacing() || network_.is_behind()) return true;
   const Instant began = clock_.now();
   if (began >= turns_.resume_at()) return true;
-  sleep_for(std::min({turns_.resume_at(), network_.next_flush(), deadline}) - began);
+  const Instant until = std::min({turns_.resume_at(), network_.next_flush(), deadline});
+  sleep_for(until - began);
   // A turn taken at the deadline would just miss the work that the caller is about to bring.
   const Instant now = clock_.now();
+  if (until > began) note_wake_up(until, now);
   return now >= turns_.resume_at() && now < deadline;
 }
 
@@ -60,7 +62,15 @@ bool EventLoop::wait(Instant deadline) {
   const std::span<const epoll_event> events = poller_.wait(may_block ? until - now : 0ns);
   asleep_ = false;
   network_.note(events);
-  return has_tasks || !events.empty() || clock_.now() >= due;
+  const Instant woke = clock_.now();
+  if (may_block && until > now && woke >= until) note_wake_up(until, woke);
+  return has_tasks || !events.empty() || woke >= due;
+}
+
+void EventLoop::note_wake_up(Instant due, Instant now) {
+  // The kernel's timers have some slack even on an idle machine.
+  constexpr Duration kSlack = 100us;
+  turns_.note_wake_up(std::max(now - due - kSlack, Duration{}));
 }
 
 bool EventLoop::has_posted() {

@@ -58,6 +58,7 @@ class EventLoop final : private Turns::Inputs {
  private:
   bool pause(Instant deadline);
   bool wait(Instant deadline);
+  void note_wake_up(Instant due, Instant now);
   bool has_posted();
 
   size_t deliver(Process& process) override { return network_.deliver(process); }

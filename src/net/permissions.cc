@@ -23,7 +23,7 @@ using enum Role;
 // Whatever is not listed here may be sent by servers alone. The servers' fields are listed all the
 // same, so that a test can insist that somebody has thought about each new field.
 constexpr Permission kPermissions[] = {
-    {kReadOnly, "Packet", "cluster sender number continuations recalls control calls"},
+    {kReadOnly, "Packet", "cluster sender number continuations recalls control calls signal"},
     {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us lag_us leaving"},
     {kServer, "Packet", "replies replication moves feature_level"},
 
@@ -60,6 +60,9 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "Step", "process level group node move why"},
     {kReadOnly, "Step.Move", "COPY FETCH CHECK SHIP HOME"},
     {kReadOnly, "DirectoryQuery", "known_version"},
+    // A client's signal affects only how the packets to that client are batched.
+    {kReadOnly, "Signal", "busy overhead queue_us late_us network_us disk_us congested"},
+    {kReadOnly, "Signal", "cost_ns per_s stamp_us echo_us"},
     // These figures are only displayed, and are labelled as what clients report.
     {kReadOnly, "Calls", "lookups scans writes refused unknown"},
     {kReadOnly, "Latencies", "counts total_ns"},

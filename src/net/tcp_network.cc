@@ -24,11 +24,12 @@ constexpr Instant kAtOnce{};
 
 }  // namespace
 
-TcpNetwork::TcpNetwork(const LinkSettings& settings, const Clock& clock, Poller& poller, Pace& pace)
+TcpNetwork::TcpNetwork(const LinkSettings& settings, const Clock& clock, Poller& poller,
+                       Turns& turns)
     : settings_(settings),
       clock_(clock),
       poller_(poller),
-      pace_(pace),
+      turns_(turns),
       quotas_(settings.per_host),
       read_buffer_(settings.tls ? 2 * kReadBytes : kReadBytes),
       resolver_([this](const Address& address, std::optional<Endpoint> endpoint) {

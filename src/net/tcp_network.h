@@ -18,10 +18,10 @@
 
 #include "base/network.h"
 #include "net/link.h"
-#include "net/pace.h"
 #include "net/poller.h"
 #include "net/quotas.h"
 #include "net/resolver.h"
+#include "net/turns.h"
 
 namespace roamtree::net {
 
@@ -55,7 +55,7 @@ struct LinkSettings {
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(const LinkSettings& settings, const Clock& clock, Poller& poller, Pace& pace);
+  TcpNetwork(const LinkSettings& settings, const Clock& clock, Poller& poller, Turns& turns);
 
   // Empty on success; otherwise a sentence that says what is wrong and what to do.
   [[nodiscard]] std::optional<std::string> listen(const std::string& address);
@@ -69,8 +69,9 @@ class TcpNetwork final : public Network {
   void favour(LinkId link) override;
   const Principal* principal_of(LinkId link) const override;
   std::string last_refusal() const override { return last_refusal_; }
-  void keep_pace(Duration pace) override { pace_.keep(pace); }
-  Duration wanted_pace() const override { return pace_.asked_of_clients(); }
+  LoopTimes loop_times() const override { return turns_.times(); }
+  void keep_pace(Duration pace) override { turns_.pace().keep(pace); }
+  Duration wanted_pace() const override { return turns_.pace().asked_of_clients(); }
 
   // Takes note of what the poller reported.
   void note(std::span<const epoll_event> events);
@@ -134,7 +135,7 @@ class TcpNetwork final : public Network {
   const LinkSettings settings_;
   const Clock& clock_;
   Poller& poller_;
-  Pace& pace_;
+  Turns& turns_;
   Descriptor listener_;
   Instant accept_at_ = kNever;
 

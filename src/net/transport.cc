@@ -174,6 +174,8 @@ pb::Packet* Transport::any_outgoing(Instant heard_since) {
 Instant Transport::flush() {
   finish_reply();
   const Instant now = clock_.now();
+  flushed_at_ = now;
+  meter_.end_turn(now, network_.loop_times());
   Instant next_due = kNever;
   std::erase_if(scheduled_, [&](PeerId id) {
     Peer& peer = peer_for(id);
@@ -181,7 +183,7 @@ Instant Transport::flush() {
       next_due = std::min(next_due, peer.due_at);
       return false;
     }
-    send(peer);
+    send(peer, now);
     peer.sent_at = now;
     if (peer.address.empty() && peer.accepted == kNoLink) peers_.erase(id);
     return true;
@@ -189,9 +191,12 @@ Instant Transport::flush() {
   return next_due;
 }
 
-void Transport::send(Peer& peer) {
+void Transport::send(Peer& peer, Instant now) {
   if (const LinkId link = link_to(peer); link != kNoLink) {
     network_.note_gap(link, peer.due_at - peer.sent_at);
+    if (peer.path.has_news(meter_) && (!address_.empty() || links_[link].has_brought_signal)) {
+      peer.path.tell(meter_, now, *peer.packet.mutable_signal());
+    }
     serialize(peer, link, peer.packet);
     if (!kMostBytesInPacket.is_exceeded_by(outgoing_.size() + peer.encoded.size()) &&
         peer.continuations <= kMaxContinuationsPerPacket) {
@@ -249,11 +254,12 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
 
 void Transport::transmit(LinkId link) {
   network_.send(link, outgoing_);
+  meter_.note_packet();
   traffic_.packets_sent++;
   traffic_.bytes_sent += outgoing_.size();
 }
 
-pb::Packet* Transport::open(LinkId from, std::string_view bytes) {
+pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   const Principal* principal = network_.principal_of(from);
   const bool is_restricted = principal != nullptr && principal->role != Role::kServer;
   if (is_restricted && !is_permitted(from, *principal, bytes)) return nullptr;
@@ -270,6 +276,7 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes) {
     return nullptr;
   }
   if (is_from_outdated_server()) return nullptr;
+  meter_.note_packet();
   traffic_.packets_received++;
   traffic_.bytes_received += bytes.size();
   LinkState& state = links_[from];
@@ -285,13 +292,24 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes) {
     if (state.dialled != peer.id) peer.accepted = from;
   }
   if (!address_.empty() && !peer.address.empty()) network_.favour(from);
-  peer.packet_at = clock_.now();
+  peer.packet_at = now;
   if (incoming_.wall_ms() != 0 && !peer.address.empty()) {
     peer.clock.read_stamps(incoming_, *peer.packet_at, clock_);
+  }
+  if (incoming_.has_signal()) {
+    state.has_brought_signal = true;
+    hear_signal(peer);
   }
   // A newer link from this peer may have come and gone.
   if (peer.dialled == kNoLink && peer.accepted == kNoLink) peer.accepted = from;
   return &incoming_;
+}
+
+void Transport::hear_signal(Peer& peer) {
+  const std::optional<Duration> unexplained =
+      peer.path.hear(incoming_.signal(), meter_.signal(), *peer.packet_at);
+  // A client's word must not make a server seem slow.
+  if (unexplained && !peer.address.empty()) meter_.note_unexplained_delay(*unexplained);
 }
 
 // Only servers stamp their packets with the time.
@@ -376,6 +394,18 @@ bool Transport::is_down(PeerId server) const {
 Duration Transport::silence_of(PeerId peer) const {
   const Peer* found = find(peer);
   return found == nullptr || !found->packet_at ? Duration::max() : clock_.now() - *found->packet_at;
+}
+
+const flow::Signal& Transport::signal_of(PeerId peer) const {
+  static constexpr flow::Signal kIdle;
+  if (peer == self_) return meter_.signal();
+  const Peer* found = find(peer);
+  return found != nullptr ? found->path.signal(flushed_at_) : kIdle;
+}
+
+Duration Transport::round_trip_to(PeerId peer) const {
+  const Peer* found = find(peer);
+  return found != nullptr ? found->path.round_trip() : 0ns;
 }
 
 Instant Transport::last_sent_to(PeerId peer) const {

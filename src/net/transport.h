@@ -26,6 +26,8 @@
 #include "base/features.h"
 #include "base/ids.h"
 #include "base/network.h"
+#include "flow/meter.h"
+#include "flow/path.h"
 #include "net/aliases.h"
 #include "net/duplicate_filter.h"
 #include "net/peer_clock.h"
@@ -105,7 +107,8 @@ class Transport {
   // Parses a packet and notes where its sender can be reached. The result lasts until the next
   // call. Null, with the link closed, if it is malformed, from another cluster, or forbidden to
   // the sender's role.
-  pb::Packet* open(LinkId from, std::string_view bytes);
+  pb::Packet* open(LinkId from, std::string_view bytes, Instant now);
+  pb::Packet* open(LinkId from, std::string_view bytes) { return open(from, bytes, clock_.now()); }
   // Messages that were waiting for this link are lost with it. Returns the server that this leaves
   // with no link, or kNobody.
   PeerId link_closed(LinkId link);
@@ -130,6 +133,14 @@ class Transport {
   std::string last_refusal() const { return network_.last_refusal(); }
   const Traffic& traffic() const { return traffic_; }
 
+  // Measures this process's signal, which its packets state. `flush` ends the meter's turn.
+  flow::Meter& meter() { return meter_; }
+  const flow::Meter& meter() const { return meter_; }
+  // What a peer last stated, or else the signal of an idle process. Valid until the next packet.
+  const flow::Signal& signal_of(PeerId peer) const;
+  // Without any queueing. Zero if it is not known.
+  Duration round_trip_to(PeerId peer) const;
+
  private:
   struct Peer {
     PeerId id;
@@ -139,6 +150,7 @@ class Transport {
     Instant redial_at{};
     std::optional<Instant> packet_at;
     PeerClock clock;
+    flow::Path path;
     Instant sent_at{};
     // When its packet must leave; kNever while there is nothing to send.
     Instant due_at = kNever;
@@ -156,6 +168,7 @@ class Transport {
     Aliases aliases;
     uint64_t packets_sent = 0;
     DuplicateFilter duplicates;
+    bool has_brought_signal = false;
   };
 
   bool is_permitted(LinkId from, const Principal& principal, std::string_view bytes);
@@ -170,7 +183,8 @@ class Transport {
   void add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer);
   void clear_messages(Peer& peer);
   bool parse(std::string_view bytes, bool is_restricted);
-  void send(Peer& peer);
+  void hear_signal(Peer& peer);
+  void send(Peer& peer, Instant now);
   void send_in_parts(Peer& peer, LinkId link);
   // `serialize` stamps a packet and encodes it into outgoing_, and `transmit` sends that.
   void serialize(const Peer& peer, LinkId link, pb::Packet& packet);
@@ -197,7 +211,9 @@ class Transport {
   pb::Reply reply_;
   Peer* reply_for_ = nullptr;
   std::string outgoing_;
+  Instant flushed_at_{};
   Traffic traffic_;
+  flow::Meter meter_{clock_};
 };
 
 }  // namespace roamtree::net

@@ -17,6 +17,7 @@ size_t deliver_in_stages(Process& process, Turns::Inputs& inputs) {
 }  // namespace
 
 void Turns::take(Process& process, Inputs& inputs, Instant start) {
+  times_.turn_began = start;
   const bool in_stages = pacer_.is_pacing() && inputs.favours_any();
   const size_t arrivals = in_stages ? deliver_in_stages(process, inputs) : inputs.deliver(process);
   pacer_.set_pace(pace_.of_turns());
@@ -26,7 +27,8 @@ void Turns::take(Process& process, Inputs& inputs, Instant start) {
 }
 
 void Turns::note_work(Instant start, Instant end) {
-  busy_time_ += end - start;
+  times_.busy += end - start;
+  times_.turn_began = kNever;
   pace_.note_work(start, end);
 }
 

@@ -32,7 +32,11 @@ class Turns {
   void take(Process& process, Inputs& inputs, Instant start);
   // The loop has worked from `start` until `end`, on a turn or on writing what one sent.
   void note_work(Instant start, Instant end);
-  Duration busy_time() const { return busy_time_; }
+  // The loop was due to wake at a set time, and was this late.
+  void note_wake_up(Duration late) { times_.note_wake_up(late); }
+  Duration busy_time() const { return times_.busy; }
+  // For the process, during a turn.
+  LoopTimes times() const { return times_; }
 
   // While this is true, the next turn is at `resume_at`, whatever arrives.
   bool is_pacing() const { return pacer_.is_pacing(); }
@@ -50,7 +54,7 @@ class Turns {
   Pacer pacer_;
   // The first turn is due at once.
   Instant wanted_at_{};
-  Duration busy_time_{};
+  LoopTimes times_;
 };
 
 }  // namespace roamtree::net

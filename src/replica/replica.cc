@@ -124,6 +124,7 @@ void Replica::apply_committed() {
   const size_t entries = may_begin_entry() ? settings.apply_entries_per_turn : 1;
   const LogIndex last = std::min(raft_.commit_index(), applied_ + entries);
   stalled_at_.reset();
+  flow::Timing timing(context_.transport.meter(), flow::Work::kApply, 0);
   for (size_t bytes = 0; applied_ < last && bytes < settings.apply_bytes_per_turn; ++applied_) {
     const raft::Entry& entry = raft_.entry(applied_ + 1);
     if (!raft::is_command(entry.kind)) continue;
@@ -133,6 +134,7 @@ void Replica::apply_committed() {
       stalled_at_ = pager_.loads_completed();
       return prefetch();
     }
+    timing.add_count(1);
   }
 }
 

@@ -9,6 +9,16 @@
 #include "walk/continuation.h"
 
 namespace roamtree::server {
+namespace {
+
+flow::Work work_of(const pb::Continuation& continuation) {
+  if (continuation.relay_to() != 0) return flow::Work::kForward;
+  if (continuation.has_write()) return flow::Work::kWrite;
+  if (continuation.has_check()) return flow::Work::kCheck;
+  return continuation.has_fetch() ? flow::Work::kLeaf : flow::Work::kRead;
+}
+
+}  // namespace
 
 Server::Server(const ServerSettings& settings, Network& network, const Clock& clock, Random& random,
                store::Disk& disk)
@@ -31,7 +41,8 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
 
 void Server::receive(LinkId from, std::string_view bytes) {
   if (fatal_error()) return;
-  pb::Packet* packet = transport_.open(from, bytes);
+  const flow::Working working(transport_.meter());
+  pb::Packet* packet = transport_.open(from, bytes, working.began());
   if (packet == nullptr) return;
   const PeerId sender{packet->sender()};
   directory_.heard_from(sender);
@@ -73,6 +84,7 @@ void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogge
   if (backlogged || !operation_admission_.try_admit()) {
     return walker.refuse(continuation, pb::Reply::OVERLOADED);
   }
+  const flow::Timing timing(transport_.meter(), work_of(continuation));
   walker.arrive(continuation);
 }
 
@@ -84,11 +96,18 @@ void Server::link_closed(LinkId link, bool /*ever_connected*/) {
 }
 
 void Server::head_start() {
+  const flow::Working working(transport_.meter());
   if (!fatal_error()) replicas_.head_start();
 }
 
 Instant Server::turn() {
   if (fatal_error()) return kNever;
+  const Instant wake = run_due_work();
+  return std::min(wake, transport_.flush());
+}
+
+Instant Server::run_due_work() {
+  const flow::Working working(transport_.meter());
   operation_admission_.end_turn();
   control_admission_.end_turn();
   clock_.follow_jump_if_correction([this] { return time_sources(); });
@@ -101,8 +120,7 @@ Instant Server::turn() {
   transport_.set_lag(std::chrono::round<Duration>(load.lag_ms * 1.0ms));
   Instant wake = control_plane_.turn();
   wake = std::min(wake, homes_.turn());
-  wake = std::min(wake, replicas_.flush());
-  return std::min(wake, transport_.flush());
+  return std::min(wake, replicas_.flush());
 }
 
 std::optional<store::Status> Server::fatal_error() const {

@@ -72,9 +72,11 @@ class Server final : public Process {
   const balance::Recorder& recorder() { return homes_.recorder(); }
   std::vector<pb::Outage> outages() const { return homes_.outages(); }
   const balance::Load& load() const { return homes_.load(); }
+  const flow::Signal& signal() const { return transport_.meter().signal(); }
   const routing::Directory& directory() const { return directory_; }
 
  private:
+  Instant run_due_work();
   void receive_control(LinkId from, const pb::Packet& packet);
   void admit(PeerId sender, pb::Continuation& continuation, bool backlogged);
   control::GuardedClock::TimeSources time_sources() const;

@@ -59,7 +59,9 @@ void PricedHost::accept(Parcel parcel) {
 
 Instant PricedHost::run() {
   const Instant start = true_time();
-  if (!std::exchange(waited_for_core_, false) && machine().free_at(start) > start) {
+  const bool has_waited = std::exchange(waited_for_core_, false);
+  if (!has_waited) turns_->note_wake_up(machine().free_at(start) - start);
+  if (!has_waited && machine().free_at(start) > start) {
     waited_for_core_ = true;
     sleep_until(machine().free_at(start));
     return start;

@@ -64,6 +64,7 @@ class PricedHost final : public Host, private net::Turns::Inputs {
   std::optional<Duration> busy_time() const override { return turns_->busy_time(); }
 
   void send(LinkId link, std::string_view packet) override;
+  LoopTimes loop_times() const override { return turns_->times(); }
   Duration wanted_pace() const override { return turns_->pace().asked_of_clients(); }
   void keep_pace(Duration pace) override { turns_->pace().keep(pace); }
   void note_gap(LinkId link, Duration gap) override { links_[link].gap = gap; }

@@ -45,7 +45,7 @@ void Host::stop() {
   process_ = nullptr;
   stops_++;
   paused_ = false;
-  next_turn_ = kNever;
+  next_turn_ = wanted_at_ = kNever;
   forget_process();
 }
 
@@ -68,6 +68,7 @@ void Host::post_after(Duration delay, Task task) {
 
 void Host::wake_at(Instant when) {
   if (!running() || current_host == this) return;
+  wanted_at_ = std::min(wanted_at_, std::max(when, clock_.busy_until()));
   when = std::max({when, earliest_turn_, clock_.busy_until()});
   if (when >= next_turn_) return;
   next_turn_ = when;
@@ -86,6 +87,7 @@ void Host::turn() {
 }
 
 Instant Host::run() {
+  times_.note_wake_up(std::max(scheduler_.now() - std::exchange(wanted_at_, kNever), Duration{}));
   earliest_turn_ = scheduler_.now() + pace_;
   for (Task& task : std::exchange(inbox_, {})) task();
   const Instant due = process_->turn();
@@ -103,6 +105,12 @@ void Host::hand_over(const Parcel& parcel) {
 
 void Host::transmit(LinkId link, std::string packet, const Postmark& postmark) {
   fabric_.send(link, std::move(packet), postmark);
+}
+
+LoopTimes Host::loop_times() const {
+  LoopTimes times = times_;
+  times.busy = clock_.spent();
+  return times;
 }
 
 LinkId Host::dial(const std::string& address) { return fabric_.dial(*this, address); }

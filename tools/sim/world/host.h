@@ -80,6 +80,7 @@ class Host : public Network {
   void send(LinkId link, std::string_view packet) override;
   size_t backlog(LinkId link) const override;
   void close(LinkId link) override;
+  LoopTimes loop_times() const override;
 
  protected:
   friend class Fabric;
@@ -115,6 +116,9 @@ class Host : public Network {
   Duration pace_{};
   Instant earliest_turn_{};
   Instant next_turn_ = kNever;
+  // When the next turn would have been, but for the pace.
+  Instant wanted_at_ = kNever;
+  LoopTimes times_;
   std::vector<Task> inbox_;
 };
 

@@ -1,0 +1,1 @@
+roamtree_layer(flow USES roamtree_base roamtree_proto)

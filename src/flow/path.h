@@ -1,0 +1,40 @@
+// What a process knows of one peer's load, and of the network between the two.
+//
+// Once in each round of its meter, a process puts its signal into its next packet for the peer,
+// with a stamp of its clock and an echo of the peer's last stamp, as TCP's timestamps do. The echo
+// gives the round trip. What of that is neither the path's usual length nor waiting that the two
+// processes have stated was spent in a queue that neither can see.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/clock.h"
+#include "flow/meter.h"
+#include "flow/signal.h"
+
+namespace roamtree::flow {
+
+class Path {
+ public:
+  // Whether the peer has not been told of the meter's latest round.
+  bool has_news(const Meter& meter) const { return told_round_ != meter.round(); }
+  void tell(const Meter& meter, Instant now, pb::Signal& stated);
+  // Returns the part of the round trip that is unexplained, if the message gives a round trip.
+  std::optional<Duration> hear(const pb::Signal& stated, const Signal& own, Instant now);
+
+  // That of an idle process, unless the peer has said otherwise in the last half minute.
+  const Signal& signal(Instant now) const;
+  // The shortest of late. Zero until there has been one.
+  Duration round_trip() const { return round_trip_; }
+
+ private:
+  Signal signal_;
+  uint64_t told_round_ = 0;
+  std::optional<Instant> heard_at_;
+  uint32_t stamp_us_ = 0;
+  Duration round_trip_{};
+  std::optional<Instant> timed_at_;
+};
+
+}  // namespace roamtree::flow
