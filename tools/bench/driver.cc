@@ -11,6 +11,7 @@ namespace {
 // A client that has fallen behind must still read its answers.
 constexpr size_t kMaxSendsPerTurn = 1'000;
 constexpr size_t kHistoryWriteBytes = 64 << 10;
+constexpr Duration kLongestWaitForOthers = 1s;
 
 CallerSettings caller_settings(const Settings& settings) {
   return {.workload = settings.workload,
@@ -43,7 +44,7 @@ Tally Driver::run(const Stage& stage) {
 
   // A client that stopped answering the servers could hold up the last operations of the others, if
   // it has a lease. So it goes on until those are either done or too late anyway.
-  const Instant others_done = now() + p99_limit_;
+  const Instant others_done = now() + std::min(p99_limit_, kLongestWaitForOthers);
   while (caller_.in_flight() > 0 || now() < others_done) target_->run_until(now() + 1ms);
   live_.in_flight = 0;
   save_recorded(0);

@@ -77,7 +77,7 @@ TEST(CapacityTest, AWrongAnswerEndsTheSearchWithNoCapacity) {
   }
 }
 
-// The noise spoils about one long trial in five, and would one short trial in twelve by the whole
+// The noise spoils about one long trial in six, and would one short trial in twelve by the whole
 // rule.
 TEST(CapacityTest, SearchesOfANoisySystemAgree) {
   constexpr double kCapacity = 1'500'000;

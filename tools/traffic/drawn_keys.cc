@@ -1,5 +1,7 @@
 #include "traffic/drawn_keys.h"
 
+#include <algorithm>
+
 #include "traffic/seating.h"
 
 namespace roamtree::traffic {
@@ -27,13 +29,18 @@ void DrawnKeys::Digits::write(uint64_t number, std::string& to) const {
 
 std::optional<uint64_t> DrawnKeys::Digits::read(std::string_view& from) const {
   if (from.size() < count) return std::nullopt;
+  // Only the last digit can overflow the number.
   uint64_t number = 0;
+  uint8_t last = 0;
+  uint8_t highest = 0;
   for (const char character : from.substr(0, count)) {
-    const uint8_t digit = static_cast<uint8_t>(character) - zero;
-    if (digit >= base || __builtin_mul_overflow(number, base, &number) ||
-        __builtin_add_overflow(number, digit, &number)) {
-      return std::nullopt;
-    }
+    number = number * base + last;
+    last = static_cast<uint8_t>(character) - zero;
+    highest = std::max(highest, last);
+  }
+  if (highest >= base || __builtin_mul_overflow(number, base, &number) ||
+      __builtin_add_overflow(number, last, &number)) {
+    return std::nullopt;
   }
   from.remove_prefix(count);
   return number;

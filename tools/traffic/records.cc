@@ -43,12 +43,13 @@ uint32_t checksum(Key key, std::string_view value) {
   return htole32(XXH3_64bits_withSeed(value.data(), value.size() - sizeof(uint32_t), key.hash()));
 }
 
-// The whole of a value that is too short to be unique.
-std::string short_value(Key key, size_t size) {
-  const uint64_t first = mix(key.hash(), size);
-  const uint64_t words[] = {htole64(first), htole64(mix(first))};
-  static_assert(sizeof words >= kUniqueValueBytes);
-  return {reinterpret_cast<const char*>(words), size};
+// Calls `visit(index, byte)` for each byte of a value that is too short to be unique.
+void visit_short_value(Key key, size_t size, const auto& visit) {
+  uint64_t word = size == 0 ? 0 : mix(key.hash(), size);
+  for (size_t at = 0; at < size; ++at) {
+    if (at == sizeof word) word = mix(word);
+    visit(at, static_cast<char>(word >> at % sizeof word * 8));
+  }
 }
 
 }  // namespace
@@ -96,8 +97,11 @@ std::optional<Key> Records::decode(std::string_view bytes) const {
 std::string Records::make_value(Key key, uint32_t writer, uint64_t nonce, bool recorded) const {
   size_t size = size_of_value(nonce);
   if (recorded) size = std::clamp(size, kUniqueValueBytes, kMaxRecordedValueBytes);
-  if (size < kUniqueValueBytes) return short_value(key, size);
   std::string value(size, '\0');
+  if (size < kUniqueValueBytes) {
+    visit_short_value(key, size, [&](size_t at, char byte) { value[at] = byte; });
+    return value;
+  }
   store(htole32(writer), &value[0]);
   for (size_t at = sizeof writer; at < size; at += sizeof nonce) {
     nonce = mix(nonce);
@@ -109,8 +113,9 @@ std::string Records::make_value(Key key, uint32_t writer, uint64_t nonce, bool r
 
 std::optional<uint32_t> Records::writer_of(Key key, std::string_view value) const {
   if (value.size() < kUniqueValueBytes) {
-    const bool is_valid = value.size() >= value_bytes_.least && value.size() <= value_bytes_.most &&
-                          value == short_value(key, value.size());
+    bool is_valid = value.size() >= value_bytes_.least && value.size() <= value_bytes_.most;
+    visit_short_value(key, value.size(),
+                      [&](size_t at, char byte) { is_valid &= value[at] == byte; });
     return is_valid ? std::optional(kLoader) : std::nullopt;
   }
   if (load<uint32_t>(&value[value.size() - sizeof(uint32_t)]) != checksum(key, value)) {

@@ -213,8 +213,9 @@ std::string describe_rate(const Shape::Rate& rate) {
 
 }  // namespace
 
-uint64_t Shape::Heat::size(uint64_t keys) const {
-  return std::clamp<uint64_t>(std::llround(std::pow(keys, size_exponent_percent / 100.0)), 1, keys);
+uint64_t Shape::Heat::size(uint64_t index_keys) const {
+  return std::clamp<uint64_t>(std::llround(std::pow(index_keys, size_exponent_percent / 100.0)), 1,
+                              index_keys);
 }
 
 Shape draw_shape(uint64_t number) {

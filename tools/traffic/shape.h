@@ -105,7 +105,7 @@ struct Shape {
     // How far it slides in a second, in hundredths of the width of a place. Negative is downwards.
     int32_t slide_percent = 0;
 
-    uint64_t size(uint64_t keys) const;
+    uint64_t size(uint64_t index_keys) const;
   };
 
   enum class Profile { kFlat, kSteps, kSwings, kBursts };

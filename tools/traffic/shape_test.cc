@@ -95,5 +95,28 @@ TEST(ShapeTest, KeysKeepToTheirSizesAndSortAsNumbers) {
   }
 }
 
+TEST(ShapeTest, NoDamagedKeyOrValuePassesForTheOneThatWasWritten) {
+  for (uint64_t number = 0; number < 50; ++number) {
+    const Records records(draw_shape(number), 40'000'000);
+    for (const Key key : {Key{3, 77}, Key{3, 77, mix(number)}}) {
+      const std::string bytes = records.encode(key);
+      for (size_t at = 0; at < bytes.size(); ++at) {
+        std::string damaged = bytes;
+        damaged[at] += 1 + mix(at, number) % 255;
+        const std::optional<Key> other = records.decode(damaged);
+        ASSERT_TRUE(!other || records.encode(*other) == damaged);
+        ASSERT_NE(records.decode(bytes.substr(0, at)), key);
+      }
+      const std::string value = records.make_value(key, 1, number);
+      ASSERT_TRUE(records.writer_of(key, value));
+      for (size_t at = 0; at < value.size(); ++at) {
+        std::string damaged = value;
+        damaged[at] ^= 1;
+        ASSERT_FALSE(records.writer_of(key, damaged));
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace roamtree::traffic

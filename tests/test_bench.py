@@ -1,0 +1,42 @@
+"""The benchmark's command, on a real cluster. Nothing here judges speed."""
+
+import json
+import subprocess
+import time
+
+import pytest
+
+from harness import BENCH, TIMEOUT_S
+
+
+def start(cluster, command, index, *flags):
+    words = [*index, "--keys", 20_000, "--timeout", TIMEOUT_S, *flags]
+    return subprocess.Popen([BENCH, command, "--json", "--cluster", cluster.addresses,
+                             *map(str, words)], stdout=subprocess.PIPE, text=True)
+
+
+def finish(process):
+    output = process.communicate(timeout=2 * TIMEOUT_S)[0]
+    assert process.returncode == 0, output[:2000]
+    return json.loads(output)
+
+
+# A queue that runs downwards, and a drain. Both have reverse scans and keys of unusual sizes.
+@pytest.mark.parametrize("shape", [8, 4])
+def test_a_shape_is_run_in_parts_and_every_answer_is_right(new_cluster, tmp_path, shape):
+    cluster = new_cluster()
+    index = ["--workload", "random", "--shape", shape]
+    finish(start(cluster, "load", index))
+    flags = ["--clients", 2, "--rate", 1000, "--seconds", 2, "--warmup", 0,
+             "--start-at", time.time() + 3]
+    parts = [start(cluster, "run", index, *flags, "--part", f"{part}/2") for part in range(2)]
+    paths = [tmp_path / f"{part}.json" for part in range(2)]
+    for path, part in zip(paths, parts):
+        path.write_text(json.dumps(finish(part)))
+
+    run = json.loads(subprocess.check_output([BENCH, "report", "--json", *paths]))
+    assert (run["shape"], run["wrong_answers"], run["errors"]) == (shape, 0, 0), run["examples"]
+    assert "downwards" in run["shape_description"]
+    assert run["audited_calls"] > 0 and run["rows_per_s"] > 0
+    assert len(run["p99_ms_by_second"]["scan"]) == 2
+    finish(start(cluster, "count", index))
