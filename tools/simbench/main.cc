@@ -152,7 +152,4 @@ int main(int argc, char** argv) {
 }  // namespace
 }  // namespace roamtree::sim
 
-// Hundreds of processes share one core's TLB, so huge pages save much time.
-const char* malloc_conf = "thp:always,narenas:1,dirty_decay_ms:-1";
-
 int main(int argc, char** argv) { return roamtree::sim::main(argc, argv); }
