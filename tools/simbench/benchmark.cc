@@ -25,6 +25,8 @@ BenchmarkSettings completed(BenchmarkSettings settings) {
   settings.client.options.timeout = settings.timeout;
   scale_settings(settings.fleet.scale, settings.server, settings.client);
   leave_data_in_place(settings.server);
+  // A segment is filled with zeros beforehand, and here those take memory.
+  settings.server.replica.log.max_segment_bytes = 1 << 20;
   return settings;
 }
 

@@ -2,8 +2,17 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <utility>
 
 namespace roamtree::sim {
+namespace {
+
+constexpr Duration kMeasurePeriod = 10ms;
+// Beyond this the wait for a core is what holds work up.
+constexpr double kMostStretch = 3;
+
+}  // namespace
 
 Machine::Machine(const MachineSettings& settings, double slowness, uint64_t seed)
     : settings_(settings),
@@ -15,6 +24,7 @@ Machine::Machine(const MachineSettings& settings, double slowness, uint64_t seed
 Instant Machine::free_at(Instant now) { return std::max(first_free_core(now), now); }
 
 Instant Machine::run(Instant now, Duration length) {
+  if (now >= measured_at_ + kMeasurePeriod) measure_use(now);
   time_worked_ += length;
   Instant& core = first_free_core(now);
   core = std::max(core, now) + length;
@@ -28,6 +38,14 @@ Instant& Machine::first_free_core(Instant now) {
     next_stall_ += draw(std::chrono::round<Duration>(1s / settings_.stalls_per_s));
   }
   return *std::ranges::min_element(free_at_);
+}
+
+// The usual approximation for several processors that are shared alike (an M/M/c queue).
+void Machine::measure_use(Instant now) {
+  const auto cores = static_cast<double>(free_at_.size());
+  const Duration worked = time_worked_ - std::exchange(worked_when_measured_, time_worked_);
+  use_ = std::midpoint(use_, worked / (cores * (now - std::exchange(measured_at_, now))));
+  stretch_ = 1 / std::max(1 - std::pow(use_, cores), 1 / kMostStretch);
 }
 
 Duration Machine::draw(Duration mean) {

@@ -68,6 +68,7 @@ Instant PricedHost::run() {
   }
   running_host = this;
   work_meter = meter;
+  cpu_in_run_ = 0ns;
   clock().spend(kLeastRun);
   poll();
   double weight = run_program();
@@ -83,8 +84,8 @@ Instant PricedHost::run() {
   work_meter = nullptr;
 
   ran_until_ = clock().busy_until();
-  usage_.cpu += ran_until_ - start;
-  machine().run(start, ran_until_ - start);
+  usage_.cpu += cpu_in_run_;
+  machine().run(start, cpu_in_run_);
   for (Outgoing& packet : outgoing_) {
     packet.postmark.leaves_at = std::max(packet.postmark.leaves_at.value(), carry(packet.postmark));
     transmit(packet.link, std::move(packet.bytes), packet.postmark);
@@ -209,11 +210,14 @@ void PricedHost::write_out() {
   }
 }
 
-// The machine's own work on a packet, either way. Returns when it is done.
+// The machine's own work on a packet, either way. Returns when it is done with the first of the
+// real packets that this one stands for.
 Instant PricedHost::carry(const Postmark& postmark) {
   const Duration length =
       cost_of(Work::kPacketCarried, postmark.packets) + cost_of(Work::kByteCarried, postmark.bytes);
-  return length == 0ns ? true_time() : machine().run(true_time(), length);
+  if (length == 0ns) return true_time();
+  const Instant begun = machine().run(true_time(), length) - length;
+  return begun + std::chrono::duration_cast<Duration>(length / postmark.packets);
 }
 
 void PricedHost::meter(Work work, size_t count) {
@@ -233,6 +237,12 @@ Duration PricedHost::cost_of(Work work, double count) {
   usage_.counts[work] += count;
   const double us = placement_.tariff.prices[work] * count * machine().slowness();
   return Duration(static_cast<int64_t>(us * 1000));
+}
+
+void PricedHost::charge(Work work, double count) {
+  const Duration cost = cost_of(work, count);
+  cpu_in_run_ += cost;
+  clock().spend(std::chrono::duration_cast<Duration>(cost * machine().stretch()));
 }
 
 void PricedHost::charge_disk_thread(Work work, double count) {

@@ -114,7 +114,7 @@ class PricedHost final : public Host, private net::Turns::Inputs {
   static void meter(Work work, size_t count);
   // Counts the work, and returns how long it takes here.
   Duration cost_of(Work work, double count);
-  void charge(Work work, double count) { clock().spend(cost_of(work, count)); }
+  void charge(Work work, double count);
   void charge_disk_thread(Work work, double count);
   double scale() const { return placement_.tariff.scale; }
 
@@ -125,6 +125,7 @@ class PricedHost final : public Host, private net::Turns::Inputs {
   uint64_t turns_taken_ = 0;
   bool waited_for_core_ = false;
   Instant ran_until_{};
+  Duration cpu_in_run_{};
 
   Program program_;
   Instant program_due_ = kNever;
