@@ -13,6 +13,7 @@ using Wire = google::protobuf::internal::WireFormatLite;
 
 // A larger log entry is a slice that is moving, whose size does not depend on the rate.
 constexpr size_t kLargestWriteBytes = 4096;
+constexpr size_t kLeastLeafBytes = 1500;
 
 CodedInputStream stream_of(std::string_view bytes) {
   return CodedInputStream(reinterpret_cast<const uint8_t*>(bytes.data()),
@@ -38,6 +39,11 @@ std::string_view nested(std::string_view message, int number) {
     if (each == number) found = bytes;
   });
   return found;
+}
+
+bool holds_leaves(std::string_view reply) {
+  return reply.size() > kLeastLeafBytes && nested(reply, pb::Reply::kChunkFieldNumber).empty() &&
+         nested(reply, pb::Reply::kValueFieldNumber).empty();
 }
 
 // See raft/entries.cc.
@@ -74,7 +80,9 @@ PacketContents contents_of(std::string_view packet) {
     } else if (number == pb::Packet::kContinuationsFieldNumber ||
                number == pb::Packet::kRepliesFieldNumber) {
       contents.operations++;
-      contents.operation_bytes += message.size();
+      if (number != pb::Packet::kRepliesFieldNumber || !holds_leaves(message)) {
+        contents.operation_bytes += message.size();
+      }
     }
   });
   return contents;

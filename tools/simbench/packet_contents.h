@@ -10,6 +10,7 @@ namespace roamtree::sim {
 struct PacketContents {
   // Continuations, replies and log entries, which grow in number with the rate of operations.
   size_t operations = 0;
+  // Those bytes of them that do so too. Copies of leaves do not, if many reads share each.
   size_t operation_bytes = 0;
   size_t replication_messages = 0;
   // Whether a follower answers an append in it.

@@ -160,7 +160,9 @@ size_t PricedHost::deliver_ready(bool only_favoured) {
     charge(Work::kByte, postmark.bytes);
     charge(Work::kReplicationMessage, postmark.replication_messages);
     packets += postmark.packets;
+    packet_weight_ = postmark.packets;
     hand_over(parcel);
+    packet_weight_ = 1;
     return true;
   });
   usage_.packets_received += packets;
@@ -188,8 +190,8 @@ void PricedHost::send(LinkId link, std::string_view packet) {
   if (contents.operations > 0) {
     weight = state.sent.weigh(true_time(), contents.operations, state.gap, scale());
   }
-  const double bytes = static_cast<double>(packet.size()) +
-                       static_cast<double>(contents.operation_bytes) * (scale() - 1);
+  const double bytes = weight * static_cast<double>(packet.size() - contents.operation_bytes) +
+                       scale() * static_cast<double>(contents.operation_bytes);
   const double messages = weight * static_cast<double>(contents.replication_messages);
   charge(Work::kReplicationMessage, messages);
   outgoing_.push_back({link,
@@ -229,6 +231,8 @@ void PricedHost::meter(Work work, size_t count) {
     return host.charge_disk_thread(work, host.disk_weight_);
   }
   if (work == Work::kNodeStored) return host.charge_disk_thread(work, static_cast<double>(count));
+  if (work == Work::kNodeParse)
+    return host.charge(work, static_cast<double>(count) * host.packet_weight_);
   if (work == Work::kApplication) host.writes_since_sync_ += count;
   host.charge(work, static_cast<double>(count) * host.scale());
 }

@@ -140,6 +140,8 @@ class PricedHost final : public Host, private net::Turns::Inputs {
   std::vector<Parcel> ready_;
   // Whether the last turn left some of those unread.
   bool is_behind_ = false;
+  // What the packet that is being delivered stands for.
+  double packet_weight_ = 1;
   std::vector<Posted> posted_;
   std::vector<Outgoing> outgoing_;
 
