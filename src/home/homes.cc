@@ -82,7 +82,7 @@ bool Homes::take(pb::Continuation& continuation) {
   if (Home* home = find(group)) {
     const uint64_t caller = continuation.path().empty() ? 0 : continuation.path(0);
     counters_.arrivals++;
-    note_work(Work::kAtHome);
+    note_work(continuation.has_check() ? Work::kCheckAtHome : Work::kAtHome);
     if (std::exchange(last_caller_, caller) != caller) {
       counters_.bundles++;
       // Carriers, and a crowded home's tolerance of its load, suit only callers that use relays.

@@ -111,7 +111,7 @@ void Transport::post(PeerId peer, Duration gap, const pb::Continuation& continua
   finish_reply();
   Peer& recipient = schedule(peer, gap);
   recipient.continuations++;
-  note_work(Work::kContinuationOut);
+  note_work(continuation.has_check() ? Work::kCheckMessage : Work::kContinuationOut);
   encoded_bytes_ +=
       append_field(recipient.encoded, pb::Packet::kContinuationsFieldNumber, continuation);
 }
@@ -119,12 +119,12 @@ void Transport::post(PeerId peer, Duration gap, const pb::Continuation& continua
 pb::Reply& Transport::reply_to(PeerId peer, Duration gap) {
   finish_reply();
   reply_for_ = &schedule(peer, gap);
-  note_work(Work::kReplyOut);
   return reply_;
 }
 
 void Transport::finish_reply() {
   if (reply_for_ == nullptr) return;
+  note_work(reply_.has_findings() ? Work::kCheckMessage : Work::kReplyOut);
   add_answer(*reply_for_, pb::Packet::kRepliesFieldNumber, reply_);
   reply_.Clear();
   reply_for_ = nullptr;

@@ -77,7 +77,7 @@ void Server::receive_control(LinkId from, const pb::Packet& packet) {
 }
 
 void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogged) {
-  note_work(Work::kContinuationIn);
+  note_work(continuation.has_check() ? Work::kCheckMessage : Work::kContinuationIn);
   walk::Walker& walker = homes_.walker();
   continuation.add_path(raw(sender));
   if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);

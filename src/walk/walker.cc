@@ -327,7 +327,7 @@ void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
 }
 
 void Walker::receive(pb::Reply& reply) {
-  note_work(Work::kReplyIn);
+  note_work(reply.has_findings() ? Work::kCheckMessage : Work::kReplyIn);
   if (!reply.path().empty()) {
     take_corrections(reply);
     if (reply.has_hot_leaf() && reply.path_size() == 1) {

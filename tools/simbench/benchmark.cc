@@ -55,7 +55,7 @@ Benchmark::Benchmark(BenchmarkSettings settings)
   NetworkConditions& network = cluster_.world().fabric.conditions();
   network.least_delay = fleet.round_trip * 45 / 100;
   network.most_delay = fleet.round_trip * 55 / 100;
-  tariff_ = {fleet.prices, fleet.scale};
+  tariff_ = {fleet.prices, fleet.scale, 2 * fleet.round_trip};
   for (uint32_t index = 0; index < fleet.clients; index++) {
     client::Engine& engine = cluster_.add_client(settings_.client).engine();
     clients_.emplace_back(index, *client_hosts_.back(), engine, history_);

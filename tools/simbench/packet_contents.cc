@@ -13,7 +13,6 @@ using Wire = google::protobuf::internal::WireFormatLite;
 
 // A larger log entry is a slice that is moving, whose size does not depend on the rate.
 constexpr size_t kLargestWriteBytes = 4096;
-constexpr size_t kLeastLeafBytes = 1500;
 
 CodedInputStream stream_of(std::string_view bytes) {
   return CodedInputStream(reinterpret_cast<const uint8_t*>(bytes.data()),
@@ -41,9 +40,13 @@ std::string_view nested(std::string_view message, int number) {
   return found;
 }
 
-bool holds_leaves(std::string_view reply) {
-  return reply.size() > kLeastLeafBytes && nested(reply, pb::Reply::kChunkFieldNumber).empty() &&
-         nested(reply, pb::Reply::kValueFieldNumber).empty();
+void add_message(std::string_view message, int field_of_checks, PacketContents& contents) {
+  if (nested(message, field_of_checks).data() != nullptr) {
+    contents.checks++;
+    return;
+  }
+  contents.operations++;
+  contents.operation_bytes += message.size();
 }
 
 // See raft/entries.cc.
@@ -77,12 +80,10 @@ PacketContents contents_of(std::string_view packet) {
   for_each_nested(packet, [&](int number, std::string_view message) {
     if (number == pb::Packet::kReplicationFieldNumber) {
       add_replication(message, contents);
-    } else if (number == pb::Packet::kContinuationsFieldNumber ||
-               number == pb::Packet::kRepliesFieldNumber) {
-      contents.operations++;
-      if (number != pb::Packet::kRepliesFieldNumber || !holds_leaves(message)) {
-        contents.operation_bytes += message.size();
-      }
+    } else if (number == pb::Packet::kContinuationsFieldNumber) {
+      add_message(message, pb::Continuation::kCheckFieldNumber, contents);
+    } else if (number == pb::Packet::kRepliesFieldNumber) {
+      add_message(message, pb::Reply::kFindingsFieldNumber, contents);
     }
   });
   return contents;

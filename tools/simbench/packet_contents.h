@@ -10,8 +10,9 @@ namespace roamtree::sim {
 struct PacketContents {
   // Continuations, replies and log entries, which grow in number with the rate of operations.
   size_t operations = 0;
-  // Those bytes of them that do so too. Copies of leaves do not, if many reads share each.
   size_t operation_bytes = 0;
+  // Questions about copies and their answers, which many reads may share.
+  size_t checks = 0;
   size_t replication_messages = 0;
   // Whether a follower answers an append in it.
   bool acknowledges = false;

@@ -12,6 +12,9 @@ namespace {
 // Lets time pass even if everything is free.
 constexpr Duration kLeastRun = 1us;
 
+// With the wait for a turn that a Batches adds, this is how often a program may bring calls.
+constexpr Duration kProgramGap = 500us;
+
 PricedHost* running_host = nullptr;
 
 }  // namespace
@@ -111,7 +114,7 @@ double PricedHost::run_program() {
   if (calls == 0) return 1;
   calls_started_ += calls;
   turns_->cut_pause_short(clock().now());
-  return program_batches_.weigh(true_time(), calls, 0ns, scale());
+  return program_batches_.weigh(true_time(), calls, kProgramGap, scale());
 }
 
 void PricedHost::take_turn(double weight) {
@@ -187,8 +190,11 @@ void PricedHost::send(LinkId link, std::string_view packet) {
   const PacketContents contents = contents_of(packet);
   Link& state = links_[link];
   double weight = contents.acknowledges ? state.replication_weight : 1;
-  if (contents.operations > 0) {
-    weight = state.sent.weigh(true_time(), contents.operations, state.gap, scale());
+  if (contents.operations + contents.checks > 0) {
+    // A holder has one check out at a time, so the next cannot follow within a round trip.
+    const Duration gap =
+        contents.checks > 0 ? std::max(state.gap, placement_.tariff.check_gap) : state.gap;
+    weight = state.sent.weigh(true_time(), contents.operations + contents.checks, gap, scale());
   }
   const double bytes = weight * static_cast<double>(packet.size() - contents.operation_bytes) +
                        scale() * static_cast<double>(contents.operation_bytes);
@@ -223,18 +229,28 @@ Instant PricedHost::carry(const Postmark& postmark) {
 }
 
 void PricedHost::meter(Work work, size_t count) {
-  PricedHost& host = *running_host;
-  if (work == Work::kSync) {
-    const size_t writes = std::exchange(host.writes_since_sync_, 0);
-    host.disk_weight_ =
-        writes == 0 ? 1 : host.syncs_.weigh(host.true_time(), writes, 0ns, host.scale());
-    return host.charge_disk_thread(work, host.disk_weight_);
+  running_host->charge_noted(work, static_cast<double>(count));
+}
+
+void PricedHost::charge_noted(Work work, double count) {
+  switch (work) {
+    case Work::kSync: {
+      const size_t writes = std::exchange(writes_since_sync_, 0);
+      disk_weight_ = writes == 0 ? 1 : syncs_.weigh(true_time(), writes, 0ns, scale());
+      return charge_disk_thread(work, disk_weight_);
+    }
+    case Work::kNodeStored:
+      return charge_disk_thread(work, count);
+    case Work::kCheckMessage:
+    case Work::kCheckAtHome:
+    case Work::kNodeParse:
+      return charge(work, count * packet_weight_);
+    case Work::kApplication:
+      writes_since_sync_++;
+      [[fallthrough]];
+    default:
+      return charge(work, count * scale());
   }
-  if (work == Work::kNodeStored) return host.charge_disk_thread(work, static_cast<double>(count));
-  if (work == Work::kNodeParse)
-    return host.charge(work, static_cast<double>(count) * host.packet_weight_);
-  if (work == Work::kApplication) host.writes_since_sync_ += count;
-  host.charge(work, static_cast<double>(count) * host.scale());
 }
 
 Duration PricedHost::cost_of(Work work, double count) {

@@ -27,6 +27,8 @@ struct Tariff {
   Prices prices;
   // See simbench/scale.h.
   double scale = 1;
+  // The least time between one holder's checks at one home.
+  Duration check_gap{};
 };
 
 // What a process has done so far, in real units: these allow for the scale.
@@ -112,6 +114,7 @@ class PricedHost final : public Host, private net::Turns::Inputs {
   Instant carry(const Postmark& postmark);
 
   static void meter(Work work, size_t count);
+  void charge_noted(Work work, double count);
   // Counts the work, and returns how long it takes here.
   Duration cost_of(Work work, double count);
   void charge(Work work, double count);

@@ -26,6 +26,8 @@ constexpr auto kItems = std::to_array<Item>({
     {Work::kProposal,           "proposal",            2.0,    1.3},
     {Work::kApplication,        "application",         2.5,    1.6},
     {Work::kLeafChange,         "leaf_change",         1.2,    0.8},
+    {Work::kCheckMessage,       "check_message",       1.0,    0.6},
+    {Work::kCheckAtHome,        "check_at_home",       3.0,    2.0},
     {Work::kNodeParse,          "node_parse",          3.0,    2.0},
     {Work::kSync,               "sync",                60,     30},
     {Work::kNodeStored,         "node_stored",         15,     13},
