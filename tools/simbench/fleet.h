@@ -16,7 +16,7 @@ struct Fleet {
   size_t servers_per_machine = 2;
   size_t clients = 400;
   size_t client_machines = 40;
-  MachineSettings machine{.cores = 4, .stalls_per_s = 10, .mean_stall = 2ms};
+  MachineSettings machine{.cores = 4, .stalls_per_s = 20, .mean_stall = 2500us};
   // Work takes the middle machine `slowness` times its price, and takes the slowest machine
   // `spread` times as long as the quickest.
   double slowness = 1;
