@@ -33,8 +33,9 @@ enum class Work : uint8_t {
   // one, so these do not grow with the rate as the others do (tools/simbench/scale.h).
   kCheckMessage,
   kCheckAtHome,
-  // A node that came over the network is checked.
+  // A node that came over the network is checked, or one is built from rows, as in a move.
   kNodeParse,
+  kNodeBuild,
 
   // The rest are noted by the simulated disk, network and event loop.
   kSync,

@@ -48,6 +48,7 @@ size_t NodeBuilder::size(const Frame& frame, const Draft& draft, size_t begin, s
 }
 
 NodeRef NodeBuilder::build(const Frame& frame, const Draft& draft, size_t begin, size_t end) {
+  note_work(Work::kNodeBuild);
   const std::string_view prefix = common_prefix(draft, begin, end);
   Node* node = Node::allocate(size(frame, draft, begin, end));
   char* const header = node->data();

@@ -241,6 +241,8 @@ void PricedHost::charge_noted(Work work, double count) {
     }
     case Work::kNodeStored:
       return charge_disk_thread(work, count);
+    case Work::kNodeBuild:
+      return charge(work, count);
     case Work::kCheckMessage:
     case Work::kCheckAtHome:
     case Work::kNodeParse:

@@ -29,6 +29,7 @@ constexpr auto kItems = std::to_array<Item>({
     {Work::kCheckMessage,       "check_message",       1.0,    0.6},
     {Work::kCheckAtHome,        "check_at_home",       3.0,    2.0},
     {Work::kNodeParse,          "node_parse",          3.0,    2.0},
+    {Work::kNodeBuild,          "node_build",          20,     15},
     {Work::kSync,               "sync",                90,     30},
     {Work::kNodeStored,         "node_stored",         15,     13},
     {Work::kPacketSent,         "packet_sent",         9,      5},
