@@ -3,6 +3,7 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
 
+#include "group/logged_write.h"
 #include "proto/packet.pb.h"
 
 namespace roamtree::sim {
@@ -10,9 +11,6 @@ namespace {
 
 using google::protobuf::io::CodedInputStream;
 using Wire = google::protobuf::internal::WireFormatLite;
-
-// A larger log entry is a slice that is moving, whose size does not depend on the rate.
-constexpr size_t kLargestWriteBytes = 4096;
 
 CodedInputStream stream_of(std::string_view bytes) {
   return CodedInputStream(reinterpret_cast<const uint8_t*>(bytes.data()),
@@ -49,16 +47,17 @@ void add_message(std::string_view message, int field_of_checks, PacketContents& 
   contents.operation_bytes += message.size();
 }
 
-// See raft/entries.cc.
+// See raft/entries.cc. Other entries than writes, such as a move's, do not grow with the rate.
 void add_entries(std::string_view packed, PacketContents& contents) {
   CodedInputStream stream = stream_of(packed);
   uint64_t term = 0;
   uint64_t size_and_kind = 0;
   while (stream.ReadVarint64(&term) && stream.ReadVarint64(&size_and_kind)) {
     const size_t size = size_and_kind >> 2;
+    const std::string_view entry = packed.substr(stream.CurrentPosition(), size);
     stream.Skip(static_cast<int>(size));
-    if (size > kLargestWriteBytes) continue;
-    contents.operations++;
+    if (!group::is_batch(entry)) continue;
+    for (group::BatchReader batch(entry); batch.next();) contents.operations++;
     contents.operation_bytes += size;
   }
 }

@@ -8,7 +8,7 @@
 namespace roamtree::sim {
 
 struct PacketContents {
-  // Continuations, replies and log entries, which grow in number with the rate of operations.
+  // Continuations, replies and logged writes, which grow in number with the rate of operations.
   size_t operations = 0;
   size_t operation_bytes = 0;
   // Questions about copies and their answers, which many reads may share.
