@@ -26,6 +26,8 @@
 #include <string_view>
 #include <vector>
 
+#include "roamtree/rows.h"
+
 namespace roamtree {
 
 // The numbers are the exit codes of the roamtree command.
@@ -58,20 +60,8 @@ struct RequestId {
   std::string to_string() const;
 };
 
-// A moment by the servers' clocks.
-using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;
-
 // The longest time to live: a hundred years.
 inline constexpr std::chrono::milliseconds kMaxTtl = std::chrono::hours(100 * 365 * 24);
-
-struct Row {
-  std::string key;
-  std::string value;
-  // Empty if the row is permanent. `load` stores this time as it is given.
-  std::optional<WallTime> expires_at;
-
-  bool operator==(const Row&) const = default;
-};
 
 struct Result {
   Outcome outcome = Outcome::kDone;
@@ -83,7 +73,7 @@ struct Result {
   std::optional<WallTime> expires_at;
   std::optional<std::chrono::milliseconds> ttl;
   // The rows that scan found. If it failed, the rows found until then.
-  std::vector<Row> rows;
+  Rows rows;
   // Unless the outcome is kDone or kNo, a sentence that says what went wrong.
   std::string message;
   // After kUnknown, the ID that WriteOptions::make_request_id asked for.

@@ -64,12 +64,12 @@ void conclude_write(Result result, const RecordRequest& request, const WriteOpti
 }
 
 // The least key after `key` that a user may store, or "" if there is none.
-std::string key_after(const std::string& key) {
-  return key.size() < kMaxKeyBytes ? successor_of(key) : end_of_prefix(key);
+std::string key_after(std::string_view key) {
+  return key.size() < kMaxKeyBytes ? successor_of(key) : end_of_prefix(std::string(key));
 }
 
 // Narrows the scan to what lies beyond `last`. Returns whether anything can.
-bool advance(ScanOptions& page, const std::string& last) {
+bool advance(ScanOptions& page, std::string_view last) {
   std::string& bound = page.reverse ? page.to : page.from;
   bound = page.reverse ? last : key_after(last);
   return !bound.empty() && is_below(page.from, page.to);
@@ -135,7 +135,7 @@ void for_each_row(Client& client, const ScanRequest& request,
   for (uint64_t wanted = request.limit; wanted > 0; wanted -= page.limit) {
     page.limit = std::min(wanted, kPageRows);
     const Result result = client.scan(page);
-    for (const Row& row : result.rows) use(row);
+    for (const RowView row : result.rows) use(row);
     if (!result.ok()) throw Failure(result.outcome, result.message);
     if (result.rows.size() < page.limit || !advance(page, result.rows.back().key)) return;
   }

@@ -177,15 +177,13 @@ class ScanCall final : public ResultCall {
     const tree::Node* leaf = leaf_at({cursor_, reverse_});
     if (leaf == nullptr) return Next::kNothing;
     early_.clear();
-    result_.rows.reserve(std::min<uint64_t>(limit_, kMostRowsToReserve));
     for (; leaf != nullptr; leaf = leaf_at({cursor_, reverse_})) {
       const size_t begin = leaf->lower_bound(reverse_ ? bound_ : cursor_);
       const size_t end = leaf->count_below(reverse_ ? cursor_ : bound_);
       for (size_t step = 0; begin + step < end; step++) {
         const size_t index = reverse_ ? end - 1 - step : begin + step;
         const tree::Node::Entry entry = leaf->entry_at(index);
-        result_.rows.push_back(
-            {leaf->key_at(index), std::string(entry.value), expires_at(entry.expiry)});
+        result_.rows.push_back({leaf->key_at(index), entry.value, expires_at(entry.expiry)});
         if (result_.rows.size() == limit_) return Next::kFinish;
       }
       cursor_ = reverse_ ? std::max<std::string_view>(leaf->low(), bound_)
@@ -204,11 +202,13 @@ class ScanCall final : public ResultCall {
   }
 
   Next append(const pb::Chunk& chunk) {
-    result_.rows.reserve(std::min<uint64_t>(limit_, kMostRowsToReserve));
+    // A packed row takes at least three bytes, and leaves out at most about a key's length.
+    const size_t expected =
+        std::min<uint64_t>({limit_, kMostRowsToReserve, chunk.rows().size() / 3});
+    result_.rows.reserve(expected, chunk.rows().size() + expected * cursor_.size());
     for (tree::RowReader reader(chunk.rows()); const auto row = reader.next();) {
       note_work(Work::kRowDelivered);
-      result_.rows.push_back(
-          {std::string(row->key), std::string(row->value), expires_at(row->expiry)});
+      result_.rows.push_back({row->key, row->value, expires_at(row->expiry)});
       if (result_.rows.size() == limit_) return Next::kFinish;
     }
     cursor_ = reverse_ ? chunk.low() : chunk.high();

@@ -100,7 +100,7 @@ class EngineTest : public ::testing::Test {
 
   Keys keys_found() const {
     Keys keys;
-    for (const Row& row : result.value().rows) keys.push_back(row.key);
+    for (const RowView row : result.value().rows) keys.emplace_back(row.key);
     return keys;
   }
 

@@ -53,12 +53,12 @@ std::string resume_from(std::string_view cursor, SharedState& shared_state) {
                         "restart; scan again, or see --long-cursors");
 }
 
-std::string render_page(const std::vector<Row>& rows, const Page& page, Cursors& cursors) {
+std::string render_page(const Rows& rows, const Page& page, Cursors& cursors) {
   std::string keys;
   size_t count = 0;
   size_t examined = 0;
   for (size_t steps = 0; examined < rows.size() && steps < kMaxMatchingSteps; examined++) {
-    const std::string& key = rows[examined].key;
+    const std::string_view key = rows[examined].key;
     steps += key.size() * page.pattern.size();
     if (!matches(page.pattern, key)) continue;
     keys += reply::bulk(key);
@@ -71,7 +71,7 @@ std::string render_page(const std::vector<Row>& rows, const Page& page, Cursors&
 
 std::string render_rows(std::span<const Result> results) {
   std::string rows = reply::array(results.front().rows.size());
-  for (const Row& row : results.front().rows) {
+  for (const RowView row : results.front().rows) {
     rows += reply::array(2) + reply::bulk(row.key) + reply::bulk(row.value);
   }
   return rows;

@@ -81,7 +81,7 @@ void Job::count_stream(Target& target, uint64_t begin, uint64_t end) {
                .limit = batch_rows_,
                .timeout = settings_.client.timeout};
   while (!failed_) {
-    const std::vector<Row> rows = insist([&] { return target.call(scan); }).rows;
+    const Rows rows = insist([&] { return target.call(scan); }).rows;
     const bool ended = rows.size() < scan.limit;
     if (Fault fault = checker.check_rows(from, ended ? std::optional(until) : std::nullopt, rows)) {
       throw Failure(Outcome::kNo, fmt::format("Wrong answer in event {}: {}.", from.major, fault));

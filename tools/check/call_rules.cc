@@ -12,18 +12,18 @@ using Flaw = std::optional<std::string>;
 Flaw scan_flaw(const ScanOptions& scan, const Result& result) {
   if (result.outcome == Outcome::kNo) return "a scan cannot be answered with no";
   if (scan.limit != 0 && result.rows.size() > scan.limit) return "more rows than the limit";
-  const std::string* previous = nullptr;
-  for (const Row& row : result.rows) {
+  std::optional<std::string_view> previous;
+  for (const RowView row : result.rows) {
     if (row.key < scan.from || !is_below(row.key, scan.to)) {
       return fmt::format("row \"{}\" is out of bounds", escape(row.key));
     }
-    if (previous != nullptr && row.key == *previous) {
+    if (previous && row.key == *previous) {
       return fmt::format("row \"{}\" comes twice", escape(row.key));
     }
-    if (previous != nullptr && (row.key < *previous) != scan.reverse) {
+    if (previous && (row.key < *previous) != scan.reverse) {
       return fmt::format("row \"{}\" is out of order", escape(row.key));
     }
-    previous = &row.key;
+    previous = row.key;
   }
   return std::nullopt;
 }

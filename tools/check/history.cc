@@ -16,7 +16,7 @@ std::string quote(std::string_view bytes) {
                      bytes.size() > kMaxBytesShown ? "..." : "");
 }
 
-std::string describe_rows(const std::vector<Row>& rows) {
+std::string describe_rows(const Rows& rows) {
   std::string text = "{";
   for (size_t i = 0; i < std::min(rows.size(), kMaxRowsShown); ++i) {
     text += fmt::format("{}{}: {}", i > 0 ? ", " : "", quote(rows[i].key), quote(rows[i].value));

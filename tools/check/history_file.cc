@@ -17,9 +17,9 @@ constexpr int kFormatVersion = 1;
 
 int64_t to_json(Instant time) { return time.time_since_epoch().count(); }
 
-Json to_json(const std::vector<Row>& rows) {
+Json to_json(const Rows& rows) {
   Json list = Json::array();
-  for (const Row& row : rows) list.push_back(Json::array({escape(row.key), escape(row.value)}));
+  for (const RowView row : rows) list.push_back(Json::array({escape(row.key), escape(row.value)}));
   return list;
 }
 

@@ -136,7 +136,7 @@ class Splitter {
     const Call& call = at(index);
     if (call.kind == Kind::kLoad) return add_load(index);
     if (call.kind == Kind::kScan) {
-      for (const Row& row : call.result.rows) builders_.try_emplace(row.key);
+      for (const RowView row : call.result.rows) builders_.try_emplace(row.key);
       return;
     }
     KeyBuilder& key = builders_[call.key];
@@ -217,7 +217,7 @@ class Splitter {
   // A scan that failed or reached its limit speaks only for the keys up to its last row.
   void add_scan(uint32_t index) {
     const ScanOptions& scan = at(index).scan;
-    const std::vector<Row>& rows = at(index).result.rows;
+    const Rows& rows = at(index).result.rows;
     const bool whole = at(index).result.ok() && (scan.limit == 0 || rows.size() < scan.limit);
     if (!whole && rows.empty()) return;
     KeyRange covered{scan.from, scan.to};
@@ -230,7 +230,7 @@ class Splitter {
       auto& [key, builder] = *it;
       Value seen = kAbsent;
       if (matched < rows.size()) {
-        const Row& next = rows[scan.reverse ? rows.size() - 1 - matched : matched];
+        const RowView next = rows[scan.reverse ? rows.size() - 1 - matched : matched];
         if (next.key == key) {
           seen = builder.number(next.value);
           ++matched;

@@ -20,7 +20,7 @@ using KeyValue = std::pair<std::string_view, std::string_view>;
 template <typename Visit>
 void for_each_row_found(const Call& call, Visit visit) {
   const Result& result = call.result;
-  for (const Row& row : result.rows) visit({row.key, row.value}, row.expires_at);
+  for (const RowView row : result.rows) visit({row.key, row.value}, row.expires_at);
   if (result.value) {
     visit({call.key, *result.value}, result.expires_at);
   } else if (result.ok() && call.if_value) {

@@ -1,7 +1,5 @@
 #include "traffic/answers.h"
 
-#include <boost/range/adaptor/reversed.hpp>
-
 namespace roamtree::traffic {
 namespace {
 
@@ -76,7 +74,7 @@ Fault AnswerChecker::check_delete(const Operation& deletion, const Result& resul
 }
 
 Fault AnswerChecker::check_scan(const Operation& scan, const Result& result, Instant sent) const {
-  const std::vector<Row>& rows = result.rows;
+  const Rows& rows = result.rows;
   if (result.outcome == Outcome::kNo) return "a scan was answered with no";
   if (rows.size() > scan.limit) return "a scan went past its limit";
   if (scan.own_key && (rows.empty() ? result.ok() : records_.decode(rows[0].key) != scan.key)) {
@@ -91,24 +89,25 @@ Fault AnswerChecker::check_scan(const Operation& scan, const Result& result, Ins
   }
   if (scan.reverse) {
     const Key from = std::max(scan.bound.value_or(Key{}), last.value_or(Key{}));
-    return check_ascending(from, scan.key.successor(), boost::adaptors::reverse(rows), sent);
+    Rows ascending;
+    for (size_t index = rows.size(); index-- > 0;) ascending.push_back(rows[index]);
+    return check_ascending(from, scan.key.successor(), ascending, sent);
   }
   const Key until = std::min(scan.bound.value_or(kEnd), last ? last->successor() : kEnd);
   return check_ascending(scan.key, until, rows, sent);
 }
 
-Fault AnswerChecker::check_rows(Key from, std::optional<Key> until,
-                                const std::vector<Row>& rows) const {
+Fault AnswerChecker::check_rows(Key from, std::optional<Key> until, const Rows& rows) const {
   return check_ascending(from, until, rows, {});
 }
 
-Fault AnswerChecker::check_ascending(Key from, std::optional<Key> until, const auto& rows,
+Fault AnswerChecker::check_ascending(Key from, std::optional<Key> until, const Rows& rows,
                                      Instant sent) const {
   constexpr Fault kMissed = "a scan missed a key that nobody deletes";
   // The next seat that must come.
   uint64_t expected = Seating::next_always_held(seating_.seats_below(from));
   size_t own_keys_left = until ? own_.count_present(from, *until, sent) : 0;
-  for (const Row& row : rows) {
+  for (const RowView row : rows) {
     const std::optional<Key> key = records_.decode(row.key);
     if (!key) return kStrangeKey;
     if (*key < from) return "a scan's rows are out of order, repeated or below its range";

@@ -21,7 +21,7 @@ class AnswerChecker {
   Fault check(const Operation& operation, uint32_t writer, uint64_t nonce, const Result& result,
               Instant sent = {}) const;
   // Rows that begin at `from`. If `until` is given, they are all that there are before it.
-  Fault check_rows(Key from, std::optional<Key> until, const std::vector<Row>& rows) const;
+  Fault check_rows(Key from, std::optional<Key> until, const Rows& rows) const;
 
   // Its owner keeps this up to date.
   OwnKeys& own_keys() { return own_; }
@@ -37,7 +37,7 @@ class AnswerChecker {
                      Instant sent) const;
   Fault check_delete(const Operation& deletion, const Result& result, Instant sent) const;
   Fault check_scan(const Operation& scan, const Result& result, Instant sent) const;
-  Fault check_ascending(Key from, std::optional<Key> until, const auto& rows, Instant sent) const;
+  Fault check_ascending(Key from, std::optional<Key> until, const Rows& rows, Instant sent) const;
 
   Records records_;
   Seating seating_;

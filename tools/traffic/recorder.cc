@@ -48,19 +48,22 @@ bool Recorder::meets_sample(const Operation& scan, const Result& result) const {
 
 // Leaves only the watched rows. The limit would then mislead, so a bound says how far the scan got.
 void Recorder::narrow_scan(const Operation& scan, check::Call& call) const {
-  std::vector<Row>& rows = call.result.rows;
+  const Rows& rows = call.result.rows;
   const bool is_full = rows.size() >= scan.limit;
   const std::string bound = scan.bound ? records_.encode(*scan.bound) : "";
   if (scan.reverse) {
-    call.scan = {
-        .from = is_full ? rows.back().key : bound, .to = successor_of(call.key), .reverse = true};
+    call.scan = {.from = is_full ? std::string(rows.back().key) : bound,
+                 .to = successor_of(call.key),
+                 .reverse = true};
   } else {
     call.scan = {.from = call.key, .to = is_full ? successor_of(rows.back().key) : bound};
   }
-  std::erase_if(rows, [&](const Row& row) {
+  Rows watched;
+  for (const RowView row : rows) {
     const std::optional<Key> key = records_.decode(row.key);
-    return !key || !is_watched(*key);
-  });
+    if (key && is_watched(*key)) watched.push_back(row);
+  }
+  call.result.rows = std::move(watched);
 }
 
 }  // namespace roamtree::traffic

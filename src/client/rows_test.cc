@@ -1,0 +1,33 @@
+#include "roamtree/rows.h"
+
+#include <gtest/gtest.h>
+
+#include <utility>
+
+namespace roamtree {
+namespace {
+
+TEST(Rows, HoldWhatWasAddedWhateverWasReserved) {
+  const std::vector<Row> added = {
+      {"a", ""}, {std::string(100, 'b'), "held", WallTime{}}, {"c", std::string(1000, 'v')}};
+  for (const size_t bytes : {0, 50, 5000}) {
+    Rows rows;
+    for (const Row& row : added) {
+      rows.reserve(2, bytes);
+      rows.push_back({row.key, row.value, row.expires_at});
+    }
+    EXPECT_EQ(std::vector<Row>(rows.begin(), rows.end()), added);
+    EXPECT_EQ(rows, Rows(added));
+    EXPECT_NE(rows, Rows({added[0], added[1]}));
+  }
+}
+
+TEST(Rows, AViewSurvivesAMoveHoweverShortItIs) {
+  Rows rows = {{"a", "1"}};
+  const RowView row = rows.front();
+  const Rows moved = std::exchange(rows, {{"b", "2"}});
+  EXPECT_EQ(row, (RowView{"a", "1"}));
+}
+
+}  // namespace
+}  // namespace roamtree
