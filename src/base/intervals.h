@@ -15,7 +15,8 @@ auto find_interval(Map& map, Position at, HighOf high_of) {
   auto next = !at.before ? map.upper_bound(key) : key.empty() ? map.end() : map.lower_bound(key);
   if (next == map.begin()) return map.end();
   --next;
-  return at.within(next->first, high_of(next->second)) ? next : map.end();
+  // The search has already compared the low end.
+  return at.within({}, high_of(next->second)) ? next : map.end();
 }
 
 // The first entry that reaches beyond `low`, or end().

@@ -123,10 +123,11 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   const Duration asked =
       std::min<Duration>(std::chrono::microseconds(packet->pace_us()), kLongestPace);
   pace_ += (asked - pace_) / kPacesAveraged;
-  for (pb::Reply& reply : *packet->mutable_replies()) {
+  const bool is_intact = transport_.for_each_reply([&](pb::Reply& reply) {
     if (reply.has_outage()) outages_.add(reply.outage(), heard_at_);
     walker_.receive(reply);
-  }
+  });
+  if (!is_intact) return link_closed(from, true);
   for (const pb::Recall& recall : packet->recalls()) {
     walker_.release_leases(PeerId{packet->sender()}, recall);
   }

@@ -10,11 +10,12 @@ namespace roamtree::net {
 
 void Aliases::apply(const Principal& principal, pb::Packet& packet) {
   packet.set_sender(peer_.alias_of(principal, packet.sender()));
-  for (pb::Continuation& continuation : *packet.mutable_continuations()) {
-    if (!continuation.write().has_session_id()) continue;
-    pb::SessionId& id = *continuation.mutable_write()->mutable_session_id();
-    id.set_session(session_.alias_of(principal, id.session()));
-  }
+}
+
+void Aliases::apply(const Principal& principal, pb::Continuation& continuation) {
+  if (!continuation.write().has_session_id()) return;
+  pb::SessionId& id = *continuation.mutable_write()->mutable_session_id();
+  id.set_session(session_.alias_of(principal, id.session()));
 }
 
 uint64_t Aliases::Latest::alias_of(const Principal& principal, uint64_t claimed) {

@@ -16,8 +16,9 @@ namespace roamtree::net {
 // Each link has its own Aliases.
 class Aliases {
  public:
-  // Replaces every ID by which the packet's sender names itself.
+  // These replace the IDs by which a sender names itself: in its packet, and in each continuation.
   void apply(const Principal& principal, pb::Packet& packet);
+  void apply(const Principal& principal, pb::Continuation& continuation);
 
  private:
   // An honest client makes only one claim of each kind, so one hash lasts as long as its link.

@@ -1,9 +1,16 @@
-// Parsing with a bound on memory. An empty message is two bytes on the wire and over a hundred in
-// memory, so a packet of the allowed size could otherwise parse into gigabytes.
+// Parsing a packet: its continuations and replies one at a time, and all of it within a bound.
+//
+// Continuations and replies are nearly all of the traffic. They stay in the packet's bytes until
+// their turn comes, and each is then parsed into the same message. That message is always in the
+// cache and keeps its memory, where a list of them would be cleared, filled and then read again.
+//
+// An empty message is two bytes on the wire and over a hundred in memory, so a packet of the
+// allowed size could parse into gigabytes, and take as long. Such a packet is rejected as a whole.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
+#include <string>
 #include <string_view>
 
 #include "base/ids.h"
@@ -14,10 +21,39 @@ namespace roamtree::net {
 // A packet with no more continuations than this is within a client's bound, whatever their kind.
 inline constexpr int kMaxContinuationsPerPacket = 16'384;
 
-// False if the bytes are malformed, or hold many more messages than their sender has reason to send
-// at once. A server is allowed more than a client. `is_server` is asked only about a large packet,
-// and is given the sender that the packet names.
-bool parse_packet(std::string_view bytes, pb::Packet& packet,
-                  absl::FunctionRef<bool(PeerId)> is_server);
+class PacketParser {
+ public:
+  // False if the bytes are malformed, or hold many more messages than their sender has reason to
+  // send at once. A server is allowed more than a client. `is_server` is asked only about a large
+  // packet, and is given the sender that the packet names. The bytes must last until the next call.
+  bool parse(std::string_view bytes, absl::FunctionRef<bool(PeerId)> is_server);
+
+  // All of the packet but its continuations and replies.
+  pb::Packet& packet() { return messages_.packet; }
+  const pb::Packet& packet() const { return messages_.packet; }
+  bool has_continuations() const { return !continuations_.empty(); }
+  void drop_continuations() { continuations_ = {}; }
+  void drop_replies() { replies_ = {}; }
+
+  // These stop at the first message that is malformed, and return false. `take` may move from its
+  // argument.
+  bool for_each_continuation(absl::FunctionRef<void(pb::Continuation&)> take);
+  bool for_each_reply(absl::FunctionRef<void(pb::Reply&)> take);
+
+ private:
+  struct Messages {
+    pb::Packet packet;
+    pb::Continuation continuation;
+    pb::Reply reply;
+    // The packet's other fields, joined.
+    std::string others;
+    size_t bytes_parsed = 0;
+  };
+
+  Messages messages_;
+  // The bytes from the first continuation to the last, and the same for replies.
+  std::string_view continuations_;
+  std::string_view replies_;
+};
 
 }  // namespace roamtree::net

@@ -115,6 +115,7 @@ TEST(Aliases, DependOnTheClaimAndTheHolderAlone) {
     packet.set_sender(claim);
     packet.add_continuations()->mutable_write()->mutable_session_id()->set_session(claim);
     aliases.apply(principal, packet);
+    aliases.apply(principal, *packet.mutable_continuations(0));
     EXPECT_EQ(packet.sender() % 2, 0) << "A server could have this ID.";
     EXPECT_EQ(packet.continuations(0).write().session_id().session(), packet.sender());
     return packet.sender();

@@ -9,8 +9,9 @@
 namespace roamtree::net {
 namespace {
 
-bool parse(std::string_view bytes, pb::Packet& packet) {
-  return parse_packet(bytes, packet, [](PeerId) { return false; });
+bool parse(std::string_view bytes, PacketParser& parser,
+           absl::FunctionRef<void(pb::Continuation&)> take) {
+  return parser.parse(bytes, [](PeerId) { return false; }) && parser.for_each_continuation(take);
 }
 
 // Both sides' work, as in all of these.
@@ -58,19 +59,24 @@ std::string typical_packet() {
 
 void parse(benchmark::State& state) {
   const std::string bytes = typical_packet();
-  pb::Packet packet;
-  for ([[maybe_unused]] auto round : state) benchmark::DoNotOptimize(parse(bytes, packet));
+  PacketParser parser;
+  for ([[maybe_unused]] auto round : state) {
+    benchmark::DoNotOptimize(parse(bytes, parser, [](pb::Continuation&) {}));
+  }
 }
 BENCHMARK(parse);
 
 void screen_parse_and_alias(benchmark::State& state) {
   const std::string bytes = typical_packet();
   const Principal principal{Role::kReadWrite, "ann"};
-  pb::Packet packet;
+  PacketParser parser;
   Aliases aliases;
+  const auto alias = [&](pb::Continuation& continuation) {
+    aliases.apply(principal, continuation);
+  };
   for ([[maybe_unused]] auto round : state) {
-    if (find_forbidden(principal.role, bytes) || !parse(bytes, packet)) std::abort();
-    aliases.apply(principal, packet);
+    if (find_forbidden(principal.role, bytes) || !parse(bytes, parser, alias)) std::abort();
+    aliases.apply(principal, parser.packet());
   }
 }
 BENCHMARK(screen_parse_and_alias);

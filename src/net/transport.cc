@@ -10,7 +10,6 @@
 #include "base/check.h"
 #include "base/serialize.h"
 #include "base/work.h"
-#include "net/parse_packet.h"
 #include "net/permissions.h"
 #include "net/warnings.h"
 
@@ -26,8 +25,6 @@ const Bound kMostBytesInPacket{"bytes in a packet", kMaxPacketBytes, /*least=*/6
 constexpr Duration kRedialPause = 50ms;
 // The buffer that a peer may keep between turns, so that ordinary messages cost no allocation.
 constexpr size_t kKeptBytes = 16 << 10;
-// A message that is parsed into again keeps its fields' memory, so it is replaced now and then.
-constexpr size_t kBytesPerIncoming = 8 << 20;
 // Answers are dropped once the transport holds this many times max_pending_bytes.
 constexpr size_t kOverfull = 4;
 // An answer this short, such as a refusal, is never dropped. It costs little more than its request
@@ -47,7 +44,10 @@ size_t append_field(std::string& encoded, int number,
 }
 
 // Servers of different clusters may greet each other, which is how one learns of its mistake.
-bool keep_only_hello(pb::Packet& packet) {
+bool keep_only_hello(PacketParser& parsed) {
+  parsed.drop_continuations();
+  parsed.drop_replies();
+  pb::Packet& packet = parsed.packet();
   pb::Packet kept;
   kept.set_cluster(packet.cluster());
   kept.set_sender(packet.sender());
@@ -263,16 +263,15 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   const Principal* principal = network_.principal_of(from);
   const bool is_restricted = principal != nullptr && principal->role != Role::kServer;
   if (is_restricted && !is_permitted(from, *principal, bytes)) return nullptr;
-  const bool parsed = parse(bytes, is_restricted);
-  const bool foreign = cluster_ != 0 && incoming_.cluster() != 0 && incoming_.cluster() != cluster_;
-  if (!parsed || incoming_.sender() == 0 || (foreign && !keep_only_hello(incoming_))) {
-    // A client keeps quiet: the default logger would write into its program's output.
-    if (!address_.empty() && may_warn()) {
-      spdlog::warn("Closed a connection that sent {}; check what is pointed at this address.",
-                   parsed && foreign ? "another cluster's traffic" : "a malformed packet");
-    }
-    network_.close(from);
-    link_closed(from);
+  // A client hears only from servers, though it may know them by other names.
+  const bool parsed = incoming_.parse(bytes, [&](PeerId sender) {
+    return !is_restricted && (address_.empty() || !address_of(sender).empty());
+  });
+  incoming_from_ = from;
+  pb::Packet& packet = incoming_.packet();
+  const bool foreign = cluster_ != 0 && packet.cluster() != 0 && packet.cluster() != cluster_;
+  if (!parsed || packet.sender() == 0 || (foreign && !keep_only_hello(incoming_))) {
+    reject(from, parsed && foreign ? "another cluster's traffic" : "a malformed packet");
     return nullptr;
   }
   if (is_from_outdated_server()) return nullptr;
@@ -280,12 +279,15 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   traffic_.packets_received++;
   traffic_.bytes_received += bytes.size();
   LinkState& state = links_[from];
-  if (is_restricted) state.aliases.apply(*principal, incoming_);
-  if (incoming_.number() != 0 && !state.duplicates.is_new(incoming_.number())) {
-    incoming_.clear_continuations();
+  if (is_restricted) {
+    if (!state.restricted) state.restricted = *principal;
+    state.aliases.apply(*principal, packet);
+  }
+  if (packet.number() != 0 && !state.duplicates.is_new(packet.number())) {
+    incoming_.drop_continuations();
   }
 
-  Peer& peer = peer_for(PeerId{incoming_.sender()});
+  Peer& peer = peer_for(PeerId{packet.sender()});
   if (state.heard != peer.id) {
     if (state.heard != kNobody) detach(state.heard, from);
     state.heard = peer.id;
@@ -293,46 +295,63 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   }
   if (!address_.empty() && !peer.address.empty()) network_.favour(from);
   peer.packet_at = now;
-  if (incoming_.wall_ms() != 0 && !peer.address.empty()) {
-    peer.clock.read_stamps(incoming_, *peer.packet_at, clock_);
+  if (packet.wall_ms() != 0 && !peer.address.empty()) {
+    peer.clock.read_stamps(packet, *peer.packet_at, clock_);
   }
-  if (incoming_.has_signal()) {
+  if (packet.has_signal()) {
     state.has_brought_signal = true;
     hear_signal(peer);
   }
   // A newer link from this peer may have come and gone.
   if (peer.dialled == kNoLink && peer.accepted == kNoLink) peer.accepted = from;
-  return &incoming_;
+  return &packet;
 }
 
 void Transport::hear_signal(Peer& peer) {
   const std::optional<Duration> unexplained =
-      peer.path.hear(incoming_.signal(), meter_.signal(), *peer.packet_at);
+      peer.path.hear(incoming_.packet().signal(), meter_.signal(), *peer.packet_at);
   // A client's word must not make a server seem slow.
   if (unexplained && !peer.address.empty()) meter_.note_unexplained_delay(*unexplained);
 }
 
 // Only servers stamp their packets with the time.
 bool Transport::is_from_outdated_server() const {
-  if (incoming_.wall_ms() == 0 || incoming_.feature_level() >= raw(least_level_)) return false;
+  const pb::Packet& packet = incoming_.packet();
+  if (packet.wall_ms() == 0 || packet.feature_level() >= raw(least_level_)) return false;
   if (may_warn()) {
-    const std::string& address = address_of(PeerId{incoming_.sender()});
+    const std::string& address = address_of(PeerId{packet.sender()});
     spdlog::warn("Ignoring {}, whose roamtree is too old for feature level {}; upgrade it.",
                  address.empty() ? "a new server" : address, raw(least_level_));
   }
   return true;
 }
 
-bool Transport::parse(std::string_view bytes, bool is_restricted) {
-  if (bytes_through_incoming_ > kBytesPerIncoming) {
-    incoming_ = pb::Packet();
-    bytes_through_incoming_ = 0;
-  }
-  bytes_through_incoming_ += bytes.size();
-  // A client hears only from servers, though it may know them by other names.
-  return parse_packet(bytes, incoming_, [&](PeerId sender) {
-    return !is_restricted && (address_.empty() || !address_of(sender).empty());
+bool Transport::for_each_reply(absl::FunctionRef<void(pb::Reply&)> take) {
+  if (incoming_.for_each_reply(take)) return true;
+  reject(incoming_from_, "a malformed reply");
+  return false;
+}
+
+bool Transport::for_each_continuation(absl::FunctionRef<void(pb::Continuation&)> take) {
+  const bool parsed = incoming_.for_each_continuation([&](pb::Continuation& continuation) {
+    // If an earlier message has closed the link, the rest are lost with it.
+    const auto state = links_.find(incoming_from_);
+    if (state == links_.end()) return;
+    if (state->second.restricted)
+      state->second.aliases.apply(*state->second.restricted, continuation);
+    take(continuation);
   });
+  if (!parsed) reject(incoming_from_, "a malformed continuation");
+  return parsed;
+}
+
+void Transport::reject(LinkId from, std::string_view what) {
+  // A client keeps quiet: the default logger would write into its program's output.
+  if (!address_.empty() && may_warn()) {
+    spdlog::warn("Closed a connection that sent {}; check what is pointed at this address.", what);
+  }
+  network_.close(from);
+  link_closed(from);
 }
 
 // Closes the link if the packet is forbidden. The library sends nothing forbidden, so nobody is

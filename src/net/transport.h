@@ -30,6 +30,7 @@
 #include "flow/path.h"
 #include "net/aliases.h"
 #include "net/duplicate_filter.h"
+#include "net/parse_packet.h"
 #include "net/peer_clock.h"
 #include "proto/packet.pb.h"
 
@@ -104,11 +105,16 @@ class Transport {
   void set_nearest(Duration round_trip) { nearest_ = round_trip; }
   void keep_pace(Duration pace) { network_.keep_pace(pace); }
 
-  // Parses a packet and notes where its sender can be reached. The result lasts until the next
-  // call. Null, with the link closed, if it is malformed, from another cluster, or forbidden to
-  // the sender's role.
+  // Parses a packet, all but its continuations and replies, and notes where its sender can be
+  // reached. The result lasts until the next call. Null, with the link closed, if it is malformed,
+  // from another cluster, or forbidden to the sender's role.
   pb::Packet* open(LinkId from, std::string_view bytes, Instant now);
   pb::Packet* open(LinkId from, std::string_view bytes) { return open(from, bytes, clock_.now()); }
+  // The rest of the packet that was last opened, whose bytes must still be there. `take` may move
+  // from its argument. At a malformed message these close the link, and return false.
+  bool for_each_reply(absl::FunctionRef<void(pb::Reply&)> take);
+  bool for_each_continuation(absl::FunctionRef<void(pb::Continuation&)> take);
+  bool has_continuations() const { return incoming_.has_continuations(); }
   // Messages that were waiting for this link are lost with it. Returns the server that this leaves
   // with no link, or kNobody.
   PeerId link_closed(LinkId link);
@@ -165,6 +171,8 @@ class Transport {
   struct LinkState {
     PeerId dialled = kNobody;
     PeerId heard = kNobody;
+    // Who is at the other end, if it has a certificate that is not a server's.
+    std::optional<Principal> restricted;
     Aliases aliases;
     uint64_t packets_sent = 0;
     DuplicateFilter duplicates;
@@ -182,7 +190,7 @@ class Transport {
   void finish_reply();
   void add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer);
   void clear_messages(Peer& peer);
-  bool parse(std::string_view bytes, bool is_restricted);
+  void reject(LinkId from, std::string_view what);
   void hear_signal(Peer& peer);
   void send(Peer& peer, Instant now);
   void send_in_parts(Peer& peer, LinkId link);
@@ -205,8 +213,9 @@ class Transport {
   std::vector<PeerId> scheduled_;
   // The sum of the peers' `encoded`.
   size_t encoded_bytes_ = 0;
-  pb::Packet incoming_;
-  size_t bytes_through_incoming_ = 0;
+  // The packet that was last opened, and its link.
+  PacketParser incoming_;
+  LinkId incoming_from_ = kNoLink;
   // The reply that is being filled in, and its peer; null if there is none.
   pb::Reply reply_;
   Peer* reply_for_ = nullptr;

@@ -117,9 +117,23 @@ TEST_F(TransportTest, DividesMoreContinuationsThanAPeerWouldParseAtOnce) {
   for (const std::string& bytes : network.sent) {
     const pb::Packet* packet = receiver.open(kAccepted, bytes);
     ASSERT_NE(packet, nullptr);
-    received += packet->continuations_size();
+    receiver.for_each_continuation([&](pb::Continuation& /*continuation*/) { received++; });
   }
   EXPECT_EQ(received, kMany);
+}
+
+TEST_F(TransportTest, AMalformedContinuationClosesItsLinkAndLosesThoseAfterIt) {
+  pb::Packet sound;
+  sound.add_continuations()->set_key("seat");
+  const std::string bytes =
+      packet_from(kClient) + sound.SerializeAsString() + "\x22\x01\xff" + sound.SerializeAsString();
+  ASSERT_NE(transport.open(kAccepted, bytes), nullptr);
+  int taken = 0;
+  EXPECT_FALSE(
+      transport.for_each_continuation([&](pb::Continuation& /*continuation*/) { taken++; }));
+  EXPECT_EQ(taken, 1);
+  EXPECT_THAT(network.closed, ElementsAre(kAccepted));
+  EXPECT_FALSE(transport.has_link(kClient));
 }
 
 TEST_F(TransportTest, AnswersOfAllKindsFillItAndThenLongOnesAreDropped) {

@@ -58,14 +58,13 @@ void Server::receive(LinkId from, std::string_view bytes) {
   }
   for (pb::MoveMessage& message : *packet->mutable_moves()) homes_.receive(sender, message);
   for (const pb::Recall& recall : packet->recalls()) homes_.release(sender, recall);
-  for (pb::Reply& reply : *packet->mutable_replies()) homes_.walker().receive(reply);
+  if (!transport_.for_each_reply([&](pb::Reply& reply) { homes_.walker().receive(reply); })) return;
   if (packet->has_calls()) homes_.recorder().note_calls(packet->calls());
-  if (packet->continuations().empty()) return;
+  if (!transport_.has_continuations()) return;
   const bool backlogged =
       RT_REACHED_IF("bound: a caller's unread replies", transport_.is_backlogged(sender));
-  for (pb::Continuation& continuation : *packet->mutable_continuations()) {
-    admit(sender, continuation, backlogged);
-  }
+  transport_.for_each_continuation(
+      [&](pb::Continuation& continuation) { admit(sender, continuation, backlogged); });
 }
 
 void Server::receive_control(LinkId from, const pb::Packet& packet) {

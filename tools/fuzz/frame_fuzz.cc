@@ -49,14 +49,36 @@ std::vector<std::string> read_packets(std::string_view stream, size_t piece_byte
   return packets;
 }
 
+// A packet must parse into the same, a message at a time and as a whole.
+void compare_with_protobuf(const std::string& bytes) {
+  PacketParser parser;
+  if (!parser.parse(bytes, [](PeerId) { return true; })) return;
+  pb::Packet joined = parser.packet();
+  if (!parser.for_each_reply([&](pb::Reply& each) { *joined.add_replies() = each; }) ||
+      !parser.for_each_continuation(
+          [&](pb::Continuation& each) { *joined.add_continuations() = each; })) {
+    return;
+  }
+  pb::Packet whole;
+  if (whole.ParseFromString(bytes))
+    RT_CHECK(whole.SerializeAsString() == joined.SerializeAsString());
+}
+
 void open_and_answer(const std::vector<std::string>& packets) {
   NoNetwork network;
   const StoppedClock clock;
   Transport transport(network, clock, server_id("here:1"), "here:1");
   transport.set_cluster(1);
   for (const std::string& bytes : packets) {
+    compare_with_protobuf(bytes);
     const pb::Packet* packet = transport.open(LinkId{2 + bytes.size() % 2}, bytes);
-    if (packet != nullptr) transport.to(PeerId{packet->sender()}).MergeFrom(*packet);
+    if (packet != nullptr) {
+      const PeerId sender{packet->sender()};
+      transport.to(sender).MergeFrom(*packet);
+      transport.for_each_reply([&](pb::Reply& reply) { transport.reply_to(sender, 0ns) = reply; });
+      transport.for_each_continuation(
+          [&](pb::Continuation& each) { transport.post(sender, 0ns, each); });
+    }
     transport.median_wall_clock();
     transport.flush();
   }
