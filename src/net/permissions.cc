@@ -38,7 +38,7 @@ constexpr Permission kPermissions[] = {
     {kServer, "ControlMessage", "leaving spared slowness rescue_answer"},
 
     {kReadOnly, "Continuation", "call key before group epoch policy timeout_ms trace"},
-    {kReadOnly, "Continuation", "relay_to relayed scan fetch check"},
+    {kReadOnly, "Continuation", "relay_to relayed demand scan fetch check"},
     {kReadWrite, "Continuation", "write"},
     {kOperator, "Continuation", "inspect"},
     // With a path of its own making, a client could have its replies and leases sent to another.
