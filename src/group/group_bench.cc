@@ -67,36 +67,11 @@ void apply_batches(State& state) {
                       batch);
     }
     state.ResumeTiming();
-    const int mode = state.range(1);
-    BatchReader ahead(batch);
-    BatchReader far(batch);
-    if (mode) ahead.next();
-    if (mode == 3) {
-      far.next();
-      far.next();
-      far.next();
-    }
-    for (BatchReader reader(batch); const auto write = reader.next();) {
-      if (mode == 3)
-        if (auto next = far.next()) {
-          if (auto* n = replica.nodes.peek(next->leaf_hint)) n->prefetch();
-        }
-      if (mode)
-        if (auto next = ahead.next()) {
-          if (auto* n = replica.nodes.peek(next->leaf_hint)) {
-            if (mode == 1)
-              n->prefetch();
-            else
-              for (size_t at = 0; at < (mode == 3 ? n->size() : 4096); at += 64)
-                __builtin_prefetch((const char*)n + at);
-          }
-        }
-      replica.apply(*write);
-    }
+    for (BatchReader reader(batch); const auto write = reader.next();) replica.apply(*write);
   }
   state.SetItemsProcessed(state.iterations() * kWrites);
 }
-BENCHMARK(apply_batches)->ArgsProduct({{1024, 32768, kRows}, {0, 1, 2, 3}});
+BENCHMARK(apply_batches)->Arg(1024)->Arg(32768)->Arg(kRows);
 
 // Each leaf has about seven rows to lose.
 void erase_scattered_holds(State& state) {
