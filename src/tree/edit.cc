@@ -135,18 +135,31 @@ bool install_shrunken(Workspace& nodes, Branch& branch, const Path& path, const 
   return !is_underfull(*leaf[0], nodes.node_limit()) || rebalance(nodes, branch, {leaf[0]->low()});
 }
 
-// Drafts the leaf less its expired rows from `begin` to `end`, or less the first `limit` of those.
-Draft without_expired(const Node& leaf, size_t begin, size_t end, uint64_t now_ms, size_t limit) {
+using Indexes = absl::InlinedVector<uint16_t, 32>;
+
+// The leaf's expired rows from `begin` to `end`, or the first `limit` of those.
+Indexes expired_rows(const Node& leaf, size_t begin, size_t end, uint64_t now_ms, size_t limit) {
+  Indexes expired;
+  for (size_t index = begin; index < end && expired.size() < limit; ++index) {
+    if (has_expired(leaf.expiry_at(index), now_ms)) expired.push_back(index);
+  }
+  return expired;
+}
+
+// Writes the leaf without some of its rows. The others are not decoded if building them afresh
+// would give the same bytes, as it does if the first and the last stay, and share no more than the
+// prefix.
+Siblings write_without(Workspace& nodes, const Node& leaf, const Indexes& erased) {
+  const size_t last = leaf.count() - 1;
+  if (erased.front() != 0 && erased.back() != last && leaf.size() <= nodes.node_limit() &&
+      shared_prefix_size(leaf.entry_at(0).suffix, leaf.entry_at(last).suffix) == 0) {
+    return {nodes.write(NodeBuilder::without(leaf, erased, nodes.new_version()))};
+  }
   Draft kept;
   size_t next = 0;
-  for (size_t index = begin; index < end && limit > 0; ++index) {
-    if (!has_expired(leaf.expiry_at(index), now_ms)) continue;
-    kept.add(leaf, next, index);
-    next = index + 1;
-    --limit;
-  }
+  for (const size_t index : erased) kept.add(leaf, std::exchange(next, index + 1), index);
   kept.add(leaf, next, leaf.count());
-  return kept;
+  return write_nodes(nodes, Frame::of(leaf), kept);
 }
 
 }  // namespace
@@ -235,12 +248,12 @@ std::optional<size_t> Edit::erase_expired(Branch& branch, uint64_t now_ms, size_
   for (Path path; erased < limit && branch.summary.has_expired_rows(now_ms);) {
     if (!descend_to_expired(nodes_, branch, now_ms, path)) return ask_ahead();
     const Node& leaf = *path.back();
-    const Draft kept = without_expired(leaf, 0, leaf.count(), now_ms, limit - erased);
-    RT_CHECK(kept.count() < leaf.count());
-    const size_t from_leaf = leaf.count() - kept.count();
-    const Siblings written = write_nodes(nodes_, Frame::of(leaf), kept);
-    if (!install_shrunken(nodes_, branch, path, written)) return ask_ahead();
-    erased += from_leaf;
+    const Indexes expired = expired_rows(leaf, 0, leaf.count(), now_ms, limit - erased);
+    RT_CHECK(!expired.empty());
+    if (!install_shrunken(nodes_, branch, path, write_without(nodes_, leaf, expired))) {
+      return ask_ahead();
+    }
+    erased += expired.size();
   }
   row_change_ -= static_cast<int64_t>(erased);
   return erased;
@@ -252,11 +265,11 @@ bool Edit::erase_expired_in_leaf(Branch& branch, std::string_view low, std::stri
   const Node* leaf = descend(nodes_, branch, {low}, 0, &path);
   if (leaf == nullptr) return false;
   if (!leaf->summary().has_expired_rows(now_ms)) return true;
-  const Draft kept =
-      without_expired(*leaf, leaf->lower_bound(low), leaf->count_below(high), now_ms, kAllRows);
-  if (kept.count() == leaf->count()) return true;
-  row_change_ -= static_cast<int64_t>(leaf->count() - kept.count());
-  return install_shrunken(nodes_, branch, path, write_nodes(nodes_, Frame::of(*leaf), kept));
+  const Indexes expired =
+      expired_rows(*leaf, leaf->lower_bound(low), leaf->count_below(high), now_ms, kAllRows);
+  if (expired.empty()) return true;
+  row_change_ -= std::ssize(expired);
+  return install_shrunken(nodes_, branch, path, write_without(nodes_, *leaf, expired));
 }
 
 std::optional<std::pair<Branch, Branch>> Edit::cut(const Branch& branch, std::string_view key) {

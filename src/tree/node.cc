@@ -109,10 +109,22 @@ void Node::store_checksum() const {
   checksum_is_stale_ = false;
 }
 
+Summary Node::summary_of(size_t index) const {
+  return is_leaf() ? Summary{0, 0, expiry_at(index)} : child_summary(index);
+}
+
+uint64_t Node::find_earliest_expiry() const {
+  uint64_t earliest = kNoExpiry;
+  for (size_t index = 0; index < count(); ++index) {
+    earliest = earlier_expiry(earliest, expiry_at(index));
+  }
+  return earliest;
+}
+
 Summary Node::summarise() const {
   Summary total{.nodes = 1, .pages = pages()};
   for (size_t index = 0; index < count(); ++index) {
-    const Summary part = is_leaf() ? Summary{0, 0, expiry_at(index)} : child_summary(index);
+    const Summary part = summary_of(index);
     total.nodes += part.nodes;
     total.pages += part.pages;
     total.earliest_expiry = earlier_expiry(total.earliest_expiry, part.earliest_expiry);

@@ -201,7 +201,10 @@ class Node {
   size_t rank(std::string_view key, bool inclusive) const;
   uint64_t compute_checksum() const;
   void store_checksum() const;
+  // What one entry adds to the summary.
+  Summary summary_of(size_t index) const;
   Summary summarise() const;
+  uint64_t find_earliest_expiry() const;
   // Each says what is wrong with the bytes, or returns "". Each assumes that the one before it has
   // passed.
   std::string_view frame_error() const;

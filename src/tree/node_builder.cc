@@ -84,16 +84,18 @@ std::optional<size_t> NodeBuilder::size_after(const Node& node, const Splice& ch
   return size + Node::kOffsetBytes + Draft::encoded_size(*change.adds) - node.prefix().size();
 }
 
-bool NodeBuilder::removes_earliest(const Node& leaf, const Splice& change) {
-  const uint64_t earliest = leaf.summary().earliest_expiry;
-  return change.removes && earliest != kNoExpiry && leaf.expiry_at(change.index) == earliest;
+bool NodeBuilder::removes_earliest(const Node& node, const Splice& change) {
+  const uint64_t earliest = node.summary().earliest_expiry;
+  return change.removes && earliest != kNoExpiry && node.expiry_at(change.index) == earliest;
 }
 
 void NodeBuilder::splice(NodeRef& reference, const Splice& change, uint64_t version) {
   note_work(Work::kLeafChange);
   const size_t size = size_after(*reference, change).value();
   Node& node = make_writable(reference, size);
-  const bool must_summarise = !node.is_leaf() || removes_earliest(node, change);
+  const bool loses_earliest = removes_earliest(node, change);
+  const Summary removed = change.removes ? node.summary_of(change.index) : Summary();
+  const uint64_t old_pages = node.pages();
   move_entries(node, change, size);
   if (change.adds) {
     char* const place = const_cast<char*>(node.entries()) + node.offset(change.index);
@@ -102,10 +104,41 @@ void NodeBuilder::splice(NodeRef& reference, const Splice& change, uint64_t vers
   put_fixed(node.data() + Node::kVersionAt, version);
   node.checksum_is_stale_ = true;
 
-  const uint64_t expiry = change.adds ? change.adds->expiry : kNoExpiry;
-  node.summary_ = must_summarise ? node.summarise()
-                                 : Summary{1, node.pages(),
-                                           earlier_expiry(node.summary_.earliest_expiry, expiry)};
+  const Summary added = change.adds ? node.summary_of(change.index) : Summary();
+  Summary& summary = node.summary_;
+  summary.nodes += added.nodes - removed.nodes;
+  summary.pages += added.pages - removed.pages + node.pages() - old_pages;
+  summary.earliest_expiry = loses_earliest
+                                ? node.find_earliest_expiry()
+                                : earlier_expiry(summary.earliest_expiry, added.earliest_expiry);
+}
+
+NodeRef NodeBuilder::without(const Node& leaf, std::span<const uint16_t> erased, uint64_t version) {
+  size_t size = leaf.size();
+  for (const size_t index : erased) size -= leaf.entry_bytes(index, index + 1);
+  Node* node = Node::allocate(size);
+  const size_t count = leaf.count() - erased.size();
+  char* table = put_bytes(node->data(), {leaf.data(), leaf.offsets()});
+  put_fixed<uint16_t>(node->data() + Node::kCountAt, count);
+  put_fixed(node->data() + Node::kVersionAt, version);
+
+  char* const entries = table + (count + 1) * Node::kOffsetBytes;
+  char* next = entries;
+  size_t begin = 0;
+  const auto keep_until = [&](size_t end) {
+    const size_t table_bytes = (end - begin) * Node::kOffsetBytes;
+    std::memcpy(table, leaf.offsets() + begin * Node::kOffsetBytes, table_bytes);
+    shift_offsets(table, end - begin, next - entries - static_cast<ptrdiff_t>(leaf.offset(begin)));
+    table += table_bytes;
+    next = put_bytes(next, leaf.raw_entries(begin, end));
+    begin = end + 1;
+  };
+  for (const size_t index : erased) keep_until(index);
+  keep_until(leaf.count());
+  put_fixed<uint16_t>(table, next - entries);
+  node->summary_ = {1, node->pages(), node->find_earliest_expiry()};
+  node->store_checksum();
+  return NodeRef(node);
 }
 
 Node& NodeBuilder::make_writable(NodeRef& node, size_t new_size) {

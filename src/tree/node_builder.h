@@ -42,8 +42,11 @@ class NodeBuilder {
   // Makes a change for which `size_after` is at most kMaxNodeBytes. It is made in place if `node`
   // is the only reference and has room, and otherwise `node` is pointed at a changed copy.
   static void splice(NodeRef& node, const Splice& change, uint64_t version);
-  // Whether the change takes away the row of a leaf that is the first to expire.
-  static bool removes_earliest(const Node& leaf, const Splice& change);
+  // Whether the change takes away the entry that is the first to expire.
+  static bool removes_earliest(const Node& node, const Splice& change);
+
+  // A copy of a leaf without the entries at these ascending indexes, made in the same way.
+  static NodeRef without(const Node& leaf, std::span<const uint16_t> erased, uint64_t version);
 
  private:
   static Node& make_writable(NodeRef& node, size_t new_size);

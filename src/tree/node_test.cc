@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "tree/node_builder.h"
 #include "tree/testing.h"
 
 namespace roamtree::tree {
@@ -30,6 +31,17 @@ std::string_view why_refused(std::string_view bytes) {
 }
 
 // Disks hold these bytes. To change them, change the format's number and its document.
+TEST(Node, WithoutSomeRowsIsWhatBuildingTheRestGives) {
+  const Row rows[] = {{"ka", "1"},    {"kb", "22", 5}, {"kc", "", 6},
+                      {"kd", "4", 9}, {"ke", "5", 7},  {"kf", "6"}};
+  const Row rest[] = {rows[0], rows[3], rows[5]};
+  const uint16_t erased[] = {1, 2, 4};
+  const NodeRef made = NodeBuilder::without(*Node::lone_leaf({"a", "z"}, rows), erased, 8);
+  const NodeRef built = Node::lone_leaf({"a", "z"}, rest, kNoNode, 8);
+  EXPECT_EQ(made->bytes(), built->bytes());
+  EXPECT_EQ(made->summary(), built->summary());
+}
+
 TEST(Node, HasTheDocumentedBytes) {
   const std::string expected =
       "\x01\x00\x03\x00\x01\x00\x01\x00"
