@@ -36,8 +36,10 @@ enum class Work : uint8_t {
   kCheck,
   kLeaf,
   kChange,
+  // A leaf from which a replica erases expired rows.
+  kErase,
 };
-inline constexpr size_t kKindsOfWork = static_cast<size_t>(Work::kChange) + 1;
+inline constexpr size_t kKindsOfWork = static_cast<size_t>(Work::kErase) + 1;
 
 template <typename Value>
 struct ByWork : std::array<Value, kKindsOfWork> {

@@ -12,6 +12,8 @@ namespace {
 constexpr std::chrono::milliseconds kLongestForecast = 1s;
 // The leadership's reading of the clocks may be a few milliseconds old.
 constexpr Duration kForecastError = 10ms;
+// Even a saturated server sweeps, since each row that it leaves will make a read wait.
+constexpr float kHighestPrice = 40;
 
 Duration time_until(uint64_t expiry, uint64_t now_ms) {
   const uint64_t left_ms = expiry - std::min(expiry, now_ms);
@@ -63,11 +65,24 @@ Instant Expirer::turn(Instant now) {
   if (now < due && awaited_.empty()) return due;
   if (leadership_.can_serve(now) && leadership_.takes_proposals()) {
     std::vector<KeyRange> leaves = std::exchange(awaited_, {});
-    if (now >= due) sweep(leaves, now);
+    if (now >= due && leadership_.replica().has_room_for_background_changes()) sweep(leaves, now);
     erase(std::move(leaves), now);
   }
   // Whatever stood in the way usually brings a turn of its own when it ends.
   return is_in_log() ? kNever : now + settings_.interval;
+}
+
+Duration Expirer::pause_per_leaf() const {
+  Duration pause = settings_.time_per_leaf;
+  for (const PeerId member : leadership_.replica().members()) {
+    const bool is_self = member == transport_.self();
+    if (!is_self && transport_.silence_of(member) > kLongestForecast) continue;
+    const flow::Signal& signal =
+        is_self ? transport_.meter().signal() : transport_.signal_of(member);
+    const auto worth = signal.cost(flow::Work::kErase) * std::min(signal.price(), kHighestPrice);
+    pause = std::max(pause, duration_cast<Duration>(worth));
+  }
+  return pause;
 }
 
 // Adds to `leaves` the next ones of this pass that have expired rows.
@@ -85,7 +100,7 @@ void Expirer::sweep(std::vector<KeyRange>& leaves, Instant now) {
                 ? leaves.back().high
                 : "";
   if (found == 0) return;
-  budget_.next_sweep_at = now + found * settings_.time_per_leaf;
+  budget_.next_sweep_at = now + found * pause_per_leaf();
   if (cursor_.empty()) rest_until_ = now + settings_.interval;
 }
 

@@ -7,6 +7,11 @@
 // Inner nodes know the earliest expiry below them, so only leaves with work in them are visited,
 // and a group with no such row pays one comparison a turn. Erasing is a write like any other: the
 // leases on its leaves end first, and none is granted while it is in the log.
+//
+// Leaves that no read is waiting for are swept in spare time. After each entry, a server's homes
+// all pause for as long as that entry's work is worth to the member that is shortest of time: its
+// cost there, times that member's price (flow/signal.h). So an idle cluster gives about half its
+// time to a backlog, and a busy one a few hundredths.
 #pragma once
 
 #include <vector>
@@ -17,7 +22,7 @@
 
 namespace roamtree::home {
 
-// Shared by the expirers on one server, which together keep to ExpirySettings::time_per_leaf.
+// Shared by the expirers on one server.
 struct ExpiryBudget {
   // When any of them may next erase expired rows that no read is waiting for.
   Instant next_sweep_at{};
@@ -26,8 +31,12 @@ struct ExpiryBudget {
 class Expirer {
  public:
   Expirer(const ExpirySettings& settings, Leadership& leadership, Leases& leases,
-          ExpiryBudget& budget)
-      : settings_(settings), leadership_(leadership), leases_(leases), budget_(budget) {}
+          const net::Transport& transport, ExpiryBudget& budget)
+      : settings_(settings),
+        leadership_(leadership),
+        leases_(leases),
+        transport_(transport),
+        budget_(budget) {}
 
   // True if a read must wait because a row of the leaf is long overdue, as after an outage or in a
   // backlog. That leaf is then erased ahead of the others.
@@ -63,12 +72,14 @@ class Expirer {
   // The latest that the time can be, for reads. This server's clock is believed unless it is proved
   // fast by more than three quarters of the grace, which leaves reads the last quarter.
   uint64_t latest_read_ms() const { return latest_ms(settings_.grace * 3 / 4); }
+  Duration pause_per_leaf() const;
   void sweep(std::vector<KeyRange>& leaves, Instant now);
   void erase(std::vector<KeyRange> leaves, Instant now);
 
   const ExpirySettings& settings_;
   Leadership& leadership_;
   Leases& leases_;
+  const net::Transport& transport_;
   ExpiryBudget& budget_;
 
   // The leaves that reads are waiting for: no more than fit in one entry.

@@ -27,8 +27,11 @@ bool GroupStateMachine::apply(replica::LogIndex index, replica::Term term,
                      raw(index), raw(group_.id()))});
     return false;
   }
+  flow::Timing timing(replica_.meter(),
+                      command_.has_expire() ? flow::Work::kErase : flow::Work::kApply, 0);
   std::optional<group::Effect> effect = group_.apply(command_);
   if (!effect) return false;
+  timing.add_count(command_.has_expire() ? command_.expire().leaves_size() : 1);
   replica_.nodes().commit(std::move(effect->changes));
   if (command_.has_audit()) audit(command_.audit(), index);
   if (home_ != nullptr) home_->applied(index, term, effect->apply_result);
@@ -37,11 +40,13 @@ bool GroupStateMachine::apply(replica::LogIndex index, replica::Term term,
 
 bool GroupStateMachine::apply_batch(replica::LogIndex index, replica::Term term,
                                     std::string_view entry) {
+  flow::Timing timing(replica_.meter(), flow::Work::kApply, 0);
   group::BatchReader batch(entry, position_in_batch_);
   while (const std::optional<group::LoggedWrite> write = batch.next()) {
     if (!group_.apply(*write, batch.time_ms(), effect_)) return false;
     replica_.nodes().commit(std::move(effect_.changes));
     position_in_batch_ = batch.position();
+    timing.add_count(1);
     if (home_ != nullptr) home_->applied(index, term, effect_.apply_result);
   }
   RT_CHECK(!batch.malformed());

@@ -38,7 +38,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       leadership_(replica, group, clock_, transport_, settings.most_time_ahead),
       leases_(settings.leases, replica.drift_margin(), server.transport, group.id(),
               raw(replica.term())),
-      expirer_(settings.expiry, leadership_, leases_, server.expiry_budget),
+      expirer_(settings.expiry, leadership_, leases_, transport_, server.expiry_budget),
       copies_(settings, leadership_, responder_, leases_, expirer_, server.load, server.counters),
       reader_(leadership_, responder_, walker_, copies_, expirer_, clock_, server.counters,
               transport_.self(), settings.scan_window_bytes),

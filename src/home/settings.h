@@ -14,10 +14,10 @@ namespace roamtree::home {
 struct ExpirySettings {
   // Rows that expire within this of each other are erased by one entry.
   Duration interval = 10ms;
-  // A server's homes together clear no more than one leaf in this time, so that a backlog leaves
-  // most of its time, and its followers', to operations.
-  Duration time_per_leaf = 250us;
-  size_t leaves_per_entry = 16;
+  // A backlog is cleared as fast as the members have time to spare (home/expirer.h). This is the
+  // least that a leaf is taken to cost them, which matters until they have measured it.
+  Duration time_per_leaf = 5us;
+  size_t leaves_per_entry = 32;
   // No read sees a row that is further overdue. Far above the interval and a commit, so that reads
   // wait only when something has held the erasure up.
   Duration grace = 100ms;

@@ -73,6 +73,10 @@ std::optional<LogIndex> Replica::propose(std::string command, raft::EntryKind ki
   return raft_.propose(std::move(command), kind);
 }
 
+bool Replica::has_room_for_background_changes() const {
+  return context_.cache.dirty_bytes() <= context_.settings.max_dirty_bytes / 4 * 3;
+}
+
 bool Replica::transfer_leadership(PeerId to) {
   return machine_->prepare_to_hand_over() && raft_.transfer_leadership(to, context_.clock.now());
 }
@@ -124,7 +128,6 @@ void Replica::apply_committed() {
   const size_t entries = may_begin_entry() ? settings.apply_entries_per_turn : 1;
   const LogIndex last = std::min(raft_.commit_index(), applied_ + entries);
   stalled_at_.reset();
-  flow::Timing timing(context_.transport.meter(), flow::Work::kApply, 0);
   for (size_t bytes = 0; applied_ < last && bytes < settings.apply_bytes_per_turn; ++applied_) {
     const raft::Entry& entry = raft_.entry(applied_ + 1);
     if (!raft::is_command(entry.kind)) continue;
@@ -134,7 +137,6 @@ void Replica::apply_committed() {
       stalled_at_ = pager_.loads_completed();
       return prefetch();
     }
-    timing.add_count(1);
   }
 }
 

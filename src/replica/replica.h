@@ -68,6 +68,7 @@ class Replica {
   GroupId group() const { return group_; }
   Pager& nodes() { return pager_; }
   const Pager& nodes() const { return pager_; }
+  flow::Meter& meter() { return context_.transport.meter(); }
   StateMachine& machine() { return *machine_; }
   const StateMachine& machine() const { return *machine_; }
 
@@ -102,6 +103,8 @@ class Replica {
     return !backpressure_.accepting && raft_.extend(index, more);
   }
   bool takes_proposals() const { return leads() && !is_transferring(); }
+  // False while the checkpoints are so far behind that more dirty nodes could hold up every write.
+  bool has_room_for_background_changes() const;
   bool is_transferring() const { return raft_.is_transferring(); }
   // Gives up the lease at once. Refused unless `to` is a live, recovered voter. Also refused until
   // the machine has prepared for the transfer, so the caller should try again soon.

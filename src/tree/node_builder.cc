@@ -114,6 +114,7 @@ void NodeBuilder::splice(NodeRef& reference, const Splice& change, uint64_t vers
 }
 
 NodeRef NodeBuilder::without(const Node& leaf, std::span<const uint16_t> erased, uint64_t version) {
+  note_work(Work::kLeafChange, erased.size());
   size_t size = leaf.size();
   for (const size_t index : erased) size -= leaf.entry_bytes(index, index + 1);
   Node* node = Node::allocate(size);
