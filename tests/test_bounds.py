@@ -48,7 +48,7 @@ def test_unfinished_frames_are_bounded_for_each_host(target):
     cluster, context = target
     address = cluster.servers[0]["address"]
     patient = Link(address, context)
-    large = patient.encode(f'recalls {{ low: "{"x" * 15 * MIB}" }}')
+    large = patient.encode(f'continuations {{ key: "{"x" * 15 * MIB}" }}')
     patient.write(large[:-1])
 
     greedy = [Link(address, context, source=GREEDY) for _ in range(24)]

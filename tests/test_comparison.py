@@ -7,7 +7,7 @@ from xml.etree import ElementTree
 
 from harness import BENCH, BUILD, ROOT, free_ports
 
-POLICIES = ["fetch", "route", "adaptive", "adaptive+no-leases+no-cuts"]
+POLICIES = ["fetch", "route", "adaptive", "adaptive+no-cuts"]
 
 
 def words_in(plot):
@@ -24,7 +24,7 @@ def test_the_comparison_tables_and_draws_every_policy_that_it_ran(tmp_path):
     with open(tmp_path / "runs.csv") as table:
         rows = {row["policy"]: row for row in csv.DictReader(table)}
     assert list(rows) == POLICIES
-    assert float(rows["route"]["leased_reads"]) == float(rows[POLICIES[-1]]["leased_reads"]) == 0
+    assert float(rows["route"]["mirrored_reads"]) == 0 < float(rows["fetch"]["mirrored_reads"])
     assert float(rows["fetch"]["ships"]) < float(rows["route"]["ships"])
     assert set(POLICIES) <= words_in(tmp_path / "server_us.svg")
 

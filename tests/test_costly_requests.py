@@ -18,10 +18,10 @@ ALLOWED_MIB = 150
 CHEAP_MESSAGES = {
     "directory": ("control { directory_query {} }", True),
     "nothing": ("continuations {}", True),
-    "recall": ("recalls {}", True),
+    "old check": ("continuations { old_check { " + 'leaves: "" ' * 250 + "} timeout_ms: 9999 }", True),
     "top node": ("continuations { fetch { top: true level: 255 } timeout_ms: 9999 }", True),
     "scan": ("continuations { scan {} timeout_ms: 9999 }", True),
-    "check": ('continuations { key: "a" check { leaves { key: "a" } } timeout_ms: 9999 }', True),
+    "check": ('continuations { key: "a" check { items { key: "a" } } timeout_ms: 9999 }', True),
     # No route has so high an epoch, so these wait for one.
     "long trace": ('continuations { key: "a" policy: 2 epoch: 999999 timeout_ms: 9999 trace { '
                    + "steps {} " * 250 + "} }", True),

@@ -1,17 +1,13 @@
 """Each forbidden thing is tried on real servers, beside a control that has the right to do it."""
 
 import re
-import select
 import time
 
 import pytest
 from harness import POLICIES, wait_until
-from hostile import (ROLES, HungUp, Link, Locked, decode, encoded_field, field, frame, protoc,
-                     server_id, tls_context)
+from hostile import ROLES, HungUp, Link, Locked, field, frame, protoc, server_id, tls_context
 
 YEAR_MS = 365 * 24 * 3600 * 1000
-# Of a Packet.
-RECALLS_FIELD = 12
 
 
 def write(key, value, session=None, sequence=1, acknowledged=0, kind="PUT", created_ms=None):
@@ -38,7 +34,7 @@ def assert_forbidden(locked, holder, text, what, address=None):
 MESSAGES = {
     "Packet.replication": ("server", "replication { group: 1 snapshot_ack { transfer: 1 } }", None),
     "Packet.moves": ("server", "moves { sender { group: 1 } recorded { group: 1 } }", None),
-    "Packet.recalls": ("read-only", "recalls { group: 1 }", None),
+    "Continuation.check": ("read-only", "continuations { group: 1 timeout_ms: 60000 check {} }", "replies"),
     "Packet.replies": ("server", "replies { call: 1 }", None),
     "Packet.pace_us": ("server", "pace_us: 1", None),
     "ControlMessage.hello": ("server", 'control { hello { server { address: "x:1" } } }', None),
@@ -129,7 +125,7 @@ def test_a_client_cannot_write_the_top_branch(new_cluster):
 def test_a_client_cannot_have_a_reply_sent_to_another(locked, key, what):
     home, group = locked.home_of(key)
     victim, server = locked.link("server", home), locked.link("server", home)
-    text = {"Packet.replies": "replies { findings { leaves { lease_us: 200000 } }",
+    text = {"Packet.replies": "replies { updates { base: 1 }",
             "Continuation.path": f'continuations {{ key: "{key}" group: {group} timeout_ms: 60000'}[what]
     text += f" call: 77 path: {victim.sender} }}"
     for role in ROLES[:-1]:
@@ -171,38 +167,6 @@ def test_a_client_cannot_spoil_anothers_retries(locked, key, same_holder):
     # By way of another server, which must know the session by the same alias.
     retry = locked.link("ann", locked.addresses[2]).call(first)
     assert "ID_TOO_OLD" in retry if same_holder else "status" not in retry
-
-
-def test_a_client_cannot_give_up_anothers_lease(new_cluster):
-    locked = Locked(new_cluster(3, "--tls"))
-    locked.issue("read-only", "ann")
-    locked.issue("read-only", "bob")
-
-    def is_written_under_lease(forger):
-        """None if no lease was recalled. A lease is short, so protoc runs before it or after."""
-        home, group = locked.home_of("k")
-        other = locked.link(forger, home)
-        holder, writer = locked.link("ann", home, sender=other.sender), locked.link("read-write", home)
-        shipped = f"continuations {{ group: {group} timeout_ms: 60000"
-        check = holder.encode(f'{shipped} key: "k" check {{ leaves {{ key: "k" wants_lease: true }} }} }}')
-        put = writer.encode(f"{shipped} {write('k', 'v')} }}")
-        envelope = other.encode("")[8:]
-
-        asked = time.monotonic()
-        holder.write(check)
-        grant = holder.read_packet()
-        writer.write(put)
-        if holder.socket not in select.select([holder.socket, writer.socket], [], [])[0]:
-            return None
-        other.write(frame(envelope + encoded_field(RECALLS_FIELD, holder.read_packet())))
-        reply = writer.read_packet()
-        waited_us = (time.monotonic() - asked) * 1e6
-        return "status" not in decode(reply) and waited_us < field("lease_us", decode(grant))
-
-    wait_until(lambda: is_written_under_lease("ann"))
-    verdicts = []
-    wait_until(lambda: verdicts.append(is_written_under_lease("bob")) or len(verdicts) - verdicts.count(None) == 3)
-    assert True not in verdicts
 
 
 def test_a_clients_clock_moves_no_time(new_cluster):

@@ -12,14 +12,13 @@ def test_a_relay_answers_a_hot_leafs_reads_itself_and_never_with_an_old_value(lo
     home, group = locked.home_of(key)
     relay = next(address for address in locked.addresses if address != home)
     link = locked.link("read-only", relay)
-    # An adaptive caller would be told to copy so seldom written a leaf for itself.
-    policy = POLICIES.index("route")
+    policy = POLICIES.index("adaptive")
     read = f'key: "{key}" policy: {policy} group: {group} relay_to: {server_id(home)}'
     burst = link.encode(f"continuations {{ call: 1 timeout_ms: 60000 {read} }}" * BURST)
 
-    def shared_reads():
+    def mirrored_reads():
         servers = locked.cluster.status()["servers"]
-        return next(each for each in servers if each["address"] == relay)["counters"]["shared_reads"]
+        return next(each for each in servers if each["address"] == relay)["counters"]["mirrored_reads"]
 
     def write_and_read(value):
         locked("read-write", "put", key, value)
@@ -30,5 +29,5 @@ def test_a_relay_answers_a_hot_leafs_reads_itself_and_never_with_an_old_value(lo
         assert replies.count("value:") == replies.count(f'value: "{value}"') > 0
 
     rounds = iter(range(1_000_000))
-    enough = shared_reads() + 3 * BURST
-    wait_until(lambda: write_and_read(f"round {next(rounds)}") or shared_reads() >= enough)
+    enough = mirrored_reads() + 3 * BURST
+    wait_until(lambda: write_and_read(f"round {next(rounds)}") or mirrored_reads() >= enough)

@@ -146,8 +146,9 @@ struct ClientCounters {
   uint64_t ships = 0;
   uint64_t fetches = 0;
   uint64_t version_checks = 0;
-  uint64_t patches = 0;
-  uint64_t leased_reads = 0;
+  // Reads that the client answered from its own mirrors, and changes that it replayed on them.
+  uint64_t mirrored_reads = 0;
+  uint64_t mirrored_changes = 0;
   uint64_t retries = 0;
 };
 
@@ -165,10 +166,6 @@ struct ClientOptions {
   // ends in kBadInput and says why.
   std::string credentials;
 };
-
-namespace client {
-struct Experiments;
-}
 
 class Client {
  public:
@@ -209,8 +206,6 @@ class Client {
 
  private:
   class Impl;
-  friend client::Experiments;
-  explicit Client(std::unique_ptr<Impl> impl);
 
   std::unique_ptr<Impl> impl_;
 };

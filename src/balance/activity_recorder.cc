@@ -30,8 +30,8 @@ void Recorder::note_arrival(const pb::Continuation& continuation) {
   if (!continuation.has_check()) {
     return note_operations(way_of(continuation), continuation.key(), 1);
   }
-  for (const pb::Check::Leaf& leaf : continuation.check().leaves()) {
-    note_operations(Way::kFetched, leaf.key(), leaf.reads() + leaf.leased_reads());
+  for (const pb::Check::Item& item : continuation.check().items()) {
+    note_operations(Way::kFetched, item.key(), item.reads());
   }
 }
 

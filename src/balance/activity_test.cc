@@ -88,9 +88,8 @@ TEST_F(RecorderTest, TellsTheWaysApart) {
   continuation.set_relayed(true);
   continuation.mutable_write();
   recorder_.note_arrival(continuation);
-  pb::Check::Leaf& leaf = *continuation.mutable_check()->add_leaves();
-  leaf.set_reads(2);
-  leaf.set_leased_reads(5);
+  continuation.mutable_check()->add_items()->set_reads(2);
+  continuation.mutable_check()->add_items()->set_reads(5);
   recorder_.note_arrival(continuation);
   pass(1s);
   EXPECT_THAT(recorder_.totals().operations(), ElementsAre(7, 1, 0, 0, 1));

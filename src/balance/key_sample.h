@@ -13,7 +13,7 @@ namespace roamtree::balance {
 
 // How an operation met its leaf. The numbers are part of the wire format.
 enum class Way : uint8_t {
-  // Read from a copy, which the home sent, confirmed or leased.
+  // Read from a copy, which the home sent or confirmed.
   kFetched,
   kShippedRead,
   kShippedWrite,

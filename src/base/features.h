@@ -46,4 +46,8 @@ inline constexpr FeatureLevel kChangesInPlace{2};
 // A log entry may hold many writes (group/logged_write.h).
 inline constexpr FeatureLevel kWriteBatches{2};
 
+// Homes answer the checks by which mirrors are kept. An older server would take one for a lookup,
+// or close the connection of the client that sent it.
+inline constexpr FeatureLevel kMirrors{2};
+
 }  // namespace roamtree

@@ -29,6 +29,8 @@ enum class Work : uint8_t {
   kApplication,
   // A row is changed in a leaf or in a copy of one.
   kLeafChange,
+  // A mirror decodes a change, and looks for its leaf.
+  kChangeReplayed,
   // In place of the messages and the descent above, for a question about copies. Many reads share
   // one, so these do not grow with the rate as the others do (tools/simbench/scale.h).
   kCheckMessage,

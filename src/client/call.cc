@@ -64,16 +64,6 @@ class LookupCall : public ResultCall {
   std::string input_error() const override { return key_error(key_); }
   void describe(pb::Continuation& continuation) const override { continuation.set_key(key_); }
 
-  Next read(walk::LeafAt leaf_at, const pb::Trace* /*trace*/) override {
-    const tree::Node* leaf = leaf_at(Position{key_});
-    if (leaf == nullptr) return Next::kNothing;
-    const std::optional<tree::Row> row = leaf->find(key_);
-    if (!row) return Next::kFinishWithNo;
-    result_.value = row->value;
-    result_.expires_at = expires_at(row->expiry);
-    return Next::kFinish;
-  }
-
  private:
   const std::string key_;
 };
@@ -170,27 +160,6 @@ class ScanCall final : public ResultCall {
     }
     if (next == Next::kRequest) early_.clear();
     return next;
-  }
-
-  // Reads from the call's own cursor, which a reply to an earlier attempt may have moved meanwhile.
-  Next read(walk::LeafAt leaf_at, const pb::Trace* /*trace*/) override {
-    const tree::Node* leaf = leaf_at({cursor_, reverse_});
-    if (leaf == nullptr) return Next::kNothing;
-    early_.clear();
-    for (; leaf != nullptr; leaf = leaf_at({cursor_, reverse_})) {
-      const size_t begin = leaf->lower_bound(reverse_ ? bound_ : cursor_);
-      const size_t end = leaf->count_below(reverse_ ? cursor_ : bound_);
-      for (size_t step = 0; begin + step < end; step++) {
-        const size_t index = reverse_ ? end - 1 - step : begin + step;
-        const tree::Node::Entry entry = leaf->entry_at(index);
-        result_.rows.push_back({leaf->key_at(index), entry.value, expires_at(entry.expiry)});
-        if (result_.rows.size() == limit_) return Next::kFinish;
-      }
-      cursor_ = reverse_ ? std::max<std::string_view>(leaf->low(), bound_)
-                         : lower_high(leaf->high(), bound_);
-      if (cursor_ == bound_) return Next::kFinish;
-    }
-    return Next::kRequest;
   }
 
  private:
@@ -301,12 +270,6 @@ class ExplainCall final : public LookupCall {
   Next take(pb::Reply& reply) override {
     follow(reply.trace());
     return LookupCall::take(reply);
-  }
-
-  Next read(walk::LeafAt leaf_at, const pb::Trace* trace) override {
-    const Next next = LookupCall::read(leaf_at, trace);
-    if (next != Next::kNothing) follow(*trace);
-    return next;
   }
 
  private:

@@ -24,13 +24,11 @@ class Call {
   // What the engine should do after a call has taken an answer.
   enum class Next {
     kFinish,
-    // Finish with Outcome::kNo, because `read` found no such key.
-    kFinishWithNo,
     // The request has been answered, and the call has another.
     kRequest,
     // More of the answer is on its way.
     kWait,
-    // The reply or the copies brought nothing new.
+    // The reply brought nothing new.
     kNothing,
   };
 
@@ -49,8 +47,6 @@ class Call {
   virtual void describe(pb::Continuation& continuation) const = 0;
   // Takes a DONE or NO reply to the present request.
   virtual Next take(pb::Reply& reply) = 0;
-  // For a lookup or a scan: answers the present request from copies, as far as there are any.
-  virtual Next read(walk::LeafAt /*leaf_at*/, const pb::Trace* /*trace*/) { return Next::kNothing; }
   // Called just before `finish`, to work out the time to live of the value that was found.
   virtual void fill_in_ttl(const Discovery& /*discovery*/) {}
   virtual void finish(Outcome outcome, std::string message) = 0;

@@ -10,7 +10,6 @@
 
 #include "base/check.h"
 #include "client/engine.h"
-#include "client/experiments.h"
 #include "net/event_loop.h"
 
 namespace roamtree {
@@ -165,14 +164,7 @@ class Client::Impl {
   std::atomic<Runner*> runner_;
 };
 
-Client client::Experiments::make_client(ClientOptions options, walk::Mechanisms mechanisms) {
-  Setup setup(std::move(options));
-  setup.engine.walker.checks.use = mechanisms;
-  return Client(std::make_unique<Client::Impl>(std::move(setup)));
-}
-
-Client::Client(ClientOptions options) : Client(std::make_unique<Impl>(Setup(std::move(options)))) {}
-Client::Client(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+Client::Client(ClientOptions options) : impl_(std::make_unique<Impl>(Setup(std::move(options)))) {}
 Client::~Client() = default;
 Client::Client(Client&&) noexcept = default;
 Client& Client::operator=(Client&&) noexcept = default;

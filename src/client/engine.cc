@@ -22,8 +22,8 @@ constexpr int kRefusalsPerRouteCheck = 6;
 constexpr Duration kLongestBusySilence = 1s;
 // It would take hundreds of thousands of writes this small to fill a link.
 constexpr size_t kSmallWriteBytes = 256;
-// A read under a lease ends at once, and its callback may start another. Meanwhile nothing is sent
-// and no recall is heard, so a turn runs at most this many rounds of such reads.
+// A call with bad input ends at once, and its callback may start another. Meanwhile nothing is sent
+// or heard, so a turn runs at most this many rounds of such calls.
 const Bound kMostRoundsPerTurn{"rounds in a client's turn", 64, /*least=*/1};
 
 // The pace that servers ask for is averaged over about this many packets, and bounded.
@@ -107,8 +107,8 @@ ClientCounters Engine::counters() const {
           .ships = walker_.counters().ships,
           .fetches = walker_.counters().fetches,
           .version_checks = walker_.counters().version_checks,
-          .patches = walker_.counters().patches,
-          .leased_reads = walker_.counters().leased_reads,
+          .mirrored_reads = walker_.counters().mirrored_reads,
+          .mirrored_changes = walker_.counters().mirrored_changes,
           .retries = retries_};
 }
 
@@ -128,9 +128,6 @@ void Engine::receive(LinkId from, std::string_view bytes) {
     walker_.receive(reply);
   });
   if (!is_intact) return link_closed(from, true);
-  for (const pb::Recall& recall : packet->recalls()) {
-    walker_.release_leases(PeerId{packet->sender()}, recall);
-  }
   for (pb::ControlMessage& message : *packet->mutable_control()) {
     if (!message.has_directory_answer()) continue;
     const bool was_known = directory_.known();
@@ -351,7 +348,6 @@ void Engine::take_home_time(PendingCall& pending, const pb::Reply& reply) {
 }
 
 void Engine::answered(PendingCall& pending, pb::Reply& reply) {
-  if (reply.has_advice()) walker_.history().note_round_trip(heard_at_ - pending.began_at());
   const Call::Next next = pending.call->take(reply);
   if (next == Call::Next::kNothing) return;
   if (next == Call::Next::kFinish) {
@@ -363,29 +359,6 @@ void Engine::answered(PendingCall& pending, pb::Reply& reply) {
   // The scan has gone on to a home that this client did not choose.
   leave_lane(pending);
   pending_calls_.set_timer(pending, std::min(now + settings_.attempt_timeout, pending.deadline));
-}
-
-bool Engine::read(uint64_t call, walk::LeafAt leaf_at, const pb::Trace* trace) {
-  PendingCall* pending = pending_calls_.find_on_wire(call);
-  if (pending == nullptr || pending->attempt_of(call) < pending->first_attempt) return true;
-  const Call::Next next = pending->call->read(leaf_at, trace);
-  if (next == Call::Next::kNothing) return false;
-  if (next == Call::Next::kRequest) {
-    // The next request waits for the next round. The walker is still running, and over leased
-    // leaves the calls would nest without end.
-    pending->deadline = clock_.now() + pending->timeout;
-    starting_.push_back(pending->serial);
-  } else {
-    finish(*pending, next == Call::Next::kFinish ? Outcome::kDone : Outcome::kNo, "");
-  }
-  return true;
-}
-
-bool Engine::restate(uint64_t call, pb::Continuation& continuation) {
-  const PendingCall* pending = pending_calls_.find_on_wire(call);
-  if (pending == nullptr || pending->attempt_of(call) != pending->attempt) return false;
-  pending->call->describe(continuation);
-  return true;
 }
 
 void Engine::rejected(PendingCall& pending, const pb::Reply& reply) {

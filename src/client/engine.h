@@ -40,9 +40,9 @@ namespace roamtree::client {
 // Notices that a client has not run for a while.
 //
 // A virtual machine can be copied while it is stopped, and no system call tells a process that it
-// is one of the copies. The copies would share a peer ID, and so get each other's replies and
-// recalls. But each copy finds that time has passed, so a client draws a new identity after any
-// long sleep. That costs nothing, since by then its leases have ended and its attempts are overdue.
+// is one of the copies. The copies would share a peer ID, and so get each other's replies.
+// But each copy finds that time has passed, so a client draws a new identity after any
+// long sleep. That costs nothing, since by then its attempts are overdue.
 class SleepDetector {
  public:
   // Whether this turn is far later than expected, by either clock. A machine that is resumed may
@@ -60,7 +60,7 @@ class SleepDetector {
   }
 
  private:
-  // Longer than a lease and than an attempt's usual timeout.
+  // Longer than an attempt's usual timeout.
   static constexpr std::chrono::seconds kLong{1};
 
   Instant turn_at_{};
@@ -136,8 +136,6 @@ class Engine final : public Process, private walk::Caller {
   bool may_ship(const pb::Continuation& continuation, PeerId server) override;
   void deliver(pb::Reply& reply) override;
   bool is_retry(uint64_t call) override;
-  bool read(uint64_t call, walk::LeafAt leaf_at, const pb::Trace* trace) override;
-  bool restate(uint64_t call, pb::Continuation& continuation) override;
 
   // Ending attempts and calls.
   void answered(PendingCall& pending, pb::Reply& reply);

@@ -29,17 +29,19 @@ enum class Work : uint8_t {
   kWrite,
   // A committed write, which every replica applies and the home also answers.
   kApply,
-  // An operation that a relay passes on, with its reply.
+  // An operation that a client ships, or that a relay passes on.
   kForward,
-  // For copies of leaves: asking or answering whether they are current, sending or taking a whole
-  // leaf, and sending or taking one change to it.
+  // For mirrors: asking or answering one item of a check, sending or taking a whole leaf, and
+  // replaying one change.
   kCheck,
   kLeaf,
   kChange,
   // A leaf from which a replica erases expired rows.
   kErase,
+  // A read that is answered from a mirror.
+  kMirroredRead,
 };
-inline constexpr size_t kKindsOfWork = static_cast<size_t>(Work::kErase) + 1;
+inline constexpr size_t kKindsOfWork = static_cast<size_t>(Work::kMirroredRead) + 1;
 
 template <typename Value>
 struct ByWork : std::array<Value, kKindsOfWork> {

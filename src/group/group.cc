@@ -73,6 +73,8 @@ bool Group::transact(uint64_t time_ms, tree::Changes& changes, Run run) {
   const uint64_t time_before = time_.advance(time_ms);
   tree::Edit edit(nodes_, counters_,
                   has_begun() ? config_.node_bytes() : tree::kDefaultNodeLimitBytes);
+  changed_rows_.clear();
+  if (lists_changed_rows_) edit.list_changes_in(&changed_rows_);
   if (!run(edit)) {
     RT_REACHED("home: an entry waited for a node");
     time_.undo_advance(time_before);

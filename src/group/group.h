@@ -68,6 +68,11 @@ class Group {
   // The same for one write of a batch with this time. `effect` is overwritten, and reuses its
   // memory.
   [[nodiscard]] bool apply(const LoggedWrite& write, uint64_t time_ms, Effect& effect);
+  // While this is on, each `apply` that succeeds leaves a list of its changes to users' rows
+  // (tree/row_changes.h). Mirrors depend on that list being whole. It leaves out only the rows that
+  // come and go with a branch.
+  void list_changed_rows(bool on) { lists_changed_rows_ = on; }
+  std::string_view changed_rows() const { return changed_rows_; }
   // Begins to load the nodes that a write will need.
   void prefetch(const LoggedWrite& write) const;
 
@@ -140,6 +145,9 @@ class Group {
   RetryRecords retry_records_{config_, level_};
   pb::Directory directory_;
   pb::RescueState rescue_;
+  // These two are not part of the state.
+  bool lists_changed_rows_ = false;
+  std::string changed_rows_;
 };
 
 }  // namespace roamtree::group

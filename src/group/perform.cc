@@ -6,6 +6,8 @@
 namespace roamtree::group {
 namespace {
 
+using ChangeKind = tree::RowChange::Kind;
+
 bool condition_holds(const LoggedWrite& write, const std::optional<tree::Row>& row) {
   if (write.kind == pb::Write::INSERT) return !row;
   if (write.if_value) return row && row->value == *write.if_value;
@@ -20,6 +22,11 @@ uint64_t expiry_of(const LoggedWrite& write, uint64_t now_ms) {
 // none.
 bool load(std::string_view packed, uint64_t now_ms, tree::Edit& edit, tree::Branch& branch) {
   if (!edit.put_sorted(branch, packed)) return false;
+  for (tree::RowReader rows(packed); edit.lists_changes();) {
+    const std::optional<tree::Row> row = rows.next();
+    if (!row || !branch.range.contains(row->key)) break;
+    edit.note({ChangeKind::kPut, *row});
+  }
   for (tree::RowReader rows(packed); branch.summary.has_expired_rows(now_ms);) {
     const std::optional<tree::Row> row = rows.next();
     if (!row || !branch.range.contains(row->key)) break;
@@ -60,6 +67,9 @@ bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level, tree
   if (!result.done() && !has_expired) return true;
   if (result.done() && write.kind != pb::Write::DELETE) {
     change.adds = {write.key, write.value, expiry_of(write, now_ms)};
+    edit.note({ChangeKind::kPut, *change.adds});
+  } else {
+    edit.note({has_expired ? ChangeKind::kExpire : ChangeKind::kDelete, {.key = write.key}});
   }
   if (level >= kChangesInPlace && edit.change_in_place(target.branch, target.leaf, change)) {
     return true;

@@ -7,11 +7,8 @@
 namespace roamtree::home {
 namespace {
 
-// Wall clocks can step, so nothing is scheduled further ahead than this. It also exceeds any useful
-// lease.
+// Wall clocks can step, so nothing is scheduled further ahead than this.
 constexpr std::chrono::milliseconds kLongestForecast = 1s;
-// The leadership's reading of the clocks may be a few milliseconds old.
-constexpr Duration kForecastError = 10ms;
 // Even a saturated server sweeps, since each row that it leaves will make a read wait.
 constexpr float kHighestPrice = 40;
 
@@ -23,7 +20,7 @@ Duration time_until(uint64_t expiry, uint64_t now_ms) {
 }  // namespace
 
 bool Expirer::prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry) {
-  if (expiry + settings_.grace / 1ms > latest_read_ms()) return false;
+  if (expiry > overdue_ms()) return false;
   RT_REACHED("expiry: a read waited for an overdue row to be erased");
   // The group's time has not reached the expiry, so an erasure would do nothing yet.
   if (!tree::has_expired(expiry, time_ms())) return true;
@@ -46,17 +43,6 @@ bool Expirer::is_about_to_end(const tree::Node* leaf, std::string_view key) {
          !tree::has_expired(row->expiry, time_ms());
 }
 
-Instant Expirer::latest_lease_end(const tree::Node& leaf, Instant now) {
-  const uint64_t earliest = leaf.summary().earliest_expiry;
-  if (earliest == tree::kNoExpiry) return kNever;
-  return now + time_until(earliest, latest_read_ms()) - kForecastError;
-}
-
-bool Expirer::is_erasing(const KeyRange& range) const {
-  const auto overlaps = [&](const KeyRange& leaf) { return leaf.overlaps(range); };
-  return is_in_log() && std::ranges::any_of(erasing_, overlaps);
-}
-
 Instant Expirer::turn(Instant now) {
   const uint64_t earliest = leadership_.group().earliest_expiry_ms();
   if (earliest == tree::kNoExpiry || is_in_log()) return kNever;
@@ -66,7 +52,7 @@ Instant Expirer::turn(Instant now) {
   if (leadership_.can_serve(now) && leadership_.takes_proposals()) {
     std::vector<KeyRange> leaves = std::exchange(awaited_, {});
     if (now >= due && leadership_.replica().has_room_for_background_changes()) sweep(leaves, now);
-    erase(std::move(leaves), now);
+    erase(leaves);
   }
   // Whatever stood in the way usually brings a turn of its own when it ends.
   return is_in_log() ? kNever : now + settings_.interval;
@@ -104,12 +90,7 @@ void Expirer::sweep(std::vector<KeyRange>& leaves, Instant now) {
   if (cursor_.empty()) rest_until_ = now + settings_.interval;
 }
 
-void Expirer::erase(std::vector<KeyRange> leaves, Instant now) {
-  std::erase_if(leaves, [&](const KeyRange& leaf) {
-    if (leases_.recall(leaf, now)) return false;
-    RT_REACHED("expiry: a leaf was left until its lease had been recalled");
-    return true;
-  });
+void Expirer::erase(const std::vector<KeyRange>& leaves) {
   if (leaves.empty()) return;
 
   pb::Command command;
@@ -118,10 +99,7 @@ void Expirer::erase(std::vector<KeyRange> leaves, Instant now) {
     logged.set_low(leaf.low);
     logged.set_high(leaf.high);
   }
-  const std::optional<replica::LogIndex> index = leadership_.propose(command);
-  if (!index) return;
-  logged_at_ = *index;
-  erasing_ = std::move(leaves);
+  if (const auto index = leadership_.propose(command)) logged_at_ = *index;
 }
 
 }  // namespace roamtree::home

@@ -5,8 +5,7 @@
 // only when the command is logged, and whether an operation should wait.
 //
 // Inner nodes know the earliest expiry below them, so only leaves with work in them are visited,
-// and a group with no such row pays one comparison a turn. Erasing is a write like any other: the
-// leases on its leaves end first, and none is granted while it is in the log.
+// and a group with no such row pays one comparison a turn.
 //
 // Leaves that no read is waiting for are swept in spare time. After each entry, a server's homes
 // all pause for as long as that entry's work is worth to the member that is shortest of time: its
@@ -17,7 +16,6 @@
 #include <vector>
 
 #include "home/leadership.h"
-#include "home/leases.h"
 #include "home/settings.h"
 
 namespace roamtree::home {
@@ -30,13 +28,9 @@ struct ExpiryBudget {
 
 class Expirer {
  public:
-  Expirer(const ExpirySettings& settings, Leadership& leadership, Leases& leases,
-          const net::Transport& transport, ExpiryBudget& budget)
-      : settings_(settings),
-        leadership_(leadership),
-        leases_(leases),
-        transport_(transport),
-        budget_(budget) {}
+  Expirer(const ExpirySettings& settings, Leadership& leadership, const net::Transport& transport,
+          ExpiryBudget& budget)
+      : settings_(settings), leadership_(leadership), transport_(transport), budget_(budget) {}
 
   // True if a read must wait because a row of the leaf is long overdue, as after an outage or in a
   // backlog. That leaf is then erased ahead of the others.
@@ -54,9 +48,11 @@ class Expirer {
   // True if a write must wait because its row's time has come, but the group's time, by which the
   // write will be judged, lags. The leaf is null if it is not in memory.
   bool is_about_to_end(const tree::Node* leaf, std::string_view key);
-  // When a lease on the leaf should end at the latest, so that it will need no recall.
-  Instant latest_lease_end(const tree::Node& leaf, Instant now);
-  bool is_erasing(const KeyRange& range) const;
+  // A row that expired at or before this time is long overdue, and no read may see it.
+  uint64_t overdue_ms() const {
+    const uint64_t now_ms = latest_read_ms();
+    return now_ms - std::min<uint64_t>(now_ms, settings_.grace / 1ms);
+  }
   Instant turn(Instant now);
 
  private:
@@ -74,19 +70,17 @@ class Expirer {
   uint64_t latest_read_ms() const { return latest_ms(settings_.grace * 3 / 4); }
   Duration pause_per_leaf() const;
   void sweep(std::vector<KeyRange>& leaves, Instant now);
-  void erase(std::vector<KeyRange> leaves, Instant now);
+  void erase(const std::vector<KeyRange>& leaves);
 
   const ExpirySettings& settings_;
   Leadership& leadership_;
-  Leases& leases_;
   const net::Transport& transport_;
   ExpiryBudget& budget_;
 
   // The leaves that reads are waiting for: no more than fit in one entry.
   std::vector<KeyRange> awaited_;
-  // The latest erasure, and its leaves. Only one is in the log at a time.
+  // The latest erasure. Only one is in the log at a time.
   replica::LogIndex logged_at_{};
-  std::vector<KeyRange> erasing_;
   // Where the next sweep begins. A backlog is cleared in passes over the keys: if each entry began
   // at the first leaf, it would take the few rows that had expired there since the last entry, and
   // never reach the rest.

@@ -49,7 +49,7 @@ void Gauge::measure(std::span<Home* const> homes, Instant now) {
   round_seconds_ = static_cast<float>((now - std::exchange(round_began_, now)) / 1.0s);
   const Duration busy_time = settings_.busy_time();
   const auto busy = static_cast<float>((busy_time - std::exchange(busy_before_, busy_time)) / 1.0s);
-  const uint64_t in_all = walker_.counters().relayed + walker_.counters().shared_reads;
+  const uint64_t in_all = walker_.counters().relayed + walker_.counters().mirrored_reads;
   const auto relayed = static_cast<float>(in_all - std::exchange(relayed_before_, in_all));
   float work = kRelayWork * relayed;
   for (Home* home : homes) {

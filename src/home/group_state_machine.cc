@@ -34,7 +34,7 @@ bool GroupStateMachine::apply(replica::LogIndex index, replica::Term term,
   timing.add_count(command_.has_expire() ? command_.expire().leaves_size() : 1);
   replica_.nodes().commit(std::move(effect->changes));
   if (command_.has_audit()) audit(command_.audit(), index);
-  if (home_ != nullptr) home_->applied(index, term, effect->apply_result);
+  if (home_ != nullptr) tell_home(index, term, effect->apply_result);
   return true;
 }
 
@@ -47,11 +47,27 @@ bool GroupStateMachine::apply_batch(replica::LogIndex index, replica::Term term,
     replica_.nodes().commit(std::move(effect_.changes));
     position_in_batch_ = batch.position();
     timing.add_count(1);
-    if (home_ != nullptr) home_->applied(index, term, effect_.apply_result);
+    if (home_ != nullptr) tell_home(index, term, effect_.apply_result);
   }
   RT_CHECK(!batch.malformed());
   position_in_batch_ = 0;
   return true;
+}
+
+void GroupStateMachine::tell_home(replica::LogIndex index, replica::Term term,
+                                  group::ApplyResult& apply_result) {
+  home_->feeds().append(group_.changed_rows());
+  home_->applied(index, term, apply_result);
+}
+
+void GroupStateMachine::set_home(std::unique_ptr<Home> home) {
+  home_ = std::move(home);
+  group_.list_changed_rows(true);
+}
+
+std::unique_ptr<Home> GroupStateMachine::take_home() {
+  group_.list_changed_rows(false);
+  return std::move(home_);
 }
 
 void GroupStateMachine::prefetch(std::string_view command) {

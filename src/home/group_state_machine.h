@@ -35,7 +35,6 @@ class GroupStateMachine final : public replica::StateMachine {
   bool apply(replica::LogIndex index, replica::Term term, std::string_view command) override;
   bool is_within_command() const override { return position_in_batch_ != 0; }
   void prefetch(std::string_view command) override;
-  bool prepare_to_hand_over() override { return !home_ || home_->prepare_to_hand_over(); }
   std::string save() const override { return group_.save(); }
   FeatureLevel feature_level() const override { return group_.level(); }
 
@@ -45,11 +44,12 @@ class GroupStateMachine final : public replica::StateMachine {
   // Null unless the replica led at the last turn. Homes opens and closes the home.
   const Home* home() const { return home_.get(); }
   Home* home() { return home_.get(); }
-  void set_home(std::unique_ptr<Home> home) { home_ = std::move(home); }
-  std::unique_ptr<Home> take_home() { return std::move(home_); }
+  void set_home(std::unique_ptr<Home> home);
+  std::unique_ptr<Home> take_home();
 
  private:
   bool apply_batch(replica::LogIndex index, replica::Term term, std::string_view entry);
+  void tell_home(replica::LogIndex index, replica::Term term, group::ApplyResult& apply_result);
   void parse(std::string_view command);
   void audit(uint64_t nonce, replica::LogIndex index);
 

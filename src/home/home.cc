@@ -4,23 +4,13 @@
 
 #include <algorithm>
 
-#include "base/bound.h"
 #include "base/probes.h"
 
 namespace roamtree::home {
 namespace {
 
-// A home with more pending operations than this grants no lease, rather than look through them all.
-const Bound kMostPendingInQuiet{"pending operations beside a new lease", 64, /*least=*/0};
-
 void note_work(const pb::Continuation& continuation, balance::Heat& heat) {
-  if (continuation.has_check()) {
-    // Spreading leaves whose checks are shared would only make each client send a check to every
-    // new home as well.
-    for (const pb::Check::Leaf& leaf : continuation.check().leaves()) {
-      if (leaf.reads() + leaf.leased_reads() <= 1) heat.note(leaf.key(), balance::kReadWork);
-    }
-  } else if (!walk::is_load(continuation)) {
+  if (!continuation.has_check() && !walk::is_load(continuation)) {
     heat.note(continuation.key(),
               continuation.has_write() ? balance::kWriteWork : balance::kReadWork);
   }
@@ -36,14 +26,13 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       responder_(server.responder),
       outages_(server.outages),
       leadership_(replica, group, clock_, transport_, settings.most_time_ahead),
-      leases_(settings.leases, replica.drift_margin(), server.transport, group.id(),
-              raw(replica.term())),
-      expirer_(settings.expiry, leadership_, leases_, transport_, server.expiry_budget),
-      copies_(settings, leadership_, responder_, leases_, expirer_, server.load, server.counters),
-      reader_(leadership_, responder_, walker_, copies_, expirer_, clock_, server.counters,
+      expirer_(settings.expiry, leadership_, transport_, server.expiry_budget),
+      mirror_service_(settings.feeds, leadership_, responder_, expirer_, transport_, server.random,
+                      server.counters),
+      reader_(leadership_, responder_, walker_, mirror_service_, expirer_, clock_, server.counters,
               transport_.self(), settings.scan_window_bytes),
-      mover_(settings, leadership_, leases_, server.move_channel, walker_.routes(), clock_,
-             transport_, server.recorder, server.counters),
+      mover_(settings, leadership_, server.move_channel, walker_.routes(), clock_, transport_,
+             server.recorder, server.counters),
       receiver_(leadership_, server.move_channel, server.load, clock_, settings.most_time_apart,
                 settings.catching_up),
       balancer_(settings, settings, leadership_, mover_, heat_, walker_, server.planner_advice,
@@ -51,14 +40,14 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       spreader_(settings, leadership_, mover_, server.planner_advice),
       waiting_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       held_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
-      writer_(leadership_, responder_, leases_, copies_, expirer_, spreader_, waiting_, outages_,
-              clock_, server.recorder, server.counters, settings.max_logged_bytes),
+      writer_(leadership_, responder_, expirer_, spreader_, waiting_, outages_, clock_,
+              server.recorder, server.counters, settings.max_logged_bytes),
       maintenance_(settings, leadership_, server.directory, config_for(settings),
                    settings.tidy_interval) {}
 
 void Home::take(pb::Continuation& continuation) {
   if (leadership_.group().id() != kTopGroup) note_work(continuation, heat_);
-  if (mover_.is_held(walk::position_of(continuation))) {
+  if (!continuation.has_check() && mover_.is_held(walk::position_of(continuation))) {
     held_due_ = std::min(held_due_, held_.add(continuation));
   } else if (!run(continuation)) {
     waiting_.add(continuation);
@@ -74,10 +63,17 @@ bool Home::run(pb::Continuation& continuation) {
   // What the top branch says is only a hint, so its home needs no lease.
   if (leadership_.group().id() == kTopGroup) {
     if (!continuation.fetch().top()) return reader_.route(continuation, *owned);
-    return reject_if_transport_full(continuation) || reader_.fetch(continuation, *owned, now);
+    return reject_if_transport_full(continuation) || reader_.fetch(continuation, *owned);
   }
 
-  if (!leadership_.can_serve(now) || leadership_.group().rescue().revived()) return false;
+  const bool has_lease =
+      leadership_.can_serve(now) || (planted(Bug::kVouchWithoutLease) && continuation.has_check());
+  if (!has_lease || leadership_.group().rescue().revived()) return false;
+  // A check is about many ranges, and never waits for one of them.
+  if (continuation.has_check()) {
+    if (!reject_if_transport_full(continuation)) mirror_service_.check(continuation, now);
+    return true;
+  }
   if (owned == nullptr || (owned->sealed_for && mover_.is_adopted_by(*owned->sealed_for))) {
     back_up(continuation, now);
     return true;
@@ -91,12 +87,13 @@ bool Home::run(pb::Continuation& continuation) {
     case pb::Continuation::kScan:
       return reader_.scan(continuation, *owned, now);
     case pb::Continuation::kFetch:
-      return reader_.fetch(continuation, *owned, now);
-    case pb::Continuation::kCheck:
-      return copies_.check(
-          continuation, *owned, [this](const KeyRange& range) { return is_quiet(range); }, now);
+      return reader_.fetch(continuation, *owned);
+    case pb::Continuation::kOldCheck:
+      responder_.answer(leadership_, continuation, *owned);
+      return true;
     case pb::Continuation::kInspect:
       return reader_.inspect(continuation, *owned);
+    case pb::Continuation::kCheck:
     case pb::Continuation::OPERATION_NOT_SET:
       break;
   }
@@ -125,19 +122,6 @@ void Home::back_up(pb::Continuation& continuation, Instant now) {
   walker_.back_up(continuation);
 }
 
-// Whether no write, move or expiry is under way in a range, so that it may be leased.
-bool Home::is_quiet(const KeyRange& range) const {
-  return !kMostPendingInQuiet.is_exceeded_by(writer_.logged_count() + waiting_.size()) &&
-         !writer_.is_any_pending(range) && !mover_.is_any_leaving(range) &&
-         !expirer_.is_erasing(range);
-}
-
-bool Home::prepare_to_hand_over() {
-  if (leases_.drain(clock_.now())) return true;
-  RT_REACHED("lease: a hand-over waited for a recall");
-  return false;
-}
-
 void Home::reset_time() {
   const Instant now = clock_.now();
   leadership_.refresh_clocks(now);
@@ -164,14 +148,13 @@ Instant Home::turn() {
   leadership_.refresh_clocks(now);
   writer_.end_turn();
   receiver_.turn();
-  Instant wake = std::min(leases_.turn(now), maintenance_.turn(now));
+  mirror_service_.turn(now);
+  Instant wake = maintenance_.turn(now);
   if (leadership_.group().id() != kTopGroup) wake = std::min(wake, balancer_.turn(now));
   wake = std::min(wake, mover_.turn(now));
   wake = std::min(wake, release_held(now));
   wake = std::min(wake, retry_waiting());
-  wake = std::min(wake, expirer_.turn(now));
-  // Leases are asked again, because a check that was waiting may just have been granted the first.
-  return std::min(wake, leases_.turn(now));
+  return std::min(wake, expirer_.turn(now));
 }
 
 Instant Home::release_held(Instant now) {

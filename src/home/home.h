@@ -1,18 +1,18 @@
 // A group's home: what its leader does, for one term, with the continuations that reach it.
 //
 // While the leader's lease is live and the group owns the key, the home gives a continuation to the
-// Reader, the Writer or the Copies. One that cannot go on yet waits here for a while, and is then
-// rejected. One whose key belongs to another group goes back to the walker.
+// Reader, the Writer or the MirrorService. One that cannot go on yet waits here for a while, and is
+// then rejected. One whose key belongs to another group goes back to the walker.
 //
 // The home owns its parts and wires them together. Each part's constructor lists all that it uses.
 #pragma once
 
 #include <vector>
 
-#include "home/copies.h"
 #include "home/expirer.h"
 #include "home/leadership.h"
 #include "home/maintenance.h"
+#include "home/mirror_service.h"
 #include "home/move/balancer.h"
 #include "home/move/load_spreader.h"
 #include "home/move/mover.h"
@@ -59,8 +59,6 @@ class Home {
   // continuations that were waiting.
   std::vector<pb::Continuation> step_down();
 
-  // Recalls the leases on this home's leaves, and returns whether they have all ended.
-  bool prepare_to_hand_over();
   // Logs that the group's time goes back to its members' clocks, if it is ahead of them.
   void reset_time();
   std::chrono::milliseconds time_ahead() const { return leadership_.time_ahead(); }
@@ -73,7 +71,7 @@ class Home {
   const group::OwnedBranches& owned_branches() const {
     return leadership_.group().owned_branches();
   }
-  Leases& leases() { return leases_; }
+  ChangeFeeds& feeds() { return mirror_service_.feeds(); }
   Mover& mover() { return mover_; }
   const Mover& mover() const { return mover_; }
   balance::Heat& heat() { return heat_; }
@@ -83,7 +81,6 @@ class Home {
   bool run(pb::Continuation& continuation);
   bool reject_if_transport_full(const pb::Continuation& read);
   void back_up(pb::Continuation& continuation, Instant now);
-  bool is_quiet(const KeyRange& range) const;
   Instant release_held(Instant now);
   Instant retry_waiting();
 
@@ -95,9 +92,8 @@ class Home {
 
   Leadership leadership_;
   balance::Heat heat_;
-  Leases leases_;
   Expirer expirer_;
-  Copies copies_;
+  MirrorService mirror_service_;
   Reader reader_;
   Mover mover_;
   Receiver receiver_;

@@ -30,10 +30,6 @@ void Homes::receive(PeerId from, pb::MoveMessage& message) {
   move_channel_.forward(message);
 }
 
-void Homes::release(PeerId holder, const pb::Recall& recall) {
-  if (Home* home = find(GroupId{recall.group()})) home->leases().release(holder, recall);
-}
-
 Instant Homes::turn() {
   for (pb::MoveMessage& message : move_channel_.take_local()) receive(transport_.self(), message);
   taken_ = false;

@@ -21,8 +21,6 @@ class Homes final : private walk::LocalHomes {
 
   walk::Walker& walker() { return walker_; }
   void receive(PeerId from, pb::MoveMessage& message);
-  // A holder has sent a recall back, having ended its leases (home/leases.h).
-  void release(PeerId holder, const pb::Recall& recall);
   // Call this between the replicas' apply and their flush. Returns when it should next be called.
   Instant turn();
 

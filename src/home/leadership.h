@@ -29,7 +29,6 @@ class Leadership {
   // Whether the leader's lease is live, and all that earlier leaders committed has been applied.
   bool can_serve() const { return replica_.can_serve(); }
   bool can_serve(Instant now) const { return replica_.can_serve(now); }
-  Instant lease_end() const { return replica_.lease_end(); }
 
   // False while the leadership is being transferred.
   bool takes_proposals() const { return replica_.takes_proposals(); }

@@ -32,22 +32,18 @@ bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& o
     reply.clear_value();
     reply.clear_expiry_ms();
   }
-  copies_.note_read(continuation, *leaf, reply, now);
+  mirror_service_.note_read(continuation, owned, *leaf, reply, now);
   return true;
 }
 
-bool Reader::fetch(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
+bool Reader::fetch(pb::Continuation& continuation, const group::OwnedBranch& owned) {
   const tree::Node* node = if_readable(descend(continuation, owned, continuation.fetch().level()));
   if (node == nullptr) return false;
-  pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
-  if (!walk::is_version(continuation.fetch().held(), *node)) {
-    reply.mutable_node()->assign(node->bytes());
-  }
+  walk::give_copy(continuation.fetch(), *node, responder_.answer(leadership_, continuation, owned));
   if (leadership_.group().id() == kTopGroup) {
     counters_.top_visits++;
   } else {
     counters_.fetches++;
-    if (node->is_leaf()) copies_.note_read(continuation, *node, reply, now);
   }
   return true;
 }
@@ -73,7 +69,7 @@ bool Reader::scan(pb::Continuation& continuation, const group::OwnedBranch& owne
   }
   counters_.scans++;
   pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
-  copies_.note_read(continuation, *leaf, reply, now);
+  mirror_service_.note_read(continuation, owned, *leaf, reply, now);
 
   walk::ChunkWriter sweep(continuation, *reply.mutable_chunk());
   for (; leaf != nullptr; leaf = next_leaf(continuation, owned, *leaf)) {

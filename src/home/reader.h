@@ -5,9 +5,9 @@
 // be erased.
 #pragma once
 
-#include "home/copies.h"
 #include "home/expirer.h"
 #include "home/leadership.h"
+#include "home/mirror_service.h"
 #include "home/responder.h"
 #include "walk/walker.h"
 
@@ -15,13 +15,13 @@ namespace roamtree::home {
 
 class Reader {
  public:
-  Reader(const Leadership& leadership, Responder& responder, walk::Walker& walker, Copies& copies,
-         Expirer& expirer, const Clock& clock, Counters& counters, PeerId self,
-         uint32_t scan_window_bytes)
+  Reader(const Leadership& leadership, Responder& responder, walk::Walker& walker,
+         MirrorService& mirror_service, Expirer& expirer, const Clock& clock, Counters& counters,
+         PeerId self, uint32_t scan_window_bytes)
       : leadership_(leadership),
         responder_(responder),
         walker_(walker),
-        copies_(copies),
+        mirror_service_(mirror_service),
         expirer_(expirer),
         clock_(clock),
         counters_(counters),
@@ -29,7 +29,7 @@ class Reader {
         scan_window_bytes_(scan_window_bytes) {}
 
   bool look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
-  bool fetch(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+  bool fetch(pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool inspect(pb::Continuation& continuation, const group::OwnedBranch& owned);
   // If a scan has sent some rows and must then wait, this also returns false, with its cursor moved
   // on.
@@ -48,7 +48,7 @@ class Reader {
   const Leadership& leadership_;
   Responder& responder_;
   walk::Walker& walker_;
-  Copies& copies_;
+  MirrorService& mirror_service_;
   Expirer& expirer_;
   const Clock& clock_;
   Counters& counters_;

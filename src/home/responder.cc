@@ -4,8 +4,7 @@
 
 namespace roamtree::home {
 
-pb::Reply& Responder::answer(const Leadership& leadership, const pb::Continuation& continuation,
-                             const group::OwnedBranch& owned) {
+pb::Reply& Responder::answer(const Leadership& leadership, const pb::Continuation& continuation) {
   const GroupId group = leadership.group().id();
   pb::Reply& reply = walker_.answer(continuation);
   // A write counts as served only if it has a result, which the Writer knows.
@@ -14,10 +13,16 @@ pb::Reply& Responder::answer(const Leadership& leadership, const pb::Continuatio
   if (load_.crowded && walk::policy_of(continuation) == Policy::kAdaptive) {
     reply.set_crowded_group(raw(group));
   }
-  if (!continuation.detoured()) return reply;
   // The caller's hints led elsewhere first, so they are corrected.
-  describe_leader(leadership.replica(), *reply.mutable_leader());
-  if (group != kTopGroup) {
+  if (continuation.detoured()) describe_leader(leadership.replica(), *reply.mutable_leader());
+  return reply;
+}
+
+pb::Reply& Responder::answer(const Leadership& leadership, const pb::Continuation& continuation,
+                             const group::OwnedBranch& owned) {
+  pb::Reply& reply = answer(leadership, continuation);
+  const GroupId group = leadership.group().id();
+  if (continuation.detoured() && group != kTopGroup) {
     *reply.mutable_route() = routing::make_route(owned.branch.range, {group, owned.epoch});
   }
   return reply;

@@ -21,6 +21,8 @@ class Responder {
   // Begins a reply from the home of `owned`, to be filled in before another is begun.
   pb::Reply& answer(const Leadership& leadership, const pb::Continuation& continuation,
                     const group::OwnedBranch& owned);
+  // The same for a continuation that is not about one branch.
+  pb::Reply& answer(const Leadership& leadership, const pb::Continuation& continuation);
   // Tells the caller that this attempt has had no effect, and never will.
   void reject(const pb::Continuation& continuation, pb::Reply::Status status) {
     counters_.rejected++;

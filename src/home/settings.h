@@ -7,7 +7,6 @@
 
 #include "base/clock.h"
 #include "group/retry_records.h"
-#include "home/leases.h"
 
 namespace roamtree::home {
 
@@ -51,16 +50,15 @@ struct WaitSettings {
   Duration max_retry_time = 15ms;
 };
 
-struct CopySettings {
-  // Callers are advised to copy a leaf that has this many reads a second, from all callers
-  // together. It must also have this many reads for each write, or get several reads at once from
-  // one caller. A copy of any other leaf could not pay.
-  float advice_reads_per_s = 50;
-  float advice_reads_per_write = 20;
-  // Relays are told of a leaf with this many reads a second: about three for each of their packets.
-  float shared_reads_per_s = 9000;
-  // The memory that a home spends on old versions of copied leaves, to make patches from.
-  size_t old_version_bytes = 4 << 20;
+struct FeedSettings {
+  // The memory that a home spends on the changes that mirrors have yet to ask for.
+  size_t max_bytes = 8 << 20;
+  // A feed is closed when nobody has read or checked its range for this long.
+  Duration life = 2s;
+  // The share of repeated reads whose replies offer a mirror. An offer is as long as a short reply.
+  double offer_chance = 0.125;
+  // What sending a byte of changes costs. That is spent in the kernel, where it cannot be measured.
+  float ns_per_byte = 1;
 };
 
 struct MoveSettings {
@@ -110,8 +108,8 @@ struct LoadSettings {
   std::function<Duration()> busy_time = [] { return Duration(0); };
 };
 
-// Four of the structs above are bases, so that their settings have short names.
-struct Settings : WaitSettings, CopySettings, MoveSettings, LoadSettings {
+// Three of the structs above are bases, so that their settings have short names.
+struct Settings : WaitSettings, MoveSettings, LoadSettings {
   // A group's first home logs these five, and they are then fixed for the life of the group. A node
   // of this size fills one LMDB page.
   uint32_t node_bytes = 4080;
@@ -121,7 +119,7 @@ struct Settings : WaitSettings, CopySettings, MoveSettings, LoadSettings {
   // Bounds the lists in which a group keeps its request IDs' dates (group/group_time.h).
   uint32_t max_date_intervals = 32;
 
-  LeaseSettings leases;
+  FeedSettings feeds;
   ExpirySettings expiry;
   OutageSettings outages;
 

@@ -84,11 +84,6 @@ void WaitQueue::keep_or_reject(Waiting&& waiting, Instant now) {
   }
 }
 
-bool WaitQueue::contains(absl::FunctionRef<bool(const pb::Continuation&)> wanted) const {
-  return std::ranges::any_of(waiting_,
-                             [&](const Waiting& waiting) { return wanted(*waiting.continuation); });
-}
-
 std::vector<pb::Continuation> WaitQueue::take_all() {
   std::vector<pb::Continuation> continuations;
   for (Waiting& waiting : std::exchange(waiting_, {})) {

@@ -49,7 +49,6 @@ class WaitQueue {
   Instant retry(absl::FunctionRef<bool(pb::Continuation&)> run);
   std::vector<pb::Continuation> take_all();
   size_t size() const { return waiting_.size(); }
-  bool contains(absl::FunctionRef<bool(const pb::Continuation&)> wanted) const;
 
  private:
   struct Waiting {

@@ -8,11 +8,6 @@
 namespace roamtree::home {
 namespace {
 
-// A load may reach to the end of its branch, wherever that is by the time it is applied.
-KeyRange keys_written_by(const pb::Continuation& write) {
-  return {write.key(), walk::is_load(write) ? "" : write.key() + '\0'};
-}
-
 // Whether the write's retry record needs no more room than any other caller's would, so that a
 // refusal is an outage and not the caller's own doing. The request ID table's room is shared, but a
 // session is also charged for the records that it holds already.
@@ -25,7 +20,7 @@ bool needs_only_usual_room(const pb::Continuation& continuation, const group::Gr
 }  // namespace
 
 bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
-  if (!may_log(continuation, owned, now)) return false;
+  if (!may_log(continuation, owned)) return false;
 
   // A node that is missing now loads while the entry is being replicated.
   const Position at = walk::position_of(continuation);
@@ -44,14 +39,12 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
       RT_REACHED("home: a versioned write followed its caller's own");
       continuation.mutable_write()->clear_leaf();
     }
-    copies_.note_write(*leaf, now);
   }
   log(continuation, leaf, now);
   return true;
 }
 
-bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned,
-                     Instant now) {
+bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned) {
   if (!leadership_.takes_proposals()) return false;
   if (logged_.bytes() >= max_logged_bytes_) {
     RT_REACHED("bound: logged writes");
@@ -68,11 +61,6 @@ bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBra
   const bool may_hold = continuation.write().ttl_ms() != 0 || walk::is_load(continuation);
   if (may_hold && leadership_.refuses_holds()) return false;
   if (walk::is_load(continuation) && !spreader_.admits(continuation, owned)) return false;
-
-  if (!leases_.empty() && !leases_.recall(keys_written_by(continuation), now)) {
-    RT_REACHED("lease: a write waited for a recall");
-    return false;
-  }
   return true;
 }
 
@@ -104,7 +92,6 @@ void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, Instant
     return responder_.reject(continuation, pb::Reply::OVERLOADED);
   }
   counters_.writes++;
-  leases_.note_write(now);
   if (continuation.write().has_leaf()) contention_.logged(continuation);
   if (walk::is_load(continuation)) spreader_.logged(continuation);
   logged_.add(*index, continuation, now, ttl_from_ms);
@@ -172,14 +159,6 @@ void Writer::answer(const pb::Continuation& continuation, group::ApplyResult& ap
   if (leaf != nullptr && contention_.needs_copy(continuation, *leaf)) {
     reply.mutable_node()->assign(leaf->bytes());
   }
-}
-
-bool Writer::is_any_pending(const KeyRange& range) const {
-  const auto writes_there = [&](const pb::Continuation& pending) {
-    return pending.has_write() && keys_written_by(pending).overlaps(range);
-  };
-  return std::ranges::any_of(logged_.all(), writes_there, &LoggedWrites::Entry::continuation) ||
-         waiting_.contains(writes_there);
 }
 
 void Writer::step_down() {

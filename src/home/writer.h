@@ -1,7 +1,6 @@
 // Writes, at the home of the branch that they have reached: from their arrival to their answer.
 //
-//   1. `write` makes a write wait until it may be logged: until the log has room, for one thing,
-//      and every lease on its key has ended (home/leases.h).
+//   1. `write` makes a write wait until it may be logged: until the log has room, for one thing.
 //   2. `log` proposes it to the group's replicas, in one entry with the turn's other writes
 //      (group/logged_write.h). Raft commits that once a majority has stored it.
 //   3. Every replica applies the entry alike, and the Group decides its result (group/group.h).
@@ -17,10 +16,8 @@
 #include <utility>
 
 #include "balance/activity_recorder.h"
-#include "home/copies.h"
 #include "home/expirer.h"
 #include "home/leadership.h"
-#include "home/leases.h"
 #include "home/logged_writes.h"
 #include "home/move/load_spreader.h"
 #include "home/outage_tracker.h"
@@ -78,14 +75,11 @@ class Contention {
 class Writer {
  public:
   // A write goes back to `waiting` if its key is sealed for a move by an earlier entry in the log.
-  Writer(Leadership& leadership, Responder& responder, Leases& leases, Copies& copies,
-         Expirer& expirer, LoadSpreader& spreader, WaitQueue& waiting, OutageTracker& outages,
-         const Clock& clock, balance::Recorder& recorder, Counters& counters,
-         size_t max_logged_bytes)
+  Writer(Leadership& leadership, Responder& responder, Expirer& expirer, LoadSpreader& spreader,
+         WaitQueue& waiting, OutageTracker& outages, const Clock& clock,
+         balance::Recorder& recorder, Counters& counters, size_t max_logged_bytes)
       : leadership_(leadership),
         responder_(responder),
-        leases_(leases),
-        copies_(copies),
         expirer_(expirer),
         spreader_(spreader),
         waiting_(waiting),
@@ -104,12 +98,8 @@ class Writer {
   // Tells the callers of logged writes that their outcome is in doubt.
   void step_down();
 
-  size_t logged_count() const { return logged_.all().size(); }
-  // Whether any write in the range is in the log, or waiting.
-  bool is_any_pending(const KeyRange& range) const;
-
  private:
-  bool may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+  bool may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool is_sure_to_conflict(const pb::Continuation& continuation, const tree::Node& leaf) const;
   // `leaf` covers the key, and is null if it is not in memory.
   void log(pb::Continuation& continuation, const tree::Node* leaf, Instant now);
@@ -120,8 +110,6 @@ class Writer {
 
   Leadership& leadership_;
   Responder& responder_;
-  Leases& leases_;
-  Copies& copies_;
   Expirer& expirer_;
   LoadSpreader& spreader_;
   WaitQueue& waiting_;

@@ -23,7 +23,7 @@ using enum Role;
 // Whatever is not listed here may be sent by servers alone. The servers' fields are listed all the
 // same, so that a test can insist that somebody has thought about each new field.
 constexpr Permission kPermissions[] = {
-    {kReadOnly, "Packet", "cluster sender number continuations recalls control calls signal"},
+    {kReadOnly, "Packet", "cluster sender number continuations control calls signal"},
     {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us lag_us leaving"},
     {kServer, "Packet", "replies replication moves feature_level"},
 
@@ -38,10 +38,10 @@ constexpr Permission kPermissions[] = {
     {kServer, "ControlMessage", "leaving spared slowness rescue_answer"},
 
     {kReadOnly, "Continuation", "call key before group epoch policy timeout_ms trace"},
-    {kReadOnly, "Continuation", "relay_to relayed demand scan fetch check"},
+    {kReadOnly, "Continuation", "relay_to relayed demand scan fetch check old_check"},
     {kReadWrite, "Continuation", "write"},
     {kOperator, "Continuation", "inspect"},
-    // With a path of its own making, a client could have its replies and leases sent to another.
+    // With a path of its own making, a client could have its replies sent to another.
     {kServer, "Continuation", "path detoured"},
 
     {kReadWrite, "Write", "kind value if_value session_id caller_id leaf"},
@@ -52,10 +52,9 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "Scan", "bound limit sent_bytes"},
     {kReadOnly, "Fetch", "held top from_home level"},
     {kReadOnly, "NodeVersion", "id version"},
-    {kReadOnly, "Check", "leaves takes_patches"},
-    {kReadOnly, "Check.Leaf", "key before held_id held_version reads wants_lease leased_reads"},
-    // A client's Recall releases the sender's own lease, and no other.
-    {kReadOnly, "Recall", "group term number low high"},
+    {kReadOnly, "Check", "items"},
+    {kReadOnly, "Check.Item", "key before feed version reads"},
+    {kReadOnly, "OldCheck", "leaves takes_patches"},
     {kReadOnly, "Trace", "steps"},
     {kReadOnly, "Step", "process level group node move why"},
     {kReadOnly, "Step.Move", "COPY FETCH CHECK SHIP HOME"},

@@ -124,7 +124,7 @@ pb::Reply& Transport::reply_to(PeerId peer, Duration gap) {
 
 void Transport::finish_reply() {
   if (reply_for_ == nullptr) return;
-  note_work(reply_.has_findings() ? Work::kCheckMessage : Work::kReplyOut);
+  note_work(reply_.updates().empty() ? Work::kReplyOut : Work::kCheckMessage);
   add_answer(*reply_for_, pb::Packet::kRepliesFieldNumber, reply_);
   reply_.Clear();
   reply_for_ = nullptr;

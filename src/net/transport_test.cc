@@ -174,7 +174,7 @@ TEST_F(TransportTest, EncodedMessagesJoinTheRestAndLeaveNothingInTheNextReply) {
   continuation.set_key("seat");
   transport.reply_to(server, 0ns).mutable_chunk()->set_rows(std::string(300, 'r'));
   transport.post(server, 0ns, continuation);
-  transport.to(server).add_recalls();
+  transport.to(server).add_moves();
   transport.reply_to(server, 0ns).set_call(2);
   transport.flush();
   ASSERT_THAT(network.calls, ElementsAre(0, 2));
@@ -182,7 +182,7 @@ TEST_F(TransportTest, EncodedMessagesJoinTheRestAndLeaveNothingInTheNextReply) {
   EXPECT_FALSE(network.last_sent.replies(1).has_chunk());
   ASSERT_THAT(network.last_sent.continuations(), SizeIs(1));
   EXPECT_EQ(network.last_sent.continuations(0).key(), "seat");
-  EXPECT_THAT(network.last_sent.recalls(), SizeIs(1));
+  EXPECT_THAT(network.last_sent.moves(), SizeIs(1));
 }
 
 TEST_F(TransportTest, EncodedMessagesAreLostWithTheirLink) {

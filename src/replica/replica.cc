@@ -78,7 +78,7 @@ bool Replica::has_room_for_background_changes() const {
 }
 
 bool Replica::transfer_leadership(PeerId to) {
-  return machine_->prepare_to_hand_over() && raft_.transfer_leadership(to, context_.clock.now());
+  return raft_.transfer_leadership(to, context_.clock.now());
 }
 
 void Replica::reconfigure(std::span<const PeerId> wanted) {

@@ -78,7 +78,6 @@ class Replica {
   bool can_serve() const { return raft_.may_serve_reads(context_.clock.now(), applied_); }
   // The same, as of an instant that the caller read after the requests in question had arrived.
   bool can_serve(Instant now) const { return raft_.may_serve_reads(now, applied_); }
-  Instant lease_end() const { return raft_.lease_end(); }
   double drift_margin() const { return context_.settings.raft.drift_margin; }
   Term term() const { return raft_.term(); }
   // kNobody if none is known.
@@ -106,8 +105,7 @@ class Replica {
   // False while the checkpoints are so far behind that more dirty nodes could hold up every write.
   bool has_room_for_background_changes() const;
   bool is_transferring() const { return raft_.is_transferring(); }
-  // Gives up the lease at once. Refused unless `to` is a live, recovered voter. Also refused until
-  // the machine has prepared for the transfer, so the caller should try again soon.
+  // Gives up the lease at once. Refused unless `to` is a live, recovered voter.
   bool transfer_leadership(PeerId to);
   // On a leader, makes the next change of membership towards the `wanted` voters, if one is safe
   // now. Call this repeatedly until they are the voters.

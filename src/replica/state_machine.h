@@ -32,10 +32,6 @@ class StateMachine {
   virtual bool is_within_command() const { return false; }
   // Asks for the nodes that a committed command is likely to need, and changes nothing.
   virtual void prefetch(std::string_view command) = 0;
-  // Called before a transfer of leadership. The machine recalls any leases that it has granted
-  // under the leader's own, and returns whether they have all ended. Until they have, it is asked
-  // again.
-  virtual bool prepare_to_hand_over() { return true; }
   // Serializes all state outside the nodes. The result is never empty.
   virtual std::string save() const = 0;
   // A program must know this level to read that state.

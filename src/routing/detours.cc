@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kProbeInterval = 1s;
 // A home is probed only after this much silence. A home that is merely overloaded is heard from
 // sooner, and must not be probed: it cannot refuse probes as it can operations, and probes from
-// many clients would cost it its leases.
+// many clients would cost it its leadership.
 constexpr Duration kSilenceBeforeProbing = 1s;
 // After this much silence, replies are asked to come back by the detour. That costs the home
 // nothing, so the client waits only for about one more attempt.

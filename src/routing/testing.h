@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/features.h"
 #include "base/network.h"
 #include "proto/packet.pb.h"
 #include "routing/routes.h"
@@ -53,6 +54,7 @@ inline pb::Directory directory_of(const std::vector<std::string>& addresses, uin
   pb::Directory directory;
   directory.set_cluster(7);
   directory.set_version(version);
+  directory.set_feature_level(raw(kNewestFeatureLevel));
   for (const std::string& address : addresses) directory.add_servers()->set_address(address);
   for (uint32_t id = 0; id <= 2; id++) {
     pb::Directory::Group& group = *directory.add_groups();

@@ -23,9 +23,9 @@ void fit_in_memory(size_t bytes, ServerSettings& settings) {
         &replica.max_unapplied_bytes, &replica.tail_bytes, &replica.max_catch_up_bytes,
         &replica.raft.max_uncommitted_bytes, &replica.raft.max_unsynced_bytes,
         &settings.home.max_waiting_bytes, &settings.home.max_logged_bytes,
-        &settings.transport.max_pending_bytes, &settings.home.old_version_bytes,
+        &settings.transport.max_pending_bytes, &settings.home.feeds.max_bytes,
         &settings.walker.cache_bytes, &settings.walker.max_waiting_bytes,
-        &settings.walker.shared_reads.max_held_bytes, &settings.transport.max_backlog_bytes}) {
+        &settings.walker.checks.max_waiting_bytes, &settings.transport.max_backlog_bytes}) {
     *bound = *bound * (bytes - kFixedBytes) / (kUsualMemoryBytes - kFixedBytes);
   }
 }

@@ -18,6 +18,11 @@ flow::Work work_of(const pb::Continuation& continuation) {
   return continuation.has_fetch() ? flow::Work::kLeaf : flow::Work::kRead;
 }
 
+// A relay's walker counts for itself, since it may answer a read instead of passing it on.
+int pieces_of(const pb::Continuation& continuation) {
+  return continuation.relay_to() != 0 ? 0 : std::max(continuation.check().items_size(), 1);
+}
+
 }  // namespace
 
 Server::Server(const ServerSettings& settings, Network& network, const Clock& clock, Random& random,
@@ -57,7 +62,6 @@ void Server::receive(LinkId from, std::string_view bytes) {
     replicas_.receive(sender, message);
   }
   for (pb::MoveMessage& message : *packet->mutable_moves()) homes_.receive(sender, message);
-  for (const pb::Recall& recall : packet->recalls()) homes_.release(sender, recall);
   if (!transport_.for_each_reply([&](pb::Reply& reply) { homes_.walker().receive(reply); })) return;
   if (packet->has_calls()) homes_.recorder().note_calls(packet->calls());
   if (!transport_.has_continuations()) return;
@@ -83,7 +87,7 @@ void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogge
   if (backlogged || !operation_admission_.try_admit()) {
     return walker.refuse(continuation, pb::Reply::OVERLOADED);
   }
-  const flow::Timing timing(transport_.meter(), work_of(continuation));
+  const flow::Timing timing(transport_.meter(), work_of(continuation), pieces_of(continuation));
   walker.arrive(continuation);
 }
 
@@ -189,7 +193,8 @@ std::vector<std::pair<std::string, double>> Server::counters() {
       {"moves", homes.moves},
       {"shipped_on", walker.ships},
       {"relayed", walker.relayed},
-      {"shared_reads", walker.shared_reads},
+      {"mirrored_reads", walker.mirrored_reads},
+      {"mirrored_changes", walker.mirrored_changes},
       {"stale_routes", walker.back_ups},
       {"bytes_scrubbed", replicas_.bytes_scrubbed()},
       {"replicas_set_aside", replicas_.replicas_lost()},

@@ -268,6 +268,9 @@ bool Edit::erase_expired_in_leaf(Branch& branch, std::string_view low, std::stri
   const Indexes expired =
       expired_rows(*leaf, leaf->lower_bound(low), leaf->count_below(high), now_ms, kAllRows);
   if (expired.empty()) return true;
+  for (const size_t index : expired) {
+    if (lists_changes()) note({RowChange::Kind::kExpire, {.key = leaf->key_at(index)}});
+  }
   row_change_ -= std::ssize(expired);
   return install_shrunken(nodes_, branch, path, write_without(nodes_, *leaf, expired));
 }

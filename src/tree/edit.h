@@ -16,6 +16,7 @@
 
 #include "tree/branch.h"
 #include "tree/changes.h"
+#include "tree/row_changes.h"
 #include "tree/workspace.h"
 
 namespace roamtree::tree {
@@ -71,6 +72,14 @@ class Edit final : public NodeSource {
   // Frees every node, reading only the inner ones.
   [[nodiscard]] bool drop(const Branch& branch);
 
+  // From now on, `note` appends to this list of changes (row_changes.h), and so does
+  // `erase_expired_in_leaf`. The other operations cannot tell a user's rows from a group's own.
+  void list_changes_in(std::string* list) { change_list_ = list; }
+  bool lists_changes() const { return change_list_ != nullptr; }
+  void note(const RowChange& change) {
+    if (change_list_ != nullptr) append_change(*change_list_, change);
+  }
+
   // Rows added less rows erased, so far.
   int64_t row_change() const { return row_change_; }
   // All that has been done, to be committed as one.
@@ -80,6 +89,7 @@ class Edit final : public NodeSource {
   Workspace nodes_;
   std::optional<LeafChange> in_place_;
   int64_t row_change_ = 0;
+  std::string* change_list_ = nullptr;
 };
 
 }  // namespace roamtree::tree

@@ -5,219 +5,207 @@
 #include "base/bound.h"
 #include "base/probes.h"
 #include "walk/continuation.h"
-#include "walk/patch.h"
 
 namespace roamtree::walk {
 namespace {
 
-const Bound kMostLeaves{"leaves in a check", kMaxLeavesPerCheck, /*least=*/1};
-
-// Enough for one open check and one sent check for each of a few hot homes.
-constexpr size_t kMostSpareChecks = 32;
-// A check that a backlog has swollen beyond this is not worth keeping for reuse.
-constexpr size_t kMostReadsInASpare = 1024;
-// An event loop that paces its turns delays an answer by this much even when it has time to spare.
-// For any further delay, the next check waits kPausePerDelay times as long.
-constexpr Duration kHarmlessDelay = 1ms;
-constexpr int kPausePerDelay = 4;
-constexpr int kDelaysAveraged = 8;
-// The quickest round trip is raised by this much at each check, in case the home has moved further
-// away.
-constexpr Duration kQuickestDecay = 2us;
-
-void add_read(Check& check, size_t leaf, pb::Continuation& read, bool wants_lease) {
-  check.leaves[leaf].reads++;
-  check.leaves[leaf].wants_lease |= wants_lease;
-  check.timeout_ms = std::max(check.timeout_ms, read.timeout_ms());
-  check.reads.push_back({read.call(), leaf, std::unique_ptr<pb::Trace>(read.release_trace())});
-}
-
-// Only for the planted bug: `answered` takes the reads of its leaves that came after it left.
-void take_later_reads(Check& answered, Check& open) {
-  std::erase_if(open.reads, [&](const Check::Read& read) {
-    const NodeId id = open.leaves[read.leaf].id;
-    const auto leaf = std::ranges::find(answered.leaves, id, &Check::Leaf::id);
-    if (id == kNoNode || leaf == answered.leaves.end()) return false;
-    answered.reads.push_back({read.call, static_cast<size_t>(leaf - answered.leaves.begin())});
-    return true;
-  });
-}
+// A place may need two items: one for its range, and one for its leaf.
+const Bound kMostPlaces{"places in a check", kMaxItemsPerCheck / 2, /*least=*/1};
+// A spare read keeps its memory only if that is no more than an ordinary read's.
+constexpr size_t kMostBytesInSpare = 1024;
+constexpr int kRoundTripsAveraged = 4;
 
 }  // namespace
 
-const tree::Node* Check::leaf_at(Position at) const {
-  const auto found = std::ranges::find_if(
-      leaves, [&](const Leaf& leaf) { return leaf.node && leaf.node->covers(at); });
-  return found == leaves.end() ? nullptr : found->node.get();
-}
-
-bool Checks::join(pb::Continuation& read, const tree::Node* held, bool wants_lease) {
-  const GroupId group{read.group()};
-  Pipeline& pipeline = pipelines_[group];
-  if (held == nullptr && kMostLeaves.is_exceeded_by(++pipeline.without_copy)) return false;
-  if (pipeline.open.empty()) busy_.push_back(group);
-  waiting_++;
-  const NodeId id = held != nullptr ? held->id() : kNoNode;
-  for (size_t open = 0; held != nullptr && open < pipeline.open.size(); open++) {
-    Check& check = *pipeline.open[open];
-    const auto leaf = std::ranges::find(check.leaves, id, &Check::Leaf::id);
-    if (leaf == check.leaves.end()) continue;
-    add_read(check, leaf - check.leaves.begin(), read, wants_lease);
-    return true;
+bool Checks::join(pb::Continuation& continuation, std::span<const Need> needs) {
+  const size_t bytes = footprint(continuation);
+  if (RT_REACHED_IF("bound: reads waiting for checks",
+                    waiting_bytes_ + bytes > settings_.max_waiting_bytes) ||
+      !has_room_for(needs.front())) {
+    return false;
   }
-  Check& check = open_check_for(pipeline, read);
-  check.leaves.push_back(
-      {.node = tree::NodeRef(held), .id = id, .key = read.key(), .before = read.before()});
-  add_read(check, check.leaves.size() - 1, read, wants_lease);
+  if (spare_.empty()) spare_.push_back(&reads_.emplace_back());
+  Read& read = *spare_.back();
+  spare_.pop_back();
+  read.status = pb::Reply::DONE;
+  read.arrived_after = last_number_;
+  read.bytes = bytes;
+  waiting_bytes_ += bytes;
+
+  if (planted(Bug::kSkipVersionCheck) && !needs.front().wants_leaf) {
+    read.arrived_after = 0;
+    needs = {};
+    ready_.push_back(&read);
+  }
+  for (const Need& need : needs) {
+    // A scan is shipped on from wherever its mirrors end.
+    if (&need != &needs.front() && !has_room_for(need)) break;
+    Check* check = sent_check_to_join(continuation, need);
+    if (check != nullptr) read.arrived_after = 0;
+    if (check == nullptr) check = &list(need);
+    if (!check->reads.empty() && check->reads.back() == &read) continue;
+    check->reads.push_back(&read);
+    check->policy = continuation.policy();
+    check->timeout_ms = std::max(check->timeout_ms, continuation.timeout_ms());
+    read.checks_awaited++;
+  }
+  if (read.checks_awaited > 1) RT_REACHED("mirror: a scan waited for several homes");
+  read.continuation.Swap(&continuation);
   return true;
 }
 
-Check& Checks::open_check_for(Pipeline& pipeline, const pb::Continuation& read) {
-  const size_t room = settings_.use.shared_checks ? kMostLeaves.value() : 1;
-  if (!pipeline.open.empty() && pipeline.open.back()->leaves.size() < room) {
-    return *pipeline.open.back();
+void Checks::want(const Need& need, uint32_t timeout_ms) {
+  if (!has_room_for(need)) return;
+  Check& check = list(need);
+  check.timeout_ms = std::max(check.timeout_ms, timeout_ms);
+}
+
+bool Checks::has_room_for(const Need& need) {
+  std::unique_ptr<Pipeline>& pipeline = pipelines_[need.group];
+  if (pipeline == nullptr) pipeline = std::make_unique<Pipeline>();
+  const Check& open = pipeline->open;
+  const bool is_listed = !need.wants_leaf && need.range->listed_in == open.serial;
+  return is_listed || !kMostPlaces.is_reached_by(open.places.size());
+}
+
+// Adds the need to its group's open check. All the reads of a range's held leaves share one place.
+Checks::Check& Checks::list(const Need& need) {
+  Pipeline& pipeline = *pipelines_.at(need.group);
+  Check& check = pipeline.open;
+  if (check.places.empty()) {
+    check.group = need.group;
+    check.serial = ++last_serial_;
+    busy_.push_back(&pipeline);
   }
-  if (spare_.empty()) spare_.push_back(std::make_unique<Check>());
-  Check& check = *pipeline.open.emplace_back(std::move(spare_.back()));
-  spare_.pop_back();
-  check.group = GroupId{read.group()};
-  check.epoch = read.epoch();
-  check.policy = read.policy();
+  Range* range = need.range;
+  const bool is_listed = range != nullptr && range->listed_in == check.serial;
+  if (is_listed && !need.wants_leaf) {
+    check.places[range->listed_at].reads++;
+    return check;
+  }
+  if (range != nullptr) {
+    range->listed_in = check.serial;
+    range->listed_at = check.places.size();
+    range->leaves_wanted += need.wants_leaf ? 1 : 0;
+  }
+  check.places.push_back({std::string(need.at.key), need.at.before, 1});
   return check;
 }
 
-std::unique_ptr<Check> Checks::take_due(Instant now, pb::Continuation& request) {
-  const auto group =
-      std::ranges::find_if(busy_, [&](GroupId each) { return due_at(pipelines_[each]) <= now; });
-  if (group == busy_.end()) return nullptr;
-  Pipeline& pipeline = pipelines_[*group];
-  std::unique_ptr<Check> check = std::move(pipeline.open.back());
-  pipeline.open.pop_back();
-  if (pipeline.open.empty()) {
-    busy_.erase(group);
-    pipeline.without_copy = 0;
-    pipeline.sent_at = now;
-    pipeline.is_awaiting_answer = true;
-  }
-  check->sent_at = now;
-  check->recalls_before = recalls_;
-  describe(*check, request);
-  counters_.version_checks++;
-  return check;
+// Null, but for the planted bugs by which a read rides on a check that has left.
+Checks::Check* Checks::sent_check_to_join(const pb::Continuation& read, const Need& need) {
+  const Bug bug = need.wants_leaf       ? Bug::kJoinSentFetch
+                  : read.path().empty() ? Bug::kJoinSentCheck
+                                        : Bug::kJoinSentRelayCheck;
+  if (!planted(bug)) return nullptr;
+  const auto sent = sent_.find(pipelines_.at(need.group)->awaited);
+  return sent == sent_.end() ? nullptr : &sent->second;
+}
+
+uint64_t Checks::take_due(Instant now, pb::Continuation& request) {
+  const auto due =
+      std::ranges::find_if(busy_, [&](const Pipeline* each) { return each->next_at <= now; });
+  if (due == busy_.end()) return 0;
+  Pipeline& pipeline = **due;
+  busy_.erase(due);
+  if (pipeline.awaited != 0) RT_REACHED("mirror: a check left before the last was answered");
+  pipeline.awaited = ++last_number_;
+  pipeline.next_at = now + std::max(2 * pipeline.round_trip, settings_.least_wait);
+  Check& check = sent_[last_number_] = std::exchange(pipeline.open, {});
+  pipeline.open.reads.reserve(check.reads.size());
+  check.sent_at = now;
+  describe(check, request);
+  return last_number_;
 }
 
 Instant Checks::next_due() const {
   Instant due = kNever;
-  for (const GroupId group : busy_) due = std::min(due, due_at(pipelines_.at(group)));
+  for (const Pipeline* pipeline : busy_) due = std::min(due, pipeline->next_at);
   return due;
 }
 
-Instant Checks::due_at(const Pipeline& pipeline) const {
-  if (!settings_.use.paced_checks) return {};
-  return pipeline.sent_at + (pipeline.is_awaiting_answer ? settings_.spacing : pipeline.gap);
-}
-
-void Checks::note_round_trip(Pipeline& pipeline, Duration took) {
-  took = std::min(took, settings_.spacing);
-  pipeline.quickest = std::min(pipeline.quickest + kQuickestDecay, took);
-  pipeline.delay += (took - pipeline.quickest - pipeline.delay) / kDelaysAveraged;
-  const Duration pause = kPausePerDelay * std::max(pipeline.delay - kHarmlessDelay, Duration(0));
-  pipeline.gap = std::min(took + pause, settings_.spacing);
-  history_.note_round_trip(pipeline.gap);
-}
-
-void Checks::describe(Check& check, pb::Continuation& request) {
+// Goes by the mirrors as they are now, since the last check's answer may have brought leaves.
+void Checks::describe(const Check& check, pb::Continuation& request) {
   request.Clear();
-  request.set_key(check.leaves[0].key);
-  request.set_before(check.leaves[0].before);
+  request.set_key(check.places[0].key);
+  request.set_before(check.places[0].before);
   request.set_group(raw(check.group));
-  request.set_epoch(check.epoch);
   request.set_policy(check.policy);
-  request.mutable_check()->set_takes_patches(settings_.use.patches);
-  for (Check::Leaf& leaf : check.leaves) {
-    pb::Check::Leaf& asked = *request.mutable_check()->add_leaves();
-    // The answer to the last check may have brought a newer copy.
-    if (Copy* copy = cache_.find(kLeaves, leaf.position())) {
-      leaf.node = copy->node;
-      asked.set_leased_reads(std::exchange(copy->leased_reads, 0));
+  request.set_timeout_ms(check.timeout_ms);
+  auto& items = *request.mutable_check()->mutable_items();
+  const auto add_item = [&](const Place& place) {
+    pb::Check::Item* item = items.Add();
+    item->set_key(place.key);
+    item->set_before(place.before);
+    return item;
+  };
+
+  std::vector<const Place*> missing;
+  for (const Place& place : check.places) {
+    Range* range = ranges_.find(place.position());
+    if (range != nullptr) range->leaves_wanted = 0;
+    const bool is_held = range != nullptr && range->mirror.leaf_at(place.position()) != nullptr;
+    if (!is_held) missing.push_back(&place);
+    if (range == nullptr || range->mirror.leaf_count() == 0) continue;
+    if (std::exchange(range->described_in, check.serial) != check.serial) {
+      range->described_at = items.size();
+      pb::Check::Item* item = add_item(place);
+      item->set_feed(range->mirror.feed());
+      item->set_version(range->mirror.version());
     }
-    asked.set_key(leaf.key);
-    asked.set_before(leaf.before);
-    asked.set_reads(leaf.reads);
-    asked.set_wants_lease(leaf.wants_lease && settings_.use.leases);
-    if (!leaf.node) continue;
-    asked.set_held_id(raw(leaf.node->id()));
-    asked.set_held_version(leaf.node->version());
+    pb::Check::Item& item = items[range->described_at];
+    if (is_held) item.set_reads(item.reads() + place.reads);
+  }
+  for (const Place* place : missing) add_item(*place)->set_reads(place->reads);
+}
+
+void Checks::settle(uint64_t number, const pb::Reply& answer, Instant now) {
+  const Check& check = sent_.at(number);
+  if (const auto found = pipelines_.find(check.group); found != pipelines_.end()) {
+    Duration& round_trip = found->second->round_trip;
+    round_trip += (now - check.sent_at - round_trip) / kRoundTripsAveraged;
+  }
+  for (const pb::Update& update : answer.updates()) ranges_.take_update(update, number);
+  for (const Place& place : check.places) {
+    const Range* range = ranges_.find(place.position());
+    if (range == nullptr || range->group != check.group || range->confirmed_by >= number) continue;
+    RT_REACHED("mirror: a home could not vouch for one");
+    ranges_.forget(place.position());
+  }
+  end(number, pb::Reply::DONE);
+}
+
+void Checks::fail(uint64_t number, pb::Reply::Status status) { end(number, status); }
+
+void Checks::end(uint64_t number, pb::Reply::Status status) {
+  const auto entry = sent_.extract(number);
+  const Check& check = entry.mapped();
+  if (const auto found = pipelines_.find(check.group);
+      found != pipelines_.end() && found->second->awaited == number) {
+    Pipeline& pipeline = *found->second;
+    pipeline.awaited = 0;
+    pipeline.next_at = {};
+    // A caller can name groups that do not exist.
+    if (status != pb::Reply::DONE && pipeline.open.places.empty()) pipelines_.erase(found);
+  }
+  for (Read* read : check.reads) {
+    if (status != pb::Reply::DONE) read->status = status;
+    if (--read->checks_awaited == 0) ready_.push_back(read);
   }
 }
 
-void Checks::settle(Check& check, const pb::Findings& findings, Instant now) {
-  note_round_trip(pipelines_[check.group], now - check.sent_at);
-  if (planted(Bug::kJoinSentCheck)) {
-    for (const auto& open : pipelines_[check.group].open) take_later_reads(check, *open);
-  }
-  for (int index = 0; index < std::ssize(check.leaves); index++) {
-    const pb::Finding& finding =
-        index < findings.leaves_size() ? findings.leaves(index) : pb::Finding::default_instance();
-    Check::Leaf& leaf = check.leaves[index];
-    const Position at = leaf.position();
-    leaf.node = confirmed_leaf(check, index, finding);
-    if (leaf.node && !(TreeLevel::of(*leaf.node) == kLeaves && leaf.node->covers(at))) {
-      leaf.node = {};
-    }
-    if (finding.kind() == pb::Finding::AS_EARLIER) continue;
-    if (!leaf.node || finding.discard()) {
-      cache_.erase(kLeaves, at);
-      continue;
-    }
-
-    Copy copy{.node = leaf.node, .checked = now};
-    if (finding.lease_us() != 0 && check.recalls_before == recalls_) {
-      copy.leased_until = check.sent_at + std::chrono::microseconds(finding.lease_us());
-    } else if (finding.lease_us() != 0) {
-      RT_REACHED("lease: a grant was dropped, since a recall may have overtaken it");
-    }
-    cache_.insert(std::move(copy));
-    if (finding.has_writes_per_s()) {
-      history_.advise(leaf.node->low(), leaf.node->high(), finding.writes_per_s(), now);
-    } else {
-      history_.forget(at);
-    }
-  }
+Checks::Read* Checks::take_ready() {
+  if (ready_.empty()) return nullptr;
+  Read* read = ready_.front();
+  ready_.pop_front();
+  return read;
 }
 
-tree::NodeRef Checks::confirmed_leaf(const Check& check, size_t index, const pb::Finding& finding) {
-  const tree::NodeRef& held = check.leaves[index].node;
-  switch (finding.kind()) {
-    case pb::Finding::UNCHANGED:
-      return held;
-    case pb::Finding::PATCHED:
-      counters_.patches++;
-      return held ? apply_patch(*held, finding.patch()) : tree::NodeRef();
-    case pb::Finding::REPLACED:
-      counters_.fetches++;
-      return tree::Node::parse(finding.node());
-    case pb::Finding::AS_EARLIER:
-      return finding.earlier() < index ? check.leaves[finding.earlier()].node : tree::NodeRef();
-    default:
-      return {};
-  }
-}
-
-void Checks::finish(std::unique_ptr<Check> check) {
-  Pipeline& pipeline = pipelines_[check->group];
-  if (pipeline.sent_at == check->sent_at) pipeline.is_awaiting_answer = false;
-  waiting_ -= check->reads.size();
-  if (spare_.size() == kMostSpareChecks || check->reads.size() > kMostReadsInASpare) return;
-  check->leaves.clear();
-  check->reads.clear();
-  check->timeout_ms = 0;
-  spare_.push_back(std::move(check));
-}
-
-void Checks::end_leases(const pb::Recall& recall) {
-  recalls_++;
-  cache_.end_leases(recall.low(), recall.high());
+void Checks::finish(Read& read) {
+  waiting_bytes_ -= read.bytes;
+  if (read.bytes > kMostBytesInSpare) read.continuation = pb::Continuation();
+  read.continuation.Clear();
+  spare_.push_back(&read);
 }
 
 }  // namespace roamtree::walk

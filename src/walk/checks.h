@@ -1,144 +1,135 @@
-// Version checks: how a client has a home confirm its copies of leaves, and the reads that wait
-// meanwhile.
+// Checks: how a holder brings its mirrors up to date, and the reads that wait meanwhile. The holder
+// is a client, or a server that reads pass through. The home's side is home/mirror_service.h.
 //
-// A check proves nothing to a read that began after the check left. So reads gather in an open
-// check, which covers many leaves of one group, and a check that has been sent takes no more reads.
-// While one check is on its way the next stays open, so a busy client sends a home one message per
-// round trip, however much it reads. If answers are coming late, the client or the home is
-// overloaded, and the next check gathers reads for longer still.
+//   1. Join. A read that is to be answered here joins the open check of each group whose ranges it
+//      will touch, and waits. If its leaf is not held yet, the check asks for that leaf too.
+//   2. Ask. The check leaves when the one before it has been answered. It names the version of each
+//      range that its reads touch. So a home hears from a holder once in a round trip, however much
+//      that holder reads, and less often if it is slow to answer.
+//   3. Answer. The home, if it may serve reads, sends the changes since each version, and the
+//   leaves.
+//   4. Read. The mirrors replay the changes, and are then *confirmed by* that check. A read whose
+//      checks have all ended is run on the mirrors, and shipped if they cannot answer it.
 //
-// The home answers with a finding for each leaf: it is unchanged, or here is a patch, or here is
-// the whole leaf. A finding may also grant a lease. The client times the lease from when the check
-// left, which is before the home began to time it. The client drops the grant if any recall came in
-// between, since the recall may have overtaken it.
+// Invariant: a read uses a mirror only if a check that left after the read arrived has confirmed
+// it. The mirror then holds what its range held at some instant between the read's arrival and now.
+// Checks are numbered as they leave, and `Read::may_use` is the one place where the numbers are
+// compared.
+//
+// That holds however many checks are on their way, and in whatever order they are answered. So a
+// check whose answer is far later than usual does not hold up the next.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "proto/walk.pb.h"
-#include "roamtree/client.h"
-#include "walk/environment.h"
-#include "walk/history.h"
-#include "walk/node_cache.h"
+#include "walk/ranges.h"
 
 namespace roamtree::walk {
 
-// The mechanisms that make copies of leaves cheap. The benchmark can turn each off, to measure what
-// it adds.
-struct Mechanisms {
-  // A leaf that is seldom written is read with no message at all. If this client then stops, other
-  // clients' writes to the leaf wait for up to a fifth of a second.
-  bool leases = true;
-  // One message checks many leaves.
-  bool shared_checks = true;
-  // A check waits for the answer to the one before, and gathers more reads.
-  bool paced_checks = true;
-  // The home sends only the rows that changed, instead of the whole leaf (patch.h).
-  bool patches = true;
-};
-
 struct CheckSettings {
-  Mechanisms use;
-  // The longest that an open check waits for the answer to the one before: a round trip or two.
-  Duration spacing = 8ms;
-};
-
-struct Check {
-  struct Leaf {
-    // The copy held, if any. Once the check is settled, the leaf that the home confirmed, if any.
-    tree::NodeRef node;
-    // The ID of the copy held. Every read that joins searches these IDs, and need not touch the
-    // nodes.
-    NodeId id = kNoNode;
-    // The position of the first read of this leaf.
-    std::string key;
-    bool before = false;
-    bool wants_lease = false;
-    uint32_t reads = 0;
-
-    Position position() const { return {key, before}; }
-  };
-  // A waiting read. Its continuation is not kept: a client holds hundreds of reads for a round
-  // trip, and would find each continuation gone from its processor's cache. The caller can restate
-  // a read that must go elsewhere.
-  struct Read {
-    uint64_t call = 0;
-    // The index of the read's leaf in `leaves`.
-    size_t leaf = 0;
-    std::unique_ptr<pb::Trace> trace;
-  };
-
-  // Once the check is settled, returns a confirmed leaf that covers the position, or null.
-  const tree::Node* leaf_at(Position at) const;
-
-  GroupId group = kTopGroup;
-  // A check is routed like its first read.
-  uint64_t epoch = 0;
-  uint32_t policy = 0;
-  std::vector<Leaf> leaves;
-  std::vector<Read> reads;
-  uint32_t timeout_ms = 0;
-  Instant sent_at;
-  // How many recalls this client had received when the check left.
-  uint64_t recalls_before = 0;
+  // The next check leaves without an answer to the last after twice the usual round trip, and at
+  // least this long.
+  Duration least_wait = 8ms;
+  // The memory for waiting reads, which is enough for about 20,000. Any more are shipped.
+  size_t max_waiting_bytes = 10 << 20;
 };
 
 class Checks {
  public:
-  Checks(const CheckSettings& settings, NodeCache& cache, History& history,
-         WalkerCounters& counters)
-      : settings_(settings), cache_(cache), history_(history), counters_(counters) {}
-
-  // Adds the read to an open check. `held` is the copy of its leaf, or null. Reads with no copy
-  // cannot tell that they want the same leaf, so only one check's worth of them are taken, and then
-  // this returns false.
-  bool join(pb::Continuation& read, const tree::Node* held, bool wants_lease);
-  // Closes a check that is due to be sent, and writes its request. Returns null if none is due.
-  std::unique_ptr<Check> take_due(Instant now, pb::Continuation& request);
-  Instant next_due() const;
-  // Applies the home's findings to the check's leaves and to the cache.
-  void settle(Check& check, const pb::Findings& findings, Instant now);
-  // Every check that `take_due` returned must come back here, answered or not.
-  void finish(std::unique_ptr<Check> check);
-  void end_leases(const pb::Recall& recall);
-  size_t waiting() const { return waiting_; }
-
- private:
-  // The checks for one group, and the pace at which they leave.
-  struct Pipeline {
-    std::vector<std::unique_ptr<Check>> open;
-    int without_copy = 0;
-    Instant sent_at{};
-    bool is_awaiting_answer = false;
-    // The shortest round trip lately, and by how much the average one exceeds it.
-    Duration quickest = 1s;
-    Duration delay{};
-    // The time from sending the last answered check until the next may leave.
-    Duration gap{};
+  // A place that a read will touch.
+  struct Need {
+    Position at;
+    GroupId group;
+    // Null if no mirror has been offered there.
+    Range* range;
+    bool wants_leaf;
   };
 
-  Check& open_check_for(Pipeline& pipeline, const pb::Continuation& read);
-  Instant due_at(const Pipeline& pipeline) const;
-  void note_round_trip(Pipeline& pipeline, Duration took);
-  void describe(Check& check, pb::Continuation& request);
-  tree::NodeRef confirmed_leaf(const Check& check, size_t index, const pb::Finding& finding);
+  struct Read {
+    pb::Continuation continuation;
+    // Not DONE if one of its checks failed.
+    pb::Reply::Status status = pb::Reply::DONE;
+    // The number of the last check that had left when the read arrived.
+    uint64_t arrived_after = 0;
+    int checks_awaited = 0;
+    size_t bytes = 0;
+
+    bool may_use(const Range& range) const { return range.confirmed_by > arrived_after; }
+  };
+
+  Checks(const CheckSettings& settings, Ranges& ranges) : settings_(settings), ranges_(ranges) {}
+
+  // Takes the continuation, unless too much is waiting already.
+  bool join(pb::Continuation& read, std::span<const Need> needs);
+  // Asks for a leaf that no read is waiting for yet.
+  void want(const Need& need, uint32_t timeout_ms);
+
+  // Closes a check that is due, writes its request, and returns its number. Zero if none is due.
+  uint64_t take_due(Instant now, pb::Continuation& request);
+  Instant next_due() const;
+  // Every check that has left must end in one of these two.
+  void settle(uint64_t number, const pb::Reply& answer, Instant now);
+  void fail(uint64_t number, pb::Reply::Status status);
+
+  // The next read whose checks have all ended, or null. Pass it to `finish` when it has been run.
+  Read* take_ready();
+  void finish(Read& read);
+
+ private:
+  struct Place {
+    std::string key;
+    bool before = false;
+    uint32_t reads = 0;
+
+    Position position() const { return {key, before}; }
+  };
+  struct Check {
+    GroupId group = kTopGroup;
+    // Tells an open check from every other.
+    uint64_t serial = 0;
+    std::vector<Place> places;
+    std::vector<Read*> reads;
+    uint32_t policy = 0;
+    uint32_t timeout_ms = 0;
+    Instant sent_at;
+  };
+  // The checks for one group.
+  struct Pipeline {
+    Check open;
+    // The latest to have left, if it has not ended, and when the next may leave regardless.
+    uint64_t awaited = 0;
+    Instant next_at{};
+    Duration round_trip{};
+  };
+
+  bool has_room_for(const Need& need);
+  Check& list(const Need& need);
+  Check* sent_check_to_join(const pb::Continuation& read, const Need& need);
+  void describe(const Check& check, pb::Continuation& request);
+  void end(uint64_t number, pb::Reply::Status status);
 
   const CheckSettings settings_;
-  NodeCache& cache_;
-  History& history_;
-  WalkerCounters& counters_;
+  Ranges& ranges_;
 
-  absl::btree_map<GroupId, Pipeline> pipelines_;
-  // The groups that have open checks.
-  std::vector<GroupId> busy_;
-  // Finished checks, which are reused so that a read allocates little.
-  std::vector<std::unique_ptr<Check>> spare_;
-  size_t waiting_ = 0;
-  uint64_t recalls_ = 0;
+  absl::btree_map<GroupId, std::unique_ptr<Pipeline>> pipelines_;
+  // The pipelines whose open checks have something to ask.
+  std::vector<Pipeline*> busy_;
+  absl::btree_map<uint64_t, Check> sent_;
+  uint64_t last_serial_ = 0;
+  uint64_t last_number_ = 0;
+
+  // Reads are reused, with the memory of their continuations, so that a read allocates nothing.
+  std::deque<Read> reads_;
+  std::vector<Read*> spare_;
+  std::deque<Read*> ready_;
+  size_t waiting_bytes_ = 0;
 };
 
 }  // namespace roamtree::walk

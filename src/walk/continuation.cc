@@ -16,7 +16,7 @@ constexpr size_t kMaxContinuationBytes = 1 << 20;
 // Several times what the longest way through the tree takes.
 constexpr int kMaxTraceSteps = 256;
 // The memory that a parsed continuation takes beyond its size on the wire, and the same for each
-// step of its trace or leaf of its check.
+// step of its trace or item of its check.
 constexpr size_t kOverheadBytes = 400;
 constexpr size_t kPartBytes = 112;
 
@@ -50,9 +50,8 @@ bool is_well_formed_scan(Position from, std::string_view bound) {
 }
 
 bool is_well_formed_check(const pb::Check& check) {
-  const auto is_cursor = [](const auto& leaf) { return leaf.key().size() <= kMaxCursorBytes; };
-  return check.leaves_size() <= kMaxLeavesPerCheck &&
-         std::ranges::all_of(check.leaves(), is_cursor);
+  const auto is_cursor = [](const auto& item) { return item.key().size() <= kMaxCursorBytes; };
+  return check.items_size() <= kMaxItemsPerCheck && std::ranges::all_of(check.items(), is_cursor);
 }
 
 // Even an empty leaf counts this much towards a scan's window, so that no chunk crosses leaves
@@ -80,6 +79,8 @@ bool is_well_formed(const pb::Continuation& continuation) {
              (!continuation.fetch().top() || is_in_top(continuation));
     case pb::Continuation::kCheck:
       return is_well_formed_check(continuation.check());
+    case pb::Continuation::kOldCheck:
+      return continuation.old_check().leaves_size() <= kMaxItemsPerCheck;
     case pb::Continuation::kInspect:
       return !at.before;
   }
@@ -94,9 +95,11 @@ size_t footprint(const pb::Continuation& continuation) {
   for (const pb::Step& step : continuation.trace().steps()) {
     bytes += kPartBytes + slack_of(step.why());
   }
-  for (const pb::Check::Leaf& leaf : continuation.check().leaves()) {
-    bytes += kPartBytes + slack_of(leaf.key());
+  for (const pb::Check::Item& item : continuation.check().items()) {
+    bytes += kPartBytes + slack_of(item.key());
   }
+  for (const std::string& leaf : continuation.old_check().leaves())
+    bytes += kPartBytes + slack_of(leaf);
   return bytes;
 }
 
@@ -121,10 +124,8 @@ void look_up(const tree::Node& leaf, std::string_view key, pb::Reply& reply) {
   }
 }
 
-void advise(const tree::Node& leaf, float writes_per_s, pb::Advice& advice) {
-  advice.mutable_low()->assign(leaf.low());
-  advice.mutable_high()->assign(leaf.high());
-  advice.set_writes_per_s(writes_per_s);
+void give_copy(const pb::Fetch& fetch, const tree::Node& node, pb::Reply& reply) {
+  if (!is_version(fetch.held(), node)) reply.mutable_node()->assign(node.bytes());
 }
 
 ChunkWriter::ChunkWriter(pb::Continuation& continuation, pb::Chunk& chunk)

@@ -3,8 +3,6 @@
 // travels.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "base/ids.h"
 #include "base/keys.h"
 #include "proto/walk.pb.h"
@@ -20,8 +18,8 @@ inline constexpr uint32_t kRootLevel = 255;
 // A continuation is refused after this many hops, and its caller tries again. That ends a cycle of
 // stale hints.
 inline constexpr int kMaxHops = 12;
-// Bounds the reply to a check.
-inline constexpr int kMaxLeavesPerCheck = 32;
+// Bounds the work of answering a check.
+inline constexpr int kMaxItemsPerCheck = 256;
 
 inline Position position_of(const pb::Continuation& continuation) {
   return {continuation.key(), continuation.before()};
@@ -43,6 +41,10 @@ inline void return_to_top(pb::Continuation& continuation) {
 
 inline bool is_lookup(const pb::Continuation& continuation) {
   return continuation.operation_case() == pb::Continuation::OPERATION_NOT_SET;
+}
+
+inline bool is_read(const pb::Continuation& continuation) {
+  return is_lookup(continuation) || continuation.has_scan();
 }
 
 inline bool is_load(const pb::Continuation& continuation) {
@@ -74,14 +76,10 @@ size_t footprint(const pb::Continuation& continuation);
 void trace(pb::Continuation& continuation, PeerId process, pb::Step::Move move, uint32_t level,
            std::string_view why);
 
-// Finds the copy of the leaf at a position, if the leaf's home has confirmed it since the read
-// began. Otherwise returns null.
-using LeafAt = absl::FunctionRef<const tree::Node*(Position)>;
-
 // Answers a lookup from the key's leaf.
 void look_up(const tree::Node& leaf, std::string_view key, pb::Reply& reply);
-// Tells a caller a leaf's range and how often it is written, which the caller's policy needs.
-void advise(const tree::Node& leaf, float writes_per_s, pb::Advice& advice);
+// Answers a fetch, with no bytes if its sender holds this version already.
+void give_copy(const pb::Fetch& fetch, const tree::Node& node, pb::Reply& reply);
 
 // Writes one chunk of a scan, gathered from neighbouring leaves.
 class ChunkWriter {

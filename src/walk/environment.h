@@ -19,12 +19,6 @@ class Caller {
   virtual void deliver(pb::Reply& reply) = 0;
   // Whether an earlier attempt of the same call has failed.
   virtual bool is_retry(uint64_t /*call*/) { return false; }
-  // Answers a read straight from copies, without building a reply. Returns false if no copy covers
-  // the read's position.
-  virtual bool read(uint64_t call, LeafAt leaf_at, const pb::Trace* trace) = 0;
-  // Writes a read's position and operation into the continuation again. Returns false if the caller
-  // no longer wants the read made.
-  virtual bool restate(uint64_t call, pb::Continuation& continuation) = 0;
 };
 
 // A server's homes, as its walker sees them.
@@ -46,15 +40,14 @@ struct WalkerCounters {
   uint64_t ships = 0;
   // Whole nodes received.
   uint64_t fetches = 0;
-  // Requests for a version check. One request may cover many leaves, and serve many reads.
+  // Requests for a version check. One request may cover many ranges, and serve many reads.
   uint64_t version_checks = 0;
-  uint64_t patches = 0;
-  uint64_t leased_reads = 0;
+  // Reads that were answered from a mirror, and the changes that were replayed on mirrors.
+  uint64_t mirrored_reads = 0;
+  uint64_t mirrored_changes = 0;
   uint64_t back_ups = 0;
   // Continuations that a client sent through a relay, or that a server relayed.
   uint64_t relayed = 0;
-  // Reads that a relay answered from a copy.
-  uint64_t shared_reads = 0;
 };
 
 }  // namespace roamtree::walk

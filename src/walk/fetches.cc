@@ -1,14 +1,12 @@
 #include "walk/fetches.h"
 
-#include "base/probes.h"
 #include "walk/continuation.h"
 
 namespace roamtree::walk {
 
 Fetch* Fetches::find_shared(const WantedNode& wanted) {
-  const Index& index = index_for(wanted.tree_level);
-  const auto found = index.find({wanted.tree_level, wanted.range.low});
-  return found == index.end() ? nullptr : find(found->second);
+  const auto found = by_node_.find({wanted.tree_level, wanted.range.low});
+  return found == by_node_.end() ? nullptr : find(found->second);
 }
 
 Fetch* Fetches::find(uint64_t call) {
@@ -18,8 +16,8 @@ Fetch* Fetches::find(uint64_t call) {
 
 uint64_t Fetches::add(Fetch fetch) {
   const uint64_t call = next_call_++;
-  if (!fetch.check) {
-    index_for(fetch.wanted.tree_level)[{fetch.wanted.tree_level, fetch.wanted.range.low}] = call;
+  if (fetch.check == 0) {
+    by_node_[{fetch.wanted.tree_level, fetch.wanted.range.low}] = call;
   }
   by_call_.emplace(call, std::move(fetch));
   return call;
@@ -38,12 +36,11 @@ std::optional<Fetch> Fetches::take(uint64_t call) {
   if (found == by_call_.end()) return std::nullopt;
   Fetch fetch = std::move(found->second);
   by_call_.erase(found);
-  if (fetch.check) return fetch;
+  if (fetch.check != 0) return fetch;
   waiting_ -= fetch.waiting.size();
   waiting_bytes_ -= fetch.waiting_bytes;
-  Index& index = index_for(fetch.wanted.tree_level);
-  const auto indexed = index.find({fetch.wanted.tree_level, fetch.wanted.range.low});
-  if (indexed != index.end() && indexed->second == call) index.erase(indexed);
+  const auto indexed = by_node_.find({fetch.wanted.tree_level, fetch.wanted.range.low});
+  if (indexed != by_node_.end() && indexed->second == call) by_node_.erase(indexed);
   return fetch;
 }
 
@@ -63,11 +60,6 @@ std::vector<uint64_t> Fetches::overdue(Instant now) const {
     if (fetch.deadline <= now) calls.push_back(call);
   }
   return calls;
-}
-
-Fetches::Index& Fetches::index_for(TreeLevel tree_level) {
-  if (planted(Bug::kJoinSentFetch)) return hints_in_flight_;
-  return !tree_level.top && tree_level.level == 0 ? leaves_this_turn_ : hints_in_flight_;
 }
 
 }  // namespace roamtree::walk

@@ -1,13 +1,11 @@
 // The fetches that a walker has sent, and the continuations that wait for each.
 //
-// Many continuations share one fetch. The fetch of a leaf is shared only until it is sent, at the
-// end of the turn, because its answer proves nothing to a read that began after it left. Other
-// nodes are only hints, so their fetches are shared until they are answered.
+// A fetched node is only a hint, so continuations share a fetch until it is answered. A check
+// (checks.h) is sent, timed out and answered as a fetch is, so it is listed here too.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,8 +13,8 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/network.h"
+#include "base/random.h"
 #include "proto/walk.pb.h"
-#include "walk/checks.h"
 #include "walk/node_cache.h"
 
 namespace roamtree::walk {
@@ -43,8 +41,8 @@ struct Fetch {
   LinkId link = kNoLink;
   std::vector<pb::Continuation> waiting;
   size_t waiting_bytes = 0;
-  // Set if this is a check of leaves (checks.h), which lists its own leaves and waiting reads.
-  std::unique_ptr<Check> check;
+  // Unless this is zero, the fetch stands for the check of this number, and wants no node.
+  uint64_t check = 0;
 };
 
 class Fetches {
@@ -52,8 +50,11 @@ class Fetches {
   // This bit sets the walker's own call numbers apart from its caller's.
   static constexpr uint64_t kCallBit = uint64_t{1} << 63;
 
-  // Returns a fetch of this node that may still be shared, or null. Pointers are valid until the
-  // next change.
+  // Call numbers start at random. Otherwise an answer to a check from before this server restarted
+  // could be taken for the answer to a new one.
+  explicit Fetches(Random& random) : next_call_(kCallBit | random.next() >> 2) {}
+
+  // Returns the fetch of this node, or null. Pointers are valid until the next change.
   Fetch* find_shared(const WantedNode& wanted);
   Fetch* find(uint64_t call);
   uint64_t add(Fetch fetch);
@@ -64,22 +65,16 @@ class Fetches {
   // The calls whose deadline has passed.
   std::vector<uint64_t> overdue(Instant now) const;
 
-  void end_turn() { leaves_this_turn_.clear(); }
   size_t waiting() const { return waiting_; }
   size_t waiting_bytes() const { return waiting_bytes_; }
   bool empty() const { return by_call_.empty(); }
 
  private:
-  using Index = absl::btree_map<std::pair<TreeLevel, std::string>, uint64_t>;
-
-  Index& index_for(TreeLevel tree_level);
-
-  uint64_t next_call_ = kCallBit;
+  uint64_t next_call_;
   size_t waiting_ = 0;
   size_t waiting_bytes_ = 0;
   absl::btree_map<uint64_t, Fetch> by_call_;
-  Index hints_in_flight_;
-  Index leaves_this_turn_;
+  absl::btree_map<std::pair<TreeLevel, std::string>, uint64_t> by_node_;
 };
 
 }  // namespace roamtree::walk

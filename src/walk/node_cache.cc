@@ -75,14 +75,6 @@ void NodeCache::erase(TreeLevel tree_level, Position at) {
   level.erase(found);
 }
 
-void NodeCache::end_leases(std::string_view low, std::string_view high) {
-  Level& level = tree_levels_[kLeaves];
-  for (auto entry = first_overlapping(level, low, high_of);
-       entry != level.end() && is_below(entry->first, high); ++entry) {
-    entry->second->leased_until = {};
-  }
-}
-
 Copy* NodeCache::find_in(Level& level, Position at) {
   const auto found = find_interval(level, at, high_of);
   if (found == level.end()) return nullptr;

@@ -1,7 +1,7 @@
 // Copies of nodes whose homes are elsewhere, found by level and key.
 //
-// A copy of an inner node is only a hint, and is never invalidated. A copy of a leaf answers
-// nothing unless its home confirms it, in answer to a check or with a lease.
+// These copies are only hints, and are never invalidated. None answers a read: that takes a mirror
+// (mirror.h). Leaves are here only under the fetch policy, whose writes name their versions.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -31,10 +31,6 @@ struct Copy {
   tree::NodeRef node;
   // When the copy was last known to match what its home holds.
   Instant checked;
-  // Until this time, the home has promised that the copy is current.
-  Instant leased_until{};
-  // Reads made under the lease, which the home has not yet been told of.
-  uint32_t leased_reads = 0;
 };
 
 class NodeCache {
@@ -51,7 +47,6 @@ class NodeCache {
   // Replaces the copies that the new one overlaps, and evicts the least recently used.
   void insert(Copy copy);
   void erase(TreeLevel tree_level, Position at);
-  void end_leases(std::string_view low, std::string_view high);
   size_t bytes() const { return bytes_; }
 
  private:

@@ -1,53 +1,65 @@
-// The fetch-or-ship decision. `choose` applies a policy to one access. The default policy is
-// `choose_adaptively`, and the others are the rivals that it is measured against.
+// The fetch-or-ship decision. The default policy is `savings_after_read` and `choose_by_cost`. The
+// other policies, in `choose`, are the rivals that it is measured against.
 #include "walk/policy.h"
+
+#include <algorithm>
+
+#include "walk/continuation.h"
 
 namespace roamtree::walk {
 namespace {
 
-// Once a policy has chosen to copy a leaf, this picks the cheaper way to keep the copy current: a
-// lease, or a version check before each use.
-Choice copy(const Access& access, const Thresholds& needed, std::string_view why) {
-  const bool lease_pays = access.own_reads_per_s >= needed.reads_per_s &&
-                          access.own_reads_per_s >= needed.reads_per_recall * access.writes_per_s;
-  return {lease_pays ? Move::kLease : Move::kFetch, why};
+float price_of_leaves(const Access& access, size_t leaves) {
+  return static_cast<float>(leaves) * access.prices->leaf;
 }
 
-// Ships, unless this caller reads the leaf often enough to pay for keeping a copy current.
-Choice choose_adaptively(const Access& access, const Thresholds& needed) {
-  const float favour = access.holds_copy ? 1 / needed.hysteresis : 1;
-  const float reads = favour * access.own_reads_per_s;
-  if (reads < needed.reads_per_s) {
-    return {Move::kShip, "this caller seldom reads the leaf, or it is often written"};
+// Rent or buy. Reads are shipped until a mirror would have saved the price of a leaf, and then that
+// leaf is fetched. The mirror is kept until it has lost the price of fetching it again. So a choice
+// that turns out wrong wastes no more than the evidence for it had cost.
+Choice choose_by_cost(const Access& access) {
+  if (access.prices == nullptr) return {Move::kShip, "this process has seldom read the range"};
+  if (access.holds_leaf) {
+    if (access.savings < -price_of_leaves(access, access.leaves_held)) {
+      return {Move::kShip, "the mirror has lost more than it would cost to fetch again"};
+    }
+    return {Move::kFetch, "the mirror is paying its way"};
   }
-  if (reads >= needed.reads_per_patch * access.writes_per_s) {
-    return copy(access, needed, "this caller reads the leaf more often than everybody writes it");
+  if (access.savings <= price_of_leaves(access, access.leaves_wanted + 1)) {
+    return {Move::kShip, "a mirror would not yet have saved the price of the leaf"};
   }
-  if (favour * access.reads_per_check >= needed.reads_per_check) {
-    return copy(access, needed, "many of this caller's reads can share one check of the leaf");
-  }
-  return {Move::kShip, "keeping a copy current would cost more than these reads do"};
+  if (!access.has_room) return {Move::kShip, "the memory for mirrors is full of busier ranges"};
+  return {Move::kFetch, "a mirror would have saved the price of the leaf"};
 }
 
 }  // namespace
 
-Choice choose(Policy policy, const Access& access, const Thresholds& needed) {
+// A mirror saves each read's shipping, and costs that read's share of the checks and the changes.
+// Neither old gains nor old losses pile up, so a change of traffic is soon followed.
+float savings_after_read(const Access& access, const Upkeep& upkeep) {
+  const Prices& price = *access.prices;
+  const float gain = price.read - upkeep.checks * price.check - upkeep.changes * price.change;
+  return std::clamp(access.savings + gain, -price_of_leaves(access, access.leaves_held + 1),
+                    std::max(gain, 0.0F) + price_of_leaves(access, kMaxItemsPerCheck));
+}
+
+Choice choose(Policy policy, const Access& access) {
   if (policy == Policy::kShip) return {Move::kShip, "the policy copies nothing"};
-  if (access.in_top) return {Move::kFetch, "the top branch is read far more often than it changes"};
-  if (policy == Policy::kFetch) return copy(access, needed, "the policy copies every node");
-  if (access.is_write) return {Move::kShip, "a write has to reach the home anyway"};
+  // Above the leaves a copy is a hint, so it has no upkeep. In the top branch it saves a message
+  // for every operation. Within a branch it saves nothing, because the leaf has the same home.
+  if (access.in_top) return {Move::kFetch, "a copy of the top branch costs nothing to keep"};
 
   switch (policy) {
+    case Policy::kFetch:
+      return {Move::kFetch, "the policy copies every node"};
     case Policy::kRoute:
       return {Move::kShip, "the policy copies no leaf"};
     case Policy::kStatic:
-      return copy(access, needed, "the policy copies whatever it reads");
+      return {Move::kFetch, "the policy copies whatever it reads"};
     case Policy::kRepeat:
-      // The home sends a copy when reads repeat, and has it dropped when a write comes between.
-      if (access.holds_copy) return copy(access, needed, "reads of the leaf have been repeating");
+      if (access.reads_repeat) return {Move::kFetch, "reads of the leaf have been repeating"};
       return {Move::kShip, "no read has repeated since the leaf was written"};
     default:
-      return choose_adaptively(access, needed);
+      return choose_by_cost(access);
   }
 }
 

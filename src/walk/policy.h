@@ -1,10 +1,12 @@
 // Fetch or ship: the choice that a walker makes at each node whose home is another process.
+// Clients, relays and homes all make it alike.
 //
-// The choice is a pure function of a few measured rates, and policy.cc has all of it. history.h
-// gathers the rates, and docs/policies.md says where each rule comes from.
+// The choice is a pure function of prices and recent history, and policy.cc has all of it.
+// docs/policies.md explains it, and journal/mirrors.md says what else was tried.
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <string_view>
 
 #include "roamtree/client.h"
@@ -14,45 +16,50 @@ namespace roamtree::walk {
 inline constexpr std::array kPolicies = {Policy::kAdaptive, Policy::kFetch,  Policy::kShip,
                                          Policy::kRoute,    Policy::kStatic, Policy::kRepeat};
 
+// What each kind of work costs the holder and the home together. Each measures its own time, in
+// nanoseconds, and multiplies that by how short of time it is (walk/prices.h).
+struct Prices {
+  // To ship a read, less what it costs to answer it from a mirror.
+  float read = 0;
+  // To ask about one range, to bring one change to a mirror, and to fetch one leaf.
+  float check = 0;
+  float change = 0;
+  float leaf = 0;
+};
+
+// What a mirror of one range needs for each of this holder's reads, going by the last few hundred.
+// It is measured whether or not there is a mirror.
+struct Upkeep {
+  // The share of reads that find no other in their turn to share a check with.
+  float checks = 1;
+  // Everybody's changes to the range.
+  float changes = 0;
+};
+
+// What the walker knows about one operation at one node. A write is put to the policy only in the
+// top branch, because it has to reach its home anyway.
+struct Access {
+  bool in_top = false;
+
+  // The rest are about the leaf that a read is heading for, and the range around it.
+  bool holds_leaf = false;
+  // For the repeat policy: the leaf was read twice between its last two changes.
+  bool reads_repeat = false;
+  bool has_room = true;
+  size_t leaves_held = 0;
+  // The leaves that the next check asks for already.
+  size_t leaves_wanted = 0;
+  // What a mirror has saved or would have saved, less the leaves that were bought with that.
+  float savings = 0;
+  // Null unless the home has offered a mirror, and enough reads have been seen since.
+  const Prices* prices = nullptr;
+};
+
 enum class Move {
-  // Send the continuation to the node's home, which carries on.
+  // Send the continuation to the node's home, which carries on. A mirror of the leaf is given up.
   kShip,
   // Get a copy, or have the home confirm the copy that is held, and carry on here.
   kFetch,
-  // Like kFetch, and ask for a lease too, so that the next reads need no message.
-  kLease,
-};
-
-// What the walker knows about one operation at one node.
-struct Access {
-  bool in_top = false;
-  bool is_write = false;
-  // The rest are about the leaf that the operation is heading for.
-  bool holds_copy = false;
-  // The three rates are zero unless the leaf's home has advised that a copy might pay.
-  float own_reads_per_s = 0;
-  float writes_per_s = 0;
-  // This caller's reads of the leaf in one round trip, which one version check would answer
-  // together.
-  float reads_per_check = 0;
-};
-
-// Where one move becomes cheaper than another. See journal/fetch-or-ship.md.
-struct Thresholds {
-  // A lower rate does not predict the next read, and two such reads would not fall within one
-  // lease.
-  float reads_per_s = 20;
-  // Each write sends a patch to each holder of a copy, which costs about as much as one shipped
-  // read.
-  float reads_per_patch = 2;
-  // Under leases, each write recalls every lease instead, which costs about two shipped reads.
-  float reads_per_recall = 4;
-  // At worst the leaf has changed at every check and is sent whole, which costs about three shipped
-  // reads.
-  float reads_per_check = 4;
-  // A copy is kept until its reads fall to this share of the rate that it took to fetch it, so that
-  // the choice does not flap.
-  float hysteresis = 0.5;
 };
 
 struct Choice {
@@ -61,6 +68,8 @@ struct Choice {
   std::string_view why;
 };
 
-Choice choose(Policy policy, const Access& access, const Thresholds& needed = {});
+// Returns `access.savings` after one more read.
+float savings_after_read(const Access& access, const Upkeep& upkeep);
+Choice choose(Policy policy, const Access& access);
 
 }  // namespace roamtree::walk

@@ -5,52 +5,87 @@
 namespace roamtree::walk {
 namespace {
 
-Move adaptive(const Access& access) { return choose(Policy::kAdaptive, access).move; }
-
-TEST(Policy, TheAdaptiveOneShipsChecksOrLeasesAsWritesGrowRarer) {
-  EXPECT_EQ(adaptive({.in_top = true, .is_write = true}), Move::kFetch);
-  EXPECT_EQ(adaptive({.own_reads_per_s = 1000, .writes_per_s = 600}), Move::kShip);
-  EXPECT_EQ(adaptive({.own_reads_per_s = 1000, .writes_per_s = 400}), Move::kFetch);
-  EXPECT_EQ(adaptive({.own_reads_per_s = 1000, .writes_per_s = 1}), Move::kLease);
-  EXPECT_EQ(adaptive({.own_reads_per_s = 1}), Move::kShip);
-  EXPECT_EQ(adaptive({.is_write = true, .own_reads_per_s = 1000}), Move::kShip);
-}
-
-TEST(Policy, TheAdaptiveOneChecksAnyLeafThatEnoughReadsWouldShare) {
-  Access access{.own_reads_per_s = 1000, .writes_per_s = 10'000, .reads_per_check = 5};
-  EXPECT_EQ(adaptive(access), Move::kFetch);
-  access.reads_per_check = 3;
-  EXPECT_EQ(adaptive(access), Move::kShip);
-  access.holds_copy = true;
-  EXPECT_EQ(adaptive(access), Move::kFetch);
-}
-
-TEST(Policy, TheAdaptiveOneKeepsACopyThatItWouldNotFetch) {
-  EXPECT_EQ(adaptive({.holds_copy = true, .own_reads_per_s = 100, .writes_per_s = 60}),
-            Move::kFetch);
-  EXPECT_EQ(adaptive({.holds_copy = true, .own_reads_per_s = 100, .writes_per_s = 120}),
-            Move::kShip);
-}
-
-TEST(Policy, TheRivalsFollowTheirRules) {
-  const Access quiet{.holds_copy = true, .own_reads_per_s = 1000};
-  EXPECT_EQ(choose(Policy::kFetch, {.is_write = true, .writes_per_s = 1000}).move, Move::kFetch);
-  EXPECT_EQ(choose(Policy::kShip, {.in_top = true}).move, Move::kShip);
-  EXPECT_EQ(choose(Policy::kRoute, {.in_top = true}).move, Move::kFetch);
-  EXPECT_EQ(choose(Policy::kRoute, quiet).move, Move::kShip);
-  EXPECT_EQ(choose(Policy::kStatic, {.is_write = true}).move, Move::kShip);
-  EXPECT_EQ(choose(Policy::kStatic, {.writes_per_s = 1000}).move, Move::kFetch);
-  EXPECT_EQ(choose(Policy::kRepeat, {.own_reads_per_s = 1000}).move, Move::kShip);
-  for (const Policy policy : {Policy::kFetch, Policy::kStatic, Policy::kRepeat}) {
-    EXPECT_EQ(choose(policy, quiet).move, Move::kLease);
+// One range of ten leaves, which are read in turn.
+class RentOrBuy : public ::testing::Test {
+ protected:
+  // Returns how many of the reads were shipped.
+  int read(int reads, const Upkeep& upkeep) {
+    int shipped = 0;
+    for (int read = 0; read < reads; read++) {
+      access.holds_leaf = next_leaf_++ % 10 < access.leaves_held;
+      access.savings = savings_after_read(access, upkeep);
+      if (choose(Policy::kAdaptive, access).move == Move::kShip) {
+        shipped++;
+        if (access.holds_leaf) access.leaves_held = 0;
+      } else if (!access.holds_leaf) {
+        access.leaves_held++;
+        access.savings -= prices.leaf;
+        fetches++;
+      }
+    }
+    return shipped;
   }
+
+  Prices prices{.read = 1000, .check = 1000, .change = 200, .leaf = 4000};
+  Access access{.prices = &prices};
+  int fetches = 0;
+
+ private:
+  size_t next_leaf_ = 0;
+};
+
+constexpr Upkeep kSharedAndQuiet{.checks = 0.1, .changes = 0.1};
+constexpr Upkeep kOftenWritten{.checks = 0.1, .changes = 10};
+
+TEST_F(RentOrBuy, LeavesAreFetchedAsTheReadsPayForThem) {
+  EXPECT_EQ(read(4, kSharedAndQuiet), 4);
+  EXPECT_LT(read(100, kSharedAndQuiet), 40);
+  EXPECT_EQ(read(100, kSharedAndQuiet), 0);
+  EXPECT_EQ(fetches, 10);
 }
 
-TEST(Policy, IsKnownByItsName) {
+TEST_F(RentOrBuy, NothingIsFetchedForReadsThatWouldEachNeedACheckOrManyChanges) {
+  EXPECT_EQ(read(10'000, {.checks = 1, .changes = 0}), 10'000);
+  EXPECT_EQ(read(10'000, kOftenWritten), 10'000);
+  // And that leaves no debt.
+  EXPECT_LT(read(100, kSharedAndQuiet), 50);
+}
+
+TEST_F(RentOrBuy, AHomeThatIsShortOfTimeMakesTheSameMirrorPay) {
+  prices.read *= 10;
+  read(100, kOftenWritten);
+  EXPECT_EQ(read(100, kOftenWritten), 0);
+}
+
+TEST_F(RentOrBuy, AMirrorOutlastsShortLossesButNotALongOne) {
+  read(200, kSharedAndQuiet);
+  for (int round = 0; round < 100; round++) {
+    EXPECT_EQ(read(20, kOftenWritten) + read(40, kSharedAndQuiet), 0);
+  }
+  EXPECT_EQ(fetches, 10);
+  read(100'000, kSharedAndQuiet);
+  EXPECT_GT(read(2000, kOftenWritten), 1000);
+}
+
+TEST_F(RentOrBuy, NothingIsFetchedWithoutHistoryOrRoom) {
+  EXPECT_EQ(choose(Policy::kAdaptive, {.savings = 1e9}).move, Move::kShip);
+  access.has_room = false;
+  EXPECT_EQ(read(100, kSharedAndQuiet), 100);
+}
+
+TEST(Policy, TheRivalsChooseAsTheirNamesSay) {
   for (const Policy policy : kPolicies) {
-    EXPECT_EQ(parse_policy(name_of(policy)), policy);
+    EXPECT_EQ(choose(policy, {.in_top = true}).move == Move::kShip, policy == Policy::kShip);
+    const bool always_copies = policy == Policy::kFetch || policy == Policy::kStatic;
+    EXPECT_EQ(choose(policy, {}).move == Move::kFetch, always_copies);
+    EXPECT_EQ(choose(policy, {.holds_leaf = true, .reads_repeat = true}).move == Move::kFetch,
+              always_copies || policy == Policy::kRepeat);
   }
-  EXPECT_EQ(parse_policy(""), std::nullopt);
+}
+
+TEST(Policy, IsParsedFromItsName) {
+  for (const Policy policy : kPolicies) EXPECT_EQ(parse_policy(name_of(policy)), policy);
+  EXPECT_EQ(parse_policy("teleport"), std::nullopt);
 }
 
 }  // namespace

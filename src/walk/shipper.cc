@@ -30,6 +30,8 @@ Shipper::Shipper(const Clock& clock, Random& random, net::Transport& transport,
       counters_(counters) {}
 
 void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
+  const flow::Timing timing(transport_.meter(), flow::Work::kForward,
+                            continuation.has_check() ? 0 : 1);
   PeerId server = next_server(continuation);
   if (server == kNobody || transport_.is_down(server) ||
       kMostHops.is_reached_by(continuation.path_size())) {
@@ -57,24 +59,20 @@ PeerId Shipper::relay_for(const pb::Continuation& continuation) {
   return is_wanted && !must_go_direct(continuation) ? relays_.pick(now) : kNobody;
 }
 
-// Three things bypass the relay: a retry, in case the relay was at fault; a load, which fills its
-// packet already; and a request for a lease, which can be recalled only over a direct link.
+// Two things bypass the relay: a retry, in case the relay was at fault, and a load, which fills its
+// packet already.
 bool Shipper::must_go_direct(const pb::Continuation& continuation) const {
-  if (!continuation.has_check()) {
-    return is_load(continuation) || caller_->is_retry(continuation.call());
-  }
-  const auto is_retry = [&](const Check::Read& read) { return caller_->is_retry(read.call); };
-  return std::ranges::any_of(continuation.check().leaves(), &pb::Check::Leaf::wants_lease) ||
-         std::ranges::any_of(fetches_.find(continuation.call())->check->reads, is_retry);
+  return is_load(continuation) ||
+         (!continuation.has_check() && caller_->is_retry(continuation.call()));
 }
 
 // The caller names the home, because only the caller would notice that the home has stopped
 // answering.
 bool Shipper::relay(pb::Continuation& continuation) {
   RT_REACHED("relay: a continuation was passed on");
+  const flow::Timing timing(transport_.meter(), flow::Work::kForward);
   const PeerId home{continuation.relay_to()};
   continuation.clear_relay_to();
-  continuation.set_relayed(true);
   if (!can_relay_to(home)) return false;
   if (refuses_for_backlog(continuation, home)) return true;
   counters_.relayed++;

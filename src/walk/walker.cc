@@ -17,22 +17,6 @@ constexpr double kCorrectionsPerRefresh = 8;
 
 constexpr TreeLevel kTopLeaves{.top = true, .level = 0};
 
-bool is_leased(const Copy& copy, Instant now) {
-  if (planted(Bug::kSkipVersionCheck)) return true;
-  return planted(Bug::kIgnoreLeaseEnd) ? copy.leased_until != Instant{} : now < copy.leased_until;
-}
-
-// Rebuilds what a check has kept of a read, which is enough to refuse it. The caller can restate
-// the rest.
-pb::Continuation stub_of(const Check& check, const Check::Read& read) {
-  pb::Continuation continuation;
-  continuation.set_call(read.call);
-  continuation.set_policy(check.policy);
-  continuation.set_timeout_ms(check.timeout_ms);
-  if (read.trace) *continuation.mutable_trace() = *read.trace;
-  return continuation;
-}
-
 }  // namespace
 
 Walker::Walker(const WalkerSettings& settings, const Clock& clock, Random& random,
@@ -45,7 +29,9 @@ Walker::Walker(const WalkerSettings& settings, const Clock& clock, Random& rando
       directory_(directory),
       caller_(caller),
       local_homes_(local_homes),
-      cache_(settings.cache_bytes) {}
+      cache_(settings.cache_bytes / 4),
+      ranges_(settings.ranges, settings.cache_bytes - settings.cache_bytes / 4, transport.meter(),
+              counters_) {}
 
 void Walker::walk(pb::Continuation& continuation) {
   // Even the root's home crosses the top branch by its routes, as any server does, unless the
@@ -59,9 +45,12 @@ void Walker::walk(pb::Continuation& continuation) {
 }
 
 void Walker::arrive(pb::Continuation& continuation) {
-  if (continuation.relay_to() != 0 &&
-      (shared_reads_.take(continuation) || shipper_.relay(continuation))) {
-    return;
+  if (continuation.relay_to() != 0) {
+    continuation.set_relayed(true);
+    const Choice choice = choose_for_leaf(continuation);
+    if (choice.move == Move::kFetch) return;
+    trace(continuation, transport_.self(), pb::Step::SHIP, kRootLevel, choice.why);
+    if (shipper_.relay(continuation)) return;
   }
   if (local_homes_->take(continuation)) return;
   // The sender mistook this server for the home, so the reply must correct it.
@@ -95,53 +84,44 @@ void Walker::cross_top(pb::Continuation& continuation) {
 }
 
 void Walker::enter_branch(pb::Continuation& continuation) {
-  if (local_homes_ != nullptr) return shipper_.ship(continuation, "this server is not the home");
-  if (continuation.has_fetch() || continuation.has_check() || continuation.has_inspect() ||
-      is_load(continuation)) {
-    return shipper_.ship(continuation, "only the home can do this");
+  if (caller_ != nullptr && policy_of(continuation) == Policy::kFetch && fetch_path(continuation)) {
+    return;
   }
-
-  const Position at = position_of(continuation);
-  const Instant now = clock_.now();
-  Copy* copy = cache_.find(kLeaves, at);
-  Access access{.is_write = continuation.has_write(), .holds_copy = copy != nullptr};
-  if (const LeafHistory* leaf = access.is_write ? nullptr : history_.note_read(at, now)) {
-    access.own_reads_per_s = leaf->own_reads_per_s(now);
-    access.writes_per_s = leaf->writes_per_s;
-    access.reads_per_check = access.own_reads_per_s * history_.round_trip_s();
-  }
-  const Choice choice = choose(policy_of(continuation), access, settings_.thresholds);
-  if (choice.move != Move::kShip) return use_leaf(continuation, copy, choice, now);
-  if (access.holds_copy && !access.is_write) cache_.erase(kLeaves, at);
-  shipper_.ship(continuation, choice.why);
+  // A mirror here would keep from the caller the correction that it needs.
+  if (continuation.detoured()) return shipper_.ship(continuation, "this server is not the home");
+  const Choice choice = choose_for_leaf(continuation);
+  if (choice.move == Move::kShip) shipper_.ship(continuation, choice.why);
 }
 
-void Walker::use_leaf(pb::Continuation& continuation, Copy* copy, Choice choice, Instant now) {
-  // Only kFetch descends node by node. The other policies ask the home for the leaf by key, and
-  // skip the nodes above it.
-  if (copy == nullptr && policy_of(continuation) == Policy::kFetch) {
-    return fetch(below_lowest_copy(kLeaves, position_of(continuation)), continuation, choice.why);
+// Unless the choice is to ship the continuation, it has been taken.
+Choice Walker::choose_for_leaf(pb::Continuation& continuation) {
+  const Policy policy = policy_of(continuation);
+  if (continuation.has_write()) return {Move::kShip, "a write has to reach the home anyway"};
+  if (!is_read(continuation)) return {Move::kShip, "only the home can do this"};
+  if (policy == Policy::kRoute || policy == Policy::kShip) return choose(policy, {});
+  if (!may_mirror()) return {Move::kShip, "some servers are too old to keep a mirror up to date"};
+  if (caller_ != nullptr && caller_->is_retry(continuation.call())) {
+    return {Move::kShip, "an earlier attempt failed, perhaps for want of a check"};
   }
-  const tree::Node* held = copy == nullptr ? nullptr : copy->node.get();
-  if (continuation.has_write()) {
-    set_version(*continuation.mutable_write()->mutable_leaf(), *held);
-    return shipper_.ship(continuation, "the write commits against the copy's version");
+  return mirror_reader_.take(continuation);
+}
+
+bool Walker::may_mirror() const { return directory_.get().feature_level() >= raw(kMirrors); }
+
+// The fetch policy descends node by node, where the others ask for a leaf by its key. Its write
+// goes on to the leaf, and commits only against that version. Returns true if a node has to be
+// fetched.
+bool Walker::fetch_path(pb::Continuation& continuation) {
+  const bool is_write = continuation.has_write() && !is_load(continuation);
+  if (!is_write && !is_read(continuation)) return false;
+  const Position at = position_of(continuation);
+  const Copy* lowest = cache_.find_lowest(kLeaves, at);
+  if (lowest == nullptr || lowest->node->level() > (is_write ? 0 : 1)) {
+    fetch(below_lowest_copy(kLeaves, at), continuation, choose(Policy::kFetch, {}).why);
+    return true;
   }
-  if (held != nullptr && is_leased(*copy, now)) {
-    RT_REACHED("lease: a read needed no message");
-    counters_.leased_reads++;
-    copy->leased_reads++;
-    trace(continuation, transport_.self(), pb::Step::COPY, 0, "its home has leased it");
-    return read_copy(continuation, *held);
-  }
-  if (checks_.waiting() >= settings_.max_waiting) {
-    RT_REACHED("bound: reads waiting for checks");
-    return shipper_.ship(continuation, "too many reads are waiting for checks");
-  }
-  trace(continuation, transport_.self(), held ? pb::Step::CHECK : pb::Step::FETCH, 0, choice.why);
-  if (!checks_.join(continuation, held, choice.move == Move::kLease)) {
-    shipper_.ship(continuation, "enough leaves are being fetched from that home already");
-  }
+  if (is_write) set_version(*continuation.mutable_write()->mutable_leaf(), *lowest->node);
+  return false;
 }
 
 // Any server serves its copies of the top branch, so that few requests reach the root's home.
@@ -159,16 +139,9 @@ void Walker::serve_top_node(pb::Continuation& continuation) {
   fetch(below_lowest_copy(tree_level, at), continuation, "");
 }
 
-void Walker::read_copy(const pb::Continuation& continuation, const tree::Node& leaf) {
-  const auto leaf_at = [&](Position at) { return leaf.covers(at) ? &leaf : nullptr; };
-  caller_->read(continuation.call(), leaf_at,
-                continuation.has_trace() ? &continuation.trace() : nullptr);
-}
-
 void Walker::give_copy(const pb::Continuation& continuation, const tree::Node& node) {
   if (transport_.is_full()) return refuse(continuation, pb::Reply::OVERLOADED);
-  pb::Reply& reply = answer(continuation);
-  if (!is_version(continuation.fetch().held(), node)) reply.mutable_node()->assign(node.bytes());
+  walk::give_copy(continuation.fetch(), node, answer(continuation));
 }
 
 // Returns the highest node of which there is no copy, on the way down to the level `from`.
@@ -220,12 +193,10 @@ uint64_t Walker::send_fetch(const WantedNode& wanted, const pb::Continuation& fi
 }
 
 void Walker::send_checks() {
-  pb::Continuation request;
-  while (checks_.waiting() > 0) {
-    std::unique_ptr<Check> check = checks_.take_due(clock_.now(), request);
-    if (check == nullptr) return;
-    const uint32_t timeout_ms = check->timeout_ms;
-    await({.check = std::move(check)}, timeout_ms, request);
+  while (const uint64_t number = checks_.take_due(clock_.now(), check_)) {
+    const flow::Timing timing(transport_.meter(), flow::Work::kCheck, check_.check().items_size());
+    counters_.version_checks++;
+    await({.check = number}, check_.timeout_ms(), check_);
   }
 }
 
@@ -240,35 +211,30 @@ uint64_t Walker::await(Fetch fetch, uint32_t callers_timeout_ms, pb::Continuatio
   return call;
 }
 
-void Walker::checked(std::unique_ptr<Check> check, const pb::Findings& findings) {
-  checks_.settle(*check, findings, clock_.now());
-  for (const Check::Read& read : check->reads) {
-    const tree::Node* own = check->leaves[read.leaf].node.get();
-    // A scan may go on through the check's other leaves.
-    const auto leaf_at = [&](Position at) { return own->covers(at) ? own : check->leaf_at(at); };
-    if (own == nullptr || !caller_->read(read.call, leaf_at, read.trace.get())) {
-      reroute(*check, read);
+void Walker::run_checked_reads() {
+  while (Checks::Read* read = checks_.take_ready()) {
+    if (read->status == pb::Reply::UNAVAILABLE) {
+      refuse(read->continuation, read->status);
+    } else if (!mirror_reader_.answer(*read)) {
+      ship_unanswered(read->continuation);
     }
+    checks_.finish(*read);
   }
-  checks_.finish(std::move(check));
 }
 
-// Sends a read on its way again, because its key has been split off the checked leaf, or because
-// the home did not confirm that leaf.
-void Walker::reroute(const Check& check, const Check::Read& read) {
-  pb::Continuation continuation = stub_of(check, read);
-  if (!caller_->restate(read.call, continuation)) return;
-  const std::optional<routing::Owner> owner = routes_.find(position_of(continuation));
-  if (check.leaves[read.leaf].node || !owner) return walk(continuation);
-  RT_REACHED("walk: a home could not vouch for a leaf");
-  continuation.set_group(raw(owner->group));
-  continuation.set_epoch(owner->epoch);
-  shipper_.ship(continuation, "the home could not vouch for a copy");
-}
-
-void Walker::release_leases(PeerId home, const pb::Recall& recall) {
-  checks_.end_leases(recall);
-  *transport_.to(home).add_recalls() = recall;
+// Ships a read that has waited for checks in vain, or the rest of a scan, which may have moved on
+// to another group's keys.
+void Walker::ship_unanswered(pb::Continuation& read) {
+  const std::optional<routing::Owner> owner = routes_.find(position_of(read));
+  if (owner && owner->group != GroupId{read.group()} &&
+      (read.has_scan() || owner->epoch > read.epoch())) {
+    read.set_group(raw(owner->group));
+    read.set_epoch(owner->epoch);
+    read.clear_relay_to();
+  }
+  if (read.relay_to() != 0 && shipper_.relay(read)) return;
+  if (local_homes_ != nullptr && local_homes_->take(read)) return;
+  shipper_.ship(read, "no mirror was confirmed here");
 }
 
 void Walker::fetched(Fetch fetch, const tree::NodeRef& node) {
@@ -282,17 +248,14 @@ void Walker::fetched(Fetch fetch, const tree::NodeRef& node) {
     RT_REACHED("walk: a child's fences exposed a stale parent");
     cache_.erase(*wanted.parent, at);
   }
-  for (pb::Continuation& continuation : fetch.waiting) resume(continuation, fetch, *node);
+  for (pb::Continuation& continuation : fetch.waiting) resume(continuation, *node);
 }
 
-void Walker::resume(pb::Continuation& continuation, const Fetch& fetch, const tree::Node& node) {
+void Walker::resume(pb::Continuation& continuation, const tree::Node& node) {
   const Position at = position_of(continuation);
   if (!node.covers(at)) return walk(continuation);
   if (continuation.fetch().top() && node.level() <= continuation.fetch().level()) {
     return give_copy(continuation, node);
-  }
-  if (fetch.wanted.tree_level == kLeaves && !continuation.has_write()) {
-    return read_copy(continuation, node);
   }
   if (TreeLevel::of(node) == kTopLeaves) {
     const std::optional<routing::Owner> owner = routes_.find(at);
@@ -305,9 +268,9 @@ void Walker::resume(pb::Continuation& continuation, const Fetch& fetch, const tr
 }
 
 void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
-  if (fetch.check) {
-    for (const Check::Read& read : fetch.check->reads) refuse(stub_of(*fetch.check, read), status);
-    return checks_.finish(std::move(fetch.check));
+  if (fetch.check != 0) {
+    checks_.fail(fetch.check, status);
+    return run_checked_reads();
   }
   for (pb::Continuation& continuation : fetch.waiting) {
     // While group 0 is away, an old copy of the top branch is better than none.
@@ -327,16 +290,12 @@ void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
 }
 
 void Walker::receive(pb::Reply& reply) {
-  note_work(reply.has_findings() ? Work::kCheckMessage : Work::kReplyIn);
+  note_work(reply.updates().empty() ? Work::kReplyIn : Work::kCheckMessage);
+  if (reply.has_offer() && may_mirror()) mirror_reader_.take_offer(reply);
   if (!reply.path().empty()) {
     take_corrections(reply);
-    if (reply.has_hot_leaf() && reply.path_size() == 1) {
-      shared_reads_.note_hot(reply.hot_leaf());
-      reply.clear_hot_leaf();
-    }
     return shipper_.pass_back(reply);
   }
-  if (shared_reads_.receive(reply)) return take_corrections(reply);
   const tree::NodeRef node = learn(reply);
   if ((reply.call() & Fetches::kCallBit) == 0) {
     if (caller_ != nullptr) caller_->deliver(reply);
@@ -345,7 +304,10 @@ void Walker::receive(pb::Reply& reply) {
   std::optional<Fetch> fetch = fetches_.take(reply.call());
   if (!fetch) return;
   if (reply.status() == pb::Reply::DONE) {
-    if (fetch->check) return checked(std::move(fetch->check), reply.findings());
+    if (fetch->check != 0) {
+      checks_.settle(fetch->check, reply, clock_.now());
+      return run_checked_reads();
+    }
     const tree::NodeRef current = reply.node().empty() ? fetch->held : node;
     return fetched(std::move(*fetch), current);
   }
@@ -368,10 +330,6 @@ void Walker::take_corrections(const pb::Reply& reply) {
 // Learns whatever a reply says about the tree, and returns the node that it carries, if any.
 tree::NodeRef Walker::learn(const pb::Reply& reply) {
   take_corrections(reply);
-  if (reply.has_advice()) {
-    const pb::Advice& advice = reply.advice();
-    history_.advise(advice.low(), advice.high(), advice.writes_per_s(), clock_.now());
-  }
   if (const GroupId group{reply.crowded_group()}; group != kTopGroup) {
     relays().note_crowded(group, clock_.now());
   }
@@ -413,13 +371,13 @@ Instant Walker::turn() {
       fetch_failed(std::move(fetch), pb::Reply::UNAVAILABLE);
     }
   }
+  run_checked_reads();
   for (send_checks(); shipper_.take_own_replies(delivering_); send_checks()) {
     for (pb::Reply& reply : delivering_) receive(reply);
     delivering_.Clear();
   }
-  fetches_.end_turn();
-  return std::min(
-      {checks_.next_due(), shared_reads_.turn(now), fetches_.empty() ? kNever : next_sweep_});
+  ranges_.end_turn(now);
+  return std::min(checks_.next_due(), fetches_.empty() ? kNever : next_sweep_);
 }
 
 }  // namespace roamtree::walk

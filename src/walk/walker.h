@@ -10,12 +10,12 @@
 // 2. Cross the top branch (`cross_top`). The walker looks the key up in its routes, which it learns
 //    from copies of the top branch. If it has no route, the continuation waits while the missing
 //    nodes are fetched from any server (fetches.h).
-// 3. Fetch or ship (`enter_branch`). A read of a leaf that is worth copying stays in the client. It
-//    is answered at once if the copy is leased, and otherwise when the home has confirmed the copy
-//    (checks.h). Everything else is shipped towards the home (shipper.h), through a relay if the
-//    home is short of packets. A relay may answer a very hot read itself (shared_reads.h).
-// 4. Arrive (`arrive`). The server's walker gives the continuation to the home, if this server
-//    leads the group, and otherwise ships it on.
+// 3. Fetch or ship (`enter_branch`). A read of a range that is worth mirroring stays
+//    here, and is answered once the home has brought the mirror up to date (checks.h). Everything
+//    else is shipped towards the home (shipper.h), through a relay if the home is short of packets.
+// 4. Arrive (`arrive`). A relay's walker makes the same choice again, with its own mirrors. Any
+// other
+//    server's gives the continuation to the home, if it leads the group, and otherwise ships it on.
 // 5. Back up (`back_up`). If the group has given the key away, the continuation returns to step 2
 //    on that server. It keeps the epoch of the route that failed, and follows only a newer one.
 // 6. Reply (`answer`, `receive`). The reply goes straight to the caller or retraces the path. It
@@ -27,8 +27,8 @@
 // - A continuation is in one place at a time: the walker answers it, holds it or sends it on, and
 //   never two of these. That is why an attempt that was rejected can never take effect.
 // - Routes and copies of inner nodes are only hints. A stale one costs hops, never a wrong answer.
-// - A copy of a leaf answers a read only under a lease, or if its home confirmed the copy in answer
-//   to a request that left after the read began.
+// - A mirror answers a read only if its home confirmed it, in answer to a check that left after the
+//   read arrived here.
 // - A write is always made at the home.
 //
 // A walker belongs to one thread, and never retries a failed attempt: the caller does that.
@@ -42,15 +42,16 @@
 #include "walk/continuation.h"
 #include "walk/environment.h"
 #include "walk/fetches.h"
-#include "walk/history.h"
+#include "walk/mirror_reader.h"
 #include "walk/node_cache.h"
 #include "walk/policy.h"
-#include "walk/shared_reads.h"
+#include "walk/ranges.h"
 #include "walk/shipper.h"
 
 namespace roamtree::walk {
 
 struct WalkerSettings {
+  // The memory for copies. Three quarters of it are for mirrors, and the rest for hints.
   size_t cache_bytes = 32 << 20;
   // A route takes about 130 bytes.
   size_t max_routes = 100'000;
@@ -59,9 +60,10 @@ struct WalkerSettings {
   size_t max_waiting_bytes = 32 << 20;
   // A server has its copy of a top-branch node checked before serving it, if the copy is this old.
   Duration top_copy_max_age = 1s;
-  Thresholds thresholds;
+  // A scan is sent this much from mirrors, and then waits to be asked for more.
+  uint32_t scan_window_bytes = 256 << 10;
+  RangeSettings ranges;
   CheckSettings checks;
-  SharedReadSettings shared_reads;
 };
 
 class Walker {
@@ -87,9 +89,6 @@ class Walker {
   // Takes a reply from another process, and either delivers it here or passes it on.
   void receive(pb::Reply& reply);
 
-  // Gives up the leases that a home has recalled, and tells that home so.
-  void release_leases(PeerId home, const pb::Recall& recall);
-
   void link_closed(LinkId link);
   // Sends the checks that are due, fails overdue fetches and delivers this process's own replies.
   // Call it last before the transport's flush. Returns when it next needs to run.
@@ -98,7 +97,7 @@ class Walker {
   // Fetches, in the background, the top leaf that covers a key.
   void refresh_routes_at(Position at);
   routing::Relays& relays() { return shipper_.relays(); }
-  History& history() { return history_; }
+  const Ranges& ranges() const { return ranges_; }
   routing::Routes& routes() { return routes_; }
   const WalkerCounters& counters() const { return counters_; }
 
@@ -107,8 +106,7 @@ class Walker {
   void cross_top(pb::Continuation& continuation);
   void enter_branch(pb::Continuation& continuation);
   void serve_top_node(pb::Continuation& continuation);
-  void use_leaf(pb::Continuation& continuation, Copy* copy, Choice choice, Instant now);
-  void read_copy(const pb::Continuation& continuation, const tree::Node& leaf);
+  bool fetch_path(pb::Continuation& continuation);
   void give_copy(const pb::Continuation& continuation, const tree::Node& node);
 
   // Fetching one node (fetches.h).
@@ -116,13 +114,15 @@ class Walker {
   void fetch(const WantedNode& wanted, pb::Continuation& continuation, std::string_view why);
   uint64_t send_fetch(const WantedNode& wanted, const pb::Continuation& first);
   void fetched(Fetch fetch, const tree::NodeRef& node);
-  void resume(pb::Continuation& continuation, const Fetch& fetch, const tree::Node& node);
+  void resume(pb::Continuation& continuation, const tree::Node& node);
   void fetch_failed(Fetch fetch, pb::Reply::Status status);
 
-  // Checking copies of leaves (checks.h).
+  // Reading from mirrors (checks.h).
+  bool may_mirror() const;
+  Choice choose_for_leaf(pb::Continuation& continuation);
   void send_checks();
-  void checked(std::unique_ptr<Check> check, const pb::Findings& findings);
-  void reroute(const Check& check, const Check::Read& read);
+  void run_checked_reads();
+  void ship_unanswered(pb::Continuation& read);
   uint64_t await(Fetch fetch, uint32_t callers_timeout_ms, pb::Continuation& request);
 
   // Learning from replies.
@@ -141,14 +141,23 @@ class Walker {
   WalkerCounters counters_;
   routing::Routes routes_;
   NodeCache cache_;
-  History history_;
-  Checks checks_{settings_.checks, cache_, history_, counters_};
-  Fetches fetches_;
+  Ranges ranges_;
+  Checks checks_{settings_.checks, ranges_};
+  Fetches fetches_{random_};
   Shipper shipper_{clock_,  random_,      transport_, directory_,
                    caller_, local_homes_, fetches_,   counters_};
-  SharedReads shared_reads_{
-      settings_.shared_reads, clock_, random_, transport_, shipper_, counters_};
+  MirrorReader mirror_reader_{settings_.scan_window_bytes,
+                              ranges_,
+                              checks_,
+                              routes_,
+                              shipper_,
+                              transport_,
+                              random_,
+                              caller_,
+                              counters_};
   Instant next_sweep_{};
+  // Both are reused, so that a turn allocates little.
+  pb::Continuation check_;
   Shipper::Replies delivering_;
 };
 

@@ -1,10 +1,10 @@
-// A client's walker under the fetch policy, with the test playing every server.
+// A client's walker with the test playing every server.
 #include "walk/walker.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "routing/testing.h"
+#include "walk/testing.h"
 
 namespace roamtree::walk {
 namespace {
@@ -16,14 +16,17 @@ using ::testing::SizeIs;
 
 class WalkerTest : public ::testing::Test, protected Caller {
  protected:
-  // It begins with a route to every key, and a copy of the one leaf.
+  // It begins with a route to every key, and a hint and a mirror of the one leaf.
   WalkerTest() {
     directory.update(routing::directory_of({"a:1", "b:1"}));
     walker.routes().learn({}, {kFirstGroup, 1});
     pb::Reply copy;
     copy.set_call(Fetches::kCallBit | 999);
-    copy.mutable_node()->assign(routing::leaf_of({}, {"a", "m"})->bytes());
+    copy.mutable_node()->assign(leaf->bytes());
     walker.receive(copy);
+    start(lookup(100, "a"));
+    answer(turn().at(0), leaf);
+    outcomes.clear();
   }
 
   static pb::Continuation lookup(uint64_t call, const std::string& key) {
@@ -34,10 +37,7 @@ class WalkerTest : public ::testing::Test, protected Caller {
     continuation.set_timeout_ms(200);
     return continuation;
   }
-  void start(pb::Continuation continuation) {
-    keys_[continuation.call()] = continuation.key();
-    walker.walk(continuation);
-  }
+  void start(pb::Continuation continuation) { walker.walk(continuation); }
 
   std::vector<routing::ScriptedNetwork::Sent> turn() {
     walker.turn();
@@ -49,15 +49,15 @@ class WalkerTest : public ::testing::Test, protected Caller {
     pb::Reply reply;
     reply.set_call(fetch.continuation.call());
     if (fetch.continuation.has_check()) {
-      pb::Finding& finding = *reply.mutable_findings()->add_leaves();
-      finding.set_kind(node ? pb::Finding::REPLACED : pb::Finding::UNCHANGED);
-      if (node) finding.mutable_node()->assign(node->bytes());
+      *reply.add_updates() = feed.update_for(fetch.continuation.check(), node);
     } else if (node) {
       reply.mutable_node()->assign(node->bytes());
     }
     walker.receive(reply);
   }
 
+  const tree::NodeRef leaf = routing::leaf_of({}, {"a", "m"});
+  ScriptedFeed feed;
   std::map<uint64_t, pb::Reply::Status> outcomes;
   uint64_t retried_call = 0;
   routing::ManualClock clock;
@@ -65,7 +65,14 @@ class WalkerTest : public ::testing::Test, protected Caller {
   routing::ScriptedNetwork network;
   net::Transport transport{network, clock, PeerId{77}};
   routing::Directory directory{transport};
-  Walker walker{{.max_waiting = 3}, clock, random, transport, directory, this, nullptr};
+  Walker walker{
+      {.max_waiting = 3, .checks = {.max_waiting_bytes = 3 * footprint(lookup(1, "a")) + 64}},
+      clock,
+      random,
+      transport,
+      directory,
+      this,
+      nullptr};
 
  private:
   bool may_ship(const pb::Continuation& /*continuation*/, PeerId /*server*/) override {
@@ -73,18 +80,6 @@ class WalkerTest : public ::testing::Test, protected Caller {
   }
   void deliver(pb::Reply& reply) override { outcomes[reply.call()] = reply.status(); }
   bool is_retry(uint64_t call) override { return call == retried_call; }
-  bool read(uint64_t call, LeafAt leaf_at, const pb::Trace* /*trace*/) override {
-    const std::string& key = keys_.at(call);
-    const tree::Node* leaf = leaf_at(Position{key});
-    if (leaf != nullptr) outcomes[call] = leaf->find(key) ? pb::Reply::DONE : pb::Reply::NO;
-    return leaf != nullptr;
-  }
-  bool restate(uint64_t call, pb::Continuation& continuation) override {
-    continuation.set_key(keys_.at(call));
-    return true;
-  }
-
-  std::map<uint64_t, std::string> keys_;
 };
 
 TEST_F(WalkerTest, OneVersionCheckCoversTheReadsThatBeganBeforeItWasSent) {
@@ -92,7 +87,7 @@ TEST_F(WalkerTest, OneVersionCheckCoversTheReadsThatBeganBeforeItWasSent) {
   start(lookup(2, "b"));
   const auto checks = turn();
   ASSERT_THAT(checks, SizeIs(1));
-  EXPECT_EQ(checks[0].continuation.check().leaves(0).held_version(), 1);
+  EXPECT_EQ(checks[0].continuation.check().items(0).feed(), feed.id);
   EXPECT_THAT(outcomes, IsEmpty());
 
   answer(checks[0]);
@@ -109,65 +104,38 @@ TEST_F(WalkerTest, ACheckThatHasLeftProvesNothingToALaterRead) {
   const auto second = turn();
   EXPECT_THAT(outcomes, ElementsAre(Pair(1, pb::Reply::DONE)));
 
-  answer(second.at(0), routing::leaf_of({}, {"m"}, 2));
+  feed.erase("a");
+  answer(second.at(0));
   turn();
   EXPECT_EQ(outcomes.at(2), pb::Reply::NO);
 }
 
-TEST_F(WalkerTest, ACrowdsCheckGoesThroughTheRelayUnlessOneOfItsReadsIsARetry) {
-  const bool is_a_the_relay = routing::relay_pool(directory.get()).at(0) == server_id("a:1");
-  const PeerId home = server_id(is_a_the_relay ? "b:1" : "a:1");
-  directory.note_leader(kFirstGroup, home, 1);
-  walker.relays().note_crowded(kFirstGroup, clock.now());
+TEST_F(WalkerTest, ARetryIsShippedInCaseItsCheckWasAtFault) {
+  retried_call = 1;
+  start(lookup(1, "a"));
+  EXPECT_TRUE(is_lookup(turn().at(0).continuation));
+}
+
+TEST_F(WalkerTest, NoCheckIsSentWhileAServerMayBeTooOldToReadIt) {
+  pb::Directory old = routing::directory_of({"a:1", "b:1"}, 2);
+  old.set_feature_level(raw(kMirrors) - 1);
+  directory.update(old);
+  start(lookup(1, "a"));
+  EXPECT_TRUE(is_lookup(turn().at(0).continuation));
+}
+
+TEST_F(WalkerTest, TheNextCheckWaitsForTheLastOnesAnswerButNotForLong) {
   start(lookup(1, "a"));
   const auto first = turn();
-  EXPECT_EQ(first.at(0).continuation.relay_to(), raw(home));
-  answer(first.at(0));
-
-  retried_call = 3;
   start(lookup(2, "a"));
-  start(lookup(3, "a"));
-  const auto second = turn();
-  EXPECT_EQ(server_id(network.address_of(second.at(0).link)), home);
-}
-
-TEST_F(WalkerTest, OneCheckAsksAboutManyLeavesAndTheNextWaitsForItsAnswer) {
-  start(lookup(1, "a"));
-  answer(turn().at(0), routing::leaf_of({"", "g"}, {"a"}, 2));
-  pb::Continuation beyond = lookup(3, "m");
-  beyond.set_policy(raw(Policy::kStatic));
-  start(lookup(2, "a"));
-  start(beyond);
-  const auto both = turn();
-  ASSERT_THAT(both, SizeIs(1));
-  EXPECT_THAT(both[0].continuation.check().leaves(), SizeIs(2));
-
-  start(lookup(4, "a"));
   EXPECT_THAT(turn(), IsEmpty());
-  answer(both[0]);
-  // The read of the leaf that got no finding, and the next check.
-  EXPECT_THAT(turn(), SizeIs(2));
-}
+  answer(first.at(0));
+  EXPECT_THAT(turn(), SizeIs(1));
 
-TEST_F(WalkerTest, ChecksGatherForLongerWhileTheirAnswersComeLate) {
-  uint64_t call = 0;
-  const auto rest_after_round_trips_of = [&](Duration round_trip) {
-    Duration rest{};
-    for (int check = 0; check < 30; check++) {
-      start(lookup(++call, "a"));
-      auto sent = turn();
-      for (rest = 0ms; sent.empty(); sent = turn()) {
-        rest += 1ms;
-        clock.elapsed += 1ms;
-      }
-      clock.elapsed += round_trip;
-      answer(sent.at(0));
-    }
-    return rest;
-  };
-  EXPECT_EQ(rest_after_round_trips_of(2ms), 0ms);
-  EXPECT_EQ(rest_after_round_trips_of(4ms), 4ms);
-  EXPECT_EQ(rest_after_round_trips_of(2500us), 0ms);
+  start(lookup(3, "a"));
+  EXPECT_THAT(turn(), IsEmpty());
+  clock.elapsed += CheckSettings().least_wait;
+  EXPECT_THAT(turn(), SizeIs(1));
 }
 
 TEST_F(WalkerTest, ABacklogOfReadsWithNoCopyDoesNotFetchTheSameLeavesOverAndOver) {
@@ -180,31 +148,7 @@ TEST_F(WalkerTest, ABacklogOfReadsWithNoCopyDoesNotFetchTheSameLeavesOverAndOver
   }
   cold.turn();
   EXPECT_EQ(cold.counters().version_checks, 1);
-  EXPECT_EQ(cold.counters().ships, 1000 - kMaxLeavesPerCheck);
-}
-
-TEST_F(WalkerTest, UnchangedConfirmsTheCopyThatWasCheckedAndNotTheOneNowCached) {
-  start(lookup(1, "a"));
-  const auto slow = turn();
-  start(lookup(2, "a"));
-  clock.elapsed += CheckSettings().spacing;
-  answer(turn().at(0), routing::leaf_of({}, {"m"}, 2));
-  start(lookup(3, "a"));
-  const auto check = turn();
-  answer(slow.at(0));
-  answer(check.at(0));
-  turn();
-  EXPECT_EQ(outcomes.at(1), pb::Reply::DONE);
-  EXPECT_EQ(outcomes.at(3), pb::Reply::NO);
-}
-
-TEST_F(WalkerTest, AReadWhoseKeyWasSplitOffGoesOnToTheNewSibling) {
-  start(lookup(1, "a"));
-  start(lookup(2, "m"));
-  answer(turn().at(0), routing::leaf_of({"", "g"}, {"a"}, 2));
-  const auto next = turn();
-  EXPECT_THAT(outcomes, ElementsAre(Pair(1, pb::Reply::DONE)));
-  EXPECT_EQ(next.at(0).continuation.key(), "m");
+  EXPECT_EQ(cold.counters().ships, 1000 - kMaxItemsPerCheck / 2);
 }
 
 TEST_F(WalkerTest, AWriteEndsAtTheHomeEvenIfTheCopySaysThatItWouldLose) {
@@ -213,15 +157,6 @@ TEST_F(WalkerTest, AWriteEndsAtTheHomeEvenIfTheCopySaysThatItWouldLose) {
   start(insert);
   EXPECT_EQ(turn().at(0).continuation.write().leaf().version(), 1);
   EXPECT_THAT(outcomes, IsEmpty());
-}
-
-TEST_F(WalkerTest, AScanOverCopiesGoesNoFurtherThanItsCallerAsks) {
-  pb::Continuation scan = lookup(1, "a");
-  scan.mutable_scan();
-  start(scan);
-  answer(turn().at(0), routing::leaf_of({"", "g"}, {"a"}, 2));
-  EXPECT_THAT(turn(), IsEmpty());
-  EXPECT_THAT(outcomes, SizeIs(1));
 }
 
 TEST_F(WalkerTest, ALostFetchIsGivenUpSoonHoweverLongItsCallersTimeout) {
@@ -238,6 +173,7 @@ TEST_F(WalkerTest, ALostFetchIsGivenUpSoonHoweverLongItsCallersTimeout) {
 
 TEST_F(WalkerTest, ANodeThatIsNotTheOneAskedForAnswersNothing) {
   start(lookup(1, "a"));
+  feed.id++;
   answer(turn().at(0), routing::leaf_of({"g", ""}));
   EXPECT_TRUE(is_lookup(turn().at(0).continuation));
   EXPECT_THAT(outcomes, IsEmpty());
@@ -257,7 +193,7 @@ TEST_F(WalkerTest, ReadsBeyondTheBoundOnWaitingForChecksAreShipped) {
   const auto sent = turn();
   ASSERT_THAT(sent, SizeIs(2));
   EXPECT_EQ(sent[0].continuation.call(), 4);
-  EXPECT_EQ(sent[1].continuation.check().leaves(0).reads(), 3);
+  EXPECT_EQ(sent[1].continuation.check().items(0).reads(), 3);
   EXPECT_THAT(outcomes, IsEmpty());
 }
 
@@ -328,7 +264,7 @@ TEST_F(WalkerTest, AReplyGoesBackTheWayThatItsContinuationCame) {
   for (const PeerId process : {PeerId{5}, server_id("b:1")}) continuation.add_path(raw(process));
   walker.refuse(continuation, pb::Reply::OVERLOADED);
   turn();
-  EXPECT_THAT(network.dialled, ElementsAre("b:1"));
+  EXPECT_EQ(network.dialled.back(), "b:1");
   EXPECT_THAT(network.replies.at(0).path(), ElementsAre(5));
 }
 

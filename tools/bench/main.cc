@@ -105,11 +105,6 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_option_function<std::string>(
       "--policy", [&](const std::string& name) { settings.client.policy = policy_named(name); },
       "How operations reach nodes [adaptive]");
-  walk::Mechanisms& mechanisms = settings.mechanisms;
-  app.add_flag("!--no-leases", mechanisms.leases, "Check every read of a copy");
-  app.add_flag("!--no-shared-checks", mechanisms.shared_checks, "Check each leaf by itself");
-  app.add_flag("!--no-paced-checks", mechanisms.paced_checks, "Send checks in every turn");
-  app.add_flag("!--no-patches", mechanisms.patches, "Fetch a changed leaf whole");
   app.add_option("--seed", settings.workload.seed, "Chooses the operations; one for all parts")
       ->default_str("new");
   app.add_option_function<double>(

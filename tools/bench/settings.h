@@ -9,7 +9,6 @@
 #include "roamtree/client.h"
 #include "traffic/stage.h"
 #include "traffic/workload.h"
-#include "walk/checks.h"
 
 namespace roamtree::bench {
 
@@ -30,7 +29,6 @@ struct Settings {
   // One of system_names(). Of the client's options, a peer heeds only the addresses and time-out.
   std::string system = "roamtree";
   ClientOptions client{.own_thread = false};
-  walk::Mechanisms mechanisms;
   WorkloadSettings workload;
   Part part;
   bool json = false;

@@ -1,7 +1,5 @@
 #include "bench/target.h"
 
-#include "client/experiments.h"
-
 #ifdef ROAMTREE_PEERS
 #include "bench/peers/etcd.h"
 #include "bench/peers/redis.h"
@@ -15,8 +13,7 @@ constexpr Duration kWaitStep = 200us;
 
 class Roamtree final : public Target {
  public:
-  explicit Roamtree(const Settings& settings)
-      : client_(client::Experiments::make_client(settings.client, settings.mechanisms)) {}
+  explicit Roamtree(const Settings& settings) : client_(settings.client) {}
 
   void start(Request request, Callback done) override {
     auto& [verb, key, value, to, limit, reverse, timeout] = request;
@@ -57,8 +54,8 @@ class Roamtree final : public Target {
             {"ships", counters.ships},
             {"fetches", counters.fetches},
             {"version_checks", counters.version_checks},
-            {"patches", counters.patches},
-            {"leased_reads", counters.leased_reads},
+            {"mirrored_changes", counters.mirrored_changes},
+            {"mirrored_reads", counters.mirrored_reads},
             {"retries", counters.retries}};
   }
 

@@ -15,7 +15,7 @@ bool carries_entries(const Message& message) {
 
 // A backlog lasts long enough to be met.
 ClusterSettings with_slow_erasures() {
-  ClusterSettings settings = generous_with_leases();
+  ClusterSettings settings = eager_to_mirror();
   settings.server.home.expiry.time_per_leaf = 5ms;
   return settings;
 }
@@ -47,15 +47,6 @@ class ExpiryStory : public testing::Test {
       if (&server != home) others.push_back(&server);
     }
     return *others.at(number);
-  }
-
-  // Whether the last of a few reads needed no message.
-  bool alice_gets_a_lease() {
-    alice.get("seat");
-    alice.get("seat");
-    const uint64_t before = alice.engine().counters().leased_reads;
-    EXPECT_EQ(alice.get("seat").value, "held");
-    return alice.engine().counters().leased_reads > before;
   }
 
   // A hold of two seconds, taken while that server's clock is wrong, lasts just that.
@@ -284,38 +275,53 @@ TEST_F(ExpiryStory, AHomesFastClockDoesNotMakeReadsWaitForWhatHasOnlyJustExpired
   cluster.set_wall_error(home->host(), 0s);
 }
 
-TEST_F(ExpiryStory, ALeaseEndsWithTheHoldAndNeedsNoRecall) {
-  const Trap& recalls = cluster.intercept(is_recall);
-  hold(100ms);
-  ASSERT_TRUE(alice_gets_a_lease());
-  cluster.wait(110ms);
+TEST_F(ExpiryStory, AMirrorLosesAHoldWhenItEnds) {
+  hold(200ms);
+  ASSERT_TRUE(comes_to_mirror(alice, "seat"));
+  cluster.wait(210ms);
   EXPECT_FALSE(holds_remain());
+  const uint64_t before = alice.engine().counters().mirrored_reads;
   EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
-  EXPECT_EQ(recalls.caught(), 0);
+  EXPECT_EQ(alice.engine().counters().mirrored_reads, before + 1);
 }
 
-TEST_F(ExpiryStory, AHoldThatTheClocksCutShortWaitsForItsLease) {
-  const Trap& recalls = cluster.intercept(is_recall);
+TEST_F(ExpiryStory, AMirrorLosesAHoldThatTheClocksCutShort) {
   hold(10s);
-  ASSERT_TRUE(alice_gets_a_lease());
+  ASSERT_TRUE(comes_to_mirror(alice, "seat"));
   cluster.skip_ahead(10s);
   ASSERT_TRUE(cluster.wait_until([&] { return !holds_remain(); }));
-  EXPECT_EQ(recalls.caught(), 1);
   EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
 }
 
-// The clocks go back while the erasure is in the log, so only its being there bars a lease.
-TEST_F(ExpiryStory, NoLeaseIsGrantedOverAnErasure) {
+// The clocks go back while the erasure is in the log, so the hold may still be read until it
+// applies.
+TEST_F(ExpiryStory, AMirrorThatIsMadeOverAnErasureFollowsIt) {
   hold(10s);
   Trap& erasure = cluster.intercept(carries_entries);
   for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 10s);
   ASSERT_TRUE(cluster.wait_for(erasure));
   for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 0s);
   cluster.wait(80ms);
-  EXPECT_FALSE(alice_gets_a_lease());
+  EXPECT_TRUE(comes_to_mirror(alice, "seat"));
   erasure.release();
   ASSERT_TRUE(cluster.wait_until([&] { return !holds_remain(); }));
   EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
+}
+
+TEST_F(ExpiryStory, AnOverdueHoldIsNotReadFromAMirrorAndHoldsBackOnlyItsOwnLeaf) {
+  for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(bob.put(key, std::string(150, 'v')).ok());
+  hold(300ms);
+  ASSERT_TRUE(comes_to_mirror(alice, "seat") && comes_to_mirror(alice, "a"));
+  Trap& erasure = cluster.intercept(carries_entries);
+  ASSERT_TRUE(cluster.wait_for(erasure));
+  cluster.wait(110ms);
+
+  const auto& read = alice.begin({.kind = check::Kind::kGet, .key = "seat"});
+  EXPECT_TRUE(comes_to_mirror(alice, "a"));
+  EXPECT_FALSE(read.has_value());
+  erasure.release();
+  ASSERT_TRUE(cluster.wait_for(read));
+  EXPECT_EQ(read->outcome, Outcome::kNo);
 }
 
 TEST_F(ExpiryStory, AHoldThatEndsInTheMiddleOfAMoveIsErasedWhereItArrives) {

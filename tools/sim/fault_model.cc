@@ -127,7 +127,7 @@ walk::WalkerSettings draw_walker(Dice& dice) {
   walker.max_routes = dice.count(4, 1000);
   walker.max_waiting = dice.count(16, 10'000);
   walker.top_copy_max_age = dice.time(10ms, 3s);
-  walker.shared_reads.least_reads = dice.count(1, 2);
+  walker.checks.least_wait = dice.time(1ms, 30ms);
   return walker;
 }
 
@@ -166,24 +166,23 @@ WorkloadShape draw_workload(Dice& dice) {
           .wave = dice.time(1s, 6s)};
 }
 
-// These clients read slowly and write much, so copies and leases must come far more easily than
-// they would pay.
-void draw_copying(Dice dice, FaultModel& model) {
-  home::Settings& home = model.cluster.server.home;
-  home.advice_reads_per_s = dice.maybe(1, 20);
-  home.advice_reads_per_write = dice.maybe(0.1, 2);
-  home.old_version_bytes = dice.count(kKiB, kMiB);
-  home.leases = {.length = dice.time(20ms, 1s),
-                 .max_writes_per_s = static_cast<float>(dice.number(20, 2000)),
-                 .max_bytes = home::kLeaseBytes * dice.count(2, 1000),
-                 .ban = dice.time(200ms, 1s)};
+// These clients read slowly and write much, so mirrors must come far more easily than they would
+// pay.
+walk::RangeSettings draw_ranges(Dice& dice) {
+  return {.reads_remembered = static_cast<float>(dice.number(2, 256)),
+          .least_reads = static_cast<float>(dice.count(1, 4) - 1),
+          .cost_factor = static_cast<float>(dice.maybe(0.001, 1))};
+}
+
+void draw_mirroring(Dice dice, FaultModel& model) {
+  model.cluster.server.home.feeds = {.max_bytes = dice.count(kKiB, kMiB),
+                                     .life = dice.time(200ms, 20s),
+                                     .offer_chance = dice.number(0.25, 1)};
+  model.cluster.server.walker.ranges = draw_ranges(dice);
+  model.cluster.server.walker.scan_window_bytes = dice.count(100, 64 * kKiB);
   for (client::EngineSettings& client : model.clients) {
-    client.walker.thresholds = {.reads_per_s = static_cast<float>(dice.number(0.1, 10)),
-                                .reads_per_patch = static_cast<float>(dice.maybe(0.1, 2)),
-                                .reads_per_recall = static_cast<float>(dice.maybe(0.1, 2))};
-    client.walker.checks.spacing = dice.time(1ms, 30ms);
-    client.walker.checks.use = {dice.chance(0.9), dice.chance(0.9), dice.chance(0.9),
-                                dice.chance(0.9)};
+    client.walker.ranges = draw_ranges(dice);
+    client.walker.scan_window_bytes = dice.count(100, 64 * kKiB);
   }
 }
 
@@ -242,7 +241,6 @@ void draw_load(Dice& dice, home::Settings& home) {
   home.full_home_packet = 0;
   home.full_relay_packet = 0;
   home.crowd_callers = 1;
-  home.shared_reads_per_s = static_cast<float>(dice.number(1, 30));
   home.least_hot_work_per_s = 0;
   home.cool_work_per_s = static_cast<float>(dice.number(1, 200));
   home.crowd_packets_per_s = static_cast<float>(dice.number(1, 200));
@@ -271,7 +269,6 @@ void draw_races(Dice& dice, FaultModel& model) {
   // The first client keeps its own policy.
   for (client::EngineSettings& client : std::span(model.clients).subspan(1)) {
     client.options.policy = policy;
-    client.walker.checks.use.leases = dice.chance(0.3);
     client.attempt_timeout = std::max(client.attempt_timeout, 2 * model.most_lag);
   }
   home::Settings& home = model.cluster.server.home;
@@ -287,12 +284,13 @@ void draw_races(Dice& dice, FaultModel& model) {
     // A check meets a sealed leaf only during a move.
     model.mean_move_gap = dice.time(10ms, 50ms);
   } else {
-    // A relay checks only leaves that are hot, and that their callers do not copy.
+    // A relay mirrors only ranges that are hot, and that their callers do not mirror.
     model.workload.keys = dice.count(4, 20);
-    home.advice_reads_per_s = std::numeric_limits<float>::max();
-    home.shared_reads_per_s = 1;
+    for (client::EngineSettings& client : model.clients) {
+      client.walker.ranges.least_reads = std::numeric_limits<float>::max();
+    }
     home.crowd_packets_per_s = 1;
-    model.cluster.server.walker.shared_reads.least_reads = 1;
+    model.cluster.server.walker.ranges = {.least_reads = 0, .cost_factor = 0};
     model.mean_move_gap = dice.time(500ms, 5s);
   }
 }
@@ -324,7 +322,7 @@ FaultModel FaultModel::draw(uint64_t seed) {
   for (size_t clients = dice.count(2, 5); clients > 0; clients--) {
     model.clients.push_back(draw_client(dice));
   }
-  draw_copying(Dice(~seed), model);
+  draw_mirroring(Dice(~seed), model);
 
   model.length = dice.time(8s, 20s);
   const double share_of_faults = dice.number(0.15, 0.8);

@@ -247,11 +247,11 @@ TEST(Outage, OfAGroupWithNoRoomForAnotherSession) {
   EXPECT_TRUE(names_key(only_outage(cluster, pb::Outage::RETRY_RECORDS_FULL), key));
 }
 
-// Nothing looks for this cause. Leases are set absurdly long, and a holder goes away with one.
+// Nothing looks for this cause. A home is set to believe its own clock however far ahead that is,
+// so a write to a hold that has ended by that clock waits for the group's time to get there.
 TEST(Outage, WithACauseThatNobodyForesawIsNarrowedToItsKeys) {
-  ClusterSettings settings = generous_with_leases();
-  settings.server.home.leases.length = 8s;
-  settings.server.replica.raft = {.lease = 8s, .election_min = 8s, .election_max = 9s};
+  ClusterSettings settings = eager_to_mirror();
+  settings.server.home.expiry.most_lag = 1h;
   Cluster cluster(settings);
   found(cluster);
   SimulatedClient& writer = cluster.add_client(Policy::kShip);
@@ -259,11 +259,8 @@ TEST(Outage, WithACauseThatNobodyForesawIsNarrowedToItsKeys) {
     ASSERT_TRUE(writer.put(key, std::string(150, 'v')).ok());
   }
   cluster.wait(10s);
-  SimulatedClient& holder = cluster.add_client();
-  for (int reads = 0; holder.engine().counters().leased_reads == 0; reads++) {
-    ASSERT_TRUE(holder.get("seat").ok() && reads < 100);
-  }
-  cluster.isolate({&holder.host()});
+  ASSERT_TRUE(writer.put("seat", std::string(150, 'v'), {.ttl = 8s}).ok());
+  cluster.set_wall_error(cluster.home_of("seat").host(), 8s);
 
   const auto& stuck = writer.begin({.kind = check::Kind::kPut, .key = "seat", .value = "sold"});
   for (int round = 0; round < 25; round++, cluster.wait(100ms)) {
@@ -276,6 +273,8 @@ TEST(Outage, WithACauseThatNobodyForesawIsNarrowedToItsKeys) {
 
   ASSERT_TRUE(cluster.wait_for(stuck));
   EXPECT_TRUE(stuck->ok());
+  cluster.set_wall_error(cluster.home_of("seat").host(), 0s);
+  cluster.wait(100ms);
   EXPECT_TRUE(cluster.status().healthy());
 }
 

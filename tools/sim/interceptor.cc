@@ -26,7 +26,6 @@ std::vector<pb::Packet> take_apart(pb::Packet& packet) {
   take(Field<pb::ReplicaMessage>(&pb::Packet::mutable_replication));
   take(Field<pb::MoveMessage>(&pb::Packet::mutable_moves));
   take(Field<pb::ControlMessage>(&pb::Packet::mutable_control));
-  take(Field<pb::Recall>(&pb::Packet::mutable_recalls));
   return singles;
 }
 

@@ -22,7 +22,6 @@ struct Message {
   const pb::ReplicaMessage& replication() const { return only(packet.replication()); }
   const pb::MoveMessage& move() const { return only(packet.moves()); }
   const pb::ControlMessage& control() const { return only(packet.control()); }
-  const pb::Recall& recall() const { return only(packet.recalls()); }
 
   std::string from;
   std::string to;

@@ -86,7 +86,7 @@ class LateHold : public testing::TestWithParam<Policy> {
     for (Trap* trap : line) trap->release();
   }
 
-  Cluster cluster{generous_with_leases()};
+  Cluster cluster{eager_to_mirror()};
   SimulatedClient& alice = cluster.add_client(GetParam());
   SimulatedServer* home = nullptr;
   int open_calls = 0;

@@ -44,14 +44,11 @@ TEST(Relays, AreNotCountedOnForCallersThatUseNone) {
 class RelayedCrowd : public ::testing::TestWithParam<bool> {
  protected:
   static ClusterSettings settings() {
-    ClusterSettings settings = generous_with_leases();
+    ClusterSettings settings = eager_to_mirror();
     settings.servers = 5;
     settings.server.home.crowd_callers = 1;
     settings.server.home.crowd_packets_per_s = 20;
-    settings.server.home.shared_reads_per_s = 1;
-    settings.server.walker.shared_reads.least_reads = 1;
-    settings.client.walker.checks.use.leases = false;
-    if (!GetParam()) settings.server.home.advice_reads_per_s = 1e9;
+    if (!GetParam()) std::swap(settings.client.walker.ranges, settings.server.walker.ranges);
     return settings;
   }
 

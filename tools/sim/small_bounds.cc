@@ -76,10 +76,9 @@ void shrink_home(Shrinker& shrink, home::Settings& home) {
   shrink("home.max_logged_bytes", home.max_logged_bytes, 1);
   shrink("home.max_retry_time", home.max_retry_time, 0s);
   shrink("home.scan_window_bytes", home.scan_window_bytes, 1);
-  shrink("home.old_version_bytes", home.old_version_bytes, 0);
   shrink("home.slice_pages", home.slice_pages, 1);
   shrink("home.max_slice_growth", home.max_slice_growth, 1);
-  shrink("leases.max_bytes", home.leases.max_bytes, home::kLeaseBytes);
+  shrink("feeds.max_bytes", home.feeds.max_bytes, 0);
 }
 
 void shrink_walker(Shrinker& shrink, const std::string& whose, walk::WalkerSettings& walker) {
@@ -87,14 +86,13 @@ void shrink_walker(Shrinker& shrink, const std::string& whose, walk::WalkerSetti
   shrink(whose + ".max_routes", walker.max_routes, 1);
   shrink(whose + ".max_waiting", walker.max_waiting, 2);
   shrink(whose + ".max_waiting_bytes", walker.max_waiting_bytes, 1024);
+  shrink(whose + ".checks.max_waiting_bytes", walker.checks.max_waiting_bytes, 512);
 }
 
 void shrink_server(Shrinker& shrink, server::ServerSettings& server) {
   shrink_replica(shrink, server.replica);
   shrink_home(shrink, server.home);
   shrink_walker(shrink, "server", server.walker);
-  shrink("shared_reads.max_leaves", server.walker.shared_reads.max_leaves, 1);
-  shrink("shared_reads.max_held_bytes", server.walker.shared_reads.max_held_bytes, 512);
   shrink("mail.max_mail_bytes", server.transport.max_pending_bytes, 64);
   shrink("server.max_operations_per_turn", server.max_operations_per_turn, 2);
   shrink("server.max_admission_time", server.max_admission_time, 0s);

@@ -1,6 +1,5 @@
-// One schedule for each way in which a shared fetch or version check could answer a read with an
-// old value. In each, Bob's write is acknowledged before Alice's read begins, so she must see it.
-#include <fmt/format.h>
+// One schedule for each way in which a mirror could answer a read with an old value. In each, Alice
+// mirrors the seat, and Bob's write is acknowledged before her read begins, so she must see it.
 #include <gtest/gtest.h>
 
 #include "sim/testing.h"
@@ -10,15 +9,13 @@ namespace {
 
 const check::Call kReadSeat{.kind = check::Kind::kGet, .key = "seat"};
 
-bool has_findings(const Message& message) { return message.reply().has_findings(); }
-
-// Copies are made readily and never leased, so each read of one needs a check. No attempt is given
-// up while a story holds its answer back.
-ClusterSettings with_checked_copies() {
-  ClusterSettings settings = generous_with_leases();
-  settings.client.walker.checks.use.leases = false;
+// No attempt is given up, no feed closed and no check overtaken, while a story holds an answer
+// back.
+ClusterSettings patient_with_checks() {
+  ClusterSettings settings = eager_to_mirror();
   settings.client.attempt_timeout = 2s;
-  settings.client.walker.checks.spacing = 1s;
+  settings.client.walker.checks.least_wait = 1s;
+  settings.server.home.feeds = {.max_bytes = 8 << 10, .life = 1h};
   return settings;
 }
 
@@ -27,19 +24,24 @@ class StaleReadStory : public testing::Test {
   void SetUp() override {
     found(cluster);
     load_seat_and_aisles(cluster, bob);
+    home = &cluster.home_of("seat");
+    source = cluster.owner_of("seat");
   }
 
-  void TearDown() override { expect_all_to_be_well(cluster); }
+  void TearDown() override {
+    cluster.heal();
+    expect_all_to_be_well(cluster);
+  }
 
   // The answer to Alice's first read, which says "old", is on its way while Bob writes and her
   // second read begins.
-  void read_behind_a_late_answer(SimulatedClient& alice, const Trap::Predicate& is_answer) {
-    Trap& answer = cluster.intercept(is_answer);
-    const auto& first = alice.begin(kReadSeat);
+  void read_behind_a_late_answer(SimulatedClient& reader) {
+    Trap& answer = cluster.intercept(is_update);
+    const auto& first = reader.begin(kReadSeat);
     ASSERT_TRUE(cluster.wait_for(answer));
     answer.disarm();
     ASSERT_TRUE(bob.put("seat", "new").ok());
-    const auto& second = alice.begin(kReadSeat);
+    const auto& second = reader.begin(kReadSeat);
     cluster.wait(10ms);
     answer.release();
     ASSERT_TRUE(cluster.wait_for(first) && cluster.wait_for(second));
@@ -47,52 +49,156 @@ class StaleReadStory : public testing::Test {
     EXPECT_EQ(second->value, "new");
   }
 
-  Cluster cluster{with_checked_copies()};
+  // Her check is routed by another leaf of the same range, so that no answer brings the seat's
+  // anew.
+  Result read_seat_behind(const std::string& other) {
+    alice.host().pause();
+    alice.begin({.kind = check::Kind::kGet, .key = other});
+    const auto& read = alice.begin(kReadSeat);
+    alice.host().resume();
+    EXPECT_TRUE(cluster.wait_for(read));
+    return *read;
+  }
+
+  // Alice begins to mirror while `write` is in the home's log. She must not see it until it
+  // applies.
+  void mirror_over(check::Call write) {
+    Trap& replication = cluster.intercept(is_replication);
+    const auto& written = bob.begin(std::move(write));
+    cluster.wait(20ms);
+    EXPECT_TRUE(comes_to_mirror(alice, "seat"));
+    EXPECT_EQ(alice.get("seat").value, "old");
+    replication.release();
+    ASSERT_TRUE(cluster.wait_for(written));
+    EXPECT_EQ(alice.get("seat").value, "new");
+  }
+
+  Cluster cluster{patient_with_checks()};
+  // She reads from a mirror whenever she may.
+  SimulatedClient& alice = cluster.add_client(Policy::kStatic);
   SimulatedClient& bob = cluster.add_client(Policy::kRoute);
+  SimulatedServer* home = nullptr;
+  GroupId source{};
 };
 
 TEST_F(StaleReadStory, AReadDoesNotJoinAFetchThatHasLeft) {
-  SimulatedClient& alice = cluster.add_client(Policy::kFetch);
-  read_behind_a_late_answer(alice, [](const Message& message) {
-    const tree::NodeRef node = tree::Node::parse(message.reply().node());
-    return node && walk::TreeLevel::of(*node) == walk::kLeaves;
-  });
+  read_behind_a_late_answer(cluster.add_client(Policy::kFetch));
 }
 
 TEST_F(StaleReadStory, AReadDoesNotJoinACheckThatHasLeft) {
-  SimulatedClient& alice = cluster.add_client(Policy::kStatic);
-  ASSERT_EQ(alice.get("seat").value, "old");
-  read_behind_a_late_answer(alice, has_findings);
+  ASSERT_TRUE(comes_to_mirror(alice, "seat"));
+  read_behind_a_late_answer(alice);
 }
 
-// A check is routed by its first leaf. Here that one stays, and the second has gone to a group that
-// has since changed it. The old home still holds the second, sealed, since it has yet to hear so.
-TEST_F(StaleReadStory, ACheckDoesNotVouchForASealedLeaf) {
-  SimulatedClient& alice = cluster.add_client(Policy::kStatic);
-  ASSERT_TRUE(alice.get("aisle 0").ok());
-  ASSERT_EQ(alice.get("seat").value, "old");
+TEST_F(StaleReadStory, AWriteComesAsAChangeAndWaitsForNoHolder) {
+  ASSERT_TRUE(comes_to_mirror(alice, "seat"));
+  alice.host().pause();
+  const Instant start = cluster.now();
+  ASSERT_TRUE(bob.put("seat", "new").ok());
+  EXPECT_LT(cluster.now() - start, 50ms);
+  alice.host().resume();
 
-  const GroupId target = group_other_than({cluster.owner_of("seat")}, cluster);
+  const ClientCounters before = alice.engine().counters();
+  EXPECT_EQ(alice.get("seat").value, "new");
+  const ClientCounters after = alice.engine().counters();
+  EXPECT_EQ(after.mirrored_changes, before.mirrored_changes + 1);
+  EXPECT_EQ(after.fetches + after.ships, before.fetches + before.ships);
+}
+
+TEST_F(StaleReadStory, OnlyAWriteThatHasBeenAppliedIsSent) {
+  mirror_over({.kind = check::Kind::kPut, .key = "seat", .value = "new"});
+}
+
+TEST_F(StaleReadStory, ALoadThatBeginsInAnotherLeafIsSent) {
+  mirror_over({.kind = check::Kind::kLoad, .rows = {{"aisle 0", "new"}, {"seat", "new"}}});
+}
+
+TEST_F(StaleReadStory, AMirrorThatIsFurtherBehindThanItsFeedReachesBeginsAgain) {
+  ASSERT_TRUE(comes_to_mirror(alice, "seat") && comes_to_mirror(alice, "aisle 7"));
+  ASSERT_TRUE(bob.put("seat", "new").ok());
+  std::vector<Row> churn;
+  for (const char* key : {"aisle 7", "aisle 8", "aisle 9"})
+    churn.push_back({key, "in another leaf"});
+  for (int loads = 0; loads < 80; loads++) ASSERT_TRUE(bob.load(churn).ok());
+  const uint64_t changes = alice.engine().counters().mirrored_changes;
+  EXPECT_EQ(read_seat_behind("aisle 7").value, "new");
+  EXPECT_EQ(alice.engine().counters().mirrored_changes, changes);
+}
+
+// One check asks about two leaves. The first stays, and the second has gone to a group that has
+// since changed it. The old home still holds the second, sealed, since it has yet to hear so.
+TEST_F(StaleReadStory, ACheckDoesNotVouchForASealedLeaf) {
+  ASSERT_TRUE(comes_to_mirror(alice, "aisle 0") && comes_to_mirror(alice, "seat"));
+  const GroupId target = group_other_than({source}, cluster);
   Trap& top_update =
       cluster.intercept([](const Message& message) { return message.move().has_recorded(); });
   ASSERT_TRUE(cluster.begin_move({"aisle 5", ""}, target));
   ASSERT_TRUE(cluster.wait_for(top_update));
   ASSERT_TRUE(bob.put("seat", "new").ok());
 
-  int leaves_in_check = 0;
-  Trap& observer = cluster.intercept([&](const Message& message) {
-    leaves_in_check = std::max(leaves_in_check, message.continuation().check().leaves_size());
-    return false;
-  });
-  alice.host().pause();
-  alice.begin({.kind = check::Kind::kGet, .key = "aisle 0"});
-  const auto& read = alice.begin(kReadSeat);
-  alice.host().resume();
-  EXPECT_TRUE(cluster.wait_for(read));
-  observer.disarm();
-  EXPECT_EQ(leaves_in_check, 2);
-  EXPECT_EQ(read->value, "new");
+  EXPECT_EQ(read_seat_behind("aisle 0").value, "new");
+  EXPECT_EQ(alice.get("seat").value, "new");
   top_update.release();
+}
+
+TEST_F(StaleReadStory, AMirrorThatIsMadeOverALoggedSealEndsWithIt) {
+  const GroupId target = group_other_than({source}, cluster);
+  Trap& replication = cluster.intercept(is_replication);
+  ASSERT_TRUE(cluster.begin_move({"seat", "t"}, target));
+  cluster.wait(20ms);
+  EXPECT_TRUE(comes_to_mirror(alice, "seat"));
+  replication.release();
+  ASSERT_EQ(cluster.move({"seat", "t"}, target), "");
+  ASSERT_TRUE(bob.put("seat", "new").ok());
+  EXPECT_EQ(alice.get("seat").value, "new");
+}
+
+// The range comes back with the same fences, to the same home in the same term.
+TEST_F(StaleReadStory, AFeedDoesNotOutlastItsRangesAbsence) {
+  const GroupId first = group_other_than({source}, cluster);
+  ASSERT_EQ(cluster.move({"seat", "t"}, first), "");
+  ASSERT_TRUE(comes_to_mirror(alice, "seat"));
+  ASSERT_EQ(cluster.move({"seat", "t"}, source), "");
+  ASSERT_TRUE(bob.put("seat", "new").ok());
+  ASSERT_EQ(cluster.move({"seat", "t"}, first), "");
+  EXPECT_EQ(alice.get("seat").value, "new");
+}
+
+TEST_F(StaleReadStory, ADeposedHomeVouchesForNothing) {
+  SimulatedClient& impatient = cluster.add_client({.attempt_timeout = 20ms, .max_backoff = 4ms});
+  ASSERT_EQ(impatient.get("seat").value, "old");
+  ASSERT_TRUE(comes_to_mirror(alice, "seat"));
+  cluster.isolate({&home->host(), &alice.host()});
+  ASSERT_TRUE(impatient.put("seat", "new").ok());
+  EXPECT_EQ(alice.get("seat").outcome, Outcome::kRefused);
+}
+
+// The next home's feed for the range is at the same version as the last one's was.
+TEST_F(StaleReadStory, AFeedDoesNotOutlastItsHome) {
+  SimulatedClient& impatient = cluster.add_client({.attempt_timeout = 20ms, .max_backoff = 4ms});
+  ASSERT_TRUE(comes_to_mirror(alice, "seat"));
+  home->kill();
+  ASSERT_TRUE(impatient.put("seat", "new").ok());
+  EXPECT_EQ(alice.get("seat").value, "new");
+  // That read was shipped, once its check had failed.
+  EXPECT_EQ(alice.get("seat").value, "new");
+  home->start();
+}
+
+TEST_F(StaleReadStory, LeadershipIsHandedBackUnderAMirror) {
+  home->kill();
+  ASSERT_TRUE(bob.put("seat", "old again").ok());
+  home->start();
+  const Instant give_up_at = cluster.now() + 30s;
+  while (&cluster.leader_of(source) != home && cluster.now() < give_up_at) {
+    alice.get("seat");
+    cluster.wait(2ms);
+  }
+  ASSERT_EQ(&cluster.leader_of(source), home);
+  ASSERT_GT(alice.engine().counters().mirrored_reads, 0);
+  // Bob would lose time in finding the new home.
+  ASSERT_TRUE(cluster.add_client(Policy::kShip).put("seat", "new").ok());
+  EXPECT_EQ(alice.get("seat").value, "new");
 }
 
 }  // namespace

@@ -11,18 +11,24 @@
 namespace roamtree::sim {
 
 inline bool is_offer(const Message& message) { return message.move().has_offer(); }
-inline bool is_recall(const Message& message) { return message.packet.recalls_size() > 0; }
+inline bool is_update(const Message& message) { return message.reply().updates_size() > 0; }
 inline bool is_replication(const Message& message) { return message.packet.replication_size() > 0; }
 
-// Leaves are small, and a lease is granted to whoever has read one once.
-inline ClusterSettings generous_with_leases() {
+// Leaves are small, and whoever has read one a few times mirrors it, whatever that costs.
+inline ClusterSettings eager_to_mirror() {
   ClusterSettings settings;
   settings.server.home.node_bytes = 200;
-  settings.server.home.advice_reads_per_s = 0;
-  settings.server.home.advice_reads_per_write = 0;
-  settings.client.walker.thresholds = {
-      .reads_per_s = 0.01, .reads_per_patch = 0, .reads_per_recall = 0};
+  settings.server.home.feeds.offer_chance = 1;
+  settings.client.walker.ranges = {.least_reads = 0, .cost_factor = 0};
   return settings;
+}
+
+// Reads the key a few times, and says whether the last read was answered from the client's mirror.
+inline bool comes_to_mirror(SimulatedClient& client, const std::string& key) {
+  for (int read = 0; read < 3; read++) client.get(key);
+  const uint64_t before = client.engine().counters().mirrored_reads;
+  client.get(key);
+  return client.engine().counters().mirrored_reads > before;
 }
 
 // The key "seat" holds "old", and other keys fill the leaves before its own.

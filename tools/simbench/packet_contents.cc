@@ -47,6 +47,14 @@ void add_message(std::string_view message, int field_of_checks, PacketContents& 
   contents.operation_bytes += message.size();
 }
 
+// Unlike the rest of an update, its changes grow with the rate.
+void add_changes(std::string_view reply, PacketContents& contents) {
+  for_each_nested(reply, [&](int number, std::string_view update) {
+    if (number != pb::Reply::kUpdatesFieldNumber) return;
+    contents.operation_bytes += nested(update, pb::Update::kChangesFieldNumber).size();
+  });
+}
+
 // See raft/entries.cc. Other entries than writes, such as a move's, do not grow with the rate.
 void add_entries(std::string_view packed, PacketContents& contents) {
   CodedInputStream stream = stream_of(packed);
@@ -82,7 +90,8 @@ PacketContents contents_of(std::string_view packet) {
     } else if (number == pb::Packet::kContinuationsFieldNumber) {
       add_message(message, pb::Continuation::kCheckFieldNumber, contents);
     } else if (number == pb::Packet::kRepliesFieldNumber) {
-      add_message(message, pb::Reply::kFindingsFieldNumber, contents);
+      add_message(message, pb::Reply::kUpdatesFieldNumber, contents);
+      add_changes(message, contents);
     }
   });
   return contents;

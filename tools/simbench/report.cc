@@ -20,7 +20,8 @@ using traffic::Tick;
 constexpr size_t kBusiestListed = 6;
 constexpr size_t kTicksPerSecond = 1s / traffic::kTickLength;
 // Those of a server's counters that are shown for each operation.
-constexpr std::array kServerCounters = {"relayed", "shared_reads", "checks", "fetches", "rejected"};
+constexpr std::array kServerCounters = {"relayed", "mirrored_reads", "mirrored_changes",
+                                        "checks",  "fetches",        "rejected"};
 
 double ratio(double part, double whole) { return whole > 0 ? part / whole : 0; }
 

@@ -36,10 +36,9 @@ void scale_settings(double scale, server::ServerSettings& server, client::Engine
   home::Settings& home = server.home;
   divide(server.max_operations_per_turn);
   divide(home.max_waiting);
-  divide(home.leases.max_writes_per_s);
-  divide(home.advice_reads_per_s);
-  divide(home.shared_reads_per_s);
-  divide(server.walker.shared_reads.least_reads);
+  divide(server.walker.ranges.reads_remembered);
+  divide(client.walker.ranges.reads_remembered);
+  home.feeds.ns_per_byte *= static_cast<float>(scale);
   divide(home.full_home_packet);
   divide(home.full_relay_packet);
   divide(home.least_hot_work_per_s);

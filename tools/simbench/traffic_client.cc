@@ -28,7 +28,7 @@ std::map<std::string, double> TrafficClient::counters() const {
   return {{"ships", counters.ships},
           {"fetches", counters.fetches},
           {"version_checks", counters.version_checks},
-          {"leased_reads", counters.leased_reads},
+          {"mirrored_reads", counters.mirrored_reads},
           {"retries", counters.retries}};
 }
 

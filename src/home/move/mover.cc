@@ -145,11 +145,6 @@ bool Mover::is_lending() const {
   });
 }
 
-bool Mover::is_any_leaving(const KeyRange& range) const {
-  return std::ranges::any_of(moves_,
-                             [&](const auto& move) { return move.second.range.overlaps(range); });
-}
-
 bool Mover::is_adopted_by(GroupId target) const {
   const auto move = moves_.find(target);
   return move != moves_.end() && move->second.outcome.has_route();
@@ -196,10 +191,6 @@ void Mover::measure(Move& move) {
 }
 
 void Mover::seal(GroupId target, Move& move) {
-  if (!leases_.recall(move.range, clock_.now())) {
-    RT_REACHED("lease: a seal waited for a recall");
-    return;
-  }
   pb::Command command;
   pb::Command::Seal& seal = *command.mutable_seal();
   seal.set_target(raw(target));

@@ -7,8 +7,8 @@
 //
 //   1. Ask. The source measures the slice, which also brings it into memory, and asks whether the
 //      target will take it. Nothing is logged, and the answer binds neither side.
-//   2. Seal. The source recalls the leases on the slice (home/leases.h), and logs `Seal`. That cuts
-//      the slice out as a branch of its own and gives the move a number. Operations on it now wait.
+//   2. Seal. The source logs `Seal`. That cuts the slice out as a branch of its own and gives the
+//      move a number. Operations on it now wait.
 //   3. Offer. The source sends the slice until it hears the outcome. The target logs `Adopt`, and
 //      answers once that is applied. Either the target now owns the keys, or it has refused them,
 //      because it still has a branch over some of them or has no room for their retry records.
@@ -51,7 +51,6 @@
 #include "balance/heat.h"
 #include "home/counters.h"
 #include "home/leadership.h"
-#include "home/leases.h"
 #include "home/move/move_channel.h"
 #include "home/settings.h"
 #include "routing/routes.h"
@@ -71,12 +70,11 @@ struct Purpose {
 
 class Mover final : public balance::Cuts {
  public:
-  Mover(const MoveSettings& settings, Leadership& leadership, Leases& leases,
-        MoveChannel& move_channel, routing::Routes& routes, const Clock& clock,
-        const net::Transport& transport, balance::Recorder& recorder, Counters& counters)
+  Mover(const MoveSettings& settings, Leadership& leadership, MoveChannel& move_channel,
+        routing::Routes& routes, const Clock& clock, const net::Transport& transport,
+        balance::Recorder& recorder, Counters& counters)
       : settings_(settings),
         leadership_(leadership),
-        leases_(leases),
         move_channel_(move_channel),
         routes_(routes),
         clock_(clock),
@@ -103,8 +101,6 @@ class Mover final : public balance::Cuts {
   bool is_held(Position at) const;
   // Whether some move has stopped holding up its operations since the last call.
   bool take_unblocked() { return std::exchange(unblocked_, false); }
-  // Whether any key of the range is in a move.
-  bool is_any_leaving(const KeyRange& range) const;
   // Whether the target is known to own what is sealed for it.
   bool is_adopted_by(GroupId target) const;
   // What a finished move took away.
@@ -117,7 +113,7 @@ class Mover final : public balance::Cuts {
   std::vector<Departure> take_departures() { return std::exchange(departures_, {}); }
 
  private:
-  // Measuring and asking are step 1. Agreed (while leases are recalled) and sealing are step 2.
+  // Measuring and asking are step 1. Agreed and sealing are step 2.
   enum class Stage {
     kMeasuring,
     kAsking,
@@ -162,7 +158,6 @@ class Mover final : public balance::Cuts {
 
   const MoveSettings& settings_;
   Leadership& leadership_;
-  Leases& leases_;
   MoveChannel& move_channel_;
   routing::Routes& routes_;
   const Clock& clock_;

@@ -1,0 +1,177 @@
+#include "walk/mirror_reader.h"
+
+#include <fmt/format.h>
+
+#include "base/probes.h"
+#include "walk/prices.h"
+
+namespace roamtree::walk {
+namespace {
+
+// The share of a relay's answers that offer its clients a mirror of their own.
+constexpr double kOfferChance = 1.0 / 16;
+// No read waits for a leaf that is fetched because reads of it have repeated.
+constexpr uint32_t kRepeatTimeoutMs = 200;
+// Even an empty leaf counts this much towards a scan's window.
+constexpr size_t kLeastLeafBytes = 32;
+
+}  // namespace
+
+Choice MirrorReader::take(pb::Continuation& read) {
+  Needs needs;
+  const tree::Node* leaf = nullptr;
+  Choice choice = choose_at(policy_of(read), position_of(read), GroupId{read.group()}, needs, leaf);
+  if (choice.move == Move::kFetch && read.has_scan()) {
+    if (const Choice further = plan_scan(read, leaf, needs); further.move == Move::kShip) {
+      choice = further;
+    }
+  }
+  if (read.has_trace()) explain(read, leaf != nullptr ? pb::Step::CHECK : pb::Step::FETCH, choice);
+  if (choice.move == Move::kShip || checks_.join(read, needs)) return choice;
+  return {Move::kShip, "too many reads are waiting for checks"};
+}
+
+// Asks the policy about one leaf. If that is to be read here, adds it to `needs`, and sets `leaf`
+// to it or to null.
+Choice MirrorReader::choose_at(Policy policy, Position at, GroupId group, Needs& needs,
+                               const tree::Node*& leaf) {
+  Range* range = ranges_.find(at);
+  Mirror::Leaf* held = range != nullptr ? range->mirror.leaf_at(at) : nullptr;
+  if (range != nullptr) {
+    group = range->group;
+    range->idle_sweeps = 0;
+    if (needs.empty()) ranges_.note_read(*range, held);
+  }
+  const Choice choice =
+      choose(policy, range != nullptr ? ranges_.describe(*range, held) : Access{});
+  if (choice.move == Move::kShip) {
+    if (held != nullptr) ranges_.give_up(*range, *held, policy != Policy::kRepeat);
+    return choice;
+  }
+  if (needs.empty() || held == nullptr || needs.back().range != range) {
+    needs.push_back({at, group, range, held == nullptr});
+  }
+  leaf = held != nullptr ? held->node.get() : nullptr;
+  return choice;
+}
+
+// Follows a scan through the mirrors as they are now, as far as the first leaf that is not held.
+Choice MirrorReader::plan_scan(const pb::Continuation& scan, const tree::Node* leaf, Needs& needs) {
+  const std::string_view bound = scan.scan().bound();
+  Position at = position_of(scan);
+  size_t rows = 0;
+  size_t bytes = scan.scan().sent_bytes();
+  while (leaf != nullptr) {
+    const size_t behind = at.before ? leaf->count_below(at.key) : leaf->lower_bound(at.key);
+    rows += at.before ? behind : leaf->count() - behind;
+    bytes += std::max(leaf->size(), kLeastLeafBytes);
+    at.key = at.before ? std::max(leaf->low(), bound) : lower_high(leaf->high(), bound);
+    const bool has_enough = scan.scan().limit() != 0 && rows >= scan.scan().limit();
+    if (has_enough || at.key == bound || bytes >= scan_window_bytes_) break;
+
+    const std::optional<routing::Owner> owner =
+        policy_of(scan) == Policy::kAdaptive ? std::nullopt : routes_.find(at);
+    const GroupId group = owner ? owner->group : needs.back().group;
+    const Choice choice = choose_at(policy_of(scan), at, group, needs, leaf);
+    if (choice.move == Move::kShip) return choice;
+  }
+  return {Move::kFetch, ""};
+}
+
+void MirrorReader::explain(pb::Continuation& read, pb::Step::Move move, Choice& choice) {
+  if (const Range* range = ranges_.find(position_of(read))) {
+    const Upkeep& upkeep = range->history.upkeep();
+    explanation_ = fmt::format("{}; {}; each read needs {:.2f} checks and {:.2f} changes",
+                               choice.why, describe(range->prices), upkeep.checks, upkeep.changes);
+    choice.why = explanation_;
+  }
+  if (choice.move == Move::kFetch) trace(read, transport_.self(), move, 0, choice.why);
+}
+
+bool MirrorReader::answer(Checks::Read& read) {
+  pb::Continuation& continuation = read.continuation;
+  bool is_whole = false;
+  {
+    flow::Timing timing(transport_.meter(), flow::Work::kMirroredRead, 0);
+    const tree::Node* leaf = confirmed_leaf(read);
+    if (leaf == nullptr) return false;
+    if (caller_ == nullptr &&
+        RT_REACHED_IF("bound: a relay's answers in a turn", transport_.is_full())) {
+      return false;
+    }
+    timing.add_count(1);
+    counters_.mirrored_reads++;
+    if (caller_ == nullptr) {
+      RT_REACHED("mirror: a server answered a read from one");
+      pb::Reply& reply = shipper_.answer(continuation);
+      offer_own_mirror(continuation, reply);
+      return fill_in(read, leaf, reply);
+    }
+    RT_REACHED("mirror: a client answered a read from one");
+    own_reply_.Clear();
+    own_reply_.set_call(continuation.call());
+    if (continuation.has_trace()) *own_reply_.mutable_trace() = continuation.trace();
+    is_whole = fill_in(read, leaf, own_reply_);
+  }
+  // At once, so that the caller has these rows before the rest of its scan is shipped.
+  caller_->deliver(own_reply_);
+  return is_whole;
+}
+
+// The leaf at the read's position, if it may answer the read.
+const tree::Node* MirrorReader::confirmed_leaf(const Checks::Read& read) {
+  const Position at = position_of(read.continuation);
+  Range* range = ranges_.find(at);
+  if (range == nullptr || !read.may_use(*range)) return nullptr;
+  const Mirror::Leaf* leaf = range->mirror.leaf_at(at);
+  if (leaf == nullptr) return nullptr;
+  const bool is_overdue = leaf->node->summary().has_expired_rows(range->overdue_ms);
+  return RT_REACHED_IF("mirror: a leaf had an overdue row", is_overdue) ? nullptr
+                                                                        : leaf->node.get();
+}
+
+bool MirrorReader::fill_in(Checks::Read& read, const tree::Node* leaf, pb::Reply& reply) {
+  pb::Continuation& continuation = read.continuation;
+  if (is_lookup(continuation)) {
+    look_up(*leaf, continuation.key(), reply);
+    return true;
+  }
+  ChunkWriter sweep(continuation, *reply.mutable_chunk());
+  for (; leaf != nullptr; leaf = confirmed_leaf(read)) {
+    if (!sweep.cross(*leaf) || continuation.scan().sent_bytes() >= scan_window_bytes_) return true;
+  }
+  RT_REACHED("mirror: the rest of a scan was shipped");
+  reply.mutable_chunk()->set_continues(true);
+  return false;
+}
+
+// A client that reads enough does better with a mirror of its own, and spares its relay too.
+void MirrorReader::offer_own_mirror(const pb::Continuation& read, pb::Reply& reply) {
+  if (policy_of(read) != Policy::kAdaptive || !random_.chance(kOfferChance)) return;
+  const Range& range = *ranges_.find(position_of(read));
+  pb::Offer& offer = *reply.mutable_offer();
+  offer.set_low(range.mirror.range().low);
+  offer.set_high(range.mirror.range().high);
+  offer.set_group(raw(range.group));
+  offer.set_feed(range.mirror.feed());
+  offer.set_change_count(range.history.change_count());
+  quote_as_relay(transport_.meter().signal(), range.quoted, *offer.mutable_prices());
+}
+
+void MirrorReader::take_offer(pb::Reply& reply) {
+  const pb::Offer& offer = reply.offer();
+  Range* range = ranges_.take_offer(offer);
+  if (range == nullptr) return;
+  if (offer.has_repeated()) {
+    const Position at{offer.repeated().key(), offer.repeated().before()};
+    if (range->mirror.range().contains(at) && range->mirror.leaf_at(at) == nullptr) {
+      checks_.want({at, range->group, range, true}, kRepeatTimeoutMs);
+    }
+  } else if (range->mirror.leaf_count() > 0) {
+    // The client's reads will mostly be answered here, so the home's price for them would mislead
+    // it.
+    reply.clear_offer();
+  }
+}
+
+}  // namespace roamtree::walk

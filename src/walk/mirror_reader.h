@@ -1,0 +1,69 @@
+// Lookups and scans at a holder of mirrors: whether each is answered here, and if so, its answer.
+//
+// `take` puts a read to the policy (policy.cc), once for each leaf that the read is likely to
+// touch. The read stays only if it can be expected to end here, and then waits for one round of
+// checks (checks.h), at however many homes. `answer` runs it with the code that a home uses.
+// Whatever is left of a scan where the confirmed leaves end is shipped, so no scan waits for checks
+// twice.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/random.h"
+#include "routing/routes.h"
+#include "walk/checks.h"
+#include "walk/shipper.h"
+
+namespace roamtree::walk {
+
+class MirrorReader {
+ public:
+  // A server's reader has no `caller`. A scan is sent `scan_window_bytes`, and then waits to be
+  // asked for more.
+  MirrorReader(uint32_t scan_window_bytes, Ranges& ranges, Checks& checks,
+               const routing::Routes& routes, Shipper& shipper, net::Transport& transport,
+               Random& random, Caller* caller, WalkerCounters& counters)
+      : scan_window_bytes_(scan_window_bytes),
+        ranges_(ranges),
+        checks_(checks),
+        routes_(routes),
+        shipper_(shipper),
+        transport_(transport),
+        random_(random),
+        caller_(caller),
+        counters_(counters) {}
+
+  // Takes the continuation, unless the choice is to ship it.
+  Choice take(pb::Continuation& read);
+  // Returns false if the read must be shipped after all, from wherever it has got to.
+  bool answer(Checks::Read& read);
+  // Takes note of the offer in a reply, which may be on its way to another process.
+  void take_offer(pb::Reply& reply);
+
+ private:
+  using Needs = absl::InlinedVector<Checks::Need, 4>;
+
+  Choice choose_at(Policy policy, Position at, GroupId group, Needs& needs,
+                   const tree::Node*& leaf);
+  Choice plan_scan(const pb::Continuation& scan, const tree::Node* leaf, Needs& needs);
+  const tree::Node* confirmed_leaf(const Checks::Read& read);
+  bool fill_in(Checks::Read& read, const tree::Node* leaf, pb::Reply& reply);
+  void offer_own_mirror(const pb::Continuation& read, pb::Reply& reply);
+  void explain(pb::Continuation& read, pb::Step::Move move, Choice& choice);
+
+  const uint32_t scan_window_bytes_;
+  Ranges& ranges_;
+  Checks& checks_;
+  const routing::Routes& routes_;
+  Shipper& shipper_;
+  net::Transport& transport_;
+  Random& random_;
+  Caller* const caller_;
+  WalkerCounters& counters_;
+
+  // Reused, so that a client's answer to itself allocates little.
+  pb::Reply own_reply_;
+  std::string explanation_;
+};
+
+}  // namespace roamtree::walk

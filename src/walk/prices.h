@@ -1,0 +1,32 @@
+// The prices that the choice between fetching and shipping goes by (policy.h).
+//
+// A price is the measured time of one piece of work, multiplied by how short of time the process
+// that does it is (flow/signal.h). A home quotes its own prices with each offer and update, and the
+// holder adds its own to them.
+#pragma once
+
+#include <string>
+
+#include "flow/signal.h"
+#include "proto/walk.pb.h"
+#include "walk/policy.h"
+
+namespace roamtree::walk {
+
+// A home's prices, for a range whose changes take `change_ns` each to send.
+//
+// Mirrors make their home idle, and so its time cheap. If they all went by that, they would all be
+// given up at once, and bury it. So their holders are quoted the price that a read would have if
+// the `spared_reads_per_s` which they answer were shipped.
+void quote_as_home(const flow::Signal& own, float change_ns, float spared_reads_per_s,
+                   pb::Prices& prices);
+// A relay answers its clients' reads from its own mirror, but passes their checks on to the home.
+void quote_as_relay(const flow::Signal& own, const pb::Prices& home, pb::Prices& prices);
+// Adds the holder's own prices to those that it was quoted. `mirror_factor` multiplies all that a
+// mirror costs.
+Prices total_prices(const flow::Signal& own, const pb::Prices& quoted, float mirror_factor);
+
+// For `roamtree explain`.
+std::string describe(const Prices& prices);
+
+}  // namespace roamtree::walk

@@ -1,0 +1,194 @@
+#include "walk/ranges.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <vector>
+
+#include "base/intervals.h"
+#include "base/probes.h"
+#include "walk/prices.h"
+
+namespace roamtree::walk {
+namespace {
+
+constexpr Duration kSweepInterval = 250ms;
+// A range is forgotten after this many sweeps with no read. Its home has closed its feed by then,
+// unless others still read it.
+constexpr int kMostIdleSweeps = 8;
+// An eviction frees one part in this many of the memory, so that evictions are few. That part is
+// then only for ranges with kHeatToDisplace times the reads of the least read, so that equals do
+// not displace each other without end.
+constexpr size_t kSpareShare = 8;
+constexpr float kHeatToDisplace = 2;
+
+std::string_view high_of(const std::unique_ptr<Range>& range) { return range->mirror.range().high; }
+
+size_t bytes_of(const Range& range) {
+  const KeyRange& keys = range.mirror.range();
+  return sizeof range + sizeof keys + 2 * keys.low.size() + keys.high.size() + range.mirror.bytes();
+}
+
+}  // namespace
+
+void History::note_read(uint64_t turn) {
+  new_reads_++;
+  if (std::exchange(last_turn_, turn) != turn) new_checks_++;
+}
+
+void History::note_offer(const pb::Offer& offer, float reads_remembered) {
+  const auto new_reads = static_cast<float>(std::exchange(new_reads_, 0));
+  const auto new_checks = static_cast<float>(std::exchange(new_checks_, 0));
+  if (std::exchange(feed_, offer.feed()) != offer.feed()) {
+    change_count_ = offer.change_count();
+    return;
+  }
+  const uint64_t new_changes = std::max(offer.change_count(), change_count_) - change_count_;
+  change_count_ += new_changes;
+  const float kept = std::exp(-new_reads / reads_remembered);
+  reads_ = kept * reads_ + new_reads;
+  checks_ = kept * checks_ + new_checks;
+  changes_ = kept * changes_ + static_cast<float>(new_changes);
+  if (reads_ > 0) upkeep_ = {.checks = checks_ / reads_, .changes = changes_ / reads_};
+}
+
+Range* Ranges::find(Position at) {
+  const auto found = find_interval(ranges_, at, high_of);
+  return found == ranges_.end() ? nullptr : found->second.get();
+}
+
+Access Ranges::describe(const Range& range, const Mirror::Leaf* leaf) const {
+  return {.holds_leaf = leaf != nullptr,
+          .reads_repeat = leaf != nullptr && leaf->reads_repeat,
+          .has_room = bytes_ < comfortable_bytes() || range.heat > kHeatToDisplace * least_heat_,
+          .leaves_held = range.mirror.leaf_count(),
+          .leaves_wanted = range.leaves_wanted,
+          .savings = range.savings,
+          .prices = range.history.reads() >= settings_.least_reads ? &range.prices : nullptr};
+}
+
+void Ranges::note_read(Range& range, Mirror::Leaf* leaf) {
+  range.heat++;
+  range.idle_sweeps = 0;
+  range.history.note_read(turn_);
+  if (leaf != nullptr && leaf->reads_since_change < 2) leaf->reads_since_change++;
+  if (const Access access = describe(range, leaf); access.prices != nullptr) {
+    range.savings = savings_after_read(access, range.history.upkeep());
+  }
+}
+
+Range* Ranges::take_offer(const pb::Offer& offer) {
+  Range* range = find_or_add(offer);
+  // A holder goes by the prices in its updates, which allow for the reads that mirrors answer.
+  if (range != nullptr && (range->mirror.leaf_count() == 0 || range->savings < 0)) {
+    set_prices(*range, offer.prices());
+  }
+  return range;
+}
+
+Range* Ranges::take_update(const pb::Update& update, uint64_t check) {
+  Range* range = find_or_add(update.offer());
+  if (range == nullptr) return nullptr;
+  set_prices(*range, update.offer().prices());
+  Mirror& mirror = range->mirror;
+  // An answer that was overtaken leaves the mirror as it is, unless it is from another feed.
+  if (check > range->confirmed_by || update.offer().feed() != mirror.feed()) {
+    range->confirmed_by = check;
+    range->overdue_ms = update.overdue_ms();
+  }
+
+  bytes_ -= mirror.bytes();
+  {
+    flow::Timing timing(meter_, flow::Work::kChange, 0);
+    const size_t changes = mirror.take_changes(update);
+    timing.add_count(changes);
+    counters_.mirrored_changes += changes;
+  }
+  if (!update.leaves().empty()) {
+    const flow::Timing timing(meter_, flow::Work::kLeaf, update.leaves_size());
+    mirror.take_leaves(update);
+    counters_.fetches += update.leaves_size();
+    range->savings -= static_cast<float>(update.leaves_size()) * range->prices.leaf;
+  }
+  bytes_ += mirror.bytes();
+  return range;
+}
+
+Range* Ranges::find_or_add(const pb::Offer& offer) {
+  if (!is_below(offer.low(), offer.high()) || offer.feed() == 0) return nullptr;
+  Range* range = find(Position{offer.low()});
+  if (range == nullptr || range->mirror.range().low != offer.low() ||
+      range->mirror.range().high != offer.high()) {
+    erase_overlapping(ranges_, offer.low(), offer.high(), high_of,
+                      [&](const auto& old) { bytes_ -= bytes_of(*old); });
+    auto added = std::make_unique<Range>(Range{.mirror = Mirror({offer.low(), offer.high()})});
+    range = ranges_.emplace(offer.low(), std::move(added)).first->second.get();
+    bytes_ += bytes_of(*range);
+  }
+  range->group = GroupId{offer.group()};
+  range->history.note_offer(offer, settings_.reads_remembered);
+  return range;
+}
+
+void Ranges::set_prices(Range& range, const pb::Prices& quoted) {
+  range.quoted = quoted;
+  range.prices = total_prices(meter_.signal(), quoted, settings_.cost_factor);
+}
+
+void Ranges::give_up(Range& range, const Mirror::Leaf& leaf, bool with_the_rest) {
+  RT_REACHED("mirror: one was given up");
+  bytes_ -= range.mirror.bytes();
+  with_the_rest ? range.mirror.clear() : range.mirror.erase(leaf);
+  bytes_ += range.mirror.bytes();
+}
+
+void Ranges::forget(Position at) {
+  const auto found = find_interval(ranges_, at, high_of);
+  if (found == ranges_.end()) return;
+  bytes_ -= bytes_of(*found->second);
+  ranges_.erase(found);
+}
+
+void Ranges::end_turn(Instant now) {
+  turn_++;
+  if (bytes_ > capacity_bytes_) evict();
+  if (now < next_sweep_) return;
+  next_sweep_ = now + kSweepInterval;
+  sweep();
+}
+
+void Ranges::sweep() {
+  float least_heat = std::numeric_limits<float>::max();
+  absl::erase_if(ranges_, [&](auto& entry) {
+    Range& range = *entry.second;
+    if (++range.idle_sweeps > kMostIdleSweeps) {
+      bytes_ -= bytes_of(range);
+      return true;
+    }
+    if (range.mirror.leaf_count() > 0) least_heat = std::min(least_heat, range.heat);
+    range.heat /= 2;
+    return false;
+  });
+  least_heat_ = least_heat == std::numeric_limits<float>::max() ? 0 : least_heat;
+}
+
+void Ranges::evict() {
+  RT_REACHED("bound: the memory for mirrors");
+  std::vector<const Range*> by_heat;
+  for (const auto& [low, range] : ranges_) by_heat.push_back(range.get());
+  std::ranges::stable_sort(by_heat, {}, &Range::heat);
+  for (const Range* range : by_heat) {
+    if (bytes_ <= comfortable_bytes()) return;
+    least_heat_ = range->heat;
+    forget(Position{range->mirror.range().low});
+  }
+}
+
+size_t Ranges::comfortable_bytes() const { return capacity_bytes_ - capacity_bytes_ / kSpareShare; }
+
+const Range* Ranges::busiest() const {
+  const auto heat_of = [](const auto& entry) { return entry.second->heat; };
+  return ranges_.empty() ? nullptr : std::ranges::max_element(ranges_, {}, heat_of)->second.get();
+}
+
+}  // namespace roamtree::walk
