@@ -11,9 +11,9 @@ Fleet small_fleet() {
 
 // Each server has two cores to itself, and the clients share the rest.
 Fleet one_machine() {
-  return {.servers = 6,
+  return {.servers = 12,
           .servers_per_machine = 1,
-          .clients = 16,
+          .clients = 20,
           .client_machines = 8,
           .machine = {.cores = 2},
           .spread = 1,
