@@ -78,6 +78,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [checker](checker.md) | Checking histories |
 | [layout](layout.md) | The folders and their names, and a table from the old names to the new |
 | [simulator](simulator.md) | Whole clusters from a seed |
+| [simulated-costs](simulated-costs.md) | Giving the simulator cores and prices, running it at a scale, and what it predicts |
 | [drop-and-random](drop-and-random.md) | Workloads that nobody tuned for, and a search for the capacity that noise cannot end |
 | [stale-reads](stale-reads.md) | Racing reads against writes, so that a shared answer that is stale gets caught |
 | [small-bounds](small-bounds.md) | Shrinking every bound, and what lay beyond them |
