@@ -187,7 +187,7 @@ def test_a_clients_clock_moves_no_time(new_cluster):
     # Those who can speak for a majority can.
     def has_moved():
         writer = locked.link("server", home)
-        lies = [protoc("encode", f"sender: {other} wall_ms: {next_year_ms} feature_level: 1".encode())
+        lies = [protoc("encode", f"sender: {other} wall_ms: {next_year_ms} feature_level: 999".encode())
                 for other in others]
         writer.write(b"".join(map(frame, lies)) + writer.encode(
             f"continuations {{ group: {group} timeout_ms: 60000 {write('k', 'v')} }}"))
