@@ -1,5 +1,7 @@
 # The CPU that an operation costs
 
+[A later account](cost-of-an-operation.md) includes the kernel and the client, and tries optimisation at link time.
+
 **The problem.** On the fleet a hot home saturated at 110,000 to 200,000 `onsale` operations a second, on its one
 thread. The aim was to halve what an operation costs in user space, at homes, followers and relays. **It fell by
 about a tenth.** Most of the rest is waiting for memory, which the changes below do not touch.
