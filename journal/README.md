@@ -70,6 +70,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [fleet-earlier](fleet-earlier.md) | Runs on the fleet that later ones replaced |
 | [one-machine-earlier](one-machine-earlier.md) | Runs that later ones replaced |
 | [hot-path](hot-path.md) | The CPU that an operation costs |
+| [cost-of-an-operation](cost-of-an-operation.md) | Every microsecond, kernel included, and why the encoding stayed |
+| [tls-records](tls-records.md) | Why OpenSSL makes only the handshake |
 | [peers](peers.md) | etcd and Redis, side by side |
 | [thousand-servers](thousand-servers.md) | What grows with the cluster |
 

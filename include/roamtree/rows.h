@@ -74,7 +74,8 @@ class Rows {
     const Entry entry{offset, static_cast<uint32_t>(row.key.size()),
                       static_cast<uint32_t>(row.value.size()), row.expires_at};
     if (entry.end() > bytes_.size()) bytes_.resize(entry.end());
-    std::ranges::copy(row.value, std::ranges::copy(row.key, bytes_.data() + offset).out);
+    char* value = std::copy(row.key.begin(), row.key.end(), bytes_.data() + offset);
+    std::copy(row.value.begin(), row.value.end(), value);
     entries_.push_back(entry);
   }
 
