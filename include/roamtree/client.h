@@ -198,6 +198,7 @@ class Client {
   void erase(std::string key, WriteOptions options, Callback done);
   void scan(ScanOptions options, Callback done);
   void load(std::vector<Row> rows, Timeout timeout, Callback done);
+  void explain_get(std::string key, ReadOptions options, std::function<void(Explanation)> done);
 
   // For a client without its own thread: sends, receives and runs callbacks until `deadline`.
   void run_until(std::chrono::steady_clock::time_point deadline);

@@ -1,8 +1,6 @@
 // The public face of the library: an Engine on an event loop, reached by posting tasks to it.
 #include "roamtree/client.h"
 
-#include <pthread.h>
-
 #include <atomic>
 #include <future>
 #include <thread>
@@ -10,10 +8,12 @@
 
 #include "base/check.h"
 #include "client/engine.h"
+#include "client/forks.h"
 #include "net/event_loop.h"
 
 namespace roamtree {
 
+using client::count_forks;
 using client::Engine;
 
 namespace {
@@ -36,14 +36,6 @@ struct Setup {
   client::EngineSettings engine;
   net::LoopSettings loop;
 };
-
-// How many forks lie between this process and the first of its ancestors to make a client.
-uint64_t count_forks() {
-  static std::atomic<uint64_t> forks = 0;
-  static const int watching = pthread_atfork(nullptr, nullptr, [] { forks++; });
-  RT_CHECK(watching == 0);
-  return forks.load(std::memory_order_relaxed);
-}
 
 // An engine and its loop, which belong to the process that made them.
 class Runner {
@@ -222,6 +214,11 @@ void Client::scan(ScanOptions options, Callback done) {
 
 void Client::load(std::vector<Row> rows, Timeout timeout, Callback done) {
   impl_->runner().post(&Engine::load, std::move(rows), timeout, std::move(done));
+}
+
+void Client::explain_get(std::string key, ReadOptions options,
+                         std::function<void(Explanation)> done) {
+  impl_->runner().post(&Engine::explain_get, std::move(key), options, std::move(done));
 }
 
 void Client::run_until(std::chrono::steady_clock::time_point deadline) {
