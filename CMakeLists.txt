@@ -21,6 +21,8 @@ foreach(layer
 endforeach()
 
 include(cmake/package.cmake)
+add_subdirectory(bindings/c)
+add_subdirectory(bindings/python)
 add_subdirectory(packaging)
 add_subdirectory(examples)
 if(ROAMTREE_TESTS)

@@ -72,6 +72,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [hot-path](hot-path.md) | The CPU that an operation costs |
 | [cost-of-an-operation](cost-of-an-operation.md) | Every microsecond, kernel included, and why the encoding stayed |
 | [tls-records](tls-records.md) | Why OpenSSL makes only the handshake |
+| [bindings](bindings.md) | A C interface with a completion queue, and Python on it: ctypes, cffi or an extension module |
 | [peers](peers.md) | etcd and Redis, side by side |
 | [thousand-servers](thousand-servers.md) | What grows with the cluster |
 

@@ -8,3 +8,9 @@ add_executable(forking_client forking_client.cc)
 target_link_libraries(forking_client roamtree_client)
 # The script that runs the tests names only the shim.
 add_dependencies(shim forking_client)
+
+enable_language(C)
+add_executable(c_client c_client.c)
+target_link_libraries(c_client roamtree::c Threads::Threads)
+target_compile_options(c_client PRIVATE -std=c99 -Wpedantic)
+add_dependencies(shim c_client)

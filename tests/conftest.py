@@ -15,6 +15,12 @@ from switchboard import Switchboard  # noqa: E402
 HAS_FAILED = pytest.StashKey()
 
 
+def pytest_ignore_collect(collection_path, config):
+    """A build with sanitizers has no Python package to import."""
+    if collection_path.name == "test_python.py" and config.option.markexpr == "sanitized":
+        return True
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
     """Only a test that fails keeps its files. Otherwise each run would leave 9 GB behind."""

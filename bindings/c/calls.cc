@@ -1,0 +1,186 @@
+// The clients and operations of the C interface. An asynchronous call is the C++ library's, with a
+// callback that pushes to a queue. A blocking call is an asynchronous one with a queue of its own.
+#include <algorithm>
+#include <cstring>
+#include <system_error>
+
+#include "options.h"
+#include "queue.h"
+
+using namespace roamtree;
+using c::copy_of;
+
+struct roamtree_client : Client {
+  using Client::Client;
+};
+
+namespace {
+
+// The callback of every call.
+struct Completion {
+  std::shared_ptr<c::Queue> queue;
+  uint64_t tag;
+
+  void operator()(Result result) const { (*this)(Explanation{std::move(result)}); }
+  void operator()(Explanation ended) const {
+    queue->push(
+        std::make_unique<c::OwnedResult>(tag, std::move(ended.result), std::move(ended.path)));
+  }
+};
+
+// Runs `begin(options, completion)` if the options are good, and otherwise ends the call at once.
+template <typename Struct, typename Begin>
+void start(const Struct* given, roamtree_queue* queue, uint64_t tag, Begin begin) noexcept {
+  Completion done{queue->own(), tag};
+  auto options = c::convert(given);
+  if (const auto* problem = std::get_if<const char*>(&options)) {
+    return done(Result{.outcome = Outcome::kBadInput, .message = *problem});
+  }
+  begin(std::get<0>(std::move(options)), std::move(done));
+}
+
+template <typename Function, typename... Arguments>
+roamtree_result* await(Function asynchronous, Arguments... arguments) noexcept {
+  roamtree_queue queue;
+  asynchronous(arguments..., &queue, 0);
+  roamtree_result* result = nullptr;
+  roamtree_queue_take(&queue, &result, 1, /*wait_ms=*/-1);
+  return result;
+}
+
+}  // namespace
+
+roamtree_client* roamtree_open(const roamtree_client_options* options, const char** problem) {
+  const auto fail = [problem](const char* sentence) {
+    if (problem != nullptr) *problem = sentence;
+    return nullptr;
+  };
+  auto converted = c::convert(options);
+  if (const auto* wrong = std::get_if<const char*>(&converted)) return fail(*wrong);
+  try {
+    return new roamtree_client(std::get<ClientOptions>(std::move(converted)));
+  } catch (const std::system_error&) {
+    return fail("The client's thread could not be started; raise the limit on threads.");
+  }
+}
+
+void roamtree_close(roamtree_client* client) { delete client; }
+
+void roamtree_read_counters(roamtree_client* client, roamtree_counters* counters) {
+  const ClientCounters totals = client->counters();
+  const roamtree_counters known{.size = counters->size,
+                                .packets_sent = totals.packets_sent,
+                                .packets_received = totals.packets_received,
+                                .bytes_sent = totals.bytes_sent,
+                                .bytes_received = totals.bytes_received,
+                                .ships = totals.ships,
+                                .fetches = totals.fetches,
+                                .retries = totals.retries};
+  std::memset(counters, 0, known.size);
+  std::memcpy(counters, &known, std::min(known.size, sizeof known));
+}
+
+const char* roamtree_version() { return ROAMTREE_VERSION; }
+
+void roamtree_new_request_id(char id[ROAMTREE_REQUEST_ID_SIZE]) {
+  std::memcpy(id, RequestId::generate().to_string().c_str(), ROAMTREE_REQUEST_ID_SIZE);
+}
+
+void roamtree_get_async(roamtree_client* client, roamtree_bytes key,
+                        const roamtree_call_options* options, roamtree_queue* queue, uint64_t tag) {
+  start(options, queue, tag, [&](ReadOptions read, Completion done) {
+    client->get(copy_of(key), read, std::move(done));
+  });
+}
+
+void roamtree_insert_async(roamtree_client* client, roamtree_bytes key, roamtree_bytes value,
+                           const roamtree_write_options* options, roamtree_queue* queue,
+                           uint64_t tag) {
+  start(options, queue, tag, [&](WriteOptions write, Completion done) {
+    client->insert(copy_of(key), copy_of(value), std::move(write), std::move(done));
+  });
+}
+
+void roamtree_put_async(roamtree_client* client, roamtree_bytes key, roamtree_bytes value,
+                        const roamtree_write_options* options, roamtree_queue* queue,
+                        uint64_t tag) {
+  start(options, queue, tag, [&](WriteOptions write, Completion done) {
+    client->put(copy_of(key), copy_of(value), std::move(write), std::move(done));
+  });
+}
+
+void roamtree_delete_async(roamtree_client* client, roamtree_bytes key,
+                           const roamtree_write_options* options, roamtree_queue* queue,
+                           uint64_t tag) {
+  start(options, queue, tag, [&](WriteOptions write, Completion done) {
+    client->erase(copy_of(key), std::move(write), std::move(done));
+  });
+}
+
+void roamtree_scan_async(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                         const roamtree_scan_options* options, roamtree_queue* queue,
+                         uint64_t tag) {
+  start(options, queue, tag, [&](ScanOptions scan, Completion done) {
+    scan.from = copy_of(from);
+    scan.to = copy_of(to);
+    client->scan(std::move(scan), std::move(done));
+  });
+}
+
+void roamtree_load_async(roamtree_client* client, const roamtree_row* rows, size_t row_count,
+                         const roamtree_call_options* options, roamtree_queue* queue,
+                         uint64_t tag) {
+  start(options, queue, tag, [&](ReadOptions call, Completion done) {
+    std::vector<Row> copies;
+    copies.reserve(row_count);
+    for (const roamtree_row& row : std::span(rows, row_count)) {
+      Row& copy = copies.emplace_back(Row{copy_of(row.key), copy_of(row.value)});
+      if (row.expires_at_ms == 0) continue;
+      copy.expires_at = WallTime(std::chrono::milliseconds(row.expires_at_ms));
+    }
+    client->load(std::move(copies), call.timeout, std::move(done));
+  });
+}
+
+void roamtree_explain_get_async(roamtree_client* client, roamtree_bytes key,
+                                const roamtree_call_options* options, roamtree_queue* queue,
+                                uint64_t tag) {
+  start(options, queue, tag, [&](ReadOptions read, Completion done) {
+    client->explain_get(copy_of(key), read, std::move(done));
+  });
+}
+
+roamtree_result* roamtree_get(roamtree_client* client, roamtree_bytes key,
+                              const roamtree_call_options* options) {
+  return await(roamtree_get_async, client, key, options);
+}
+
+roamtree_result* roamtree_insert(roamtree_client* client, roamtree_bytes key, roamtree_bytes value,
+                                 const roamtree_write_options* options) {
+  return await(roamtree_insert_async, client, key, value, options);
+}
+
+roamtree_result* roamtree_put(roamtree_client* client, roamtree_bytes key, roamtree_bytes value,
+                              const roamtree_write_options* options) {
+  return await(roamtree_put_async, client, key, value, options);
+}
+
+roamtree_result* roamtree_delete(roamtree_client* client, roamtree_bytes key,
+                                 const roamtree_write_options* options) {
+  return await(roamtree_delete_async, client, key, options);
+}
+
+roamtree_result* roamtree_scan(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                               const roamtree_scan_options* options) {
+  return await(roamtree_scan_async, client, from, to, options);
+}
+
+roamtree_result* roamtree_load(roamtree_client* client, const roamtree_row* rows, size_t row_count,
+                               const roamtree_call_options* options) {
+  return await(roamtree_load_async, client, rows, row_count, options);
+}
+
+roamtree_result* roamtree_explain_get(roamtree_client* client, roamtree_bytes key,
+                                      const roamtree_call_options* options) {
+  return await(roamtree_explain_get_async, client, key, options);
+}

@@ -1,0 +1,99 @@
+#include "options.h"
+
+#include <algorithm>
+#include <cstring>
+#include <sstream>
+
+namespace roamtree::c {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Where a field ends.
+#define END_OF(type, field) (offsetof(type, field) + sizeof(type::field))
+
+// `first_size` is the size that the struct had when it was first published. It never changes.
+template <typename Struct>
+const char* read_struct(const Struct* given, size_t first_size, Struct& known) {
+  if (given == nullptr) return nullptr;
+  if (given->size < first_size) return "The options' size is too small; set it to their sizeof.";
+  const size_t common = std::min(given->size, sizeof known);
+  const char* bytes = reinterpret_cast<const char*>(given);
+  if (std::any_of(bytes + common, bytes + given->size, [](char byte) { return byte != 0; })) {
+    return "An option is set that this library does not know; use a newer library.";
+  }
+  std::memcpy(&known, given, common);
+  return known.timeout_ms < 0 ? "The timeout is negative; use a positive one." : nullptr;
+}
+
+constexpr const char* kUnknownFlag = "A flag is set that this call does not know; clear it.";
+
+Timeout timeout_of(int64_t timeout_ms) {
+  if (timeout_ms == 0) return std::nullopt;
+  // Any longer would overflow in nanoseconds.
+  return std::min(milliseconds(timeout_ms), kMaxTtl);
+}
+
+}  // namespace
+
+Converted<ClientOptions> convert(const roamtree_client_options* given) {
+  roamtree_client_options known{};
+  const size_t first_size = END_OF(roamtree_client_options, cache_bytes);
+  if (const char* problem = read_struct(given, first_size, known)) return problem;
+
+  ClientOptions options;
+  std::istringstream addresses(known.cluster != nullptr ? known.cluster : "");
+  for (std::string address; std::getline(addresses, address, ',');) {
+    if (!address.empty()) options.cluster.push_back(address);
+  }
+  if (options.cluster.empty()) return "No cluster is named; give HOST:PORT of a server.";
+  if (known.policy != nullptr) {
+    const std::optional<Policy> policy = parse_policy(known.policy);
+    if (!policy) return "There is no policy of that name; leave it out for the default.";
+    options.policy = *policy;
+  }
+  if (known.credentials != nullptr) options.credentials = known.credentials;
+  if (known.cache_bytes != 0) options.cache_bytes = known.cache_bytes;
+  options.timeout = timeout_of(known.timeout_ms).value_or(options.timeout);
+  return options;
+}
+
+Converted<ReadOptions> convert(const roamtree_call_options* given) {
+  roamtree_call_options known{};
+  const size_t first_size = END_OF(roamtree_call_options, timeout_ms);
+  if (const char* problem = read_struct(given, first_size, known)) return problem;
+  return ReadOptions{.timeout = timeout_of(known.timeout_ms)};
+}
+
+Converted<WriteOptions> convert(const roamtree_write_options* given) {
+  constexpr uint64_t kFlags =
+      ROAMTREE_IF_PRESENT | ROAMTREE_RETURN_PREVIOUS | ROAMTREE_MAKE_REQUEST_ID;
+  roamtree_write_options known{};
+  const size_t first_size = END_OF(roamtree_write_options, request_id);
+  if (const char* problem = read_struct(given, first_size, known)) return problem;
+  if ((known.flags & ~kFlags) != 0) return kUnknownFlag;
+
+  WriteOptions options{.timeout = timeout_of(known.timeout_ms),
+                       .make_request_id = (known.flags & ROAMTREE_MAKE_REQUEST_ID) != 0,
+                       .if_present = (known.flags & ROAMTREE_IF_PRESENT) != 0,
+                       .return_previous = (known.flags & ROAMTREE_RETURN_PREVIOUS) != 0};
+  if (known.if_value != nullptr) options.if_value = copy_of(*known.if_value);
+  if (known.ttl_ms != 0) options.ttl = milliseconds(known.ttl_ms);
+  if (known.request_id != nullptr) {
+    options.request_id = RequestId::parse(known.request_id);
+    if (!options.request_id) return "The request ID is not a UUID of version 7; make a new one.";
+  }
+  return options;
+}
+
+Converted<ScanOptions> convert(const roamtree_scan_options* given) {
+  roamtree_scan_options known{};
+  const size_t first_size = END_OF(roamtree_scan_options, limit);
+  if (const char* problem = read_struct(given, first_size, known)) return problem;
+  if ((known.flags & ~uint64_t{ROAMTREE_REVERSE}) != 0) return kUnknownFlag;
+  return ScanOptions{.limit = known.limit,
+                     .reverse = (known.flags & ROAMTREE_REVERSE) != 0,
+                     .timeout = timeout_of(known.timeout_ms)};
+}
+
+}  // namespace roamtree::c

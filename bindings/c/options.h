@@ -1,0 +1,27 @@
+// Turns the option structs of the C interface into those of the C++ library.
+//
+// A caller may have been built with an older or a newer header, so its struct may be shorter or
+// longer than the library's. Missing fields are zero, and extra ones must be: to ignore a condition
+// that the caller set would be worse than to fail. Linux's openat2 and clone3 have the same rule.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "roamtree/c.h"
+#include "roamtree/client.h"
+
+namespace roamtree::c {
+
+// The options, or a constant sentence that says what is wrong with them.
+template <typename Options>
+using Converted = std::variant<Options, const char*>;
+
+Converted<ClientOptions> convert(const roamtree_client_options* given);
+Converted<ReadOptions> convert(const roamtree_call_options* given);
+Converted<WriteOptions> convert(const roamtree_write_options* given);
+Converted<ScanOptions> convert(const roamtree_scan_options* given);
+
+inline std::string copy_of(roamtree_bytes bytes) { return {bytes.data, bytes.data + bytes.size}; }
+
+}  // namespace roamtree::c

@@ -1,0 +1,120 @@
+"""The asyncio client."""
+
+import asyncio
+import itertools
+import weakref
+from collections.abc import AsyncIterator, Iterable
+from typing import Self
+
+from . import _native
+from ._calls import (Arguments, BaseClient, Data, Loadable, Operation, Pages, RequestId, Write,
+                     load_arguments, milliseconds)
+from ._results import (Entry, Explanation, Result, Row, entry_of, explanation_of,
+                       raise_unless_answered, rows_of, value_of)
+
+
+class Completions:
+    """The calls in flight on one event loop, whose results come in batches through one descriptor.
+
+    Only the loop's reader keeps this alive, so it goes, with its descriptor, when the loop closes.
+    Nothing ever removes the reader: after fork(), that would remove it from the parent's loop too.
+    """
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.loop = loop
+        self.queue = _native.new_queue()
+        self.tags = itertools.count()
+        self.futures: dict[int, asyncio.Future[Result]] = {}
+        loop.add_reader(_native.fileno(self.queue), self._deliver)
+
+    def _deliver(self) -> None:
+        for result in _native.take(self.queue, 0):
+            future = self.futures.pop(result[0], None)
+            if future is not None and not future.cancelled():
+                future.set_result(result)
+
+
+# By the id() of the loop, since a reference from here would keep alive a loop that nobody closed.
+_completions: weakref.WeakValueDictionary[int, Completions] = weakref.WeakValueDictionary()
+
+
+class AsyncClient(BaseClient):
+    """Make one for a process. Any event loop may use it, also a new one after fork().
+
+    Times are in seconds. A write whose task is cancelled may still take effect.
+    """
+
+    async def get(self, key: Data, *, timeout: float | None = None) -> bytes | None:
+        """The key's value, or None if it is absent."""
+        return value_of(await self._call(_native.get, (key, milliseconds(timeout))))
+
+    async def get_entry(self, key: Data, *, timeout: float | None = None) -> Entry | None:
+        """Like get, and also says when the value expires."""
+        return entry_of(await self._call(_native.get, (key, milliseconds(timeout))))
+
+    async def insert(
+        self, key: Data, value: Data, *, ttl: float | None = None,
+        request_id: RequestId | None = None, make_request_id: bool = False,
+        timeout: float | None = None,
+    ) -> None:
+        """Stores the value if the key is absent, and otherwise raises AlreadyExists."""
+        write = Write(_native.insert, key, value, None, False, ttl, False, request_id,
+                      make_request_id, timeout)
+        write.finish(await self._call(write.operation, write.arguments))
+
+    async def put(
+        self, key: Data, value: Data, *, if_value: Data | None = None, if_present: bool = False,
+        ttl: float | None = None, return_previous: bool = False,
+        request_id: RequestId | None = None, make_request_id: bool = False,
+        timeout: float | None = None,
+    ) -> Entry | None:
+        """Stores the value, or raises ConditionNotMet. Without `ttl`, the key becomes permanent."""
+        write = Write(_native.put, key, value, if_value, if_present, ttl, return_previous,
+                      request_id, make_request_id, timeout)
+        return write.finish(await self._call(write.operation, write.arguments))
+
+    async def delete(
+        self, key: Data, *, if_value: Data | None = None, return_previous: bool = False,
+        request_id: RequestId | None = None, make_request_id: bool = False,
+        timeout: float | None = None,
+    ) -> Entry | None:
+        """Removes the key, or raises NotFound; with `if_value`, ConditionNotMet instead."""
+        write = Write(_native.delete, key, b"", if_value, False, None, return_previous, request_id,
+                      make_request_id, timeout)
+        return write.finish(await self._call(write.operation, write.arguments))
+
+    async def scan(
+        self, start: Data = b"", end: Data = b"", *, prefix: Data = b"", limit: int | None = None,
+        reverse: bool = False, timeout: float | None = None,
+    ) -> AsyncIterator[Row]:
+        """The rows in [start, end) that begin with `prefix`, in order. It is not a snapshot."""
+        pages = Pages(start, end, prefix, limit, reverse, timeout)
+        while arguments := pages.next_arguments():
+            result = await self._call(_native.scan, arguments)
+            for row in rows_of(result):
+                yield row
+            pages.finish(result)
+
+    async def load(self, rows: Iterable[Loadable], *, timeout: float | None = None) -> None:
+        """Puts many rows quickly. Not atomic: after Unknown, any of them may have been stored."""
+        raise_unless_answered(await self._call(_native.load, load_arguments(rows, timeout)))
+
+    async def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
+        """A lookup that also reports the path that it took."""
+        return explanation_of(await self._call(_native.explain_get, (key, milliseconds(timeout))))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()
+
+    def _call(self, operation: Operation, arguments: Arguments) -> asyncio.Future[Result]:
+        loop = asyncio.get_running_loop()
+        completions = _completions.get(id(loop))
+        if completions is None:
+            completions = _completions[id(loop)] = Completions(loop)
+        tag = next(completions.tags)
+        operation(self._handle, completions.queue, tag, arguments)
+        future = completions.futures[tag] = loop.create_future()
+        return future

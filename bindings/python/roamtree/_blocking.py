@@ -1,0 +1,85 @@
+"""The blocking client."""
+
+from collections.abc import Iterable, Iterator
+
+from . import _native
+from ._calls import (Arguments, BaseClient, Data, Loadable, Operation, Pages, RequestId, Write,
+                     load_arguments, milliseconds)
+from ._results import (Entry, Explanation, Result, Row, entry_of, explanation_of,
+                       raise_unless_answered, rows_of, value_of)
+
+# Python runs a signal's handler only between two waits, so this is how long Ctrl-C may take.
+LONGEST_WAIT_MS = 50
+
+
+class Client(BaseClient):
+    """Make one for a process. It is safe to share between threads, and to use after fork().
+
+    Times are in seconds. A write that Ctrl-C interrupts may still take effect.
+    """
+
+    def get(self, key: Data, *, timeout: float | None = None) -> bytes | None:
+        """The key's value, or None if it is absent."""
+        return value_of(self._call(_native.get, (key, milliseconds(timeout))))
+
+    def get_entry(self, key: Data, *, timeout: float | None = None) -> Entry | None:
+        """Like get, and also says when the value expires."""
+        return entry_of(self._call(_native.get, (key, milliseconds(timeout))))
+
+    def insert(
+        self, key: Data, value: Data, *, ttl: float | None = None,
+        request_id: RequestId | None = None, make_request_id: bool = False,
+        timeout: float | None = None,
+    ) -> None:
+        """Stores the value if the key is absent, and otherwise raises AlreadyExists."""
+        write = Write(_native.insert, key, value, None, False, ttl, False, request_id,
+                      make_request_id, timeout)
+        write.finish(self._call(write.operation, write.arguments))
+
+    def put(
+        self, key: Data, value: Data, *, if_value: Data | None = None, if_present: bool = False,
+        ttl: float | None = None, return_previous: bool = False,
+        request_id: RequestId | None = None, make_request_id: bool = False,
+        timeout: float | None = None,
+    ) -> Entry | None:
+        """Stores the value, or raises ConditionNotMet. Without `ttl`, the key becomes permanent."""
+        write = Write(_native.put, key, value, if_value, if_present, ttl, return_previous,
+                      request_id, make_request_id, timeout)
+        return write.finish(self._call(write.operation, write.arguments))
+
+    def delete(
+        self, key: Data, *, if_value: Data | None = None, return_previous: bool = False,
+        request_id: RequestId | None = None, make_request_id: bool = False,
+        timeout: float | None = None,
+    ) -> Entry | None:
+        """Removes the key, or raises NotFound; with `if_value`, ConditionNotMet instead."""
+        write = Write(_native.delete, key, b"", if_value, False, None, return_previous, request_id,
+                      make_request_id, timeout)
+        return write.finish(self._call(write.operation, write.arguments))
+
+    def scan(
+        self, start: Data = b"", end: Data = b"", *, prefix: Data = b"", limit: int | None = None,
+        reverse: bool = False, timeout: float | None = None,
+    ) -> Iterator[Row]:
+        """The rows in [start, end) that begin with `prefix`, in order. It is not a snapshot."""
+        pages = Pages(start, end, prefix, limit, reverse, timeout)
+        while arguments := pages.next_arguments():
+            result = self._call(_native.scan, arguments)
+            yield from rows_of(result)
+            pages.finish(result)
+
+    def load(self, rows: Iterable[Loadable], *, timeout: float | None = None) -> None:
+        """Puts many rows quickly. Not atomic: after Unknown, any of them may have been stored."""
+        raise_unless_answered(self._call(_native.load, load_arguments(rows, timeout)))
+
+    def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
+        """A lookup that also reports the path that it took."""
+        return explanation_of(self._call(_native.explain_get, (key, milliseconds(timeout))))
+
+    def _call(self, operation: Operation, arguments: Arguments) -> Result:
+        # With a queue for each call, the result of one that was interrupted reaches no other.
+        queue = _native.new_queue()
+        operation(self._handle, queue, 0, arguments)
+        while not (results := _native.take(queue, LONGEST_WAIT_MS)):
+            pass
+        return results[0]

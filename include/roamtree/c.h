@@ -1,0 +1,261 @@
+/* The roamtree client, for C and for every language that can call C. See docs/c.md.
+ *
+ *   roamtree_client_options options = {sizeof options, .cluster = "127.0.0.1:7400"};
+ *   roamtree_client* client = roamtree_open(&options, NULL);
+ *   roamtree_result* hold =
+ *       roamtree_insert(client, roamtree_text("event7/seat12"), roamtree_text("alice"), NULL);
+ *   if (hold->outcome == ROAMTREE_NO) puts("The seat is taken.");
+ *   roamtree_result_free(hold);
+ *
+ * The operations, and what they promise, are those of roamtree/client.h.
+ *
+ * Every call ends in exactly one result, which the caller frees. A blocking call returns it, and an
+ * asynchronous call puts it in a queue. The library never calls the caller's code, and has copied
+ * every argument by the time that a function returns. If memory runs out, the process aborts.
+ *
+ * Clients and queues are safe to share between threads. After fork(), parent and child may both go
+ * on using them: the child's client connects afresh, and its queue is empty and has a new file
+ * descriptor. Calls that were in flight end only in the parent.
+ *
+ * A program that is built against this header works with every later libroamtree_c.so.1, which may
+ * only add functions, flags, and fields at the end of a struct that says so. A struct that the
+ * caller allocates begins with `size`, to be set to its sizeof, and zero in any other field means
+ * the default. An option that is set, and that the library is too old to know, is bad input.
+ */
+#ifndef ROAMTREE_C_H
+#define ROAMTREE_C_H
+
+#include <stddef.h>
+#include <stdint.h>
+#include <string.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct roamtree_client roamtree_client;
+typedef struct roamtree_queue roamtree_queue;
+
+/* Any bytes. `data` may be NULL if `size` is zero. */
+typedef struct roamtree_bytes {
+  const char* data;
+  size_t size;
+} roamtree_bytes;
+
+static inline roamtree_bytes roamtree_text(const char* text) {
+  const roamtree_bytes bytes = {text, strlen(text)};
+  return bytes;
+}
+
+/* Results */
+
+/* The numbers are the exit codes of the roamtree command. */
+enum {
+  ROAMTREE_DONE = 0,
+  /* Not found, already exists, or condition not met. */
+  ROAMTREE_NO = 1,
+  /* Nothing changed. */
+  ROAMTREE_BAD_INPUT = 2,
+  /* Unavailable or overloaded. No attempt of this call has taken or will take effect. */
+  ROAMTREE_REFUSED = 3,
+  /* The write may have taken effect. If it had a request ID, retry with that to find out. */
+  ROAMTREE_UNKNOWN = 4
+};
+
+typedef struct roamtree_row {
+  roamtree_bytes key;
+  roamtree_bytes value;
+  /* Unix time by the servers' clocks, or zero if the row is permanent. */
+  int64_t expires_at_ms;
+} roamtree_row;
+
+/* One node on the path of a lookup, in words that are meant for people. */
+typedef struct roamtree_path_step {
+  const char* node;
+  const char* where;
+  const char* move;
+  const char* why;
+  uint64_t group;
+} roamtree_path_step;
+
+/* Only the library allocates one, so fields may be added. It owns all that it points to, and may
+ * outlive its client and its queue. */
+typedef struct roamtree_result {
+  /* What the caller gave to the asynchronous call. */
+  uint64_t tag;
+  int32_t outcome;
+  /* Unless the outcome is DONE or NO, a sentence that says what went wrong. Never NULL. */
+  const char* message;
+  /* What a lookup found, what stood in the way of a write, or what a write with
+   * ROAMTREE_RETURN_PREVIOUS replaced. NULL if there was nothing. */
+  const roamtree_bytes* value;
+  /* When that value expires, or zero if it is permanent; and how long that is from now. */
+  int64_t expires_at_ms;
+  int64_t ttl_ms;
+  /* After UNKNOWN, the ID that ROAMTREE_MAKE_REQUEST_ID asked for. Otherwise it may be NULL. */
+  const char* request_id;
+  /* The rows that a scan found. If it failed, the rows found until then. */
+  const roamtree_row* rows;
+  size_t row_count;
+  /* The path that roamtree_explain_get took. */
+  const roamtree_path_step* path;
+  size_t path_length;
+} roamtree_result;
+
+/* Like the other functions that free or close something, it accepts NULL. */
+void roamtree_result_free(roamtree_result* result);
+
+/* Clients */
+
+/* Fields may be added. */
+typedef struct roamtree_client_options {
+  size_t size;
+  /* HOST:PORT of some of the cluster's servers, with commas between. One that answers is enough. */
+  const char* cluster;
+  /* For a cluster that uses TLS: a folder from `roamtree certs`. If it cannot be used, every call
+   * ends in BAD_INPUT and says why. */
+  const char* credentials;
+  /* For each call; for a scan or a load, since its last progress. The default is ten seconds. */
+  int64_t timeout_ms;
+  /* A name from docs/policies.md. The default is "adaptive". */
+  const char* policy;
+  /* The most memory to spend on copies of nodes. The default is 32 MiB. */
+  uint64_t cache_bytes;
+} roamtree_client_options;
+
+/* Starts a thread, which connects in the background. On failure it returns NULL and, unless
+ * `problem` is NULL, points that at a constant sentence which says why. */
+roamtree_client* roamtree_open(const roamtree_client_options* options, const char** problem);
+
+/* Ends the asynchronous calls in flight as if their deadlines had come; their results are in their
+ * queues when it returns. No other thread may be inside a function with this client. */
+void roamtree_close(roamtree_client* client);
+
+/* Totals since the client was opened, or first used in this process. Fields may be added. */
+typedef struct roamtree_counters {
+  size_t size;
+  uint64_t packets_sent;
+  uint64_t packets_received;
+  uint64_t bytes_sent;
+  uint64_t bytes_received;
+  uint64_t ships;
+  uint64_t fetches;
+  uint64_t retries;
+} roamtree_counters;
+
+void roamtree_read_counters(roamtree_client* client, roamtree_counters* counters);
+
+/* The library's version, such as "0.2.0". */
+const char* roamtree_version(void);
+
+/* Options. Each function takes NULL for the defaults, and fields may be added to each struct. A
+ * `timeout_ms` takes the place of the client's. */
+
+typedef struct roamtree_call_options {
+  size_t size;
+  int64_t timeout_ms;
+} roamtree_call_options;
+
+enum {
+  /* For put: only if the key holds something. */
+  ROAMTREE_IF_PRESENT = 1,
+  /* For put and delete: the result carries what the key held before. */
+  ROAMTREE_RETURN_PREVIOUS = 2,
+  /* If no request ID is given, makes one that is dated by the servers' clocks. */
+  ROAMTREE_MAKE_REQUEST_ID = 4
+};
+
+typedef struct roamtree_write_options {
+  size_t size;
+  int64_t timeout_ms;
+  uint64_t flags;
+  /* For put and delete: only if the key holds exactly this. */
+  const roamtree_bytes* if_value;
+  /* For insert and put: the key is erased this long after the write. Without it, the key is
+   * permanent, whatever it was before. */
+  int64_t ttl_ms;
+  /* A UUIDv7 as text, which names one write to one key. For ten minutes from its creation, any
+   * process that repeats the write with it gets the first attempt's result. */
+  const char* request_id;
+} roamtree_write_options;
+
+/* With the zero byte at its end. */
+enum { ROAMTREE_REQUEST_ID_SIZE = 37 };
+
+void roamtree_new_request_id(char id[ROAMTREE_REQUEST_ID_SIZE]);
+
+enum { ROAMTREE_REVERSE = 1 };
+
+typedef struct roamtree_scan_options {
+  size_t size;
+  int64_t timeout_ms;
+  uint64_t flags;
+  /* The most rows to return. The default is no limit. */
+  uint64_t limit;
+} roamtree_scan_options;
+
+/* Blocking calls. None returns NULL, and a signal interrupts none. */
+
+roamtree_result* roamtree_get(roamtree_client* client, roamtree_bytes key,
+                              const roamtree_call_options* options);
+/* Stores the value only if the key is absent. */
+roamtree_result* roamtree_insert(roamtree_client* client, roamtree_bytes key, roamtree_bytes value,
+                                 const roamtree_write_options* options);
+roamtree_result* roamtree_put(roamtree_client* client, roamtree_bytes key, roamtree_bytes value,
+                              const roamtree_write_options* options);
+roamtree_result* roamtree_delete(roamtree_client* client, roamtree_bytes key,
+                                 const roamtree_write_options* options);
+/* The keys in [from, to), in either direction. An empty bound is open. It is not a snapshot. */
+roamtree_result* roamtree_scan(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                               const roamtree_scan_options* options);
+/* Puts many rows quickly. Not atomic: after UNKNOWN, any of them may have been stored. */
+roamtree_result* roamtree_load(roamtree_client* client, const roamtree_row* rows, size_t row_count,
+                               const roamtree_call_options* options);
+/* A lookup that also reports the path that it took. */
+roamtree_result* roamtree_explain_get(roamtree_client* client, roamtree_bytes key,
+                                      const roamtree_call_options* options);
+
+/* Queues. One queue may collect the results of any number of clients' calls. */
+
+roamtree_queue* roamtree_queue_new(void);
+
+/* Frees the results in it. Calls in flight go on, and their results are dropped. No other thread
+ * may be inside a function with this queue. */
+void roamtree_queue_free(roamtree_queue* queue);
+
+/* Moves at most `capacity` results to `results`, oldest first, and returns how many. If there are
+ * none, it waits for one for at most `wait_ms`, or without end if that is negative. */
+size_t roamtree_queue_take(roamtree_queue* queue, roamtree_result** results, size_t capacity,
+                           int32_t wait_ms);
+
+/* A file descriptor that is readable for as long as the queue holds a result, for an event loop to
+ * watch. Do not read or close it. It is made at the first call, which may return -1 and set errno.
+ */
+int roamtree_queue_fd(roamtree_queue* queue);
+
+/* Asynchronous calls, which return at once. Each puts one result with that tag in that queue, even
+ * for bad input. Thousands may be in flight, and they end in no particular order. */
+
+void roamtree_get_async(roamtree_client* client, roamtree_bytes key,
+                        const roamtree_call_options* options, roamtree_queue* queue, uint64_t tag);
+void roamtree_insert_async(roamtree_client* client, roamtree_bytes key, roamtree_bytes value,
+                           const roamtree_write_options* options, roamtree_queue* queue,
+                           uint64_t tag);
+void roamtree_put_async(roamtree_client* client, roamtree_bytes key, roamtree_bytes value,
+                        const roamtree_write_options* options, roamtree_queue* queue, uint64_t tag);
+void roamtree_delete_async(roamtree_client* client, roamtree_bytes key,
+                           const roamtree_write_options* options, roamtree_queue* queue,
+                           uint64_t tag);
+void roamtree_scan_async(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                         const roamtree_scan_options* options, roamtree_queue* queue, uint64_t tag);
+void roamtree_load_async(roamtree_client* client, const roamtree_row* rows, size_t row_count,
+                         const roamtree_call_options* options, roamtree_queue* queue, uint64_t tag);
+void roamtree_explain_get_async(roamtree_client* client, roamtree_bytes key,
+                                const roamtree_call_options* options, roamtree_queue* queue,
+                                uint64_t tag);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif
