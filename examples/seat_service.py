@@ -1,69 +1,70 @@
 #!/usr/bin/python3
-"""A box office over HTTP, on roamtree's gateway. docs/tutorial.md builds it step by step.
+"""A box office over HTTP, on roamtree's Python client. docs/tutorial.md builds it step by step.
 
-    seat_service.py GATEWAY_PORT HTTP_PORT
+    ROAMTREE_CLUSTER=HOST:PORT seat_service.py HTTP_PORT
 
 It keeps nothing itself, so any number may run. It takes a buyer's name on trust; yours must not.
 """
 
 import sys
-import time
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, urlsplit
 
-import redis
+import roamtree
 
 HOLD_SECONDS = 600
-ATTEMPTS = 5
 
-index = redis.Redis("127.0.0.1", int(sys.argv[1]), decode_responses=True)
+index = roamtree.Client()
 
 
-def write(*command):
-    """Runs a write at most once, however often it has to be sent."""
-    request_id = index.execute_command("RT.ID")
-    for _ in range(ATTEMPTS):
+def once(write, *arguments, **options):
+    """Makes a write at most once, however often it has to be sent."""
+    request_id = roamtree.new_request_id()
+    try:
+        write(*arguments, request_id=request_id, **options)
+    except roamtree.Unknown as unknown:
         try:
-            return index.execute_command("RT.ONCE", request_id, *command)
-        except redis.ConnectionError:
-            pass
-        except redis.ResponseError as error:
-            if not str(error).startswith(("UNKNOWN", "REFUSED")):
-                raise
-        time.sleep(0.2)
-    raise redis.ConnectionError("the outcome is not known")
+            write(*arguments, request_id=request_id, **options)
+        except roamtree.Refused:
+            # That says nothing about the first attempt.
+            raise unknown from None
 
 
 def hold(seat, buyer, seconds=HOLD_SECONDS):
-    holder = write("SET", seat, f"held by {buyer}", "NX", "EX", seconds, "GET")
-    if holder is None:
-        return HTTPStatus.OK, f"held by {buyer}"
-    return HTTPStatus.CONFLICT, f"too late: {holder}"
+    once(index.insert, seat, f"held by {buyer}", ttl=float(seconds))
+    return f"held by {buyer}"
 
 
 def extend(seat, buyer, seconds=HOLD_SECONDS):
-    mine = f"held by {buyer}"
-    return if_held(write("SET", seat, mine, "IFEQ", mine, "EX", seconds), "extended")
+    once(index.put, seat, f"held by {buyer}", if_value=f"held by {buyer}", ttl=float(seconds))
+    return "extended"
 
 
 def buy(seat, buyer):
-    return if_held(write("SET", seat, f"sold to {buyer}", "IFEQ", f"held by {buyer}"), "sold")
+    once(index.put, seat, f"sold to {buyer}", if_value=f"held by {buyer}")
+    return "sold"
 
 
 def release(seat, buyer):
-    return if_held(write("DELIFEQ", seat, f"held by {buyer}"), "released")
+    once(index.delete, seat, if_value=f"held by {buyer}")
+    return "released"
 
 
-def if_held(was_held, text):
-    return (HTTPStatus.OK, text) if was_held else (HTTPStatus.CONFLICT, "you do not hold that seat")
+def taken(event_or_row):
+    rows = index.scan(prefix=event_or_row + "/")
+    return "\n".join(f"{row.key.decode()}: {row.value.decode()}" for row in rows)
 
 
-def taken(prefix):
-    start, end = prefix + "/", prefix + "0"  # "0" is the byte after "/".
-    while rows := index.execute_command("RT.RANGE", start, end, 1000):
-        yield from rows
-        start = rows[-1][0] + "\0"
+def respond(action):
+    try:
+        return HTTPStatus.OK, action()
+    except roamtree.AlreadyExists as late:
+        return HTTPStatus.CONFLICT, f"too late: {late.entry.value.decode()}"
+    except roamtree.ConditionNotMet:
+        return HTTPStatus.CONFLICT, "you do not hold that seat"
+    except (roamtree.Refused, roamtree.Unknown) as error:
+        return HTTPStatus.SERVICE_UNAVAILABLE, str(error)
 
 
 class BoxOffice(BaseHTTPRequestHandler):
@@ -72,21 +73,18 @@ class BoxOffice(BaseHTTPRequestHandler):
     ACTIONS = {"hold": hold, "extend": extend, "buy": buy, "release": release}
 
     def do_GET(self):
-        rows = taken(self.path.strip("/"))
-        self.answer(lambda: (HTTPStatus.OK, "\n".join(f"{seat}: {state}" for seat, state in rows)))
+        self.answer(lambda: taken(self.path.strip("/")))
 
     def do_POST(self):
         url = urlsplit(self.path)
         seat, _, action = url.path.strip("/").rpartition("/")
         self.answer(lambda: self.ACTIONS[action](seat, **dict(parse_qsl(url.query))))
 
-    def answer(self, work):
+    def answer(self, action):
         try:
-            status, text = work()
-        except (KeyError, TypeError):
+            status, text = respond(action)
+        except (KeyError, TypeError, ValueError):
             status, text = HTTPStatus.BAD_REQUEST, self.__doc__
-        except redis.RedisError as error:
-            status, text = HTTPStatus.SERVICE_UNAVAILABLE, str(error)
         self.send_response(status)
         self.end_headers()
         self.wfile.write(f"{text}\n".encode())
@@ -96,6 +94,6 @@ class BoxOffice(BaseHTTPRequestHandler):
 
 
 ThreadingHTTPServer.request_queue_size = 128
-server = ThreadingHTTPServer(("127.0.0.1", int(sys.argv[2])), BoxOffice)
-print(f"The box office is open on port {sys.argv[2]}.", flush=True)
+server = ThreadingHTTPServer(("127.0.0.1", int(sys.argv[1])), BoxOffice)
+print(f"The box office is open on port {sys.argv[1]}.", flush=True)
 server.serve_forever()

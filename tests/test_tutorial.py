@@ -15,14 +15,20 @@ PROMPT = "(the command has returned)"
 PROGRESS = "Waiting for the servers"
 
 
-def blocks(language):
-    return re.findall(rf"^```{language}\n(.*?)^```", TUTORIAL, re.MULTILINE | re.DOTALL)
+def blocks(language, text=TUTORIAL):
+    return re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
 
 
-def steps(replacements):
-    """Each command, with the lines that it should print. In those, ... stands for anything."""
+def steps(replacements, session):
+    """Each command, with the lines that it should print. In those, ... stands for anything.
+
+    What is typed into Python is saved as `session`, and becomes one command that checks it.
+    """
+    session.write_text("\n".join(blocks("pycon")))
+    checked = re.sub(r"^```pycon\n", f"```console\n$ python3 -m doctest {session}\n```\n", TUTORIAL,
+                     count=1, flags=re.MULTILINE)
     text = re.sub("|".join(map(re.escape, replacements)), lambda old: str(replacements[old[0]]),
-                  "".join(blocks("console")))
+                  "".join(blocks("console", checked)))
     return [step.splitlines() for step in re.split(r"^\$ ", text, flags=re.MULTILINE)[1:]]
 
 
@@ -51,12 +57,11 @@ def run(shell, command, lines_expected):
 
 
 def test_its_commands_print_what_it_shows(tmp_path):
-    port, folder = free_ports(5), tmp_path / "box-office"
-    replacements = {"7400": port, "6379": port + 3, "8080": port + 4, "/tmp/box-office": folder,
-                    "$PWD/build": BUILD}
+    port, folder = free_ports(4), tmp_path / "box-office"
+    replacements = {"7400": port, "8080": port + 3, "/tmp/box-office": folder, "$PWD/build": BUILD}
     try:
         with new_shell() as shell:
-            for command, *expected in steps(replacements):
+            for command, *expected in steps(replacements, tmp_path / "session.txt"):
                 output = "\n".join(run(shell, command, len(expected)))
                 pattern = ".*".join(map(re.escape, "\n".join(expected).split("...")))
                 assert re.fullmatch(pattern, output), f"$ {command}\n{output}"
