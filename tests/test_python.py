@@ -285,6 +285,17 @@ def test_forks_with_calls_in_flight(cluster, key):
     asyncio.run(main())
 
 
+def test_a_child_may_take_over_its_parents_idle_loop(cluster, key):
+    index = roamtree.AsyncClient(cluster.addresses, timeout=TIMEOUT_S)
+    with asyncio.Runner() as runner:
+        runner.run(index.insert(key, "parent"))
+        child = multiprocessing.get_context("fork").Process(
+            target=lambda: runner.run(index.delete(key, if_value="parent")), daemon=True)
+        child.start()
+        child.join(TIMEOUT_S)
+        assert child.exitcode == 0
+
+
 def test_the_wheel_runs_the_program_in_the_reference(cluster, tmp_path):
     subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", "--no-index", "--target",
                     tmp_path, BUILD / "dist" / max(os.listdir(BUILD / "dist"))], check=True)

@@ -1,7 +1,7 @@
 # libroamtree_c, the C interface: find_package(roamtree) and roamtree::c, or pkg-config roamtree.
 #
-# It calls the C++ library, and holds no copy of it. With two copies, a process that used both would
-# register every protobuf message twice, which protobuf treats as fatal.
+# It is a thin layer on the C++ library, and has a name of its own because its interface is stable
+# and the C++ library's is not.
 
 set(exported_symbols ${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
 add_library(roamtree_c SHARED calls.cc options.cc queue.cc)

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 import weakref
 from collections.abc import AsyncIterator, Iterable
 from typing import Self
@@ -36,6 +37,8 @@ class Completions:
 
 # By the id() of the loop, since a reference from here would keep alive a loop that nobody closed.
 _completions: weakref.WeakValueDictionary[int, Completions] = weakref.WeakValueDictionary()
+# A child's queue has a new descriptor, which a loop that it inherited does not watch.
+os.register_at_fork(after_in_child=_completions.clear)
 
 
 class AsyncClient(BaseClient):
