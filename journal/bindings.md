@@ -24,7 +24,8 @@ thread the signal reaches. An interrupted call's result goes to a queue that nob
 
 ## How Python reaches C
 
-Each way replaced only the calls into C, under the same package and benchmark. They made lookups from 1,000 tasks, with every answer checked, against three
+Each way replaced only the calls into C, under the same package and benchmark (`scripts/python_alternatives.py`, in commit 00381f3).
+They made lookups from 1,000 tasks, with every answer checked, against three
 local servers. There were two runs of 3 s, in opposite orders. **The machine's 32 cores had a load of about 65 from other work,** so trust CPU more than rates.
 
 | | Calls a second | CPU for a call, µs | Of that, on the event loop |
