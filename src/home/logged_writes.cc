@@ -38,7 +38,15 @@ void for_each_hold(const pb::Continuation& continuation, uint64_t ttl_from_ms, U
 
 }  // namespace
 
-bool LoggedWrites::has_attempt_at(const pb::Continuation& write) const {
+bool LoggedWrites::has_attempt_at(const pb::Continuation& write) {
+  if (write.write().has_session_id()) {
+    const pb::SessionId& id = write.write().session_id();
+    const auto session = sessions_.find(id.session());
+    if (session == sessions_.end() || id.sequence() > session->second.highest_sequence)
+      return false;
+  }
+  for (; unlisted_ > 0; --unlisted_)
+    requests_.insert(entries_[entries_.size() - unlisted_].request);
   return requests_.contains(request_of(write));
 }
 
@@ -54,6 +62,11 @@ void LoggedWrites::add(replica::LogIndex index, pb::Continuation& continuation, 
   entry.index = index;
   entry.at = now;
   entry.request = request_of(continuation);
+  const pb::SessionId& id = continuation.write().session_id();
+  entry.session = id.session();
+  Session& session = sessions_[entry.session];
+  session.count++;
+  session.highest_sequence = std::max(session.highest_sequence, id.sequence());
   entry.bytes = walk::footprint(continuation);
   for_each_hold(continuation, ttl_from_ms, [&](std::string_view key, uint64_t end_ms) {
     KeyHolds& of_key = *holds_.try_emplace(std::string(key)).first;
@@ -66,11 +79,34 @@ void LoggedWrites::add(replica::LogIndex index, pb::Continuation& continuation, 
   });
   entry.continuation = std::move(continuation);
   bytes_ += entry.bytes;
-  requests_.insert(entry.request);
+  unlisted_++;
+}
+
+// A write has left the processor's cache by the time that it commits, and its parts are scattered.
+void LoggedWrites::prefetch_next() const {
+  constexpr size_t kAhead = 2;
+  constexpr size_t kCacheLineBytes = 64;
+  if (entries_.size() <= 2 * kAhead) return;
+  const auto* later = reinterpret_cast<const char*>(&entries_[2 * kAhead]);
+  for (size_t at = 0; at < sizeof(Entry); at += kCacheLineBytes) __builtin_prefetch(later + at);
+  const pb::Continuation& soon = entries_[kAhead].continuation;
+  __builtin_prefetch(&soon.key());
+  __builtin_prefetch(&soon.write());
+  __builtin_prefetch(soon.path().data());
+  const pb::Continuation& next = entries_[1].continuation;
+  __builtin_prefetch(next.key().data());
+  __builtin_prefetch(&next.write().value());
+  __builtin_prefetch(&next.write().session_id());
 }
 
 void LoggedWrites::forget(const Entry& oldest) {
-  requests_.erase(oldest.request);
+  if (unlisted_ == entries_.size()) {
+    unlisted_--;
+  } else {
+    requests_.erase(oldest.request);
+  }
+  const auto session = sessions_.find(oldest.session);
+  if (--session->second.count == 0) sessions_.erase(session);
   bytes_ -= oldest.bytes;
   for (size_t count = 0; count < oldest.holds; ++count) {
     auto& [key, holds] = *holds_in_order_.front();

@@ -1,13 +1,13 @@
 // The writes that a home has logged and not yet applied: in the log's order, and by request ID.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "base/clock.h"
 #include "proto/walk.pb.h"
@@ -22,6 +22,9 @@ class LoggedWrites {
     replica::LogIndex index;
     pb::Continuation continuation;
     Instant at;
+    // Its session, or zero for a caller's ID.
+    uint64_t session = 0;
+    // A hash of its request ID.
     uint64_t request = 0;
     size_t bytes = 0;
     size_t holds = 0;
@@ -32,7 +35,7 @@ class LoggedWrites {
   size_t bytes() const { return bytes_; }
   // Whether an earlier attempt at the same request is among them. Requests are known by a hash, so
   // once in a very long while this is true of another write, which then waits for nothing.
-  bool has_attempt_at(const pb::Continuation& write) const;
+  bool has_attempt_at(const pb::Continuation& write);
   // Whether one of them gives the key a time to live that may have run out already.
   bool has_outlasted_a_hold(const std::string& key, const Clock& clock) const;
 
@@ -43,6 +46,7 @@ class LoggedWrites {
   template <typename Use>
   void take(replica::LogIndex index, Use use) {
     if (entries_.empty() || entries_.front().index != index) return;
+    prefetch_next();
     forget(entries_.front());
     use(entries_.front());
     entries_.pop_front();
@@ -56,11 +60,23 @@ class LoggedWrites {
   };
   using KeyHolds = std::pair<const std::string, Holds>;
 
+  // A session's logged writes.
+  struct Session {
+    size_t count = 0;
+    uint64_t highest_sequence = 0;
+  };
+
+  void prefetch_next() const;
   void forget(const Entry& oldest);
 
   std::deque<Entry> entries_;
   size_t bytes_ = 0;
+  // Nearly every write has a higher sequence number than any of its session here, and so is no
+  // retry. A set of all the requests would cost each write two cache misses, so the newest
+  // `unlisted_` entries join it only when some write needs to look there.
+  absl::flat_hash_map<uint64_t, Session> sessions_;
   absl::flat_hash_set<uint64_t> requests_;
+  size_t unlisted_ = 0;
   absl::node_hash_map<std::string, Holds> holds_;
   // These point into `holds_`, whose elements never move.
   std::deque<KeyHolds*> holds_in_order_;
