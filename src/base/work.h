@@ -27,9 +27,9 @@ enum class Work : uint8_t {
   // A write is proposed by its home, and applied by each replica.
   kProposal,
   kApplication,
-  // A row is changed in a leaf or in a copy of one.
+  // A row is changed in a replica's leaf.
   kLeafChange,
-  // A mirror decodes a change, and looks for its leaf.
+  // A change is replayed on a mirror.
   kChangeReplayed,
   // In place of the messages and the descent above, for a question about copies. Many reads share
   // one, so these do not grow with the rate as the others do (tools/simbench/scale.h).

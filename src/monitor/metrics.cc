@@ -102,6 +102,8 @@ void add_traffic(const ServerSnapshot& snapshot, Exposition& out) {
                 balance::count_at(tally.handovers(), reason),
                 {{"reason", absl::AsciiStrToLower(pb::Handover::Reason_Name(reason))}});
   }
+  out.gauge("roamtree_mirror_bytes", "The memory that its mirrors take.",
+            snapshot.counters.at("mirror_bytes"));
   out.gauge("roamtree_crowded", "Whether it asks callers to come through relays.",
             snapshot.crowded);
 }

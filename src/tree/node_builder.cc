@@ -90,7 +90,6 @@ bool NodeBuilder::removes_earliest(const Node& node, const Splice& change) {
 }
 
 void NodeBuilder::splice(NodeRef& reference, const Splice& change, uint64_t version) {
-  note_work(Work::kLeafChange);
   const size_t size = size_after(*reference, change).value();
   Node& node = make_writable(reference, size);
   const bool loses_earliest = removes_earliest(node, change);

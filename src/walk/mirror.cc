@@ -1,6 +1,7 @@
 #include "walk/mirror.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/bound.h"
 #include "base/probes.h"
@@ -21,9 +22,19 @@ size_t bytes_of(const Mirror::Leaf& leaf) { return leaf.split_bytes + kOverheadB
 
 }  // namespace
 
+// The first eight bytes that can differ within the range, as a number that is ordered as they are.
+uint64_t Mirror::head_of(std::string_view key) const {
+  std::array<char, sizeof(uint64_t)> head{};
+  key.copy(head.data(), head.size(), std::min(prefix_size_, key.size()));
+  return __builtin_bswap64(tree::load<uint64_t>(head.data()));
+}
+
 Mirror::Leaves::iterator Mirror::first_after(Position at) {
+  if (at.before && at.key.empty()) return leaves_.end();
+  const uint64_t head = head_of(at.key);
   return std::ranges::partition_point(leaves_, [&](const Leaf& leaf) {
-    return at.before ? is_below(leaf.node->low(), at.key) : leaf.node->low() <= at.key;
+    if (leaf.head != head) return leaf.head < head;
+    return at.before ? leaf.node->low() < at.key : leaf.node->low() <= at.key;
   });
 }
 
@@ -105,7 +116,9 @@ void Mirror::insert(tree::NodeRef node) {
     bytes_ -= bytes_of(*end);
   }
   const auto split_bytes = static_cast<uint32_t>(node->size() + kMostGrowth.value());
-  bytes_ += bytes_of(*leaves_.insert(leaves_.erase(first, end), {std::move(node), split_bytes}));
+  const uint64_t head = head_of(node->low());
+  bytes_ +=
+      bytes_of(*leaves_.insert(leaves_.erase(first, end), {std::move(node), head, split_bytes}));
 }
 
 void Mirror::erase(const Leaf& leaf) {

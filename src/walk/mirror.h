@@ -21,6 +21,8 @@ class Mirror {
  public:
   struct Leaf {
     tree::NodeRef node;
+    // `head_of` its low fence, so that a search touches few nodes.
+    uint64_t head = 0;
     // The size beyond which the leaf is split here, whatever its home has done with it.
     uint32_t split_bytes = 0;
     // For the repeat policy.
@@ -28,7 +30,8 @@ class Mirror {
     bool reads_repeat = true;
   };
 
-  explicit Mirror(KeyRange range) : range_(std::move(range)) {}
+  explicit Mirror(KeyRange range)
+      : range_(std::move(range)), prefix_size_(tree::shared_prefix_size(range_.low, range_.high)) {}
 
   const KeyRange& range() const { return range_; }
   uint64_t feed() const { return feed_; }
@@ -51,12 +54,15 @@ class Mirror {
  private:
   using Leaves = std::vector<Leaf>;
 
+  uint64_t head_of(std::string_view key) const;
   Leaves::iterator first_after(Position at);
   void replay(const tree::RowChange& change);
   void split(const Leaf& leaf);
   void insert(tree::NodeRef node);
 
   const KeyRange range_;
+  // The bytes with which every key of the range begins.
+  const size_t prefix_size_;
   uint64_t feed_ = 0;
   uint64_t version_ = 0;
   // In order, and disjoint.

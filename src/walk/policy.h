@@ -68,6 +68,10 @@ struct Choice {
   std::string_view why;
 };
 
+// For each read.
+inline float price_of_upkeep(const Prices& prices, const Upkeep& upkeep) {
+  return upkeep.checks * prices.check + upkeep.changes * prices.change;
+}
 // Returns `access.savings` after one more read.
 float savings_after_read(const Access& access, const Upkeep& upkeep);
 Choice choose(Policy policy, const Access& access);

@@ -79,8 +79,8 @@ void Ranges::note_read(Range& range, Mirror::Leaf* leaf) {
 
 Range* Ranges::take_offer(const pb::Offer& offer) {
   Range* range = find_or_add(offer);
-  // A holder goes by the prices in its updates, which allow for the reads that mirrors answer.
-  if (range != nullptr && (range->mirror.leaf_count() == 0 || range->savings < 0)) {
+  // A mirror that is in use goes by its updates' prices, which allow for the reads that it spares.
+  if (range != nullptr && (range->mirror.leaf_count() == 0 || !range->is_updated_lately)) {
     set_prices(*range, offer.prices());
   }
   return range;
@@ -90,6 +90,7 @@ Range* Ranges::take_update(const pb::Update& update, uint64_t check) {
   Range* range = find_or_add(update.offer());
   if (range == nullptr) return nullptr;
   set_prices(*range, update.offer().prices());
+  range->is_updated_lately = true;
   Mirror& mirror = range->mirror;
   // An answer that was overtaken leaves the mirror as it is, unless it is from another feed.
   if (check > range->confirmed_by || update.offer().feed() != mirror.feed()) {
@@ -167,6 +168,7 @@ void Ranges::sweep() {
     }
     if (range.mirror.leaf_count() > 0) least_heat = std::min(least_heat, range.heat);
     range.heat /= 2;
+    range.is_updated_lately = false;
     return false;
   });
   least_heat_ = least_heat == std::numeric_limits<float>::max() ? 0 : least_heat;

@@ -66,6 +66,8 @@ struct Range {
   // Its reads, halved at each sweep, and the number of sweeps since the last of them.
   float heat = 0;
   int idle_sweeps = 0;
+  // Since the last sweep.
+  bool is_updated_lately = false;
 
   // The latest check that has confirmed the mirror, and the time that came with it (pb::Update).
   uint64_t confirmed_by = 0;

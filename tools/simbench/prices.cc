@@ -26,7 +26,7 @@ constexpr auto kItems = std::to_array<Item>({
     {Work::kProposal,           "proposal",            2.0,    1.3},
     {Work::kApplication,        "application",         3.2,    1.6},
     {Work::kLeafChange,         "leaf_change",         0.8,    0.55},
-    {Work::kChangeReplayed,     "change_replayed",     0.1,    0.07},
+    {Work::kChangeReplayed,     "change_replayed",     0.4,    0.27},
     {Work::kCheckMessage,       "check_message",       1.0,    0.6},
     {Work::kCheckAtHome,        "check_at_home",       3.0,    2.0},
     {Work::kNodeParse,          "node_parse",          3.0,    2.0},

@@ -140,6 +140,15 @@ function stateOf(server) {
   return server.safe_to_stop ? ['good', 'up'] : ['warn', 'do not stop'];
 }
 
+// What a relay does with the range that it reads most, and the prices of a read that it goes by.
+function choiceOf(counters) {
+  if (!counters.price_of_shipping_ns) return [];
+  const price = (ns) => `${(ns / 1000).toFixed(1)} µs`;
+  return [
+    [counters.mirror_leaves_of_busiest > 0 ? 'relay: mirrors' : 'relay: ships', format.bytes(counters.mirror_bytes)],
+    [`ship ${price(counters.price_of_shipping_ns)} · mirror ${price(counters.price_of_mirroring_ns)}`, '']];
+}
+
 function tile(server, history, view) {
   const [state, words] = stateOf(server);
   const at = (time) => history.at(time)?.servers.get(server.address);
@@ -150,7 +159,8 @@ function tile(server, history, view) {
   if (server.up) {
     details.push(
       [`${rate} · ${format.percent(now?.busy ?? 0)} busy`, now?.commitMs ? `commit ${format.milliseconds(now.commitMs)}` : ''],
-      [`leads ${server.groups_led} of ${server.replicas} · ${format.count(server.keys)} keys`, format.bytes(server.bytes)]);
+      [`leads ${server.groups_led} of ${server.replicas} · ${format.count(server.keys)} keys`, format.bytes(server.bytes)],
+      ...choiceOf(server.counters ?? {}));
   }
   const item = make(`li.${state}`,
     row(swatch(server.colour), make('b.fill', server.name), make('span.detail.state', words)),
