@@ -66,3 +66,9 @@ know that the later process never counted, which needs a third round in every re
 The last writes [waited](simulator.md#large-batches-after-the-fixes) while skips of the time were outdating their IDs. The sum was right, but the wait excused too much. It applied in 12 of 1,200 seeds, all of which
 pass without it, and in those no write was tested while its ID was being outdated: a refusal or a hang there would have gone unseen. Now the writes begin when they did before that change.
 Only one that began in that window and ended *unknown* is excused, and it must succeed when it is made again.
+
+## What is left
+
+- **A voter whose disk hangs still holds up another's restart,** because its answer waits for a sync. Demoting it [was refused](demotion.md#limits), and would not help a group that is idle.
+  With three voters, one of the two answers could go unsynced, since that member would learn the fence again from the other when it restarts. But the fence would then rest on one disk, so the model should check it first.
+- **A seed can still draw a rate limit that is too low for its data.** At the least rate, two minutes carry under 4 MB. No seed of the last batch failed so, but 8208098 takes 93 simulated seconds.

@@ -89,7 +89,19 @@ faults. 6658031 mended the run that differed.
 
 None was a lost write or a stale read. A batch of 2,000, as in CI, would have shown almost none of them.
 
-[rare-seeds.md](rare-seeds.md) tells of the last five, and of those that followed.
+[rare-seeds.md](rare-seeds.md) tells of the last five, and of those that followed. Each later batch was of 51,200 new seeds. Four were stopped early, to begin
+again with the next change. A batch does not say how far it has got, so those are given in CPU time, of which a seed takes about a third of a second.
+
+| First seed | Run on | How far | Failed |
+|---|---|---|---|
+| 8,000,000 | efa073e | Stopped after 5 minutes, with 16 jobs | 8001635: a standing queue again |
+| 8,100,000 | efa073e with 8f5839e and d03b78a, the stricter last writes, and an operator that restarts no superseded server at all | Stopped after 4,370 CPU-seconds | None |
+| 8,200,000 | d20926b with 8f5839e to 950949f | Stopped after 3,646 | 8208098: an outage that waited for the rate limit |
+| 8,300,000 | The same with 5d54c0a | Stopped after 4,470 | None |
+| 8,400,000 | The same with c58cffc | **All 51,200** | **None** |
+
+The last made 120,916,942 calls and 8,689,923 faults in 961,530 simulated seconds, and reached all 181 probes. The operator restarted a superseded server 8 times in it.
+It ran on d20926b with those six commits alone, and says nothing of the other changes since d20926b.
 
 Seed 3833 of CI's batch began to fail by d2fc30e, and there the test was wrong. A fault skipped the time by 810 s, with IDs kept for 600 s. Three of the last writes were dated
 before their clients heard of it, got no answer to their first attempts, and rightly stayed *unknown*. The first correction made the last writes wait after every skip, and an
