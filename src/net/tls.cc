@@ -112,9 +112,9 @@ const BIO_METHOD* TlsSession::Handshake::method() {
   static const BIO_METHOD* const made = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "roamtree");
     BIO_meth_set_read_ex(method, [](BIO* bio, char* into, size_t most, size_t* taken) {
-      std::string_view& input = static_cast<Handshake*>(BIO_get_data(bio))->input;
-      *taken = input.copy(into, most);
-      input.remove_prefix(*taken);
+      std::string_view& rest = static_cast<Handshake*>(BIO_get_data(bio))->input;
+      *taken = rest.copy(into, most);
+      rest.remove_prefix(*taken);
       BIO_clear_retry_flags(bio);
       if (*taken == 0) BIO_set_retry_read(bio);
       return *taken > 0 ? 1 : 0;
