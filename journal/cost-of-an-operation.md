@@ -72,6 +72,35 @@ packed keys leave out what they share. So the rows are unpacked into one buffer.
 **One message at a time** (`net/parse_packet.h`). A packet was parsed into lists of messages, which were cleared, filled and then read, each time from a cold cache. Now each continuation or reply stays in
 the packet's bytes until its turn. The wire is unchanged, and so is the screening of roles.
 
+## Afterwards
+
+4ba65c2 → d42c7f1, side by side on the same cores, with 6 servers each: the mean of two rounds. Dense is 4 clients at 120,000 a second, and sparse is 20 at 75,000.
+**The load average was 90, and p50 was 14 to 29 ms in both builds,** so packets were far fuller than above, and nothing can be said of latency. At higher rates both builds were overloaded.
+The later build also has mirrors, and cheaper writes. The lines in bold are those that this entry's changes aimed at.
+
+| Line | Dense: client | servers | Sparse: client | servers |
+|---|---|---|---|---|
+| Kernel: sending and receiving | 1.58 → 1.55 | 3.52 → 3.78 | 3.45 → 2.65 | 5.06 → 3.25 |
+| Kernel: sleeping, waking and `epoll` | 0.12 → 0.10 | 1.03 → 1.07 | 3.21 → 2.60 | 0.38 → 0.53 |
+| Kernel: the disk, and switching threads | 0.01 → 0.01 | 3.35 → 3.27 | 0.18 → 0.52 | 4.20 → 3.42 |
+| Kernel: the rest | 0.09 → 0.12 | 1.04 → 0.58 | 0.81 → 1.11 | 1.27 → 0.75 |
+| **TLS** | | | 2.18 → 0.50 | 1.77 → 0.86 |
+| **Unnamed frames** | 0.23 → 0.21 | 0.64 → 0.49 | 1.02 → 0.42 | 1.68 → 0.68 |
+| **Rows for the caller** | 0.45 → 0.34 | | 0.93 → 0.55 | |
+| **The engine,** which frees the rows | 1.52 → 1.32 | | 3.18 → 2.74 | |
+| **Protocol Buffers, frames, links and the transport** | 0.75 → 0.74 | 1.98 → 1.72 | 2.64 → 2.60 | 3.70 → 2.88 |
+| The route, the clock and the turn | 0.53 → 0.49 | 0.56 → 0.55 | 2.15 → 2.12 | 0.78 → 0.70 |
+| The walker, with its copies or its mirror | 0.56 → 0.93 | 0.06 → 0.27 | 1.17 → 7.89 | 0.12 → 0.53 |
+| Admitting and reading, at the home | | 1.59 → 1.30 | | 1.75 → 0.65 |
+| Writes, on three replicas | | 3.03 → 2.69 | | 3.54 → 3.07 |
+| The benchmark's own work | 1.29 → 1.52 | | 2.41 → 2.71 | |
+| Total | 7.1 → 7.3 | 16.8 → 15.7 | 23.4 → 26.4 | 24.3 → 17.3 |
+
+Parsing one message at a time gained a client nothing that could be measured. The servers' gain on that line is shared with batched log entries and mirrors.
+**The sparse clients ended up dearer:** the servers were starved of CPU, so the clients mirrored the hot range, and a light client pays several cache misses for each change that it replays.
+
+One client at 500 operations a second, with TLS and before mirrors, in one run on the same busy machine: a lookup's p50 was 0.32 ms before and 0.29 after, and a write's 2.0 and 2.5. Its memory was 12.5 and 13.5 MiB.
+
 ## What was not built, and why
 
 These were judged by the account and by argument.
@@ -83,3 +112,7 @@ These were judged by the account and by argument.
 - **Overlapped descents.** Descending is 0.4 µs of the servers' 11.3, and hot reads are now answered from mirrors.
 - **A denser table of routes** would save a light client about 0.5 µs, and **reading the clock once a turn** about 0.2. These are the next to try in user space.
 - **Datagrams** would avoid TCP's acknowledgements and let one system call serve all peers, but would need their own retransmission, congestion control and TLS.
+
+## Commits
+
+Rows are 93cd892, parsing c8b7b66, and TLS d42c7f1. 0959fc2 added `scripts/account`.

@@ -43,7 +43,7 @@ OpenSSL's calls of `malloc` and `strcmp`.
 | Servers, after | 1.84 | 1.86 | 1.53 |
 
 That profile also showed 0.3 µs at the servers in copying a record's content a byte at a time: GCC 12 does not turn `std::ranges::copy` from a `string_view`
-into `memmove`. That was mended afterwards.
+into `memmove`. That was mended, and [a later pair of runs](cost-of-an-operation.md#afterwards) includes it. All of this is d42c7f1.
 
 ## What keeps it right
 
