@@ -5,7 +5,7 @@ wrong guesses. Figures here are working measurements; those to quote are in [doc
 Each file tells of the code as it was then, under [the names that it had then](layout.md#old-and-new-names), and names its commits. An option without figures was judged by argument alone.
 
 Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches](tree-and-branches.md),
-[fetch-or-ship](fetch-or-ship.md), [old-disks](old-disks.md) and [carriers](carriers.md) are the decisions that shaped the most.
+[fetch-or-ship](fetch-or-ship.md), [old-disks](old-disks.md) and [one-plan](one-plan.md) are the decisions that shaped the most.
 [Some words](#words) recur throughout.
 
 | The index | |
@@ -55,6 +55,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [first-version](first-version.md) | The baseline |
 | [event-loop](event-loop.md) | epoll against Asio and io_uring |
 | [pacing](pacing.md) | How long to let work gather |
+| [one-plan](one-plan.md) | One objective for cuts, joins and moves, and paying for a move before it is made |
 | [hot-ranges](hot-ranges.md) | Cutting by load, and spreading a bulk load |
 | [tail](tail.md) | Why keys that are being appended are left where they are |
 | [overload](overload.md) | Lanes, the lobby, and serving on at three times capacity |

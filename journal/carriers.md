@@ -1,5 +1,7 @@
 # Carriers: where a crowd's hot slices live
 
+**Overturned by [one-plan](one-plan.md).** There are no carriers any more: few homes on quick machines now follow from one objective.
+
 ## The problem, and how it showed
 
 With relays ([relays.md](relays.md)) the fleet served the peak, but at a p99 of 48 to 61 ms, and three openings in

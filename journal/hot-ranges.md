@@ -1,5 +1,7 @@
 # Cutting by load
 
+**Overturned by [one-plan](one-plan.md).** The cutting by load told here has been replaced, and the spreading of bulk loads has not.
+
 ## The problem
 
 In `onsale`, 45% of the traffic falls on one event: 0.9 MB of rows, which the first version leaves on

@@ -1,5 +1,7 @@
 # How many carriers
 
+**Overturned by [one-plan](one-plan.md).** There are no carriers any more: few homes on quick machines now follow from one objective.
+
 ## The problem, and how it showed
 
 The first rule for [carriers](carriers.md) was the obvious one: if they are busy, add more. Offered 3M operations a second, the fleet

@@ -1,6 +1,8 @@
 # The tail of an appended range
 
-Keys that are being appended cannot be spread. [Their home follows them](../src/balance/tail.h), leaves them where they are, and gives away the rest.
+**Overturned by [one-plan](one-plan.md).** The follower of tails is gone: a plan is now judged by traffic that it did not see.
+
+Keys that are being appended cannot be spread. Their home follows them, leaves them where they are, and gives away the rest.
 
 The runs are single ones, on 20 cores of a Xeon whose other 12 ran builds and tests: 12 servers, 100 clients unless stated, and a round trip of 2 ms.
 A p99 is in ms, for reads / writes.

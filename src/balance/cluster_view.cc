@@ -20,10 +20,9 @@ void ClusterView::hear(const pb::Report& report, const pb::Directory& directory,
   const PeerId from = server_id(report.server().address());
   if (present_.size() >= kMaxServers && !is_present(from)) return;
   present_[from] = {.self = report.server(),
-                    .busy = sane(report.busy()),
-                    .work_per_s = sane(report.work_per_s()),
-                    .lag_ms = sane(report.lag_ms()),
-                    .crowded = report.crowded(),
+                    .signal = flow::Signal::from(report.signal()),
+                    .load = sane(report.load().load()),
+                    .work = sane(report.load().work()),
                     .reported_at = now};
   alive_at_[from] = now;
 

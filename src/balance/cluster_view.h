@@ -7,6 +7,7 @@
 #include "balance/settings.h"
 #include "base/clock.h"
 #include "base/ids.h"
+#include "flow/signal.h"
 #include "proto/cluster.pb.h"
 
 namespace roamtree::balance {
@@ -15,10 +16,9 @@ class ClusterView {
  public:
   struct Server {
     pb::Directory::Server self;
-    float busy = 0;
-    float work_per_s = 0;
-    float lag_ms = 0;
-    bool crowded = false;
+    flow::Signal signal;
+    float load = 0;
+    float work = 0;
     Instant reported_at{};
   };
   struct Group {

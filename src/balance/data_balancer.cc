@@ -1,19 +1,14 @@
 #include "balance/data_balancer.h"
 
 #include <algorithm>
-#include <map>
-#include <tuple>
 
 #include "base/probes.h"
-#include "routing/relays.h"
 
 namespace roamtree::balance {
 namespace {
 
-// How many light groups, and how many idle ones, each server is told of.
+// How many light groups each server is told of.
 constexpr size_t kGroupsOffered = 4;
-// In lookups a second: more than cold traffic makes, and small beside a hot home's.
-constexpr float kRelayStrain = 10'000;
 
 // The groups that a server is told of are drawn at random from the best quarter, so that the homes
 // do not all pick the same few.
@@ -44,30 +39,7 @@ void DataBalancer::plan(const pb::Directory& directory) {
 
   std::vector<Sized> open = measure(directory);
   lightest_ = best_quarter(open);
-  if (cluster_view_.is_complete()) give_orders(open);
-  idlest_ = idlest_of(std::move(open), directory);
-}
-
-// A machine's servers share its network, so they are ranked together and only the idlest is
-// offered. The same group is always offered for that server, so that the writes to its hot slices
-// are replicated in the same packets.
-std::vector<DataBalancer::Sized> DataBalancer::idlest_of(std::vector<Sized> open,
-                                                         const pb::Directory& directory) const {
-  std::map<std::string_view, float> strain;
-  for (const auto& [id, server] : cluster_view_.present()) {
-    strain[server.self.machine()] += server.work_per_s * server.busy;
-  }
-  // A surge finds the relays still idle, but they will not stay so.
-  for (const PeerId relay : routing::relay_pool(directory)) {
-    const auto server = cluster_view_.present().find(relay);
-    if (server != cluster_view_.present().end())
-      strain[server->second.self.machine()] += kRelayStrain;
-  }
-  std::ranges::sort(open, {}, [&](const Sized& sized) {
-    return std::tuple(strain[sized.machine], sized.machine, sized.work_per_s, sized.group);
-  });
-  open.erase(std::ranges::unique(open, {}, &Sized::machine).begin(), open.end());
-  return best_quarter(std::move(open));
+  if (cluster_view_.is_complete()) give_orders(std::move(open));
 }
 
 pb::PlannerAdvice DataBalancer::advise(const pb::Report& report) {
@@ -78,11 +50,6 @@ pb::PlannerAdvice DataBalancer::advise(const pb::Report& report) {
     if (entry != orders_.end()) *planner_advice.add_orders() = entry->second.order;
   }
   for (const Sized& light : draw_from(lightest_)) planner_advice.add_light_groups(raw(light.group));
-  for (const Sized& idle : draw_from(idlest_)) {
-    pb::PlannerAdvice::IdleGroup& listed = *planner_advice.add_idle_groups();
-    listed.set_group(raw(idle.group));
-    listed.set_work_per_s(idle.work_per_s);
-  }
   return planner_advice;
 }
 
@@ -96,12 +63,11 @@ std::vector<DataBalancer::Sized> DataBalancer::measure(const pb::Directory& dire
     if (id == kTopGroup || !group.founded() || heard == nullptr) continue;
     total_pages += heard->report.pages();
     measured++;
-    const auto home = cluster_view_.present().find(heard->leader);
     // A group that is copying itself to a new member has enough to do.
-    if (!cluster_view_.led(id) || home == cluster_view_.present().end() || !group.leaving().empty())
-      continue;
-    open.push_back(
-        {id, heard->report.pages(), home->second.self.machine(), home->second.work_per_s});
+    if (cluster_view_.led(id) && cluster_view_.is_present(heard->leader) &&
+        group.leaving().empty()) {
+      open.push_back({id, heard->report.pages()});
+    }
   }
   mean_pages_ = measured == 0 ? 0 : total_pages / measured;
   std::ranges::stable_sort(open, {}, &Sized::pages);

@@ -26,10 +26,6 @@ class DataBalancer {
   struct Sized {
     GroupId group;
     uint64_t pages;
-    // The machine and the load of the group's leader. The name is valid only while the plan is
-    // being made.
-    std::string_view machine;
-    float work_per_s;
   };
   struct Order {
     pb::PlannerAdvice::Order order;
@@ -42,7 +38,6 @@ class DataBalancer {
 
   // Returns the groups that can give and take, the lightest first.
   std::vector<Sized> measure(const pb::Directory& directory);
-  std::vector<Sized> idlest_of(std::vector<Sized> open, const pb::Directory& directory) const;
   // Notes the order's progress, and says whether it has been carried out or has lapsed.
   bool has_ended(Order& order) const;
   void give_orders(std::vector<Sized> open);
@@ -57,7 +52,6 @@ class DataBalancer {
   // When each group's last order ended; kNever while it has one.
   absl::btree_map<GroupId, Instant> engaged_until_;
   std::vector<Sized> lightest_;
-  std::vector<Sized> idlest_;
 };
 
 }  // namespace roamtree::balance

@@ -1,79 +1,49 @@
-// Where in the key space a home's recent work has fallen: a sample of its keys, round by round.
+// Where in the key space a server's work has fallen lately, and which keys its scans have crossed.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "balance/tail.h"
 #include "base/keys.h"
 
 namespace roamtree::balance {
 
-// Work is counted in lookups. A write costs its home about three.
-inline constexpr uint32_t kReadWork = 1;
-inline constexpr uint32_t kWriteWork = 3;
-
-struct HotSpot {
-  KeyRange range;
-  // In one round.
-  float work = 0;
-};
-
-// Where a branch may be cut.
-class Cuts {
- public:
-  virtual ~Cuts() = default;
-  // The largest slice that could be moved now, from the leaf that holds `key` on, if any could.
-  virtual std::optional<KeyRange> reach(const std::string& key) const = 0;
-  // The low fence of that leaf; "" if it is not at hand.
-  virtual std::string_view fence_before(const std::string& key) const = 0;
-};
+// So small a share of a server's time is no reason either to spread a range or to keep it in place.
+inline constexpr float kNegligibleWork = 0.02F;
 
 class Heat {
  public:
-  void note(std::string_view key, uint32_t work) {
-    gathering_.work += work;
-    credit_ += work;
-    if (credit_ >= stride_) sample(key);
-  }
-  void end_round();
+  // Adds an operation. If it is a scan, it would cross a boundary at any key in `crossed`.
+  void add(std::string key, float work) { work_.add(std::move(key), work); }
+  void add_crossing(KeyRange crossed, float work);
+  // Call this after the last addition, and before the first question.
+  void finish();
 
-  // These speak of the last round that ended.
-  float work() const { return last_.work; }
-  // Unless the work has leapt, so that the round before says little of where it falls now.
-  bool is_steady() const { return last_.work <= kMostGrowth * before_last_.work; }
-  float work_within(const KeyRange& range) const { return last_.work_within(range); }
-
-  bool has_tail_in(const KeyRange& range) const { return tail_.overlaps(range); }
-
-  // A hot spot has been hot for two rounds, and is no part of a tail. The one with the most work,
-  // up to `most`.
-  std::optional<HotSpot> hottest(float most, const Cuts& cuts) const;
-  // All those with `least`, the hottest first. None has over `most`, unless it is a single leaf.
-  std::vector<HotSpot> hot_spots(float least, float most, const Cuts& cuts) const;
+  float work_within(const KeyRange& range) const;
+  // The work of the scans that would cross a boundary at this key.
+  float work_crossing(const std::string& key) const;
 
  private:
-  static constexpr float kMostGrowth = 3;
+  // Amounts at keys, and the sum of those below any key.
+  class Sums {
+   public:
+    void add(std::string key, float amount) { entries_.push_back({std::move(key), amount}); }
+    void finish();
+    // "" stands for the end of the key space.
+    double below(std::string_view high) const;
 
-  struct Round {
-    float work = 0;
-    // Sorted once the round has ended.
-    std::vector<std::string> keys;
-
-    float work_within(const KeyRange& range) const;
+   private:
+    struct Entry {
+      std::string key;
+      // Once finished, this includes the amounts of all earlier entries.
+      double amount = 0;
+    };
+    std::vector<Entry> entries_;
   };
 
-  std::optional<HotSpot> spot_from(const std::string& key, float most, const Cuts& cuts) const;
-  void sample(std::string_view key);
-
-  Round gathering_;
-  Round last_;
-  Round before_last_;
-  Tail tail_;
-  // One key is sampled for this much work.
-  uint32_t stride_ = 1;
-  uint32_t credit_ = 0;
+  Sums work_;
+  // Rises where a scan's range begins, and falls where it ends.
+  Sums crossing_;
 };
 
 }  // namespace roamtree::balance

@@ -102,7 +102,7 @@ pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& d
                                 Instant now) {
   cluster_view_.hear(report, directory, now);
   pb::PlannerAdvice planner_advice = data_balancer_.advise(report);
-  carriers_.advise(server_id(report.server().address()), planner_advice);
+  offers_.advise(server_id(report.server().address()), planner_advice);
   planner_advice.set_directory_version(directory.version());
   return planner_advice;
 }
@@ -124,7 +124,7 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
   cluster_view_.advance(directory, now);
   stalls_.update(directory);
   data_balancer_.plan(directory);
-  carriers_.plan(directory);
+  offers_.plan(directory);
 
   pb::Directory next = directory;
   record_progress(next);

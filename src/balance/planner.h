@@ -12,10 +12,10 @@
 #include <utility>
 #include <vector>
 
-#include "balance/carriers.h"
 #include "balance/cluster_view.h"
 #include "balance/data_balancer.h"
 #include "balance/layout.h"
+#include "balance/offers.h"
 #include "balance/settings.h"
 #include "balance/stall_detector.h"
 #include "base/random.h"
@@ -54,7 +54,7 @@ class Planner {
   ClusterView cluster_view_;
   StallDetector stalls_{settings_, cluster_view_};
   DataBalancer data_balancer_;
-  Carriers carriers_{settings_.carriers, cluster_view_};
+  Offers offers_{cluster_view_};
   std::set<std::string> to_drain_;
   // The last directory version, and set of present servers, for which no move would even out the
   // replicas. It is cached because, where zones are unequal, finding that out means trying every

@@ -12,24 +12,7 @@ namespace roamtree::balance {
 // Bounds every table of servers. Ten times the largest cluster that the planner is tested on.
 inline constexpr size_t kMaxServers = 10000;
 
-struct CarrierSettings {
-  // There are carriers for this long after any server last said that it was crowded.
-  Duration memory = 5s;
-  // This often, one may be added or retired.
-  Duration review_interval = 2s;
-  // The share of its time that the median carrier should be working. The rest is for surges.
-  float least_busy = 0.45F;
-  float most_busy = 0.65F;
-  // In lookups a second: over ten times what a cold server does at the reference peak.
-  float least_hot_work_per_s = 30'000;
-  float harmless_lag_ms = 1.5F;
-  // One that was retired is the last to be chosen again for this long.
-  Duration rest = 60s;
-};
-
 struct Settings {
-  CarrierSettings carriers;
-
   // With three replicas each, this puts a server in about a dozen groups.
   size_t groups_per_server = 4;
 

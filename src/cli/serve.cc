@@ -126,7 +126,7 @@ server::ServerSettings server_settings(const ServeRequest& request) {
     return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   };
   settings.replica.trust_disk = request.trust_disk;
-  if (request.lend_above) settings.home.busy_limit = static_cast<float>(*request.lend_above);
+  if (request.lend_above) settings.home.comfortable_load = static_cast<float>(*request.lend_above);
   if (request.relay_callers) settings.home.crowd_callers = *request.relay_callers;
   if (request.relay_above) {
     settings.home.crowd_packets_per_s = static_cast<float>(*request.relay_above);

@@ -92,8 +92,9 @@ std::vector<CLI::Option*> add_tuning_flags(CLI::App& command, ServeRequest& requ
                      "Add this to every link's round trip, for experiments"),
           add_parsed(command, "--pace-ms", "MS", request.pace_ms, between(0.0, 20.0),
                      "The time between turns under load (default: 1; 0 never pauses)"),
-          add_parsed(command, "--lend-above", "SHARE", request.lend_above, between(0.0, 1.0),
-                     "Give hot keys away when busier than this (default: 0.6; 1 never does)"),
+          add_parsed(
+              command, "--lend-above", "SHARE", request.lend_above, between(0.0, 1.0),
+              "Consider giving hot keys away when busier than this (default: 0.5; 1 never does)"),
           add_parsed(command, "--relay-above", "N", request.relay_above, between(0.0, 1e9),
                      "Ask for relays beyond so many thin packets a second (default: 15000)"),
           add_parsed(command, "--relay-callers", "N", request.relay_callers, between(1, 512),

@@ -126,10 +126,7 @@ pb::Report Reporter::compose() const {
   *report.mutable_server() = settings_.self();
   report.set_directory_version(directory_.get().version());
   transport_.meter().signal().state_with_rates(*report.mutable_signal());
-  report.set_busy(load_.busy);
-  report.set_work_per_s(load_.expected_per_s());
-  report.set_lag_ms(load_.lag_ms);
-  report.set_crowded(load_.crowded);
+  if (load_meter_ != nullptr) *report.mutable_load() = load_meter_->describe();
   for (replica::Replica* replica : host_.replicas()) {
     if (replica->can_serve()) *report.add_groups() = describe(*replica);
   }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "balance/load.h"
+#include "balance/load_meter.h"
 #include "control/planner_runner.h"
 #include "net/transport.h"
 #include "replica/host.h"
@@ -32,6 +33,8 @@ class Reporter {
   void pass_on(const pb::Report& report);
   void receive(PeerId from, const pb::NotPlanner& refusal);
 
+  // It must outlive the reporter's last tick.
+  void set_load_meter(const balance::LoadMeter& meter) { load_meter_ = &meter; }
   void set_load(const balance::Load& load) { load_ = load; }
   const balance::Load& load() const { return load_; }
   // Empty once the planner has left several reports unanswered.
@@ -52,6 +55,7 @@ class Reporter {
   routing::Directory& directory_;
   PlannerRunner& local_planner_;
 
+  const balance::LoadMeter* load_meter_ = nullptr;
   balance::Load load_;
   Instant report_at_{};
   // The reports sent since the server that they now go to last answered directly.

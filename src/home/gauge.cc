@@ -7,16 +7,8 @@ namespace roamtree::home {
 namespace {
 
 constexpr float kSaturated = 0.85F;
-// Saturation that has lasted this many rounds is more than a backlog.
-constexpr int kRoundsUntilStuck = 20;
-// What is left of a promise after each round. The work shows in the measurements within three.
-constexpr float kPromiseDecay = 0.7F;
-// A relay does about as much with a continuation as a home does with a lookup.
-constexpr float kRelayWork = 1;
-// A relay saves nothing on packets that already hold this many operations,
+// A relay saves nothing on packets that already hold this many operations.
 constexpr float kFullPacket = 4;
-// and none is asked for unless some server, with under this share of the home's work, has time.
-constexpr float kIdleShare = 0.3F;
 // Once asked for, relays are kept until the reasons have weakened by this factor.
 constexpr float kCrowdHysteresis = 2;
 constexpr float kBusyPacketCost = 2;
@@ -32,41 +24,25 @@ void Gauge::note_turn(Duration length) {
   waiting_ += seconds * seconds / 2;
 }
 
-void Gauge::end_round(std::span<Home* const> homes, Instant now) {
-  measure(homes, now);
+void Gauge::end_round(Instant now) {
+  measure(now);
   judge_crowd();
 }
 
-float Gauge::crowded_busy_limit() const {
-  return std::lerp(settings_.crowded_busy_limit, 1.0F, planner_advice_.handicap());
-}
-
-bool Gauge::is_saturated() const { return congested_ || busy_in_round_ > kSaturated; }
-
-bool Gauge::is_stuck() const { return saturated_rounds_ >= kRoundsUntilStuck; }
-
-void Gauge::measure(std::span<Home* const> homes, Instant now) {
+void Gauge::measure(Instant now) {
   round_seconds_ = static_cast<float>((now - std::exchange(round_began_, now)) / 1.0s);
   const Duration busy_time = settings_.busy_time();
   const auto busy = static_cast<float>((busy_time - std::exchange(busy_before_, busy_time)) / 1.0s);
   const uint64_t in_all = walker_.counters().relayed + walker_.counters().mirrored_reads;
   const auto relayed = static_cast<float>(in_all - std::exchange(relayed_before_, in_all));
-  float work = kRelayWork * relayed;
-  for (Home* home : homes) {
-    home->heat().end_round();
-    work += home->heat().work();
-  }
+  const float work = relayed + static_cast<float>(counters_.arrivals - counted_before_.arrivals);
   busy_in_round_ = std::min(busy / round_seconds_, 1.0F);
   load_.busy = (load_.busy + busy_in_round_) / 2;
-  saturated_rounds_ = load_.busy > kSaturated ? saturated_rounds_ + 1 : 0;
   const float lag_ms = std::min(1000 * std::exchange(waiting_, 0) / round_seconds_, kMostLagMs);
   load_.lag_ms += (lag_ms - load_.lag_ms) * std::min(round_seconds_ / kLagSeconds, 1.0F);
-  load_.work_per_s = (load_.work_per_s + work / round_seconds_) / 2;
-  load_.relayed_per_s = (load_.relayed_per_s + relayed / round_seconds_) / 2;
   const uint64_t packets = transport_.traffic().packets_received;
   load_.work_per_packet =
       work / static_cast<float>(1 + packets - std::exchange(packets_before_, packets));
-  load_.promised_per_s *= kPromiseDecay;
 }
 
 void Gauge::judge_crowd() {
@@ -74,21 +50,14 @@ void Gauge::judge_crowd() {
   const auto arrivals = static_cast<float>(counters_.arrivals - before.arrivals);
   const auto packets = static_cast<float>(counters_.bundles - before.bundles);
   const float lenience = load_.crowded ? kCrowdHysteresis : 1;
-  const auto is_idle = [&](const pb::PlannerAdvice::IdleGroup& idle) {
-    return idle.work_per_s() < kIdleShare * load_.work_per_s;
-  };
   // A server that is busy already cannot afford as many.
-  const float cost = load_.busy > settings_.busy_limit ? kBusyPacketCost : 1;
+  const float cost = load_.busy > settings_.comfortable_load ? kBusyPacketCost : 1;
   const auto callers = static_cast<float>(std::exchange(callers_, {}).count());
-  load_.crowded =
-      lenience * callers >= static_cast<float>(settings_.crowd_callers) &&
-      cost * lenience * packets > settings_.crowd_packets_per_s * round_seconds_ &&
-      (arrivals < lenience * kFullPacket * packets || (load_.crowded && is_saturated())) &&
-      (load_.crowded || std::ranges::any_of(planner_advice_.idle_groups(), is_idle));
-  // Even a cold server shares its machine with one that has no time for its wake-ups.
-  if (load_.crowded || !planner_advice_.carriers().empty()) {
-    transport_.keep_pace(walker_.relays().pace());
-  }
+  load_.crowded = lenience * callers >= static_cast<float>(settings_.crowd_callers) &&
+                  cost * lenience * packets > settings_.crowd_packets_per_s * round_seconds_ &&
+                  (arrivals < lenience * kFullPacket * packets ||
+                   (load_.crowded && (congested_ || busy_in_round_ > kSaturated)));
+  if (load_.crowded) transport_.keep_pace(walker_.relays().pace());
 }
 
 }  // namespace roamtree::home

@@ -7,16 +7,6 @@
 #include "base/probes.h"
 
 namespace roamtree::home {
-namespace {
-
-void note_work(const pb::Continuation& continuation, balance::Heat& heat) {
-  if (!continuation.has_check() && !walk::is_load(continuation)) {
-    heat.note(continuation.key(),
-              continuation.has_write() ? balance::kWriteWork : balance::kReadWork);
-  }
-}
-
-}  // namespace
 
 Home::Home(replica::Replica& replica, const group::Group& group, const Settings& settings,
            const ServerParts& server)
@@ -33,10 +23,8 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
               transport_.self(), settings.scan_window_bytes),
       mover_(settings, leadership_, server.move_channel, walker_.routes(), clock_, transport_,
              server.recorder, server.counters),
-      receiver_(leadership_, server.move_channel, server.load, clock_, settings.most_time_apart,
-                settings.catching_up),
-      balancer_(settings, settings, leadership_, mover_, heat_, walker_, server.planner_advice,
-                server.random, settings.node_bytes, settings.tidy_interval),
+      receiver_(leadership_, server.move_channel, mover_, server.meter, settings.most_time_apart),
+      order_follower_(settings, leadership_, mover_, server.meter, server.planner_advice),
       spreader_(settings, leadership_, mover_, server.planner_advice),
       waiting_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       held_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
@@ -46,7 +34,6 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
                    settings.tidy_interval) {}
 
 void Home::take(pb::Continuation& continuation) {
-  if (leadership_.group().id() != kTopGroup) note_work(continuation, heat_);
   if (!continuation.has_check() && mover_.is_held(walk::position_of(continuation))) {
     held_due_ = std::min(held_due_, held_.add(continuation));
   } else if (!run(continuation)) {
@@ -150,7 +137,7 @@ Instant Home::turn() {
   receiver_.turn();
   mirror_service_.turn(now);
   Instant wake = maintenance_.turn(now);
-  if (leadership_.group().id() != kTopGroup) wake = std::min(wake, balancer_.turn(now));
+  if (leadership_.group().id() != kTopGroup) wake = std::min(wake, order_follower_.turn(now));
   wake = std::min(wake, mover_.turn(now));
   wake = std::min(wake, release_held(now));
   wake = std::min(wake, retry_waiting());

@@ -13,9 +13,9 @@
 #include "home/leadership.h"
 #include "home/maintenance.h"
 #include "home/mirror_service.h"
-#include "home/move/balancer.h"
 #include "home/move/load_spreader.h"
 #include "home/move/mover.h"
+#include "home/move/order_follower.h"
 #include "home/move/receiver.h"
 #include "home/reader.h"
 #include "home/wait_queue.h"
@@ -39,7 +39,7 @@ class Home {
     Responder& responder;
     balance::Recorder& recorder;
     Counters& counters;
-    balance::Load& load;
+    balance::LoadMeter& meter;
     ExpiryBudget& expiry_budget;
     std::shared_ptr<WaitBudget> wait_budget;
   };
@@ -74,7 +74,7 @@ class Home {
   ChangeFeeds& feeds() { return mirror_service_.feeds(); }
   Mover& mover() { return mover_; }
   const Mover& mover() const { return mover_; }
-  balance::Heat& heat() { return heat_; }
+  tree::NodeSource& nodes() const { return leadership_.nodes(); }
 
  private:
   // Returns false if the continuation must wait.
@@ -91,13 +91,12 @@ class Home {
   OutageTracker& outages_;
 
   Leadership leadership_;
-  balance::Heat heat_;
   Expirer expirer_;
   MirrorService mirror_service_;
   Reader reader_;
   Mover mover_;
   Receiver receiver_;
-  Balancer balancer_;
+  OrderFollower order_follower_;
   LoadSpreader spreader_;
   // Continuations that are retried at every turn.
   WaitQueue waiting_;

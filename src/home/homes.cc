@@ -43,10 +43,8 @@ Instant Homes::turn() {
   }
   const Instant now = clock_.now();
   recorder_.note_turn(clock_, now, last_turn);
-  if (gauge_.is_due(now)) {
-    gauge_.end_round(homes, now);
-    shedder_.act(homes, now);
-  }
+  if (gauge_.is_due(now)) gauge_.end_round(now);
+  if (load_meter_.end_turn(now)) load_balancer_.act(homes, now);
   outages_.check(now);
   wait_budget_->retry_until = now + settings_.max_retry_time;
   Instant wake = election_queue_.retry([this](pb::Continuation& waiting) {
@@ -81,10 +79,12 @@ bool Homes::take(pb::Continuation& continuation) {
     note_work(continuation.has_check() ? Work::kCheckAtHome : Work::kAtHome);
     if (std::exchange(last_caller_, caller) != caller) {
       counters_.bundles++;
-      // Carriers, and a crowded home's tolerance of its load, suit only callers that use relays.
       if (walk::policy_of(continuation) == Policy::kAdaptive) gauge_.note_caller(caller);
     }
-    if (group != kTopGroup) recorder_.note_arrival(continuation);
+    if (group != kTopGroup) {
+      recorder_.note_arrival(continuation);
+      load_meter_.note(continuation);
+    }
     home->take(continuation);
   } else if (awaits_leader(group)) {
     RT_REACHED("home: a continuation waited for an election");
@@ -108,9 +108,8 @@ bool Homes::awaits_leader(GroupId group) const {
 }
 
 bool Homes::is_busy() const {
-  return load_.busy > gauge_.crowded_busy_limit() &&
-         load_.work_per_packet >= settings_.full_relay_packet &&
-         load_.relayed_per_s >= planner_advice_.least_relayed_per_s();
+  return load_.busy > settings_.crowded_busy_limit &&
+         load_.work_per_packet >= settings_.full_relay_packet;
 }
 
 void Homes::explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) {
@@ -128,7 +127,7 @@ Home* Homes::update_home(replica::Replica& replica) {
   if (machine.home() == nullptr && replica.leads()) {
     const Home::ServerParts parts{clock_,          random_,     transport_,    directory_,
                                   planner_advice_, walker_,     move_channel_, outages_,
-                                  responder_,      recorder_,   counters_,     load_,
+                                  responder_,      recorder_,   counters_,     load_meter_,
                                   expiry_budget_,  wait_budget_};
     machine.set_home(std::make_unique<Home>(replica, machine.group(), settings_, parts));
   }

@@ -1,11 +1,12 @@
 // All the homes on one server, and the walker that carries continuations to and from them.
 //
 // This opens a Home when one of the server's replicas begins to lead, and closes it when that term
-// ends. It owns what the homes share, and measures and sheds the load of the server as a whole.
+// ends. It owns what the homes share, and measures and balances the load of the server as a whole.
 #pragma once
 
+#include "home/gauge.h"
 #include "home/group_state_machine.h"
-#include "home/move/shedder.h"
+#include "home/move/load_balancer.h"
 #include "replica/host.h"
 #include "walk/walker.h"
 
@@ -28,6 +29,7 @@ class Homes final : private walk::LocalHomes {
   void reset_time();
   balance::Recorder& recorder() { return recorder_; }
   const balance::Load& load() const { return load_; }
+  const balance::LoadMeter& load_meter() const { return load_meter_; }
   const Counters& counters() const { return counters_; }
   std::vector<pb::Outage> outages() const { return outages_.report(); }
 
@@ -58,8 +60,11 @@ class Homes final : private walk::LocalHomes {
   MoveChannel move_channel_;
   OutageTracker outages_;
   Responder responder_{walker_, outages_, load_, counters_};
-  Gauge gauge_{settings_, load_, counters_, planner_advice_, walker_, transport_};
-  Shedder shedder_{settings_, load_, planner_advice_, gauge_};
+  Gauge gauge_{settings_, load_, counters_, walker_, transport_};
+  balance::LoadMeter load_meter_{settings_.meter, transport_.meter().signal(), planner_advice_,
+                                 clock_, random_};
+  LoadBalancer load_balancer_{settings_, load_meter_,   planner_advice_,
+                              walker_,   move_channel_, transport_.self()};
   // Continuations for groups that are electing a leader.
   WaitQueue election_queue_{settings_, wait_budget_, clock_, responder_, outages_};
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "balance/load_meter.h"
 #include "base/clock.h"
 #include "group/retry_records.h"
 
@@ -79,26 +80,13 @@ struct MoveSettings {
 struct LoadSettings {
   // After a turn of more than this much work, callers are asked to send less at once.
   Duration long_turn = 6ms;
-  // How often a server weighs its load. A surge is acted on at the end of its second round.
-  Duration heat_round = 50ms;
-  // A server that works for more than this share of its time lends hot slices to others.
-  float busy_limit = 0.6F;
+  // See balance/plan.h.
+  float comfortable_load = balance::PlanSettings{}.comfortable_load;
+  balance::MeterSettings meter;
   // Relays and the homes behind them each cost every one of the others a packet a turn, so more of
   // either is a cure only for those that are busier than this with packets that are already full.
   float crowded_busy_limit = 0.8F;
-  float full_home_packet = 10;
   float full_relay_packet = 4;
-  // One that is that busy with less work than this has some other trouble, which spreading its keys
-  // would only pass around.
-  float least_hot_work_per_s = 20'000;
-  // While there are carriers, they are given any slice that makes this much work a second, in
-  // pieces that make up to so much.
-  float least_carried_work_per_s = 1500;
-  float piece_work_per_s = 15000;
-  // How long a carrier is left to clear the backlog of such a piece, before it may lend again.
-  Duration catching_up = 600ms;
-  // A lent slice that makes less work a second than this has cooled.
-  float cool_work_per_s = 200;
   // A server that callers send this many thin packets a second asks them to use relays.
   float crowd_packets_per_s = 15'000;
   // A home can bear a packet a pace from each of fewer callers than this, and then every server had
@@ -130,7 +118,8 @@ struct Settings : WaitSettings, MoveSettings, LoadSettings {
   size_t max_logged_bytes = 32 << 20;
   // A follower passes nothing on to a leader that has been silent this long: over two heartbeats.
   Duration leader_silence = 150ms;
-  // How often a home looks for old retry records, and for branches too small to stand alone.
+  // How often a home looks for old retry records. A branch that is too small to stand alone is
+  // joined to its neighbour after twice this time.
   Duration tidy_interval = 2s;
   // A scan sends this much and then waits to be asked for more.
   uint32_t scan_window_bytes = 256 << 10;

@@ -42,6 +42,7 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
       operation_admission_(clock_, settings.max_operations_per_turn, settings.max_admission_time),
       control_admission_(clock_, random, settings.max_control_time) {
   control_plane_.set_describer(std::bind_front(&Server::describe_self, this));
+  control_plane_.set_load_meter(homes_.load_meter());
 }
 
 void Server::receive(LinkId from, std::string_view bytes) {
@@ -116,7 +117,7 @@ Instant Server::run_due_work() {
   clock_.follow_jump_if_correction([this] { return time_sources(); });
   replicas_.apply();
   salvage_.turn();
-  // Relays and carriers are chosen by their lag, and a slow network makes callers wait as well.
+  // Relays are chosen by their lag, and a slow network makes callers wait as well.
   balance::Load load = homes_.load();
   load.lag_ms += static_cast<float>(control_plane_.remoteness() / 1.0ms);
   control_plane_.set_load(load);

@@ -235,17 +235,15 @@ NetworkConditions draw_storm(Dice& dice, NetworkConditions storm) {
 
 // Simulated work takes no time, so servers are told that each turn took some.
 void draw_load(Dice& dice, home::Settings& home) {
-  home.heat_round = dice.time(50ms, 500ms);
-  home.busy_limit = static_cast<float>(dice.number(0.05, 0.9));
-  home.crowded_busy_limit = home.busy_limit;
-  home.full_home_packet = 0;
+  home.meter.longest_round = dice.time(50ms, 500ms);
+  home.comfortable_load = static_cast<float>(dice.number(0.05, 0.9));
+  home.crowded_busy_limit = home.comfortable_load;
   home.full_relay_packet = 0;
   home.crowd_callers = 1;
-  home.least_hot_work_per_s = 0;
-  home.cool_work_per_s = static_cast<float>(dice.number(1, 200));
+  home.meter.least_cost = dice.time(100us, 30ms);
   home.crowd_packets_per_s = static_cast<float>(dice.number(1, 200));
-  home.least_carried_work_per_s = static_cast<float>(dice.number(1, 200));
-  home.piece_work_per_s = static_cast<float>(dice.number(1, 500));
+  home.meter.work_per_round = dice.time(20ms, 200ms);
+  home.meter.shortest_round = dice.time(10ms, 50ms);
   home.long_turn = dice.time(500us, 20ms);
   home.busy_time = [total = Duration(0), step = dice.time(10us, 3ms)]() mutable {
     return total += step;
@@ -347,7 +345,6 @@ FaultModel FaultModel::draw(uint64_t seed) {
   model.longest_stall = dice.time(10ms, 1s);
 
   draw_load(dice, model.cluster.server.home);
-  model.cluster.server.control_plane.placement.carriers.least_hot_work_per_s = 0;
   for (client::EngineSettings& client : model.clients) client.lanes = draw_lanes(dice);
   model.founding_faults = draw_founding_faults(dice);
   if (dice.chance(0.15)) model.workload.most_load_rows = model.workload.keys;

@@ -1,5 +1,5 @@
-// Who counts as a crowd, for which a home asks for relays and the planner names carriers; and what
-// becomes of a crowd's reads when its relay or their home hangs.
+// Who counts as a crowd, for which a home asks for relays; and what becomes of a crowd's reads when
+// its relay or their home hangs.
 #include <gtest/gtest.h>
 
 #include "routing/relays.h"
@@ -34,7 +34,6 @@ TEST(Relays, AreAskedOfManyCallersOnly) {
   EXPECT_FALSE(makes_a_crowd(Policy::kAdaptive, kCrowd / 2));
 }
 
-// Or their hot keys would be gathered on a few carriers, with no relays to spare those the packets.
 TEST(Relays, AreNotCountedOnForCallersThatUseNone) {
   EXPECT_FALSE(makes_a_crowd(Policy::kRoute, 2 * kCrowd));
   EXPECT_FALSE(makes_a_crowd(Policy::kRepeat, 2 * kCrowd));

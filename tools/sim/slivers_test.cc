@@ -2,15 +2,10 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "base/probes.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
 namespace {
-
-uint64_t moves_so_far() {
-  return Probe::counts().at("balance: a sliver or a cooled slice was given back");
-}
 
 TEST(Slivers, ARowOfThemIsJoinedInAboutOneMoveEach) {
   constexpr int kSlivers = 100;
@@ -23,17 +18,19 @@ TEST(Slivers, ARowOfThemIsJoinedInAboutOneMoveEach) {
     for (int seat = 0; seat < kSlivers; seat++) {
       ASSERT_TRUE(alice.put(key(seat), std::string(100, 'v')).ok());
     }
-    const uint64_t before = moves_so_far();
+    const auto moves_so_far = [&] { return total_of("moves", cluster); };
+    double begun = 0;
     for (int seat = 0; seat < kSlivers; seat++, cluster.wait(20ms)) {
-      cluster.begin_move({key(seat), key(seat + 1)}, cluster.world().random.pick(groups));
+      if (cluster.begin_move({key(seat), key(seat + 1)}, cluster.world().random.pick(groups)))
+        begun++;
     }
 
     cluster.wait(30s);
-    const uint64_t moves = moves_so_far() - before;
+    const double moves = moves_so_far() - begun;
     EXPECT_GT(moves, kSlivers / 2) << "seed " << seed;
     EXPECT_LT(moves, kSlivers * 2) << "seed " << seed;
     cluster.wait(10s);
-    EXPECT_EQ(moves_so_far() - before, moves) << "seed " << seed;
+    EXPECT_EQ(moves_so_far() - begun, moves) << "seed " << seed;
     expect_all_to_be_well(cluster);
   }
 }

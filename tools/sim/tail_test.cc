@@ -14,7 +14,8 @@ ClusterSettings with_large_orders() {
   return settings;
 }
 
-class Appends : public testing::Test {
+// The parameter says whether the keys descend.
+class Appends : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override { found_on_a_quick_network(cluster); }
 
@@ -30,27 +31,24 @@ class Appends : public testing::Test {
     }
   }
 
+  // Above the old rows, or below them.
+  static std::string key_at(uint64_t us) {
+    return GetParam() ? fmt::format("+{:09}", 100'000'000 - us) : fmt::format("{:09}", us);
+  }
+
   // Four a millisecond, each up to 100 ms late.
   void append_for(Duration length) {
     for (Duration passed{}; passed < length; passed += 1ms, time_us += 1000) {
       for (int call = 0; call < 4; call++) {
         alice.begin({.kind = check::Kind::kPut,
-                     .key = fmt::format("{:09}", time_us - random.below(100'000)),
+                     .key = key_at(time_us - random.below(100'000)),
                      .value = fmt::format("{:0200}", random.next())});
       }
       cluster.wait(1ms);
     }
   }
 
-  double total(std::string_view counter) {
-    double sum = 0;
-    for (SimulatedServer& server : cluster.servers()) {
-      for (const auto& [name, value] : server.process().counters()) {
-        if (name == counter) sum += value;
-      }
-    }
-    return sum;
-  }
+  double total(std::string_view counter) { return total_of(counter, cluster); }
 
   Cluster cluster{with_large_orders()};
   SimulatedClient& alice = cluster.add_client();
@@ -58,7 +56,9 @@ class Appends : public testing::Test {
   uint64_t time_us = 1'000'000;
 };
 
-TEST_F(Appends, AreNotCaughtUpWithByTheBalancer) {
+INSTANTIATE_TEST_SUITE_P(, Appends, testing::Bool());
+
+TEST_P(Appends, AreNotCaughtUpWithByTheBalancer) {
   load_old_rows();
   append_for(400ms);
   const double moves = total("moves");

@@ -79,6 +79,17 @@ inline GroupId group_other_than(std::initializer_list<GroupId> taken, Cluster& c
       groups, [&](GroupId group) { return std::ranges::count(taken, group) == 0; });
 }
 
+// One of Server::counters, summed over the servers.
+inline double total_of(std::string_view counter, Cluster& cluster) {
+  double sum = 0;
+  for (SimulatedServer& server : cluster.servers()) {
+    for (const auto& [name, value] : server.process().counters()) {
+      if (name == counter) sum += value;
+    }
+  }
+  return sum;
+}
+
 // How a story ends.
 inline void expect_all_to_be_well(Cluster& cluster) {
   EXPECT_EQ(cluster.wait_until_healthy(), "");

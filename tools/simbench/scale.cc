@@ -39,14 +39,8 @@ void scale_settings(double scale, server::ServerSettings& server, client::Engine
   divide(server.walker.ranges.reads_remembered);
   divide(client.walker.ranges.reads_remembered);
   home.feeds.ns_per_byte *= static_cast<float>(scale);
-  divide(home.full_home_packet);
   divide(home.full_relay_packet);
-  divide(home.least_hot_work_per_s);
-  divide(home.least_carried_work_per_s);
-  divide(home.piece_work_per_s);
-  divide(home.cool_work_per_s);
   divide(home.crowd_packets_per_s);
-  divide(server.control_plane.placement.carriers.least_hot_work_per_s);
   divide(client.lanes.first_width);
   divide(client.lanes.least_width);
 }

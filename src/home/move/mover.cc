@@ -12,12 +12,6 @@ namespace {
 // How many times a question is repeated before an unsealed move is given up.
 constexpr int kMostQuestions = 3;
 
-pb::Handover::Reason reason_for(const Purpose& purpose) {
-  if (!purpose.lent) return pb::Handover::BALANCE;
-  if (purpose.burden.gathering()) return pb::Handover::GATHERED;
-  return purpose.burden.work_per_s() > 0 ? pb::Handover::HOT : pb::Handover::COOLED;
-}
-
 }  // namespace
 
 void Mover::Move::enter(Stage next) {
@@ -50,32 +44,12 @@ bool Mover::begin(const KeyRange& range, GroupId target, const Purpose& purpose)
   return true;
 }
 
-std::optional<KeyRange> Mover::reach(const std::string& key) const {
-  const group::OwnedBranch* owned_branch = leadership_.group().owned_branches().find(Position{key});
-  const std::string low(fence_before(key));
-  if (owned_branch == nullptr || !owned_branch->branch.range.contains(low) ||
-      is_leaving(Position{low})) {
-    return std::nullopt;
-  }
-  const std::optional<std::string> high = tree::key_pages_away(
-      leadership_.nodes(), owned_branch->branch, Position{low}, settings_.slice_pages);
-  if (!high) return std::nullopt;
-  return short_of_moves({low, *high});
-}
-
 // Cuts a range short at the first move that begins inside it.
 KeyRange Mover::short_of_moves(KeyRange range) const {
   for (const auto& [target, move] : moves_) {
     if (range.low < move.range.low && range.contains(move.range.low)) range.high = move.range.low;
   }
   return range;
-}
-
-std::string_view Mover::fence_before(const std::string& key) const {
-  const group::OwnedBranch* owned_branch = leadership_.group().owned_branches().find(Position{key});
-  if (owned_branch == nullptr) return {};
-  const tree::Node* leaf = tree::descend(leadership_.nodes(), owned_branch->branch, Position{key});
-  return leaf == nullptr ? std::string_view() : leaf->low();
 }
 
 void Mover::receive(const pb::MoveMessage& message) {
@@ -135,13 +109,6 @@ bool Mover::is_leaving(Position at) const {
 bool Mover::is_held(Position at) const {
   return std::ranges::any_of(moves_, [&](const auto& entry) {
     return entry.second.held_operations && entry.second.range.contains(at);
-  });
-}
-
-bool Mover::is_lending() const {
-  return std::ranges::any_of(moves_, [](const auto& entry) {
-    const Move& move = entry.second;
-    return move.purpose.burden.work_per_s() > 0 && move.stage < Stage::kRecording;
   });
 }
 
@@ -240,7 +207,7 @@ void Mover::note_handover(GroupId target, const Move& move) {
   handover.set_to_group(raw(target));
   handover.set_to_server(transport_.address_of(move_channel_.leader_of(target)));
   handover.set_rows(move.rows);
-  handover.set_reason(reason_for(move.purpose));
+  handover.set_reason(move.purpose.reason);
   recorder_.note_handover(std::move(handover));
   counters_.moves++;
 }

@@ -48,7 +48,6 @@
 #include <map>
 
 #include "balance/activity_recorder.h"
-#include "balance/heat.h"
 #include "home/counters.h"
 #include "home/leadership.h"
 #include "home/move/move_channel.h"
@@ -59,16 +58,17 @@ namespace roamtree::home {
 
 // Why a slice is being moved.
 struct Purpose {
+  pb::Handover::Reason reason = pb::Handover::BALANCE;
   // The slice is, or was, moved because of its traffic.
   bool lent = false;
-  // The traffic that would go with the slice. The target may decline to take that on.
+  // The target may decline it.
   pb::Burden burden;
   // The server is saturated. Serving the slice meanwhile would make every step wait out a long
   // turn, and lose more than it gained, so its operations wait from the start.
   bool urgent = false;
 };
 
-class Mover final : public balance::Cuts {
+class Mover {
  public:
   Mover(const MoveSettings& settings, Leadership& leadership, MoveChannel& move_channel,
         routing::Routes& routes, const Clock& clock, const net::Transport& transport,
@@ -85,16 +85,10 @@ class Mover final : public balance::Cuts {
   // Begins to move one slice's worth of `range`, from its low end. Returns false if this group does
   // not own that key, or if the key or the target is already in a move.
   bool begin(const KeyRange& range, GroupId target, const Purpose& purpose = {});
-  // For balance::Cuts: the largest slice that may begin at the leaf of `key`, and that leaf's low
-  // end.
-  std::optional<KeyRange> reach(const std::string& key) const override;
-  std::string_view fence_before(const std::string& key) const override;
   void receive(const pb::MoveMessage& message);
   Instant turn(Instant now);
 
   bool is_moving_to(GroupId target) const { return moves_.contains(target); }
-  // Whether some hot slice is on its way out, and still takes its traffic here.
-  bool is_lending() const;
   // Whether the position is in a move, at any stage.
   bool is_leaving(Position at) const;
   // Whether the position is in a move that its operations must wait for.

@@ -51,13 +51,15 @@ bool Receiver::agrees_to(const pb::Burden& burden) {
     RT_REACHED("time: a group that was ahead declined a slice");
     return false;
   }
-  if (!(burden.work_per_s() > 0)) return true;
-  if (!load_.would_take(burden)) return false;
-  load_.promised_per_s += burden.work_per_s();
-  if (burden.has_backlog()) {
-    load_.catching_up_until = clock_.now() + catching_up_;
+  if (burden.has_joins_at()) {
+    const Position neighbour{burden.joins_at(), burden.joins_left()};
+    if (leadership_.group().owned_branches().find(neighbour) == nullptr ||
+        mover_.is_leaving(neighbour)) {
+      RT_REACHED("plan: a branch's neighbour had gone, or was going");
+      return false;
+    }
   }
-  return true;
+  return meter_.agrees_to(burden);
 }
 
 // Whether this group's time is so far ahead of the source's clocks that the slice's rows would

@@ -7,22 +7,22 @@
 
 #include <map>
 
-#include "balance/load.h"
+#include "balance/load_meter.h"
 #include "home/leadership.h"
 #include "home/move/move_channel.h"
+#include "home/move/mover.h"
 
 namespace roamtree::home {
 
 class Receiver {
  public:
-  Receiver(Leadership& leadership, MoveChannel& move_channel, balance::Load& load,
-           const Clock& clock, Duration most_time_apart, Duration catching_up)
+  Receiver(Leadership& leadership, MoveChannel& move_channel, const Mover& mover,
+           balance::LoadMeter& meter, Duration most_time_apart)
       : leadership_(leadership),
         move_channel_(move_channel),
-        load_(load),
-        clock_(clock),
-        most_time_apart_(most_time_apart),
-        catching_up_(catching_up) {}
+        mover_(mover),
+        meter_(meter),
+        most_time_apart_(most_time_apart) {}
 
   // May take bytes out of the message.
   void receive(PeerId from, pb::MoveMessage& message);
@@ -46,10 +46,9 @@ class Receiver {
 
   Leadership& leadership_;
   MoveChannel& move_channel_;
-  balance::Load& load_;
-  const Clock& clock_;
+  const Mover& mover_;
+  balance::LoadMeter& meter_;
   const Duration most_time_apart_;
-  const Duration catching_up_;
 
   // Entries that are proposed and not yet answered: adoptions by source, and routes by log index.
   std::map<GroupId, Adoption> adoptions_;

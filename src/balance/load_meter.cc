@@ -1,0 +1,168 @@
+#include "balance/load_meter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace roamtree::balance {
+namespace {
+
+using flow::Work;
+
+// Enough to cut the work into twenty pieces that are even to within a quarter.
+constexpr size_t kMostSamples = 640;
+constexpr size_t kLatestSamples = 128;
+// No continuation is believed to stand for more calls.
+constexpr uint32_t kMostDemand = 64;
+// Work that is not timed, such as parsing and logging, is shared out up to this factor.
+constexpr float kMostUntimed = 2;
+constexpr Duration kBackgroundMemory = 1s;
+// A slice's load shows in the signal within about this time of its being agreed to.
+constexpr Duration kPromiseMemory = 150ms;
+
+float seconds(Duration time) { return static_cast<float>(time / 1.0s); }
+
+float firm_busy(const flow::Signal& signal) {
+  return signal.work() + kFirmPackets * signal.overhead;
+}
+
+// Loads are spread as they come (home/move/load_spreader.h). A mirror's check would only be sent to
+// each new home as well.
+bool could_be_spread(const pb::Continuation& continuation) {
+  return !continuation.has_check() && continuation.write().kind() != pb::Write::LOAD;
+}
+
+}  // namespace
+
+void LoadMeter::note(const pb::Continuation& continuation) {
+  if (!could_be_spread(continuation)) return;
+  (continuation.has_write() ? counts_.writes : counts_.reads)++;
+  counts_.demand += static_cast<float>(
+      continuation.has_demand() ? std::min(continuation.demand(), kMostDemand) : 1);
+  const uint64_t sender = continuation.path().empty() ? 0 : *continuation.path().rbegin();
+  if (std::exchange(last_sender_, sender) != sender) counts_.packets++;
+  if (to_skip_-- == 0) sample(continuation);
+}
+
+// The gaps are random, because traffic may be periodic.
+void LoadMeter::sample(const pb::Continuation& continuation) {
+  if (samples_.size() == kMostSamples) {
+    std::erase_if(samples_, [&](const Sample&) { return random_.chance(0.5); });
+    stride_ *= 2;
+  }
+  to_skip_ = random_.below(2 * stride_ - 1);
+  Sample& sample = samples_.emplace_back(Sample{.group = GroupId{continuation.group()},
+                                                .key = continuation.key(),
+                                                .before = continuation.before(),
+                                                .is_write = continuation.has_write()});
+  if (!continuation.has_scan()) return;
+  const pb::Scan& scan = continuation.scan();
+  sample.scan = {
+      .bound = scan.bound(), .limit = scan.limit(), .has_come_far = scan.sent_bytes() > 0};
+}
+
+LoadMeter::Costs LoadMeter::costs() const {
+  float timed = 0;
+  for (size_t kind = 1; kind < flow::kKindsOfWork; kind++) {
+    timed += seconds(signal_.costs.at(kind)) * signal_.rates.at(kind);
+  }
+  const float factor = timed > 0 ? std::clamp(signal_.work() / timed, 1.0F, kMostUntimed) : 1;
+  const auto cost = [&](Work work) {
+    return std::max(factor * seconds(signal_.cost(work)), seconds(settings_.least_cost));
+  };
+  return {.read = cost(Work::kRead),
+          .write = cost(Work::kWrite) + cost(Work::kApply),
+          .apply = cost(Work::kApply),
+          .packets = 2 * seconds(signal_.cost(Work::kPacket))};
+}
+
+bool LoadMeter::end_turn(Instant now) {
+  last_sender_ = 0;
+  const Duration length = now - began_;
+  if (length < settings_.shortest_round) return false;
+  const Costs each = costs();
+  const float served =
+      counts_.reads * each.read + counts_.writes * each.write + counts_.packets * each.packets;
+  const float asked =
+      served * std::max(1.0F, counts_.demand / (1 + counts_.reads + counts_.writes));
+  if (now < ends_by_ && asked < seconds(settings_.work_per_round)) return false;
+  end_round(now);
+  return true;
+}
+
+void LoadMeter::end_round(Instant now) {
+  last_ = {.length = now - std::exchange(began_, now), .samples = std::exchange(samples_, {})};
+  // If servers planned in step, each of a row of small branches would ask to join a neighbour that
+  // was itself just leaving.
+  ends_by_ = now + random_.between(settings_.longest_round / 2, settings_.longest_round);
+  const Counts counts = std::exchange(counts_, {});
+  const Costs each = costs();
+  const float operations = counts.reads + counts.writes;
+  const float served =
+      (counts.reads * each.read + counts.writes * each.write) / seconds(last_.length);
+  if (served > 0) {
+    last_.work = served * counts.demand / operations;
+    last_.packets = {.alone = each.packets * operations / seconds(last_.length) / served,
+                     .fill = (operations / std::max(counts.packets, 1.0F) - 1) / served};
+    last_.followed = counts.writes * each.apply / seconds(last_.length) / served;
+  }
+  float sampled = 0;
+  for (Sample& sample : last_.samples)
+    sampled += sample.work = sample.is_write ? each.write : each.read;
+  for (Sample& sample : last_.samples) sample.work *= last_.work / sampled;
+  stride_ = 1 + static_cast<uint64_t>(operations) / kMostSamples;
+  to_skip_ = 0;
+
+  const float weight = -std::expm1(-seconds(last_.length) / seconds(kBackgroundMemory));
+  const float unexplained =
+      firm_busy(signal_) - served - kFirmPackets * last_.packets.time_for(served);
+  background_ = std::max(0.0F, std::lerp(background_, unexplained, weight));
+  const float delay_ms = 1000 * seconds(signal_.late + signal_.network);
+  extra_delay_ms_ = std::max(
+      0.0F, std::lerp(extra_delay_ms_, delay_ms - planner_advice_.usual_delay_ms(), weight));
+}
+
+float LoadMeter::load_with(float work) const {
+  return with_delay(background_ + work + kFirmPackets * last_.packets.time_for(work));
+}
+
+// Delay counts as the loss of spare time that would raise the signal's price as much.
+float LoadMeter::with_delay(float busy) const {
+  return std::max(busy, 1 - (1 - busy) / std::sqrt(1 + extra_delay_ms_));
+}
+
+float LoadMeter::share_within(const KeyRange& range) const {
+  size_t seen = 0;
+  size_t within = 0;
+  for (const std::vector<Sample>* round : {&samples_, &last_.samples}) {
+    for (auto sample = round->rbegin(); sample != round->rend() && seen < kLatestSamples;
+         ++sample) {
+      seen++;
+      within += range.contains(sample->key) ? 1 : 0;
+    }
+  }
+  return static_cast<float>(within) / kLatestSamples;
+}
+
+float LoadMeter::promised(Instant now) const {
+  return promised_ * std::exp(-seconds(now - promised_at_) / seconds(kPromiseMemory));
+}
+
+pb::Load LoadMeter::describe() const {
+  pb::Load load;
+  load.set_load(std::max(load_with(last_.work), with_delay(firm_busy(signal_))) +
+                promised(clock_.now()));
+  load.set_work(last_.work);
+  return load;
+}
+
+bool LoadMeter::agrees_to(const pb::Burden& burden) {
+  if (!(burden.load() > 0)) return true;
+  if (!(describe().load() + burden.load() <= burden.most_load())) return false;
+  const Instant now = clock_.now();
+  promised_ = std::min(promised(now) + burden.load(), 1.0F);
+  promised_at_ = now;
+  return true;
+}
+
+}  // namespace roamtree::balance

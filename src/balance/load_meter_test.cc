@@ -1,0 +1,85 @@
+#include "balance/load_meter.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+namespace roamtree::balance {
+namespace {
+
+class LoadMeterTest : public testing::Test, protected Clock {
+ protected:
+  LoadMeterTest() { signal.costs[flow::Work::kRead] = 10us; }
+
+  Instant now() const override { return time; }
+  WallTime wall() const override { return {}; }
+
+  // A turn in each millisecond, with so many lookups that each state this demand.
+  void serve(Duration length, int per_ms, uint32_t demand = 1) {
+    for (const Instant end = time + length; time < end;) {
+      for (int call = 0; call < per_ms; call++) {
+        pb::Continuation lookup;
+        lookup.set_key(fmt::format("{:03}", call));
+        lookup.set_demand(demand);
+        meter.note(lookup);
+      }
+      meter.end_turn(time += 1ms);
+    }
+  }
+
+  float load() const { return meter.load_with(meter.last_round().work); }
+
+  static pb::Burden burden_of(float load, float most) {
+    pb::Burden burden;
+    burden.set_load(load);
+    burden.set_most_load(most);
+    return burden;
+  }
+
+  Instant time{};
+  MeterSettings settings;
+  flow::Signal signal;
+  pb::PlannerAdvice planner_advice;
+  Random random{1};
+  LoadMeter meter{settings, signal, planner_advice, *this, random};
+};
+
+TEST_F(LoadMeterTest, SeesTheDemandThatWaitsAtCallersAndNotABacklog) {
+  serve(1s, 10);
+  EXPECT_NEAR(load(), 0.1, 0.01);
+  serve(45ms, 100, 4);
+  EXPECT_NEAR(load(), 4, 0.1);
+  serve(150ms, 100, 0);
+  EXPECT_NEAR(load(), 0, 0.01);
+}
+
+TEST_F(LoadMeterTest, SamplesPeriodicTrafficEvenlyAndWithinItsBound) {
+  serve(500ms, 64);
+  EXPECT_LT(meter.last_round().samples.size(), 1000U);
+  EXPECT_NEAR(meter.share_within({"001", "017"}), 0.25, 0.1);
+}
+
+TEST_F(LoadMeterTest, IgnoresAStallButNotAMachineThatStaysSlowerThanTheRest) {
+  signal.late = 20ms;
+  serve(100ms, 20);
+  signal.late = {};
+  serve(400ms, 20);
+  EXPECT_LT(load(), 0.6);
+  signal.late = 20ms;
+  serve(3s, 20);
+  EXPECT_GT(load(), 0.8);
+  planner_advice.set_usual_delay_ms(20);
+  serve(5s, 20);
+  EXPECT_LT(load(), 0.3);
+}
+
+TEST_F(LoadMeterTest, CountsWhatItHasAgreedToUntilThatShouldShow) {
+  EXPECT_TRUE(meter.agrees_to(burden_of(0.4F, 0.6F)));
+  EXPECT_FALSE(meter.agrees_to(burden_of(0.4F, 0.6F)));
+  serve(1s, 0);
+  EXPECT_TRUE(meter.agrees_to(burden_of(0.4F, 0.6F)));
+  signal.busy = 1;
+  EXPECT_TRUE(meter.agrees_to({}));
+}
+
+}  // namespace
+}  // namespace roamtree::balance
