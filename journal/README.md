@@ -18,6 +18,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
 | [scan-cursors](scan-cursors.md) | Why a cursor is a random number that one gateway remembers |
 | [expiry](expiry.md) | Holds that end: who erases them, by which clock, and how fast |
+| [sweeping](sweeping.md) | Clearing a backlog of ended holds in spare time |
 | [late-holds](late-holds.md) | Why a home believes its own clock that a hold has ended |
 | [wrong-time](wrong-time.md) | Clocks that jump: ignoring them, containing them, and the way back |
 | [fetch-or-ship](fetch-or-ship.md) | The policies, checks, patches and leases |
@@ -72,6 +73,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [one-machine-earlier](one-machine-earlier.md) | Runs that later ones replaced |
 | [hot-path](hot-path.md) | The CPU that an operation costs |
 | [cost-of-an-operation](cost-of-an-operation.md) | Every microsecond, kernel included, and why the encoding stayed |
+| [cheap-writes](cheap-writes.md) | Changing a leaf in place, one log entry for a turn's writes, and where a write's time goes |
 | [tls-records](tls-records.md) | Why OpenSSL makes only the handshake |
 | [bindings](bindings.md) | A C interface with a completion queue, and Python on it: ctypes, cffi or an extension module |
 | [peers](peers.md) | etcd and Redis, side by side |

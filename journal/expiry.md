@@ -1,5 +1,7 @@
 # Holds that expire
 
+*The fixed pace of erasing has since been [replaced](sweeping.md).*
+
 A seat that is seen free must not turn out to be held after all, a hold must not end early, and a million of
 them may end together. The index had no expiry, though rows had room for a time and inner nodes kept the earliest.
 

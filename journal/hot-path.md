@@ -75,7 +75,7 @@ server it only moved the wait: search and descent together were 16.9% of the pro
 - **Cache misses in turn**: the pager's table, the leaf's header and the search are a fifth of the loop's time, and
   followers pay most. Only descending for several operations at once would overlap them. That was not built.
 - Copying a leaf and taking its checksum for each write: about 3% each, at most. A group's digest sums the checksum of every
-  version, so deferring it would change what an audit compares.
+  version, so deferring it would change what an audit compares. ([It is now deferred](cheap-writes.md).)
 - Allocation, 7%, mostly for protobuf's `oneof` members and strings. Link-time optimisation was not tried.
 
 ## Commits

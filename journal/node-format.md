@@ -1,5 +1,7 @@
 # The node format, and how nodes split
 
+*Nodes are no longer immutable: a leaf that has one holder is [changed in place](cheap-writes.md). The format stands.*
+
 Two billion small records (a 16-byte key, a 20-byte value) may take 42 bytes of disk each. A server
 has about 16 µs of CPU for an operation, nearly all of it wanted for the network, and a write changes
 its leaf on three replicas. Leaves that are appended to must end up 90% full.

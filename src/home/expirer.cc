@@ -51,7 +51,7 @@ Instant Expirer::turn(Instant now) {
   if (now < due && awaited_.empty()) return due;
   if (leadership_.can_serve(now) && leadership_.takes_proposals()) {
     std::vector<KeyRange> leaves = std::exchange(awaited_, {});
-    if (now >= due && leadership_.replica().has_room_for_background_changes()) sweep(leaves, now);
+    if (now >= due) sweep(leaves, now);
     erase(leaves);
   }
   // Whatever stood in the way usually brings a turn of its own when it ends.
@@ -59,13 +59,16 @@ Instant Expirer::turn(Instant now) {
 }
 
 Duration Expirer::pause_per_leaf() const {
+  // A sweep dirties leaves faster than checkpoints can write them, which would hold up every write.
+  const bool has_room = leadership_.replica().has_room_for_background_changes();
   Duration pause = settings_.time_per_leaf;
   for (const PeerId member : leadership_.replica().members()) {
     const bool is_self = member == transport_.self();
     if (!is_self && transport_.silence_of(member) > kLongestForecast) continue;
     const flow::Signal& signal =
         is_self ? transport_.meter().signal() : transport_.signal_of(member);
-    const auto worth = signal.cost(flow::Work::kErase) * std::min(signal.price(), kHighestPrice);
+    const float price = has_room ? std::min(signal.price(), kHighestPrice) : kHighestPrice;
+    const auto worth = signal.cost(flow::Work::kErase) * price;
     pause = std::max(pause, duration_cast<Duration>(worth));
   }
   return pause;
