@@ -74,7 +74,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [hot-path](hot-path.md) | The CPU that an operation costs |
 | [cost-of-an-operation](cost-of-an-operation.md) | Every microsecond, kernel included, and why the encoding stayed |
 | [cheap-writes](cheap-writes.md) | Changing a leaf in place, one log entry for a turn's writes, and where a write's time goes |
-| [tls-records](tls-records.md) | Why OpenSSL makes only the handshake |
+| [tls-records](tls-records.md) | Why a quicker record layer of our own was removed |
 | [bindings](bindings.md) | A C interface with a completion queue, and Python on it: ctypes, cffi or an extension module |
 | [peers](peers.md) | etcd and Redis, side by side |
 | [thousand-servers](thousand-servers.md) | What grows with the cluster |

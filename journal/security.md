@@ -36,8 +36,6 @@ Clients draw their peer IDs and retry sessions at random, and many may share a c
 
 ## TLS as a filter
 
-OpenSSL now makes [only the handshake](tls-records.md).
-
 OpenSSL reads from and writes to memory, and the link makes the one `recv` and the one `send` that it
 made before. Without TLS, what is added is a null test for each read, write and packet, and a comparison
 for the host's quota. That was too little to look for on this machine, and has not been measured.

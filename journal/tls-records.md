@@ -1,9 +1,9 @@
 # TLS records
 
-**OpenSSL makes the handshake, and roamtree frames the records that follow, with Nettle's AES-GCM** (`net/tls_records.h`).
-It is still TLS 1.3 on the wire, and older programs cannot tell. Where clients are many and each is light, as on a fleet, that saves
-a client 1.4 to 2.3 µs an operation, about a tenth of its CPU, and a server 0.6 to 1.1 µs. The price is 170 lines of protocol that
-matter to security, and one more library. Large transfers gain nothing.
+**OpenSSL does all of TLS. A record layer of our own was built (d42c7f1), was quicker, and was removed.**
+It saved a light client 1.4 to 2.3 µs an operation, about a tenth of its CPU, and a server 0.6 to 1.1 µs. Its price was 170 lines of
+protocol on which all secrecy rested, a single cipher suite, and a cipher whose timing may depend on the key where AES instructions are missing.
+A team that must audit what it deploys would rather pay the tenth. The cost is paid for each packet, so fuller packets shrink it anyway.
 
 ## The problem
 
@@ -45,11 +45,11 @@ OpenSSL's calls of `malloc` and `strcmp`.
 That profile also showed 0.3 µs at the servers in copying a record's content a byte at a time: GCC 12 does not turn `std::ranges::copy` from a `string_view`
 into `memmove`. That was mended, and [a later pair of runs](cost-of-an-operation.md#afterwards) includes it. All of this is d42c7f1.
 
-## What keeps it right
+## How it was tested
 
-There is one cipher suite, the one that every implementation must have, and no resumption, so what follows a handshake is only data, key updates and alerts.
-A unit test talks to OpenSSL's own records from both sides, with padding and key updates. The tests on real processes use Python's `ssl`, and the programs of 72a7bf6.
-`tls_records_fuzz` holds the key, so it reaches what lies behind the tag.
+There was one cipher suite, the one that every implementation must have, and no resumption, so what followed a handshake was only data, key updates and alerts.
+A unit test talked to OpenSSL's own records from both sides, with padding and key updates. The tests on real processes used Python's `ssl`, and the programs of 72a7bf6.
+`tls_records_fuzz` held the key, so it reached what lay behind the tag.
 
-The secrets come from OpenSSL's key log callback, which is its only public way to give them out. The `SSL` object is freed when the handshake ends.
+The secrets came from OpenSSL's key log callback, which is its only public way to give them out. The `SSL` object was freed when the handshake ended.
 Without AES instructions, Nettle falls back on tables, whose timing may depend on the key.

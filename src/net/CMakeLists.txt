@@ -1,1 +1,1 @@
-roamtree_layer(net USES roamtree_flow OpenSSL::SSL PkgConfig::nettle)
+roamtree_layer(net USES roamtree_flow OpenSSL::SSL)

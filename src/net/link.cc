@@ -81,7 +81,7 @@ std::optional<std::string_view> Link::receive(std::span<char> buffer) {
 bool Link::read_encrypted(std::span<char> buffer) {
   // A handshake is costly, and whoever gave up waiting for it has no use for it.
   if (accepted_ && hung_up_ && !greeted_) broken_ = true;
-  const std::span<char> inbox = buffer.first((buffer.size() - kRecordBytes) / 2);
+  const std::span<char> inbox = buffer.first((buffer.size() - TlsSession::kRecordBytes) / 2);
   const std::optional<std::string_view> bytes = broken_ ? std::nullopt : receive(inbox);
   if (!bytes) return false;
   reader_.feed(tls_->decrypt(*bytes, buffer.subspan(inbox.size())));
@@ -121,7 +121,7 @@ void Link::write_encrypted(Instant now) {
   for (std::string_view due = outbox_.due(now); transmit_encrypted() && !due.empty();
        due = outbox_.due(now)) {
     due = due.substr(0, kEncryptedAtOnceBytes);
-    tls_->encrypt(due);
+    if (!tls_->encrypt(due)) return abandon(tls_->fault());
     outbox_.consume(due.size());
   }
 }
@@ -143,8 +143,8 @@ void Link::greet() {
   greeted_ = true;
   const std::string greeting = encode(Greeting{.delay = delay_});
   // A new socket always has room for this little.
-  if (tls_) tls_->encrypt(greeting);
-  const bool sent = tls_ ? transmit_encrypted() : transmit(greeting) == kGreetingBytes;
+  const bool sent =
+      tls_ ? tls_->encrypt(greeting) && transmit_encrypted() : transmit(greeting) == kGreetingBytes;
   if (!sent) broken_ = true;
 }
 

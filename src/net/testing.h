@@ -35,7 +35,7 @@ class TestAuthority {
 
 // Returns what `to` makes of all that `from` has written.
 inline std::string_view carry(TlsSession& from, TlsSession& to, std::string& buffer) {
-  buffer.resize(std::max(buffer.size(), from.output().size() + kRecordBytes));
+  buffer.resize(std::max(buffer.size(), from.output().size() + TlsSession::kRecordBytes));
   const std::string_view bytes = to.decrypt(from.output(), buffer);
   from.consume_output(from.output().size());
   return bytes;

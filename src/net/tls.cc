@@ -5,11 +5,8 @@
 #include <openssl/ssl.h>
 
 #include <array>
-#include <charconv>
-#include <utility>
 
 #include "base/check.h"
-#include "base/ids.h"
 #include "net/credentials.h"
 
 namespace roamtree::net {
@@ -17,6 +14,9 @@ namespace {
 
 // What a stranger can make a process keep before it has proved anything.
 constexpr long kMostCertificateBytes = 16 << 10;
+// AES-GCM is good for about 2^24 records to a key, and OpenSSL does not count them. A new key is
+// cheap, so it is changed often enough for every long test to see it done.
+constexpr uint32_t kWritesPerKey = 1 << 16;
 // What an idle link may keep, so that ordinary packets cost no allocation.
 constexpr size_t kKeptBytes = 8 << 10;
 
@@ -38,18 +38,7 @@ Principal principal_of(const X509& certificate) {
   return {role_of(certificate).value(), name.data()};
 }
 
-std::string explain(std::string_view failure) {
-  return fmt::format("TLS failed ({}); check that program and the network on the way", failure);
-}
-
-std::string explain_alert(int alert, TlsSession::Side side) {
-  if (alert == SSL_AD_CLOSE_NOTIFY) return "it said goodbye";
-  const std::string_view words = SSL_alert_desc_string_long(alert);
-  if (side == TlsSession::Side::kAcceptor) return explain(words);
-  return fmt::format("it refused these credentials ({}); use some from its own authority", words);
-}
-
-std::string explain_handshake(const SSL& ssl, TlsSession::Side side) {
+std::string explain_failure(const SSL& ssl) {
   const int reason = ERR_GET_REASON(ERR_peek_error());
   const std::string words = take_openssl_error();
   if (const long verdict = SSL_get_verify_result(&ssl); verdict != X509_V_OK) {
@@ -61,34 +50,19 @@ std::string explain_handshake(const SSL& ssl, TlsSession::Side side) {
   if (reason == SSL_R_WRONG_VERSION_NUMBER) {
     return "it does not use TLS; give credentials to both sides, or to neither";
   }
-  const int alert = reason - SSL_AD_REASON_OFFSET;
-  return alert >= 0 && alert <= UINT8_MAX ? explain_alert(alert, side) : explain(words);
+  if (reason >= SSL_AD_REASON_OFFSET && SSL_is_server(&ssl) == 0) {
+    return fmt::format("it refused these credentials ({}); use some from its own authority", words);
+  }
+  return fmt::format("TLS failed ({}); check that program and the network on the way", words);
 }
 
 }  // namespace
-
-// OpenSSL's part of a session. It reads from `input`, writes to `output`, and leaves the secrets.
-struct TlsSession::Handshake {
-  Handshake(SSL_CTX& context, std::string& to);
-  Handshake(const Handshake&) = delete;
-  ~Handshake() { OPENSSL_cleanse(secrets.data(), sizeof secrets); }
-
-  static const BIO_METHOD* method();
-  static void note_secret(const SSL* ssl, const char* line);
-
-  std::string_view input;
-  std::string& output;
-  // The secrets that each side writes with, indexed by Side.
-  std::array<std::optional<TrafficSecret>, 2> secrets;
-  const std::unique_ptr<SSL, void (*)(SSL*)> ssl;
-};
 
 TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
   RT_CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(context, kCipherSuite);
-  SSL_CTX_set_keylog_callback(context, TlsSession::Handshake::note_secret);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, check_role);
   SSL_CTX_set_max_cert_list(context, kMostCertificateBytes);
   // Nothing is resumed, so every link has had its certificate checked.
@@ -108,19 +82,20 @@ std::variant<std::shared_ptr<const TlsContext>, std::string> TlsContext::load(
                      credentials.string(), name_of(loaded->role_), name_of(needed));
 }
 
-const BIO_METHOD* TlsSession::Handshake::method() {
+// OpenSSL reads from input_ and writes to output_.
+const BIO_METHOD* TlsSession::method() {
   static const BIO_METHOD* const made = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "roamtree");
     BIO_meth_set_read_ex(method, [](BIO* bio, char* into, size_t most, size_t* taken) {
-      std::string_view& rest = static_cast<Handshake*>(BIO_get_data(bio))->input;
-      *taken = rest.copy(into, most);
-      rest.remove_prefix(*taken);
+      std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+      *taken = input.copy(into, most);
+      input.remove_prefix(*taken);
       BIO_clear_retry_flags(bio);
       if (*taken == 0) BIO_set_retry_read(bio);
       return *taken > 0 ? 1 : 0;
     });
     BIO_meth_set_write_ex(method, [](BIO* bio, const char* bytes, size_t size, size_t* taken) {
-      static_cast<Handshake*>(BIO_get_data(bio))->output.append(bytes, size);
+      static_cast<TlsSession*>(BIO_get_data(bio))->output_.append(bytes, size);
       *taken = size;
       return 1;
     });
@@ -131,54 +106,48 @@ const BIO_METHOD* TlsSession::Handshake::method() {
   return made;
 }
 
-// OpenSSL tells secrets only as lines for a debugger: a label, the client's random number and the
-// secret, the last two in hexadecimal.
-void TlsSession::Handshake::note_secret(const SSL* ssl, const char* line) {
-  const std::string_view words = line;
-  const bool is_diallers = words.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  if (!is_diallers && !words.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
-  const std::string_view digits = words.substr(words.rfind(' ') + 1);
-  auto& handshake = *static_cast<Handshake*>(BIO_get_data(SSL_get_rbio(ssl)));
-  TrafficSecret& secret =
-      handshake.secrets[raw(is_diallers ? Side::kDialler : Side::kAcceptor)].emplace();
-  RT_CHECK(digits.size() == 2 * secret.size());
-  for (size_t byte = 0; byte < secret.size(); byte++) {
-    const std::string_view pair = digits.substr(2 * byte, 2);
-    RT_CHECK(std::from_chars(pair.begin(), pair.end(), secret[byte], 16).ptr == pair.end());
-  }
-}
-
-TlsSession::Handshake::Handshake(SSL_CTX& context, std::string& to)
-    : output(to), ssl(SSL_new(&context), SSL_free) {
+TlsSession::TlsSession(const TlsContext& context, Side side)
+    : ssl_(SSL_new(context.context_.get()), SSL_free) {
   BIO* bio = BIO_new(method());
-  RT_CHECK(ssl != nullptr && bio != nullptr);
+  RT_CHECK(ssl_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
-  SSL_set_bio(ssl.get(), bio, bio);
-}
-
-TlsSession::TlsSession(const TlsContext& context, Side side)
-    : side_(side), handshake_(std::make_unique<Handshake>(*context.context_, output_)) {
+  SSL_set_bio(ssl_.get(), bio, bio);
   if (side == Side::kAcceptor) {
-    SSL_set_accept_state(handshake_->ssl.get());
+    SSL_set_accept_state(ssl_.get());
   } else {
-    SSL_set_connect_state(handshake_->ssl.get());
-    shake_hands({});
+    SSL_set_connect_state(ssl_.get());
+    shake_hands();
   }
 }
-
-TlsSession::~TlsSession() = default;
 
 std::string_view TlsSession::decrypt(std::string_view input, std::span<char> buffer) {
-  if (handshake_ && fault_.empty()) input = shake_hands(input);
-  if (!records_ || !fault_.empty()) return {};
-  const std::string_view bytes = records_->decrypt(input, buffer);
-  if (const std::optional<uint8_t> alert = records_->alert()) {
-    fault_ = explain_alert(*alert, side_);
-  } else if (!records_->fault().empty()) {
-    fault_ = explain(records_->fault());
+  RT_CHECK(buffer.size() >= input.size() + kRecordBytes);
+  input_ = input;
+  if (!principal_ && fault_.empty()) shake_hands();
+  size_t filled = 0;
+  while (principal_ && fault_.empty() && !input_.empty()) {
+    // Otherwise an error that the user's program left in OpenSSL's queue would be taken for this
+    // link's.
+    if (ERR_peek_error() != 0) ERR_clear_error();
+    size_t bytes = 0;
+    const int result =
+        SSL_read_ex(ssl_.get(), buffer.data() + filled, buffer.size() - filled, &bytes);
+    if (result != 1) note_failure(result);
+    filled += bytes;
   }
-  return bytes;
+  input_ = {};
+  return {buffer.data(), filled};
+}
+
+bool TlsSession::encrypt(std::string_view bytes) {
+  if (++writes_with_key_ % kWritesPerKey == 0) {
+    SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  }
+  size_t written = 0;
+  if (SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &written) == 1) return true;
+  fault_ = explain_failure(*ssl_);
+  return false;
 }
 
 void TlsSession::consume_output(size_t bytes) {
@@ -186,25 +155,16 @@ void TlsSession::consume_output(size_t bytes) {
   if (output_.empty() && output_.capacity() > kKeptBytes) output_.shrink_to_fit();
 }
 
-// Returns the input that follows the handshake. OpenSSL reads no further than it must.
-std::string_view TlsSession::shake_hands(std::string_view input) {
-  SSL* ssl = handshake_->ssl.get();
-  handshake_->input = input;
-  // Otherwise an error that the user's program left in OpenSSL's queue would be taken for this
-  // link's.
+void TlsSession::shake_hands() {
   ERR_clear_error();
-  const int result = SSL_do_handshake(ssl);
-  input = std::exchange(handshake_->input, {});
-  if (result != 1) {
-    if (SSL_get_error(ssl, result) != SSL_ERROR_WANT_READ) fault_ = explain_handshake(*ssl, side_);
-    return {};
-  }
-  principal_ = principal_of(*SSL_get0_peer_certificate(ssl));
-  const auto& secrets = handshake_->secrets;
-  records_ =
-      std::make_unique<TlsRecords>(secrets[raw(side_)].value(), secrets[1 - raw(side_)].value());
-  handshake_.reset();
-  return input;
+  if (const int result = SSL_do_handshake(ssl_.get()); result != 1) return note_failure(result);
+  principal_ = principal_of(*SSL_get0_peer_certificate(ssl_.get()));
+}
+
+void TlsSession::note_failure(int result) {
+  const int error = SSL_get_error(ssl_.get(), result);
+  if (error == SSL_ERROR_WANT_READ) return;
+  fault_ = error == SSL_ERROR_ZERO_RETURN ? "it said goodbye" : explain_failure(*ssl_);
 }
 
 }  // namespace roamtree::net

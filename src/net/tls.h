@@ -1,12 +1,12 @@
 // Mutual TLS 1.3 as a filter of bytes. It never touches a socket, so a link makes the same system
-// calls with it as without. OpenSSL makes the handshake, and tls_records.h carries what follows.
+// calls with it as without.
 //
 // Each side must show a certificate from an authority that the other trusts, with a role in it,
 // and the side that was dialled must be a server. Host names are not compared: all servers are
 // trusted alike. A context may be shared between threads; a session belongs to one.
 #pragma once
 
-#include <openssl/types.h>
+#include <openssl/bio.h>
 
 #include <filesystem>
 #include <memory>
@@ -17,7 +17,6 @@
 #include <variant>
 
 #include "base/roles.h"
-#include "net/tls_records.h"
 
 namespace roamtree::net {
 
@@ -41,18 +40,19 @@ class TlsContext {
 class TlsSession {
  public:
   enum class Side { kDialler, kAcceptor };
+  // The most that a record holds.
+  static constexpr size_t kRecordBytes = 16 << 10;
 
   // A dialler has output at once.
   TlsSession(const TlsContext& context, Side side);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
-  ~TlsSession();
 
   // Takes all of `input`, and returns what that completes, in `buffer`. The buffer must be
   // kRecordBytes longer than the input.
   std::string_view decrypt(std::string_view input, std::span<char> buffer);
   // Adds to the output. Call it only once the handshake has given a principal.
-  void encrypt(std::string_view bytes) { records_->encrypt(bytes, output_); }
+  [[nodiscard]] bool encrypt(std::string_view bytes);
 
   std::string_view output() const { return output_; }
   void consume_output(size_t bytes);
@@ -63,16 +63,14 @@ class TlsSession {
   const std::string& fault() const { return fault_; }
 
  private:
-  friend class TlsContext;
-  struct Handshake;
+  static const BIO_METHOD* method();
+  void shake_hands();
+  void note_failure(int result);
 
-  std::string_view shake_hands(std::string_view input);
-
-  const Side side_;
+  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  std::string_view input_;
   std::string output_;
-  // A session has the first of these, and then the second.
-  std::unique_ptr<Handshake> handshake_;
-  std::unique_ptr<TlsRecords> records_;
+  uint32_t writes_with_key_ = 0;
   std::optional<Principal> principal_;
   std::string fault_;
 };

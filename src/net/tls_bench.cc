@@ -28,7 +28,7 @@ void encrypt_and_decrypt(benchmark::State& state) {
   SessionPair link(*authority.context(Role::kReadWrite), *authority.context(Role::kServer));
   const std::string packet(state.range(0), 'x');
   for ([[maybe_unused]] auto round : state) {
-    link.dialler.encrypt(packet);
+    benchmark::DoNotOptimize(link.dialler.encrypt(packet));
     benchmark::DoNotOptimize(carry(link.dialler, link.acceptor, link.buffer));
   }
 }
