@@ -137,6 +137,17 @@ def test_kills_under_load_through_the_gateway(new_cluster, new_gateway, tmp_path
     assert_promises_kept(save_history(history, tmp_path / "history"))
 
 
+def test_the_first_command_after_a_kill_succeeds(new_cluster, new_gateway):
+    cluster = new_cluster()
+    wire = new_gateway(cluster).wire()
+    assert wire("SET", "seat", "free") == "OK"
+    for victim in range(3):
+        cluster.kill(victim)
+        assert wire("SET", f"seat{victim}", "alice", "NX") == "OK"
+        assert wire("GET", f"seat{victim}") == "alice"
+        cluster.up()
+
+
 def test_an_unknown_write_is_the_last_that_its_connection_runs(new_cluster, new_gateway):
     cluster = new_cluster()
     gateway = new_gateway(cluster, "--timeout", 2)
