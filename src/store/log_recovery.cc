@@ -193,6 +193,9 @@ class Recovery {
       segment.file_bytes = log_.end - std::min(log_.end, segment.start);
     }
     for (const auto& [offset, header] : scan.torn) {
+      // A hole names the same predecessor, and its damage may be to its position.
+      const uint64_t from = std::max(log_.released, segment.start + offset);
+      if (scan.blocks.lower_bound(from) != scan.blocks.end()) continue;
       if (header.position == log_.end && header.previous == log_.last_checksum) {
         segment.file_bytes = std::min(segment.file_bytes, offset);
       }

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/probes.h"
 #include "store/bytes.h"
@@ -30,10 +31,12 @@ struct Machine {
   Status restart() {
     kill();
     replayed.clear();
+    positions.clear();
     failures = 0;
     disk.emplace(drive, tasks.scheduler(), random);
     log.emplace(*disk, settings, [this](const Status& status) { failures += !status.ok(); });
-    const auto replay = [this](GroupId group, LogPosition, std::string_view record) {
+    const auto replay = [this](GroupId group, LogPosition at, std::string_view record) {
+      positions.push_back(at);
       EXPECT_EQ(group, kGroup);
       replayed.emplace_back(record);
     };
@@ -69,6 +72,8 @@ struct Machine {
   std::optional<SimulatedDisk> disk;
   std::optional<Log> log;
   std::vector<std::string> replayed;
+  // Of the records that were replayed rather than salvaged.
+  std::vector<LogPosition> positions;
   int failures = 0;
 };
 
@@ -196,6 +201,59 @@ TEST(Log, CrashesDuringASalvageLoseNoRecordAndRepeatNone) {
       commit("after");
       ASSERT_TRUE(machine.restart().ok()) << seed;
       ASSERT_TRUE(machine.replayed == expected) << seed;
+    }
+  }
+}
+
+// One flipped bit can make the hole claim to be the torn block that follows the end.
+TEST(Log, NoBitOfAHolesHeaderMakesASalvageCutWhatFollows) {
+  for (const int before : {0, 1}) {
+    for (size_t bit = 0; bit < 8 * sizeof(BlockHeader); ++bit) {
+      Machine machine;
+      std::vector<std::string> expected;
+      if (before > 0) machine.commit(expected.emplace_back("before"));
+      const LogPosition hole = machine.commit("hole");
+      machine.commit(expected.emplace_back("keep"));
+      machine.block_at(hole)[bit / 8] ^= static_cast<char>(1 << (bit % 8));
+      machine.restart();
+      machine.restart();
+      ASSERT_EQ(machine.replayed, expected) << "bit " << bit;
+    }
+  }
+}
+
+// Releases pass the holes, so that files with skipped blocks are reused, and each hole may be in
+// any batch that is still needed, also the oldest, an earlier salvage's, or one before an earlier
+// hole.
+TEST(Log, HolesAmongReleasesAndCrashesLoseOnlyTheirOwnRecords) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Machine machine(seed);
+    Random& random = machine.random;
+    for (int holes = 0, next = 0; holes < 10; ++holes) {
+      for (uint64_t i = 1 + random.below(12); i > 0; --i) {
+        const std::string padding(random.below(2 * kBlockBytes), ' ');
+        const LogPosition at = machine.commit("keep" + std::to_string(next++) + padding);
+        if (random.chance(0.1)) machine.log->release_before(at);
+      }
+      machine.commit("last");
+      ASSERT_TRUE(machine.restart().ok()) << seed;
+      const LogPosition hole = machine.positions[random.below(machine.positions.size() - 1)];
+      std::set<std::string> needed;
+      for (size_t i = 0; i < machine.positions.size(); ++i) {
+        if (machine.positions[i] != hole) needed.insert(machine.replayed[i]);
+      }
+      needed.erase("last");
+      machine.block_at(hole)[random.below(kBlockBytes)] ^= 1;
+      for (int life = 0; life < 3; ++life) {
+        machine.restart();
+        for (uint64_t steps = random.below(3); steps > 0; --steps) machine.tasks.step();
+        machine.kill();
+        machine.drive.cut_power(random);
+      }
+      machine.restart();
+      machine.tasks.drain();
+      for (const std::string& record : machine.replayed) needed.erase(record);
+      ASSERT_TRUE(needed.empty()) << "seed " << seed << ", hole " << holes;
     }
   }
 }
