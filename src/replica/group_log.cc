@@ -105,16 +105,26 @@ void ReplayedLog::add_from_beyond_hole(const std::vector<std::string>& records, 
       own.push_back(std::move(record));
     }
   }
+  const auto append = [&](const pb::LogRecord& record) {
+    const std::string bytes = serialize(record);
+    add(log.append(group, bytes), bytes);
+  };
   const uint64_t in_store = own.empty() ? 0 : own.back().checkpointed();
-  for (pb::LogRecord& record : own) {
+  for (const pb::LogRecord& record : own) {
     if (record.previous().index() > in_store && !holds(raft::from_proto(record.previous()))) {
       continue;
     }
     RT_REACHED("replica: a record was kept from beyond a hole in the log");
-    record.set_established(false);
-    const std::string bytes = serialize(record);
-    add(log.append(group, bytes), bytes);
+    append(record);
   }
+  // Later starts will not see the hole, so the batch that skips it must also say that this replica
+  // is no longer established. The record names no owner, which leaves a foreign log foreign.
+  pb::LogRecord distrust;
+  distrust.set_format(kFormat);
+  distrust.set_term(raw(hard_state.term));
+  distrust.set_voted_for(raw(hard_state.voted_for));
+  distrust.set_checkpointed(raw(checkpointed));
+  append(distrust);
 }
 
 raft::LogPosition ReplayedLog::last() const {

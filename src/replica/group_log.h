@@ -45,6 +45,7 @@ struct ReplayedLog {
   store::Status add(store::LogPosition position, std::string_view bytes);
   // `records` are the group's records from beyond a hole that damage left in the shared log. Those
   // that leave no gap after the group's checkpoint are replayed, and appended to the log again.
+  // One more record follows, even if none was kept, and says that the replica is not established.
   void add_from_beyond_hole(const std::vector<std::string>& records, store::Log& log, GroupId group,
                             PeerId self);
   // Forgets everything if another cluster wrote this log. If another server of this cluster wrote

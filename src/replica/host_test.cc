@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "replica/test_cluster.h"
+#include "store/log_block.h"
 
 namespace roamtree::replica {
 namespace {
@@ -229,6 +230,39 @@ TEST_F(HostTest, NeitherADamagedLogNorAHalfRebuiltReplicaIsTrusted) {
   cluster.start(0);
   cluster.run_for(1s);
   EXPECT_EQ(role_of(0), raft::Role::kRecovering);
+}
+
+// The hole takes the group's last entry, and only another group has records beyond it.
+TEST_F(HostTest, ADamagedLogIsNotTrustedWhereverThePowerIsCutInItsSalvage) {
+  cluster.settings.checkpoint_bytes = cluster.settings.max_log_bytes = 64 << 20;
+  begin();
+  cluster.found(kOtherGroup, kThree);
+  cluster.run_for(1s);
+  const store::LogPosition hole = cluster.host(0).log().end();
+  ASSERT_TRUE(cluster.propose(kGroup));
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.write(kOtherGroup, 10));
+  cluster.run_for(1s);
+  for (const size_t server : kThree) cluster.kill(server);
+  store::Drive damaged = cluster.drive(0);
+  for (auto& [id, file] : damaged.log) {
+    for (size_t at = 0; at < file.durable.size(); at += store::kBlockBytes) {
+      const auto header = store::decode_block(std::string_view(file.durable).substr(at));
+      if (header && header->position == raw(hole)) file.durable[at] ^= 1;
+    }
+  }
+
+  cluster.settings.trust_disk = true;
+  for (Duration wait = 0us; wait < 5ms; wait += 100us) {
+    cluster.drive(0) = damaged;
+    cluster.start(0);
+    cluster.run_for(wait);
+    cluster.cut_power(0);
+    cluster.start(0);
+    cluster.run_for(50ms);
+    ASSERT_EQ(role_of(0), raft::Role::kRecovering) << wait / 1us;
+    cluster.kill(0);
+  }
 }
 
 TEST_F(HostTest, AForgedSnapshotChangesNothing) {
