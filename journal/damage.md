@@ -107,6 +107,17 @@ Replay follows the chain of checksums to the newest successor, so that single wr
 
 `Log.CrashesDuringASalvageLoseNoRecordAndRepeatNone` failed first. Only a torn tail is ever cut now, so the two passes that cut files became one.
 
+An outside review of this found two more defects. Each has a test that failed first.
+
+- **A crash could forget the damage.** A group with no salvaged record said that it was no longer established only in its replica's first record, one batch later. After a power cut between the two, the log looked sound
+  and lacked acknowledged entries. Recovery survives that, as it does an old disk, but `--trust-disk` let the replica vote, so confirmed writes could be lost. The batch that skips the hole now says it for every group.
+  (`HostTest.ADamagedLogIsNotTrustedWherever...`)
+- **One flipped bit could bring the cut back.** A hole names the same predecessor as a torn block at the end would. If the damage turned its position into the end's, the file was cut at the hole.
+  Nothing is now cut before an intact block that is still needed. (`Log.NoBitOfAHolesHeader...`)
+
+It found nothing wrong with a hole in the oldest batch, with reused files, or with a release past a hole: `Log.HolesAmongReleasesAndCrashes...` mixes them, and passed at once. A roll-back was judged by reading the old program.
+Until the hole is released, that program cuts the log there, and distrusts every replica, so a roll-back then counts as one more damaged disk. A segment with an unreadable sector is still cut before the first batch is written.
+
 ## What remains
 
 A wiped replica cannot know that a damaged peer had got further. With one damaged, one wiped and the third behind, the group carries on from the third. The damaged copy is

@@ -72,3 +72,16 @@ Only one that began in that window and ended *unknown* is excused, and it must s
 - **A voter whose disk hangs still holds up another's restart,** because its answer waits for a sync. Demoting it [was refused](demotion.md#limits), and would not help a group that is idle.
   With three voters, one of the two answers could go unsynced, since that member would learn the fence again from the other when it restarts. But the fence would then rest on one disk, so the model should check it first.
 - **A seed can still draw a rate limit that is too low for its data.** At the least rate, two minutes carry under 4 MB. No seed of the last batch failed so, but 8208098 takes 93 simulated seconds.
+
+## An outside check of these changes
+
+Somebody who wrote none of them read each change, and judged it as follows. Only the last had left something untested.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| Abandoned copies | Yes. A real reader creates its scratch file only when a checkpoint replaces a node that it has yet to send | Yes. Nothing changes among the faults, and after them a receiver, or a reader whose store has changed, still fails |
+| The operator | It was too lenient | Stricter: every condition for help was kept, and more were added. "Another disk" is a little wider than it sounds, since any server that was ever the casualty counts, also for rot |
+| The last writes | It was too lenient | Stricter for refusals and hangs. Only *unknown* is excused, once, where the promise allows it |
+| The tutorial's kill, now under the Python client | No, its client changed | The same commands must print the same. But no test was left in which the *first* command through a gateway after a kill must succeed. `test_the_first_command_after_a_kill_succeeds` now does that for each server |
+
+The three fixes to the system change only when a call is refused, how fast a copy goes, and what `status` prints, so none can lose data or change an answer.
