@@ -125,9 +125,12 @@ TEST_F(StaleReadStory, AMirrorThatIsFurtherBehindThanItsFeedReachesBeginsAgain) 
   EXPECT_EQ(alice.engine().counters().mirrored_changes, changes);
 }
 
-// One check asks about two leaves. The first stays, and the second has gone to a group that has
-// since changed it. The old home still holds the second, sealed, since it has yet to hear so.
+// The seat has gone to a group that has since changed it. The old home still holds it, sealed,
+// since it has yet to hear so. Carol's check is about the seat, and Alice's begins with a leaf that
+// has stayed.
 TEST_F(StaleReadStory, ACheckDoesNotVouchForASealedLeaf) {
+  SimulatedClient& carol = cluster.add_client(Policy::kStatic);
+  ASSERT_TRUE(comes_to_mirror(carol, "seat"));
   ASSERT_TRUE(comes_to_mirror(alice, "aisle 0") && comes_to_mirror(alice, "seat"));
   const GroupId target = group_other_than({source}, cluster);
   Trap& top_update =
@@ -136,8 +139,8 @@ TEST_F(StaleReadStory, ACheckDoesNotVouchForASealedLeaf) {
   ASSERT_TRUE(cluster.wait_for(top_update));
   ASSERT_TRUE(bob.put("seat", "new").ok());
 
+  EXPECT_EQ(carol.get("seat").value, "new");
   EXPECT_EQ(read_seat_behind("aisle 0").value, "new");
-  EXPECT_EQ(alice.get("seat").value, "new");
   top_update.release();
 }
 
