@@ -5,7 +5,7 @@ wrong guesses. Figures here are working measurements; those to quote are in [doc
 Each file tells of the code as it was then, under [the names that it had then](layout.md#old-and-new-names), and names its commits. An option without figures was judged by argument alone.
 
 Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches](tree-and-branches.md),
-[fetch-or-ship](fetch-or-ship.md), [old-disks](old-disks.md) and [one-plan](one-plan.md) are the decisions that shaped the most.
+[mirrors](mirrors.md), [old-disks](old-disks.md) and [one-plan](one-plan.md) are the decisions that shaped the most.
 [Some words](#words) recur throughout.
 
 | The index | |
@@ -21,7 +21,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [sweeping](sweeping.md) | Clearing a backlog of ended holds in spare time |
 | [late-holds](late-holds.md) | Why a home believes its own clock that a hold has ended |
 | [wrong-time](wrong-time.md) | Clocks that jump: ignoring them, containing them, and the way back |
-| [fetch-or-ship](fetch-or-ship.md) | The policies, checks, patches and leases |
+| [mirrors](mirrors.md) | Mirroring hot ranges in clients and relays, and choosing by cost |
+| [fetch-or-ship](fetch-or-ship.md) | The policies, and the checks, patches and leases that mirrors replaced |
 | [fair-rivals](fair-rivals.md) | How our placement had weakened the other policies, why some aims are out of reach, and what outlasts an overload |
 | [security](security.md) | TLS, roles, and clients that pose as others |
 | [costly-requests](costly-requests.md) | Keeping what a request costs in proportion to its size: memory, answers, time and descriptors |
@@ -107,7 +108,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | Route, epoch | Which group owns a range of keys; of two routes, the one with the higher epoch is right |
 | Slice, seal, adoption | The part of a branch that [moves](../src/home/move/mover.h); its source's log entry that stops serving it, and its target's that begins to |
 | Hold | A row with [a time to live](expiry.md) |
-| Check, patch, lease | Three ways to [keep a copy of a leaf current](fetch-or-ship.md) |
+| Mirror, feed, check | [A holder's copy of a range](mirrors.md), its home's list of changes, and the question that joins them |
+| Patch, lease | Two earlier ways to [keep a copy of a leaf current](fetch-or-ship.md) |
 | Lane, lobby | Where calls wait: [at the client](overload.md) for a busy group, and at a server for an election |
 | Crowd, relay, carrier | So many callers that a home is short of packets; a server that [gathers theirs](relays.md), and one that [holds their hot slices](carriers.md) |
 | Seed, story | One random run of [the simulator](simulator.md), and a test that scripts an exact schedule in it |

@@ -1,5 +1,7 @@
 # Fetch or ship
 
+**[Mirrors](mirrors.md) have since replaced these checks, patches and leases, and prices have replaced these thresholds.**
+
 [docs/policies.md](../docs/policies.md) has the rules and the latest results. This is how they came about.
 
 The first figures are of two kinds, both with a round trip of 2 ms and 2 million keys (`onsale` capacities: 20 million).

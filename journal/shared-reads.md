@@ -1,5 +1,7 @@
 # Relays that answer reads
 
+**Relays now [mirror whole ranges](mirrors.md) instead.**
+
 ## The problem, and how it showed
 
 The hottest row takes 6% of all operations, and no move can divide it. Above the peak, runs kept failing in one way: after an opening, about 6% of the calls

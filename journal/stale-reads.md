@@ -1,5 +1,7 @@
 # Catching stale reads in the simulator
 
+*These bugs are now planted in [mirrors](mirrors.md#would-a-stale-read-be-caught), with six more.*
+
 A read may share a fetch, its client's version check or a relay's, but only one that leaves after the read began.
 Breaking that rule, or vouching for a sealed leaf, was caught by at most one seed in a thousand.
 Each of the four is now a planted bug, with a directed test that fails when it is planted.
