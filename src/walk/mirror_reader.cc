@@ -167,10 +167,19 @@ void MirrorReader::take_offer(pb::Reply& reply) {
     if (range->mirror.range().contains(at) && range->mirror.leaf_at(at) == nullptr) {
       checks_.want({at, range->group, range, true}, kRepeatTimeoutMs);
     }
-  } else if (range->mirror.leaf_count() > 0) {
-    // The client's reads will mostly be answered here, so the home's price for them would mislead
-    // it.
+  } else if (range->mirror.leaf_count() > 0 || range->savings >= 0) {
+    // Unless a mirror here has been found not to pay, the client's reads will soon be answered
+    // here. The home's price for them would mislead it.
     reply.clear_offer();
+  }
+}
+
+void MirrorReader::requote(pb::Reply& reply) {
+  for (pb::Update& update : *reply.mutable_updates()) {
+    const Range* range = ranges_.find(Position{update.offer().low()});
+    if (range == nullptr || range->mirror.leaf_count() == 0) continue;
+    pb::Prices& prices = *update.mutable_offer()->mutable_prices();
+    quote_as_relay(transport_.meter().signal(), pb::Prices(prices), prices);
   }
 }
 

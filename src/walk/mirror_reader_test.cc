@@ -148,6 +148,23 @@ TEST_F(RelayTest, TheReadsOfARangeShareOneItemOfOneCheck) {
   EXPECT_THAT(answers(), ElementsAre("d", "-", "kp", "jkpq", "pkjf"));
 }
 
+TEST_F(RelayTest, ItsClientsAreNotToldTheHomesPriceForReadsThatItWouldAnswer) {
+  feed.prices.set_read(1e9);
+  pb::Reply passing;
+  passing.add_path(raw(kClient));
+  *passing.mutable_offer() = feed.offer();
+  receive(passing);
+  turn();
+  EXPECT_FALSE(std::exchange(network.replies, {}).at(0).has_offer());
+
+  give_copy(leaf);
+  passing.clear_offer();
+  *passing.add_updates() = feed.update_from(0);
+  receive(passing);
+  turn();
+  EXPECT_LT(network.replies.at(0).updates(0).offer().prices().read(), 1e6);
+}
+
 TEST_F(RelayTest, UnderThePolicyRouteItOnlyForwards) {
   give_copy(leaf);
   pb::Continuation read = lookup("d");

@@ -294,6 +294,7 @@ void Walker::receive(pb::Reply& reply) {
   if (reply.has_offer() && may_mirror()) mirror_reader_.take_offer(reply);
   if (!reply.path().empty()) {
     take_corrections(reply);
+    mirror_reader_.requote(reply);
     return shipper_.pass_back(reply);
   }
   const tree::NodeRef node = learn(reply);
