@@ -62,7 +62,20 @@ So with few clients a mirror does not lower the total on `onsale`. It moves work
 
 ## Against the best that shipping can do
 
-RESULTS
+[The simulator with costs](simulated-costs.md), one seed, at a scale of 8 (`browse`: 16). `route` has the same relays and the same plan of moves. These were made while the window and the relays were still being changed, with the
+prices of writes that had been fitted to older code. They are single runs of one to three seconds, so they show the direction and no more.
+
+| | `route` | `adaptive` | |
+|---|---|---|---|
+| `onsale` at 2.5M, the fleet: p99 of lookups and writes, ms | 333, 154 | 41, 50 | Mirrors at relays answer 68% of operations. Servers spend 17.4 µs on one, against 20.4 |
+| `drop` at 1.5M, the fleet: slowest call of the opening, ms | 1,016 | 709 | Both miss the limit. After the opening both are within it, with 10 servers over half busy against 22 |
+| `browse`, 30 servers and 30 clients: capacity | 1.03M | 2.84M | The clients are then the limit |
+| `shift`, the same, across the start of the writes: capacity | 492,000 | 354,000 | `static` had 363,000 |
+
+**`shift` still loses, 0.72 to 1, but for another reason.** While it only reads, mirrors leave the range on one idle home. When the writes begin they all meet that home, and the second in which it is spread is late. Under `route` the reads had spread it already.
+At 900,000 a second, that second has a p99 of 204 ms, and those after it 34 ms against `route`'s 39, with 9 µs at the servers against 15.
+
+**`drop`'s opening is not set by its writes.** With writes at under a third of their price, its slowest call was still 705 ms.
 
 ## Would a stale read be caught?
 
@@ -81,6 +94,8 @@ Each bug was planted, and seeds were run from 1 in batches of 48 until a batch b
 
 - **Work that had never been done was priced in nanoseconds,** from an ordinary machine, beside costs that had been measured. On a quicker machine a mirror then never looked worth trying. Such work is now priced as a share of the process's own cost for a shipped read.
 - **A cost that is no longer paid is no longer measured,** so one slow sample could rule mirrors out for good. An old cost now counts as no more than the usual one. That has its own price: where a change really is 200 times dearer than usual, two clients fetch 120 leaves a second to find that out again.
+- **Clients behind a relay were told the home's price for a read.** Whenever the home was short of time, 400 clients each began to fetch from it what their relays already held, and then gave it up. A relay now withholds
+  such offers, and quotes its own price. On `onsale` at 2.5M that cut the clients' fetches to a fortieth, and the writes' p99 from 57 ms to 50.
 - **The test of `shift` could not stay in the simulator without costs,** where every measurement is a few ticks of the clock. It is now [`choice_test.cc`](../tools/simbench/choice_test.cc).
 - **A story that could not fail.** The story of the sealed leaf was carried over as it was, and passed with its bug planted: a check now names the range once, by the leaf that had stayed.
 - **The simulator first charged a mirror what a replica pays** for a change, which is three times too much.
