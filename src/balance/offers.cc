@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <tuple>
 #include <vector>
 
@@ -93,22 +92,18 @@ void Offers::plan(const pb::Directory& directory) {
   };
   std::vector<Offer> offers = list_groups(cluster_view_, directory);
   std::ranges::stable_sort(offers, {}, [&](const Offer& offer) { return -heard(offer).work; });
-  std::set<std::string_view> machines;
+  const auto idle = offers.begin() + static_cast<int64_t>(std::min(offers.size(), kMostOffered));
+  std::ranges::stable_sort(idle, offers.end(), {}, [&](const Offer& offer) {
+    return slowness.at(PeerId{offer.server()}) * (1 + machine_load[heard(offer).self.machine()]);
+  });
   for (Offer& offer : offers) {
     offer.mutable_load()->set_load(heard(offer).load);
     offer.mutable_load()->set_work(heard(offer).work);
     offer.set_slowness(slowness.at(PeerId{offer.server()}));
-    all_[PeerId{offer.server()}] = offer;
-    // Two hot servers on one machine would share its network, so all but the one with the most work
-    // are made to look slow.
-    if (!machines.insert(heard(offer).self.machine()).second) offer.set_slowness(kMostSlowness);
+    if (static_cast<size_t>(common_.offers_size()) < 2 * kMostOffered)
+      *common_.add_offers() = offer;
+    all_[PeerId{offer.server()}] = std::move(offer);
   }
-  const auto idle = offers.begin() + static_cast<int64_t>(std::min(offers.size(), kMostOffered));
-  std::ranges::stable_sort(idle, offers.end(), {}, [&](const Offer& offer) {
-    return offer.slowness() * (1 + machine_load[heard(offer).self.machine()]);
-  });
-  offers.resize(std::min(offers.size(), 2 * kMostOffered));
-  common_.mutable_offers()->Add(offers.begin(), offers.end());
 }
 
 void Offers::advise(PeerId server, pb::PlannerAdvice& planner_advice) const {
