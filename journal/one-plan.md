@@ -64,6 +64,8 @@ That `drop` takes nearly all that those servers have, and its first second is st
 when the demand was ignored.
 
 On the whole simulated fleet, with 400 clients that go direct under `route`, `drop` at 600,000 **fails both before and after**. The slowest call took 2,114 ms before and 1,132 after, with 83 and 39 moves in two seconds.
+The spread itself was one step, of 14 moves. But each new home's machine then fell behind with its packets, whose cost outside the process the plan sees only afterwards, as delay.
+Making a machine's second server look slow (76a2963, removed again) took that slowest call from 1,132 to 896 ms with one seed and left it at 1,164 with another, while on the 12 servers it rose from 267 to 362.
 
 On real processes: `drop` at 300,000 under `route`, with 6 servers and 8 clients that stated no demand, on a 32-core machine whose load average was 35 to 70 from other jobs. 72a7bf6 and e649c47 ran by turns.
 So trust the moves, and little else.
@@ -92,6 +94,7 @@ In the first the new code stayed behind for the whole run. The machine was then 
 ## What is left
 
 - When all servers are beyond a load of 0.8, nothing moves, however unequal they are. And a cluster that is overloaded unevenly still makes about as many moves as before, until all are that full.
+- A home is filled by its own time. What its packets cost the rest of its machine is not foreseen.
 - A scan's cost is the mean of all reads, so long scans in one range and lookups in another are weighed alike.
 - One step gives a server at most four slices, or 1 MB. A larger hot range takes more homes or more steps.
 - The demand is taken on trust, up to 64 for each continuation. A client that lies can cause moves, or hide its own share of the load.
