@@ -51,12 +51,8 @@ class Network {
   // Closes the link. No call of link_closed follows.
   virtual void close(LinkId link) = 0;
   virtual LoopTimes loop_times() const { return {}; }
-  // How far apart each client's packets should be, for this process to keep up with all its
-  // clients.
-  virtual Duration wanted_pace() const { return {}; }
-  // Asks that, for a moment, this process's turns be this far apart even if it has time to spare,
-  // because the cluster is limited by packets and wake-ups.
-  virtual void keep_pace(Duration /*pace*/) {}
+  // While the loop is busy, it should let arrivals gather for this long between turns.
+  virtual void set_pace(Duration /*pace*/) {}
   // Says that the next packet on this link was not allowed to leave within `gap` of the last. The
   // simulator needs this to tell how many packets a higher rate would have made.
   virtual void note_gap(LinkId /*link*/, Duration /*gap*/) {}

@@ -127,10 +127,6 @@ server::ServerSettings server_settings(const ServeRequest& request) {
   };
   settings.replica.trust_disk = request.trust_disk;
   if (request.lend_above) settings.home.comfortable_load = static_cast<float>(*request.lend_above);
-  if (request.relay_callers) settings.home.crowd_callers = *request.relay_callers;
-  if (request.relay_above) {
-    settings.home.crowd_packets_per_s = static_cast<float>(*request.relay_above);
-  }
   if (request.node_bytes) settings.home.node_bytes = *request.node_bytes;
   if (request.memory_mib) server::fit_in_memory(size_t{*request.memory_mib} << 20, settings);
   if (request.cache_mib) settings.replica.cache_bytes = size_t{*request.cache_mib} << 20;
@@ -188,7 +184,6 @@ void serve(const ServeRequest& request) {
 
   server::ServerSettings settings = server_settings(request);
   settings.page = page;
-  settings.home.busy_time = [&loop] { return loop.busy_time(); };
   Random random = Random::from_entropy();
   server::Server server(settings, loop.network(), loop.clock(), random, *disk.value);
   if (!server.fatal_error()) {

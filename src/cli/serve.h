@@ -30,8 +30,6 @@ struct ServeRequest {
   std::optional<double> rtt_ms;
   std::optional<double> pace_ms;
   std::optional<double> lend_above;
-  std::optional<double> relay_above;
-  std::optional<int> relay_callers;
   std::optional<uint32_t> node_bytes;
   std::optional<uint32_t> memory_mib;
   std::optional<uint32_t> cache_mib;

@@ -26,10 +26,6 @@ constexpr size_t kSmallWriteBytes = 256;
 // or heard, so a turn runs at most this many rounds of such calls.
 const Bound kMostRoundsPerTurn{"rounds in a client's turn", 64, /*least=*/1};
 
-// The pace that servers ask for is averaged over about this many packets, and bounded.
-constexpr int kPacesAveraged = 32;
-constexpr Duration kLongestPace = 10ms;
-
 walk::WalkerSettings walker_settings(const EngineSettings& settings) {
   walk::WalkerSettings walker = settings.walker;
   walker.cache_bytes = settings.options.cache_bytes;
@@ -119,10 +115,7 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   directory_.heard_from(PeerId{packet->sender()});
   if (packet->leaving()) directory_.suspect(PeerId{packet->sender()});
   heard_at_ = working.began();
-  walker_.relays().note_lag(PeerId{packet->sender()}, packet->lag_us() * 1us, heard_at_);
-  const Duration asked =
-      std::min<Duration>(std::chrono::microseconds(packet->pace_us()), kLongestPace);
-  pace_ += (asked - pace_) / kPacesAveraged;
+  if (packet->has_signal()) walker_.relays().note_signal(PeerId{packet->sender()}, heard_at_);
   const bool is_intact = transport_.for_each_reply([&](pb::Reply& reply) {
     if (reply.has_outage()) outages_.add(reply.outage(), heard_at_);
     walker_.receive(reply);
@@ -154,23 +147,21 @@ Instant Engine::turn() {
   const WallTime wall = clock_.wall();
   if (sleep_detector_.has_slept(now, wall)) take_new_identity();
   while (PendingCall* pending = pending_calls_.due(now)) timer_fired(*pending);
-  // A turn that comes a little early for the pace is better than the next, a whole turn late.
-  const Instant start_at = started_at_ + pace_ * 3 / 4;
-  const bool starts = now >= start_at && !starting_.empty();
-  if (starts) started_at_ = now;
   Instant wake = kNever;
   size_t rounds = 0;
   do {
     attempt_queued_calls();
-    if (starts) launch_waiting();
+    launch_waiting();
     wake = walker_.turn();
-  } while (starts && !starting_.empty() && !kMostRoundsPerTurn.is_reached_by(++rounds));
+  } while (!starting_.empty() && !kMostRoundsPerTurn.is_reached_by(++rounds));
 
-  if (!starting_.empty()) wake = std::min(wake, start_at);
+  if (!starting_.empty()) wake = now;
   wake = std::min(wake, discovery_.turn());
-  if (lanes_.has_room_for_queued()) wake = now;
+  if (windows_.has_room_for_queued()) wake = now;
   report_.send_if_due(transport_, now);
   working.reset();
+  // No answer is on its way, so callers that wait for theirs have nothing more to add.
+  transport_.hurry_if_holding(pending_calls_.size());
   wake = std::min(wake, transport_.flush());
   large_bytes_this_turn_ = 0;
   wake = std::min(wake, pending_calls_.next_due());
@@ -222,7 +213,7 @@ void Engine::begin_request(PendingCall& pending) {
 void Engine::attempt(PendingCall& pending) {
   if (++pending.attempt > pending.first_attempt && !pending.queued) retries_++;
   pending.queued = false;
-  leave_lane(pending);
+  leave_window(pending);
   pending.backing_off = false;
   if (pending.call->wants_request_id() && pending.may_be_redated()) {
     if (!discovery_.is_sure_of_time()) return back_off(pending);
@@ -266,7 +257,7 @@ void Engine::attempt(PendingCall& pending) {
   walker_.walk(continuation_);
 }
 
-bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
+bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
   PendingCall* pending = pending_calls_.find_on_wire(continuation.call());
   if (pending == nullptr || pending->attempt_of(continuation.call()) != pending->attempt) {
     return false;
@@ -274,17 +265,31 @@ bool Engine::may_ship(const pb::Continuation& continuation, PeerId server) {
   // A call that is backing off has given up this attempt, and a write perhaps its sequence number.
   if (pending->backing_off) return false;
   // A scan that is partly read from copies may be shipped twice in one attempt.
-  leave_lane(*pending);
+  leave_window(*pending);
   const GroupId group{continuation.group()};
   const Instant now = clock_.now();
-  if (!lanes_.enter(group, {pending->serial, pending->attempt, pending->write.held_sequence()},
-                    now)) {
+  const Windows::Key window{group, continuation.has_write()};
+  const Windows::Ticket ticket{.serial = pending->serial,
+                               .attempt = pending->attempt,
+                               .held_sequence = pending->write.held_sequence(),
+                               .is_new = pending->attempt == pending->first_attempt,
+                               .timeout = pending->timeout};
+  const std::optional<uint32_t> demand = windows_.enter(window, ticket, now);
+  if (!demand) {
     pending->queued = true;
     sessions_.release_if_unused(pending->write);
     pending_calls_.set_timer(*pending, pending->deadline);
     return false;
   }
-  pending->sent_to = {group, server, transport_.connect(server), now, continuation.has_write()};
+  pending->sent_to = {group,
+                      server,
+                      transport_.connect(server),
+                      now,
+                      continuation.has_write(),
+                      continuation.relay_to() != 0};
+  if (*demand != 1 && transport_.has_stated_signal(pending->sent_to->link)) {
+    continuation.set_demand(*demand);
+  }
   if (!continuation.has_write()) return true;
 
   const size_t bytes = continuation.write().value().size() + continuation.write().if_value().size();
@@ -311,11 +316,11 @@ void Engine::deliver(pb::Reply& reply) {
   PendingCall* pending = pending_calls_.find_on_wire(reply.call());
   if (pending == nullptr || pending->attempt_of(reply.call()) < pending->first_attempt) return;
   if (pending->sent_to && reply.status() != pb::Reply::UNAVAILABLE) {
-    const bool congested = reply.congested() || reply.status() == pb::Reply::OVERLOADED;
-    if (reply.relayed() && reply.call() == pending->on_wire() && !pending->sent_to->is_write) {
-      lanes_.note_relayed_read(heard_at_ - pending->sent_to->at, heard_at_);
-    }
-    lanes_.answered(pending->sent_to->group, congested, heard_at_);
+    const PendingCall::Destination& to = *pending->sent_to;
+    // A home marks its replies. A relay only passes those on, and speaks for itself in its signal.
+    const bool marked = reply.congested() || reply.status() == pb::Reply::OVERLOADED ||
+                        (to.is_relay && transport_.signal_of(to.server).congested);
+    windows_.answered({to.group, to.is_write}, to.at, marked, heard_at_);
   }
   switch (reply.status()) {
     case pb::Reply::DONE:
@@ -357,7 +362,7 @@ void Engine::answered(PendingCall& pending, pb::Reply& reply) {
   pending.deadline = now + pending.timeout;
   if (next == Call::Next::kRequest) return begin_request(pending);
   // The scan has gone on to a home that this client did not choose.
-  leave_lane(pending);
+  leave_window(pending);
   pending_calls_.set_timer(pending, std::min(now + settings_.attempt_timeout, pending.deadline));
 }
 
@@ -392,10 +397,10 @@ void Engine::rejected(PendingCall& pending, const pb::Reply& reply) {
 
 void Engine::attempt_queued_calls() {
   const Instant now = clock_.now();
-  while (const std::optional<Lanes::Ticket> ticket = lanes_.next(now)) {
+  while (const std::optional<Windows::Ticket> ticket = windows_.next(now)) {
     PendingCall* pending = pending_calls_.find(ticket->serial);
     if (pending == nullptr || !pending->queued || pending->attempt != ticket->attempt) continue;
-    if (!ticket->hopeless) {
+    if (!ticket->refused) {
       if (!is_too_late(*pending, now)) attempt(*pending);
     } else if (pending->write.in_doubt.empty() && !pending->call->is_bulk()) {
       pending->overloaded = true;
@@ -407,8 +412,8 @@ void Engine::attempt_queued_calls() {
   }
 }
 
-void Engine::leave_lane(PendingCall& pending) {
-  if (pending.sent_to) lanes_.leave(pending.sent_to->group);
+void Engine::leave_window(PendingCall& pending) {
+  if (pending.sent_to) windows_.leave({pending.sent_to->group, pending.sent_to->is_write});
   pending.sent_to.reset();
 }
 
@@ -421,7 +426,7 @@ void Engine::back_off(PendingCall& pending) {
   const Duration longest = std::min(settings_.min_backoff * (1 << std::min(pending.refusals++, 16)),
                                     settings_.max_backoff);
   const Instant again = clock_.now() + random_.between(longest / 2, longest);
-  leave_lane(pending);
+  leave_window(pending);
   sessions_.release_if_unused(pending.write);
   pending.backing_off = true;
   pending_calls_.set_timer(pending, is_too_late(pending, again) ? pending.deadline : again);
@@ -471,7 +476,7 @@ void Engine::fail(PendingCall& pending, Outcome outcome, std::string message) {
 
 void Engine::finish(PendingCall& pending, Outcome outcome, std::string message) {
   report_.note(pending.kind, outcome, clock_.now() - pending.began_at());
-  leave_lane(pending);
+  leave_window(pending);
   sessions_.close(pending.write);
   pending.call->fill_in_ttl(discovery_);
   pending_calls_.remove(pending)->finish(outcome, std::move(message));

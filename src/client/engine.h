@@ -27,10 +27,10 @@
 #include "base/random.h"
 #include "client/call.h"
 #include "client/discovery.h"
-#include "client/lanes.h"
 #include "client/outages.h"
 #include "client/pending_calls.h"
 #include "client/request_id.h"
+#include "client/windows.h"
 #include "net/transport.h"
 #include "roamtree/client.h"
 #include "walk/walker.h"
@@ -88,7 +88,7 @@ struct EngineSettings {
   // Returns a number that differs between the copies of a process, unlike the next number from a
   // Random.
   std::function<uint64_t()> entropy = [] { return uint64_t{0}; };
-  LaneSettings lanes;
+  WindowSettings windows;
   walk::WalkerSettings walker;
 };
 
@@ -133,7 +133,7 @@ class Engine final : public Process, private walk::Caller {
   void take_home_time(PendingCall& pending, const pb::Reply& reply);
 
   // As walk::Caller.
-  bool may_ship(const pb::Continuation& continuation, PeerId server) override;
+  bool may_ship(pb::Continuation& continuation, PeerId server) override;
   void deliver(pb::Reply& reply) override;
   bool is_retry(uint64_t call) override;
 
@@ -141,7 +141,7 @@ class Engine final : public Process, private walk::Caller {
   void answered(PendingCall& pending, pb::Reply& reply);
   void rejected(PendingCall& pending, const pb::Reply& reply);
   void attempt_queued_calls();
-  void leave_lane(PendingCall& pending);
+  void leave_window(PendingCall& pending);
   bool is_too_late(const PendingCall& pending, Instant at) const;
   void back_off(PendingCall& pending);
   void timer_fired(PendingCall& pending);
@@ -157,7 +157,7 @@ class Engine final : public Process, private walk::Caller {
   routing::Directory directory_;
   Discovery discovery_;
   walk::Walker walker_;
-  Lanes lanes_{settings_.lanes};
+  Windows windows_{settings_.windows};
   PendingCalls pending_calls_{settings_.attempt_timeout / 2};
   Sessions sessions_;
   SleepDetector sleep_detector_;
@@ -166,10 +166,6 @@ class Engine final : public Process, private walk::Caller {
 
   // Calls whose present request has had no attempt yet.
   std::vector<uint64_t> starting_;
-  // The interval between batches of calls that the servers ask for, on average, and when the last
-  // batch started.
-  Duration pace_{};
-  Instant started_at_{};
   // Reused, so that an attempt allocates little.
   pb::Continuation continuation_;
   uint64_t retries_ = 0;

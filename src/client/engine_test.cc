@@ -206,19 +206,19 @@ TEST_F(EngineTest, AWriteThatIsOnlyEverRejectedHoldsBackNoAcknowledgement) {
 
 // A home whose session is full takes only the write with the lowest number. Were that write queued
 // behind the ones that are being refused, none would ever end.
-TEST_F(EngineTest, TheWriteThatHoldsBackAcknowledgementIsFirstInItsLane) {
+TEST_F(EngineTest, TheWriteThatHoldsBackAcknowledgementIsFirstInItsWindow) {
   const auto attempts_after_backoff = [&] {
     clock.elapsed += EngineSettings().min_backoff;
     engine.turn();
     return network.take();
   };
-  const auto width = static_cast<size_t>(LaneSettings().first_width);
+  const auto width = static_cast<size_t>(WindowSettings().first_width);
   for (size_t call = 1; call < width; call++) engine.put("early", "v", {}, [](const Result&) {});
   engine.put("late", "v", {}, keep());
   const std::vector<Sent> first = attempts_after_backoff();
   ASSERT_THAT(first, SizeIs(width));
 
-  // The earlier calls take new numbers, and more than fill the lane that their refusals narrowed.
+  // The earlier calls take new numbers, and more than fill the window that their refusals narrowed.
   for (size_t call = 1; call < width; call++) answer(first[call - 1], pb::Reply::OVERLOADED);
   const std::vector<Sent> second = attempts_after_backoff();
   answer(first.back(), pb::Reply::IN_DOUBT);
@@ -226,7 +226,7 @@ TEST_F(EngineTest, TheWriteThatHoldsBackAcknowledgementIsFirstInItsLane) {
   network.take();
   ASSERT_THAT(attempts_after_backoff(), IsEmpty());
 
-  answer(second.at(0), pb::Reply::OVERLOADED);
+  answer(second.at(0), pb::Reply::UNAVAILABLE);
   const Sent next = next_attempt();
   EXPECT_EQ(next.continuation.key(), "late");
   EXPECT_EQ(id_of(next).sequence(), id_of(next).acknowledged());

@@ -63,7 +63,7 @@ struct PendingCall {
   CallReport::Kind kind = CallReport::Kind::kOther;
   bool overloaded = false;
   bool backing_off = false;
-  // The latest attempt waits for a place in its lane.
+  // The latest attempt waits for a place in its window.
   bool queued = false;
 
   // Where the latest attempt went, while its answer is awaited.
@@ -73,6 +73,7 @@ struct PendingCall {
     LinkId link;
     Instant at;
     bool is_write = false;
+    bool is_relay = false;
   };
   std::optional<Destination> sent_to;
 

@@ -97,7 +97,7 @@ void ControlPlane::tick(Instant due) {
   gossip_.tick(reporter_.directory_is_current());
   founding_.tick();
   if (!directory_.known()) return;
-  slow_server_detector_.tick(due, last_turn_, reporter_.load().busy);
+  slow_server_detector_.tick(due, last_turn_, transport_.meter().signal().busy);
   planner_.tick();
   reporter_.tick();
   replica_reconciler_.tick(reporter_.directory_is_current() && !identity_.is_saving());

@@ -36,11 +36,9 @@ class ControlPlane {
   // next something to do; until then a call costs one comparison.
   Instant turn();
 
-  Duration remoteness() const { return slow_server_detector_.remoteness(); }
   // The planner's latest advice; empty while there is no planner.
   const pb::PlannerAdvice& planner_advice() const { return reporter_.planner_advice(); }
   void set_load_meter(const balance::LoadMeter& meter) { reporter_.set_load_meter(meter); }
-  void set_load(const balance::Load& load) { reporter_.set_load(load); }
   void set_describer(Describe describer) { describer_ = std::move(describer); }
   // The reason why this server must stop, or ok. Check it after construction and after each turn.
   const store::Status& fatal_error() const { return gossip_.fatal_error(); }

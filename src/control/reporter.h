@@ -5,7 +5,6 @@
 // member of group 0, and the answer comes back the same way.
 #pragma once
 
-#include "balance/load.h"
 #include "balance/load_meter.h"
 #include "control/planner_runner.h"
 #include "net/transport.h"
@@ -35,8 +34,6 @@ class Reporter {
 
   // It must outlive the reporter's last tick.
   void set_load_meter(const balance::LoadMeter& meter) { load_meter_ = &meter; }
-  void set_load(const balance::Load& load) { load_ = load; }
-  const balance::Load& load() const { return load_; }
   // Empty once the planner has left several reports unanswered.
   const pb::PlannerAdvice& planner_advice() const { return planner_advice_; }
   // Whether the planner has lately said that there is no newer directory than this server's.
@@ -56,7 +53,6 @@ class Reporter {
   PlannerRunner& local_planner_;
 
   const balance::LoadMeter* load_meter_ = nullptr;
-  balance::Load load_;
   Instant report_at_{};
   // The reports sent since the server that they now go to last answered directly.
   int unanswered_ = 0;

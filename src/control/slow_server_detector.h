@@ -27,9 +27,6 @@ class SlowServerDetector {
   void receive(PeerId from, const pb::Slowness& slowness);
   // The upper quartile of this server's recent waits.
   Duration delay() const { return delay_; }
-  // How much further this server is from its peers than they are from each other. Zero unless the
-  // difference is clear.
-  Duration remoteness() const { return remoteness_; }
   // Whether `server`, which may be this one or a peer, has lately used all of a core.
   bool is_saturated(PeerId server) const;
   // Whether this server is slow, and `server` should lead in its place.

@@ -41,7 +41,7 @@ struct Smooth {
 
 }  // namespace
 
-void Meter::end_turn(Instant now, LoopTimes loop) {
+bool Meter::end_turn(Instant now, LoopTimes loop) {
   loop.busy += now - std::min(loop.turn_began, now);
   if (working_since_ != kNever) {
     const Duration gaps(std::llround(gaps_.cost_ns) * std::exchange(gaps_.count, 0));
@@ -56,9 +56,11 @@ void Meter::end_turn(Instant now, LoopTimes loop) {
   }
   const Duration turn = loop.busy - std::exchange(busy_at_turn_, loop.busy);
   squared_turns_s_ += seconds(turn) * seconds(turn);
-  if (now - round_began_ >= kRound) end_round(now, loop);
+  const bool ends_round = now - round_began_ >= kRound;
+  if (ends_round) end_round(now, loop);
   signal_.congested = std::min(turn, std::exchange(last_turn_, turn)) > kLongTurn ||
                       signal_.late + signal_.network > kBearableOutside;
+  return ends_round;
 }
 
 void Meter::end_round(Instant now, const LoopTimes& loop) {

@@ -25,8 +25,12 @@ class Meter {
   // Counts the rounds. The signal changes only when this does, but for `congested`.
   uint64_t round() const { return round_; }
 
-  // Call this once in each turn, when its work is done.
-  void end_turn(Instant now, LoopTimes loop);
+  // The loop's time in all turns, and in the last one.
+  Duration busy_time() const { return busy_at_turn_; }
+  Duration last_turn() const { return last_turn_; }
+
+  // Call this once in each turn, when its work is done. Returns whether that ended a round.
+  bool end_turn(Instant now, LoopTimes loop);
   void note_packet() { kinds_[Work::kPacket].count++; }
   // A round trip to some peer took this much longer than both processes can explain (path.h).
   void note_unexplained_delay(Duration delay) { delays_[delay_count_++ % delays_.size()] = delay; }

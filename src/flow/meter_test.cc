@@ -122,6 +122,18 @@ TEST(Meter, CallsOnlyAStandingQueueCongestion) {
   EXPECT_FALSE(is_congested_after(1ms));
 }
 
+TEST(Meter, SparesReadsWhileWritesTakeMoreOfTheTime) {
+  for (const bool reads_take_more : {false, true}) {
+    Loop loop;
+    const Signal& signal = loop.run(1s, [&] {
+      loop.work(Work::kRead, reads_take_more ? 8ms : 2ms);
+      loop.work(Work::kApply, 5ms);
+    });
+    EXPECT_TRUE(signal.congested);
+    EXPECT_EQ(signal.is_congested_by_reads(), reads_take_more);
+  }
+}
+
 TEST(Signal, IsWithinBoundsWhateverAPeerStates) {
   pb::Signal stated;
   stated.set_busy(~0U);

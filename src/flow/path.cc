@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "flow/batching.h"
+
 namespace roamtree::flow {
 namespace {
 
@@ -19,7 +21,9 @@ uint32_t stamp_of(Instant time) {
 
 // A packet may wait out the receiver's pause, a turn at each end, and a late wake-up. A turn is at
 // least twice the mean wait for it.
-Duration explained_by(const Signal& signal) { return 1ms + 4 * signal.queue + signal.late; }
+Duration explained_by(const Signal& signal) {
+  return wanted_pace(signal) + 4 * signal.queue + signal.late;
+}
 
 }  // namespace
 

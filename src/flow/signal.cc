@@ -22,6 +22,11 @@ Duration from_wire(uint32_t count, Duration unit) { return std::min(count * unit
 
 }  // namespace
 
+bool Signal::is_congested_by_reads() const {
+  const auto share = [&](Work kind) { return per_s(kind) * cost(kind); };
+  return congested && share(Work::kRead) >= share(Work::kWrite) + share(Work::kApply);
+}
+
 // In a queue with random arrivals, the waiting that one more moment of work causes to all the rest
 // grows with the inverse square of the spare time.
 float Signal::price() const {

@@ -16,9 +16,6 @@ struct Counters {
   uint64_t rejected = 0;
   uint64_t moves = 0;
   // Continuations that homes have taken.
-  uint64_t arrivals = 0;
-  // Runs of arrivals from one caller: the packets that they would have needed without relays.
-  uint64_t bundles = 0;
 };
 
 }  // namespace roamtree::home

@@ -33,17 +33,12 @@ void Homes::receive(PeerId from, pb::MoveMessage& message) {
 Instant Homes::turn() {
   for (pb::MoveMessage& message : move_channel_.take_local()) receive(transport_.self(), message);
   taken_ = false;
-  const Duration busy_time = settings_.busy_time();
-  const Duration last_turn = busy_time - std::exchange(busy_before_, busy_time);
-  gauge_.note_turn(last_turn);
-  responder_.set_congested(gauge_.is_congested());
   absl::InlinedVector<Home*, 16> homes;
   for (replica::Replica* replica : replicas_.replicas()) {
     if (Home* home = update_home(*replica)) homes.push_back(home);
   }
   const Instant now = clock_.now();
-  recorder_.note_turn(clock_, now, last_turn);
-  if (gauge_.is_due(now)) gauge_.end_round(now);
+  recorder_.note_turn(clock_, now, transport_.meter().last_turn());
   if (load_meter_.end_turn(now)) load_balancer_.act(homes, now);
   outages_.check(now);
   wait_budget_->retry_until = now + settings_.max_retry_time;
@@ -74,13 +69,7 @@ void Homes::reset_time() {
 bool Homes::take(pb::Continuation& continuation) {
   const GroupId group{continuation.group()};
   if (Home* home = find(group)) {
-    const uint64_t caller = continuation.path().empty() ? 0 : continuation.path(0);
-    counters_.arrivals++;
     note_work(continuation.has_check() ? Work::kCheckAtHome : Work::kAtHome);
-    if (std::exchange(last_caller_, caller) != caller) {
-      counters_.bundles++;
-      if (walk::policy_of(continuation) == Policy::kAdaptive) gauge_.note_caller(caller);
-    }
     if (group != kTopGroup) {
       recorder_.note_arrival(continuation);
       load_meter_.note(continuation);
@@ -105,11 +94,6 @@ bool Homes::awaits_leader(GroupId group) const {
   if (replica == nullptr || replica->leads() || group == kTopGroup) return false;
   return transport_.is_down(replica->leader()) ||
          transport_.silence_of(replica->leader()) > settings_.leader_silence;
-}
-
-bool Homes::is_busy() const {
-  return load_.busy > settings_.crowded_busy_limit &&
-         load_.work_per_packet >= settings_.full_relay_packet;
 }
 
 void Homes::explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) {

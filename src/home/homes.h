@@ -4,7 +4,6 @@
 // ends. It owns what the homes share, and measures and balances the load of the server as a whole.
 #pragma once
 
-#include "home/gauge.h"
 #include "home/group_state_machine.h"
 #include "home/move/load_balancer.h"
 #include "replica/host.h"
@@ -28,7 +27,6 @@ class Homes final : private walk::LocalHomes {
   bool move_range(const KeyRange& range, GroupId target);
   void reset_time();
   balance::Recorder& recorder() { return recorder_; }
-  const balance::Load& load() const { return load_; }
   const balance::LoadMeter& load_meter() const { return load_meter_; }
   const Counters& counters() const { return counters_; }
   std::vector<pb::Outage> outages() const { return outages_.report(); }
@@ -36,7 +34,6 @@ class Homes final : private walk::LocalHomes {
  private:
   bool take(pb::Continuation& continuation) override;
   PeerId leader_of(GroupId group) override;
-  bool is_busy() const override;
   void explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) override;
   bool awaits_leader(GroupId group) const;
   // Opens or closes the replica's home, if it has begun or ceased to lead. Null unless it leads.
@@ -53,14 +50,12 @@ class Homes final : private walk::LocalHomes {
 
   Counters counters_;
   balance::Recorder recorder_;
-  balance::Load load_;
   ExpiryBudget expiry_budget_;
   const std::shared_ptr<WaitBudget> wait_budget_ = std::make_shared<WaitBudget>();
   walk::Walker walker_;
   MoveChannel move_channel_;
   OutageTracker outages_;
-  Responder responder_{walker_, outages_, load_, counters_};
-  Gauge gauge_{settings_, load_, counters_, walker_, transport_};
+  Responder responder_{walker_, outages_, transport_.meter().signal(), counters_};
   balance::LoadMeter load_meter_{settings_.meter, transport_.meter().signal(), planner_advice_,
                                  clock_, random_};
   LoadBalancer load_balancer_{settings_, load_meter_,   planner_advice_,
@@ -68,9 +63,6 @@ class Homes final : private walk::LocalHomes {
   // Continuations for groups that are electing a leader.
   WaitQueue election_queue_{settings_, wait_budget_, clock_, responder_, outages_};
 
-  // The busy time at the start of the last turn.
-  Duration busy_before_{};
-  uint64_t last_caller_ = 0;
   // Whether a continuation has been taken since this turn began.
   bool taken_ = false;
 };

@@ -5,14 +5,11 @@
 namespace roamtree::home {
 
 pb::Reply& Responder::answer(const Leadership& leadership, const pb::Continuation& continuation) {
-  const GroupId group = leadership.group().id();
   pb::Reply& reply = walker_.answer(continuation);
   // A write counts as served only if it has a result, which the Writer knows.
   if (!continuation.has_write()) outages_.note_served(continuation);
-  reply.set_congested(congested_);
-  if (load_.crowded && walk::policy_of(continuation) == Policy::kAdaptive) {
-    reply.set_crowded_group(raw(group));
-  }
+  reply.set_congested(continuation.has_write() ? signal_.congested
+                                               : signal_.is_congested_by_reads());
   // The caller's hints led elsewhere first, so they are corrected.
   if (continuation.detoured()) describe_leader(leadership.replica(), *reply.mutable_leader());
   return reply;

@@ -1,10 +1,9 @@
 // Sends the replies and rejections of all the homes on one server.
 //
 // Besides its result, a reply carries what the caller should know for its next operations: whether
-// this server is congested, whether to come through relays, and corrections to stale routes.
+// to send less at once (client/windows.h), and corrections to stale routes.
 #pragma once
 
-#include "balance/load.h"
 #include "home/counters.h"
 #include "home/leadership.h"
 #include "home/outage_tracker.h"
@@ -14,9 +13,9 @@ namespace roamtree::home {
 
 class Responder {
  public:
-  Responder(walk::Walker& walker, OutageTracker& outages, const balance::Load& load,
+  Responder(walk::Walker& walker, OutageTracker& outages, const flow::Signal& signal,
             Counters& counters)
-      : walker_(walker), outages_(outages), load_(load), counters_(counters) {}
+      : walker_(walker), outages_(outages), signal_(signal), counters_(counters) {}
 
   // Begins a reply from the home of `owned`, to be filled in before another is begun.
   pb::Reply& answer(const Leadership& leadership, const pb::Continuation& continuation,
@@ -34,15 +33,12 @@ class Responder {
   }
 
   uint64_t rejections() const { return counters_.rejected; }
-  // While this is set, replies ask their callers to send less at once.
-  void set_congested(bool congested) { congested_ = congested; }
 
  private:
   walk::Walker& walker_;
   OutageTracker& outages_;
-  const balance::Load& load_;
+  const flow::Signal& signal_;
   Counters& counters_;
-  bool congested_ = false;
 };
 
 }  // namespace roamtree::home

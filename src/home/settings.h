@@ -78,22 +78,9 @@ struct MoveSettings {
 };
 
 struct LoadSettings {
-  // After a turn of more than this much work, callers are asked to send less at once.
-  Duration long_turn = 6ms;
   // See balance/plan.h.
   float comfortable_load = balance::PlanSettings{}.comfortable_load;
   balance::MeterSettings meter;
-  // Relays and the homes behind them each cost every one of the others a packet a turn, so more of
-  // either is a cure only for those that are busier than this with packets that are already full.
-  float crowded_busy_limit = 0.8F;
-  float full_relay_packet = 4;
-  // A server that callers send this many thin packets a second asks them to use relays.
-  float crowd_packets_per_s = 15'000;
-  // A home can bear a packet a pace from each of fewer callers than this, and then every server had
-  // better be a home. Relays lost with 100 callers, and won with 200 (journal/relays.md).
-  size_t crowd_callers = 128;
-  // How long the server's thread has spent working, in all.
-  std::function<Duration()> busy_time = [] { return Duration(0); };
 };
 
 // Three of the structs above are bases, so that their settings have short names.

@@ -104,8 +104,8 @@ void add_traffic(const ServerSnapshot& snapshot, Exposition& out) {
   }
   out.gauge("roamtree_mirror_bytes", "The memory that its mirrors take.",
             snapshot.counters.at("mirror_bytes"));
-  out.gauge("roamtree_crowded", "Whether it asks callers to come through relays.",
-            snapshot.crowded);
+  out.gauge("roamtree_time_price", "How short of time it is: 1 when idle, 100 when saturated.",
+            snapshot.price);
 }
 
 void add_latencies(const pb::Tally& tally, Exposition& out) {

@@ -17,7 +17,7 @@ ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
   ServerSnapshot snapshot{.tally = server.recorder().totals(),
                           .outages = server.outages(),
                           .stopping = server.is_stopping(),
-                          .crowded = server.load().crowded,
+                          .price = server.signal().price(),
                           .cluster_servers = server.directory().servers().size(),
                           .clean_bytes = host.cache().clean_bytes(),
                           .dirty_bytes = host.cache().dirty_bytes(),

@@ -40,7 +40,7 @@ struct ServerSnapshot {
   bool is_listed = false;
   bool stopping = false;
   bool draining = false;
-  bool crowded = false;
+  float price = 1;
   size_t cluster_servers = 0;
   size_t clean_bytes = 0;
   size_t dirty_bytes = 0;

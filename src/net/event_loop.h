@@ -34,9 +34,6 @@ class EventLoop final : private Turns::Inputs {
   const Clock& clock() const { return clock_; }
   TcpNetwork& network() { return network_; }
 
-  // The time spent in turns and in writing what they sent.
-  Duration busy_time() const { return turns_.busy_time(); }
-
   // Runs `task` in the next turn, after those posted before it. Costs a system call only if the
   // loop is idle. The poster must bound how many it has waiting.
   void post(Task task);

@@ -160,6 +160,7 @@ struct Favourer : Recorder {
 
 TEST(EventLoop, ABusyTurnReadsFavouredLinksFirstAndLast) {
   Favourer busy(long_timeouts());
+  busy.network.set_pace(1ms);
   ASSERT_EQ(busy.network.listen("127.0.0.1:0"), std::nullopt);
   Recorder others(long_timeouts());
   const LinkId client = others.network.dial(busy.network.address().to_string());

@@ -20,8 +20,6 @@ class Pacer {
 
   // A turn began at `start` and found this many packets and tasks.
   void note_turn(Instant start, size_t arrivals);
-  // Pauses after this turn too, whether or not that pays.
-  void insist() { credit_ = std::max(credit_, kWorthwhileArrivals + 1); }
   // Ends the pause for a caller that has already let its work gather, which should not wait twice.
   // This works at most once in each pace, in case the caller brings its work piece by piece.
   void cut_pause_short(Instant now);

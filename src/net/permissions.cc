@@ -24,7 +24,7 @@ using enum Role;
 // same, so that a test can insist that somebody has thought about each new field.
 constexpr Permission kPermissions[] = {
     {kReadOnly, "Packet", "cluster sender number continuations control calls signal"},
-    {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us lag_us leaving"},
+    {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us leaving"},
     {kServer, "Packet", "replies replication moves feature_level"},
 
     {kReadOnly, "ControlMessage", "directory_query"},

@@ -70,8 +70,7 @@ class TcpNetwork final : public Network {
   const Principal* principal_of(LinkId link) const override;
   std::string last_refusal() const override { return last_refusal_; }
   LoopTimes loop_times() const override { return turns_.times(); }
-  void keep_pace(Duration pace) override { turns_.pace().keep(pace); }
-  Duration wanted_pace() const override { return turns_.pace().asked_of_clients(); }
+  void set_pace(Duration pace) override { turns_.set_pace(pace); }
 
   // Takes note of what the poller reported.
   void note(std::span<const epoll_event> events);

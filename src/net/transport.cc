@@ -101,24 +101,24 @@ const std::string& Transport::address_of(PeerId peer) const {
 
 LinkId Transport::connect(PeerId peer) { return is_down(peer) ? kNoLink : link_to(peer_for(peer)); }
 
-pb::Packet& Transport::to(PeerId peer) { return to(peer, 0ns); }
+pb::Packet& Transport::to(PeerId peer) { return schedule(peer, flow::Urgency::kAtOnce).packet; }
 
-pb::Packet& Transport::to(PeerId peer, Duration gap) { return schedule(peer, gap).packet; }
-
-void Transport::post(PeerId peer, Duration gap, const pb::Continuation& continuation) {
+void Transport::post(PeerId peer, flow::Urgency urgency, const pb::Continuation& continuation) {
   // A scan answers and then goes on. Its answer must be counted first, or it could be dropped for
   // want of the room that its own continuation took.
   finish_reply();
-  Peer& recipient = schedule(peer, gap);
+  Peer& recipient = schedule(peer, urgency);
   recipient.continuations++;
+  // Anything else may be passed on, and answered by another server.
+  recipient.asks |= continuation.relayed() || (address_.empty() && continuation.group() != 0);
   note_work(continuation.has_check() ? Work::kCheckMessage : Work::kContinuationOut);
   encoded_bytes_ +=
       append_field(recipient.encoded, pb::Packet::kContinuationsFieldNumber, continuation);
 }
 
-pb::Reply& Transport::reply_to(PeerId peer, Duration gap) {
+pb::Reply& Transport::reply_to(PeerId peer, flow::Urgency urgency) {
   finish_reply();
-  reply_for_ = &schedule(peer, gap);
+  reply_for_ = &schedule(peer, urgency);
   return reply_;
 }
 
@@ -157,11 +157,25 @@ bool Transport::is_backlogged(PeerId peer) const {
   return unread + found->encoded.size() > settings_.max_backlog_bytes;
 }
 
-Transport::Peer& Transport::schedule(PeerId id, Duration gap) {
+Transport::Peer& Transport::schedule(PeerId id, flow::Urgency urgency) {
   Peer& peer = peer_for(id);
   if (peer.due_at == kNever) scheduled_.push_back(id);
-  peer.due_at = std::min(peer.due_at, peer.sent_at + gap);
+  Duration wait = urgency == flow::Urgency::kAtOnce ? 0ns : gap_to(peer);
+  if (urgency == flow::Urgency::kPiggybacked) wait += wait / 2;
+  peer.due_at = std::min(peer.due_at, peer.sent_at + wait);
   return peer;
+}
+
+Duration Transport::gap_to(const Peer& peer) const {
+  const Duration unanswered = peer.sent_at - std::min(peer.unanswered_since, peer.sent_at);
+  return flow::gap_between(wanted_gap_, peer.wanted_gap, unanswered - peer.path.round_trip());
+}
+
+void Transport::hurry_if_holding(size_t continuations) {
+  size_t held = 0;
+  for (const PeerId id : scheduled_) held += peer_for(id).continuations;
+  if (held < continuations) return;
+  for (const PeerId id : scheduled_) schedule(id, flow::Urgency::kAtOnce);
 }
 
 pb::Packet* Transport::any_outgoing(Instant heard_since) {
@@ -175,14 +189,20 @@ Instant Transport::flush() {
   finish_reply();
   const Instant now = clock_.now();
   flushed_at_ = now;
-  meter_.end_turn(now, network_.loop_times());
+  if (meter_.end_turn(now, network_.loop_times())) {
+    wanted_gap_ = flow::wanted_gap(meter_.signal());
+    network_.set_pace(flow::wanted_pace(meter_.signal()));
+  }
   Instant next_due = kNever;
   std::erase_if(scheduled_, [&](PeerId id) {
     Peer& peer = peer_for(id);
-    if (now < peer.due_at) {
+    // A client that is awake a little early need not wake again.
+    const Duration early = address_.empty() ? (peer.due_at - peer.sent_at) / 4 : 0ns;
+    if (now < peer.due_at - early) {
       next_due = std::min(next_due, peer.due_at);
       return false;
     }
+    if (peer.asks) peer.unanswered_since = std::min(peer.unanswered_since, now);
     send(peer, now);
     peer.sent_at = now;
     if (peer.address.empty() && peer.accepted == kNoLink) peers_.erase(id);
@@ -194,7 +214,7 @@ Instant Transport::flush() {
 void Transport::send(Peer& peer, Instant now) {
   if (const LinkId link = link_to(peer); link != kNoLink) {
     network_.note_gap(link, peer.due_at - peer.sent_at);
-    if (peer.path.has_news(meter_) && (!address_.empty() || links_[link].has_brought_signal)) {
+    if (peer.path.has_news(meter_) && (!address_.empty() || has_stated_signal(link))) {
       peer.path.tell(meter_, now, *peer.packet.mutable_signal());
     }
     serialize(peer, link, peer.packet);
@@ -228,6 +248,7 @@ void Transport::clear_messages(Peer& peer) {
   }
   peer.packet.Clear();
   peer.continuations = 0;
+  peer.asks = false;
   encoded_bytes_ -= peer.encoded.size();
   peer.encoded.clear();
   if (peer.encoded.capacity() > kKeptBytes) peer.encoded.shrink_to_fit();
@@ -245,10 +266,7 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
     packet.set_nearest_ms(nearest_ / 1ms);
     peer.clock.add_echo(packet, now);
   }
-  if (!address_.empty() && peer.address.empty()) {
-    packet.set_pace_us(network_.wanted_pace() / 1us);
-    packet.set_lag_us(lag_ / 1us);
-  }
+  if (!address_.empty() && peer.address.empty()) packet.set_pace_us(wanted_gap_ / 1us);
   roamtree::serialize(packet, outgoing_);
 }
 
@@ -295,6 +313,7 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   }
   if (!address_.empty() && !peer.address.empty()) network_.favour(from);
   peer.packet_at = now;
+  peer.unanswered_since = kNever;
   if (packet.wall_ms() != 0 && !peer.address.empty()) {
     peer.clock.read_stamps(packet, *peer.packet_at, clock_);
   }
@@ -310,6 +329,7 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
 void Transport::hear_signal(Peer& peer) {
   const std::optional<Duration> unexplained =
       peer.path.hear(incoming_.packet().signal(), meter_.signal(), *peer.packet_at);
+  peer.wanted_gap = flow::wanted_gap(peer.path.signal(*peer.packet_at));
   // A client's word must not make a server seem slow.
   if (unexplained && !peer.address.empty()) meter_.note_unexplained_delay(*unexplained);
 }
@@ -425,6 +445,21 @@ const flow::Signal& Transport::signal_of(PeerId peer) const {
 Duration Transport::round_trip_to(PeerId peer) const {
   const Peer* found = find(peer);
   return found != nullptr ? found->path.round_trip() : 0ns;
+}
+
+Duration Transport::gap_to(PeerId peer) const {
+  const Peer* found = find(peer);
+  return found != nullptr ? gap_to(*found) : 0ns;
+}
+
+Instant Transport::unanswered_since(PeerId peer) const {
+  const Peer* found = find(peer);
+  return found != nullptr ? found->unanswered_since : kNever;
+}
+
+bool Transport::has_stated_signal(LinkId link) const {
+  const auto found = links_.find(link);
+  return found != links_.end() && found->second.has_brought_signal;
 }
 
 Instant Transport::last_sent_to(PeerId peer) const {

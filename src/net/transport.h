@@ -26,6 +26,7 @@
 #include "base/features.h"
 #include "base/ids.h"
 #include "base/network.h"
+#include "flow/batching.h"
 #include "flow/meter.h"
 #include "flow/path.h"
 #include "net/aliases.h"
@@ -80,13 +81,10 @@ class Transport {
   // Any packet that the next flush will send anyway, to a peer that has been heard from since
   // `heard_since`; or null.
   pb::Packet* any_outgoing(Instant heard_since);
-  // The packet for `peer`, for messages that can wait to be batched: it need not leave until `gap`
-  // after the peer's last packet.
-  pb::Packet& to(PeerId peer, Duration gap);
   // Continuations and replies are many, so each is encoded while it is still in the cache, and its
   // memory serves the next. The reply is to be filled in before any other call here.
-  void post(PeerId peer, Duration gap, const pb::Continuation& continuation);
-  pb::Reply& reply_to(PeerId peer, Duration gap);
+  void post(PeerId peer, flow::Urgency urgency, const pb::Continuation& continuation);
+  pb::Reply& reply_to(PeerId peer, flow::Urgency urgency);
   // Encodes the control messages that `peer` is owed so far, so that they count as answers do.
   void encode_control(PeerId peer);
   // Whether a request that needs more than a short answer should be refused until the next flush.
@@ -99,11 +97,10 @@ class Transport {
   bool is_backlogged(PeerId peer) const;
   // Sends every packet that is due. Returns when the first of those held back will be due.
   Instant flush();
-  // Told to clients in every packet: how long an arrival waits for the turn that is under way.
-  void set_lag(Duration lag) { lag_ = lag; }
+  // Makes all packets due, if they hold at least this many continuations between them.
+  void hurry_if_holding(size_t continuations);
   // Told to servers in every packet: this server's shortest round trip to any of its peers.
   void set_nearest(Duration round_trip) { nearest_ = round_trip; }
-  void keep_pace(Duration pace) { network_.keep_pace(pace); }
 
   // Parses a packet, all but its continuations and replies, and notes where its sender can be
   // reached. The result lasts until the next call. Null, with the link closed, if it is malformed,
@@ -146,6 +143,12 @@ class Transport {
   const flow::Signal& signal_of(PeerId peer) const;
   // Without any queueing. Zero if it is not known.
   Duration round_trip_to(PeerId peer) const;
+  // How far apart the packets for a peer are kept, if what is in them can wait.
+  Duration gap_to(PeerId peer) const;
+  // When the first request left that was sent since the peer's last packet; or kNever.
+  Instant unanswered_since(PeerId peer) const;
+  // Whether the link to a server has brought its signal. If not, that server's program may be old.
+  bool has_stated_signal(LinkId link) const;
 
  private:
   struct Peer {
@@ -160,10 +163,14 @@ class Transport {
     Instant sent_at{};
     // When its packet must leave; kNever while there is nothing to send.
     Instant due_at = kNever;
+    Instant unanswered_since = kNever;
+    Duration wanted_gap{};
     pb::Packet packet;
     // Further fields of `packet`, already encoded. Joined encodings parse as one message.
     std::string encoded;
     int continuations = 0;
+    // Whether the peer itself should answer any of them.
+    bool asks = false;
   };
 
   // What is known of one link. `dialled` and `heard` differ when a server was dialled by another
@@ -186,7 +193,8 @@ class Transport {
   const Peer* find(PeerId id) const;
   LinkId open_link_to(const Peer& peer) const;
   LinkId link_to(Peer& peer);
-  Peer& schedule(PeerId id, Duration gap);
+  Peer& schedule(PeerId id, flow::Urgency urgency);
+  Duration gap_to(const Peer& peer) const;
   void finish_reply();
   void add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer);
   void clear_messages(Peer& peer);
@@ -206,7 +214,7 @@ class Transport {
   uint64_t cluster_ = 0;
   FeatureLevel least_level_ = kFirstFeatureLevel;
   bool leaving_ = false;
-  Duration lag_{};
+  Duration wanted_gap_{};
   Duration nearest_{};
   absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;
   absl::flat_hash_map<LinkId, LinkState> links_;

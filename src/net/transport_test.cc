@@ -11,6 +11,7 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
+using enum flow::Urgency;
 
 struct FakeClock : Clock {
   Instant now() const override { return Instant(1h + elapsed); }
@@ -79,25 +80,87 @@ TEST_F(TransportTest, SendsOnePacketForEachPeerAndTurn) {
   EXPECT_EQ(network.last_sent.sender(), raw(transport.self()));
 }
 
-TEST_F(TransportTest, AMessageThatCanWaitLeavesAfterTheGapOrWithAnyThatCannot) {
-  send_to(server);
-  const Instant sent_at = clock.now();
-  transport.to(server, 4ms).add_replies();
-  EXPECT_EQ(transport.flush(), sent_at + 4ms);
-  EXPECT_EQ(network.sent_on.size(), 1);
+class Batching : public TransportTest {
+ protected:
+  void hear(const flow::Signal& signal) {
+    pb::Packet packet;
+    packet.set_sender(raw(server));
+    signal.state(*packet.mutable_signal());
+    transport.open(kDialled, packet.SerializeAsString());
+  }
+  // Returns how long it must wait.
+  Duration post(flow::Urgency urgency) {
+    pb::Continuation passed_on;
+    passed_on.set_relayed(true);
+    transport.post(server, urgency, passed_on);
+    const Instant due = transport.flush();
+    return due == kNever ? 0ns : due - clock.now();
+  }
 
-  send_to(server);
-  EXPECT_EQ(network.last_sent.replies_size(), 2);
+  static constexpr flow::Signal kShortOfPackets{.busy = 0.5F, .overhead = 0.25F};
+};
 
-  transport.to(server, 4ms).add_replies();
-  clock.elapsed += 4ms;
+TEST_F(Batching, WaitsOnlyAsFarAsPacketsAreWhatThePeerIsShortOf) {
+  EXPECT_EQ(post(kBatched), 0ns);
+  hear({.busy = 0.9F, .overhead = 0});
+  EXPECT_EQ(post(kBatched), 0ns);
+  hear(kShortOfPackets);
+  EXPECT_EQ(post(kBatched), flow::wanted_gap(kShortOfPackets));
+  EXPECT_GT(flow::wanted_gap(kShortOfPackets), 1ms);
+}
+
+TEST_F(Batching, WaitsForAPeerWhoseMachineIsShortOfTime) {
+  post(kAtOnce);
+  hear({.network = 2ms});
+  EXPECT_GE(post(kBatched), 2ms);
+}
+
+TEST_F(Batching, WhatCanWaitLeavesWithWhatCannotOrAfterAQuietGap) {
+  post(kAtOnce);
+  hear(kShortOfPackets);
+  EXPECT_GT(post(kPiggybacked), flow::wanted_gap(kShortOfPackets));
+  EXPECT_EQ(post(kAtOnce), 0ns);
+  EXPECT_EQ(network.last_sent.continuations_size(), 2);
+  clock.elapsed += flow::wanted_gap(kShortOfPackets);
+  EXPECT_EQ(post(kBatched), 0ns);
+}
+
+TEST_F(Batching, APeerThatFallsSilentGetsEverFewerPackets) {
+  for (; clock.elapsed < 20ms; clock.elapsed += 100us) post(kBatched);
+  EXPECT_LE(network.sent.size(), 10);
+  hear({});
+  EXPECT_EQ(post(kBatched), 0ns);
+}
+
+TEST_F(Batching, NothingWaitsOnceAllOfAClientsCallsAreHeld) {
+  post(kAtOnce);
+  hear(kShortOfPackets);
+  post(kBatched);
+  transport.hurry_if_holding(2);
+  EXPECT_NE(transport.flush(), kNever);
+  transport.hurry_if_holding(1);
   EXPECT_EQ(transport.flush(), kNever);
-  EXPECT_EQ(network.sent_on.size(), 3);
+}
+
+// An older server would close the link.
+TEST_F(TransportTest, AClientStatesItsSignalOnlyToAServerThatHasStatedOne) {
+  Transport client(network, clock, kClient);
+  const auto states_signal = [&] {
+    client.to(client.introduce("b:1"));
+    client.flush();
+    return network.last_sent.has_signal();
+  };
+  EXPECT_FALSE(states_signal());
+  pb::Packet packet;
+  packet.set_sender(raw(server));
+  packet.mutable_signal();
+  client.open(kDialled, packet.SerializeAsString());
+  EXPECT_TRUE(states_signal());
 }
 
 TEST_F(TransportTest, DividesMessagesThatAreTooMuchForOnePacket) {
   for (const uint64_t call : {1, 2, 3, 4, 5, 6}) {
-    pb::Reply& reply = transport.reply_to(server, 0ns);
+    pb::Reply& reply = transport.reply_to(server, kAtOnce);
     reply.set_call(call);
     reply.mutable_value()->resize(kMaxPacketBytes / 5);
   }
@@ -111,7 +174,7 @@ TEST_F(TransportTest, DividesMoreContinuationsThanAPeerWouldParseAtOnce) {
   constexpr int kMany = 10 * kMaxContinuationsPerPacket;
   pb::Continuation lookup;
   lookup.set_key("seat");
-  for (int count = 0; count < kMany; count++) transport.post(server, 0ns, lookup);
+  for (int count = 0; count < kMany; count++) transport.post(server, kAtOnce, lookup);
   transport.flush();
   int received = 0;
   for (const std::string& bytes : network.sent) {
@@ -144,13 +207,13 @@ TEST_F(TransportTest, AnswersOfAllKindsFillItAndThenLongOnesAreDropped) {
   small.to(server).add_control()->mutable_verdict()->set_reason(kilobyte);
   small.encode_control(server);
   EXPECT_FALSE(small.is_full());
-  small.reply_to(server, 0ns).set_value(kilobyte);
+  small.reply_to(server, kAtOnce).set_value(kilobyte);
   EXPECT_TRUE(small.is_full());
   EXPECT_FALSE(small.is_backlogged(server));
 
-  for (int reply = 0; reply < 100; reply++) small.reply_to(server, 0ns).set_value(kilobyte);
+  for (int reply = 0; reply < 100; reply++) small.reply_to(server, kAtOnce).set_value(kilobyte);
   EXPECT_TRUE(small.is_backlogged(server));
-  small.reply_to(server, 0ns).set_status(pb::Reply::OVERLOADED);
+  small.reply_to(server, kAtOnce).set_status(pb::Reply::OVERLOADED);
   small.flush();
   EXPECT_EQ(network.last_sent.control_size(), 1);
   ASSERT_EQ(network.last_sent.replies_size(), 8);
@@ -161,10 +224,10 @@ TEST_F(TransportTest, AnswersOfAllKindsFillItAndThenLongOnesAreDropped) {
 TEST_F(TransportTest, AnAnswerIsNotDroppedForWhatWasPostedAfterIt) {
   Transport small(network, clock, server_id("a:1"), "a:1", {.max_pending_bytes = 100});
   small.introduce("b:1");
-  small.reply_to(server, 0ns).set_value(std::string(1000, 'v'));
+  small.reply_to(server, kAtOnce).set_value(std::string(1000, 'v'));
   pb::Continuation rest_of_scan;
   rest_of_scan.set_key(std::string(1000, 'k'));
-  small.post(server, 0ns, rest_of_scan);
+  small.post(server, kAtOnce, rest_of_scan);
   small.flush();
   EXPECT_EQ(network.last_sent.replies_size(), 1);
 }
@@ -172,10 +235,10 @@ TEST_F(TransportTest, AnAnswerIsNotDroppedForWhatWasPostedAfterIt) {
 TEST_F(TransportTest, EncodedMessagesJoinTheRestAndLeaveNothingInTheNextReply) {
   pb::Continuation continuation;
   continuation.set_key("seat");
-  transport.reply_to(server, 0ns).mutable_chunk()->set_rows(std::string(300, 'r'));
-  transport.post(server, 0ns, continuation);
+  transport.reply_to(server, kAtOnce).mutable_chunk()->set_rows(std::string(300, 'r'));
+  transport.post(server, kAtOnce, continuation);
   transport.to(server).add_moves();
-  transport.reply_to(server, 0ns).set_call(2);
+  transport.reply_to(server, kAtOnce).set_call(2);
   transport.flush();
   ASSERT_THAT(network.calls, ElementsAre(0, 2));
   EXPECT_THAT(network.last_sent.replies(0).chunk().rows(), SizeIs(300));
@@ -187,11 +250,11 @@ TEST_F(TransportTest, EncodedMessagesJoinTheRestAndLeaveNothingInTheNextReply) {
 
 TEST_F(TransportTest, EncodedMessagesAreLostWithTheirLink) {
   ASSERT_NE(transport.open(kAccepted, packet_from(kClient)), nullptr);
-  transport.post(kClient, 0ns, pb::Continuation());
-  transport.reply_to(kClient, 0ns).set_call(1);
+  transport.post(kClient, kAtOnce, pb::Continuation());
+  transport.reply_to(kClient, kAtOnce).set_call(1);
   transport.link_closed(kAccepted);
   ASSERT_NE(transport.open(LinkId{101}, packet_from(kClient)), nullptr);
-  transport.reply_to(kClient, 0ns).set_call(2);
+  transport.reply_to(kClient, kAtOnce).set_call(2);
   transport.flush();
   EXPECT_THAT(network.calls, ElementsAre(2));
   EXPECT_THAT(network.last_sent.continuations(), IsEmpty());

@@ -20,8 +20,6 @@ void Turns::take(Process& process, Inputs& inputs, Instant start) {
   times_.turn_began = start;
   const bool in_stages = pacer_.is_pacing() && inputs.favours_any();
   const size_t arrivals = in_stages ? deliver_in_stages(process, inputs) : inputs.deliver(process);
-  pacer_.set_pace(pace_.of_turns());
-  if (pace_.is_kept()) pacer_.insist();
   pacer_.note_turn(start, arrivals + inputs.run_posted());
   wanted_at_ = process.turn();
 }
@@ -29,7 +27,6 @@ void Turns::take(Process& process, Inputs& inputs, Instant start) {
 void Turns::note_work(Instant start, Instant end) {
   times_.busy += end - start;
   times_.turn_began = kNever;
-  pace_.note_work(start, end);
 }
 
 }  // namespace roamtree::net

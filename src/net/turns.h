@@ -5,8 +5,9 @@
 // work gathers, and attends to other servers first and last in each (journal/one-machine.md).
 #pragma once
 
+#include <algorithm>
+
 #include "base/network.h"
-#include "net/pace.h"
 #include "net/pacer.h"
 
 namespace roamtree::net {
@@ -26,7 +27,7 @@ class Turns {
     virtual void poll() = 0;
   };
 
-  explicit Turns(Duration usual_pace) : pace_(usual_pace), pacer_(usual_pace) {}
+  explicit Turns(Duration longest_pace) : longest_pace_(longest_pace) {}
 
   // Delivers all that has arrived, runs the posted tasks, and calls Process::turn once.
   void take(Process& process, Inputs& inputs, Instant start);
@@ -34,7 +35,6 @@ class Turns {
   void note_work(Instant start, Instant end);
   // The loop was due to wake at a set time, and was this late.
   void note_wake_up(Duration late) { times_.note_wake_up(late); }
-  Duration busy_time() const { return times_.busy; }
   // For the process, during a turn.
   LoopTimes times() const { return times_; }
 
@@ -46,12 +46,11 @@ class Turns {
   // The thread that runs the loop has brought a batch of tasks, which should not wait twice.
   void cut_pause_short(Instant now) { pacer_.cut_pause_short(now); }
 
-  Pace& pace() { return pace_; }
-  const Pace& pace() const { return pace_; }
+  void set_pace(Duration pace) { pacer_.set_pace(std::min(pace, longest_pace_)); }
 
  private:
-  Pace pace_;
-  Pacer pacer_;
+  const Duration longest_pace_;
+  Pacer pacer_{0ns};
   // The first turn is due at once.
   Instant wanted_at_{};
   LoopTimes times_;

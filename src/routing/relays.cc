@@ -1,168 +1,177 @@
 #include "routing/relays.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
-#include <utility>
 
 #include "base/probes.h"
+#include "flow/batching.h"
 
 namespace roamtree::routing {
 namespace {
 
-// How long a home's request for relays holds. Every reply repeats the request, so if no reply comes
-// the client goes directly to the home, and finds out why for itself.
-constexpr Duration kAdviceLife = 150ms;
-// For this long after any home has asked for relays, a client assumes that it is one of a crowd.
-constexpr Duration kCrowdMemory = 2s;
-// A client in a crowd uses its relay for any group to which it has shipped this many operations in
-// about the last 20 ms.
-constexpr float kHotShipments = 2.5F;
-// About this often a client compares its relay's lag with another server's. It moves if its relay's
-// lag is over a third higher, plus kLagWorthLeaving. A server that has not been heard from within
-// kLagMemory is assumed to have no lag.
-constexpr Duration kCompareInterval = 1s;
-constexpr Duration kLagWorthLeaving = 500us;
-constexpr Duration kLagMemory = 30s;
-// The larger the cluster, the more peers a relay has, and the longer it lets each one's packet
-// fill.
-constexpr Duration kGapPerServer = 50us;
-constexpr Duration kLongestGap = 5ms;
-// The first pool is one server in this many.
-constexpr size_t kServersPerRelay = 7;
-constexpr int kMostWidenings = 3;
-// A busy relay loses about a tenth of its clients in each tenth of a second, once it has been busy
-// for longer than a surge's backlog explains.
-constexpr int kBusyIntervalsInSurge = 5;
-constexpr Duration kBusyInterval = 100ms;
-constexpr double kLeavingChance = 0.1;
-// A relay that was answering has stalled when nothing has come back for kUnansweredInStall
-// operations, over at least kGapsInStall gaps and at least kShortestStall.
-constexpr int kUnansweredInStall = 16;
-constexpr int kGapsInStall = 4;
-constexpr Duration kShortestStall = 15ms;
-// About this often a client chooses again, from a narrower pool. That evens out the relays' shares.
-constexpr Duration kChoiceLife = 20s;
+// A home is hot with this many times an even share of the operations. Shares are judged over about
+// so many operations for each server.
+constexpr size_t kHotShare = 2;
+constexpr size_t kShipmentsPerServer = 8;
+
+// What going through a relay adds to an operation, besides a round trip.
+constexpr Duration kDetour = 3ms;
+// A client goes direct again after about this long. Others' relaying is then keeping the home's
+// toll low, so this part of a detour is enough to send it back.
+constexpr Duration kSpell = 4s;
+constexpr int kHysteresis = 4;
+
+// A server takes on clients below the first price, and loses them above the second.
+constexpr float kSparePrice = 4;
+constexpr float kDearPrice = 12;
+// No change is worth making for a smaller difference in price.
+constexpr float kMuchCheaper = 2;
+// A client reviews its relay about this often, which lets the signal show what the last moves did.
+// At most half of a dear relay's clients leave it each time.
+constexpr Duration kReviewInterval = 40ms;
+// About this often it looks for a relay of an earlier rank.
+constexpr Duration kDriftInterval = 5s;
+// A relay that was answering has stalled after this much silence, and its usual waits.
+constexpr Duration kStall = 15ms;
+
+// Enough relays for a first surge, and few enough that each has many clients.
+size_t first_breadth(size_t servers) { return std::lround(std::ceil(std::sqrt(servers))); }
 
 }  // namespace
 
-void Relays::note_crowded(GroupId group, Instant now) {
-  groups_[group].crowded_until = now + kAdviceLife;
-  crowd_until_ = now + kCrowdMemory;
-}
-
-void Relays::note_busy_relay(Instant now) {
-  if (now < busy_interval_ends_) return;
-  busy_intervals_ = now < busy_interval_ends_ + kBusyInterval ? busy_intervals_ + 1 : 1;
-  busy_interval_ends_ = now + kBusyInterval;
-  if (busy_intervals_ <= kBusyIntervalsInSurge) return;
-  if (!random_.chance(kLeavingChance)) return;
-  RT_REACHED("relay: a client left a busy one");
-  widenings_ = std::min(widenings_ + 1, kMostWidenings);
-  choose(now);
-}
-
-// A group that is hot for one client of a crowd is hot for the rest. The client can tell within a
-// millisecond or two, whereas the home would be buried in packets by the time that it could say so.
-bool Relays::note_shipment(GroupId id, Instant now) {
-  if (now >= crowd_until_) return false;
-  Group& group = groups_[id];
-  group.shipments.add(now);
-  return now < group.crowded_until || group.shipments.recent(now) >= kHotShipments;
-}
-
-Duration Relays::gap() const {
-  return std::min(kGapPerServer * static_cast<int64_t>(directory_.servers().size()), kLongestGap);
-}
-
-PeerId Relays::pick(Instant now) {
-  if (now >= chosen_until_) {
-    widenings_ = std::max(widenings_ - 1, 0);
-    choose(now);
-  } else if (relay_ != kNobody && !directory_.seems_present(relay_)) {
-    choose(now);
-  } else if (has_stalled(now)) {
-    std::erase(pool_, relay_);
-    move_to(better_of_two(now));
-  } else if (now >= next_comparison_) {
-    look_for_quicker(now);
-  }
-  if (unanswered_++ == 0) unanswered_since_ = now;
-  return relay_;
-}
-
-// Changing relays costs nothing, so a client need not wait until its calls are retried. Replies
-// through the old relay still arrive.
-bool Relays::has_stalled(Instant now) const {
-  return has_answered_ && pool_.size() > 1 && unanswered_ >= kUnansweredInStall &&
-         now - unanswered_since_ >= std::max(kGapsInStall * gap(), kShortestStall);
-}
-
-void Relays::note_lag(PeerId server, Duration lag, Instant now) {
-  if (const auto found = heard_.find(server); found != heard_.end()) {
-    found->second = {lag, now};
-  }
-  if (server != relay_) return;
-  has_answered_ = true;
-  unanswered_ = 0;
-}
-
-// Machines differ, and so does what else they do. One slow relay would set everybody's p99.
-void Relays::look_for_quicker(Instant now) {
-  next_comparison_ = now + random_.between(0ns, 2 * kCompareInterval);
-  if (relay_ == kNobody) return;
-  const PeerId other = random_.pick(pool_);
-  if (is_much_quicker(other, relay_, now) && directory_.seems_present(other)) {
-    RT_REACHED("relay: a client left one that lagged");
-    move_to(other);
-  }
-}
-
-bool Relays::is_much_quicker(PeerId server, PeerId than, Instant now) const {
-  const auto lag_of = [&](PeerId id) {
-    const Heard& heard = heard_.at(id);
-    return now - heard.heard_at < kLagMemory ? heard.lag : 0ns;
-  };
-  return lag_of(server) * 4 / 3 + kLagWorthLeaving < lag_of(than);
-}
-
-PeerId Relays::better_of_two(Instant now) {
-  const PeerId first = random_.pick(pool_);
-  const PeerId second = random_.pick(pool_);
-  return is_much_quicker(second, first, now) ? second : first;
-}
-
-void Relays::move_to(PeerId relay) {
-  if (std::exchange(relay_, relay) == relay) return;
-  has_answered_ = false;
-  unanswered_ = 0;
-}
-
-// Servers' IDs are hashes, so the lowest are a random few on which everybody agrees. Two on one
-// machine would share its network, so each machine has one at most.
-std::vector<PeerId> relay_pool(const pb::Directory& directory, int widenings) {
+// Servers' IDs are hashes, so this is a random order on which everybody agrees. Two on one machine
+// would share its network, so each machine has one place.
+std::vector<PeerId> relay_order(const pb::Directory& directory) {
   std::map<PeerId, std::string_view> machines;
   for (const pb::Directory::Server& server : directory.servers()) {
     machines.emplace(server_id(server.address()), server.machine());
   }
-  const size_t wanted = (machines.size() / kServersPerRelay + 1) << widenings;
   std::set<std::string_view> used;
-  std::vector<PeerId> pool;
+  std::vector<PeerId> order;
   for (const auto& [server, machine] : machines) {
-    if (pool.size() < wanted && used.insert(machine).second) pool.push_back(server);
+    if (used.insert(machine).second) order.push_back(server);
   }
-  return pool;
+  return order;
 }
 
-void Relays::choose(Instant now) {
-  pool_ = relay_pool(directory_.get(), widenings_);
-  std::erase_if(pool_, [&](PeerId server) { return !directory_.seems_present(server); });
-  for (const PeerId server : pool_) heard_.try_emplace(server);
-  const PeerId next = pool_.empty() ? kNobody : better_of_two(now);
-  const bool may_stay = widenings_ == 0 && std::ranges::count(pool_, relay_) > 0;
-  if (!may_stay || !is_much_quicker(relay_, next, now)) move_to(next);
-  chosen_until_ =
-      now + (pool_.empty() ? kBusyInterval : random_.between(kChoiceLife / 2, kChoiceLife));
+void Relays::note_signal(PeerId server, Instant now) {
+  const bool is_resuming = now < crowd_until_ + kSpell && now >= crowd_until_ && is_hot(server);
+  const flow::Signal& home = transport_.signal_of(server);
+  const Duration detour = kDetour + transport_.round_trip_to(server);
+  if (flow::packet_toll(home) * (is_resuming ? kHysteresis : 1) < detour) return;
+  if (!shipments_.contains(server) || is_relayed(server, now)) return;
+
+  if (now >= review_at_ + kSpell) relay_ = kNobody;
+  if (now >= review_at_) review(now);
+  const float bearable = std::max(home.price() / kMuchCheaper, is_resuming ? kDearPrice : 0);
+  if (relay_ == kNobody || price_of(relay_) > bearable) return;
+  const Instant until = now + random_.between(kSpell / 2, kSpell * 3 / 2);
+  (is_hot(server) ? crowd_until_ : relayed_until_[server]) = until;
+}
+
+bool Relays::is_relayed(PeerId home, Instant now) const {
+  if (now < crowd_until_ && is_hot(home)) return true;
+  const auto found = relayed_until_.find(home);
+  return found != relayed_until_.end() && now < found->second;
+}
+
+// A home that turns hot for one client of a crowd has turned hot for all. The client can tell after
+// a few operations, whereas the home would be buried in packets by the time that it could say so.
+PeerId Relays::relay_for(PeerId home, Instant now) {
+  count_shipment(home);
+  if (!is_relayed(home, now)) return kNobody;
+  const bool is_lost = relay_ != kNobody && (!directory_.seems_present(relay_) || has_stalled(now));
+  if (is_lost || now >= review_at_) review(now);
+  return relay_;
+}
+
+void Relays::count_shipment(PeerId home) {
+  shipments_[home]++;
+  if (++all_shipments_ < kShipmentsPerServer * directory_.servers().size()) return;
+  all_shipments_ /= 2;
+  absl::erase_if(shipments_, [](auto& entry) { return (entry.second /= 2) == 0; });
+}
+
+bool Relays::is_hot(PeerId home) const {
+  const auto found = shipments_.find(home);
+  return found != shipments_.end() && is_many(found->second);
+}
+
+bool Relays::is_many(size_t shipments) const {
+  const size_t servers = directory_.servers().size();
+  return shipments * servers >
+         kHotShare * std::max(all_shipments_, kShipmentsPerServer * servers / 2);
+}
+
+// Changing relays costs nothing, so a client need not wait until its calls are retried. Replies
+// through the old relay still arrive. One that has never answered is given longer, since it may be
+// the home that is silent.
+bool Relays::has_stalled(Instant now) const {
+  const Instant since = transport_.unanswered_since(relay_);
+  return since != kNever && now - since > kStall &&
+         now - since >
+             kStall + 2 * (transport_.gap_to(relay_) + transport_.round_trip_to(relay_)) &&
+         transport_.silence_of(relay_) < now - chosen_at_;
+}
+
+void Relays::review(Instant now) {
+  review_at_ = now + random_.between(kReviewInterval / 2, kReviewInterval * 3 / 2);
+  rank_servers();
+  const size_t breadth = first_breadth(directory_.servers().size());
+  if (!is_eligible(relay_) || has_stalled(now)) return move_to(choose(breadth), now);
+
+  if (const float price = price_of(relay_); price > kDearPrice) {
+    if (!random_.chance((1 - kDearPrice / price) / 2)) return;
+    // The dearer it is, the more clients are leaving, and the more room they need.
+    const PeerId other = choose(std::min(breadth, static_cast<size_t>(price / kDearPrice) + 1));
+    if (other == kNobody || price_of(other) * kMuchCheaper > price) return;
+    RT_REACHED("relay: a client left one that was short of time");
+    move_to(other, now);
+  } else if (random_.chance(1.0 * kReviewInterval / kDriftInterval)) {
+    const PeerId other = choose(2);
+    if (other != kNobody && other < relay_ && price_of(other) < kSparePrice) move_to(other, now);
+  }
+}
+
+void Relays::rank_servers() {
+  const pb::Directory& directory = directory_.get();
+  if (std::exchange(ranked_version_, directory.version()) == directory.version()) return;
+  order_ = relay_order(directory);
+  absl::erase_if(relayed_until_, [&](const auto& home) { return !machines_.contains(home.first); });
+  machines_.clear();
+  for (const pb::Directory::Server& server : directory.servers()) {
+    machines_[server_id(server.address())] = std::hash<std::string>()(server.machine());
+  }
+}
+
+// A hot home needs all of its machine for the next surge.
+bool Relays::is_eligible(PeerId server) const {
+  const auto machine = machines_.find(server);
+  if (machine == machines_.end() || !directory_.seems_present(server)) return false;
+  return std::ranges::none_of(shipments_, [&](const auto& home) {
+    return is_many(home.second) && machines_.contains(home.first) &&
+           machines_.at(home.first) == machine->second;
+  });
+}
+
+// Returns one of the first `breadth` other servers that have time to spare, or else the cheapest.
+PeerId Relays::choose(size_t breadth) {
+  std::vector<PeerId> spare;
+  PeerId cheapest = kNobody;
+  for (const PeerId server : order_) {
+    if (spare.size() == breadth) break;
+    if (server == relay_ || !is_eligible(server)) continue;
+    if (price_of(server) < kSparePrice) spare.push_back(server);
+    if (cheapest == kNobody || price_of(server) < price_of(cheapest)) cheapest = server;
+  }
+  return spare.empty() ? cheapest : random_.pick(spare);
+}
+
+void Relays::move_to(PeerId relay, Instant now) {
+  relay_ = relay;
+  chosen_at_ = now;
 }
 
 }  // namespace roamtree::routing

@@ -1,82 +1,79 @@
-// Which homes a client should reach through a relay, and which server is its relay.
+// Whether a client should reach a home through a relay, and which server is its relay.
 //
-// When hundreds of clients each send a home one operation at a time, the home is limited by the
-// number of packets, not by the work in them. Such a home is *crowded*. A *relay* is another
-// server, which gathers many clients' operations into one packet for each home. That pays only if
-// the relays are few, so every client picks from the same small pool, and widens the pool only
-// while its own relay says that it is busy. See journal/relays.md.
+// When many clients each send a home a few operations at a time, the home is limited by the packets
+// and not by the work in them. A *relay* is another server, which gathers its clients' operations
+// into one packet for each home, or answers them from its own copies. Nobody appoints relays. Each
+// client decides from the signals in the packets that it gets (flow/signal.h):
+//
+// - Whether. When a home's packets cost it more than a detour would (flow/batching.h), and a
+// relay's
+//   time is much cheaper, the client relays to it for a few seconds, and then tries going direct.
+//   If that home is *hot*, with well over its share of the client's operations, the client is one
+//   of a crowd, and meanwhile relays to any home that turns hot.
+// - Which. Every relay costs each home a stream of packets, so they should be few. All clients rank
+//   the servers alike, and choose among the first that have time to spare. They leave a relay that
+//   is short of time quickly, and drift back towards the first ranks slowly. Each does so by
+//   chance, so that they do not move as a herd.
+//
+// See journal/relays-by-price.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <vector>
 
-#include "base/decaying_rate.h"
 #include "base/random.h"
+#include "net/transport.h"
 #include "routing/directory.h"
 
 namespace roamtree::routing {
 
-// The servers from which clients pick their relays, after the pool has been doubled `widenings`
-// times.
-std::vector<PeerId> relay_pool(const pb::Directory& directory, int widenings = 0);
+// The servers that may be relays, in the order in which clients fill them.
+std::vector<PeerId> relay_order(const pb::Directory& directory);
 
 class Relays {
  public:
-  Relays(Random& random, const Directory& directory) : random_(random), directory_(directory) {}
+  Relays(Random& random, const Directory& directory, const net::Transport& transport)
+      : random_(random), directory_(directory), transport_(transport) {}
 
-  // Call these when a reply says that its home is crowded, or that its relay is busy.
-  void note_crowded(GroupId group, Instant now);
-  void note_busy_relay(Instant now);
-  // Call this with the lag that a server states in any packet.
-  void note_lag(PeerId server, Duration lag, Instant now);
-
-  // An operation is about to be shipped to the group. Returns whether that should be by a relay.
-  bool note_shipment(GroupId group, Instant now);
-  // The least time between two packets from a client to its relay, or from a relay to anybody.
-  Duration gap() const;
-  // The time between a server's turns, while there is a crowd.
-  Duration pace() const { return gap() * 3 / 10; }
-  // The relay for one operation, or kNobody if none can be reached.
-  PeerId pick(Instant now);
+  // Call this when a server has stated its signal.
+  void note_signal(PeerId server, Instant now);
+  // An operation is about to be shipped to `home`. Returns the relay that it should go through, or
+  // kNobody.
+  PeerId relay_for(PeerId home, Instant now);
 
  private:
-  struct Group {
-    Instant crowded_until{};
-    DecayingRate<20> shipments;
-  };
-
-  struct Heard {
-    Duration lag{};
-    Instant heard_at{};
-  };
-
-  void choose(Instant now);
+  void count_shipment(PeerId home);
+  bool is_relayed(PeerId home, Instant now) const;
+  bool is_hot(PeerId home) const;
+  bool is_many(size_t shipments) const;
+  float price_of(PeerId server) const { return transport_.signal_of(server).price(); }
   bool has_stalled(Instant now) const;
-  void look_for_quicker(Instant now);
-  bool is_much_quicker(PeerId server, PeerId than, Instant now) const;
-  PeerId better_of_two(Instant now);
-  void move_to(PeerId relay);
+  void review(Instant now);
+  void rank_servers();
+  bool is_eligible(PeerId server) const;
+  PeerId choose(size_t breadth);
+  void move_to(PeerId relay, Instant now);
 
   Random& random_;
   const Directory& directory_;
-  absl::flat_hash_map<GroupId, Group> groups_;
+  const net::Transport& transport_;
+
+  // Recent operations by home, and their sum.
+  absl::flat_hash_map<PeerId, uint32_t> shipments_;
+  size_t all_shipments_ = 0;
+  // Until when all hot homes are relayed to, and until when each of the others is.
   Instant crowd_until_{};
-  std::vector<PeerId> pool_;
-  absl::flat_hash_map<PeerId, Heard> heard_;
+  absl::flat_hash_map<PeerId, Instant> relayed_until_;
+
+  uint64_t ranked_version_ = 0;
+  std::vector<PeerId> order_;
+  // A hash of each server's machine.
+  absl::flat_hash_map<PeerId, size_t> machines_;
+
   PeerId relay_ = kNobody;
-  // Whether the relay has been heard from since it was chosen, and how many operations have been
-  // sent to it since it was last heard from.
-  bool has_answered_ = false;
-  int unanswered_ = 0;
-  Instant unanswered_since_{};
-  Instant next_comparison_{};
-  Instant chosen_until_{};
-  Instant busy_interval_ends_{};
-  // For how many consecutive intervals the relay has said that it is busy.
-  int busy_intervals_ = 0;
-  // The pool has been doubled this many times.
-  int widenings_ = 0;
+  Instant chosen_at_{};
+  Instant review_at_{};
 };
 
 }  // namespace roamtree::routing

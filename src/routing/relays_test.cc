@@ -3,123 +3,143 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include <set>
+#include <map>
 
 #include "routing/testing.h"
 
 namespace roamtree::routing {
 namespace {
 
-constexpr GroupId kCrowded{1};
-constexpr GroupId kOther{2};
-// A client keeps a relay that gives it no trouble for at least this long.
-constexpr Duration kShortestChoice = 10s;
+constexpr flow::Signal kIdle;
+constexpr flow::Signal kShortOfPackets{.busy = 0.8F, .overhead = 0.6F};
+constexpr flow::Signal kSaturated{.busy = 1, .overhead = 0.3F, .queue = 3ms};
 
-class RelaysTest : public ::testing::Test {
+// A crowd of clients that all hear the same from each of 36 servers, which are two to a machine.
+class RelaysTest : public testing::Test {
  protected:
+  static constexpr size_t kServers = 36;
+  static constexpr size_t kClients = 200;
+
   RelaysTest() {
-    pb::Directory listed;
-    listed.set_version(1);
-    for (int index = 0; index < 120; index++) {
-      pb::Directory::Server& server = *listed.add_servers();
-      server.set_address(fmt::format("server{}:7400", index));
-      server.set_machine(fmt::format("machine{}", index / 2));
+    std::vector<std::string> addresses;
+    for (size_t i = 0; i < kServers; i++) addresses.push_back(fmt::format("s{}:1", i));
+    pb::Directory listed = directory_of(addresses);
+    for (size_t i = 0; i < kServers; i++) {
+      listed.mutable_servers(static_cast<int>(i))->set_machine(std::to_string(i / 2));
     }
-    directory.update(listed);
-    pool = relay_pool(listed);
+    order = relay_order(listed);
+    directory.update(std::move(listed));
+    home = order.back();
+    for (size_t i = 0; i < kClients; i++) clients.emplace_back(random, directory, transport);
   }
 
-  // How many of a hundred shipments, so far apart, go by a relay.
-  int relayed_to_other(Duration gap, bool in_crowd) {
-    int relayed = 0;
-    for (int shipment = 0; shipment < 100; shipment++, now += gap) {
-      if (in_crowd) relays.note_crowded(kCrowded, now);
-      relayed += relays.note_shipment(kOther, now) ? 1 : 0;
-    }
-    return relayed;
+  void hear(PeerId server, const flow::Signal& signal) {
+    pb::Packet packet;
+    packet.set_sender(raw(server));
+    signal.state(*packet.mutable_signal());
+    transport.open(transport.connect(server), packet.SerializeAsString());
+    for (Relays& client : clients) client.note_signal(server, clock.now());
   }
 
-  // The relays that are picked while `hear` is called every 10 ms.
-  template <typename Hear>
-  std::set<PeerId> picks(Duration time, Hear hear) {
-    std::set<PeerId> picked;
-    for (const Instant end = now + time; now < end; now += 10ms) {
-      const PeerId relay = relays.pick(now);
-      picked.insert(relay);
-      if (std::exchange(last_picked, relay) != relay) choices++;
-      hear();
+  // Each client ships one operation to `to` in every step. Returns how many then use each relay.
+  std::map<PeerId, size_t> ship(PeerId to, Duration length, Duration step = 1ms) {
+    std::map<PeerId, size_t> users;
+    for (const Instant end = clock.now() + length; clock.now() < end; clock.elapsed += step) {
+      users.clear();
+      for (Relays& client : clients) users[client.relay_for(to, clock.now())]++;
     }
-    return picked;
+    return users;
+  }
+
+  std::map<PeerId, size_t> crowd_the_home() {
+    ship(home, 20ms);
+    hear(home, kShortOfPackets);
+    return ship(home, 1ms);
   }
 
   ManualClock clock;
   ScriptedNetwork network;
-  net::Transport transport{network, clock, PeerId{77}};
-  Directory directory{transport};
   Random random{1};
-  Relays relays{random, directory};
-  std::vector<PeerId> pool;
-  Instant now{1h};
-  PeerId last_picked = kNobody;
-  // How often `picks` has seen a new one.
-  int choices = 0;
+  net::Transport transport{network, clock, PeerId{2}};
+  Directory directory{transport};
+  std::vector<PeerId> order;
+  PeerId home;
+  std::vector<Relays> clients;
 };
 
-TEST_F(RelaysTest, OneOfACrowdRelaysWhatTurnsHotBeforeItsHomeCanAsk) {
-  EXPECT_EQ(relayed_to_other(1ms, /*in_crowd=*/false), 0);
-  EXPECT_EQ(relayed_to_other(50ms, /*in_crowd=*/true), 0);
-  EXPECT_GE(relayed_to_other(1ms, /*in_crowd=*/true), 98);
-  now += 3s;
-  EXPECT_EQ(relayed_to_other(1ms, /*in_crowd=*/false), 0);
+TEST_F(RelaysTest, AreUsedOnlyForAHomeThatIsShortOfPackets) {
+  ship(home, 20ms);
+  hear(home, {.busy = 0.3F, .overhead = 0.25F});
+  hear(home, {.busy = 0.7F, .overhead = 0.02F});
+  EXPECT_EQ(ship(home, 1ms)[kNobody], kClients);
+
+  const auto users = crowd_the_home();
+  EXPECT_EQ(users.size(), 6);
+  EXPECT_EQ(users.rbegin()->first, order[5]);
+  EXPECT_FALSE(users.contains(kNobody));
 }
 
-TEST_F(RelaysTest, AClientLeavesARelayThatLagsAndDoesNotComeBack) {
-  const PeerId first = relays.pick(now);
-  Duration own_lag = 900us;
-  const auto hear = [&] {
-    for (const PeerId relay : pool) relays.note_lag(relay, relay == first ? own_lag : 500us, now);
-  };
-  hear();
-  EXPECT_EQ(picks(9s, hear), std::set{first});
-  own_lag = 2ms;
-  picks(5s, hear);
-  choices = 0;
-  const std::set<PeerId> later = picks(1000s, hear);
-  EXPECT_LE(choices, 1000s / kShortestChoice);
-  EXPECT_FALSE(later.contains(first));
-  EXPECT_GT(later.size(), pool.size() * 3 / 4);
+TEST_F(RelaysTest, AreNotUsedIfTheyAreAsShortOfTimeAsTheHome) {
+  for (const PeerId server : order) hear(server, kShortOfPackets);
+  EXPECT_EQ(crowd_the_home()[kNobody], kClients);
 }
 
-TEST_F(RelaysTest, AClientDoesNotWaitForItsNextChoiceToLeaveARelayThatLags) {
-  const PeerId first = relays.pick(now);
-  picks(kShortestChoice - 1s, [&] {
-    for (const PeerId relay : pool) relays.note_lag(relay, relay == first ? 2ms : 500us, now);
-  });
-  EXPECT_NE(relays.pick(now), first);
+TEST_F(RelaysTest, AreGivenUpOnceTheHomeHasTimeForPackets) {
+  crowd_the_home();
+  EXPECT_EQ(ship(home, 7s, 10ms)[kNobody], kClients);
 }
 
-TEST_F(RelaysTest, AClientLeavesARelayThatStallsAndWaitsForTheNext) {
-  const auto send_for = [&](Duration time) {
-    for (const Instant end = now + time; now < end; now += 500us) relays.pick(now);
-    return relays.pick(now);
-  };
-  const PeerId first = send_for(100ms);
-  relays.note_lag(first, 0ms, now);
-  EXPECT_EQ(send_for(15ms), first);
-  const PeerId second = send_for(10ms);
-  EXPECT_NE(second, first);
-  EXPECT_EQ(send_for(100ms), second);
+TEST_F(RelaysTest, OneOfACrowdRelaysWhatTurnsHotBeforeItsHomeCanSaySo) {
+  crowd_the_home();
+  const PeerId next_home = order[order.size() - 2];
+  EXPECT_EQ(ship(next_home, 2ms)[kNobody], kClients);
+  EXPECT_EQ(ship(next_home, 10ms)[kNobody], 0);
 }
 
-TEST_F(RelaysTest, OnlyARelayThatStaysBusyWidensThePool) {
-  const auto hear_busy = [&] { relays.note_busy_relay(now); };
-  const auto is_outside = [&](PeerId relay) { return std::ranges::count(pool, relay) == 0; };
-  for (int surge = 0; surge < 50; surge++) {
-    EXPECT_FALSE(std::ranges::any_of(picks(400ms, hear_busy), is_outside));
-    now += 1s;
+TEST_F(RelaysTest, AreKeptOffSlowMachinesAndThoseOfHotHomes) {
+  const auto& servers = directory.get().servers();
+  const auto first = std::ranges::find_if(
+      servers, [&](const auto& server) { return server_id(server.address()) == order[0]; });
+  home = server_id(servers[static_cast<int>(first - servers.begin()) ^ 1].address());
+  hear(order[1], {.late = 5ms});
+  EXPECT_EQ(crowd_the_home().begin()->first, order[2]);
+}
+
+TEST_F(RelaysTest, ClientsLeaveOneThatIsSaturatedSoonButNotAsAHerd) {
+  const size_t at_first = crowd_the_home()[order[0]];
+  hear(order[0], kSaturated);
+  EXPECT_GT(ship(home, 40ms)[order[0]], at_first / 2);
+  const auto users = ship(home, 160ms);
+  EXPECT_LT(users.contains(order[0]) ? users.at(order[0]) : 0, at_first / 5);
+  for (const auto& [relay, count] : users) EXPECT_LT(count, 2 * at_first);
+}
+
+TEST_F(RelaysTest, ClientsDriftTowardsAsFewAsHaveTimeToSpare) {
+  auto users = crowd_the_home();
+  for (int step = 0; step < 600; step++) {
+    for (const PeerId relay : order) {
+      if (relay != home) hear(relay, {.busy = static_cast<float>(users[relay]) / 150});
+    }
+    hear(home, kShortOfPackets);
+    users = ship(home, 50ms, 25ms);
   }
-  EXPECT_LE(choices, 1 + 50 * 1400ms / kShortestChoice);
-  EXPECT_TRUE(std::ranges::any_of(picks(10s, hear_busy), is_outside));
+  EXPECT_GT(users[order[0]] + users[order[1]] + users[order[2]], 0.9 * kClients);
+  EXPECT_LT(users[order[0]], 100);
+}
+
+TEST_F(RelaysTest, ClientsLeaveOneThatStopsAnsweringAndWaitForTheNext) {
+  crowd_the_home();
+  pb::Continuation lookup;
+  lookup.set_group(1);
+  for (const PeerId relay : order) {
+    if (relay == order[0]) hear(relay, kIdle);
+    transport.post(relay, flow::Urgency::kAtOnce, lookup);
+  }
+  transport.flush();
+  EXPECT_GT(ship(home, 10ms)[order[0]], 0);
+  const auto users = ship(home, 10ms);
+  EXPECT_FALSE(users.contains(order[0]));
+  EXPECT_EQ(ship(home, 5ms), users);
 }
 
 }  // namespace

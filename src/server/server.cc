@@ -117,11 +117,6 @@ Instant Server::run_due_work() {
   clock_.follow_jump_if_correction([this] { return time_sources(); });
   replicas_.apply();
   salvage_.turn();
-  // Relays are chosen by their lag, and a slow network makes callers wait as well.
-  balance::Load load = homes_.load();
-  load.lag_ms += static_cast<float>(control_plane_.remoteness() / 1.0ms);
-  control_plane_.set_load(load);
-  transport_.set_lag(std::chrono::round<Duration>(load.lag_ms * 1.0ms));
   Instant wake = control_plane_.turn();
   wake = std::min(wake, homes_.turn());
   return std::min(wake, replicas_.flush());
@@ -183,7 +178,7 @@ std::vector<std::pair<std::string, double>> Server::counters() {
   const walk::Upkeep upkeep = busiest != nullptr ? busiest->history.upkeep() : walk::Upkeep{};
   return {
       {"cpu_seconds", settings_.control_plane.cpu_seconds()},
-      {"busy_seconds", settings_.home.busy_time() / 1.0s},
+      {"busy_seconds", transport_.meter().busy_time() / 1.0s},
       {"packets_sent", traffic.packets_sent},
       {"packets_received", traffic.packets_received},
       {"bytes_sent", traffic.bytes_sent},

@@ -71,7 +71,6 @@ class Server final : public Process {
   std::vector<std::pair<std::string, double>> counters();
   const balance::Recorder& recorder() { return homes_.recorder(); }
   std::vector<pb::Outage> outages() const { return homes_.outages(); }
-  const balance::Load& load() const { return homes_.load(); }
   const flow::Signal& signal() const { return transport_.meter().signal(); }
   const routing::Directory& directory() const { return directory_; }
 

@@ -15,7 +15,7 @@ class Caller {
   virtual ~Caller() = default;
   // Called before an attempt leaves the process. Returns false if the caller no longer wants it
   // sent.
-  virtual bool may_ship(const pb::Continuation& continuation, PeerId server) = 0;
+  virtual bool may_ship(pb::Continuation& continuation, PeerId server) = 0;
   virtual void deliver(pb::Reply& reply) = 0;
   // Whether an earlier attempt of the same call has failed.
   virtual bool is_retry(uint64_t /*call*/) { return false; }
@@ -30,7 +30,6 @@ class LocalHomes {
   // The server to which the group's continuations should go instead. kNobody if this server is a
   // member of the group and knows of no leader.
   virtual PeerId leader_of(GroupId group) = 0;
-  virtual bool is_busy() const { return false; }
   // Adds to a refusal the outage that the continuation's key is part of, if there is one.
   virtual void explain_refusal(const pb::Continuation& /*continuation*/, pb::Reply& /*reply*/) {}
 };

@@ -77,6 +77,8 @@ class RelayTest : public ::testing::Test, protected LocalHomes {
   Continuations turn() {
     clock.elapsed += 1ms;
     relay->turn();
+    // Answers bypass the transport here, so it would take the servers for silent and wait.
+    transport.hurry_if_holding(0);
     transport.flush();
     Continuations sent;
     for (auto& one : network.take()) sent.push_back(std::move(one.continuation));
@@ -102,6 +104,8 @@ class RelayTest : public ::testing::Test, protected LocalHomes {
   }
   // What each reply to the client holds: its rows' values, or "-" for a key that is absent.
   std::vector<std::string> answers() {
+    // Answers bypass the transport here, so it would take the servers for silent and wait.
+    transport.hurry_if_holding(0);
     transport.flush();
     std::vector<std::string> all;
     for (const pb::Reply& reply : std::exchange(network.replies, {})) {
@@ -316,6 +320,8 @@ TEST_F(RelayTest, OneCallerCannotSpoilTheCheckForTheOthers) {
   reads[0].set_relay_to(raw(server_id("other:1")));
   arrive(reads);
   relay->turn();
+  // Answers bypass the transport here, so it would take the servers for silent and wait.
+  transport.hurry_if_holding(0);
   transport.flush();
   const auto sent = network.take();
   ASSERT_THAT(sent, SizeIs(1));

@@ -8,6 +8,8 @@
 namespace roamtree::walk {
 namespace {
 
+using flow::Urgency;
+
 const Bound kMostHops{"hops", kMaxHops, /*least=*/3};
 
 template <typename Message>
@@ -39,7 +41,7 @@ void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
   }
   if (local_homes_ != nullptr && refuses_for_backlog(continuation, server)) return;
   if (caller_ != nullptr) detours_.prepare(continuation, server);
-  if (const PeerId relay = relay_for(continuation); relay != kNobody && relay != server) {
+  if (const PeerId relay = relay_for(continuation, server); relay != kNobody && relay != server) {
     counters_.relayed++;
     continuation.set_relay_to(raw(std::exchange(server, relay)));
     why = "the home is short of packets, so this goes through a relay";
@@ -47,16 +49,14 @@ void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
   if (continuation.path().empty() && !note_departure(continuation, server)) return;
   if (!continuation.has_fetch() && !continuation.has_check()) counters_.ships++;
   trace(continuation, transport_.self(), pb::Step::SHIP, kRootLevel, why);
-  const Duration gap = continuation.relay_to() != 0 ? relays_.gap() : 0ns;
-  transport_.post(server, gap, continuation);
+  transport_.post(server, Urgency::kBatched, continuation);
   continuation.Clear();
 }
 
-PeerId Shipper::relay_for(const pb::Continuation& continuation) {
+PeerId Shipper::relay_for(const pb::Continuation& continuation, PeerId home) {
   if (caller_ == nullptr || continuation.has_fetch()) return kNobody;
-  const Instant now = clock_.now();
-  const bool is_wanted = relays_.note_shipment(GroupId{continuation.group()}, now);
-  return is_wanted && !must_go_direct(continuation) ? relays_.pick(now) : kNobody;
+  const PeerId relay = relays_.relay_for(home, clock_.now());
+  return relay == kNobody || must_go_direct(continuation) ? kNobody : relay;
 }
 
 // Two things bypass the relay: a retry, in case the relay was at fault, and a load, which fills its
@@ -76,8 +76,7 @@ bool Shipper::relay(pb::Continuation& continuation) {
   if (!can_relay_to(home)) return false;
   if (refuses_for_backlog(continuation, home)) return true;
   counters_.relayed++;
-  transport_.keep_pace(relays_.pace());
-  transport_.post(home, relays_.gap(), continuation);
+  transport_.post(home, Urgency::kBatched, continuation);
   return true;
 }
 
@@ -97,7 +96,7 @@ bool Shipper::can_relay_to(PeerId home) const {
 
 // Records where one of this process's own continuations is going. Returns false if it is no longer
 // wanted.
-bool Shipper::note_departure(const pb::Continuation& continuation, PeerId server) {
+bool Shipper::note_departure(pb::Continuation& continuation, PeerId server) {
   Fetch* own = fetches_.find(continuation.call());
   if (own == nullptr) return caller_ != nullptr && caller_->may_ship(continuation, server);
   own->group = GroupId{continuation.group()};
@@ -122,13 +121,15 @@ pb::Reply& Shipper::answer(const pb::Continuation& continuation) {
   // A server whose hint was wrong must see the correction too.
   const bool retraces =
       continuation.relayed() || (continuation.detoured() && continuation.path_size() > 2);
-  // The reads in a relay's packet are answered at once, and earlier writes' replies go with theirs.
-  const bool can_wait = continuation.relayed() && continuation.has_write();
-  const Duration gap = can_wait ? relays_.gap() * 3 / 2 : 0ns;
+  // A home answers a packet's reads at once, and earlier writes' replies go with theirs. A relay
+  // gathers its own answers with those that it passes back.
+  const bool is_relay = continuation.relayed() && continuation.path_size() == 1;
+  const Urgency of_reads = is_relay ? Urgency::kBatched : Urgency::kAtOnce;
+  const Urgency urgency = continuation.has_write() ? Urgency::kPiggybacked : of_reads;
   std::span path = path_of(continuation);
   // A scan that has been through other homes since its relay has nothing to tell them.
   if (continuation.relayed() && !continuation.detoured() && path.size() > 2) path = path.first(2);
-  pb::Reply& reply = reply_along(path, retraces, gap);
+  pb::Reply& reply = reply_along(path, retraces, urgency);
   reply.set_relayed(continuation.relayed());
   reply.set_call(continuation.call());
   if (continuation.has_trace()) *reply.mutable_trace() = continuation.trace();
@@ -143,26 +144,24 @@ void Shipper::refuse(const pb::Continuation& continuation, pb::Reply::Status sta
 
 // Begins a reply that goes straight to the caller if there is a link, and otherwise back the way
 // that the continuation came.
-pb::Reply& Shipper::reply_along(std::span<const uint64_t> path, bool retraces, Duration gap) {
+pb::Reply& Shipper::reply_along(std::span<const uint64_t> path, bool retraces, Urgency urgency) {
   if (path.empty() || PeerId{path[0]} == transport_.self()) return *own_replies_.Add();
   if (path.size() == 1 || (!retraces && transport_.has_link(PeerId{path[0]}))) {
-    return transport_.reply_to(PeerId{path[0]}, gap);
+    return transport_.reply_to(PeerId{path[0]}, urgency);
   }
   RT_REACHED("walk: a reply went back the way it came");
   // If the continuation passed through this server before, the reply skips the loop since then.
   const auto end = std::ranges::find(path, raw(transport_.self()));
-  pb::Reply& reply = transport_.reply_to(PeerId{end[-1]}, gap);
+  pb::Reply& reply = transport_.reply_to(PeerId{end[-1]}, urgency);
   reply.mutable_path()->Add(path.begin(), end - 1);
   return reply;
 }
 
 void Shipper::pass_back(pb::Reply& reply) {
-  // The relay is the last server on the way back, and the caller needs to know only whether the
-  // relay is busy.
+  // The relay is the last server on the way back.
   const bool is_relay = reply.relayed() && reply.path_size() == 1 && local_homes_ != nullptr;
-  if (is_relay) reply.set_busy_relay(local_homes_->is_busy());
   pb::Reply& onward = reply_along(path_of(reply), reply.relayed() || reply.has_leader(),
-                                  is_relay ? relays_.gap() : 0ns);
+                                  is_relay ? Urgency::kBatched : Urgency::kAtOnce);
   reply.mutable_path()->Swap(onward.mutable_path());
   onward.Swap(&reply);
 }

@@ -48,11 +48,11 @@ class Shipper {
 
  private:
   PeerId next_server(const pb::Continuation& continuation);
-  PeerId relay_for(const pb::Continuation& continuation);
+  PeerId relay_for(const pb::Continuation& continuation, PeerId home);
   bool must_go_direct(const pb::Continuation& continuation) const;
   bool refuses_for_backlog(const pb::Continuation& continuation, PeerId server);
-  bool note_departure(const pb::Continuation& continuation, PeerId server);
-  pb::Reply& reply_along(std::span<const uint64_t> path, bool retraces, Duration gap);
+  bool note_departure(pb::Continuation& continuation, PeerId server);
+  pb::Reply& reply_along(std::span<const uint64_t> path, bool retraces, flow::Urgency urgency);
 
   const Clock& clock_;
   Random& random_;
@@ -63,7 +63,7 @@ class Shipper {
   Fetches& fetches_;
   WalkerCounters& counters_;
 
-  routing::Relays relays_{random_, directory_};
+  routing::Relays relays_{random_, directory_, transport_};
   routing::Detours detours_{clock_, transport_, directory_};
   Replies own_replies_;
 };

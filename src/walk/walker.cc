@@ -160,7 +160,7 @@ void Walker::fetch(const WantedNode& wanted, pb::Continuation& continuation, std
   if (fetches_.waiting() >= settings_.max_waiting ||
       fetches_.waiting_bytes() >= settings_.max_waiting_bytes) {
     RT_REACHED("bound: operations waiting for fetches");
-    // A client's calls then wait their turn in its lanes. Refused, they would compete at random.
+    // A client's calls then wait their turn in its windows. Refused, they would compete at random.
     if (caller_ != nullptr) return shipper_.ship(continuation, "too many are waiting for fetches");
     return refuse(continuation, pb::Reply::OVERLOADED);
   }
@@ -331,10 +331,6 @@ void Walker::take_corrections(const pb::Reply& reply) {
 // Learns whatever a reply says about the tree, and returns the node that it carries, if any.
 tree::NodeRef Walker::learn(const pb::Reply& reply) {
   take_corrections(reply);
-  if (const GroupId group{reply.crowded_group()}; group != kTopGroup) {
-    relays().note_crowded(group, clock_.now());
-  }
-  if (reply.busy_relay()) relays().note_busy_relay(clock_.now());
   if (reply.node().empty()) return {};
   counters_.fetches++;
   tree::NodeRef node = tree::Node::parse(reply.node());

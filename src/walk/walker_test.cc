@@ -75,9 +75,7 @@ class WalkerTest : public ::testing::Test, protected Caller {
       nullptr};
 
  private:
-  bool may_ship(const pb::Continuation& /*continuation*/, PeerId /*server*/) override {
-    return true;
-  }
+  bool may_ship(pb::Continuation& /*continuation*/, PeerId /*server*/) override { return true; }
   void deliver(pb::Reply& reply) override { outcomes[reply.call()] = reply.status(); }
   bool is_retry(uint64_t call) override { return call == retried_call; }
 };

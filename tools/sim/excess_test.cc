@@ -64,10 +64,9 @@ TEST_F(Excess, ACrowdOfVersionedWritesToOneLeafTakesFewRoundTrips) {
 
 // Each of the callers waits for one read before it makes the next, so their queue cannot grow.
 TEST(AFewCallers, AreRefusedNothingByAHomeThatAlwaysSaysItIsBusy) {
-  ClusterSettings settings{.servers = 3};
-  settings.server.home.long_turn = -1ns;
-  Cluster cluster(settings);
+  Cluster cluster({.servers = 3});
   found(cluster);
+  for (SimulatedServer& server : cluster.servers()) server.host().claim_for_each_turn(1s);
   NetworkConditions& network = cluster.world().fabric.conditions();
   network.least_delay = network.most_delay = 10ms;
   SimulatedClient& alice = cluster.add_client(Policy::kShip);

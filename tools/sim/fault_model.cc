@@ -233,28 +233,20 @@ NetworkConditions draw_storm(Dice& dice, NetworkConditions storm) {
   return storm;
 }
 
-// Simulated work takes no time, so servers are told that each turn took some.
+// Simulated work takes no time, so servers are told that each operation took some.
 void draw_load(Dice& dice, home::Settings& home) {
   home.meter.longest_round = dice.time(50ms, 500ms);
   home.comfortable_load = static_cast<float>(dice.number(0.05, 0.9));
-  home.crowded_busy_limit = home.comfortable_load;
-  home.full_relay_packet = 0;
-  home.crowd_callers = 1;
   home.meter.least_cost = dice.time(100us, 30ms);
-  home.crowd_packets_per_s = static_cast<float>(dice.number(1, 200));
   home.meter.work_per_round = dice.time(20ms, 200ms);
   home.meter.shortest_round = dice.time(10ms, 50ms);
-  home.long_turn = dice.time(500us, 20ms);
-  home.busy_time = [total = Duration(0), step = dice.time(10us, 3ms)]() mutable {
-    return total += step;
-  };
 }
 
-client::LaneSettings draw_lanes(Dice& dice) {
-  client::LaneSettings lanes;
-  if (dice.chance(0.5)) lanes.least_width = static_cast<float>(dice.count(1, 8));
-  lanes.first_width = lanes.least_width * static_cast<float>(dice.count(1, 8));
-  return lanes;
+client::WindowSettings draw_windows(Dice& dice) {
+  client::WindowSettings windows;
+  if (dice.chance(0.5)) windows.least_width = static_cast<float>(dice.count(1, 8));
+  windows.first_width = windows.least_width * static_cast<float>(dice.count(1, 8));
+  return windows;
 }
 
 // A read may share a fetch, its client's check or a relay's check. A stale answer from each needs
@@ -287,8 +279,8 @@ void draw_races(Dice& dice, FaultModel& model) {
     for (client::EngineSettings& client : model.clients) {
       client.walker.ranges.least_reads = std::numeric_limits<float>::max();
     }
-    home.crowd_packets_per_s = 1;
     model.cluster.server.walker.ranges = {.least_reads = 0, .cost_factor = 0};
+    model.most_claimed_overhead = 12ms;
     model.mean_move_gap = dice.time(500ms, 5s);
   }
 }
@@ -341,11 +333,12 @@ FaultModel FaultModel::draw(uint64_t seed) {
   model.cluster.server.home.max_waiting_bytes = Dice(seed + 4).count(64 * kKiB, 32 * kMiB);
   model.cluster.server.control_plane.slow_delay = Dice(seed + 5).time(2ms, 40ms);
   model.most_pace = dice.time(10us, 5ms);
+  model.most_claimed_overhead = Dice(seed + 6).time(100us, 12ms);
   model.stall_chance = dice.maybe(1e-6, 1e-4);
   model.longest_stall = dice.time(10ms, 1s);
 
   draw_load(dice, model.cluster.server.home);
-  for (client::EngineSettings& client : model.clients) client.lanes = draw_lanes(dice);
+  for (client::EngineSettings& client : model.clients) client.windows = draw_windows(dice);
   model.founding_faults = draw_founding_faults(dice);
   if (dice.chance(0.15)) model.workload.most_load_rows = model.workload.keys;
   if (dice.chance(0.3)) model.cluster.retention_spread = dice.number(1, 10);

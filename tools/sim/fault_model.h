@@ -37,6 +37,9 @@ struct FaultModel {
   store::DiskBehaviour disk;
   // Each process lets up to this much pass between its turns.
   Duration most_pace;
+  // Each host is told that its turns spend up to this long on packets, so that there are gaps,
+  // relays and narrow windows.
+  Duration most_claimed_overhead;
   // The chance that a process stalls in mid-turn, at each reading of its clock.
   double stall_chance;
   Duration longest_stall;

@@ -40,7 +40,9 @@ void Nemesis::harass_founders() {
 
 void Nemesis::start() {
   for (Host* host : cluster.hosts()) {
-    host->set_pace(random.between(0s, model.most_pace));
+    host->space_turns(random.between(0s, model.most_pace));
+    host->claim_for_each_turn(random.chance(0.5) ? random.between(0s, model.most_claimed_overhead)
+                                                 : 0s);
     host->clock().set_stalls(model.stall_chance, model.longest_stall);
   }
   for (SimulatedServer& server : cluster.servers()) server.set_disk_behaviour(model.disk);

@@ -1,5 +1,4 @@
-// Who counts as a crowd, for which a home asks for relays; and what becomes of a crowd's reads when
-// its relay or their home hangs.
+// What becomes of a crowd's reads when its relay or their home hangs.
 #include <gtest/gtest.h>
 
 #include "routing/relays.h"
@@ -10,50 +9,20 @@ namespace {
 
 constexpr size_t kCrowd = 8;
 
-// Whether the home of a key ever finds itself crowded, while so many clients write it.
-bool makes_a_crowd(Policy policy, size_t clients) {
-  ClusterSettings settings;
-  settings.server.home.crowd_callers = kCrowd;
-  settings.server.home.crowd_packets_per_s = 100;
-  Cluster cluster(settings);
-  found(cluster);
-  for (size_t i = 0; i < clients; i++) cluster.add_client(policy);
-  SimulatedServer& home = cluster.home_of("seat");
-  for (Duration passed{}; passed < 1s; passed += 10ms) {
-    for (SimulatedClient& client : cluster.clients()) {
-      client.begin({.kind = check::Kind::kPut, .key = "seat", .value = "v"});
-    }
-    cluster.wait(10ms);
-    if (home.process().load().crowded) return true;
-  }
-  return false;
-}
-
-TEST(Relays, AreAskedOfManyCallersOnly) {
-  EXPECT_TRUE(makes_a_crowd(Policy::kAdaptive, 2 * kCrowd));
-  EXPECT_FALSE(makes_a_crowd(Policy::kAdaptive, kCrowd / 2));
-}
-
-TEST(Relays, AreNotCountedOnForCallersThatUseNone) {
-  EXPECT_FALSE(makes_a_crowd(Policy::kRoute, 2 * kCrowd));
-  EXPECT_FALSE(makes_a_crowd(Policy::kRepeat, 2 * kCrowd));
-}
-
 // The parameter says who holds the copies: the clients, whose checks are relayed, or the relay.
 class RelayedCrowd : public ::testing::TestWithParam<bool> {
  protected:
   static ClusterSettings settings() {
     ClusterSettings settings = eager_to_mirror();
     settings.servers = 5;
-    settings.server.home.crowd_callers = 1;
-    settings.server.home.crowd_packets_per_s = 20;
+    settings.server.home.comfortable_load = 1;
     if (!GetParam()) std::swap(settings.client.walker.ranges, settings.server.walker.ranges);
     return settings;
   }
 
   void SetUp() override {
     found(cluster);
-    relay = &cluster.server(routing::relay_pool(cluster.directory()).at(0));
+    relay = &cluster.server(routing::relay_order(cluster.directory()).at(0));
     for (const GroupId group : cluster.data_groups()) {
       if (&cluster.home_of("seat") != relay) break;
       if (&cluster.leader_of(group) == relay) continue;
@@ -87,7 +56,16 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
   }
 
   void expect_reads_to_outlast_a_pause_of(SimulatedServer& server, Duration longest) {
-    read_for(1500ms);
+    // All the others seem short of packets, until every client has come to the one relay.
+    const auto claim = [&](Duration overhead) {
+      for (SimulatedServer& other : cluster.servers()) {
+        if (&other != relay) other.host().claim_for_each_turn(overhead);
+      }
+    };
+    claim(20ms);
+    read_for(1000ms);
+    claim(0ms);
+    read_for(500ms);
     cluster.intercept([&](const Message& message) {
       const pb::Continuation& sent = message.continuation();
       const bool is_from_relay = server_id(message.from) == relay->id();

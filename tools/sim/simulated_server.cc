@@ -14,7 +14,6 @@ SimulatedServer::SimulatedServer(World& world, Host& machine,
       host_(machine),
       random_(world.random.next()) {
   settings.control_plane.cpu_seconds = [this] { return host_.clock().spent() / 1.0s; };
-  if (host_.busy_time()) settings.home.busy_time = [this] { return host_.busy_time().value(); };
   on_exit = [this](const std::string& last_words) {
     fmt::print(stderr, "{} stopped by itself: {}\n", address(), last_words);
     std::abort();
@@ -97,7 +96,7 @@ void SimulatedServer::set_disk_behaviour(const store::DiskBehaviour& behaviour) 
 
 Instant SimulatedServer::turn() {
   // A host that has costs does this when a real loop would.
-  if (!host_.busy_time() && random_.chance(0.5)) head_start();
+  if (!host_.has_costs() && random_.chance(0.5)) head_start();
   const Instant due = server_->turn();
   if (server_->fatal_error()) {
     scheduler_.after(0s, [this] {

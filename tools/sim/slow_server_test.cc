@@ -14,13 +14,12 @@ constexpr Duration kUsualLatency = 10ms;
 // Three servers that read every node from their disks, and a client that never stops.
 class SlowServer : public testing::TestWithParam<uint64_t> {
  protected:
-  ClusterSettings settings() {
+  static ClusterSettings settings() {
     ClusterSettings settings{.seed = GetParam(), .servers = 3};
     settings.server.replica.cache_bytes = 0;
     settings.server.replica.checkpoint_age = 200ms;
     // Or the cache would make room for a lookup that has given up, and the disk be read no more.
     settings.client.attempt_timeout = 1s;
-    settings.server.home.busy_time = [this] { return overworked ? busy_time += 1s : busy_time; };
     return settings;
   }
 
@@ -50,8 +49,6 @@ class SlowServer : public testing::TestWithParam<uint64_t> {
     EXPECT_NE(&cluster.home_of("seat"), home);
   }
 
-  bool overworked = false;
-  Duration busy_time{};
   Cluster cluster{settings()};
   SimulatedServer* home = nullptr;
 };
@@ -76,7 +73,7 @@ TEST_P(SlowServer, NoticesSlowReadsThoughNothingIsWritten) {
 }
 
 TEST_P(SlowServer, ThatSeldomGetsACoreLeadsNothing) {
-  home->host().set_pace(80ms);
+  home->host().space_turns(80ms);
   expect_home_to_move(check::Kind::kPut);
   EXPECT_LT(slowest_call_during(10s), 2 * kUsualLatency);
 }
@@ -92,7 +89,7 @@ TEST_P(SlowServer, BehindASlowNetworkLeadsNothingUntilThatIsMended) {
 }
 
 TEST_P(SlowServer, ThatIsOverworkedDoesNotBlameItsNetwork) {
-  overworked = true;
+  for (SimulatedServer& server : cluster.servers()) server.host().claim_for_each_turn(1s);
   slow_down([this](const Host& host) { return &host == &home->host(); });
   slowest_call_during(5s);
   EXPECT_EQ(&cluster.home_of("seat"), home);

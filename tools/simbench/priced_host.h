@@ -63,12 +63,11 @@ class PricedHost final : public Host, private net::Turns::Inputs {
 
   void post(Task task) override { post_at(true_time(), std::move(task)); }
   void post_after(Duration delay, Task task) override;
-  std::optional<Duration> busy_time() const override { return turns_->busy_time(); }
+  bool has_costs() const override { return true; }
 
   void send(LinkId link, std::string_view packet) override;
   LoopTimes loop_times() const override { return turns_->times(); }
-  Duration wanted_pace() const override { return turns_->pace().asked_of_clients(); }
-  void keep_pace(Duration pace) override { turns_->pace().keep(pace); }
+  void set_pace(Duration pace) override { turns_->set_pace(pace); }
   void note_gap(LinkId link, Duration gap) override { links_[link].gap = gap; }
   void favour(LinkId link) override { favours_any_ = links_[link].favoured = true; }
 

@@ -39,10 +39,8 @@ void scale_settings(double scale, server::ServerSettings& server, client::Engine
   divide(server.walker.ranges.reads_remembered);
   divide(client.walker.ranges.reads_remembered);
   home.feeds.ns_per_byte *= static_cast<float>(scale);
-  divide(home.full_relay_packet);
-  divide(home.crowd_packets_per_s);
-  divide(client.lanes.first_width);
-  divide(client.lanes.least_width);
+  divide(client.windows.first_width);
+  divide(client.windows.least_width);
 }
 
 }  // namespace roamtree::sim

@@ -88,6 +88,7 @@ void Host::turn() {
 
 Instant Host::run() {
   times_.note_wake_up(std::max(scheduler_.now() - std::exchange(wanted_at_, kNever), Duration{}));
+  times_.busy += claimed_overhead_;
   earliest_turn_ = scheduler_.now() + pace_;
   for (Task& task : std::exchange(inbox_, {})) task();
   const Instant due = process_->turn();
@@ -109,7 +110,7 @@ void Host::transmit(LinkId link, std::string packet, const Postmark& postmark) {
 
 LoopTimes Host::loop_times() const {
   LoopTimes times = times_;
-  times.busy = clock_.spent();
+  times.busy += clock_.spent();
   return times;
 }
 

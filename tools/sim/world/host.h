@@ -64,7 +64,9 @@ class Host : public Network {
   void resume();
   bool paused() const { return paused_; }
   // The least time between two turns, so that work arrives in batches.
-  void set_pace(Duration pace) { pace_ = pace; }
+  void space_turns(Duration pace) { pace_ = pace; }
+  // Tells the process that each turn has spent this long on packets, though no time passes.
+  void claim_for_each_turn(Duration overhead) { claimed_overhead_ = overhead; }
 
   // Runs `task` at the start of the process's next turn.
   virtual void post(Task task);
@@ -73,8 +75,7 @@ class Host : public Network {
   // For tasks that hand something to the process.
   Process& process() { return *process_; }
 
-  // The time that the event loop has spent in turns. Empty if this host's work has no costs.
-  virtual std::optional<Duration> busy_time() const { return std::nullopt; }
+  virtual bool has_costs() const { return false; }
 
   LinkId dial(const std::string& address) override;
   void send(LinkId link, std::string_view packet) override;
@@ -118,6 +119,7 @@ class Host : public Network {
   Instant next_turn_ = kNever;
   // When the next turn would have been, but for the pace.
   Instant wanted_at_ = kNever;
+  Duration claimed_overhead_{};
   LoopTimes times_;
   std::vector<Task> inbox_;
 };

@@ -1,0 +1,102 @@
+#include "client/windows.h"
+
+#include <algorithm>
+
+#include "base/probes.h"
+
+namespace roamtree::client {
+namespace {
+
+constexpr float kNarrowing = 0.7F;
+// Marks and refusals come and go within a spell of congestion, but never for this long. It is also
+// long enough to tell whether a queue is growing.
+constexpr Duration kSpell = 250ms;
+
+}  // namespace
+
+std::optional<uint32_t> Windows::enter(Key key, const Ticket& ticket, Instant now) {
+  Window& window = window_of(key);
+  if (ticket.is_new) window.new_calls++;
+  if (window.has_room() && (window.queue.empty() || ticket.serial == called_)) {
+    window.out++;
+    // Calls that have left for another window are no demand here.
+    const size_t accounted_for = 1 + window.queue.size() + std::exchange(window.refusals, 0);
+    return std::min<size_t>(std::exchange(window.new_calls, 0), accounted_for);
+  }
+  RT_REACHED("client: a call queued for a full window");
+  queueing_.insert(key);
+  const std::pair place{ticket.held_sequence.value_or(UINT64_MAX), ticket.serial};
+  window.queue.insert_or_assign(window.queue.end(), place, Queued{ticket, now});
+  if (ticket.is_new) window.newest_came_at = now;
+  return std::nullopt;
+}
+
+void Windows::answered(Key key, Instant sent_at, bool marked, Instant now) {
+  Window& window = window_of(key);
+  if (!marked) {
+    if (!window.queue.empty()) window.width++;
+    return;
+  }
+  window.marked_at = now;
+  // The last narrowing cannot have affected an attempt that had already left.
+  if (sent_at <= window.narrowed_at) return;
+  const float used = std::min(window.width, static_cast<float>(window.out));
+  window.width = std::max(settings_.least_width, used * kNarrowing);
+  window.narrowed_at = now;
+}
+
+std::optional<Windows::Ticket> Windows::next(Instant now) {
+  for (auto key = queueing_.begin(); key != queueing_.end();) {
+    Window& window = window_of(*key);
+    if (window.queue.empty()) {
+      key = queueing_.erase(key);
+      continue;
+    }
+    const bool refused = must_refuse_first(window, now);
+    if (refused || window.has_room()) {
+      Ticket first = window.queue.extract(window.queue.begin()).mapped().ticket;
+      first.refused = refused;
+      window.refusals += refused ? 1 : 0;
+      called_ = first.serial;
+      return first;
+    }
+    ++key;
+  }
+  return std::nullopt;
+}
+
+// The backlog is the time over which the queued calls came. A burst has none, however long it takes
+// to serve. A group that marks nothing is away, not overloaded, and what piled up meanwhile gets
+// its chance to drain.
+bool Windows::must_refuse_first(Window& window, Instant now) const {
+  const Queued& first = window.queue.begin()->second;
+  const Duration backlog = window.newest_came_at - first.since;
+  const bool is_congested = now - window.marked_at < kSpell;
+  if (now - window.reviewed_at >= kSpell) {
+    const bool is_growing = window.reviewed_backlog && backlog >= *window.reviewed_backlog;
+    if (is_congested && is_growing &&
+        backlog > std::min(settings_.surge, first.ticket.timeout / 4 * 3)) {
+      window.overloaded_until = now + kSpell;
+    }
+    window.reviewed_at = now;
+    window.reviewed_backlog = is_congested ? std::optional(backlog) : std::nullopt;
+  }
+  // A few callers that each wait for an answer would only bring their next calls sooner.
+  const bool has_excess = backlog > settings_.overload_wait &&
+                          static_cast<float>(window.queue.size()) > settings_.first_width;
+  if (!has_excess || !is_congested || now >= window.overloaded_until) return false;
+  window.overloaded_until = now + 4 * kSpell;
+  return true;
+}
+
+bool Windows::has_room_for_queued() const {
+  return std::ranges::any_of(queueing_, [&](Key key) { return windows_.at(key).has_room(); });
+}
+
+Windows::Window& Windows::window_of(Key key) {
+  const auto [entry, is_new] = windows_.try_emplace(key);
+  if (is_new) entry->second.width = settings_.first_width;
+  return entry->second;
+}
+
+}  // namespace roamtree::client

@@ -1,0 +1,117 @@
+// Congestion windows: how many attempts a client may have out at each group, and the calls that
+// wait their turn. See journal/window.md.
+//
+// An overworked server that took all it was sent would answer later than its callers wait, and
+// their retries would keep it so. Instead it marks its replies while it has a standing queue
+// (flow/signal.h). A window narrows once in each round trip that brings a mark, and doubles in one
+// that does not. So the queue forms here, where it costs nothing and can follow a range that moves.
+// Latency alone narrows nothing. Reads and writes have separate windows, so that neither waits
+// behind the other.
+//
+// A queue that keeps growing is a surge at first, and is waited out. Once it holds more than a
+// surge's worth of calls, it is an overload: from then on, and for as long as there is an excess,
+// calls are refused after a short wait. A queue that only stands or drains is never refused.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "base/clock.h"
+#include "base/ids.h"
+
+namespace roamtree::client {
+
+struct WindowSettings {
+  // A window starts at the first width, and never gets narrower than the second.
+  float first_width = 16;
+  float least_width = 4;
+  // A queue may grow to hold the calls of this long, which is time enough to spread their range, or
+  // of three quarters of their timeout if that is less.
+  Duration surge = 3s;
+  // In an overload, it holds those of this long.
+  Duration overload_wait = 20ms;
+};
+
+class Windows {
+ public:
+  // Windows are by group and not by server, so that the attempts lost at a dead leader do not hold
+  // up the groups that one of its followers leads.
+  struct Key {
+    GroupId group;
+    bool writes = false;
+
+    auto operator<=>(const Key&) const = default;
+    template <typename Hash>
+    friend Hash AbslHashValue(Hash hash, Key key) {
+      return Hash::combine(std::move(hash), uint64_t{raw(key.group)} << 1 | uint64_t{key.writes});
+    }
+  };
+
+  // One attempt, which its caller may have abandoned by the time that it comes up.
+  struct Ticket {
+    uint64_t serial = 0;
+    uint64_t attempt = 0;
+    // The sequence number that a write keeps while it waits (client/request_id.h), if any. Such
+    // writes go first, lowest number first: a home may refuse all of a session's later writes until
+    // the oldest has ended, and their retries would keep it out of the window for ever.
+    std::optional<uint64_t> held_sequence;
+    // Whether this is its request's first attempt.
+    bool is_new = false;
+    Duration timeout = Duration::max();
+    // Set by `next`: the call should be refused for overload.
+    bool refused = false;
+  };
+
+  explicit Windows(const WindowSettings& settings) : settings_(settings) {}
+
+  // Takes a place in the window, and returns how many new calls this attempt stands for
+  // (Continuation.demand). Or else queues the ticket, and returns nothing.
+  std::optional<uint32_t> enter(Key key, const Ticket& ticket, Instant now);
+  void leave(Key key) { window_of(key).out--; }
+  // Before leaving: an attempt that left at `sent_at` has been answered.
+  void answered(Key key, Instant sent_at, bool marked, Instant now);
+  // The next ticket that need wait no longer. Unless it is refused, it may enter at once.
+  std::optional<Ticket> next(Instant now);
+  bool has_room_for_queued() const;
+
+ private:
+  struct Queued {
+    Ticket ticket;
+    Instant since;
+  };
+  struct Window {
+    float width = 0;
+    uint32_t out = 0;
+    Instant narrowed_at{};
+    // By held sequence number, and then by serial number, so that a call that is tried again does
+    // not lose its place.
+    std::map<std::pair<uint64_t, uint64_t>, Queued> queue;
+    Instant newest_came_at{};
+    // Since an attempt last entered.
+    uint32_t new_calls = 0;
+    uint32_t refusals = 0;
+
+    Instant marked_at{};
+    Instant overloaded_until{};
+    // When its backlog was last looked at, and what that was, if the window was congested then.
+    Instant reviewed_at{};
+    std::optional<Duration> reviewed_backlog;
+
+    bool has_room() const { return static_cast<float>(out) < width; }
+  };
+
+  Window& window_of(Key key);
+  bool must_refuse_first(Window& window, Instant now) const;
+
+  const WindowSettings settings_;
+  absl::flat_hash_map<Key, Window> windows_;
+  absl::btree_set<Key> queueing_;
+  // The call that `next` last gave, which does not go to the back of the queue.
+  uint64_t called_ = 0;
+};
+
+}  // namespace roamtree::client

@@ -1,0 +1,167 @@
+#include "client/windows.h"
+
+#include <gtest/gtest.h>
+
+#include <utility>
+
+namespace roamtree::client {
+namespace {
+
+constexpr Windows::Key kBusy{GroupId{1}};
+constexpr Duration kRoundTrip = 10ms;
+
+class WindowsTest : public testing::Test {
+ protected:
+  void call(int count) {
+    while (count-- > 0) enter({.serial = next_serial++, .is_new = true, .timeout = timeout});
+  }
+
+  void enter(const Windows::Ticket& ticket) {
+    const std::optional<uint32_t> stated = windows.enter(kBusy, ticket, now);
+    if (!stated) return;
+    out++;
+    demand += static_cast<int>(*stated);
+  }
+
+  // A round trip passes, and all attempts are answered. Returns how many then leave the queue.
+  int answer(bool marked) {
+    const Instant sent_at = std::exchange(now, now + kRoundTrip);
+    for (; out > 0; out--, served++) {
+      windows.answered(kBusy, sent_at, marked, now);
+      windows.leave(kBusy);
+    }
+    now += 1ns;
+    while (auto ticket = windows.next(now)) {
+      ticket->is_new = false;
+      ticket->refused ? void(refused++) : enter(*ticket);
+    }
+    return out;
+  }
+
+  // A congested group serves four calls in each round trip.
+  void offer(int each_round_trip, Duration time, bool marked = true) {
+    for (const Instant end = now + time; now < end; answer(marked)) call(each_round_trip);
+  }
+
+  int queued() const { return static_cast<int>(next_serial - 1) - served - refused - out; }
+
+  Windows windows{WindowSettings{}};
+  Instant now = Instant{} + 1h;
+  Duration timeout = 10s;
+  uint64_t next_serial = 1;
+  int out = 0;
+  int served = 0;
+  int refused = 0;
+  int demand = 0;
+};
+
+TEST_F(WindowsTest, ACallThatIsTriedAgainGoesBeforeLaterOnes) {
+  call(100);
+  EXPECT_FALSE(windows.enter(kBusy, {.serial = 3, .attempt = 2}, now));
+  windows.leave(kBusy);
+  EXPECT_EQ(windows.next(now)->serial, 3);
+}
+
+TEST_F(WindowsTest, AFullOneHoldsUpNoOtherGroupAndNoOtherKind) {
+  call(100);
+  EXPECT_TRUE(windows.enter({GroupId{2}}, {.serial = 101}, now));
+  EXPECT_TRUE(windows.enter({.group = kBusy.group, .writes = true}, {.serial = 102}, now));
+}
+
+TEST_F(WindowsTest, DoublesEachRoundTripWhileTheHomeKeepsUp) {
+  call(1000);
+  EXPECT_EQ(answer(false), 32);
+  EXPECT_EQ(answer(false), 64);
+}
+
+TEST_F(WindowsTest, NarrowsOnceInEachRoundTripAndNeverCloses) {
+  call(1000);
+  EXPECT_EQ(answer(true), 12);
+  EXPECT_EQ(answer(true), 8);
+  offer(0, 500ms);
+  EXPECT_EQ(out, 4);
+}
+
+// As when a slow sync's replies trickle back.
+TEST_F(WindowsTest, NarrowsOnceHoweverLongTheRoundTrip) {
+  call(1000);
+  for (const Instant sent_at = now; out > 0; out--) {
+    now += 50ms;
+    windows.answered(kBusy, sent_at, true, now);
+    windows.leave(kBusy);
+  }
+  EXPECT_EQ(answer(false), 12);
+}
+
+TEST_F(WindowsTest, WaitsOutASurgeButRefusesLastingOverload) {
+  offer(20, 3s);
+  EXPECT_EQ(refused, 0);
+  offer(20, 2s);
+  EXPECT_LT(queued(), 100);
+  const int served_before = served;
+  offer(20, 1s);
+  EXPECT_LT(queued(), 100);
+  EXPECT_EQ(served - served_before, 400);
+}
+
+TEST_F(WindowsTest, RefusesBeforeAShortTimeoutRunsOut) {
+  timeout = 1s;
+  offer(20, 1250ms);
+  EXPECT_GT(refused, 0);
+}
+
+TEST_F(WindowsTest, AnOverloadThatPausesGetsNoSecondSurgeButALaterOneDoes) {
+  offer(20, 5s);
+  offer(0, 300ms, /*marked=*/false);
+  offer(20, 500ms);
+  EXPECT_LT(queued(), 100);
+
+  offer(1, 2s, /*marked=*/false);
+  refused = 0;
+  offer(20, 3s);
+  EXPECT_EQ(refused, 0);
+}
+
+TEST_F(WindowsTest, ABurstIsServedHoweverLongItTakesEvenJustAfterAnOverload) {
+  offer(20, 5s);
+  offer(0, 300ms);
+  served += std::exchange(refused, 0);
+  call(4000);
+  offer(0, 11s);
+  EXPECT_EQ(queued(), 0);
+  EXPECT_EQ(refused, 0);
+}
+
+TEST_F(WindowsTest, AGroupThatIsAwayIsNotOverloadedAndItsBacklogMayDrain) {
+  for (const Instant end = now + 5s; now < end; now += kRoundTrip) {
+    call(3);
+    EXPECT_FALSE(windows.next(now));
+  }
+  offer(3, 20s);
+  EXPECT_EQ(queued(), 0);
+  EXPECT_EQ(refused, 0);
+}
+
+TEST_F(WindowsTest, ManyCallersWhoEachWaitForAnAnswerAreNeverRefused) {
+  for (const Instant end = now + 20s; now < end; answer(true)) call(200 - queued() - out);
+  EXPECT_EQ(refused, 0);
+}
+
+TEST_F(WindowsTest, NorAreAFewJustAfterAnOverload) {
+  offer(20, 5s);
+  offer(0, 300ms);
+  served += std::exchange(refused, 0);
+  for (const Instant end = now + 5s; now < end; answer(true)) call(20 - queued() - out);
+  EXPECT_EQ(refused, 0);
+}
+
+TEST_F(WindowsTest, AttemptsStateTheDemandThatWaitsBehindThem) {
+  offer(20, 5s);
+  EXPECT_NEAR(demand, 10'000, 20);
+  demand = 0;
+  offer(0, 1s);
+  EXPECT_EQ(demand, 0);
+}
+
+}  // namespace
+}  // namespace roamtree::client
