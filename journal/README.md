@@ -56,6 +56,10 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 |---|---|
 | [first-version](first-version.md) | The baseline |
 | [event-loop](event-loop.md) | epoll against Asio and io_uring |
+| [signal](signal.md) | The one measure of load, and the price of a process's time |
+| [batching](batching.md) | How long a packet is left to fill |
+| [window](window.md) | What a caller may have out, and when the excess is refused |
+| [relays-by-price](relays-by-price.md) | Whether to go through a relay, and which |
 | [pacing](pacing.md) | How long to let work gather |
 | [one-plan](one-plan.md) | One objective for cuts, joins and moves, and paying for a move before it is made |
 | [hot-ranges](hot-ranges.md) | Cutting by load, and spreading a bulk load |

@@ -1,5 +1,7 @@
 # Overload
 
+Lanes and strain have been replaced by [one window](window.md). The lobby remains.
+
 ## The problem
 
 Started cold at 1.5M operations a second, before the hot events had been spread, twelve servers served
@@ -62,7 +64,7 @@ fallen from 160,000 to 25,000 when the three seconds ran out, and 8,257 calls we
 queues are down by a third from their longest waits three times as long. In a true overload they only grow.
 
 **A fifth.** A slow spell at one home, followed at once by a fault, added up to an overload, and 16,448 calls were refused on the fleet. After a true overload, too, any one queue kept the refusals going, for 8 s.
-Both were a twentieth of the traffic being judged like all of it. [Strain](../src/client/strain.h) is now counted apart for *wide* trouble, when a fifth of the calls queue, and for narrow, which gets nine seconds (ce81b8b).
+Both were a twentieth of the traffic being judged like all of it. Strain is now counted apart for *wide* trouble, when a fifth of the calls queue, and for narrow, which gets nine seconds (ce81b8b).
 On 25 machines, a pause and a one-way cut then cost no refusal, and the last came under 3 s after a surge. A lane's own grace, the first design, could not be brought back, since the slices still move.
 
 **What is left.** For its first three seconds an overload cannot be told from an opening, so those calls wait, for up to 3.5 s. One that settles a third below its

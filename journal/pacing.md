@@ -1,5 +1,7 @@
 # Pacing
 
+This has been replaced by [one batching rule](batching.md).
+
 ## The problem
 
 A busy loop lets work gather between turns, since every turn costs a packet for each peer

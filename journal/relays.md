@@ -1,5 +1,7 @@
 # Relays, and how many homes
 
+Whether to use a relay, and which, now follows [from prices](relays-by-price.md).
+
 ## The problem
 
 At the peak, each of 400 clients has under four operations a millisecond, for a dozen or more hot homes.

@@ -281,7 +281,7 @@ void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
     if (copy != nullptr) {
       give_copy(continuation, *copy->node);
     } else if (caller_ != nullptr && status == pb::Reply::OVERLOADED) {
-      // Nothing slows a client's fetches down, but a shipped call waits its turn in a lane.
+      // Nothing slows a client's fetches down, but a shipped call waits its turn in a window.
       shipper_.ship(continuation, "the server is too busy to send a copy");
     } else {
       refuse(continuation, status);
