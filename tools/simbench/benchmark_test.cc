@@ -31,7 +31,10 @@ TEST(Benchmark, TheSameSeedGivesTheSameRun) {
 }
 
 TEST(Benchmark, WorkIsNotedOnceForEachOperation) {
-  const Report report = Benchmark(uniform()).run(kShortRun);
+  BenchmarkSettings settings = uniform();
+  // Then no server is short enough of packets for its callers to use a relay.
+  settings.fleet.prices[Work::kPacketSent] = settings.fleet.prices[Work::kPacketReceived] = 0;
+  const Report report = Benchmark(settings).run(kShortRun);
   EXPECT_NEAR(figure(report, "/per_operation/clients/work/call"), 1, 0.05);
   EXPECT_NEAR(figure(report, "/per_operation/clients/work/continuation_out"), 1, 0.05);
   EXPECT_NEAR(figure(report, "/per_operation/clients/work/reply_in"), 1, 0.05);
