@@ -60,12 +60,14 @@ also has batched writes. The demand was stated by a trial change to the clients 
 | `append` at 100,000: moves, and p99 | 0, 25 | 0, 25 | 1, 25 |
 | Shape 2 of `random`, three keys that slide: the same | 18, 27 | 7, 31 | 12, 28 |
 
-That `drop` takes nearly all that those servers have, and its first second is still late. With room to spare, in a test on 12 servers with dear operations, the slowest call took 157 ms after 7 moves, and 450 ms after 17
+That `drop` takes nearly all that those servers have, and its first second is still late. With room to spare, in [the test](../tools/simbench/plan_test.cc), the slowest call took 157 ms after 7 moves, and 450 ms after 17
 when the demand was ignored.
 
 On the whole simulated fleet, with 400 clients that go direct under `route`, `drop` at 600,000 **fails both before and after**. The slowest call took 2,114 ms before and 1,132 after, with 83 and 39 moves in two seconds.
 The spread itself was one step, of 14 moves. But each new home's machine then fell behind with its packets, whose cost outside the process the plan sees only afterwards, as delay.
 Making a machine's second server look slow (76a2963, removed again) took that slowest call from 1,132 to 896 ms with one seed and left it at 1,164 with another, while on the 12 servers it rose from 267 to 362.
+
+With the windows and batching of 274d242, that run's slowest call took 558 ms, after 10 moves. Under `adaptive` at 1.5M it took 759, after 20 moves and with no error, and the next second was within the limit. So the aim of 500 ms is missed.
 
 On real processes: `drop` at 300,000 under `route`, with 6 servers and 8 clients that stated no demand, on a 32-core machine whose load average was 35 to 70 from other jobs. 72a7bf6 and e649c47 ran by turns.
 So trust the moves, and little else.
