@@ -70,12 +70,24 @@ prices of writes that had been fitted to older code. They are single runs of one
 | `onsale` at 2.5M, the fleet: p99 of lookups and writes, ms | 333, 154 | 41, 50 | Mirrors at relays answer 68% of operations. Servers spend 17.4 µs on one, against 20.4 |
 | `drop` at 1.5M, the fleet: slowest call of the opening, ms | 1,016 | 709 | Both miss the limit. After the opening both are within it, with 10 servers over half busy against 22 |
 | `browse`, 30 servers and 30 clients: capacity | 1.03M | 2.84M | The clients are then the limit |
+| `uniform` at 300,000, 30 servers and 100 clients: µs in clients and servers | 39.1, 45.5 | 39.2, 45.5 | Nothing is mirrored |
 | `shift`, the same, across the start of the writes: capacity | 492,000 | 354,000 | `static` had 363,000 |
 
 **`shift` still loses, 0.72 to 1, but for another reason.** While it only reads, mirrors leave the range on one idle home. When the writes begin they all meet that home, and the second in which it is spread is late. Under `route` the reads had spread it already.
 At 900,000 a second, that second has a p99 of 204 ms, and those after it 34 ms against `route`'s 39, with 9 µs at the servers against 15.
 
-**`drop`'s opening is not set by its writes.** With writes at under a third of their price, its slowest call was still 705 ms.
+**`drop`'s opening is not set by its writes.** With writes at under a third of their price, its slowest call was still 705 ms. Counting in steps of 30 ms showed what happens. The 400 clients go straight to the cold home, whose first turn takes in 7,300 packets
+and ends about 90 ms after the opening. Its next turns take 45 ms each, and a holder needs offers from two of them. The range is cut into pieces at 270 ms, each of which is offered anew, and only from about 400 ms do mirrors answer much. So mirrors begin
+too late because the home is buried before its first reply, and not for want of savings.
+
+The number of reads that a holder waits for hardly matters to that. The slowest call, for two seeds:
+
+| Reads | | Leaves that clients fetched, for each simulated operation |
+|---|---|---|
+| **16** | 730 and 685 ms | 0.028 and 0.017 |
+| 128 | 775 and 789 ms | 0.004 and 0.009 |
+
+We had guessed that 128 would be better, since with 16, clients that have not yet turned to relays fetch from the saturated home.
 
 ## Would a stale read be caught?
 
@@ -103,6 +115,7 @@ Each bug was planted, and seeds were run from 1 in batches of 48 until a batch b
 ## Not done
 
 - A client's check goes through its relay to the home. The relay could answer it from its own feed.
+- Nothing lets a relay begin a mirror before the home has answered it twice.
 - A move makes every holder fetch the ranges that it touches again, though most of their rows have stayed.
 - Only reads in one turn count as sharing a check until there is a mirror, so a client whose reads come singly never begins one, even if several fall in a round trip.
 - Under `fetch`, reads no longer refresh the copy that a write commits against, so its writes meet more conflicts than they did.

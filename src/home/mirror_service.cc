@@ -18,6 +18,10 @@ constexpr size_t kReadingsKept = 1 << 13;
 // shipped.
 const Bound kMostAnswerBytes{"bytes in the answer to a check", 1 << 20, /*least=*/1};
 
+float mean(uint64_t total, uint64_t count) {
+  return static_cast<float>(total) / static_cast<float>(std::max<uint64_t>(count, 1));
+}
+
 }  // namespace
 
 void MirrorService::note_read(const pb::Continuation& read, const group::OwnedBranch& owned,
@@ -25,9 +29,8 @@ void MirrorService::note_read(const pb::Continuation& read, const group::OwnedBr
   const Policy policy = walk::policy_of(read);
   if (read.has_trace()) {
     pb::Prices own;
-    walk::quote_as_home(
-        transport_.meter().signal(),
-        settings_.ns_per_byte * static_cast<float>(leaf.size() / (leaf.count() + 1)), 0, own);
+    walk::quote_as_home(transport_.meter().signal(),
+                        settings_.ns_per_byte * mean(leaf.size(), leaf.count()), 0, own);
     pb::Trace& trace = *reply.mutable_trace();
     *trace.mutable_steps()->rbegin()->mutable_why() +=
         "; here, " + walk::describe({own.read(), own.check(), own.change(), own.leaf()});
@@ -70,8 +73,7 @@ void MirrorService::describe(const Feed& feed, float spared_reads_per_s, pb::Off
   offer.set_group(raw(leadership_.group().id()));
   offer.set_feed(feed.id);
   offer.set_change_count(feed.change_count);
-  const auto change_bytes =
-      static_cast<float>(feed.version() / std::max<uint64_t>(feed.change_count, 1));
+  const float change_bytes = mean(feed.version(), feed.change_count);
   walk::quote_as_home(transport_.meter().signal(), change_bytes * settings_.ns_per_byte,
                       spared_reads_per_s, *offer.mutable_prices());
 }

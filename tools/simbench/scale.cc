@@ -38,6 +38,9 @@ void scale_settings(double scale, server::ServerSettings& server, client::Engine
   divide(home.max_waiting);
   divide(server.walker.ranges.reads_remembered);
   divide(client.walker.ranges.reads_remembered);
+  divide(server.walker.ranges.least_reads);
+  divide(client.walker.ranges.least_reads);
+  server.home.feeds.offer_chance = std::min(server.home.feeds.offer_chance * scale, 1.0);
   home.feeds.ns_per_byte *= static_cast<float>(scale);
   divide(client.windows.first_width);
   divide(client.windows.least_width);
