@@ -67,7 +67,7 @@ On the whole simulated fleet, with 400 clients that go direct under `route`, `dr
 The spread itself was one step, of 14 moves. But each new home's machine then fell behind with its packets, whose cost outside the process the plan sees only afterwards, as delay.
 Making a machine's second server look slow (76a2963, removed again) took that slowest call from 1,132 to 896 ms with one seed and left it at 1,164 with another, while on the 12 servers it rose from 267 to 362.
 
-With the windows and batching of 274d242, that run's slowest call took 558 ms, after 10 moves. Under `adaptive` at 1.5M it took 759, after 20 moves and with no error, and the next second was within the limit. So the aim of 500 ms is missed.
+With the windows and batching of 274d242, that run's slowest call took 558 ms, after 10 moves. Under `adaptive` at 1.5M it took 654 (759 before the last fix to joins, below), after 22 moves and with no error, and the next second was within the limit. So the aim of 500 ms is missed.
 
 On real processes: `drop` at 300,000 under `route`, with 6 servers and 8 clients that stated no demand, on a 32-core machine whose load average was 35 to 70 from other jobs. 72a7bf6 and e649c47 ran by turns.
 So trust the moves, and little else.
@@ -91,6 +91,7 @@ In the first the new code stayed behind for the whole run. The machine was then 
 - **Idle servers looked up to twice as slow as they were,** since each of their packets pays for a wake-up. A server is now compared with those that are about as busy.
 - **Moving a tail to its own follower seemed to save time.** The planner had not yet heard what the follower was doing, so relieving it left a negative load. A server now adds what it knows that its followers do.
 - **Neighbours that ask to join each other at once all decline,** and do so again. Rounds now have random lengths, and of two neighbours on one server only one goes at a time.
+- **A new home joined its piece straight back to the saturated one,** which the planner still said was idle. A join may now fill its target only to a comfortable load.
 - **Letting a sliver join to its right** moved keys that two stories of faults expected to stay. Only crossing scans are now a reason to go that way.
 
 ## What is left

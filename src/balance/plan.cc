@@ -318,6 +318,12 @@ std::optional<Move> join(const Situation& situation, const PlanSettings& setting
   if (branch.right && branch.pages <= situation.slice_pages) {
     moves.push_back(to(*branch.right, End::kKept, End::kJoined));
   }
+  // A join is no way to spread: the neighbour may be the very server that the keys have just left.
+  std::erase_if(moves, [&](const Move& move) {
+    const Outcome outcome(situation, {&move, 1});
+    return outcome.work_added(move.target.server) > kNegligibleWork &&
+           outcome.load_of(move.target.server) > settings.comfortable_load;
+  });
   if (moves.empty()) return std::nullopt;
   return std::ranges::max(moves, {}, [&](const Move& move) {
     return saving_of({&move, 1}, situation, settings) / cost_of({&move, 1}, situation, settings);

@@ -122,7 +122,7 @@ struct Move {
 // Moves that are to be made at once, and that save more than any others that were tried. They may
 // spread a server's work, or gather it on servers that are homes of hot keys already.
 std::vector<Move> spread(const Situation& situation, const PlanSettings& settings);
-// The move of a branch to whichever of its neighbours would pay sooner, if it has any.
+// The move of a branch to whichever of its neighbours would pay sooner, if either has room.
 std::optional<Move> join(const Situation& situation, const PlanSettings& settings,
                          const Situation::Branch& branch);
 

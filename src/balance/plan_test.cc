@@ -231,6 +231,11 @@ TEST_F(JoinTest, ALooseBranchIsJoinedOnceItIsColdAndTheSoonerTheSmallerItIs) {
   EXPECT_EQ(time_to_join(64, false), 5min);
 }
 
+TEST_F(JoinTest, AHotBranchIsNotJoinedToANeighbourThatItWouldFill) {
+  servers.front().load = 1.1F;
+  EXPECT_EQ(time_to_join(10, true, 0.2F), 5min);
+}
+
 TEST_F(JoinTest, ABranchThatScansPassThroughIsJoinedTheSoonerTheMoreTheyAre) {
   EXPECT_LT(time_to_join(1, true, 0.1F, 0.1F), 300ms);
   ASSERT_EQ(moves.size(), 1U);
