@@ -88,6 +88,8 @@ void Mirror::split(const Leaf& leaf) {
   const size_t count = whole->count();
   kMostGrowth.note_use(kMostGrowth.value());
   if (count < 2) return insert(whole);
+  // A half has a new fence, so it can be larger than the whole.
+  if (whole->size() + tree::kMaxRowKeyBytes > tree::kMaxNodeBytes) return erase(leaf);
   tree::Draft rows;
   rows.add(*whole, 0, count);
   const std::string_view middle = rows[count / 2].key;

@@ -76,6 +76,24 @@ TEST_F(MirrorTest, ALeafThatReachesBeyondTheRangeIsNotTaken) {
   EXPECT_EQ(mirror.leaf_count(), 0);
 }
 
+// The long key in the middle would become a fence of the half that has all the large values.
+TEST_F(MirrorTest, ALeafThatIsTooLargeToSplitIsDropped) {
+  const std::string middle = "k" + std::string(kMaxKeyBytes - 1, 'k');
+  const std::string value(15'000, 'v');
+  const std::vector<tree::Row> rows = {{"d", ""},    {"e", ""},    {"f", ""},    {"g", ""},
+                                       {middle, ""}, {"m", value}, {"n", value}, {"o", value}};
+  const tree::NodeRef leaf = tree::Node::lone_leaf({"c", "t"}, rows);
+  take(feed.update_from(0, leaf));
+  const std::string larger(value.size() + 1000, 'v');
+  for (const char* key : {"m", "n", "o"}) feed.add({tree::RowChange::Kind::kPut, {key, larger}});
+  const std::string last(tree::kMaxNodeBytes - leaf->size() - 3100, 'v');
+  ASSERT_LE(last.size(), kMaxValueBytes);
+  feed.add({tree::RowChange::Kind::kPut, {"p", last}});
+  take(feed.update_from(0));
+  EXPECT_EQ(read("p"), "?");
+  EXPECT_EQ(mirror.bytes(), 0);
+}
+
 // The home's leaves have any fences, and its updates overlap and arrive in any order.
 TEST_F(MirrorTest, AlwaysHoldsTheRowsOfItsVersion) {
   Random random(1);
