@@ -73,6 +73,21 @@ void apply_batches(State& state) {
 }
 BENCHMARK(apply_batches)->Arg(1024)->Arg(32768)->Arg(kRows);
 
+// One session acknowledges nothing, and numbers its writes downwards.
+void apply_out_of_order(State& state) {
+  const std::string key = tree::held_seat(0);
+  for (auto _ : state) {
+    state.PauseTiming();
+    Replica replica;
+    state.ResumeTiming();
+    for (auto sequence = static_cast<uint64_t>(state.range(0)); sequence > 0; --sequence) {
+      replica.apply({.key = key, .session_id = {kSessions, sequence, 0, kNowMs}});
+    }
+  }
+  state.SetItemsProcessed(state.iterations() * state.range(0));
+}
+BENCHMARK(apply_out_of_order)->Arg(50'000)->Unit(benchmark::kMillisecond)->Iterations(1);
+
 // Each leaf has about seven rows to lose.
 void erase_scattered_holds(State& state) {
   constexpr int kLeavesPerEntry = 16;

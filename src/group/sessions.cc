@@ -12,14 +12,11 @@ namespace {
 // Replicas must agree on these, so they are constants rather than sizeof.
 constexpr uint64_t kBytesPerSession = 160;
 constexpr uint64_t kBytesPerRecord = 80;
-// A session keeps room for this many records more than it needs, so that a steady one allocates
-// nothing.
-constexpr size_t kSpareSlots = 16;
 
 }  // namespace
 
-Sessions::Record::Record(Request request, std::string_view key, const pb::WriteResult& result)
-    : request_(request), bytes_(key.size() + result.ByteSizeLong()), key_size_(key.size()) {
+Sessions::Record::Record(std::string_view key, const pb::WriteResult& result)
+    : bytes_(key.size() + result.ByteSizeLong()), key_size_(key.size()) {
   char* encoding = std::ranges::copy(key, bytes_.data()).out;
   result.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(encoding));
 }
@@ -39,44 +36,27 @@ void Sessions::Session::widen(const KeyRange& keys) {
   if (lower_high(written.high, keys.high) == written.high) written.high = keys.high;
 }
 
-const Sessions::Record* Sessions::Session::find(Request request) const {
-  const auto found = std::ranges::lower_bound(records(), request, {}, &Record::request);
-  return found != records().end() && found->request() == request ? &*found : nullptr;
-}
-
 void Sessions::Session::add(Request request, std::string_view key, const pb::WriteResult& result) {
-  const bool is_last = records().empty() || slots.back().request() < request;
-  if (!is_last && find(request) != nullptr) return;
-  record_bytes += kBytesPerRecord + slots.emplace_back(request, key, result).size();
-  if (is_last) return;
-  const auto added = slots.end() - 1;
-  const auto first = slots.begin() + static_cast<ptrdiff_t>(dropped);
-  std::rotate(std::ranges::lower_bound(first, added, request, {}, &Record::request), added,
-              slots.end());
+  const size_t count = records.size();
+  const auto record = records.try_emplace(records.end(), request, key, result);
+  if (records.size() > count) record_bytes += kBytesPerRecord + record->second.size();
 }
 
 void Sessions::Session::advance(uint64_t mark) {
   acknowledged = std::max(acknowledged, mark);
-  for (; dropped < slots.size() && slots[dropped].request().first < acknowledged; ++dropped) {
-    record_bytes -= kBytesPerRecord + slots[dropped].size();
-    slots[dropped].release();
+  auto kept = records.begin();
+  for (; kept != records.end() && kept->first.first < acknowledged; ++kept) {
+    record_bytes -= kBytesPerRecord + kept->second.size();
   }
-  if (dropped > 0 && 2 * dropped >= slots.size()) compact();
+  records.erase(records.begin(), kept);
 }
 
 void Sessions::Session::forget(const KeyRange& keys) {
-  compact();
-  std::erase_if(slots, [&](const Record& record) {
-    if (!keys.contains(record.key())) return false;
-    record_bytes -= kBytesPerRecord + record.size();
+  absl::erase_if(records, [&](const auto& entry) {
+    if (!keys.contains(entry.second.key())) return false;
+    record_bytes -= kBytesPerRecord + entry.second.size();
     return true;
   });
-  compact();
-}
-
-void Sessions::Session::compact() {
-  slots.erase(slots.begin(), slots.begin() + static_cast<ptrdiff_t>(std::exchange(dropped, 0)));
-  if (slots.capacity() > 4 * slots.size() + kSpareSlots) slots.shrink_to_fit();
 }
 
 template <typename Change>
@@ -90,13 +70,13 @@ bool Sessions::find(const LoggedWrite& write, pb::WriteResult& result) const {
   const SessionId& id = write.session_id;
   const auto found = sessions_.find(id.session);
   if (found == sessions_.end()) return false;
-  const Session& session = found->second;
+  const auto& records = found->second.records;
   // A new write need not search the records.
-  if (session.records().empty() || id.sequence > session.slots.back().request().first) return false;
-  const Record* record = session.find({id.sequence, session_fingerprint(write)});
-  if (record == nullptr) record = session.find({id.sequence, kAnyRequest});
-  if (record != nullptr) result = record->result();
-  return record != nullptr;
+  if (records.empty() || id.sequence > records.rbegin()->first.first) return false;
+  auto record = records.find({id.sequence, session_fingerprint(write)});
+  if (record == records.end()) record = records.find({id.sequence, kAnyRequest});
+  if (record != records.end()) result = record->second.result();
+  return record != records.end();
 }
 
 bool Sessions::is_acknowledged(const SessionId& id) const {
@@ -148,11 +128,11 @@ void Sessions::export_to(List& list, const KeyRange& range) const {
     exported.set_id(id);
     exported.set_acknowledged(session.acknowledged);
     exported.set_newest_ms(session.newest_ms);
-    for (const Record& record : session.records()) {
+    for (const auto& [request, record] : session.records) {
       if (!range.contains(record.key())) continue;
       pb::Session::Record& copy = *exported.add_records();
-      copy.set_sequence(record.request().first);
-      copy.set_fingerprint(record.request().second);
+      copy.set_sequence(request.first);
+      copy.set_fingerprint(request.second);
       copy.mutable_key()->assign(record.key());
       *copy.mutable_result() = record.result();
     }
@@ -169,7 +149,7 @@ size_t Sessions::export_bytes(const KeyRange& range) const {
   for (const auto& [id, session] : sessions_) {
     if (!session.written.overlaps(range)) continue;
     bytes += kOverheadBytes + session.written.low.size() + session.written.high.size();
-    for (const Record& record : session.records()) {
+    for (const auto& [request, record] : session.records) {
       if (!range.contains(record.key())) continue;
       bytes += kOverheadBytes + record.size();
     }

@@ -9,13 +9,12 @@
 // use one number for different writes, each write runs and has a record of its own.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
-#include <span>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "base/keys.h"
 #include "group/logged_write.h"
@@ -66,16 +65,13 @@ class Sessions {
   // encoded, and a small one allocates nothing.
   class Record {
    public:
-    Record(Request request, std::string_view key, const pb::WriteResult& result);
+    Record(std::string_view key, const pb::WriteResult& result);
 
-    const Request& request() const { return request_; }
     std::string_view key() const { return {bytes_.data(), key_size_}; }
     pb::WriteResult result() const;
     size_t size() const { return bytes_.size(); }
-    void release() { bytes_.clear(); }
 
    private:
-    Request request_;
     // The key, and then the result's encoding.
     absl::InlinedVector<char, 48> bytes_;
     size_t key_size_;
@@ -86,19 +82,14 @@ class Sessions {
     uint64_t record_bytes = 0;
     // Covers every key that the session has written.
     KeyRange written;
-    // In order of request, which is nearly always the order of arrival. The first `dropped` have
-    // been acknowledged, and are removed once they are half of all.
-    std::vector<Record> slots;
-    size_t dropped = 0;
+    // Not an array, because a caller can number its writes in any order.
+    absl::btree_map<Request, Record> records;
 
-    std::span<const Record> records() const { return std::span(slots).subspan(dropped); }
-    const Record* find(Request request) const;
     uint64_t bytes() const;
     void widen(const KeyRange& keys);
     void add(Request request, std::string_view key, const pb::WriteResult& result);
     void advance(uint64_t mark);
     void forget(const KeyRange& keys);
-    void compact();
   };
 
   // Every change to a session goes through here, so that `bytes_` stays right.
