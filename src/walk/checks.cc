@@ -175,7 +175,12 @@ void Checks::settle(uint64_t number, const pb::Reply& answer, Instant now) {
   end(number, pb::Reply::DONE);
 }
 
-void Checks::fail(uint64_t number, pb::Reply::Status status) { end(number, status); }
+void Checks::fail(uint64_t number, pb::Reply::Status status) {
+  for (const Place& place : sent_.at(number).places) {
+    if (Range* range = ranges_.find(place.position())) range->is_in_doubt = true;
+  }
+  end(number, status);
+}
 
 void Checks::end(uint64_t number, pb::Reply::Status status) {
   const auto entry = sent_.extract(number);

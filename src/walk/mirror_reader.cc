@@ -39,7 +39,7 @@ Choice MirrorReader::choose_at(Policy policy, Position at, GroupId group, Needs&
   Mirror::Leaf* held = range != nullptr ? range->mirror.leaf_at(at) : nullptr;
   if (range != nullptr) {
     group = range->group;
-    range->idle_sweeps = 0;
+    if (!range->is_in_doubt) range->idle_sweeps = 0;
     if (needs.empty()) ranges_.note_read(*range, held);
   }
   const Choice choice =
@@ -142,6 +142,8 @@ bool MirrorReader::fill_in(Checks::Read& read, const tree::Node* leaf, pb::Reply
   }
   RT_REACHED("mirror: the rest of a scan was shipped");
   reply.mutable_chunk()->set_continues(true);
+  // The epoch was that of another key's route, and epochs compare only for one key.
+  continuation.set_epoch(0);
   return false;
 }
 

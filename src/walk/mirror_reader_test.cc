@@ -248,6 +248,8 @@ TEST_F(RelayTest, TheRestOfAScanIsShippedAndNotCheckedAgain) {
   ASSERT_THAT(sent, SizeIs(1));
   EXPECT_EQ(sent[0].key(), "m");
   EXPECT_EQ(sent[0].scan().limit(), 1);
+  // If the first key's epoch stayed, no route of a lower one would be followed to the next key.
+  EXPECT_EQ(sent[0].epoch(), 0);
 }
 
 TEST_F(RelayTest, ARefusalOfTheCheckIsPassedToEachRead) {
@@ -259,6 +261,23 @@ TEST_F(RelayTest, ARefusalOfTheCheckIsPassedToEachRead) {
   turn();
   ASSERT_THAT(network.replies, SizeIs(3));
   for (const pb::Reply& reply : network.replies) EXPECT_EQ(reply.status(), refusal.status());
+}
+
+// The range has moved to a healthy group, and the group that it left cannot say so.
+TEST_F(RelayTest, ARangeWhoseChecksKeepFailingIsForgottenHoweverOftenItIsRead) {
+  give_copy(leaf);
+  pb::Continuation read = lookup("d");
+  read.set_group(2);
+  pb::Continuation sent;
+  for (int reads = 0; reads < 12; reads++, clock.elapsed += 250ms) {
+    arrive({read});
+    sent = turn().at(0);
+    pb::Reply refusal;
+    refusal.set_call(sent.call());
+    refusal.set_status(pb::Reply::UNAVAILABLE);
+    receive(refusal);
+  }
+  EXPECT_TRUE(is_lookup(sent));
 }
 
 TEST_F(RelayTest, AnAnswerFromBeforeARestartIsNotUsed) {

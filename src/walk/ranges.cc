@@ -69,7 +69,6 @@ Access Ranges::describe(const Range& range, const Mirror::Leaf* leaf) const {
 
 void Ranges::note_read(Range& range, Mirror::Leaf* leaf) {
   range.heat++;
-  range.idle_sweeps = 0;
   range.history.note_read(turn_);
   if (leaf != nullptr && leaf->reads_since_change < 2) leaf->reads_since_change++;
   if (const Access access = describe(range, leaf); access.prices != nullptr) {
@@ -127,6 +126,7 @@ Range* Ranges::find_or_add(const pb::Offer& offer) {
     bytes_ += bytes_of(*range);
   }
   range->group = GroupId{offer.group()};
+  range->is_in_doubt = false;
   range->history.note_offer(offer, settings_.reads_remembered);
   return range;
 }

@@ -68,6 +68,9 @@ struct Range {
   int idle_sweeps = 0;
   // Since the last sweep.
   bool is_updated_lately = false;
+  // A check has failed since the range's home was last heard from. The range may have left a group
+  // that cannot say so, and so reads no longer keep it from being forgotten.
+  bool is_in_doubt = false;
 
   // The latest check that has confirmed the mirror, and the time that came with it (pb::Update).
   uint64_t confirmed_by = 0;

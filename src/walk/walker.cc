@@ -226,8 +226,7 @@ void Walker::run_checked_reads() {
 // to another group's keys.
 void Walker::ship_unanswered(pb::Continuation& read) {
   const std::optional<routing::Owner> owner = routes_.find(position_of(read));
-  if (owner && owner->group != GroupId{read.group()} &&
-      (read.has_scan() || owner->epoch > read.epoch())) {
+  if (owner && owner->group != GroupId{read.group()} && owner->epoch > read.epoch()) {
     read.set_group(raw(owner->group));
     read.set_epoch(owner->epoch);
     read.clear_relay_to();
