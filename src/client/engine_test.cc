@@ -327,6 +327,19 @@ TEST_F(EngineTest, ACallersIdThatIsTooOldIsUnknownAndOneReusedOrFromTheFutureIsB
   }
 }
 
+TEST_F(EngineTest, ACallerWhoseCallbacksEachBeginACallThatEndsAtOnceStillSends) {
+  constexpr int kMostCalls = 100'000;
+  int calls = 0;
+  Engine::Callback again = [&](const Result&) {
+    if (++calls < kMostCalls) engine.get("", {}, again);
+  };
+  engine.get("", {}, again);
+  engine.get("k", {}, keep());
+  next_attempt();
+  EXPECT_GT(calls, 0);
+  EXPECT_LT(calls, kMostCalls);
+}
+
 TEST_F(EngineTest, BadInputIsNeverSent) {
   engine.load({{"a", ""}, {"b", std::string(kMaxValueBytes + 1, 'x')}}, {}, keep());
   EXPECT_FALSE(result);
