@@ -72,7 +72,11 @@ class Group {
   // (tree/row_changes.h). Mirrors depend on that list being whole. It leaves out only the rows that
   // come and go with a branch.
   void list_changed_rows(bool on) { lists_changed_rows_ = on; }
-  std::string_view changed_rows() const { return changed_rows_; }
+  // Nothing if the changes were too many to list.
+  std::optional<std::string_view> changed_rows() const {
+    if (tree::is_full(changed_rows_)) return std::nullopt;
+    return changed_rows_;
+  }
   // Begins to load the nodes that a write will need.
   void prefetch(const LoggedWrite& write) const;
 

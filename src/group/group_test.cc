@@ -54,6 +54,28 @@ TEST(Group, AChangeInPlaceLeavesTheSameBytesAsACopy) {
   in_place.inspect(in_place->owned_branches().find({""})->branch);
 }
 
+// Packed rows store a shared prefix once, and a list of changes stores it with every row.
+TEST(Group, ALoadOfLongKeysLeavesNoListFarLargerThanItself) {
+  tree::MemoryNodes nodes;
+  Group group(kFirstGroup, nodes, "");
+  pb::Command command;
+  command.set_time_ms(kStartMs);
+  command.mutable_begin()->set_node_bytes(tree::kDefaultNodeLimitBytes);
+  command.mutable_begin()->set_retention_ms(kRetentionMs);
+  nodes.commit(group.apply(command).value().changes);
+
+  const auto key = [](int row) { return std::string(1000, 'k') + std::to_string(100'000 + row); };
+  std::string packed;
+  tree::RowWriter rows(packed);
+  for (int row = 0; row < 3000; row++) rows.add({key(row), ""});
+  command.mutable_write()->set_key(key(0));
+  *command.mutable_write()->mutable_write() = session_write(pb::Write::LOAD, packed, 1, 1);
+  group.list_changed_rows(true);
+  nodes.commit(group.apply(command).value().changes);
+  ASSERT_EQ(group.rows(), rows.count());
+  EXPECT_LT(group.changed_rows().value_or("").size(), 2 << 20);
+}
+
 TEST_P(RetryTest, ARetryGetsTheFirstResultAlsoOfAWriteThatLost) {
   const pb::Write won = request(kInsert, "alice");
   const pb::Write lost = request(kInsert, "bob");

@@ -89,6 +89,10 @@ void ChangeFeeds::forget_older_halves() {
   }
 }
 
+void ChangeFeeds::close_all() {
+  for (const auto& [low, feed] : std::exchange(feeds_, {})) release(*feed);
+}
+
 void ChangeFeeds::close_idle(Instant now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + settings_.life / 2;

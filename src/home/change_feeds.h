@@ -52,6 +52,8 @@ class ChangeFeeds {
   Feed& open(std::string_view low, std::string_view high, uint64_t epoch, Instant now);
   // Adds each change in the list to the feed that covers its key, if there is one.
   void append(std::string_view changes);
+  // For when changes have been applied that cannot be appended. Every mirror then begins again.
+  void close_all();
   void close_idle(Instant now);
 
  private:

@@ -56,7 +56,11 @@ bool GroupStateMachine::apply_batch(replica::LogIndex index, replica::Term term,
 
 void GroupStateMachine::tell_home(replica::LogIndex index, replica::Term term,
                                   group::ApplyResult& apply_result) {
-  home_->feeds().append(group_.changed_rows());
+  if (const std::optional<std::string_view> changes = group_.changed_rows()) {
+    home_->feeds().append(*changes);
+  } else {
+    home_->feeds().close_all();
+  }
   home_->applied(index, term, apply_result);
 }
 

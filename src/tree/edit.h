@@ -72,12 +72,13 @@ class Edit final : public NodeSource {
   // Frees every node, reading only the inner ones.
   [[nodiscard]] bool drop(const Branch& branch);
 
-  // From now on, `note` appends to this list of changes (row_changes.h), and so does
-  // `erase_expired_in_leaf`. The other operations cannot tell a user's rows from a group's own.
+  // From now on, `note` appends to this list of changes (row_changes.h) until it is full, and so
+  // does `erase_expired_in_leaf`. The other operations cannot tell a user's rows from a group's
+  // own.
   void list_changes_in(std::string* list) { change_list_ = list; }
-  bool lists_changes() const { return change_list_ != nullptr; }
+  bool lists_changes() const { return change_list_ != nullptr && !is_full(*change_list_); }
   void note(const RowChange& change) {
-    if (change_list_ != nullptr) append_change(*change_list_, change);
+    if (lists_changes()) append_change(*change_list_, change);
   }
 
   // Rows added less rows erased, so far.

@@ -2,14 +2,20 @@
 
 #include <array>
 
+#include "base/bound.h"
+
 namespace roamtree::tree {
 namespace {
 
 // A change begins with a tag: the size of its key, above this many bits for its kind.
 constexpr int kKindBits = 3;
 constexpr uint64_t kKindMask = (1 << kKindBits) - 1;
+// Several times what a chunk of the client library's loads makes.
+const Bound kMostListedBytes{"bytes of a command's changes", 1 << 20, /*least=*/1};
 
 }  // namespace
+
+bool is_full(std::string_view list) { return kMostListedBytes.is_reached_by(list.size()); }
 
 void append_change(std::string& list, const RowChange& change) {
   std::array<char, 3 * kMaxVarintBytes> sizes;

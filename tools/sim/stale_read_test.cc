@@ -2,6 +2,7 @@
 // mirrors the seat, and Bob's write is acknowledged before her read begins, so she must see it.
 #include <gtest/gtest.h>
 
+#include "base/bound.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -73,6 +74,17 @@ class StaleReadStory : public testing::Test {
     EXPECT_EQ(alice.get("seat").value, "new");
   }
 
+  // Bob writes at the range's new home. The old home still holds the range, sealed, until the trap
+  // is released.
+  Trap& write_behind_a_seal(const KeyRange& range, GroupId target) {
+    Trap& top_update =
+        cluster.intercept([](const Message& message) { return message.move().has_recorded(); });
+    EXPECT_TRUE(cluster.begin_move(range, target));
+    EXPECT_TRUE(cluster.wait_for(top_update));
+    EXPECT_TRUE(bob.put("seat", "new").ok());
+    return top_update;
+  }
+
   Cluster cluster{patient_with_checks()};
   // She reads from a mirror whenever she may.
   SimulatedClient& alice = cluster.add_client(Policy::kStatic);
@@ -113,6 +125,18 @@ TEST_F(StaleReadStory, ALoadThatBeginsInAnotherLeafIsSent) {
   mirror_over({.kind = check::Kind::kLoad, .rows = {{"aisle 0", "new"}, {"seat", "new"}}});
 }
 
+// The home stops listing a command's changes long before it comes to the seat's.
+TEST_F(StaleReadStory, AMirrorBeginsAgainAfterALoadWithTooManyChangesToList) {
+  ASSERT_TRUE(comes_to_mirror(alice, "seat"));
+  const auto bound =
+      std::ranges::find(Bound::all(), "bound: bytes of a command's changes", &Bound::name);
+  ASSERT_NE(bound, Bound::all().end());
+  (*bound)->set(1);
+  EXPECT_TRUE(bob.load({{"aisle 0", "in another leaf"}, {"seat", "new"}}).ok());
+  (*bound)->set((*bound)->usual());
+  EXPECT_EQ(alice.get("seat").value, "new");
+}
+
 TEST_F(StaleReadStory, AMirrorThatIsFurtherBehindThanItsFeedReachesBeginsAgain) {
   ASSERT_TRUE(comes_to_mirror(alice, "seat") && comes_to_mirror(alice, "aisle 7"));
   ASSERT_TRUE(bob.put("seat", "new").ok());
@@ -125,22 +149,39 @@ TEST_F(StaleReadStory, AMirrorThatIsFurtherBehindThanItsFeedReachesBeginsAgain) 
   EXPECT_EQ(alice.engine().counters().mirrored_changes, changes);
 }
 
-// The seat has gone to a group that has since changed it. The old home still holds it, sealed,
-// since it has yet to hear so. Carol's check is about the seat, and Alice's begins with a leaf that
-// has stayed.
-TEST_F(StaleReadStory, ACheckDoesNotVouchForASealedLeaf) {
+// Carol's check is about the seat, and Alice's names only a leaf of the same range that has stayed.
+TEST_F(StaleReadStory, AMirrorEndsWhenASealCutsItsRange) {
   SimulatedClient& carol = cluster.add_client(Policy::kStatic);
   ASSERT_TRUE(comes_to_mirror(carol, "seat"));
   ASSERT_TRUE(comes_to_mirror(alice, "aisle 0") && comes_to_mirror(alice, "seat"));
-  const GroupId target = group_other_than({source}, cluster);
-  Trap& top_update =
-      cluster.intercept([](const Message& message) { return message.move().has_recorded(); });
-  ASSERT_TRUE(cluster.begin_move({"aisle 5", ""}, target));
-  ASSERT_TRUE(cluster.wait_for(top_update));
-  ASSERT_TRUE(bob.put("seat", "new").ok());
-
+  Trap& top_update = write_behind_a_seal({"aisle 5", ""}, group_other_than({source}, cluster));
   EXPECT_EQ(carol.get("seat").value, "new");
   EXPECT_EQ(read_seat_behind("aisle 0").value, "new");
+  EXPECT_EQ(alice.get("seat").value, "new");
+  top_update.release();
+}
+
+// One check asks about two leaves. The first stays, and the second is sealed.
+TEST_F(StaleReadStory, ACheckDoesNotVouchForASealedLeaf) {
+  ASSERT_TRUE(comes_to_mirror(alice, "aisle 0"));
+  Trap& top_update = write_behind_a_seal({"aisle 5", ""}, group_other_than({source}, cluster));
+  int items_in_check = 0;
+  Trap& observer = cluster.intercept([&](const Message& message) {
+    items_in_check = std::max(items_in_check, message.continuation().check().items_size());
+    return false;
+  });
+  EXPECT_EQ(read_seat_behind("aisle 0").value, "new");
+  observer.disarm();
+  EXPECT_EQ(items_in_check, 2);
+  top_update.release();
+}
+
+// A whole branch is sealed, so its range keeps its fences and its epoch.
+TEST_F(StaleReadStory, ACheckDoesNotVouchForASealedRange) {
+  ASSERT_EQ(cluster.move({"seat", "t"}, group_other_than({source}, cluster)), "");
+  ASSERT_TRUE(comes_to_mirror(alice, "seat"));
+  Trap& top_update = write_behind_a_seal({"seat", "t"}, source);
+  EXPECT_EQ(alice.get("seat").value, "new");
   top_update.release();
 }
 
