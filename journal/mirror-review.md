@@ -22,7 +22,7 @@ Each was shown by a test or a benchmark before it was fixed.
 
 - `ACheckDoesNotVouchForASealedLeaf` passed with `vouch-for-sealed-leaf` planted. Its two leaves now share a range, so the check named only the one that stayed, and the assertion that would have shown this had been dropped. Its author noticed that too. It is now three stories, one for each way in which a check can name a sealed leaf.
 - The stories of leases went with the leases. One of them was also the only test that a chain of callbacks cannot keep a client from sending, which is now in `engine_test.cc`.
-- Every other planted bug of mirrors fails a story, except `join-sent-relay-check`, which only random seeds were seen to catch.
+- Every other planted bug of mirrors fails a story, except `join-sent-relay-check`, which only random seeds were seen to catch. Random seeds catch all eleven, the slowest at seed 102.
 - `shift_test.cc` is succeeded by `tools/simbench/choice_test.cc`.
 - The benchmark's check of scans, and `narrow_scan`, reject all that efa073e's did. That was judged by reading them side by side.
 
@@ -32,6 +32,7 @@ Each was shown by a test or a benchmark before it was fixed.
 - **Feeds.** A key's epoch rises with every move and rescue, so no feed outlasts an absence. A feed dies with its home, and so with a term or an installed snapshot. Every command that changes a user's row either lists it or changes the epoch.
 - **Half-applied entries.** A checkpoint waits for the rest, a snapshot replaces the whole machine, and salvage replays whole entries. An entry that can still grow is closed before it is sent, copied or rewritten. Every write that is admitted can be parsed from a batch.
 - **Changes in place.** The digest is the same whenever checksums are taken, a frozen image is copied, and a hint names only a leaf that the descent would find.
+- **Large records.** Six simulated runs with keys of up to 1,024 bytes, values of up to 16 KiB, moves and mirroring clients gave right histories. They were run once, after the fixes, and are not among the tests.
 
 ## Left as it is
 
