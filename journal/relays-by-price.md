@@ -31,6 +31,19 @@ Simulated, one run each, with the one plan and before mirrors; the old control i
 **Cold traffic stays direct,** by the same prices: a cold home's toll is under a millisecond. On paper, 150,000 cold operations a second over 17 relays and 120 homes are one in 14 ms
 on each link, so they would still travel alone, and twice.
 
+## Where there is no time to be had
+
+The first rule (ffc991a) compared prices of the moment. On one real machine that other jobs had left short of cores, some server was always cheap for a moment, so
+every home was relayed to, through servers that were as starved as it was. `onsale` at 400,000 from 20 clients on 12 servers, in pairs of 4 s runs a few seconds apart; the other of each pair
+had mirrors and the one plan, and the old control of callers. The machine was too noisy for more than large ratios. Lookups' p50 / p99, in ms:
+
+| | New | Old |
+|---|---|---|
+| Prices of the moment | 217 / 1,484 | 17 / 593 |
+| A relay that is dear takes only hot homes' operations, and is given up if it is congested | 150 / 1,646, with errors | 21 / 323 |
+| A price counts as fallen only once it has stayed low, and a relay at over 40 is no help | 49 / 386 | 13 / 168 |
+| **And gaps of at most 5 ms, not 10** | 16 / 57 | 23 / 1,598 |
+
 ## What is left
 
-`drop` at 1.5M on the simulated fleet has no error, but its slowest call took 773 ms, against 577 under the old control. That was not traced to relays, mirrors or moves.
+`drop` at 1.5M on the simulated fleet has no error, but its slowest call took 625 ms (with gaps of up to 10 ms), against 577 under the old control. That was not traced to relays, mirrors or moves.

@@ -25,6 +25,9 @@ that real machines showed with slow syncs were not reproduced, and are not shown
 **A surge of two seconds was too short.** At 900,000 a second on 30 servers of two cores, 4% of the calls were refused, where the old control refused none and let some wait 2.8 s. The time is three seconds again.
 The median was 32 ms against 80, and an operation took 0.14 packets against 0.17.
 
+**Overload.** Six simulated servers that just fail 600,000 a second of `uniform` under `route` served 520,000 to 670,000 when offered a million, with no more packets. But the calls that were served
+waited seconds until the twelfth second, since that run's scale of 16 left each window few calls. It should be repeated on real machines.
+
 ## What is left
 
 Trouble at one home used to get nine seconds, and now gets three of backlog. An overload whose ranges keep moving begins its three seconds again at each new group.

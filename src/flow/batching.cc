@@ -10,7 +10,7 @@ constexpr Duration kWaitForACore = 2ms;
 // Packets cost a machine more than they cost its process, and the rest shows only as delay.
 constexpr int kGapPerDelay = 2;
 // Well short of a retry, even at every hop of a relayed write.
-constexpr Duration kLongestGap = 10ms;
+constexpr Duration kLongestGap = 5ms;
 // A write crosses servers' turns four times, and a gap once each way.
 constexpr int kPacesPerGap = 3;
 

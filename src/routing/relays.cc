@@ -26,6 +26,10 @@ constexpr int kHysteresis = 4;
 // A server takes on clients below the first price, and loses them above the second.
 constexpr float kSparePrice = 4;
 constexpr float kDearPrice = 12;
+// One that is dearer than this is no help, however busy the home.
+constexpr float kUnbearablePrice = 40;
+// A server's prices are averaged over about this long, and forgotten after ten times as long.
+constexpr Duration kPriceMemory = 1s;
 // No change is worth making for a smaller difference in price.
 constexpr float kMuchCheaper = 2;
 // A client reviews its relay about this often, which lets the signal show what the last moves did.
@@ -57,6 +61,7 @@ std::vector<PeerId> relay_order(const pb::Directory& directory) {
 }
 
 void Relays::note_signal(PeerId server, Instant now) {
+  note_price(server, now);
   const bool is_resuming = now < crowd_until_ + kSpell && now >= crowd_until_ && is_hot(server);
   const flow::Signal& home = transport_.signal_of(server);
   const Duration detour = kDetour + transport_.round_trip_to(server);
@@ -66,9 +71,28 @@ void Relays::note_signal(PeerId server, Instant now) {
   if (now >= review_at_ + kSpell) relay_ = kNobody;
   if (now >= review_at_) review(now);
   const float bearable = std::max(home.price() / kMuchCheaper, is_resuming ? kDearPrice : 0);
-  if (relay_ == kNobody || price_of(relay_) > bearable) return;
+  if (relay_ == kNobody || price_of(relay_) > std::min(bearable, kUnbearablePrice)) return;
   const Instant until = now + random_.between(kSpell / 2, kSpell * 3 / 2);
   (is_hot(server) ? crowd_until_ : relayed_until_[server]) = until;
+}
+
+void Relays::note_price(PeerId server, Instant now) {
+  if (transport_.address_of(server).empty()) return;
+  // So that one stall is soon forgotten.
+  const float price = std::min(transport_.signal_of(server).price(), 4 * kUnbearablePrice);
+  MeanPrice& mean = mean_prices_.try_emplace(server, MeanPrice{price, now}).first->second;
+  const auto weight = static_cast<float>(1.0 * (now - std::exchange(mean.at, now)) / kPriceMemory);
+  mean.price = std::lerp(mean.price, price, std::min(weight, 1.0F));
+  heard_at_ = now;
+}
+
+// Where all servers are short of cores, some are always cheap for a moment. So a price counts as
+// soon as it rises, and as fallen only once it has stayed low.
+float Relays::price_of(PeerId server) const {
+  const auto mean = mean_prices_.find(server);
+  const bool is_known =
+      mean != mean_prices_.end() && heard_at_ - mean->second.at < 10 * kPriceMemory;
+  return std::max(transport_.signal_of(server).price(), is_known ? mean->second.price : 0);
 }
 
 bool Relays::is_relayed(PeerId home, Instant now) const {
@@ -84,7 +108,8 @@ PeerId Relays::relay_for(PeerId home, Instant now) {
   if (!is_relayed(home, now)) return kNobody;
   const bool is_lost = relay_ != kNobody && (!directory_.seems_present(relay_) || has_stalled(now));
   if (is_lost || now >= review_at_) review(now);
-  return relay_;
+  // A relay adds to the cluster's work, so it is kept for the hot homes once it is short of time.
+  return is_hot(home) || price_of(relay_) <= kDearPrice ? relay_ : kNobody;
 }
 
 void Relays::count_shipment(PeerId home) {
@@ -126,7 +151,11 @@ void Relays::review(Instant now) {
     if (!random_.chance((1 - kDearPrice / price) / 2)) return;
     // The dearer it is, the more clients are leaving, and the more room they need.
     const PeerId other = choose(std::min(breadth, static_cast<size_t>(price / kDearPrice) + 1));
-    if (other == kNobody || price_of(other) * kMuchCheaper > price) return;
+    if (other == kNobody || price_of(other) * kMuchCheaper > price) {
+      // There is no time to be had anywhere.
+      if (price > kUnbearablePrice) crowd_until_ = {};
+      return;
+    }
     RT_REACHED("relay: a client left one that was short of time");
     move_to(other, now);
   } else if (random_.chance(1.0 * kReviewInterval / kDriftInterval)) {

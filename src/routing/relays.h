@@ -43,11 +43,17 @@ class Relays {
   PeerId relay_for(PeerId home, Instant now);
 
  private:
+  struct MeanPrice {
+    float price;
+    Instant at;
+  };
+
   void count_shipment(PeerId home);
   bool is_relayed(PeerId home, Instant now) const;
   bool is_hot(PeerId home) const;
   bool is_many(size_t shipments) const;
-  float price_of(PeerId server) const { return transport_.signal_of(server).price(); }
+  void note_price(PeerId server, Instant now);
+  float price_of(PeerId server) const;
   bool has_stalled(Instant now) const;
   void review(Instant now);
   void rank_servers();
@@ -65,6 +71,9 @@ class Relays {
   // Until when all hot homes are relayed to, and until when each of the others is.
   Instant crowd_until_{};
   absl::flat_hash_map<PeerId, Instant> relayed_until_;
+
+  absl::flat_hash_map<PeerId, MeanPrice> mean_prices_;
+  Instant heard_at_{};
 
   uint64_t ranked_version_ = 0;
   std::vector<PeerId> order_;

@@ -84,6 +84,26 @@ TEST_F(RelaysTest, AreNotUsedIfTheyAreAsShortOfTimeAsTheHome) {
   EXPECT_EQ(crowd_the_home()[kNobody], kClients);
 }
 
+TEST_F(RelaysTest, AreGivenUpWhenEveryServerIsSaturated) {
+  crowd_the_home();
+  for (const PeerId server : order) hear(server, kSaturated);
+  EXPECT_EQ(ship(home, 1s)[kNobody], kClients);
+}
+
+TEST_F(RelaysTest, ServeAHomeThatIsNotHotOnlyWhileTheyHaveTime) {
+  ship(home, 1ms);
+  hear(home, kShortOfPackets);
+  EXPECT_EQ(ship(home, 1ms)[kNobody], 0);
+  for (const PeerId server : order) hear(server, kSaturated);
+  EXPECT_EQ(ship(home, 1ms)[kNobody], kClients);
+}
+
+TEST_F(RelaysTest, AreNotMadeOfServersThatAreCheapOnlyForAMoment) {
+  for (const PeerId server : order) hear(server, kSaturated);
+  for (const PeerId server : order) hear(server, kIdle);
+  EXPECT_EQ(crowd_the_home()[kNobody], kClients);
+}
+
 TEST_F(RelaysTest, AreGivenUpOnceTheHomeHasTimeForPackets) {
   crowd_the_home();
   EXPECT_EQ(ship(home, 7s, 10ms)[kNobody], kClients);
