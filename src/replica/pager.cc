@@ -24,7 +24,7 @@ const Bound kMaxWanted{"nodes waiting for a load", kMaxLoads.usual() * kNodesPer
 // A group with more leaves in use than this takes a checksum for some of its writes.
 const Bound kMaxOutOfDigest{"leaves that wait for their checksums", 1024, /*least=*/0};
 
-size_t footprint(const tree::Node& node) { return node.size() + kOverheadBytes; }
+size_t footprint(const tree::Node& node) { return node.capacity() + kOverheadBytes; }
 
 // Spreads an ID over all bits, so that different sets of IDs seldom have the same sum.
 uint64_t scatter(NodeId id) {

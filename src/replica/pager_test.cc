@@ -1,6 +1,7 @@
 #include "replica/pager.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <deque>
 
@@ -115,6 +116,17 @@ TEST_F(PagerTest, ALeafIsChangedInPlaceUnlessACheckpointHoldsIt) {
   end_turns();
   EXPECT_EQ(cache.dirty_bytes() + cache.clean_bytes(), 0);
   EXPECT_EQ(store.nodes[kA]->value_at(0), "newer");
+}
+
+TEST_F(PagerTest, ALeafThatHasShrunkCountsForTheMemoryThatItKeeps) {
+  write(kA, std::string(4000, 'v'));
+  change_in_place(pager, kA, "v");
+  const size_t allocated = malloc_usable_size(const_cast<tree::Node*>(pager.get(kA)));
+  EXPECT_GT(cache.dirty_bytes(), allocated / 2);
+  checkpoint();
+  EXPECT_GT(cache.clean_bytes(), allocated / 2);
+  end_turns();
+  EXPECT_EQ(cache.dirty_bytes() + cache.clean_bytes(), 0);
 }
 
 TEST_F(PagerTest, TheDigestCoversChangesInPlaceWheneverItsChecksumsAreTaken) {

@@ -101,6 +101,8 @@ class Node {
   uint64_t checksum() const { return load<uint64_t>(bytes().end() - kChecksumBytes); }
   // The size of `bytes`, without the cost of bringing the checksum up to date.
   size_t size() const { return size_; }
+  // The memory that is held for those bytes. A node that shrinks keeps what it had.
+  size_t capacity() const { return capacity_; }
   NodeId id() const { return load<NodeId>(data() + kIdAt); }
   uint64_t version() const { return load<uint64_t>(data() + kVersionAt); }
   // Leaves are at level 0.
