@@ -11,6 +11,8 @@ namespace {
 constexpr std::chrono::milliseconds kLongestForecast = 1s;
 // Even a saturated server sweeps, since each row that it leaves will make a read wait.
 constexpr float kHighestPrice = 40;
+// A cost that was timed across a stall is far too high, and only further erasures can correct it.
+constexpr Duration kLongestPause = 1s;
 
 Duration time_until(uint64_t expiry, uint64_t now_ms) {
   const uint64_t left_ms = expiry - std::min(expiry, now_ms);
@@ -89,7 +91,7 @@ void Expirer::sweep(std::vector<KeyRange>& leaves, Instant now) {
                 ? leaves.back().high
                 : "";
   if (found == 0) return;
-  budget_.next_sweep_at = now + found * pause_per_leaf();
+  budget_.next_sweep_at = now + std::min(found * pause_per_leaf(), kLongestPause);
   if (cursor_.empty()) rest_until_ = now + settings_.interval;
 }
 
