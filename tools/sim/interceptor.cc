@@ -14,6 +14,7 @@ std::vector<pb::Packet> take_apart(pb::Packet& packet) {
   envelope.set_cluster(packet.cluster());
   envelope.set_sender(packet.sender());
   envelope.set_wall_ms(packet.wall_ms());
+  envelope.set_feature_level(packet.feature_level());
   std::vector<pb::Packet> singles;
   const auto take = [&](auto field) {
     for (auto& message : *(packet.*field)()) {
