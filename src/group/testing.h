@@ -77,7 +77,7 @@ class TestGroup {
     const Effect effect = steady_.apply(command).value();
     nodes_.commit(effect.changes);
     const Effect other = apply_with_restarts(command);
-    EXPECT_EQ(bytes_of(other), bytes_of(effect));
+    EXPECT_EQ(bytes_of(other, forgetful_), bytes_of(effect, nodes_));
     EXPECT_EQ(restarting_->save(), steady_.save());
     EXPECT_EQ(restarting_->sessions().bytes(), steady_.sessions().bytes());
     EXPECT_EQ(nodes_.size(), steady_.node_count());
@@ -205,11 +205,12 @@ class TestGroup {
     return effect;
   }
 
-  static std::string bytes_of(const Effect& effect) {
+  // The effect must have been committed to `nodes`.
+  static std::string bytes_of(const Effect& effect, tree::MemoryNodes& nodes) {
     std::string bytes = std::to_string(effect.apply_result.status);
     bytes += effect.apply_result.result.SerializeAsString();
     for (const tree::NodeRef& node : effect.changes.written) bytes += node->bytes();
-    if (const auto& change = effect.changes.in_place) bytes += std::to_string(change->version);
+    if (const auto& change = effect.changes.in_place) bytes += nodes.peek(change->leaf)->bytes();
     return bytes;
   }
 
