@@ -44,6 +44,9 @@ had mirrors and the one plan, and the old control of callers. The machine was to
 | A price counts as fallen only once it has stayed low, and a relay at over 40 is no help | 49 / 386 | 13 / 168 |
 | **And gaps of at most 5 ms, not 10** | 16 / 57 | 23 / 1,598 |
 
+A home that is saturated by work has so high a price that any toll is high. Twelve clients under `route` then relayed to no purpose, and an opening's lookups had a p99 of 63 ms
+(`Plan.AHomeThatIsAsked...`). Packets must now take a quarter of the home's busy time, and that p99 was 30.
+
 ## What is left
 
-`drop` at 1.5M on the simulated fleet has no error, but its slowest call took 625 ms (with gaps of up to 10 ms), against 577 under the old control. That was not traced to relays, mirrors or moves.
+`drop` at 1.5M on the simulated fleet has no error, but its slowest call took 584 ms, against 577 under the old control, and the next second had a p99 of 50 / 69 against 30 / 39. That was not traced to relays, mirrors or moves.

@@ -122,7 +122,7 @@ TEST(Meter, CallsOnlyAStandingQueueCongestion) {
   EXPECT_FALSE(is_congested_after(1ms));
 }
 
-TEST(Meter, SparesReadsWhileWritesTakeMoreOfTheTime) {
+TEST(Meter, SparesWhicheverOfReadsAndWritesTakesLessOfTheTime) {
   for (const bool reads_take_more : {false, true}) {
     Loop loop;
     const Signal& signal = loop.run(1s, [&] {
@@ -130,7 +130,8 @@ TEST(Meter, SparesReadsWhileWritesTakeMoreOfTheTime) {
       loop.work(Work::kApply, 5ms);
     });
     EXPECT_TRUE(signal.congested);
-    EXPECT_EQ(signal.is_congested_by_reads(), reads_take_more);
+    EXPECT_EQ(signal.is_congested_by(/*writes=*/false), reads_take_more);
+    EXPECT_NE(signal.is_congested_by(/*writes=*/true), reads_take_more);
   }
 }
 

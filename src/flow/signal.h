@@ -80,8 +80,9 @@ struct Signal {
   // How long any work waits before it is begun, without the pauses that the loop chooses to make.
   Duration delay() const { return queue + late + network; }
 
-  // Whether callers should send fewer reads. They are spared while writes take more of the time.
-  bool is_congested_by_reads() const;
+  // Whether callers should send fewer writes, or fewer reads. The kind that takes less of the time
+  // is spared.
+  bool is_congested_by(bool writes) const;
 
   // What a moment of this process's time is worth, in moments of an idle one's. Costs at different
   // processes compare once each is multiplied by its price. It is 4 when half busy, and 100 when

@@ -8,8 +8,7 @@ pb::Reply& Responder::answer(const Leadership& leadership, const pb::Continuatio
   pb::Reply& reply = walker_.answer(continuation);
   // A write counts as served only if it has a result, which the Writer knows.
   if (!continuation.has_write()) outages_.note_served(continuation);
-  reply.set_congested(continuation.has_write() ? signal_.congested
-                                               : signal_.is_congested_by_reads());
+  reply.set_congested(signal_.is_congested_by(continuation.has_write()));
   // The caller's hints led elsewhere first, so they are corrected.
   if (continuation.detoured()) describe_leader(leadership.replica(), *reply.mutable_leader());
   return reply;

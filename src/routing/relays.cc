@@ -18,6 +18,8 @@ constexpr size_t kShipmentsPerServer = 8;
 
 // What going through a relay adds to an operation, besides a round trip.
 constexpr Duration kDetour = 3ms;
+// Relays can spare a home only its packets, so those must take this part of its busy time.
+constexpr float kLeastOverhead = 0.25F;
 // A client goes direct again after about this long. Others' relaying is then keeping the home's
 // toll low, so this part of a detour is enough to send it back.
 constexpr Duration kSpell = 4s;
@@ -66,6 +68,8 @@ void Relays::note_signal(PeerId server, Instant now) {
   const flow::Signal& home = transport_.signal_of(server);
   const Duration detour = kDetour + transport_.round_trip_to(server);
   if (flow::packet_toll(home) * (is_resuming ? kHysteresis : 1) < detour) return;
+  // A saturated home's price makes any toll high, however few its packets.
+  if (!is_resuming && home.overhead < kLeastOverhead * home.busy) return;
   if (!shipments_.contains(server) || is_relayed(server, now)) return;
 
   if (now >= review_at_ + kSpell) relay_ = kNobody;

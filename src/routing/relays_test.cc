@@ -70,7 +70,7 @@ class RelaysTest : public testing::Test {
 TEST_F(RelaysTest, AreUsedOnlyForAHomeThatIsShortOfPackets) {
   ship(home, 20ms);
   hear(home, {.busy = 0.3F, .overhead = 0.25F});
-  hear(home, {.busy = 0.7F, .overhead = 0.02F});
+  hear(home, {.busy = 1, .overhead = 0.1F});
   EXPECT_EQ(ship(home, 1ms)[kNobody], kClients);
 
   const auto users = crowd_the_home();
