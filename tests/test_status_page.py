@@ -166,3 +166,57 @@ def test_it_stays_legible_with_120_servers(cluster, page):
     assert page.run("return document.documentElement.scrollWidth <= innerWidth")
     assert page.complaints() == []
     page.photograph("many-servers")
+
+
+# Feeds made-up surveys to the page's own classes. Each server reads 300 random keys a second.
+CHARTS = """
+    const {History} = await import('./history.js');
+    const {HeatMap} = await import('./heat_map.js');
+    const {Lanes, Rates} = await import('./charts.js');
+    let seed = 1;
+    const random = (below) => (seed = seed * 48271 % 2147483647) % below;
+    const anyKey = () => (0x1000 + random(0xe000)).toString(16);
+    const history = new History();
+    const survey = (time, listed, telling = listed, key = anyKey) => history.take({
+      now_ms: (time + 1.5) * 1000, landmarks: ['1000', '8000'],
+      status: {servers: listed.map((name) => ({address: name, machine: name, up: true}))},
+      seconds: [{time, moves: [], servers: telling.map((name) => ({
+        server: listed.indexOf(name), operations: [0, 1000 + random(50) + time, 0, 0, 0],
+        keys: [[], Array.from({length: 300}, key), [], [], []]}))}]});
+    const canvas = () => document.body.appendChild(
+      Object.assign(document.createElement('canvas'), {style: 'width: 732px; height: 270px'}));
+    const charts = [HeatMap, Lanes, Rates].map((Chart) => new Chart(canvas()));
+    const columnsAt = (time) => charts.map((chart) => {
+      chart.draw(history, {end: history.end, span: 60, mode: 'traffic', bounds: null});
+      const {pen} = chart.plot;
+      return String(pen.getImageData(chart.plot.x(time + 0.5), 0, 1, pen.canvas.height).data);
+    });
+"""
+
+
+def test_the_past_stays_as_it_was_drawn_until_the_traffic_changes(cluster, page):
+    page.driver.get(cluster.servers[0]["page"])
+    unchanged, rows_of_new_event = page.run("return (async () => {" + CHARTS + """
+        let time = 0;
+        while (time < 60) survey(++time, ['a', 'b', 'c']);
+        const before = columnsAt(55);
+        while (time < 80) survey(++time, ['a', 'b', 'c']), columnsAt(55);
+        const unchanged = columnsAt(55).map((column, chart) => column === before[chart]);
+        while (time < 85) survey(++time, ['a', 'b', 'c'], undefined, () => '5000' + anyKey()), columnsAt(55);
+        return [unchanged, charts[0].axis.lows.filter((key) => key.startsWith('5000')).length];
+    })()""")
+    assert unchanged == [True] * 3
+    assert rows_of_new_event > 5
+
+
+def test_a_later_survey_takes_nothing_from_the_past_and_a_gap_in_it_is_named(cluster, page):
+    page.driver.get(cluster.servers[0]["page"])
+    servers, kept_colour, words = page.run("return (async () => {" + CHARTS + """
+        survey(1, ['b', 'c', 'd'], ['b']);
+        const colour = String(history.server('b').colour);
+        survey(1, ['a', 'b', 'c', 'd'], ['c', 'd']);
+        return [[...history.at(1).servers.keys()], colour === String(history.server('b').colour),
+                charts[2].describe(history.at(1), 0, history).at(-1)];
+    })()""")
+    assert (servers, kept_colour) == (["b", "c", "d"], True)
+    assert "without 1 of 4 servers" in words

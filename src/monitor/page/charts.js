@@ -3,7 +3,7 @@
 import * as format from './format.js';
 import { GAMMA } from './heat_map.js';
 import { INK, KINDS, REASONS, WAYS, css, heat } from './palette.js';
-import { LABEL_CHARACTERS, Plot } from './plot.js';
+import { LABEL_CHARACTERS, Plot, steadyScale } from './plot.js';
 
 const greatest = (values, least) => values.reduce((a, b) => Math.max(a, b), least);
 
@@ -27,7 +27,7 @@ export class Lanes {
     this.lanes = lanes;
     this.canvas.style.height = `${pixels}px`;
     const plot = (this.plot = new Plot(this.canvas, view));
-    const most = greatest(peaks, 1);
+    const most = (this.most = steadyScale(this.most, greatest(peaks, 1)));
     for (const { server, top, bottom, isNamed } of lanes) {
       const middle = (top + bottom) / 2;
       let shouldKnow = !server.up;
@@ -88,7 +88,7 @@ function arrow(pen, x, from, to, colour) {
   }
 }
 
-// Operations a second, stacked by way.
+// Operations a second, stacked by way. A red dash marks a second that lacks some server's part.
 export class Rates {
   constructor(canvas) {
     this.canvas = canvas;
@@ -97,12 +97,12 @@ export class Rates {
   draw(history, view) {
     const plot = (this.plot = new Plot(this.canvas, view));
     const seconds = history.last(view.span);
-    const most = greatest(seconds.map((second) => second.rate), 10);
-    const step = 10 ** Math.floor(Math.log10(most)) / 5;
-    const ceiling = step * Math.ceil(1.05 * most / step);
+    const ceiling = (this.ceiling = steadyScale(this.ceiling, greatest(seconds.map((second) => second.rate), 10)));
     for (const share of [0, 0.5, 1]) plot.label(format.count(ceiling * (1 - share)), share);
     plot.rule(0.5);
-    for (const { time, ways } of seconds) {
+    for (const second of seconds) {
+      const { time, ways } = second;
+      if (history.missingFrom(second).length > 0) plot.fill(plot.x(time), 0, plot.x(time + 0.6), 2, INK.bad);
       let bottom = 1;
       ways.forEach((rate, way) => {
         plot.cell(time, bottom - rate / ceiling, bottom, WAYS[way].colour, 0.75);
@@ -111,8 +111,10 @@ export class Rates {
     }
   }
 
-  describe(second) {
-    return WAYS.map((way, i) => `${way.name} ${format.count(second.ways[i]).padStart(6)}`);
+  describe(second, y, history) {
+    const lines = WAYS.map((way, i) => `${way.name} ${format.count(second.ways[i]).padStart(6)}`);
+    const missing = history.missingFrom(second).length;
+    return missing > 0 ? [...lines, `without ${missing} of ${history.servers.length} servers, which have no record`] : lines;
   }
 }
 

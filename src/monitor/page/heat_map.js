@@ -3,10 +3,10 @@
 import * as format from './format.js';
 import { KeyAxis } from './key_axis.js';
 import { INK, REASONS, WAYS, css, heat, isWrite, mix } from './palette.js';
-import { LABEL_CHARACTERS, Plot } from './plot.js';
+import { LABEL_CHARACTERS, Plot, steadyScale } from './plot.js';
 
-// Cutting afresh every second would make the whole picture tremble.
-const RECUT_SECONDS = 5;
+// New rows redraw the past, so they are taken only if some key would move by this share of the height.
+const LEAST_SHIFT = 0.15;
 const LABEL_SPACING = 28;
 // The brightest cells are these, so that one freak does not dim the rest.
 const BRIGHTEST_SHARE = 0.005;
@@ -16,6 +16,8 @@ export const GAMMA = 0.6;
 export class HeatMap {
   #canvas;
   #cutFor;
+  #cutAt;
+  #brightest;
   #columns = new WeakMap();
 
   constructor(canvas) {
@@ -31,7 +33,8 @@ export class HeatMap {
     const value = (cell) => (view.mode === 'writes' ? cell.writes : cell.rate) / cell.height;
     const values = seconds.flatMap((second) => this.#column(second).map(value)).filter(Boolean);
     if (values.length === 0) plot.notice('Nothing has been asked of these keys lately.');
-    const brightest = values.sort((a, b) => b - a)[Math.floor(values.length * BRIGHTEST_SHARE)] ?? 0;
+    const most = values.sort((a, b) => b - a)[Math.floor(values.length * BRIGHTEST_SHARE)] ?? 0;
+    const brightest = (this.#brightest = steadyScale(this.#brightest, most));
 
     const { tops } = this.axis;
     for (const second of seconds) {
@@ -68,10 +71,14 @@ export class HeatMap {
   }
 
   #cut(history, seconds, view) {
-    const occasion = JSON.stringify([view.span, view.bounds, Math.floor(view.end / RECUT_SECONDS)]);
-    if (occasion === this.#cutFor && this.axis.rows > 1) return;
+    const occasion = JSON.stringify([view.span, view.bounds]);
+    const isSameView = occasion === this.#cutFor && this.axis.rows > 1;
+    if (isSameView && view.end === this.#cutAt) return;
+    this.#cutAt = view.end;
+    const fresh = new KeyAxis(seconds, history.landmarks, view.bounds);
+    if (isSameView && this.axis.shiftTo(fresh) < LEAST_SHIFT) return;
     this.#cutFor = occasion;
-    this.axis = new KeyAxis(seconds, history.landmarks, view.bounds);
+    this.axis = fresh;
     this.#columns = new WeakMap();
   }
 

@@ -61,6 +61,12 @@ export class KeyAxis {
     return Math.max(rank(this.lows, key) - 1, 0);
   }
 
+  // The furthest that any key would move on the other axis, as a share of the height.
+  shiftTo(other) {
+    const topOf = (axis, key) => axis.tops[axis.rowOf(key)];
+    return Math.max(...[...this.lows, ...other.lows].map((key) => Math.abs(topOf(this, key) - topOf(other, key))));
+  }
+
   // In ordinary rows.
   heightOf(row) {
     return (this.tops[row + 1] - this.tops[row]) * ROWS || 1;

@@ -6,6 +6,14 @@ const LEFT = 132;
 const FONT = '11px ui-monospace, Menlo, Consolas, "DejaVu Sans Mono", monospace';
 export const LABEL_CHARACTERS = 18;
 
+// The top of a scale. It is kept for as long as it fits `most` fairly well, since every change of
+// it redraws the past.
+export function steadyScale(present, most) {
+  if (most <= present && most > present / 3) return present;
+  const step = 10 ** Math.floor(Math.log10(most)) / 5;
+  return step * Math.ceil(1.25 * most / step) || 0;
+}
+
 export class Plot {
   // Clears the canvas. It shows the `span` seconds up to `end`.
   constructor(canvas, { end, span }, { top = 0, bottom = 0 } = {}) {
