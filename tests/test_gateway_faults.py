@@ -173,7 +173,8 @@ def test_a_gateway_refuses_while_its_cluster_is_down_and_then_serves(new_cluster
     # One timeout for them all, or this would outlast the test's timeout.
     replies = wire.pipeline(*[("SET", "seat", "alice")] * 2 * TIMEOUT_S)
     assert {reply.code for reply in replies} == {"REFUSED"}
-    assert wire("PING") == "PONG"
+    assert wire("PING").code == "REFUSED"
+    assert wire("ECHO", "alive") == "alive"
     cluster.up()
     wait_until(lambda: not isinstance(wire("GET", "seat"), Error))
     assert wire("GET", "seat") is None

@@ -2,10 +2,10 @@
 
 import contextlib
 import json
+import os
 import re
 import resource
 import socket
-import ssl
 import subprocess
 import time
 import urllib.parse
@@ -13,10 +13,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import (BAD_INPUT, TIMEOUT_S, ROOT, assert_one_sentence, free_ports, roamtree,
-                     wait_until)
+from harness import (BAD_INPUT, TIMEOUT_S, ROAMTREE, ROOT, assert_one_sentence, free_ports,
+                     roamtree, wait_until)
 from load import bench
-from web import get
+from web import get, showing
 
 EXAMPLES = ROOT / "examples" / "prometheus"
 
@@ -48,10 +48,15 @@ def test_the_alerts_fire_when_they_should():
     promtool("test", "rules", EXAMPLES / "alerts_test.yml")
 
 
-def test_the_metrics_pass_promtool_and_are_those_that_are_written_of(cluster):
-    status, text = get(cluster.servers[0]["page"] + "metrics")
-    assert status == 200
-    promtool("check", "metrics", stdin=text)
+def test_the_metrics_pass_promtool_and_are_those_that_are_written_of(locked, new_gateway):
+    http = f"127.0.0.1:{free_ports(1)}"
+    new_gateway(locked.cluster, "--credentials", locked.certs / "read-write", "--http", http)
+    text = ""
+    for page in (locked.cluster.servers[0]["page"], f"http://{http}/"):
+        status, metrics = get(page + "metrics", showing(locked.certs / "read-only"))
+        assert status == 200
+        promtool("check", "metrics", stdin=metrics)
+        text += metrics
 
     served = set(re.findall(r"^\w+", text, re.MULTILINE))
     assert set(re.findall(r"roamtree_\w+", (EXAMPLES / "alerts.yml").read_text())) <= served
@@ -148,15 +153,10 @@ def test_with_tls_it_wants_a_certificate_and_an_operators_for_keys(locked, tmp_p
     page = locked.cluster.servers[0]["page"]
     roamtree("certs", "--dir", tmp_path)
 
-    def showing(folder):
-        context = ssl.create_default_context(cafile=locked.certs / "operator" / "ca.pem")
-        if folder:
-            context.load_cert_chain(folder / "cert.pem", folder / "key.pem")
-        return context
-
-    for stranger in (None, tmp_path / "operator"):
-        with pytest.raises(OSError):
-            get(page + "healthz", showing(stranger))
+    with pytest.raises(OSError):
+        get(page + "healthz", showing(tmp_path / "operator"))
+    for path in ("", "metrics", "cluster.json", "main.js", "nothing", "healthz/../metrics"):
+        assert get(page + path, showing(None)) == (403, "This needs a certificate.\n")
     with pytest.raises(OSError):
         get(page.replace("https:", "http:") + "healthz")
     for role in ("read-only", "read-write"):
@@ -164,6 +164,62 @@ def test_with_tls_it_wants_a_certificate_and_an_operators_for_keys(locked, tmp_p
         assert get(page + "cluster.json", showing(locked.certs / role))[0] == 403
     survey = json.loads(get(page + "cluster.json", showing(locked.certs / "operator"))[1])
     assert [server["up"] for server in survey["status"]["servers"]] == [True] * 3
+
+
+@pytest.fixture
+def lone_server(tmp_path):
+    """The host and port of a server that has TLS and no cluster. Its certificate lasts ten days, and
+    names another host."""
+    roamtree("certs", "--dir", tmp_path)
+    roamtree("certs", "--dir", tmp_path, "--role", "server", "--days", 10, "--host", "db.example")
+    port = free_ports(2)
+    address, http = f"127.0.0.1:{port}", f"127.0.0.9:{port + 1}"
+    with subprocess.Popen([ROAMTREE, "serve", "--dir", tmp_path / "data", "--listen", address, "--join", address,
+                           "--http", http, "--credentials", tmp_path / "server"],
+                          stderr=subprocess.PIPE, text=True) as server:
+        try:
+            assert any("status page" in line for line in server.stderr)
+            yield http
+        finally:
+            server.kill()
+
+
+def test_a_probe_needs_no_certificate_and_learns_only_yes_or_no(locked, lone_server, tmp_path):
+    wait_until(lambda: get(locked.cluster.servers[0]["page"] + "readyz", showing(None)) == (200, "Yes.\n"))
+    assert get(f"https://{lone_server}/healthz", showing(None)) == (200, "Yes.\n")
+    assert get(f"https://{lone_server}/readyz", showing(None)) == (503, "No.\n")
+    wait_until(lambda: "no cluster" in get(f"https://{lone_server}/readyz", showing(tmp_path / "read-only"))[1])
+
+
+def test_the_documented_curl_line_works_at_any_address(lone_server, tmp_path):
+    line = re.search("^curl .*", (ROOT / "docs/monitoring.md").read_text(), re.MULTILINE)[0]
+    curl = subprocess.run(line.replace("HOST:PORT", lone_server), shell=True, cwd=tmp_path / "read-only",
+                          env={**os.environ, "no_proxy": "*"}, capture_output=True, text=True)
+    assert curl.returncode == 0, curl.stderr
+    assert re.match("Not ready|Starting", curl.stdout)
+
+
+def test_the_end_of_the_certificate_is_that_of_the_one_in_use(lone_server, tmp_path):
+    roamtree("certs", "--dir", tmp_path, "--role", "server", "--days", 300)
+    url, context = f"https://{lone_server}/metrics", showing(tmp_path / "read-only")
+    wait_until(lambda: get(url, context)[0] == 200)
+    end = re.search(r"^roamtree_certificate_expiry_timestamp_seconds\S* (\S+)", get(url, context)[1], re.MULTILINE)
+    assert (float(end[1]) - time.time()) / 86400 == pytest.approx(10, abs=0.1)
+
+
+def test_the_command_the_status_and_the_metrics_give_one_version(cluster):
+    version, release, commit = re.fullmatch(r"roamtree ((\d+\.\d+\.\d+)\+(\S+))\n", roamtree("--version").stdout).groups()
+    assert [server["version"] for server in cluster.status()["servers"]] == [version] * 3
+    assert cluster("status").stdout.count(version) == 3
+    assert f'{{version="{release}",commit="{commit}"}} 1' in get(cluster.servers[0]["page"] + "metrics")[1]
+    assert f"## {release}" in (ROOT / "CHANGELOG.md").read_text()
+
+
+def test_the_counters_hold_no_figure_that_may_fall(cluster):
+    """The benchmark reports their growth as costs, and takes one that fell for a restart."""
+    server = cluster.status()["servers"][0]
+    assert not [name for name in server["counters"] if re.search("^mirror_|^price_", name)]
+    assert "mirror_bytes" in server["gauges"]
 
 
 def test_it_is_read_only_and_keeps_keys_from_other_sites(cluster):

@@ -97,3 +97,19 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has set a replica aside. Its log says why; check its disk."
+
+      # The figure is of the certificate that the process loaded, so a renewal counts once it restarts.
+      - alert: RoamtreeCertificateEnding
+        expr: roamtree_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate in --{{ $labels.flag }} of {{ $labels.instance }} ends within 30 days. Renew it, and restart the process."
+
+  - name: roamtree-gateways
+    rules:
+      - alert: RoamtreeGatewayNotServing
+        expr: roamtree_gateway_ready == 0 or up{job="roamtree-gateway"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} is down, or cannot reach its cluster. Its /readyz says why."

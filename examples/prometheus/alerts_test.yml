@@ -141,3 +141,28 @@ tests:
         exp_alerts:
           - exp_labels: {instance: rotting, severity: ticket}
             exp_annotations: {summary: rotting has set a replica aside. Its log says why; check its disk.}
+
+  - name: a certificate's end is announced a month ahead
+    interval: 1m
+    input_series:
+      # The test's clock starts at zero, so these are 29 and 31 days away.
+      - {series: 'roamtree_certificate_expiry_timestamp_seconds{instance="old",flag="tls"}', values: 2505600x5}
+      - {series: 'roamtree_certificate_expiry_timestamp_seconds{instance="new",flag="tls"}', values: 2678400x5}
+    alert_rule_test:
+      - alertname: RoamtreeCertificateEnding
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {instance: old, flag: tls, severity: ticket}
+            exp_annotations: {summary: "The certificate in --tls of old ends within 30 days. Renew it, and restart the process."}
+
+  - name: a gateway that is cut off pages, and one that missed a single check does not
+    interval: 30s
+    input_series:
+      - {series: 'roamtree_gateway_ready{instance="cut"}', values: 1x5 0x5}
+      - {series: 'roamtree_gateway_ready{instance="sound"}', values: 1x9 0}
+    alert_rule_test:
+      - alertname: RoamtreeGatewayNotServing
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {instance: cut, severity: page}
+            exp_annotations: {summary: "The gateway cut is down, or cannot reach its cluster. Its /readyz says why."}

@@ -13,4 +13,9 @@ scrape_configs:
       - targets: ["127.0.0.1:7480", "127.0.0.1:7481", "127.0.0.1:7482"]
     # For a cluster that uses TLS, with a read-only folder from `roamtree certs`:
     # scheme: https
-    # tls_config: {ca_file: ca.pem, cert_file: cert.pem, key_file: key.pem}
+    # tls_config: {ca_file: ca.pem, cert_file: cert.pem, key_file: key.pem, server_name: localhost}
+
+  # For gateways that were started with --http:
+  # - job_name: roamtree-gateway
+  #   static_configs:
+  #     - targets: ["127.0.0.1:7479"]

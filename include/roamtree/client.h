@@ -189,6 +189,9 @@ class Client {
   Result load(std::vector<Row> rows, Timeout timeout = {});
   // A lookup that also reports the path that it took.
   Explanation explain_get(std::string key, ReadOptions options = {});
+  // kDone if a server of the cluster has answered within the last second, or does so in time;
+  // otherwise kRefused, with the reason. It does not show that every key is being served.
+  Result ping(Timeout timeout = {});
 
   // The asynchronous forms, which return at once. `done` is called exactly once, and never from
   // inside the call.
@@ -199,6 +202,7 @@ class Client {
   void scan(ScanOptions options, Callback done);
   void load(std::vector<Row> rows, Timeout timeout, Callback done);
   void explain_get(std::string key, ReadOptions options, std::function<void(Explanation)> done);
+  void ping(Timeout timeout, Callback done);
 
   // For a client without its own thread: sends, receives and runs callbacks until `deadline`.
   void run_until(std::chrono::steady_clock::time_point deadline);

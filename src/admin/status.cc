@@ -51,8 +51,8 @@ Json to_json(const pb::Outage& outage) {
 }
 
 Table server_table(const ClusterStatus& status) {
-  Table table = {
-      {"SERVER", "MACHINE", "ZONE", "STATE", "REPLICAS", "LEADS", "KEYS", "MIB", "SAFE TO STOP"}};
+  Table table = {{"SERVER", "MACHINE", "ZONE", "STATE", "REPLICAS", "LEADS", "KEYS", "MIB",
+                  "SAFE TO STOP", "VERSION"}};
   for (const ClusterStatus::Server& server : status.servers) {
     auto& row = table.emplace_back();
     row = {server.address, server.machine, server.zone.empty() ? "-" : server.zone,
@@ -60,7 +60,8 @@ Table server_table(const ClusterStatus& status) {
     if (server.up) {
       row.insert(row.end(), {std::to_string(server.replicas), std::to_string(server.groups_led),
                              std::to_string(server.keys), mebibytes(server.bytes),
-                             server.safe_to_stop ? "yes" : "NO"});
+                             server.safe_to_stop ? "yes" : "NO",
+                             server.version.empty() ? "before 0.3.0" : server.version});
     }
   }
   return table;
@@ -151,7 +152,9 @@ std::string ClusterStatus::to_json() const {
                                {"recovering", server.recovering},
                                {"ignored_clock_jump_ms", server.ignored_clock_jump.count()},
                                {"page", server.page},
-                               {"counters", server.counters}});
+                               {"version", server.version},
+                               {"counters", server.counters},
+                               {"gauges", server.gauges}});
   }
   for (const Group& group : groups) {
     json["groups"].push_back({{"id", group.id},

@@ -32,6 +32,10 @@ struct ClusterStatus {
     uint32_t groups_led = 0;
     // Totals since it started, such as CPU seconds, packets and bytes.
     std::map<std::string, double> counters;
+    // Figures of the moment, such as the memory that its mirrors take.
+    std::map<std::string, double> gauges;
+    // Its program's release and commit; "" if it is down, or too old to say.
+    std::string version;
     // How many of its replicas are catching up, and do not vote yet.
     uint32_t recovering = 0;
     // The URL of its status page; "" if it serves none.

@@ -63,7 +63,18 @@ TEST_F(StatusTest, ALeaderThatHasNotMissedItsFollowerYetDoesNotMakeItHealthy) {
   const ClusterStatus status = summarise(directory, answers);
   EXPECT_EQ(status.under_replicated, std::vector({GroupId{1}, GroupId{2}, GroupId{3}}));
   EXPECT_EQ(safe_to_stop(), std::vector({false, false, true, true, true, true}));
-  EXPECT_THAT(status.notes, Contains(HasSubstr("in group 3, for want of " + address(2))));
+}
+
+TEST_F(StatusTest, SpeaksOfARescueOnlyWhenNoElectionCanSucceed) {
+  answers.erase(server_id(address(2)));
+  const std::string electing = summarise(directory, answers).to_text();
+  EXPECT_THAT(electing, HasSubstr("in group 3. A majority is up"));
+  EXPECT_THAT(electing, testing::Not(HasSubstr("rescue")));
+
+  answers.erase(server_id(address(1)));
+  const std::string stopped = summarise(directory, answers).to_text();
+  EXPECT_THAT(stopped, HasSubstr("for want of " + address(1) + " and " + address(2)));
+  EXPECT_THAT(stopped, HasSubstr("rescue"));
 }
 
 TEST_F(StatusTest, AdvisesTheRestartOfASupersededServerAlsoInAGroupThatIsStillStarting) {

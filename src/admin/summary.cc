@@ -68,7 +68,8 @@ class Summary {
   void add_group(const pb::Directory::Group& listed);
   void find_best_copy(ClusterStatus::Group& group);
   void find_damaged_copies(const pb::Directory::Group& listed, ClusterStatus::Group& group);
-  void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best);
+  void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
+                  bool has_majority);
   void write_notes();
   void write_notes_on_time();
   Addresses awaited_for_upgrade() const;
@@ -80,7 +81,9 @@ class Summary {
   std::map<GroupId, Replicas> replicas_;
   std::map<std::pair<GroupId, PeerId>, std::vector<pb::Outage>> outages_;
   std::map<Wait, std::vector<GroupId>> recovering_;
-  // Groups that have no leader or are not founded, keyed by their members that are down.
+  // Groups that have no leader, though enough voters are up to elect one.
+  std::vector<GroupId> electing_;
+  // Other groups that have no leader or are not founded, keyed by their members that are down.
   std::map<Addresses, std::vector<GroupId>> leaderless_;
   std::map<Addresses, std::vector<GroupId>> unfounded_;
   // Groups whose members are up but have no leader, keyed by the leavers that are down and awaited.
@@ -129,6 +132,8 @@ void Summary::add_server(const pb::Directory::Server& listed, const pb::ServerSt
   server.ignored_clock_jump = std::chrono::milliseconds(answer->ignored_clock_jump_ms());
   server.activity = answer->activity();
   for (const auto& counter : answer->counters()) server.counters[counter.name()] = counter.value();
+  for (const auto& gauge : answer->gauges()) server.gauges[gauge.name()] = gauge.value();
+  server.version = answer->program_version();
   for (const pb::QuarantinedCopy& copy : answer->quarantined()) {
     quarantined_[GroupId{copy.group()}].push_back(
         {server.address, copy.slot(), {copy.last_term(), copy.last_index()}});
@@ -200,7 +205,7 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   find_best_copy(group);
   find_damaged_copies(listed, group);
   if (group.needs_salvage()) return damaged_.push_back(group.id);
-  find_waits(listed, report);
+  find_waits(listed, report, group.has_majority);
 }
 
 void Summary::find_best_copy(ClusterStatus::Group& group) {
@@ -232,7 +237,8 @@ void Summary::find_damaged_copies(const pb::Directory::Group& listed, ClusterSta
   }
 }
 
-void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best) {
+void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
+                         bool has_majority) {
   const GroupId id{listed.id()};
   const auto those_down = [&](const auto& servers) {
     Addresses down;
@@ -260,6 +266,7 @@ void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaRe
     }
   }
   if (best.serving()) return;
+  if (has_majority) return electing_.push_back(id);
   if (const Addresses voters = those_down(best.voters());
       best.voters_size() == 2 && voters.size() == 1) {
     return one_of_two_down_[voters.front()].push_back(id);
@@ -278,12 +285,19 @@ void Summary::write_notes() {
                       : "A new group needs all its members, so {} must wait for {}.",
          groups_in_words(groups), in_words(down));
   }
+  if (!electing_.empty()) {
+    note(
+        "No leader at the moment in {}. A majority is up, so an election should end within "
+        "seconds; "
+        "if it does not, check the network between the members.",
+        groups_in_words(electing_));
+  }
   for (const auto& [down, groups] : leaderless_) {
     note(down.empty()
              ? "No leader, so no reads or writes, in {}. The members are up; unless one is "
                "still catching up, check the network between them."
-             : "No leader, so no reads or writes, in {}, for want of {}. If that is for good, see "
-               "`roamtree rescue --help`.",
+             : "No leader, so no reads or writes, in {}, for want of {}. Start what is down, which "
+               "loses nothing. Only if it is gone for good, see `roamtree rescue --help`.",
          groups_in_words(groups), in_words(down));
   }
   if (!damaged_.empty()) {

@@ -49,8 +49,9 @@ std::string issue(const CertsRequest& request, Role role) {
                                       .hosts = request.hosts,
                                       .life = std::chrono::days(request.days)};
   if (request.name.empty()) certificate.principal.name = name_of(role);
-  if (role == Role::kServer && request.hosts.empty()) {
-    certificate.hosts = {"localhost", "127.0.0.1", "::1"};
+  // All servers may share one certificate, so "localhost" is the name that fits any of them.
+  if (role == Role::kServer) {
+    certificate.hosts.insert(certificate.hosts.end(), {"localhost", "127.0.0.1", "::1"});
   }
   const fs::path folder = request.directory / certificate.principal.name;
   net::issue_credentials(request.directory / kAuthorityFolder, certificate, folder);

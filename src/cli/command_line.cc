@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/failure.h"
 #include "cli/terminal.h"
+#include "version/version.h"
 
 namespace roamtree::cli {
 namespace {
@@ -33,7 +34,7 @@ Failure usage(const CLI::App& app, std::string_view problem) {
 void parse_and_run(int argc, const char* const* argv) {
   ClusterFlags cluster;
   CLI::App app("roamtree: one ordered index, replicated over many servers.", "roamtree");
-  app.set_version_flag("--version", "roamtree " ROAMTREE_VERSION);
+  app.set_version_flag("--version", std::string("roamtree ") + version::full());
   app.require_subcommand(0, 1);
   cluster.add_to(app);
   add_record_commands(app, cluster);

@@ -10,6 +10,7 @@
 #include "cli/certs.h"
 #include "cli/failure.h"
 #include "gateway/gateway.h"
+#include "gateway/monitor.h"
 #include "net/socket.h"
 
 namespace roamtree::cli {
@@ -38,11 +39,13 @@ std::string read_password(std::string_view flag, const std::string& file) {
 
 void run_gateway(const gateway::Settings& settings, const ClientOptions& cluster) {
   // Checks the credentials now. The library would only report bad ones at each call.
-  load_tls(cluster.credentials, Role::kReadOnly);
+  const auto cluster_tls = load_tls(cluster.credentials, Role::kReadOnly);
   net::allow_many_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
   gateway::Gateway gateway(settings, cluster);
   if (const auto problem = gateway.listen()) throw bad_input("{}", *problem);
+  gateway::Monitor monitor(gateway, {cluster_tls, load_tls(settings.tls, Role::kReadOnly)});
+  if (const auto problem = monitor.listen(settings)) throw bad_input("{}", *problem);
   signalled_gateway = &gateway;
   for (const int number : {SIGTERM, SIGINT}) std::signal(number, stop_gateway);
   spdlog::info("Serving the Redis protocol on {}.", settings.listen);

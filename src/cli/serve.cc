@@ -24,6 +24,7 @@
 #include "server/memory.h"
 #include "server/server.h"
 #include "store/directory.h"
+#include "version/version.h"
 
 // Null under the sanitizers, which bring their own allocator.
 #pragma weak mallctl
@@ -184,6 +185,7 @@ void serve(const ServeRequest& request) {
 
   server::ServerSettings settings = server_settings(request);
   settings.page = page;
+  settings.program_version = version::full();
   Random random = Random::from_entropy();
   server::Server server(settings, loop.network(), loop.clock(), random, *disk.value);
   if (!server.fatal_error()) {

@@ -207,6 +207,8 @@ void add_gateway(CLI::App& app, ClusterFlags& cluster) {
   add_parsed(command, "--password-file", "FILE", settings->password, read_password,
              "Clients must send its first line with AUTH");
   command.add_flag("--insecure", settings->insecure, "Listen beyond loopback without those");
+  add_parsed(command, "--http", "HOST:PORT", settings->http, parse_address_or_off,
+             "Serves metrics and health checks, with --tls if that is given (default: off)");
   add_parsed(command, "--overlap", "WHICH", settings->overlap, parse_overlap_flag,
              "Which pipelined commands run together: none, reads or all (default: reads)");
   command.add_flag("--long-cursors", settings->cursors.are_long,

@@ -190,6 +190,8 @@ Explanation Client::explain_get(std::string key, ReadOptions options) {
   return impl_->runner().await<Explanation>(&Engine::explain_get, std::move(key), options);
 }
 
+Result Client::ping(Timeout timeout) { return impl_->runner().await(&Engine::ping, timeout); }
+
 void Client::get(std::string key, ReadOptions options, Callback done) {
   impl_->runner().post(&Engine::get, std::move(key), options, std::move(done));
 }
@@ -219,6 +221,10 @@ void Client::load(std::vector<Row> rows, Timeout timeout, Callback done) {
 void Client::explain_get(std::string key, ReadOptions options,
                          std::function<void(Explanation)> done) {
   impl_->runner().post(&Engine::explain_get, std::move(key), options, std::move(done));
+}
+
+void Client::ping(Timeout timeout, Callback done) {
+  impl_->runner().post(&Engine::ping, timeout, std::move(done));
 }
 
 void Client::run_until(std::chrono::steady_clock::time_point deadline) {

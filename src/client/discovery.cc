@@ -36,10 +36,8 @@ Discovery::Discovery(const std::vector<std::string>& addresses, const Clock& clo
       next_address_(random.below(addresses.size() + 1)) {}
 
 void Discovery::receive(pb::DirectoryAnswer& answer) {
-  if (!answer.initialised()) {
-    heard_uninitialised_ = true;
-    return;
-  }
+  heard_uninitialised_ = !answer.initialised();
+  if (heard_uninitialised_) return;
   if (answer.directory().version() > directory_.get().version()) {
     const std::vector<PeerId> before = directory_.servers();
     directory_.update(std::move(*answer.mutable_directory()));
@@ -49,7 +47,7 @@ void Discovery::receive(pb::DirectoryAnswer& answer) {
   time_when_answered_ = from_unix_ms(answer.time_ms());
   answered_at_ = clock_.now();
   if (std::chrono::abs(time_when_answered_ - clock_.wall()) < kClockTolerance) home_ahead_by_ = {};
-  time_in_doubt_ = false;
+  is_awaited_ = false;
   unanswered_ = 0;
   wanted_ = !directory_.known();
 }
@@ -74,7 +72,7 @@ Instant Discovery::turn() {
     wanted_ = true;
     ask(directory_.any_server(random_), now);
   }
-  const bool calls_wait = !directory_.known() || time_in_doubt_;
+  const bool calls_wait = !directory_.known() || is_awaited_;
   const Duration pause = calls_wait ? kFirstDiscoveryPause : kRefreshPause;
   const bool waiting = last_asked_ != kNobody && now < asked_at_ + pause;
   const bool is_unreachable = !directory_.known() && transport_.is_down(last_asked_);
@@ -120,7 +118,7 @@ std::chrono::milliseconds Discovery::time_until(WallTime time) const {
 
 bool Discovery::is_sure_of_time() {
   if (std::chrono::abs(cluster_time() - clock_.wall()) < kClockTolerance) return true;
-  wanted_ = time_in_doubt_ = true;
+  hurry();
   if (clock_.now() - answered_at_ < kDisputedTimeLife) return true;
   RT_REACHED("client: a write waited for the time, which its own clock disputed");
   return false;
@@ -132,8 +130,25 @@ bool Discovery::is_time_disputed() const {
          std::chrono::abs(ahead_by - home_ahead_by_) >= kClockTolerance;
 }
 
+bool Discovery::is_in_contact() const {
+  return directory_.known() && clock_.now() - answered_at_ < kRoutinePause;
+}
+
+bool Discovery::finds_other_cluster() const {
+  return transport_.other_cluster_heard_at() > answered_at_;
+}
+
 std::string Discovery::failure_message() const {
-  if (heard_uninitialised_) return "The cluster has not been created yet; run `roamtree init`.";
+  if (finds_other_cluster()) {
+    return fmt::format(
+        "Another cluster now answers in place of cluster {:016x}, whose data it does not have; if "
+        "it was created afresh on purpose, restart this program.",
+        transport_.cluster());
+  }
+  if (heard_uninitialised_) {
+    return directory_.known() ? "Only servers that are in no cluster answer; see `roamtree status`."
+                              : "The cluster has not been created yet; run `roamtree init`.";
+  }
   if (std::string refusal = transport_.last_refusal(); !refusal.empty()) return refusal;
   return fmt::format(
       "No server answered at {}; check the address, that the cluster is up, and whether it needs "

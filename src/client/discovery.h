@@ -23,6 +23,8 @@ class Discovery {
 
   // Asks again soon, because something suggests that the directory or the time is out of date.
   void refresh() { wanted_ = true; }
+  // Asks often until an answer comes, because a call waits for it.
+  void hurry() { wanted_ = is_awaited_ = true; }
   // Notes that the client is in use. It must then hear of new servers before the old ones go, even
   // if no call fails.
   void keep_fresh() { in_use_ = true; }
@@ -41,7 +43,12 @@ class Discovery {
   // wrong.
   bool is_time_disputed() const;
   void note_home_time(WallTime time) { home_ahead_by_ = time - clock_.wall(); }
-  // A sentence for the user on why there is no directory yet.
+  // Whether a server of the client's cluster has answered within the last second.
+  bool is_in_contact() const;
+  // Whether another cluster has answered since the client's own last did. The client never goes
+  // over to it, since that cluster has none of the writes that were acknowledged to the client.
+  bool finds_other_cluster() const;
+  // A sentence for the user on why the cluster does not answer.
   std::string failure_message() const;
 
  private:
@@ -58,7 +65,7 @@ class Discovery {
   bool wanted_ = true;
   bool in_use_ = false;
   bool heard_uninitialised_ = false;
-  bool time_in_doubt_ = false;
+  bool is_awaited_ = false;
   // Counts through the given addresses, from a random start.
   size_t next_address_;
   size_t unanswered_ = 0;

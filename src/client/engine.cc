@@ -83,12 +83,19 @@ void Engine::explain_get(std::string key, ReadOptions options,
   start(explain_call(std::move(key), transport_, std::move(done)), options.timeout);
 }
 
+void Engine::ping(Timeout timeout, Callback done) {
+  const Instant now = clock_.now();
+  const Duration allowed = timeout.value_or(settings_.options.timeout);
+  pings_.add(now + std::min(allowed, kNever - now), std::move(done));
+}
+
 void Engine::inspect(std::string from, ReadOptions options,
                      std::function<void(Result, pb::Inspection)> done) {
   start(inspect_call(std::move(from), std::move(done)), options.timeout);
 }
 
 void Engine::abandon_calls() {
+  pings_.finish_due(kNever);
   while (pending_calls_.size() > 0) {
     for (const uint64_t serial : pending_calls_.serials()) give_up(*pending_calls_.find(serial));
   }
@@ -147,6 +154,7 @@ Instant Engine::turn() {
   const WallTime wall = clock_.wall();
   if (sleep_detector_.has_slept(now, wall)) take_new_identity();
   while (PendingCall* pending = pending_calls_.due(now)) timer_fired(*pending);
+  pings_.finish_due(now);
   Instant wake = kNever;
   size_t rounds = 0;
   do {
@@ -156,6 +164,7 @@ Instant Engine::turn() {
   } while (!starting_.empty() && !kMostRoundsPerTurn.is_reached_by(++rounds));
 
   if (!starting_.empty()) wake = now;
+  wake = std::min(wake, pings_.turn());
   wake = std::min(wake, discovery_.turn());
   if (windows_.has_room_for_queued()) wake = now;
   report_.send_if_due(transport_, now);
@@ -471,6 +480,7 @@ void Engine::fail(PendingCall& pending, Outcome outcome, std::string message) {
       !outage.empty()) {
     message += ' ' + outage;
   }
+  if (discovery_.finds_other_cluster()) message += ' ' + discovery_.failure_message();
   finish(pending, outcome, std::move(message));
 }
 

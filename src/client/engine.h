@@ -29,6 +29,7 @@
 #include "client/discovery.h"
 #include "client/outages.h"
 #include "client/pending_calls.h"
+#include "client/pings.h"
 #include "client/request_id.h"
 #include "client/windows.h"
 #include "net/transport.h"
@@ -106,6 +107,7 @@ class Engine final : public Process, private walk::Caller {
   void scan(ScanOptions options, Callback done);
   void load(std::vector<Row> rows, Timeout timeout, Callback done);
   void explain_get(std::string key, ReadOptions options, std::function<void(Explanation)> done);
+  void ping(Timeout timeout, Callback done);
   // Has a home check the tree's invariants over a stretch that begins at `from`.
   void inspect(std::string from, ReadOptions options,
                std::function<void(Result, pb::Inspection)> done);
@@ -113,7 +115,7 @@ class Engine final : public Process, private walk::Caller {
   // Ends every call as if its deadline had come.
   void abandon_calls();
   PeerId id() const { return transport_.self(); }
-  size_t calls_in_flight() const { return pending_calls_.size(); }
+  size_t calls_in_flight() const { return pending_calls_.size() + pings_.size(); }
   ClientCounters counters() const;
 
   void receive(LinkId from, std::string_view packet) override;
@@ -156,6 +158,7 @@ class Engine final : public Process, private walk::Caller {
   net::Transport transport_;
   routing::Directory directory_;
   Discovery discovery_;
+  Pings pings_{discovery_, settings_.input_error};
   walk::Walker walker_;
   Windows windows_{settings_.windows};
   PendingCalls pending_calls_{settings_.attempt_timeout / 2};

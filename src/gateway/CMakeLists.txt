@@ -1,2 +1,2 @@
-roamtree_layer(gateway USES roamtree_client absl::strings OpenSSL::SSL PkgConfig::xxhash)
-target_compile_definitions(roamtree_gateway PRIVATE ROAMTREE_VERSION="${PROJECT_VERSION}")
+roamtree_layer(gateway USES roamtree_client roamtree_monitor absl::strings
+                            OpenSSL::SSL PkgConfig::xxhash)

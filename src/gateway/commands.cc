@@ -37,7 +37,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"unlink", -2, kWrite, kAll, del, "The same as DEL"},
     {"rt.id", 1, kConnection, kNone, new_id, "A new request ID for RT.ONCE"},
     {"rt.overlap", -1, kConnection, kNone, overlap, "Which commands run together: none|reads|all"},
-    {"ping", -1, kConnection, kNone, ping, "Whether the gateway answers"},
+    {"ping", -1, kConnection, kNone, ping, "Whether the gateway reaches its cluster"},
     {"echo", 2, kConnection, kNone, echo, "The argument"},
     {"select", 2, kConnection, kNone, select, "Only database 0"},
     {"client", -2, kConnection, kNone, client, "ID, GETNAME, SETNAME or SETINFO"},

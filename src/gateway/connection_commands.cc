@@ -136,9 +136,11 @@ Job overlap(Arguments& arguments, Context& context) {
   return {.reply = reply::ok(), .runs_alone = true};
 }
 
-Job ping(Arguments& arguments, Context& context) {
+Job ping(Arguments& arguments, Context& /*context*/) {
   if (arguments.left() > 1) throw Rejection("ERR wrong number of arguments for 'ping' command");
-  return arguments.left() == 1 ? echo(arguments, context) : Job{.reply = reply::status("PONG")};
+  std::string pong = arguments.left() == 1 ? reply::bulk(arguments.take()) : reply::status("PONG");
+  return {.calls = {{.kind = Call::Kind::kPing}},
+          .render = [pong = std::move(pong)](std::span<const Result>) { return pong; }};
 }
 
 Job echo(Arguments& arguments, Context& /*context*/) {

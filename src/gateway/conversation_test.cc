@@ -84,7 +84,7 @@ TEST_F(ConversationTest, APageThatIsCostlyToMatchEndsEarlyAndTheNextGoesOnFromTh
 }
 
 TEST_F(ConversationTest, ReadsOverlapButAWriteRunsAlone) {
-  send("GET a\nGET b\nSET c 1\nSET d 2\nGET e\nPING\n");
+  send("GET a\nGET b\nSET c 1\nSET d 2\nGET e\nECHO x\n");
   EXPECT_THAT(running(), ElementsAre("a", "b"));
   answer("b", {.value = "B"});
   EXPECT_THAT(running(), ElementsAre("a"));
@@ -95,7 +95,7 @@ TEST_F(ConversationTest, ReadsOverlapButAWriteRunsAlone) {
     EXPECT_THAT(running(), ElementsAre(key));
     answer(key, {.value = "E"});
   }
-  EXPECT_EQ(replies(), "+OK\r\n+OK\r\n$1\r\nE\r\n+PONG\r\n");
+  EXPECT_EQ(replies(), "+OK\r\n+OK\r\n$1\r\nE\r\n$1\r\nx\r\n");
 }
 
 TEST_F(ConversationTest, TwoReadsOfOneKeyDoNotOverlapSoTheSecondIsNeverOlder) {
@@ -126,12 +126,12 @@ TEST_F(ConversationTest, AChangeOfRuleWaitsForTheCommandsUnderTheOld) {
 }
 
 TEST_F(ConversationTest, NothingRunsAfterAnUnknownWrite) {
-  send("SET a 1\nSET a 2\nPING\n");
+  send("SET a 1\nSET a 2\nECHO x\n");
   answer("a", {.outcome = Outcome::kUnknown, .message = "Who knows."});
   EXPECT_FALSE(conversation.wants_input());
   send("SET a 3\n");
   EXPECT_THAT(running(), IsEmpty());
-  EXPECT_THAT(replies(), MatchesRegex("-UNKNOWN Who knows.\r\n-REFUSED [^\r]*\r\n[+]PONG\r\n"));
+  EXPECT_THAT(replies(), MatchesRegex("-UNKNOWN Who knows.\r\n-REFUSED [^\r]*\r\n[$]1\r\nx\r\n"));
   EXPECT_TRUE(conversation.is_over());
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "gateway/glob.h"
+#include "version/version.h"
 
 namespace roamtree::gateway {
 namespace {
@@ -37,7 +38,7 @@ std::vector<Section> sections(const SharedState& shared_state) {
   return {
       {"Server", fmt::format("redis_version:{}\r\nredis_mode:standalone\r\nserver_name:roamtree\r\n"
                              "roamtree_version:{}\r\n",
-                             kRedisVersion, ROAMTREE_VERSION)},
+                             kRedisVersion, version::full())},
       {"Clients", fmt::format("connected_clients:{}\r\nmaxclients:{}\r\n", counters.connected,
                               shared_state.settings.max_connections)},
       {"Persistence", "loading:0\r\n"},

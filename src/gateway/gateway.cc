@@ -25,6 +25,8 @@ constexpr Duration kSweepInterval = 500ms;
 // The time for clients to read their last replies, once the calls that were running at a stop have
 // ended.
 constexpr Duration kLastWords = 2s;
+// Long enough to try many servers, and shorter than a health check usually waits.
+constexpr Duration kPingTimeout = 2s;
 
 // Every client acts with the gateway's own credentials. So beyond this machine, TLS is not enough:
 // clients must also prove who they are.
@@ -131,7 +133,10 @@ void Gateway::run() {
     if (stopping_ && listener_) wind_down();
     if (may_accept_) accept_waiting();
     take_completions();
-    if (clock_.now() >= sweep_at_) drop_overdue();
+    if (clock_.now() >= sweep_at_) {
+      drop_overdue();
+      take_snapshot();
+    }
     serve_due();
   }
 }
@@ -139,6 +144,25 @@ void Gateway::run() {
 void Gateway::stop() {
   stopping_ = true;
   poller_.wake();
+}
+
+Gateway::Snapshot Gateway::snapshot() {
+  const std::scoped_lock lock(mutex_);
+  return snapshot_;
+}
+
+Result Gateway::ping() {
+  if (stopping_) return {.outcome = Outcome::kRefused, .message = "It is stopping."};
+  return client_.ping(ping_timeout());
+}
+
+Duration Gateway::ping_timeout() const { return std::min(call_timeout_, kPingTimeout); }
+
+void Gateway::take_snapshot() {
+  const std::scoped_lock lock(mutex_);
+  snapshot_ = {.counters = shared_state_.counters,
+               .rows_in_flight = shared_state_.rows.used,
+               .buffered_bytes = buffered_bytes_};
 }
 
 void Gateway::wait() {
@@ -210,6 +234,8 @@ void Gateway::start(uint64_t connection, Ticket ticket, Call call) {
       return client_.put(std::move(call.key), std::move(call.value), call.write, done);
     case Call::Kind::kErase:
       return client_.erase(std::move(call.key), call.write, done);
+    case Call::Kind::kPing:
+      return client_.ping(ping_timeout(), done);
   }
 }
 

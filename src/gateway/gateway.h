@@ -6,7 +6,7 @@
 //
 // One thread serves every connection, and the library's own thread hands results back to it. Each
 // turn takes what has come from both sides, and writes once to each connection that has new
-// replies. Only `stop` may be called from another thread.
+// replies. Only `stop`, `snapshot` and `ping` may be called from another thread.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -71,6 +71,13 @@ class Connection {
 
 class Gateway {
  public:
+  struct Snapshot {
+    std::chrono::steady_clock::time_point taken_at = std::chrono::steady_clock::now();
+    Counters counters;
+    size_t rows_in_flight = 0;
+    size_t buffered_bytes = 0;
+  };
+
   Gateway(Settings settings, ClientOptions cluster);
 
   // Empty on success; otherwise a sentence that says what is wrong and what to do.
@@ -80,6 +87,11 @@ class Gateway {
   // Safe in a signal handler.
   void stop();
 
+  // The gateway's thread takes one twice a second, for as long as it runs.
+  Snapshot snapshot();
+  // Blocks, and returns what the command PING would find. It is refused after `stop`.
+  Result ping();
+
  private:
   struct Completion {
     uint64_t connection = 0;
@@ -87,6 +99,8 @@ class Gateway {
     Result result;
   };
 
+  Duration ping_timeout() const;
+  void take_snapshot();
   void wait();
   void accept_waiting();
   bool has_room_for(const std::string& host) const;
@@ -126,6 +140,8 @@ class Gateway {
   std::mutex mutex_;
   std::vector<Completion> completions_;
   bool asleep_ = false;
+  // The same mutex guards this.
+  Snapshot snapshot_;
 
   const Duration call_timeout_;
   // The client is declared last, so that its callbacks have stopped before the other members are

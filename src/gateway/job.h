@@ -24,7 +24,7 @@ struct RowBudget {
 };
 
 struct Call {
-  enum class Kind { kGet, kScan, kInsert, kPut, kErase };
+  enum class Kind { kGet, kScan, kInsert, kPut, kErase, kPing };
 
   Kind kind = Kind::kGet;
   std::string key;
@@ -32,7 +32,9 @@ struct Call {
   WriteOptions write;
   ScanOptions scan;
 
-  bool is_write() const { return kind != Kind::kGet && kind != Kind::kScan; }
+  bool is_write() const {
+    return kind == Kind::kInsert || kind == Kind::kPut || kind == Kind::kErase;
+  }
 };
 
 struct Job {

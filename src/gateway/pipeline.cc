@@ -46,7 +46,7 @@ void Pipeline::add(Job job, size_t bytes) {
   Entry entry{.bytes = bytes + job.reply.size(), .results_missing = job.calls.size()};
   for (const Call& call : job.calls) {
     entry.rows += call.kind == Call::Kind::kScan ? call.scan.limit : 1;
-    if (job.runs_alone) continue;
+    if (job.runs_alone || call.kind == Call::Kind::kPing) continue;
     // A scan's bounds may enclose nothing.
     if (KeyRange range = range_of(call); is_below(range.low, range.high)) {
       entry.ranges.push_back(std::move(range));

@@ -33,6 +33,8 @@ struct Settings {
   bool client_certificates = false;
   // Empty if AUTH is not needed.
   std::string password;
+  // Where the metrics and health checks are served, with `tls` if there is one. Empty for nowhere.
+  std::string http;
 
   // The default for new connections, each of which may choose for itself.
   Overlap overlap = Overlap::kReads;

@@ -1,5 +1,5 @@
-roamtree_layer(monitor USES roamtree_server roamtree_admin PkgConfig::httplib PkgConfig::prometheus)
-target_compile_definitions(roamtree_monitor PRIVATE ROAMTREE_VERSION="${PROJECT_VERSION}")
+roamtree_layer(monitor USES roamtree_server roamtree_admin roamtree_version
+                            PkgConfig::httplib PkgConfig::prometheus)
 
 # The status page is compiled in, as one entry of a list for each of its files.
 file(GLOB page_files CONFIGURE_DEPENDS page/*)

@@ -68,6 +68,7 @@ class HttpServer::Core final : private httplib::Server {
   void accept_all(const std::stop_token& stop);
   void serve(int socket);
   void respond(const httplib::Request& request, httplib::Response& response) const;
+  Answer answer_to(const httplib::Request& request) const;
   std::string denial_of(const httplib::Request& request) const;
 
   const HttpServer::Handler handler_;
@@ -98,7 +99,8 @@ std::optional<std::string> HttpServer::Core::open(const std::string& address,
     tls_.reset(SSL_CTX_new(TLS_server_method()));
     if (auto problem = net::load_credentials(*tls_, credentials)) return problem;
     SSL_CTX_set_min_proto_version(tls_.get(), TLS1_3_VERSION);
-    SSL_CTX_set_verify(tls_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, demand_role);
+    // A certificate is optional, but one that is shown must be good.
+    SSL_CTX_set_verify(tls_.get(), SSL_VERIFY_PEER, demand_role);
     // So every connection shows its certificate afresh, and nothing is kept between them.
     SSL_CTX_set_num_tickets(tls_.get(), 0);
   }
@@ -158,15 +160,27 @@ void HttpServer::Core::respond(const httplib::Request& request, httplib::Respons
     response.status = 405;
     return response.set_header("Allow", "GET, HEAD");
   }
-  const Answer answer = handler_({.path = request.path,
-                                  .seconds = request.get_param_value("seconds"),
-                                  .denial = denial_of(request)});
+  const Answer answer = answer_to(request);
   response.status = answer.status;
   response.set_content_provider(
       answer.body->size(), answer.type,
       [body = answer.body](size_t offset, size_t size, httplib::DataSink& sink) {
         return sink.write(body->data() + offset, size);
       });
+}
+
+Answer HttpServer::Core::answer_to(const httplib::Request& request) const {
+  if (request.ssl == nullptr || SSL_get0_peer_certificate(request.ssl) != nullptr) {
+    return handler_({.path = request.path,
+                     .seconds = request.get_param_value("seconds"),
+                     .denial = denial_of(request)});
+  }
+  const std::string denial = "This needs a certificate.";
+  if (request.path != "/healthz" && request.path != "/readyz") {
+    return Answer::text(kForbidden, denial + '\n');
+  }
+  const int status = handler_({.path = request.path, .denial = denial}).status;
+  return Answer::text(status, status == kOk ? "Yes.\n" : "No.\n");
 }
 
 std::string HttpServer::Core::denial_of(const httplib::Request& request) const {

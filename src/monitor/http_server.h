@@ -2,7 +2,8 @@
 //
 // One thread accepts. Each connection carries one request, on a thread of its own, and there are
 // never more than a few dozen: the oldest is closed to make room. With credentials it speaks only
-// TLS, and only to those who show a certificate from the same authority.
+// TLS. Whoever shows no certificate from the same authority, as an orchestrator's probe cannot, is
+// told only the status codes of /healthz and /readyz.
 #pragma once
 
 #include <functional>
@@ -12,6 +13,12 @@
 #include <string_view>
 
 namespace roamtree::monitor {
+
+inline constexpr int kOk = 200;
+inline constexpr int kBadRequest = 400;
+inline constexpr int kForbidden = 403;
+inline constexpr int kNotFound = 404;
+inline constexpr int kUnavailable = 503;
 
 struct Request {
   std::string path;

@@ -1,57 +1,14 @@
 #include "monitor/metrics.h"
 
 #include <absl/strings/ascii.h>
-#include <prometheus/text_serializer.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
-#include <limits>
 
 #include "client/outages.h"
 
 namespace roamtree::monitor {
 namespace {
-
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-using prometheus::MetricType;
-
-// The series of one name must be added one after another.
-class Exposition {
- public:
-  void counter(const char* name, const char* help, double value, Labels labels = {}) {
-    add(name, help, MetricType::Counter, std::move(labels)).counter.value = value;
-  }
-
-  void gauge(const char* name, const char* help, double value, Labels labels = {}) {
-    add(name, help, MetricType::Gauge, std::move(labels)).gauge.value = value;
-  }
-
-  void histogram(const char* name, const char* help, const pb::Latencies& latencies,
-                 Labels labels = {}) {
-    auto& histogram = add(name, help, MetricType::Histogram, std::move(labels)).histogram;
-    histogram.sample_count = balance::count_of(latencies);
-    histogram.sample_sum = Duration(latencies.total_ns()) / 1.0s;
-    uint64_t so_far = 0;
-    for (int bucket = 0; const Duration bound : balance::kBounds) {
-      so_far += balance::count_at(latencies.counts(), bucket++);
-      histogram.bucket.push_back({so_far, std::chrono::duration<double>(bound).count()});
-    }
-    histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
-  }
-
-  std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
-
- private:
-  prometheus::ClientMetric& add(const char* name, const char* help, MetricType type,
-                                Labels labels) {
-    if (families_.empty() || families_.back().name != name) families_.push_back({name, help, type});
-    return families_.back().metric.emplace_back(prometheus::ClientMetric{std::move(labels)});
-  }
-
-  std::vector<prometheus::MetricFamily> families_;
-};
 
 struct Renaming {
   const char* counter;
@@ -60,7 +17,6 @@ struct Renaming {
 };
 
 constexpr auto kCounters = std::to_array<Renaming>({
-    {"cpu_seconds", "process_cpu_seconds_total", "CPU time of all threads."},
     {"busy_seconds", "roamtree_busy_seconds_total", "Time that the event loop has spent working."},
     {"packets_sent", "roamtree_sent_packets_total", "Packets sent to clients and servers."},
     {"packets_received", "roamtree_received_packets_total", "Packets from clients and servers."},
@@ -103,7 +59,7 @@ void add_traffic(const ServerSnapshot& snapshot, Exposition& out) {
                 {{"reason", absl::AsciiStrToLower(pb::Handover::Reason_Name(reason))}});
   }
   out.gauge("roamtree_mirror_bytes", "The memory that its mirrors take.",
-            snapshot.counters.at("mirror_bytes"));
+            snapshot.gauges.at("mirror_bytes"));
   out.gauge("roamtree_time_price", "How short of time it is: 1 when idle, 100 when saturated.",
             snapshot.price);
 }
@@ -192,19 +148,11 @@ void add_resources(const ServerSnapshot& snapshot, const std::string& directory,
     out.gauge("roamtree_disk_size_bytes", "The size of the data's file system.", space.capacity);
     out.gauge("roamtree_disk_free_bytes", "The room left in it.", space.available);
   }
-  double mapped_pages = 0;
-  double resident_pages = 0;
-  if (std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages) {
-    out.gauge("process_resident_memory_bytes", "Resident memory, mapped files included.",
-              resident_pages * getpagesize());
-  }
 }
 
 }  // namespace
 
-std::string metrics_of(const ServerSnapshot& snapshot, const std::string& directory) {
-  Exposition out;
-  out.gauge("roamtree_build_info", "Always 1.", 1, {{"version", ROAMTREE_VERSION}});
+void add_server(const ServerSnapshot& snapshot, const std::string& directory, Exposition& out) {
   out.gauge("roamtree_ready", "What /readyz says.", snapshot.obstacles().empty());
   out.gauge("roamtree_draining", "Whether the operator is emptying this server.",
             snapshot.draining);
@@ -214,7 +162,6 @@ std::string metrics_of(const ServerSnapshot& snapshot, const std::string& direct
   add_groups(snapshot, out);
   add_outages(snapshot, out);
   add_resources(snapshot, directory, out);
-  return out.text();
 }
 
 }  // namespace roamtree::monitor

@@ -3,11 +3,12 @@
 
 #include <string>
 
+#include "monitor/exposition.h"
 #include "monitor/server_snapshot.h"
 
 namespace roamtree::monitor {
 
-// Also asks the kernel about this process, and about the disk that holds `directory`.
-std::string metrics_of(const ServerSnapshot& snapshot, const std::string& directory);
+// Also asks the kernel about the disk that holds `directory`.
+void add_server(const ServerSnapshot& snapshot, const std::string& directory, Exposition& out);
 
 }  // namespace roamtree::monitor

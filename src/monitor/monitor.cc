@@ -10,12 +10,6 @@
 namespace roamtree::monitor {
 namespace {
 
-constexpr int kOk = 200;
-constexpr int kBadRequest = 400;
-constexpr int kForbidden = 403;
-constexpr int kNotFound = 404;
-constexpr int kUnavailable = 503;
-
 Answer page_file(const std::string& path) {
   static const std::map<std::string_view, std::string_view> files = {
 #include "page_files.inc"
@@ -83,8 +77,11 @@ Answer Monitor::answer_from_server_snapshot(const std::string& path) {
   }
   if (path == "/healthz") return Answer::text(kOk, "Running.\n");
   if (path == "/metrics") {
-    return {kOk, "text/plain; version=0.0.4; charset=utf-8",
-            std::make_shared<std::string>(metrics_of(asked.get(), settings_.directory))};
+    Exposition metrics;
+    add_server(asked.get(), settings_.directory, metrics);
+    if (settings_.links_tls)
+      metrics.end_of_credentials("credentials", settings_.links_tls->ends_at());
+    return metrics.answer();
   }
   const std::vector<std::string> obstacles = asked.get().obstacles();
   if (obstacles.empty()) return Answer::text(kOk, "Ready.\n");

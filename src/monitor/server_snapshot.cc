@@ -25,6 +25,7 @@ ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
                           .unsynced_bytes = host.log().backlog_bytes(),
                           .quarantined = host.quarantined().copies().size()};
   for (const auto& [name, value] : server.counters()) snapshot.counters[name] = value;
+  for (const auto& [name, value] : server.gauges()) snapshot.gauges[name] = value;
   if (const pb::Directory::Server* listed = balance::find_server(directory, self)) {
     snapshot.is_listed = true;
     snapshot.draining = listed->draining();

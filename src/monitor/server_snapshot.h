@@ -31,6 +31,7 @@ struct ServerSnapshot {
 
   // Keyed by the names that `roamtree status --json` gives them.
   std::map<std::string, double> counters;
+  std::map<std::string, double> gauges;
   pb::Tally tally;
   std::vector<Replica> replicas;
   // The groups that the directory gives this server, and that are not among `replicas` yet.

@@ -4,26 +4,36 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
+#include <ctime>
+#include <memory>
 #include <system_error>
 
 namespace roamtree::net {
 namespace {
 
+using ChainCheck = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)>;
+
+// Builds the chain from the context's own certificate up to an authority, and verifies it.
+ChainCheck check_chain(SSL_CTX& context) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(&context, &chain);
+  ChainCheck check(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(&context),
+                      SSL_CTX_get0_certificate(&context), chain);
+  if (X509_verify_cert(check.get()) != 1 && X509_STORE_CTX_get_error(check.get()) == X509_V_OK) {
+    X509_STORE_CTX_set_error(check.get(), X509_V_ERR_UNSPECIFIED);
+  }
+  return check;
+}
+
 // A bad certificate that is caught here can be explained. At the other end of a link it would be
 // only a failed handshake.
 std::optional<std::string> check_own_certificate(SSL_CTX& context) {
-  X509* certificate = SSL_CTX_get0_certificate(&context);
-  if (!role_of(*certificate)) return "it names no role";
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(&context, &chain);
-  X509_STORE_CTX* check = X509_STORE_CTX_new();
-  X509_STORE_CTX_init(check, SSL_CTX_get_cert_store(&context), certificate, chain);
-  std::optional<std::string> fault;
-  if (X509_verify_cert(check) != 1) {
-    fault = X509_verify_cert_error_string(X509_STORE_CTX_get_error(check));
-  }
-  X509_STORE_CTX_free(check);
-  return fault;
+  if (!role_of(*SSL_CTX_get0_certificate(&context))) return "it names no role";
+  const int verdict = X509_STORE_CTX_get_error(check_chain(context).get());
+  if (verdict == X509_V_OK) return std::nullopt;
+  return X509_verify_cert_error_string(verdict);
 }
 
 }  // namespace
@@ -60,6 +70,18 @@ std::optional<std::string> load_credentials(SSL_CTX& context, const std::filesys
   }
   if (const auto fault = check_own_certificate(context)) return refuse(kCertificateFile, *fault);
   return std::nullopt;
+}
+
+WallTime end_of_credentials(SSL_CTX& context) {
+  const ChainCheck check = check_chain(context);
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(check.get());
+  WallTime earliest = WallTime::max();
+  for (int link = 0; link < sk_X509_num(chain); link++) {
+    std::tm end{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, link)), &end);
+    earliest = std::min(earliest, WallTime(std::chrono::seconds(timegm(&end))));
+  }
+  return earliest;
 }
 
 std::string take_openssl_error() {

@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "base/clock.h"
 #include "base/roles.h"
 
 namespace roamtree::net {
@@ -29,6 +30,10 @@ std::optional<Role> role_of(const X509& certificate);
 // that says what is wrong and what to do.
 [[nodiscard]] std::optional<std::string> load_credentials(SSL_CTX& context,
                                                           const std::filesystem::path& folder);
+
+// When credentials that were loaded stop being valid: the earliest end of the holder's certificate
+// and of those that vouch for it.
+WallTime end_of_credentials(SSL_CTX& context);
 
 // Takes the reason for this thread's last failure in OpenSSL, such as "bad certificate".
 std::string take_openssl_error();

@@ -77,6 +77,7 @@ std::variant<std::shared_ptr<const TlsContext>, std::string> TlsContext::load(
   const std::shared_ptr<TlsContext> loaded(new TlsContext);
   if (auto problem = load_credentials(*loaded->context_, credentials)) return *problem;
   loaded->role_ = role_of(*SSL_CTX_get0_certificate(loaded->context_.get())).value();
+  loaded->ends_at_ = end_of_credentials(*loaded->context_);
   if (loaded->role_ >= needed) return loaded;
   return fmt::format("The credentials in {} have the role {}; use some with the role {}.",
                      credentials.string(), name_of(loaded->role_), name_of(needed));

@@ -16,6 +16,7 @@
 #include <string_view>
 #include <variant>
 
+#include "base/clock.h"
 #include "base/roles.h"
 
 namespace roamtree::net {
@@ -28,6 +29,8 @@ class TlsContext {
       const std::filesystem::path& credentials, Role needed = Role::kReadOnly);
 
   Role role() const { return role_; }
+  // When the credentials stop being valid. Renewing their files does not change it.
+  WallTime ends_at() const { return ends_at_; }
 
  private:
   friend class TlsSession;
@@ -35,6 +38,7 @@ class TlsContext {
 
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
   Role role_ = Role::kReadOnly;
+  WallTime ends_at_{};
 };
 
 class TlsSession {

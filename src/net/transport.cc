@@ -43,8 +43,9 @@ size_t append_field(std::string& encoded, int number,
   return encoded.size() - start;
 }
 
-// Servers of different clusters may greet each other, which is how one learns of its mistake.
-bool keep_only_hello(PacketParser& parsed) {
+// Servers of different clusters may greet each other, and a client may ask another cluster for its
+// directory. The answer is how each learns of its mistake.
+bool keep_only_greetings(PacketParser& parsed) {
   parsed.drop_continuations();
   parsed.drop_replies();
   pb::Packet& packet = parsed.packet();
@@ -52,7 +53,7 @@ bool keep_only_hello(PacketParser& parsed) {
   kept.set_cluster(packet.cluster());
   kept.set_sender(packet.sender());
   for (const pb::ControlMessage& message : packet.control()) {
-    if (message.has_hello()) *kept.add_control() = message;
+    if (message.has_hello() || message.has_directory_query()) *kept.add_control() = message;
   }
   packet = std::move(kept);
   return !packet.control().empty();
@@ -288,7 +289,8 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   incoming_from_ = from;
   pb::Packet& packet = incoming_.packet();
   const bool foreign = cluster_ != 0 && packet.cluster() != 0 && packet.cluster() != cluster_;
-  if (!parsed || packet.sender() == 0 || (foreign && !keep_only_hello(incoming_))) {
+  if (parsed && foreign) other_cluster_heard_at_ = now;
+  if (!parsed || packet.sender() == 0 || (foreign && !keep_only_greetings(incoming_))) {
     reject(from, parsed && foreign ? "another cluster's traffic" : "a malformed packet");
     return nullptr;
   }

@@ -63,6 +63,7 @@ class Transport {
   // From now on, packets from any other cluster are rejected, all but their greetings.
   void set_cluster(uint64_t cluster) { cluster_ = cluster; }
   uint64_t cluster() const { return cluster_; }
+  std::optional<Instant> other_cluster_heard_at() const { return other_cluster_heard_at_; }
   // From now on, packets from servers whose programs do not know this level are rejected.
   void require_feature_level(FeatureLevel level) { least_level_ = std::max(least_level_, level); }
   // From now on, every packet says that this server is about to stop.
@@ -212,6 +213,7 @@ class Transport {
   PeerId self_;
   const std::string address_;
   uint64_t cluster_ = 0;
+  std::optional<Instant> other_cluster_heard_at_;
   FeatureLevel least_level_ = kFirstFeatureLevel;
   bool leaving_ = false;
   Duration wanted_gap_{};

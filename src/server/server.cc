@@ -156,6 +156,12 @@ void Server::describe_self(const pb::StatusQuery& query, pb::ServerStatus& statu
     counter.set_name(name);
     counter.set_value(value);
   }
+  for (const auto& [name, value] : gauges()) {
+    pb::ServerStatus::Counter& gauge = *status.add_gauges();
+    gauge.set_name(name);
+    gauge.set_value(value);
+  }
+  status.set_program_version(settings_.program_version);
   for (pb::Outage& outage : outages()) *status.add_outages() = std::move(outage);
   status.set_page(settings_.page);
   const std::chrono::milliseconds jump = clock_.ignored_jump();
@@ -172,10 +178,6 @@ std::vector<std::pair<std::string, double>> Server::counters() {
   const net::Traffic& traffic = transport_.traffic();
   const home::Counters& homes = homes_.counters();
   const walk::WalkerCounters& walker = homes_.walker().counters();
-  // The prices are those of the range that this server reads most as a relay, if there is one.
-  const walk::Range* busiest = homes_.walker().ranges().busiest();
-  const walk::Prices prices = busiest != nullptr ? busiest->prices : walk::Prices{};
-  const walk::Upkeep upkeep = busiest != nullptr ? busiest->history.upkeep() : walk::Upkeep{};
   return {
       {"cpu_seconds", settings_.control_plane.cpu_seconds()},
       {"busy_seconds", transport_.meter().busy_time() / 1.0s},
@@ -195,13 +197,22 @@ std::vector<std::pair<std::string, double>> Server::counters() {
       {"relayed", walker.relayed},
       {"mirrored_reads", walker.mirrored_reads},
       {"mirrored_changes", walker.mirrored_changes},
+      {"stale_routes", walker.back_ups},
+      {"bytes_scrubbed", replicas_.bytes_scrubbed()},
+      {"replicas_set_aside", replicas_.replicas_lost()},
+  };
+}
+
+std::vector<std::pair<std::string, double>> Server::gauges() {
+  // The prices are those of the range that this server reads most as a relay, if there is one.
+  const walk::Range* busiest = homes_.walker().ranges().busiest();
+  const walk::Prices prices = busiest != nullptr ? busiest->prices : walk::Prices{};
+  const walk::Upkeep upkeep = busiest != nullptr ? busiest->history.upkeep() : walk::Upkeep{};
+  return {
       {"mirror_bytes", homes_.walker().ranges().bytes()},
       {"mirror_leaves_of_busiest", busiest != nullptr ? busiest->mirror.leaf_count() : 0},
       {"price_of_shipping_ns", prices.read},
       {"price_of_mirroring_ns", walk::price_of_upkeep(prices, upkeep)},
-      {"stale_routes", walker.back_ups},
-      {"bytes_scrubbed", replicas_.bytes_scrubbed()},
-      {"replicas_set_aside", replicas_.replicas_lost()},
   };
 }
 

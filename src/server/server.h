@@ -40,6 +40,8 @@ struct ServerSettings {
   Duration clock_jump_wait = 10min;
   // The URL of its status page, for `roamtree status`.
   std::string page;
+  // The release and commit of the program, likewise.
+  std::string program_version;
 };
 
 class Server final : public Process {
@@ -69,6 +71,8 @@ class Server final : public Process {
   void reset_time();
   replica::Host& replicas() { return replicas_; }
   std::vector<std::pair<std::string, double>> counters();
+  // Figures of the moment, which may fall as well as rise.
+  std::vector<std::pair<std::string, double>> gauges();
   const balance::Recorder& recorder() { return homes_.recorder(); }
   std::vector<pb::Outage> outages() const { return homes_.outages(); }
   const flow::Signal& signal() const { return transport_.meter().signal(); }

@@ -141,12 +141,12 @@ function stateOf(server) {
 }
 
 // What a relay does with the range that it reads most, and the prices of a read that it goes by.
-function choiceOf(counters) {
-  if (!counters.price_of_shipping_ns) return [];
+function choiceOf(gauges) {
+  if (!gauges.price_of_shipping_ns) return [];
   const price = (ns) => `${(ns / 1000).toFixed(1)} µs`;
   return [
-    [counters.mirror_leaves_of_busiest > 0 ? 'relay: mirrors' : 'relay: ships', format.bytes(counters.mirror_bytes)],
-    [`ship ${price(counters.price_of_shipping_ns)} · mirror ${price(counters.price_of_mirroring_ns)}`, '']];
+    [gauges.mirror_leaves_of_busiest > 0 ? 'relay: mirrors' : 'relay: ships', format.bytes(gauges.mirror_bytes)],
+    [`ship ${price(gauges.price_of_shipping_ns)} · mirror ${price(gauges.price_of_mirroring_ns)}`, '']];
 }
 
 function tile(server, history, view) {
@@ -160,7 +160,7 @@ function tile(server, history, view) {
     details.push(
       [`${rate} · ${format.percent(now?.busy ?? 0)} busy`, now?.commitMs ? `commit ${format.milliseconds(now.commitMs)}` : ''],
       [`leads ${server.groups_led} of ${server.replicas} · ${format.count(server.keys)} keys`, format.bytes(server.bytes)],
-      ...choiceOf(server.counters ?? {}));
+      ...choiceOf(server.gauges ?? {}));
   }
   const item = make(`li.${state}`,
     row(swatch(server.colour), make('b.fill', server.name), make('span.detail.state', words)),
