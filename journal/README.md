@@ -50,6 +50,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [cut-links](cut-links.md) | Moves and repairs that go round a cut link |
 | [lost-majority](lost-majority.md) | Reviving a group from its last copy |
 | [feature-levels](feature-levels.md) | Upgrading one server at a time, when replicas must change what they apply |
+| [deploying](deploying.md) | What `PING` and a probe may say, where the commit comes from, and what was not tested |
 | [running](running.md) | Settings, a clean stop, and the way around a home |
 
 | Speed | |

@@ -1,23 +1,36 @@
 # The Debian package, from `cpack` in the build folder.
 
 # These have fixed places, so a plain `cmake --install` leaves them out.
-install(FILES roamtree.service DESTINATION /lib/systemd/system COMPONENT service EXCLUDE_FROM_ALL)
-install(FILES roamtree.toml DESTINATION /etc/roamtree COMPONENT service EXCLUDE_FROM_ALL)
-install(DIRECTORY ../docs/ TYPE DOC FILES_MATCHING PATTERN *.md PATTERN results EXCLUDE)
-install(FILES ../LICENSE TYPE DOC RENAME copyright)
+install(FILES roamtree.service roamtree-gateway.service DESTINATION /lib/systemd/system
+        COMPONENT service EXCLUDE_FROM_ALL)
+install(FILES roamtree.toml gateway.toml DESTINATION /etc/roamtree COMPONENT service EXCLUDE_FROM_ALL)
+
+set(ROAMTREE_PACKAGER "The roamtree maintainers <maintainers@roamtree.example>" CACHE STRING
+    "The name and address of whoever answers for the Debian package")
+install(CODE "execute_process(COMMAND_ERROR_IS_FATAL ANY COMMAND
+  python3 [[${CMAKE_CURRENT_SOURCE_DIR}/install_documents.py]] [[${PROJECT_SOURCE_DIR}]]
+  \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR}\"
+  ${PROJECT_VERSION} [[${ROAMTREE_PACKAGER}]])")
+install(FILES copyright TYPE DOC)
 # LMDB is linked in.
 install(FILES /usr/share/doc/liblmdb0/copyright TYPE DOC RENAME copyright.lmdb OPTIONAL)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_COMPONENTS_GROUPING ALL_COMPONENTS_IN_ONE)
-set(CPACK_PACKAGE_CONTACT "The roamtree maintainers")
+set(CPACK_PACKAGE_CONTACT ${ROAMTREE_PACKAGER})
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "distributed, replicated B-tree")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+"An ordered index over many servers, whose operations fetch nodes or ship
+themselves. This package holds the server, the gateway for Redis clients, the
+command, the C and C++ client libraries, and tools to test and measure it.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles postinst prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles postinst prerm triggers)
 list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 include(CPack)

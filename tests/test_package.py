@@ -5,7 +5,9 @@ import shlex
 import subprocess
 
 import pytest
-from harness import BAD_INPUT, BUILD, DONE, TIMEOUT_S, ROOT, free_ports
+from harness import BAD_INPUT, BUILD, DONE, TIMEOUT_S, ROOT, free_ports, wait_until
+from test_documents import dead_links
+from web import get
 
 
 def run(*command):
@@ -52,16 +54,43 @@ def moved_into(root, path):
                   (root / path).read_text())
 
 
-def test_the_debian_package(package, tmp_path):
-    assert re.search("^Depends: .*libprotobuf", (package / "DEBIAN/control").read_text(), re.M)
-    unit = tmp_path / "roamtree.service"
-    unit.write_text(moved_into(package, "lib/systemd/system/roamtree.service"))
+def checked_unit(package, name, folder):
+    unit = folder / name
+    unit.write_text(moved_into(package, f"lib/systemd/system/{name}"))
     # It only warns of a key that it does not know.
     verdict = subprocess.run(["systemd-analyze", "verify", "--man=no", unit], text=True,
                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     assert (verdict.returncode, verdict.stdout) == (0, "")
     run("systemd-analyze", "security", "--offline=yes", "--threshold=20", unit)
+    return unit
 
+
+def test_lintian_finds_no_error_and_the_documents_have_no_dead_link(package):
+    run("lintian", "--allow-root", "--fail-on", "error", next(package.parent.glob("roamtree_*.deb")))
+    assert dead_links((package / "usr/share/doc/roamtree").rglob("*.md")) == []
+
+
+def test_the_gateways_unit(package, cluster, tmp_path):
+    unit = checked_unit(package, "roamtree-gateway.service", tmp_path)
+    command = shlex.split(re.search(r"^ExecStart=(.*)", unit.read_text(), re.M)[1])
+    assert subprocess.run(command, env={}).returncode == BAD_INPUT
+
+    port = free_ports(2)
+    settings = package / "etc/roamtree/gateway.toml"
+    text = re.sub("^# cluster = .*", f'cluster = ["{cluster.servers[0]["address"]}"]', settings.read_text(), flags=re.M)
+    settings.write_text(text.replace(":6379", f":{port}").replace(":7479", f":{port + 1}"))
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as gateway:
+        try:
+            assert "Serving" in gateway.stderr.readline()
+            wait_until(lambda: get(f"http://127.0.0.1:{port + 1}/readyz")[0] == 200)
+        finally:
+            gateway.terminate()
+    assert gateway.returncode == DONE
+
+
+def test_the_debian_package(package, tmp_path):
+    assert re.search("^Depends: .*libprotobuf", (package / "DEBIAN/control").read_text(), re.M)
+    unit = checked_unit(package, "roamtree.service", tmp_path)
     command = shlex.split(re.search(r"^ExecStart=(.*) \$FLAGS", unit.read_text(), re.M)[1])
     settings = package / "etc/roamtree/roamtree.toml"
     settings.write_text(moved_into(package, settings))
