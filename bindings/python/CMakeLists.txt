@@ -28,13 +28,14 @@ add_custom_target(python ALL
   COMMENT "Copying the Python package")
 add_dependencies(programs python)
 
-set(unpacked ${CMAKE_CURRENT_BINARY_DIR}/unpacked)
+# Named after the version, since a wheel must hold no other version's description.
+set(unpacked ${CMAKE_CURRENT_BINARY_DIR}/unpacked-${PROJECT_VERSION})
 set(description ${unpacked}/roamtree-${PROJECT_VERSION}.dist-info)
 configure_file(METADATA.in ${description}/METADATA)
 configure_file(WHEEL.in ${description}/WHEEL)
 configure_file(${PROJECT_SOURCE_DIR}/LICENSE ${description}/LICENSE COPYONLY)
 add_custom_target(wheel
-  COMMAND ${CMAKE_COMMAND} -E rm -rf ${unpacked}/roamtree
+  COMMAND ${CMAKE_COMMAND} -E rm -rf ${unpacked}/roamtree ${PROJECT_BINARY_DIR}/dist
   COMMAND ${CMAKE_COMMAND} -E make_directory ${unpacked}/roamtree ${PROJECT_BINARY_DIR}/dist
   COMMAND ${CMAKE_COMMAND} -E copy ${sources} $<TARGET_FILE:python_module>
           $<TARGET_SONAME_FILE:roamtree_c> $<TARGET_SONAME_FILE:roamtree_library> ${unpacked}/roamtree
