@@ -93,7 +93,8 @@ def test_it_shows_an_on_sale_and_the_loss_of_a_server(new_cluster, page):
     with sale(cluster, "fetch"):
         page.await_text("#ranges .way", "fetched")
         page.click("#modes [value=way]")
-        assert any(green > 150 > red and green > blue for red, green, blue in page.colours("heat"))
+        # By hue alone: the brightness is relative to the load that came before.
+        assert any(green > max(2 * red, blue) for red, green, blue in page.colours("heat"))
 
     with sale(cluster, "adaptive"):
         page.await_text("#ranges .way", "shipped")
