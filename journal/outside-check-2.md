@@ -4,7 +4,7 @@ We recorded 3.4 million calls by real clients, and 1.8 million by the benchmark,
 No answer was wrong, and no acknowledged write was missing at the end. Two promises were broken, both after two clocks had been a day ahead.
 `status` said `healthy` while those clocks were wrong and every rightly dated request ID was turned away.
 If that came soon after an upgrade, old clients could not write even after `reset-time`, and `status` still said `healthy`.
-The last commit checked was 1ff7d9f. Two longer runs checked 6b4aa4e and 14d8913.
+That was at 1ff7d9f, and two longer runs checked 6b4aa4e and 14d8913. Later checks passed; [the latest](#the-check-at-19baa83-with-mirrors-relays-and-feature-level-2) covers mirrors and relays.
 
 ## What was checked
 
@@ -101,3 +101,35 @@ first defects were not run again. `status` gave the cause of 33 reports of an ou
 
 The operator's change in d9ef214 was accepted, since the test was wrong. It is nearly as strict: its excuse has no limit in time, so it also covers a dead member that is
 promoted after 5 s. That is open.
+
+## The check at 19baa83, with mirrors, relays and feature level 2
+
+**It passed,** with 1,892,597 client calls, 678,378 recorded calls of the benchmark, and 128 faults in seven minutes on each of the three clusters. No answer was wrong, and no
+acknowledged write was missing. `status` was asked 2,256 times, 108 of them while a probed key was unserved, and in those it never said `healthy`. The check caught all 32 errors that were
+planted in its records, and none of the earlier defects shows. Other jobs kept the load of the 32 cores between 80 and 110, yet no wait for `healthy` took over 8 s.
+A further three minutes on seven servers of 13f61e1 passed too, with 440,657 calls and 27 faults.
+
+Every earlier rule, fault and limit was kept. These were added, by somebody who wrote none of the code:
+
+- Clients that read a shifting hot register and hold in overlapping bursts, so that reads arrive while a mirror's check is out.
+- Three clients whose library always asks for a relay, so that the check does not depend on prices. The servers are unchanged.
+- A surge of reads around the hot keys, so that ranges move. The three servers now run with `--lend-above 0.03`, as the seven did. The upgraded cluster keeps the default, and must reach level 2.
+- The Python package, blocking and with `asyncio`, which made 48,254 of the calls.
+- Two faults. In one, the relay in use is cut off from the other servers, paused and killed. In the other, a server with a damaged log is killed five times as it starts.
+
+The check now fails unless the counters show that the new paths were taken *during* faults:
+
+| During faults | Three servers | Seven | Upgraded |
+|---|---|---|---|
+| Reads from clients' mirrors | 135,233 | 184,429 | 157,633 |
+| Reads from relays' mirrors | 31,824 | 27,984 | 52,880 |
+| Moves of ranges | 12 | 141 | 5 |
+
+It can see a stale mirror. When reads were let ride on a check that had already left, 45 s of faults gave 618 reports of a stale value with that bug in the clients, and 85 with it in the relays.
+`roamtree-check` rejected both records too.
+
+One flaw breaks no promise, and is open. While two of a group's disks hang, `status` names `log_stalled`, but also lists that group's refused reads as `unexplained`, and advises looking for an overload.
+We guess that those reads wait for the erasure of a hold.
+
+Besides [what was not covered before](#not-covered), this did not judge the choice of relays by price, windows under overload, the bounds on the memory of mirrors and feeds, or Python across a fork.
+The kills during a salvage were timed at random and lost no unsynced write, and the other members had the same entries, so they say little about the salvage itself.
