@@ -65,6 +65,7 @@ void compare_with_protobuf(const std::string& bytes) {
 }
 
 void open_and_answer(const std::vector<std::string>& packets) {
+  using enum flow::Urgency;
   NoNetwork network;
   const StoppedClock clock;
   Transport transport(network, clock, server_id("here:1"), "here:1");
@@ -75,9 +76,10 @@ void open_and_answer(const std::vector<std::string>& packets) {
     if (packet != nullptr) {
       const PeerId sender{packet->sender()};
       transport.to(sender).MergeFrom(*packet);
-      transport.for_each_reply([&](pb::Reply& reply) { transport.reply_to(sender, 0ns) = reply; });
+      transport.for_each_reply(
+          [&](pb::Reply& reply) { transport.reply_to(sender, kAtOnce) = reply; });
       transport.for_each_continuation(
-          [&](pb::Continuation& each) { transport.post(sender, 0ns, each); });
+          [&](pb::Continuation& each) { transport.post(sender, kAtOnce, each); });
     }
     transport.median_wall_clock();
     transport.flush();
