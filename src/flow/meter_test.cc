@@ -86,6 +86,19 @@ TEST(Meter, DoesNotTakeAnInterruptionForACost) {
   EXPECT_LT(loop.meter.signal().cost(Work::kRead), 12us);
 }
 
+TEST(Meter, BelievesACostForLongerTheMoreOftenItWasPaidAndThenMeasuresItAfresh) {
+  Loop loop;
+  const auto is_outdated_after = [&](Duration length) {
+    return loop.run(length, [&] { loop.sleep(1ms); }).outdated[Work::kChange];
+  };
+  loop.work(Work::kChange, 5ms);
+  EXPECT_TRUE(is_outdated_after(100ms));
+
+  EXPECT_EQ(loop.run(20ms, [&] { loop.work(Work::kChange, 10us); }).cost(Work::kChange), 10us);
+  EXPECT_FALSE(is_outdated_after(9s));
+  EXPECT_TRUE(is_outdated_after(2s));
+}
+
 TEST(Meter, RaisesThePriceWithinAFewRoundsOfAStep) {
   Loop loop;
   EXPECT_LT(loop.run(1s, [&] { loop.sleep(1ms); }).price(), 1.01);

@@ -69,8 +69,10 @@ struct Signal {
   bool congested = false;
 
   ByWork<Duration> costs{};
-  // Empty in the signal of a peer.
+  // These two are empty in the signal of a peer.
   ByWork<float> rates{};
+  // For the work of mirrors: it was last done too long ago for its cost to be believed.
+  ByWork<bool> outdated{};
 
   // The loop's time for one piece of such work. Zero if it has never done any.
   Duration cost(Work work) const { return costs[work]; }

@@ -33,11 +33,11 @@ struct Costs {
   }
 
   // Work that is not being done is not being measured. One slow measurement must not rule it out
-  // for good, so it is then taken to cost no more than usual.
+  // for good, so an outdated cost is taken to be no more than usual.
   float of(Work work) const {
     const float usual = usual_share(work) * shipped_read;
     if (own.cost(work) == 0ns) return usual;
-    return own.per_s(work) < 1 ? std::min(measured(own, work), usual) : measured(own, work);
+    return own.outdated[work] ? std::min(measured(own, work), usual) : measured(own, work);
   }
   float of_leaf() const { return of(Work::kLeaf) + kLeafBytesNs; }
 

@@ -6,6 +6,9 @@
 namespace roamtree::sim {
 namespace {
 
+// The share of the calls of `shift` that are reads, in the phase that writes.
+constexpr double kReadsWhileWriting = 0.8;
+
 // Few clients, so that each has several reads in a turn. A change is made dear to replay, so that
 // their own writes count for as much as those of a crowd would.
 BenchmarkSettings shift() {
@@ -35,20 +38,29 @@ double mirrored_share(const Report& report, size_t second) {
 }
 
 TEST(Choice, AMirrorIsGivenUpWithinASecondOfCeasingToPay) {
-  const Report report = Benchmark(shift()).run(across_a_change_at(10s));
+  RunSettings run = across_a_change_at(10s);
+  run.seconds = 10;
+  const Report report = Benchmark(shift()).run(run);
   EXPECT_GT(mirrored_share(report, 0), 0.9) << to_text(report);
   EXPECT_LT(mirrored_share(report, 2), 0.05) << to_text(report);
-  // One that flapped would go on fetching leaves. A few are fetched later, to measure a change
-  // again.
+  // One that flapped would go on fetching leaves.
   EXPECT_LT(clients_in_second(report, 0, "fetches"), 5);
-  EXPECT_LT(clients_in_second(report, 2, "fetches"), report.rate / 50);
+  EXPECT_LT(clients_in_second(report, 2, "fetches"), 5);
+  // Each client may try a mirror once more, to measure a change again.
+  int seconds_with_fetches = 0;
+  for (size_t second = 2; second < run.seconds; second++) {
+    if (clients_in_second(report, second, "fetches") > 0) seconds_with_fetches++;
+  }
+  EXPECT_LE(seconds_with_fetches, report.fleet.clients);
   EXPECT_EQ(report.tally.wrong_answers, 0);
 }
 
 TEST(Choice, AMirrorIsMadeWithinASecondOfBeginningToPay) {
   const Report report = Benchmark(shift()).run(across_a_change_at(20s));
-  EXPECT_LT(mirrored_share(report, 0), 0.2) << to_text(report);
-  EXPECT_GT(mirrored_share(report, 2), 0.9) << to_text(report);
+  EXPECT_LT(mirrored_share(report, 0), 0.05) << to_text(report);
+  EXPECT_GT(mirrored_share(report, 2), 0.95) << to_text(report);
+  EXPECT_LT(clients_in_second(report, 2, "fetches"), 5);
+  EXPECT_EQ(report.tally.wrong_answers, 0);
 }
 
 TEST(Choice, TheSameMirrorPaysIfItsHomeIsShortOfTime) {
@@ -56,12 +68,27 @@ TEST(Choice, TheSameMirrorPaysIfItsHomeIsShortOfTime) {
   settings.fleet.prices[Work::kAtHome] = 80;
   const Report report = Benchmark(settings).run(across_a_change_at(10s));
   EXPECT_GT(mirrored_share(report, 2), 0.7) << to_text(report);
+  EXPECT_EQ(report.tally.wrong_answers, 0);
 }
 
 TEST(Choice, ReadsThatCannotShareChecksAreShipped) {
   RunSettings run = across_a_change_at(5s);
   run.rate = 200;
   EXPECT_LT(mirrored_share(Benchmark(shift()).run(run), 2), 0.05);
+}
+
+// This one is at the usual price of a change.
+TEST(Choice, AMirrorThatIsOftenWrittenIsKeptOnlyWhileReadsShareItsChecks) {
+  BenchmarkSettings settings = shift();
+  settings.fleet.prices = named_fleets().at("tiny").prices;
+  Benchmark benchmark(settings);
+  RunSettings run = across_a_change_at(12s);
+  const Report busy = benchmark.run(run);
+  EXPECT_GT(mirrored_share(busy, 2), 0.95 * kReadsWhileWriting) << to_text(busy);
+  run.rate = 200;
+  const Report quiet = benchmark.run(run);
+  EXPECT_LT(mirrored_share(quiet, 2), 0.05) << to_text(quiet);
+  EXPECT_EQ(busy.tally.wrong_answers + quiet.tally.wrong_answers, 0);
 }
 
 }  // namespace
