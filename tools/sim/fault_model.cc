@@ -350,6 +350,9 @@ FaultModel FaultModel::draw(uint64_t seed) {
   draw_holds(dice, model);
   draw_health(Dice(seed + 80), model.cluster.server);
   if (Dice races(seed + 90); races.chance(0.4)) draw_races(races, model);
+  if (Dice chain(seed + 91); chain.chance(0.2)) {
+    model.workload.callbacks_before_call = chain.count(1, 4);
+  }
   draw_time(dice, model.cluster.server);
   model.cluster.server.replica.raft.superseded_pause = Dice(seed + 55).time(50ms, 2s);
   model.cluster.server.replica.raft.max_former_members = Dice(seed + 56).count(1, 8) - 1;

@@ -53,7 +53,7 @@ void SimulatedClient::begin(Call call, Done done, Timeout timeout) {
     done(Call(finished));
   };
   host_.post([this, index, timeout, returned = std::move(returned)]() mutable {
-    submit(history_.calls[index], timeout, std::move(returned));
+    submit_after(callbacks_before_call, index, timeout, std::move(returned));
   });
 }
 
@@ -61,6 +61,17 @@ const std::optional<Result>& SimulatedClient::begin(Call call) {
   std::optional<Result>& result = results_.emplace_back();
   begin(std::move(call), [&result](const Call& ended) { result = ended.result; });
   return result;
+}
+
+void SimulatedClient::submit_after(size_t callbacks, size_t index, Timeout timeout,
+                                   client::Engine::Callback done) {
+  if (callbacks == 0) return submit(history_.calls[index], timeout, std::move(done));
+  engine_->get("", {}, [=, this, done = std::move(done)](const Result& result) mutable {
+    // The process has crashed.
+    if (!in_flight_.contains(index)) return;
+    RT_CHECK(result.outcome == Outcome::kBadInput);
+    submit_after(callbacks - 1, index, timeout, std::move(done));
+  });
 }
 
 void SimulatedClient::submit(const Call& call, Timeout timeout, client::Engine::Callback done) {

@@ -48,9 +48,13 @@ class SimulatedClient {
 
   // Read at each restart.
   client::EngineSettings settings;
+  // Each call is made from the callback of the last of so many malformed ones, each of which is
+  // made from that of the one before. So it begins in the middle of the engine's turn.
+  size_t callbacks_before_call = 0;
 
  private:
   Result write(check::Kind kind, std::string key, std::string value, const WriteOptions& options);
+  void submit_after(size_t callbacks, size_t index, Timeout timeout, client::Engine::Callback done);
   void submit(const check::Call& call, Timeout timeout, client::Engine::Callback done);
   void wait_for(const bool& done);
 

@@ -51,6 +51,7 @@ void Workload::crash(SimulatedClient& client) {
 }
 
 void Workload::start_lanes(SimulatedClient& client) {
+  client.callbacks_before_call = shape_.callbacks_before_call;
   for (size_t i = 0; i < shape_.lanes; i++) next_call(client, clients_[client.number()].life);
 }
 

@@ -43,6 +43,8 @@ struct WorkloadShape {
   // The share of writes that a reader races. It reads the key, among a few others, as the write
   // begins, and again the moment that the write returns, when a stale answer is likeliest.
   double races = 0;
+  // See SimulatedClient.
+  size_t callbacks_before_call = 0;
 };
 
 class Workload {
