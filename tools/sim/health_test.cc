@@ -273,6 +273,7 @@ TEST(Outage, WithACauseThatNobodyForesawIsNarrowedToItsKeys) {
 
   ASSERT_TRUE(cluster.wait_for(stuck));
   EXPECT_TRUE(stuck->ok());
+  EXPECT_THAT(cluster.status().outages, testing::IsEmpty());
   cluster.set_wall_error(cluster.home_of("seat").host(), 0s);
   cluster.wait(100ms);
   EXPECT_TRUE(cluster.status().healthy());

@@ -70,10 +70,17 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
       const pb::Continuation& sent = message.continuation();
       const bool is_from_relay = server_id(message.from) == relay->id();
       if (is_from_relay && sent.has_check() && sent.relayed() == GetParam()) checks_++;
+      const bool is_from_reader = message.from.starts_with("client") &&
+                                  message.from != cluster.clients()[0].host().address();
+      if (is_from_reader && message.packet.continuations_size() > 0 &&
+          server_id(message.to) != relay->id()) {
+        past_the_relay_++;
+      }
       return false;
     });
     read_for(500ms);
     EXPECT_GT(checks_, 50);
+    EXPECT_EQ(past_the_relay_, 0);
     server.host().pause();
     EXPECT_LT(read_for(1500ms), longest);
     EXPECT_LT(read_for(200ms), 100ms);
@@ -89,6 +96,8 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
   size_t steps_ = 0;
   // That the relay has sent, of the kind that the parameter asks for.
   size_t checks_ = 0;
+  // What the readers have sent to any other server.
+  size_t past_the_relay_ = 0;
 };
 
 TEST_P(RelayedCrowd, LeavesARelayThatHangs) { expect_reads_to_outlast_a_pause_of(*relay, 500ms); }
