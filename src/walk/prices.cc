@@ -71,8 +71,10 @@ Prices total_prices(const flow::Signal& own, const pb::Prices& quoted, float mir
   const Costs costs = Costs::of_holder(own);
   const float price = own.price();
   const float saved_ns = costs.shipped_read - mirror_factor * costs.of(Work::kMirroredRead);
+  // A check is shipped and answered as a read is, which `Work::kCheck` leaves out.
+  const float check_ns = std::max(costs.of(Work::kCheck), costs.shipped_read);
   return {.read = quoted.read() + price * saved_ns,
-          .check = mirror_factor * (quoted.check() + price * costs.of(Work::kCheck)),
+          .check = mirror_factor * (quoted.check() + price * check_ns),
           .change = mirror_factor * (quoted.change() + price * costs.of(Work::kChange)),
           .leaf = mirror_factor * (quoted.leaf() + price * costs.of_leaf())};
 }

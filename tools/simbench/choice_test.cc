@@ -85,9 +85,11 @@ TEST(Choice, AMirrorThatIsOftenWrittenIsKeptOnlyWhileReadsShareItsChecks) {
   RunSettings run = across_a_change_at(12s);
   const Report busy = benchmark.run(run);
   EXPECT_GT(mirrored_share(busy, 2), 0.95 * kReadsWhileWriting) << to_text(busy);
+  // Each read then loses under a microsecond, so the mirror's savings last for thousands of them.
   run.rate = 200;
+  run.seconds = 60;
   const Report quiet = benchmark.run(run);
-  EXPECT_LT(mirrored_share(quiet, 2), 0.05) << to_text(quiet);
+  EXPECT_LT(mirrored_share(quiet, run.seconds - 1), 0.05) << to_text(quiet);
   EXPECT_EQ(busy.tally.wrong_answers + quiet.tally.wrong_answers, 0);
 }
 
