@@ -98,6 +98,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [rare-seeds](rare-seeds.md) | The failures that took 50,000 seeds to find, and a stricter simulated operator |
 | [outside-check](outside-check.md) | The promises, checked from the documents alone |
 | [outside-check-2](outside-check-2.md) | The same after feature levels, demotion and salvage; and a review of the fault tests that changed |
+| [outside-check-3](outside-check-3.md) | The fault tests that changed with mirrors, windows and the plan; and a choice that flapped |
 | [mirror-review](mirror-review.md) | A hostile review of mirrors, batches of writes and changes in place |
 | [write-path-review](write-path-review.md) | An attempt to break batches, hints and changes in place; and the held messages that never arrived |
 | [bugs-found](bugs-found.md) | What all of those found |

@@ -26,7 +26,7 @@ its run changes with the code.
 - **Cause:** the library dates its IDs by the cluster's time as it last heard it.
 - **Fix (0055c2b, 355cb98):** it asks for the time, and gives the ID a new date once every attempt has been turned away.
   The first fix gave up if a second attempt was still out (seeds 1655, 3620).
-  (`EngineTest.AnIdFromAWrongClock...`, `EngineTest.SoIsOneWhoseEarlierAttempt...`)
+  (`EngineTest.AnIdFromAWrongClock...`, `EngineTest.AnIdIsDatedAfreshIfItsEarlierAttempt...`)
 
 ## A crowd of writes to one leaf collapsed under the `fetch` policy
 
@@ -122,7 +122,7 @@ its run changes with the code.
 
 - **Symptom:** 64 of 483 puts, started together on a healthy cluster, were refused after 1.5 s of
   their 10 (seed 11335), with the queue nearly empty.
-- **Fix (e76982d):** a lane is overloaded only while new calls keep joining it. (`LanesTest.ABurstThatHasEnded...`)
+- **Fix (e76982d):** a lane is overloaded only while new calls keep joining it. (`WindowsTest.ABurstIsServedHoweverLong...`)
 
 ## `init` succeeded while a group could not yet lose a server
 
@@ -260,11 +260,11 @@ everybody waited for those, until the directory next changed. It now keeps the d
 **A reader under a lease froze its whole client.** A leased read ends at once, and a turn ran every
 call that callbacks started. So a caller that read again from each callback kept the turn going until
 the lease ran out: nothing was sent, and no recall was heard. A turn now follows 64 rounds of them.
-(`LeaseStory.AHolderThatReadsAgain...`)
+(`EngineTest.ACallerWhoseCallbacksEachBegin...`, since leases went)
 
 **"Unknown", for a write that the library had misdated.** An ID made by `make_request_id`, as the
 command's are, was given a new date after any refusal except "too old". One server with a slow clock
-could tell a client the wrong time. (`EngineTest.SoIsAnIdThatTheLibraryMakes...`)
+could tell a client the wrong time. (`EngineTest.AnIdThatTheLibraryMakes...`)
 
 **Calls waited for an election that was not coming.** A server kept continuations in its lobby
 whenever its replica knew of no leader. A removed replica never does, and stays until the planner has
@@ -390,7 +390,7 @@ was then seen to fail on today's code with the fix taken out.
 |---|---|---|---|
 | 1359 | `279cf54` | [Starvation](#an-operation-that-needed-more-nodes-than-the-cache-held-could-starve): one lookup was turned away 116 times after waiting 10 ms, by a cache of 26 KB. Only the pager's half of that fix had a test | `StarvedCache.*` |
 | 3568; 4053, 4268, 4820 | `997ecbe`; `5ac2975` | [A crowd](#a-crowd-of-writes-to-one-leaf-collapsed-under-the-fetch-policy) of 71 to 168 puts. In the three whose logs name policies, all were under `fetch` | `Excess.ACrowdOfVersionedWrites...` |
-| 690; 19 | `0e6c15e`; `86e2bcf` | [The tail of a burst](#the-tail-of-a-burst-was-refused-as-overload), refused after 1.5 s | `LanesTest.ABurstThatHasEnded...` |
+| 690; 19 | `0e6c15e`; `86e2bcf` | [The tail of a burst](#the-tail-of-a-burst-was-refused-as-overload), refused after 1.5 s | `WindowsTest.ABurstIsServedHoweverLong...` |
 | 16; 527, 737, 851 | | Known [blunders of the simulated operator](simulator.md#what-went-wrong-in-the-simulator-itself), which had no tests | `Caretaker.*` |
 
 Seeds 233 and 389 failed at none of twelve commits, so probably came from code that was never committed. At `997ecbe`, three of
@@ -444,7 +444,7 @@ seeds 1 to 2,000 stayed unhealthy as 233 had: 527 itself, one more with unfounde
 
 - **Symptom:** 0.2 s after all other calls had ended, a healthy cluster refused one of a few dozen lookups, started together, within 25 ms (seed 916342).
 - **Cause:** overload had become the whole client's, and is remembered for a second. For its first 200 ms a burst looked like more of it.
-- **Fix:** a call is refused only if others went on joining its queue while it waited. (`LanesTest.SoIsOneThatComesJustAfter...`)
+- **Fix:** a call is refused only if others went on joining its queue while it waited. (`WindowsTest.ABurstIsServedHoweverLong...`)
 
 ## Groups were handed back to a saturated server
 
