@@ -66,7 +66,7 @@ its run changes with the code.
 - **Cause:** a new replica told its leader that it had caught up before its own disk said so. It was
   made the fourth voter, beside a dead one, and crashed. It came back half rebuilt, which the operator
   cannot vouch for, and the other two were no majority of four.
-- **Fix (3b5e3f1):** recovery ends when that fact is durable. (`OldDisk.TheOperatorCanVouchForAVoter...`)
+- **Fix (3b5e3f1):** recovery ends when that fact is durable. (`OldDisk.TheOperatorCanConfirmAVoter...`)
 
 ## A write ended in "unknown" on a healthy cluster after the clocks had skipped ahead
 
@@ -301,7 +301,7 @@ refusal from the only unsuspected member now clears the oldest suspicion. (`Outa
 `DirectoryTest.GoesBackToTheSuspects...`)
 
 **Patience doubled past the end of an election.** The costs of 0.6 and 1.4 s are 200 + 400 and
-200 + 400 + 800 ms. It now stays at 200 ms for six attempts. (`EngineTest.PatienceGrows...`) The slowest call after the
+200 + 400 + 800 ms. It now stays at 200 ms for six attempts. (`EngineTest.AttemptTimeoutGrows...`) The slowest call after the
 home goes deaf, over 200 seeds:
 
 | | Median | Worst |

@@ -59,7 +59,7 @@ the holder forgot the reason, mirrored, measured it again, and gave up, without 
 | **Believed for 40 ms for each piece ever done, up to 10 s** | 32 once, otherwise 0 | 0 to 27 |
 
 The second failed because each new try is short, and so was believed only briefly. An outdated cost is measured afresh, since one sample of 10 ms would otherwise take dozens of tries to average away.
-Only the work of mirrors is treated so; at first all was, which disturbed the costs that the plan goes by. The price is that a holder which measured during a bad spell may go without a mirror for 10 s.
+Only the work of mirrors is treated so. The figures above were taken while all work was, which disturbed the costs that the plan goes by, and made the test below fail. The price is that a holder which measured during a bad spell may go without a mirror for 10 s.
 
 **The sending of a check was counted nowhere.** It was timed as no shipment, inside the check's own timing, and so taken out of both. A client priced its part of a check at 85 ns, and of a shipped read at 1,772.
 So a mirror, once made, seemed to pay even with a check for every read, and was never given up. A check now costs its holder at least what a shipped read does.
@@ -68,5 +68,5 @@ The new story is slower than the old in one respect. It allows a minute and not 
 
 ## What is left
 
-`Plan.AHomeThatIsAskedForFarMoreThanItCanServeSpreadsItInOneStep` failed at 19baa83, and passes since 5e4d5ee. With seeds 1 to 8 it then failed for 3, 5 and 6, with a p99 of 68 to 159 ms. So the plan does not reliably do what the test says,
+`Plan.AHomeThatIsAskedForFarMoreThanItCanServeSpreadsItInOneStep` failed at 19baa83, and passes since 5e4d5ee. With seeds 1 to 8 and the meter as it was, it then failed for 3, 5 and 6, with a p99 of 68 to 159 ms. So the plan does not reliably do what the test says,
 and any change of timing may fail it. It was left as it is.

@@ -103,6 +103,17 @@ again with the next change. A batch does not say how far it has got, so those ar
 The last made 120,916,942 calls and 8,689,923 faults in 961,530 simulated seconds, and reached all 181 probes. The operator restarted a superseded server 8 times in it.
 It ran on d20926b with those six commits alone, and says nothing of the other changes since d20926b.
 
+After mirrors, windows, the plan of moves and batched writes:
+
+| Seeds | Run on | Failed |
+|---|---|---|
+| CI's, 1 to 4,096 | 19baa83 | None, but `--require-probes` did: [one bound was no longer reached](outside-check-3.md#the-random-runs) |
+| 10,000 from 9,000,000 | 19baa83 | None |
+| CI's again | e507d78 | None, and all 180 probes were reached |
+| 11,000 from 9,010,000 | e507d78 | None |
+
+Earlier batches found about one failure in 10,000 to 50,000 seeds, so these are too few to rule out such a one.
+
 Seed 3833 of CI's batch began to fail by d2fc30e, and there the test was wrong. A fault skipped the time by 810 s, with IDs kept for 600 s. Three of the last writes were dated
 before their clients heard of it, got no answer to their first attempts, and rightly stayed *unknown*. The first correction made the last writes wait after every skip, and an
 independent check refused it as less strict. So did another with the second, which counted skips that were already known. The third is the rule that the latter proposed:
