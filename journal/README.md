@@ -57,6 +57,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 |---|---|
 | [first-version](first-version.md) | The baseline |
 | [event-loop](event-loop.md) | epoll against Asio and io_uring |
+| [new-control-on-fleets](new-control-on-fleets.md) | What real machines made of the signal, mirrors and relays, and why openings got worse |
 | [signal](signal.md) | The one measure of load, and the price of a process's time |
 | [batching](batching.md) | How long a packet is left to fill |
 | [window](window.md) | What a caller may have out, and when the excess is refused |
