@@ -62,6 +62,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [batching](batching.md) | How long a packet is left to fill |
 | [window](window.md) | What a caller may have out, and when the excess is refused |
 | [relays-by-price](relays-by-price.md) | Whether to go through a relay, and which |
+| [openings](openings.md) | Where the time of an opening goes, and what shortens it |
 | [pacing](pacing.md) | How long to let work gather |
 | [one-plan](one-plan.md) | One objective for cuts, joins and moves, and paying for a move before it is made |
 | [hot-ranges](hot-ranges.md) | Cutting by load, and spreading a bulk load |
