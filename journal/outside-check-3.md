@@ -70,3 +70,35 @@ The new story is slower than the old in one respect. It allows a minute and not 
 
 `Plan.AHomeThatIsAskedForFarMoreThanItCanServeSpreadsItInOneStep` failed at 19baa83, and passes since 5e4d5ee. With seeds 1 to 8 and the meter as it was, it then failed for 3, 5 and 6, with a p99 of 68 to 159 ms. So the plan does not reliably do what the test says,
 and any change of timing may fail it. It was left as it is.
+
+
+## A second review, by reading alone
+
+Somebody who wrote none of them compared the remaining altered tests, and the repairs above, with efa073e. Nothing was built or run, no bug was planted, and what is proposed here is not done.
+
+| Test | Justified? | As strict? |
+|---|---|---|
+| `SlowServer.ThatIsOverworked…` | Yes: its setting is gone | Yes. The detector's rule is unchanged. That the home would move without the rule was not shown |
+| `EngineTest.TheWriteThatHoldsBack…` | Yes: a further refusal narrows the window, and so need not free a place | For the order of the queue, yes. But the place is now freed by `UNAVAILABLE`, and a full session says `OVERLOADED`. It should refuse all of `second` so, and expect "late" to go first |
+| `EventLoop.ABusyTurn…` | Yes: the pace now begins at zero | Yes. No test of the transport shows that it sets the pace |
+| `Relays.AreAskedOfManyCallersOnly`, `…AreNotCountedOn…` | Yes: no home counts its callers, and every policy may use a relay | `RelaysTest.AreUsedOnlyForAHomeThatIsShortOfPackets` replaces the first, but with invented signals. A story should show that a few writers of one key are never relayed |
+| `slivers_test`, `health_test`, `relay_test` (b6a85fa) | Yes | Yes. Outages must be gone at once; only the verdict "healthy" waits 100 ms, after the clock is put right |
+| Calls from callbacks (9e4f830) | Yes | Stricter. It has dice of its own, so no other draw changes |
+| `choice_test` (7f0b0af) | Yes | Nearly. It crosses each change once, where the old test did so twice with the same clients, and it lets each client fetch again once |
+| `choice_test` (e507d78) | **The reason is plausible, but the limit went from 2 s to 59 s in the commit that fixed the price** | **No.** The old story allowed each client about 800 reads, and this one about 5,000. It looks at one second, just after ten seconds of the mix that hardly writes. It should keep the writing mix throughout, and take its limit from the price of the leaves and the loss on a read |
+| The interceptor (0348719) | Yes | Stricter: released messages had been ignored |
+| `group/testing.h` (ca506b5) | Yes | Stricter |
+| The gateway whose cluster is down | Yes: `PING` was changed on purpose | Yes. `ECHO` shows that it still answers, and `test_gateway_health.py` that `PONG` returns |
+| `StatusTest`, "for want of" | Yes: with a majority up, the old advice was wrong | Nearly. The moved assertion no longer names the group, and should begin "in group" as it did |
+| The status page's hue (648f5c2) | Yes | Yes. No other colour of that view, nor a mixture of them, has green above both blue and twice the red |
+| The metrics' count (8c647ef) | Yes | Nearly. An operation still counts once, but all could be labelled as relayed. It should also ask that some were shipped |
+
+**HTTP without a certificate.** No way was found to more than the status of `/healthz` and `/readyz`. The library sees only the first line and `Host`, of about 16 KiB at most, and the path is compared exactly after decoding. Three things should be mended.
+
+- It fails open. `answer_to` and `denial_of` take a null `request.ssl` to mean that the port has no TLS. If `BIO_new_ssl` fails for want of memory, `BIO_push` returns the bare socket, and a caller in plain text is treated as an operator. That is unlikely, and older than this change. The connection should be dropped.
+- A stranger can now hold up the thread that accepts. Closing the oldest connection waits for its handler, and a gateway's `/readyz` takes up to 2 s while its cluster is down. A stream of those can make `/healthz` late, and so have a sound gateway restarted. On a server, each probe has the event loop take the whole snapshot of the metrics, though at most once in a turn.
+- Strangers now reach `read_head`, `keep_only_host` and the library's parser, and no fuzzer does.
+
+**Another cluster's directory query.** No way to a wrong answer was found. Everything else in such a packet is dropped, the asker rejects the answer for its cluster's number, and whoever named no cluster could always ask.
+But one address that has passed to another cluster makes every failure say "Another cluster now answers… restart this program", until the client's own cluster next answers a query. In an outage that is bad advice, and it should name the address.
+No unit test sends a foreign packet that holds both a query and a write.
