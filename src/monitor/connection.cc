@@ -7,6 +7,8 @@
 
 #include <array>
 
+#include "base/check.h"
+
 namespace roamtree::monitor {
 namespace {
 
@@ -19,7 +21,11 @@ constexpr Duration kAnswerTimeout = 60s;
 
 BIO* open(int socket, SSL_CTX* tls) {
   BIO* plain = BIO_new_socket(socket, BIO_NOCLOSE);
-  return tls == nullptr ? plain : BIO_push(BIO_new_ssl(tls, /*client=*/0), plain);
+  if (tls == nullptr) return plain;
+  // Pushing onto nothing would leave the bare socket, whose caller is asked for no certificate.
+  BIO* secure = BIO_new_ssl(tls, /*client=*/0);
+  RT_CHECK(secure != nullptr);
+  return BIO_push(secure, plain);
 }
 
 std::string keep_only_host(const std::string& head) {
