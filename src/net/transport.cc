@@ -199,7 +199,10 @@ Instant Transport::flush() {
     Peer& peer = peer_for(id);
     // A client that is awake a little early need not wake again.
     const Duration early = address_.empty() ? (peer.due_at - peer.sent_at) / 4 : 0ns;
-    if (now < peer.due_at - early) {
+    // A packet that has reached a bound is full, and would only have requests refused meanwhile.
+    const bool has_room = encoded_bytes_ < settings_.max_pending_bytes &&
+                          peer.encoded.size() <= settings_.max_backlog_bytes;
+    if (now < peer.due_at - early && has_room) {
       next_due = std::min(next_due, peer.due_at);
       return false;
     }

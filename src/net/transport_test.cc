@@ -125,6 +125,24 @@ TEST_F(Batching, WhatCanWaitLeavesWithWhatCannotOrAfterAQuietGap) {
   EXPECT_EQ(post(kBatched), 0ns);
 }
 
+// Otherwise the wait itself would have requests refused, and their refusals would wait in turn.
+TEST_F(TransportTest, APacketIsNotLeftToFillOnceItHasReachedABound) {
+  for (const TransportSettings& settings :
+       {TransportSettings{.max_pending_bytes = 1}, TransportSettings{.max_backlog_bytes = 1}}) {
+    Transport bounded(network, clock, server_id("a:1"), "a:1", settings);
+    bounded.introduce("b:1");
+    pb::Packet packet;
+    packet.set_sender(raw(server));
+    flow::Signal{.network = 2ms}.state(*packet.mutable_signal());
+    bounded.open(bounded.connect(server), packet.SerializeAsString());
+    for (int turn = 0; turn < 2; turn++) {
+      bounded.reply_to(server, flow::Urgency::kBatched).set_call(1);
+      EXPECT_EQ(bounded.flush(), kNever);
+      EXPECT_FALSE(bounded.is_full() || bounded.is_backlogged(server));
+    }
+  }
+}
+
 TEST_F(Batching, APeerThatFallsSilentGetsEverFewerPackets) {
   for (; clock.elapsed < 20ms; clock.elapsed += 100us) post(kBatched);
   EXPECT_LE(network.sent.size(), 10);
