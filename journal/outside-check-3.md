@@ -102,3 +102,6 @@ Somebody who wrote none of them compared the remaining altered tests, and the re
 **Another cluster's directory query.** No way to a wrong answer was found. Everything else in such a packet is dropped, the asker rejects the answer for its cluster's number, and whoever named no cluster could always ask.
 But one address that has passed to another cluster makes every failure say "Another cluster now answers… restart this program", until the client's own cluster next answers a query. In an outage that is bad advice, and it should name the address.
 No unit test sends a foreign packet that holds both a query and a write.
+
+Since that review, `TheWriteThatHoldsBack…` refuses with `OVERLOADED` as it asked, `StatusTest` names the groups again, and a connection whose TLS cannot be set up stops the process instead of being served in the clear.
+The rest of its findings are open.

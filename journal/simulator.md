@@ -111,8 +111,11 @@ After mirrors, windows, the plan of moves and batched writes:
 | 10,000 from 9,000,000 | 19baa83 | None |
 | CI's again | e507d78 | None, and all 180 probes were reached |
 | 11,000 from 9,010,000 | e507d78 | None |
+| 15,360 from 10,000,000 | fcf477a | 10012910 |
 
-Earlier batches found about one failure in 10,000 to 50,000 seeds, so these are too few to rule out such a one.
+In 10012910 a healthy cluster refused a read as overloaded for ten seconds. The seed had shrunk the bound on a peer's unread bytes to 3. That bound also counts what is
+[being left to fill a packet](batching.md), so the wait had the next request refused, and the refusal then waited in its turn. A packet that has reached a bound now leaves at once.
+The bound is 16 MiB outside the simulator. Any change alters a seed's schedule, so the evidence is the unit test, `APacketIsNotLeftToFillOnceItHasReachedABound`, more than the seed's passing.
 
 Seed 3833 of CI's batch began to fail by d2fc30e, and there the test was wrong. A fault skipped the time by 810 s, with IDs kept for 600 s. Three of the last writes were dated
 before their clients heard of it, got no answer to their first attempts, and rightly stayed *unknown*. The first correction made the last writes wait after every skip, and an

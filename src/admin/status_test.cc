@@ -73,7 +73,8 @@ TEST_F(StatusTest, SpeaksOfARescueOnlyWhenNoElectionCanSucceed) {
 
   answers.erase(server_id(address(1)));
   const std::string stopped = summarise(directory, answers).to_text();
-  EXPECT_THAT(stopped, HasSubstr("for want of " + address(1) + " and " + address(2)));
+  EXPECT_THAT(stopped,
+              HasSubstr("in groups 2 and 3, for want of " + address(1) + " and " + address(2)));
   EXPECT_THAT(stopped, HasSubstr("rescue"));
 }
 

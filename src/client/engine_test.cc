@@ -226,8 +226,9 @@ TEST_F(EngineTest, TheWriteThatHoldsBackAcknowledgementIsFirstInItsWindow) {
   network.take();
   ASSERT_THAT(attempts_after_backoff(), IsEmpty());
 
-  answer(second.at(0), pb::Reply::UNAVAILABLE);
-  const Sent next = next_attempt();
+  // A full session refuses them again, which narrows the window further.
+  for (const Sent& sent : second) answer(sent, pb::Reply::OVERLOADED);
+  const Sent next = attempts_after_backoff().at(0);
   EXPECT_EQ(next.continuation.key(), "late");
   EXPECT_EQ(id_of(next).sequence(), id_of(next).acknowledged());
 }
