@@ -121,3 +121,6 @@ Seed 3833 of CI's batch began to fail by d2fc30e, and there the test was wrong. 
 before their clients heard of it, got no answer to their first attempts, and rightly stayed *unknown*. The first correction made the last writes wait after every skip, and an
 independent check refused it as less strict. So did another with the second, which counted skips that were already known. The third is the rule that the latter proposed:
 they wait only while the skips that are not yet known add up to nine tenths of the retention time. A third check found that [wider than it need be](rare-seeds.md#the-last-writes-after-a-skip), and that wait is gone.
+
+Seed 4031290 came to take 234 CPU-seconds under AddressSanitizer, and passed its limit of 300 on a crowded machine. Of its time, 44% went on purges of retry records, each of which starts again when a node is missing.
+A purge asked ahead for the leaves with old records, but not for the siblings that they are merged with. Once a merge has lacked a sibling, it now asks for those too. The seed then takes 11 s without the sanitizer, against 26.

@@ -96,7 +96,8 @@ bool descend_to_expired(NodeSource& source, const Branch& branch, uint64_t now_m
   return false;
 }
 
-void ask_for_expired(NodeSource& source, NodeId id, uint64_t now_ms, size_t& leaves_wanted) {
+void ask_for_expired(NodeSource& source, NodeId id, uint64_t now_ms, bool with_siblings,
+                     size_t& leaves_wanted) {
   const Node* node = source.get(id);
   if (node == nullptr || node->is_leaf()) {
     --leaves_wanted;
@@ -104,7 +105,10 @@ void ask_for_expired(NodeSource& source, NodeId id, uint64_t now_ms, size_t& lea
   }
   for (size_t child = 0; child < node->count() && leaves_wanted > 0; ++child) {
     if (node->child_summary(child).has_expired_rows(now_ms)) {
-      ask_for_expired(source, node->child_id(child), now_ms, leaves_wanted);
+      // A child that shrinks may be merged with a sibling.
+      if (with_siblings && child > 0) source.get(node->child_id(child - 1));
+      if (with_siblings && child + 1 < node->count()) source.get(node->child_id(child + 1));
+      ask_for_expired(source, node->child_id(child), now_ms, with_siblings, leaves_wanted);
     }
   }
 }
@@ -240,18 +244,19 @@ bool Edit::put_sorted(Branch& branch, std::string_view packed) {
 std::optional<size_t> Edit::erase_expired(Branch& branch, uint64_t now_ms, size_t limit) {
   size_t erased = 0;
   // The next try repeats all the work so far, so it must not find only one more node in memory.
-  const auto ask_ahead = [&] {
+  const auto ask_ahead = [&](bool with_siblings) {
     size_t leaves_wanted = kMaxExpiredLeavesAsked.clamp(limit - erased);
-    ask_for_expired(nodes_, branch.root, now_ms, leaves_wanted);
+    ask_for_expired(nodes_, branch.root, now_ms, with_siblings, leaves_wanted);
     return std::nullopt;
   };
   for (Path path; erased < limit && branch.summary.has_expired_rows(now_ms);) {
-    if (!descend_to_expired(nodes_, branch, now_ms, path)) return ask_ahead();
+    if (!descend_to_expired(nodes_, branch, now_ms, path))
+      return ask_ahead(/*with_siblings=*/false);
     const Node& leaf = *path.back();
     const Indexes expired = expired_rows(leaf, 0, leaf.count(), now_ms, limit - erased);
     RT_CHECK(!expired.empty());
     if (!install_shrunken(nodes_, branch, path, write_without(nodes_, leaf, expired))) {
-      return ask_ahead();
+      return ask_ahead(/*with_siblings=*/true);
     }
     erased += expired.size();
   }
