@@ -24,10 +24,17 @@ class SimulatedSink final : public spdlog::sinks::base_sink<spdlog::details::nul
   const Scheduler& scheduler_;
 };
 
+uint64_t varied(uint64_t seed) {
+  const char* offset = std::getenv("ROAMTREE_STORY_SEED");
+  return offset != nullptr ? seed + std::strtoull(offset, nullptr, 10) : seed;
+}
+
 }  // namespace
 
 World::World(uint64_t seed)
-    : random(seed), fabric(scheduler, random.next()), outer_logger_(spdlog::default_logger()) {
+    : random(varied(seed)),
+      fabric(scheduler, random.next()),
+      outer_logger_(spdlog::default_logger()) {
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("sim", std::make_shared<SimulatedSink>(scheduler)));
   const char* level = std::getenv("ROAMTREE_SIM_LOG");

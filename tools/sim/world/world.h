@@ -8,6 +8,8 @@
 //
 // While a World exists, spdlog's lines carry true time and the address of the running host. They
 // are printed only if ROAMTREE_SIM_LOG names a level, such as "debug", or after `show_log`.
+//
+// ROAMTREE_STORY_SEED, if it is set, is added to the seed. A story should pass whatever it is.
 #pragma once
 
 #include <spdlog/logger.h>
