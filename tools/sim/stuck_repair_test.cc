@@ -1,0 +1,77 @@
+// Repairs and drains that must end, or be refused. The timers are production's.
+#include "base/known_issue.h"
+#include "sim/testing.h"
+
+namespace roamtree::sim {
+namespace {
+
+bool is_in_a_group(const SimulatedServer& server, Cluster& cluster) {
+  return std::ranges::any_of(cluster.directory().groups(),
+                             [&](const auto& listed) { return names(listed, server.id()); });
+}
+
+// The copies to the two newcomers may be all that one leader is allowed to send at once.
+bool repairs_beside_two_hung_newcomers(uint64_t seed) {
+  Cluster cluster({.seed = seed, .servers = 6});
+  found(cluster);
+  cluster.wait(5s);
+  const std::vector<SimulatedServer*> added = {&cluster.add_server(), &cluster.add_server()};
+  EXPECT_TRUE(cluster.wait_until([&] {
+    return std::ranges::all_of(added, [](auto* one) { return one->process().directory().known(); });
+  }));
+  for (SimulatedServer* server : added) server->set_disk_behaviour({.hung = true});
+  cluster.wait(1min);
+
+  SimulatedServer& dead = cluster.servers()[2];
+  dead.cut_power();
+  // Longer than the planner waits when it takes the silence for an outage.
+  for (int second = 0; second < 360 && is_in_a_group(dead, cluster); second++) cluster.wait(1s);
+  return !is_in_a_group(dead, cluster);
+}
+
+TEST(StuckRepair, NotBehindTwoNewServersWithHungDisks) {
+  const std::vector<uint64_t> seeds = {1, 2, 3, 4, 5, 6};
+  EXPECT_KNOWN_ISSUE("H13", std::ranges::all_of(seeds, repairs_beside_two_hung_newcomers));
+}
+
+TEST(StuckRepair, NotBehindANewcomerThatIsAlwaysALittleBehind) {
+  Cluster cluster({.servers = 3});
+  found(cluster);
+  SimulatedClient& alice = cluster.add_client();
+  SimulatedServer& dead = cluster.servers()[2];
+  dead.cut_power();
+  cluster.wait(40s);
+  SimulatedServer& distant = cluster.add_server();
+  for (SimulatedServer& other : cluster.servers()) {
+    cluster.world().fabric.set_lag(other.host(), distant.host(), 70ms);
+    cluster.world().fabric.set_lag(distant.host(), other.host(), 70ms);
+  }
+  // 50 writes a second, for two minutes.
+  for (int write = 0; write < 6'000 && is_in_a_group(dead, cluster); write++) {
+    alice.begin({.kind = check::Kind::kPut, .key = "seat", .value = std::to_string(write)});
+    cluster.wait(20ms);
+  }
+  EXPECT_KNOWN_ISSUE("H13", !is_in_a_group(dead, cluster));
+}
+
+TEST(StuckDrain, IsRefusedIfOnlyTwoLiveMachinesWouldBeLeft) {
+  Cluster cluster({.servers = 4});
+  found(cluster);
+  SimulatedServer& dead = cluster.servers()[3];
+  dead.cut_power();
+  for (int second = 0; second < 120 && is_in_a_group(dead, cluster); second++) cluster.wait(1s);
+  ASSERT_FALSE(is_in_a_group(dead, cluster));
+
+  SimulatedAdmin admin(cluster.world(), "drainer");
+  admin.begin(
+      {.cluster = cluster.addresses()},
+      [&](auto& task, auto done) { task.drain(cluster.servers()[0].address(), nullptr, done); },
+      [](const admin::AdminResult&) {});
+  cluster.wait(10s);
+  const bool is_accepted =
+      std::ranges::any_of(cluster.directory().servers(), &pb::Directory::Server::draining);
+  EXPECT_KNOWN_ISSUE("H19", !is_accepted);
+}
+
+}  // namespace
+}  // namespace roamtree::sim
