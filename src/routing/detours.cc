@@ -14,6 +14,9 @@ constexpr Duration kSilenceBeforeProbing = 1s;
 // After this much silence, replies are asked to come back by the detour. That costs the home
 // nothing, so the client waits only for about one more attempt.
 constexpr Duration kSilenceBeforeRelaying = 150ms;
+// A server suspects another that has left its probe unanswered for this long. That is less than an
+// attempt's timeout, so the caller's retry already takes another way.
+constexpr Duration kProbeTimeout = 150ms;
 
 }  // namespace
 
@@ -24,13 +27,26 @@ void Detours::prepare(pb::Continuation& continuation, PeerId server) {
   Detour& detour = detours_.try_emplace(home, Detour{.began = now}).first->second;
   if (transport_.silence_of(home) < now - detour.began) detour.began = now;
   if (now - detour.began < kSilenceBeforeRelaying) return;
-  if (now - detour.began >= kSilenceBeforeProbing && now >= detour.probe_at) {
-    detour.probe_at = now + kProbeInterval;
-    transport_.to(home).add_control()->mutable_directory_query()->set_known_version(
-        directory_.get().version());
-  }
+  if (now - detour.began >= kSilenceBeforeProbing) probe_if_due(home, detour, now);
   RT_REACHED("walk: a client went around a home");
   continuation.set_relayed(true);
+}
+
+bool Detours::has_stopped_answering(PeerId server) {
+  const Duration silence = transport_.silence_of(server);
+  if (silence < kProbeTimeout) return false;
+  const Instant now = clock_.now();
+  Detour& detour = detours_.try_emplace(server, Detour{.began = now}).first->second;
+  if (silence < now - detour.began) detour = {.began = now};
+  probe_if_due(server, detour, now);
+  return now - detour.began >= kProbeTimeout;
+}
+
+void Detours::probe_if_due(PeerId server, Detour& detour, Instant now) {
+  if (now < detour.probe_at) return;
+  detour.probe_at = now + kProbeInterval;
+  transport_.to(server).add_control()->mutable_directory_query()->set_known_version(
+      directory_.get().version());
 }
 
 }  // namespace roamtree::routing

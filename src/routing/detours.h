@@ -1,9 +1,14 @@
-// A client's way around a home that it cannot reach, though the other servers can.
+// The way around a home that has fallen silent.
 //
-// The client suspects the home, so its continuations go to another member of the group, which
-// passes them on. A reply that names the home as leader does not end the suspicion; only a packet
-// from the home itself does. If none has come for a while, the client asks for replies to come back
-// the way that the continuation went, and probes the home now and then.
+// A client may be unable to reach a home though the other servers can. It suspects the home, so its
+// continuations go to another member of the group, which passes them on. A reply that names the
+// home as leader does not end the suspicion; only a packet from the home itself does. If none has
+// come for a while, the client asks for replies to come back the way that the continuation went,
+// and probes the home now and then.
+//
+// A server that passes a continuation on never sees the reply, and hears nothing of the elections
+// of a group that it is not in. So it probes a silent server to which it passes one, and turns to
+// the group's other members if the probe goes unanswered.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -18,9 +23,12 @@ class Detours {
   Detours(const Clock& clock, net::Transport& transport, const Directory& directory)
       : clock_(clock), transport_(transport), directory_(directory) {}
 
-  // Call this for each continuation that is about to be shipped to `server`. If that is a detour,
-  // it may mark the continuation as relayed, and may probe the home.
+  // A client calls this for each continuation that it is about to ship to `server`. If that is a
+  // detour, it may mark the continuation as relayed, and may probe the home.
   void prepare(pb::Continuation& continuation, PeerId server);
+  // A server calls this instead. It may probe `server`, and says whether an earlier probe is
+  // overdue.
+  bool has_stopped_answering(PeerId server);
 
  private:
   struct Detour {
@@ -28,6 +36,8 @@ class Detours {
     Instant began{};
     Instant probe_at{};
   };
+
+  void probe_if_due(PeerId server, Detour& detour, Instant now);
 
   const Clock& clock_;
   net::Transport& transport_;

@@ -107,7 +107,12 @@ bool Shipper::note_departure(pb::Continuation& continuation, PeerId server) {
 
 PeerId Shipper::next_server(const pb::Continuation& continuation) {
   const GroupId group{continuation.group()};
-  if (local_homes_ != nullptr) return local_homes_->leader_of(group);
+  if (local_homes_ != nullptr) {
+    const PeerId leader = local_homes_->leader_of(group);
+    if (leader == kNobody || !detours_.has_stopped_answering(leader)) return leader;
+    directory_.suspect(leader);
+    return local_homes_->leader_of(group);
+  }
   if (!continuation.fetch().top()) return directory_.leader_of(group);
   // Every client wants the root, so all the servers share the work of serving it.
   const Fetch* own = fetches_.find(continuation.call());
