@@ -13,13 +13,15 @@ const Bound kNumbersKept{"packets that may overtake another", DuplicateFilter::k
 }  // namespace
 
 bool DuplicateFilter::is_new(uint64_t number) {
-  if (number <= highest_) return missing_.erase(number) != 0;
-  const uint64_t oldest = number - std::min<uint64_t>(number, kNumbersKept.value()) + 1;
-  kNumbersKept.note_use(number - (missing_.empty() ? highest_ + 1 : *missing_.begin()));
-  missing_.erase(missing_.begin(), missing_.lower_bound(oldest));
-  for (uint64_t skipped = std::max(highest_ + 1, oldest); skipped < number; skipped++) {
-    missing_.insert(skipped);
+  if (number <= highest_) {
+    const uint64_t behind = highest_ - number;
+    if (kNumbersKept.is_reached_by(behind) || seen_[behind]) return false;
+    seen_[behind] = true;
+    return true;
   }
+  kNumbersKept.note_use(number - highest_ - 1);
+  seen_ <<= std::min(number - highest_, kMemory);
+  seen_[0] = true;
   highest_ = number;
   return true;
 }

@@ -1,11 +1,10 @@
 // Tells which of a link's numbered packets have come before.
 //
-// Over TCP, packets come once and in order, and the check is one comparison. But no other code
-// relies on TCP for that.
+// Over TCP, packets come once and in order, but no other code relies on TCP for that. The sender
+// chooses the numbers, so none may cost more than a few steps.
 #pragma once
 
-#include <absl/container/btree_set.h>
-
+#include <bitset>
 #include <cstdint>
 
 namespace roamtree::net {
@@ -20,7 +19,8 @@ class DuplicateFilter {
 
  private:
   uint64_t highest_ = 0;
-  absl::btree_set<uint64_t> missing_;
+  // Bit n says whether the number that is n below the highest has come.
+  std::bitset<kMemory> seen_{1};
 };
 
 }  // namespace roamtree::net

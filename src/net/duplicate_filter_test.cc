@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <limits>
 
 namespace roamtree::net {
@@ -29,6 +30,17 @@ TEST(DuplicateFilter, ALeapCostsNoMoreThanItsMemory) {
   EXPECT_FALSE(repeats.is_new(kLast));
   EXPECT_TRUE(repeats.is_new(kLast - 1));
   EXPECT_FALSE(repeats.is_new(1));
+}
+
+TEST(DuplicateFilter, SkippingNumbersCostsLittleMoreThanCounting) {
+  const auto cpu_time_with_step = [](uint64_t step) {
+    DuplicateFilter repeats;
+    const std::clock_t began = std::clock();
+    for (uint64_t count = 1; count <= 200'000; count++) EXPECT_TRUE(repeats.is_new(count * step));
+    return std::clock() - began;
+  };
+  const std::clock_t counting = cpu_time_with_step(1);
+  EXPECT_LT(cpu_time_with_step(DuplicateFilter::kMemory), 20 * counting + CLOCKS_PER_SEC / 20);
 }
 
 }  // namespace

@@ -140,6 +140,39 @@ TEST(EventLoop, CostlyClientsGetATurnEachAndACheapOneGoesAheadOfThem) {
   EXPECT_THAT(take_turn(), ElementsAre("cheap", "costly"));
 }
 
+TEST_P(EitherWay, OneClientsPacketsWaitForTheNextTurnOnceItsTimeIsUp) {
+  Laggard server(settings);
+  ASSERT_EQ(server.network.listen("127.0.0.1:0"), std::nullopt);
+  Recorder clients(settings);
+  clients.is_done = server.is_done = [] { return false; };
+  const LinkId costly = clients.network.dial(server.network.address().to_string());
+  const LinkId other = clients.network.dial(server.network.address().to_string());
+  // Returns the most costly packets that one turn took.
+  const auto run_until_received = [&](size_t packets) {
+    std::ptrdiff_t most = 0;
+    while (server.packets.size() < packets) {
+      const auto before = std::ranges::count(server.packets, "costly");
+      clients.loop.run_until(clients, Instant{});
+      server.loop.run_until(server, Instant{});
+      most = std::max(most, std::ranges::count(server.packets, "costly") - before);
+    }
+    return most;
+  };
+  for (const LinkId link : {costly, other}) clients.network.send(link, "hello");
+  run_until_received(2);
+
+  server.packets.clear();
+  const std::vector<std::string> sent = {"costly", "a", "costly", "b", "costly", "c", "costly"};
+  for (const std::string& packet : sent) clients.network.send(costly, packet);
+  EXPECT_EQ(run_until_received(1), 1);
+  // This overwrites the buffer that the waiting packets were read into.
+  const std::string large(1000, 'x');
+  clients.network.send(other, large);
+  EXPECT_EQ(run_until_received(sent.size() + 1), 1);
+  std::erase(server.packets, large);
+  EXPECT_EQ(server.packets, sent);
+}
+
 // Favours the link that "server" comes over. Keeps its loop busy, and notes the order of events.
 struct Favourer : Recorder {
   using Recorder::Recorder;

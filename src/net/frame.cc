@@ -47,7 +47,20 @@ void append_frame(std::string& stream, std::string_view packet) {
   stream.append(packet);
 }
 
+void FrameReader::keep_rest() {
+  if (kept_.empty()) piece_ = kept_.assign(piece_);
+}
+
 std::optional<std::string_view> FrameReader::next() {
+  const std::optional<std::string_view> packet = read_packet();
+  if (!packet && !kept_.empty()) {
+    piece_ = {};
+    std::string().swap(kept_);
+  }
+  return packet;
+}
+
+std::optional<std::string_view> FrameReader::read_packet() {
   if (fault_.empty() && !greeting_) read_greeting();
   if (fault_.empty() && greeting_ && !packet_bytes_) read_header();
   if (!packet_bytes_) return std::nullopt;

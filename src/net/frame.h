@@ -31,8 +31,12 @@ void append_frame(std::string& stream, std::string_view packet);
 // pieces is copied, and memory grows with the bytes that have come, not with those announced.
 class FrameReader {
  public:
-  // `piece` must stay valid until `next` has returned empty.
+  // `piece` must stay valid until `next` has returned empty, or `keep_rest` is called.
   void feed(std::string_view piece) { piece_ = piece; }
+  // Copies what is left of the piece, so that its packets can be taken later. Nothing more may be
+  // fed while there is a rest.
+  void keep_rest();
+  bool has_rest() const { return !piece_.empty(); }
   // The next packet, which lasts until the next call. Empty at a fault or when more must be fed.
   std::optional<std::string_view> next();
 
@@ -41,14 +45,17 @@ class FrameReader {
   const std::string& fault() const { return fault_; }
   // Whether the stream would be truncated if it ended here.
   bool is_mid_frame() const { return packet_bytes_.has_value() || !gathered_.empty(); }
-  size_t gathered_bytes() const { return gathered_.size(); }
+  size_t gathered_bytes() const { return gathered_.size() + kept_.size(); }
 
  private:
+  std::optional<std::string_view> read_packet();
   std::optional<std::string_view> take(size_t bytes);
   void read_greeting();
   void read_header();
 
   std::string_view piece_;
+  // Holds the piece after `keep_rest`, and is otherwise empty.
+  std::string kept_;
   std::string gathered_;
   // The bytes that `take` last returned, if they had to be gathered from several pieces.
   std::string taken_;

@@ -59,6 +59,7 @@ void Link::attach_accepted(Descriptor socket, const TlsContext* tls) {
 }
 
 bool Link::read(std::span<char> buffer) {
+  if (has_rest()) return true;
   if (tls_) return read_encrypted(buffer);
   const std::optional<std::string_view> bytes = receive(buffer);
   if (!bytes) return false;

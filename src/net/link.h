@@ -62,6 +62,11 @@ class Link {
   bool read(std::span<char> buffer);
   // The packet lasts until the next call.
   std::optional<std::string_view> next_packet();
+  // Whether more has been read than next_packet has returned.
+  bool has_rest() const { return reader_.has_rest(); }
+  // Keeps that for a later turn, and so frees the buffer. Until it is all taken, `read` reads
+  // nothing.
+  void keep_rest() { reader_.keep_rest(); }
   // The peer has stopped sending, so the socket must be read until it says so.
   void note_hang_up() { hung_up_ = true; }
 

@@ -135,10 +135,14 @@ size_t TcpNetwork::read_fairly(Process& process) {
       packets += read(link, process);
     } else if (spent < settings_.client_time_per_turn) {
       const Instant began = clock_.now();
-      packets += read(link, process);
+      packets += read(link, process, began + settings_.client_time_per_turn - spent);
       const Duration took = clock_.now() - began;
       spent += took;
-      if (was_contended) slot->time_served += took;
+      // A link that was interrupted goes behind those that have waited meanwhile.
+      const bool was_interrupted = slot->readable && slot->link.has_rest();
+      if (was_interrupted && !std::exchange(contended_, true))
+        least_time_served_ = slot->time_served;
+      if (was_contended || was_interrupted) slot->time_served += took;
     } else {
       if (!std::exchange(contended_, true)) least_time_served_ = slot->time_served;
       readable_.push_back(link);
@@ -273,7 +277,7 @@ void TcpNetwork::end_oldest_handshake() {
   handshakes_.erase(oldest);
 }
 
-size_t TcpNetwork::read(LinkId link, Process& process) {
+size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
   Slot* slot = find(link);
   if (slot == nullptr) return 0;
   slot->readable = false;
@@ -286,6 +290,11 @@ size_t TcpNetwork::read(LinkId link, Process& process) {
     packets++;
     process.receive(link, *packet);
     if (!closed_.empty() && find(link) == nullptr) return packets;
+    if (until != kNever && slot->link.has_rest() && clock_.now() >= until) {
+      slot->link.keep_rest();
+      mark_readable(link, *slot);
+      break;
+    }
   }
   if (slot->link.is_broken()) {
     failed_.push_back(link);

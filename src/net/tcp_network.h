@@ -2,8 +2,9 @@
 // loop calls `deliver` before each turn and `flush` after it.
 //
 // Clients cannot make a turn long, however many they are and whatever they ask. When their time is
-// up, the links that have not been read wait for the next turn. Then those that have had the least
-// time go first (start-time fair queueing), so costly requests mostly delay their own senders.
+// up, the packets that have not been delivered wait for the next turn. Then the links that have had
+// the least time go first (start-time fair queueing), so costly requests mostly delay their own
+// senders.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -122,7 +123,8 @@ class TcpNetwork final : public Network {
   void admit(Descriptor socket, const Address& from);
   void end_oldest_handshake();
   size_t read_fairly(Process& process);
-  size_t read(LinkId link, Process& process);
+  // Delivers at least one packet, if one has come, and keeps those that `until` leaves no time for.
+  size_t read(LinkId link, Process& process, Instant until = kNever);
   bool read_handshake(Slot& slot);
   void enforce_quota(Slot& slot);
   void mark_readable(LinkId link, Slot& slot);
