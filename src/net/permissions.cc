@@ -7,6 +7,7 @@
 #include <ranges>
 #include <vector>
 
+#include "net/parse_packet.h"
 #include "net/schema.h"
 
 namespace roamtree::net {
@@ -25,7 +26,7 @@ using enum Role;
 constexpr Permission kPermissions[] = {
     {kReadOnly, "Packet", "cluster sender number continuations control calls signal"},
     {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us leaving"},
-    {kServer, "Packet", "replies replication moves feature_level"},
+    {kServer, "Packet", "replies replication moves feature_level recipient"},
 
     {kReadOnly, "ControlMessage", "directory_query"},
     {kOperator, "ControlMessage", "init_request drain_request status_query audit_query rescue"},
@@ -85,6 +86,11 @@ constexpr Permission kPermissions[] = {
 
 using google::protobuf::internal::WireFormatLite;
 
+// A field that is repeated, where one is expected, takes time to parse but no memory. So the bound
+// on a packet's memory (parse_packet.h) does not bound its time. This does, and leaves room for a
+// full packet of writes with every field set. An operator's messages may hold many more routes.
+constexpr int kMostFieldsFromClient = 32 * kMaxContinuationsPerPacket;
+
 // The table as a tree, in the shape of a packet.
 struct Rule {
   enum class Kind { kPlain, kEnum, kMessage };
@@ -117,6 +123,10 @@ class PermissionChecker {
 
   bool passes_message(const Rule& message) {
     while (stream_.BytesUntilLimit() > 0) {
+      if (++fields_ > kMostFieldsFromClient && role_ < kOperator) {
+        forbidden_ = "too many fields in one packet";
+        return false;
+      }
       const uint32_t tag = stream_.ReadTagNoLastTag();
       const Rule* field = permitted(message, WireFormatLite::GetTagFieldNumber(tag));
       if (field == nullptr || !passes_field(*field, tag)) return false;
@@ -165,6 +175,7 @@ class PermissionChecker {
 
   const Role role_;
   google::protobuf::io::CodedInputStream stream_;
+  int fields_ = 0;
   std::string_view forbidden_ = "something unknown";
 };
 

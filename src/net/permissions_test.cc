@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "net/aliases.h"
+#include "net/parse_packet.h"
 #include "net/schema.h"
 
 namespace roamtree::net {
@@ -128,6 +129,48 @@ TEST(Aliases, DependOnTheClaimAndTheHolderAlone) {
   EXPECT_EQ(alias(links[1], ann, 1), first);
   EXPECT_NE(alias(links[2], {kReadWrite, "bob"}, 1), first);
   EXPECT_NE(alias(links[3], {kReadOnly, "ann"}, 1), first);
+}
+
+TEST(Permissions, AFieldThatIsRepeatedWithoutEndIsForbidden) {
+  pb::Packet number;
+  number.set_number(1);
+  std::string padded = lookup().SerializeAsString();
+  for (const std::string field = number.SerializeAsString(); padded.size() < (2 << 20);) {
+    padded += field;
+  }
+  EXPECT_THAT(find_forbidden(kReadOnly, padded), Optional(::testing::HasSubstr("too many fields")));
+}
+
+TEST(Permissions, AsManyWritesAsAClientEverPutsInAPacketAreNotTooManyFields) {
+  pb::Continuation continuation;
+  continuation.set_call(1);
+  continuation.set_key("key");
+  continuation.set_group(1);
+  continuation.set_epoch(1);
+  continuation.set_policy(1);
+  continuation.set_timeout_ms(1);
+  continuation.set_relay_to(1);
+  continuation.set_relayed(true);
+  continuation.set_demand(2);
+  pb::Write& write = *continuation.mutable_write();
+  write.set_kind(pb::Write::INSERT);
+  write.set_value("value");
+  write.set_if_value("old value");
+  write.set_ttl_ms(1);
+  write.set_if_present(true);
+  write.set_return_previous(true);
+  write.mutable_leaf()->set_id(1);
+  write.mutable_leaf()->set_version(1);
+  pb::SessionId& id = *write.mutable_session_id();
+  id.set_session(1);
+  id.set_sequence(1);
+  id.set_acknowledged(1);
+  id.set_created_ms(1);
+  pb::Packet packet = lookup();
+  while (packet.continuations_size() < kMaxContinuationsPerPacket) {
+    *packet.add_continuations() = continuation;
+  }
+  EXPECT_EQ(find_forbidden(kReadWrite, packet.SerializeAsString()), std::nullopt);
 }
 
 }  // namespace

@@ -23,6 +23,9 @@ const Bound kMostBytesInPacket{"bytes in a packet", kMaxPacketBytes, /*least=*/6
 
 // Short against an election, so that a server is found soon after it returns.
 constexpr Duration kRedialPause = 50ms;
+// How long a link is still used once the wrong server has answered on it. That server passes a
+// client's calls on, so the client is served while its name stays stale.
+constexpr Duration kMisdirectedLife = 2s;
 // The buffer that a peer may keep between turns, so that ordinary messages cost no allocation.
 constexpr size_t kKeptBytes = 16 << 10;
 // Answers are dropped once the transport holds this many times max_pending_bytes.
@@ -91,6 +94,12 @@ PeerId Transport::introduce(const std::string& address) {
   Peer& peer = peer_for(server_id(address));
   peer.address = address;
   return peer.id;
+}
+
+PeerId Transport::introduce_advertised(const std::string& address) {
+  const PeerId server = introduce(address);
+  peer_for(server).is_advertised = true;
+  return server;
 }
 
 const std::string& Transport::address_of(PeerId peer) const {
@@ -259,7 +268,8 @@ void Transport::clear_messages(Peer& peer) {
 }
 
 void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
-  packet.set_number(++links_[link].packets_sent);
+  LinkState& state = links_[link];
+  packet.set_number(++state.packets_sent);
   packet.set_cluster(cluster_);
   packet.set_sender(raw(self_));
   packet.set_leaving(leaving_);
@@ -268,6 +278,7 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
     packet.set_wall_ms(to_unix_ms(clock_.wall()));
     packet.set_feature_level(raw(kNewestFeatureLevel));
     packet.set_nearest_ms(nearest_ / 1ms);
+    if (peer.is_advertised && state.heard != peer.id) packet.set_recipient(raw(peer.id));
     peer.clock.add_echo(packet, now);
   }
   if (!address_.empty() && peer.address.empty()) packet.set_pace_us(wanted_gap_ / 1us);
@@ -302,6 +313,10 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   traffic_.packets_received++;
   traffic_.bytes_received += bytes.size();
   LinkState& state = links_[from];
+  if (!foreign && is_misdirected(state, now)) {
+    reject(from, "a packet by way of another server's address");
+    return nullptr;
+  }
   if (is_restricted) {
     if (!state.restricted) state.restricted = *principal;
     state.aliases.apply(*principal, packet);
@@ -337,6 +352,17 @@ void Transport::hear_signal(Peer& peer) {
   peer.wanted_gap = flow::wanted_gap(peer.path.signal(*peer.packet_at));
   // A client's word must not make a server seem slow.
   if (unexplained && !peer.address.empty()) meter_.note_unexplained_delay(*unexplained);
+}
+
+// Either end can tell. The dialler may never hear anything on the link, so it names the recipient.
+// But a client cannot do that, and an older server does not look.
+bool Transport::is_misdirected(LinkState& state, Instant now) {
+  const pb::Packet& packet = incoming_.packet();
+  if (packet.recipient() != 0 && PeerId{packet.recipient()} != self_) return true;
+  if (state.dialled == kNobody || state.dialled == PeerId{packet.sender()}) return false;
+  if (!peer_for(state.dialled).is_advertised) return false;
+  state.misdirected_since = std::min(state.misdirected_since, now);
+  return now - state.misdirected_since >= kMisdirectedLife;
 }
 
 // Only servers stamp their packets with the time.

@@ -4,6 +4,10 @@
 // A server is dialled when there is first something for it; a client can be reached only over a
 // link that it opened. Messages for a peer that cannot be reached are dropped.
 //
+// A stale host name may lead to another server than the one that was dialled. Such a link is
+// closed, so that the name is looked up again. That holds for the addresses in the directory. Any
+// other address may be an alias, and is good for whoever answers.
+//
 // A continuation arrives at most once, even if a link repeats its packet. Otherwise one copy could
 // be rejected, and its caller told so, while the other took effect. All other messages are safe to
 // repeat.
@@ -71,6 +75,8 @@ class Transport {
 
   // Makes a server reachable.
   PeerId introduce(const std::string& address);
+  // The same for the address that the server advertises, at which no other may answer.
+  PeerId introduce_advertised(const std::string& address);
   // "" unless the peer is a known server.
   const std::string& address_of(PeerId peer) const;
   // The link that messages for a peer will take, dialled if need be; kNoLink if they would be
@@ -155,6 +161,7 @@ class Transport {
   struct Peer {
     PeerId id;
     std::string address;
+    bool is_advertised = false;
     LinkId dialled = kNoLink;
     LinkId accepted = kNoLink;
     Instant redial_at{};
@@ -179,6 +186,8 @@ class Transport {
   struct LinkState {
     PeerId dialled = kNobody;
     PeerId heard = kNobody;
+    // When the wrong server first answered.
+    Instant misdirected_since = kNever;
     // Who is at the other end, if it has a certificate that is not a server's.
     std::optional<Principal> restricted;
     Aliases aliases;
@@ -189,6 +198,7 @@ class Transport {
 
   bool is_permitted(LinkId from, const Principal& principal, std::string_view bytes);
   bool is_from_outdated_server() const;
+  bool is_misdirected(LinkState& state, Instant now);
   void detach(PeerId id, LinkId link);
   Peer& peer_for(PeerId id);
   const Peer* find(PeerId id) const;

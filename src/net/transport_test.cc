@@ -350,5 +350,45 @@ TEST_F(TransportTest, OneWildClockDoesNotMoveTheMedian) {
   EXPECT_EQ(transport.wall_clock_of(server), std::nullopt);
 }
 
+// The name of b:1 is stale, and leads to c:1.
+class StaleName : public TransportTest {
+ protected:
+  FakeNetwork wrong_network;
+  Transport wrong{wrong_network, clock, server_id("c:1"), "c:1"};
+};
+
+TEST_F(StaleName, TheServerThatItLeadsToClosesTheLink) {
+  transport.introduce_advertised("b:1");
+  send_to(server);
+  EXPECT_EQ(wrong.open(kAccepted, network.sent.back()), nullptr);
+  EXPECT_THAT(wrong_network.closed, ElementsAre(kAccepted));
+
+  Transport right{wrong_network, clock, server, "b:1"};
+  EXPECT_NE(right.open(kAccepted, network.sent.back()), nullptr);
+  transport.open(kDialled, packet_from(server));
+  send_to(server);
+  EXPECT_EQ(network.last_sent.recipient(), 0);
+}
+
+TEST_F(StaleName, ADiallerThatKeepsHearingTheWrongServerDialsAgain) {
+  Transport client{network, clock, kClient};
+  client.connect(client.introduce_advertised("b:1"));
+  EXPECT_NE(client.open(kDialled, packet_from(wrong.self())), nullptr);
+  clock.elapsed += 2s;
+  EXPECT_EQ(client.open(kDialled, packet_from(wrong.self())), nullptr);
+  EXPECT_THAT(network.closed, ElementsAre(kDialled));
+  clock.elapsed += 10s;
+  client.connect(server);
+  EXPECT_THAT(network.dialled, ElementsAre("b:1", "b:1"));
+}
+
+TEST_F(StaleName, AnAddressThatIsNotInTheDirectoryMayBeAnAlias) {
+  send_to(server);
+  EXPECT_NE(wrong.open(kAccepted, network.sent.back()), nullptr);
+  for (int packet = 0; packet < 3; packet++, clock.elapsed += 2s) {
+    EXPECT_NE(transport.open(kDialled, packet_from(wrong.self())), nullptr);
+  }
+}
+
 }  // namespace
 }  // namespace roamtree::net

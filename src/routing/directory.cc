@@ -26,7 +26,7 @@ bool Directory::update(pb::Directory directory) {
 
   servers_.clear();
   for (const pb::Directory::Server& server : directory_.servers()) {
-    servers_.push_back(transport_.introduce(server.address()));
+    servers_.push_back(transport_.introduce_advertised(server.address()));
   }
   absl::flat_hash_map<GroupId, Group> groups;
   for (const pb::Directory::Group& listed : directory_.groups()) {
