@@ -26,13 +26,14 @@ struct Row {
   bool operator==(const Row&) const = default;
 };
 
-// A row whose bytes belong to something else. Convert it to a Row to keep it.
+// A row whose bytes belong to something else. To keep it, write `Row(view)`. That conversion is
+// explicit, since a `const Row&` would otherwise bind to a temporary copy, and soon dangle.
 struct RowView {
   std::string_view key;
   std::string_view value;
   std::optional<WallTime> expires_at;
 
-  operator Row() const { return {std::string(key), std::string(value), expires_at}; }
+  explicit operator Row() const { return {std::string(key), std::string(value), expires_at}; }
   bool operator==(const RowView&) const = default;
 };
 
@@ -48,17 +49,21 @@ class Rows {
     for (const Row& row : rows) push_back({row.key, row.value, row.expires_at});
   }
   Rows(std::initializer_list<Row> rows) : Rows(std::vector<Row>(rows)) {}
-  operator std::vector<Row>() const;
+  explicit operator std::vector<Row>() const;
 
   size_t size() const { return entries_.size(); }
   bool empty() const { return entries_.empty(); }
-  RowView operator[](size_t index) const {
+  RowView operator[](size_t index) const& {
     const Entry& entry = entries_[index];
     const char* key = bytes_.data() + entry.offset;
     return {{key, entry.key_size}, {key + entry.key_size, entry.value_size}, entry.expires_at};
   }
-  RowView front() const { return (*this)[0]; }
-  RowView back() const { return (*this)[size() - 1]; }
+  RowView front() const& { return (*this)[0]; }
+  RowView back() const& { return (*this)[size() - 1]; }
+  // A view into a temporary would dangle. Give the Result a name first.
+  RowView operator[](size_t index) const&& = delete;
+  RowView front() const&& = delete;
+  RowView back() const&& = delete;
   const_iterator begin() const;
   const_iterator end() const;
 

@@ -135,7 +135,7 @@ void for_each_row(Client& client, const ScanRequest& request,
   for (uint64_t wanted = request.limit; wanted > 0; wanted -= page.limit) {
     page.limit = std::min(wanted, kPageRows);
     const Result result = client.scan(page);
-    for (const RowView row : result.rows) use(row);
+    for (const RowView row : result.rows) use(Row(row));
     if (!result.ok()) throw Failure(result.outcome, result.message);
     if (result.rows.size() < page.limit || !advance(page, result.rows.back().key)) return;
   }
