@@ -35,6 +35,9 @@ struct RowView {
 
   explicit operator Row() const { return {std::string(key), std::string(value), expires_at}; }
   bool operator==(const RowView&) const = default;
+  bool operator==(const Row& row) const {
+    return *this == RowView{row.key, row.value, row.expires_at};
+  }
 };
 
 // A sequence of rows whose bytes share one buffer, so that a row costs no allocation of its own.

@@ -31,9 +31,11 @@ TEST(Rows, AViewSurvivesAMoveHoweverShortItIs) {
 }
 
 template <typename Sequence>
-constexpr bool kGivesARow = requires { std::declval<Sequence>()[0]; } ||
-                            requires { std::declval<Sequence>().front(); } ||
-                            requires { std::declval<Sequence>().back(); };
+constexpr bool kGivesARow = requires {
+  std::declval<Sequence>()[0];
+}
+|| requires { std::declval<Sequence>().front(); }
+|| requires { std::declval<Sequence>().back(); };
 
 // Each of these was correct while a scan returned a vector of Row.
 TEST(Rows, CodeThatWouldReadFreedMemoryDoesNotCompile) {

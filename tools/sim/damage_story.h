@@ -48,7 +48,7 @@ class Site {
     const Result all = cluster.add_client().scan({});
     EXPECT_TRUE(all.ok()) << all.message;
     std::map<std::string, std::string> found;
-    for (const Row& row : all.rows) found[row.key] = row.value;
+    for (const RowView row : all.rows) found[std::string(row.key)] = row.value;
     EXPECT_EQ(found, rows);
   }
 

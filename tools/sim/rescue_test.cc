@@ -16,7 +16,7 @@ Rows rows_of(SimulatedClient& client) {
   const Result all = client.scan({});
   EXPECT_TRUE(all.ok()) << all.message;
   Rows rows;
-  for (const Row& row : all.rows) rows[row.key] = row.value;
+  for (const RowView row : all.rows) rows[std::string(row.key)] = row.value;
   return rows;
 }
 

@@ -144,7 +144,8 @@ class Simulation {
     });
     std::set<std::string> ending;
     WallTime latest = cluster_.right_time();
-    for (const Row row : last_scan->result.rows) {
+    for (const RowView view : last_scan->result.rows) {
+      const Row row(view);
       if (row.expires_at.has_value() != holds.contains(row.value)) return misdated(row);
       if (row.expires_at) ending.insert(row.value);
       latest = std::max(latest, row.expires_at.value_or(latest));
@@ -160,7 +161,8 @@ class Simulation {
   std::string scan_after_holds(const std::set<std::string>& holds,
                                const std::set<std::string>& ended) {
     std::string failure = demand_answers({{.kind = Kind::kScan, .scan = {.timeout = kCallLimit}}});
-    for (const Row row : cluster_.history().calls.back().result.rows) {
+    for (const RowView view : cluster_.history().calls.back().result.rows) {
+      const Row row(view);
       if (ended.contains(row.value)) return fmt::format("Key {} outlived its time.", row.key);
       if (row.expires_at.has_value() != holds.contains(row.value)) return misdated(row);
     }
