@@ -8,7 +8,7 @@ import subprocess
 import pytest
 import redis
 from gateway import encode
-from harness import TIMEOUT_S, ROOT, lines
+from harness import PATIENTLY, TIMEOUT_S, ROOT, lines
 
 
 def test_redis_cli(cluster, gateway, key):
@@ -84,6 +84,35 @@ def test_phpredis_scans_every_key_though_it_keeps_a_cursor_in_a_signed_integer(c
         ["php", ROOT / "tests" / "phpredis_client.php", str(gateway.port), key], text=True,
         timeout=TIMEOUT_S)
     assert output.splitlines() == keys
+
+
+@pytest.mark.parametrize("fault", ["restart", "outage", "hscan", "long-cursors"])
+def test_phpredis_notices_that_a_scan_failed_and_keeps_its_place(new_cluster, new_gateway, fault):
+    cluster = new_cluster()
+    keys = [f"a-seat-with-a-long-name-{number:03}" for number in range(300)]
+    cluster("load", "-", *PATIENTLY, stdin=lines((each.encode(), each.encode()) for each in keys))
+    gateway = new_gateway(cluster, *(["--long-cursors"] if fault == "long-cursors" else []))
+    with subprocess.Popen(["php", ROOT / "tests" / "phpredis_failed_scan.php", str(gateway.port),
+                           fault, "a-seat", *keys[:4]], text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as php:
+        assert php.stdout.readline() == "first page\n"
+        if fault == "restart":
+            gateway.kill()
+            gateway.start()
+        if fault == "outage":
+            cluster.kill(0, 1, 2)
+        print(file=php.stdin, flush=True)
+        ending = php.stdout.readline()
+        cluster.up()
+        values = php.communicate("\n", timeout=TIMEOUT_S)[0].splitlines()
+    assert (ending, values) == ("threw\n", keys[:4])
+
+
+def test_redis_py_notices_that_a_scan_failed(gateway, key):
+    client = gateway.redis()
+    with pytest.raises(redis.ConnectionError):
+        client.scan(12345)
+    assert client.get(key) is None
 
 
 @pytest.mark.parametrize("version, least_node", [(5, 12), (6, 20)])

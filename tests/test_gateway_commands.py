@@ -124,10 +124,16 @@ def test_a_cursor_fits_a_double_and_is_refused_by_a_process_that_did_not_make_it
     cursor, _ = here.wire()("SCAN", 0, *page)
     assert int(float(cursor)) == int(cursor)
     assert here.wire()("SCAN", cursor, *page)[1] == [key + "b"]
-    assert "invalid cursor" in there.wire()("SCAN", cursor, *page)
+    assert "invalid cursor" in there.wire()("scan", cursor, *page)
     here.kill()
     here.start()
-    assert "invalid cursor" in here.wire()("SCAN", cursor, *page)
+    assert "invalid cursor" in here.wire()("scan", cursor, *page)
+    # In capitals, it may come from phpredis, which only notices a broken connection.
+    for gateway in (here, there):
+        wire = gateway.wire()
+        wire.send(("SCAN", cursor, *page))
+        array, length, error = wire.replies.read().split(b"\r\n", 2)
+        assert array == b"*2" and len(error) < int(length[1:]) and b"invalid cursor" in error
 
 
 def test_the_longest_keys_and_values_pass_and_longer_change_nothing(gateway, key):

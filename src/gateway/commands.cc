@@ -1,6 +1,7 @@
 #include "gateway/commands.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -91,6 +92,24 @@ void reject_browsers(std::string_view name, Context& context) {
   throw Rejection("ERR This port speaks the Redis protocol, and not HTTP.");
 }
 
+// phpredis does not understand an error in reply to a scan. It ends the scan as if that were
+// complete, and takes the error's text for the next command's reply. It does not name itself, but
+// it speaks only RESP2, and always sends a scan in this form.
+bool may_be_a_scan_of_phpredis(const Words& words, const Context& context) {
+  const std::string& name = words.front();
+  const bool has_key = name == "HSCAN" || name == "SSCAN" || name == "ZSCAN";
+  if ((!has_key && name != "SCAN") || context.protocol != Protocol::kResp2) return false;
+  const size_t options = has_key ? 3 : 2;
+  if (words.size() < options || (words.size() - options) % 2 != 0) return false;
+  for (size_t option = options; option < words.size(); option += 2) {
+    if (words[option] == "COUNT" && words[option + 1] == "0") return false;
+  }
+  int64_t signed_cursor = 0;
+  uint64_t unsigned_cursor = 0;
+  return absl::SimpleAtoi(words[options - 1], &signed_cursor) ||
+         absl::SimpleAtoi(words[options - 1], &unsigned_cursor);
+}
+
 void check_access(const Command& command, const Context& context) {
   if (command.access != kWrite) return;
   if (context.read_only) throw Rejection("NOPERM This connection's certificate is read-only.");
@@ -129,15 +148,17 @@ Job plan_next_command(Arguments& arguments, Context& context) {
 }
 
 Job plan(Words words, Context& context) {
+  const bool fails_by_closing = may_be_a_scan_of_phpredis(words, context);
   Arguments arguments(std::move(words));
   try {
     Job job = plan_next_command(arguments, context);
+    job.fails_by_closing = fails_by_closing;
     if (job.calls.empty()) return job;
     job.runs_alone =
         context.overlap == Overlap::kNone || (context.overlap == Overlap::kReads && job.is_write());
     return job;
   } catch (const Rejection& rejection) {
-    return {.reply = reply::error(rejection.what())};
+    return {.reply = reply::error(rejection.what()), .fails_by_closing = fails_by_closing};
   }
 }
 

@@ -51,7 +51,9 @@ class Conversation {
   size_t buffered_bytes() const { return reader_.bytes() + pipeline_.bytes() + output_.capacity(); }
 
  private:
-  bool is_closing() const { return context_.closing || pipeline_.is_in_doubt(); }
+  bool is_closing() const {
+    return context_.closing || pipeline_.is_in_doubt() || pipeline_.is_broken_off();
+  }
   bool is_reading() const { return !is_closing() && !pipeline_.is_full(); }
   void read_commands();
 

@@ -83,6 +83,26 @@ TEST_F(ConversationTest, APageThatIsCostlyToMatchEndsEarlyAndTheNextGoesOnFromTh
   EXPECT_THAT(running(), ElementsAre(successor_of(std::string(kMaxKeyBytes, 'K'))));
 }
 
+TEST_F(ConversationTest, AScanThatMayComeFromPhpredisFailsByEndingTheConnection) {
+  send("GET a\nSCAN 0 MATCH b*\nGET c\nSET d 1\n");
+  answer("c", {.value = "C"});
+  answer("b", {.outcome = Outcome::kRefused, .message = "Down."});
+  answer("a", {.value = "A"});
+  EXPECT_EQ(replies(), "$1\r\nA\r\n*2\r\n$17\r\n-REFUSED Down.\r\n");
+  EXPECT_THAT(running(), IsEmpty());
+  EXPECT_TRUE(conversation.is_over());
+}
+
+TEST_F(ConversationTest, OtherClientsAreToldWhyTheirScanFailed) {
+  send("scan 7\n");
+  EXPECT_THAT(replies(), StartsWith("-ERR invalid cursor"));
+  send("HELLO 3\n");
+  replies();
+  send("SCAN 7\n");
+  EXPECT_THAT(replies(), StartsWith("-ERR invalid cursor"));
+  EXPECT_FALSE(conversation.is_over());
+}
+
 TEST_F(ConversationTest, ReadsOverlapButAWriteRunsAlone) {
   send("GET a\nGET b\nSET c 1\nSET d 2\nGET e\nECHO x\n");
   EXPECT_THAT(running(), ElementsAre("a", "b"));

@@ -46,6 +46,8 @@ struct Job {
   std::string reply;
   // Whether the job waits for the jobs before it, and those after it wait for it.
   bool runs_alone = false;
+  // Whether an error must end the connection, since the client might not take it for one.
+  bool fails_by_closing = false;
 
   bool is_write() const { return !calls.empty() && calls.front().is_write(); }
 };

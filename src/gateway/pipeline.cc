@@ -39,10 +39,16 @@ std::string reply_to(const Job& job, std::span<const Result> results) {
   return reply::error((bad != nullptr ? "ERR " : "REFUSED ") + failed->message);
 }
 
+// Begins a page of a scan, and stops short in the middle of its cursor. Every client takes that for
+// a broken connection. The error's text is there for a person who looks at the bytes.
+std::string cut_short(std::string_view error) {
+  return fmt::format("{}${}\r\n{}", reply::array(2), error.size() + 1, error);
+}
+
 }  // namespace
 
 void Pipeline::add(Job job, size_t bytes) {
-  RT_CHECK(!in_doubt_);
+  RT_CHECK(!in_doubt_ && !broken_off_);
   Entry entry{.bytes = bytes + job.reply.size(), .results_missing = job.calls.size()};
   for (const Call& call : job.calls) {
     entry.rows += call.kind == Call::Kind::kScan ? call.scan.limit : 1;
@@ -117,7 +123,8 @@ void Pipeline::refuse_waiting(std::string_view reason) {
   for (Entry& entry : entries_ | std::views::drop(started_)) {
     if (entry.job.calls.empty()) continue;
     entry = {.job = {.reply = reply::error(fmt::format("REFUSED Not run, because {}.", reason)),
-                     .runs_alone = entry.job.runs_alone},
+                     .runs_alone = entry.job.runs_alone,
+                     .fails_by_closing = entry.job.fails_by_closing},
              .bytes = entry.bytes};
   }
 }
@@ -130,6 +137,12 @@ void Pipeline::discard_replies() {
 void Pipeline::take_replies(std::string& output) {
   for (; started_ > 0 && entries_.front().results_missing == 0; started_--) {
     const Entry& entry = entries_.front();
+    if (entry.job.fails_by_closing && entry.job.reply.starts_with('-')) {
+      output += cut_short(entry.job.reply);
+      broken_off_ = true;
+      refuse_waiting("a scan has failed");
+      discard_replies();
+    }
     output += entry.job.reply;
     bytes_ -= entry.bytes;
     rows_ -= entry.rows;

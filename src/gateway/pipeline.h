@@ -4,6 +4,7 @@
 // - Jobs start in order, and replies leave in order.
 // - Two running jobs never touch the same key, and no job overlaps one that runs alone.
 // - No job starts after a write has ended in "unknown", since that write might yet come after it.
+// - No reply follows the error of a job that fails by closing.
 // - While the gateway's budget of rows is spent, a job starts only if it is for one key and nothing
 //   else of this connection's is running. So no connection can stop the simple commands of another.
 #pragma once
@@ -52,6 +53,8 @@ class Pipeline {
   bool is_empty() const { return entries_.empty(); }
   // Whether a write has ended in "unknown". Add no job after that.
   bool is_in_doubt() const { return in_doubt_; }
+  // Whether a job has failed by closing. Add no job after that either.
+  bool is_broken_off() const { return broken_off_; }
   bool has_calls_in_flight() const { return running_ > 0; }
   bool waits_for_budget() const { return started_ < entries_.size() && budget_.is_spent(); }
   // The size of the commands held, and of the replies that wait for their turn.
@@ -85,6 +88,7 @@ class Pipeline {
   // The key ranges of the running jobs, which are disjoint, as a map from low end to high end.
   absl::btree_map<std::string, std::string> busy_;
   bool in_doubt_ = false;
+  bool broken_off_ = false;
   bool discards_replies_ = false;
 };
 
