@@ -6,10 +6,8 @@
 
 #include <cstring>
 #include <fstream>
-#include <set>
 #include <sstream>
 
-#include "bench/target.h"
 #include "check/checker.h"
 #include "check/history_file.h"
 
@@ -19,38 +17,52 @@ namespace {
 // Long enough for a cluster to come back from the faults of a test.
 constexpr Duration kFinalReadTimeout = 60s;
 constexpr size_t kFinalReadsInFlight = 1'000;
+constexpr Duration kRetryPause = 50ms;
 
-std::vector<check::Call> read_finally(const Settings& settings, const check::History& history) {
-  std::set<std::string_view> written;
-  for (const check::Call& call : history.calls) {
-    if (call.kind != check::Kind::kGet && call.kind != check::Kind::kScan) written.insert(call.key);
-  }
-  std::vector<check::Call> reads;
-  reads.reserve(written.size());
-  size_t in_flight = 0;
-  bool failed = false;
-  const std::unique_ptr<Target> target = connect(settings);
-  for (const std::string_view key : written) {
-    while (in_flight >= kFinalReadsInFlight) target->run_until(now() + 1ms);
-    // One missing read fails the audit; there is no need to wait out the rest.
-    if (failed) break;
-    ++in_flight;
-    check::Call& read = reads.emplace_back(check::Call{.client = settings.workload.clients,
-                                                       .start = now(),
-                                                       .key = std::string(key),
-                                                       .final = true});
-    target->start({.key = read.key, .timeout = kFinalReadTimeout}, [&](Result result) {
-      failed |= !result.ok() && result.outcome != Outcome::kNo;
-      read.end = now();
-      read.result = std::move(result);
-      --in_flight;
-    });
-  }
-  while (in_flight > 0) target->run_until(now() + 1ms);
-  return reads;
+bool is_answered(const check::Call& read) {
+  return read.result.ok() || read.result.outcome == Outcome::kNo;
 }
 
 }  // namespace
+
+std::vector<check::Call> read_finally(Target& target, const std::set<std::string_view>& keys,
+                                      uint32_t client, Duration timeout) {
+  std::vector<check::Call> reads;
+  reads.reserve(keys.size());
+  size_t unfinished = 0;
+  std::vector<check::Call*> refused;
+  bool failed = false;
+  const auto send = [&](check::Call* read) {
+    const Instant deadline = read->start + timeout;
+    const Duration left = std::max<Duration>(deadline - now(), kRetryPause);
+    target.start({.key = read->key, .timeout = left}, [&, read, deadline](Result result) {
+      read->end = now();
+      read->result = std::move(result);
+      if (read->result.outcome == Outcome::kRefused && now() < deadline) {
+        refused.push_back(read);
+        return;
+      }
+      failed |= !is_answered(*read);
+      --unfinished;
+    });
+  };
+  const auto wait_for_fewer_than = [&](size_t most) {
+    while (unfinished >= most) {
+      target.run_until(now() + (refused.empty() ? 1ms : kRetryPause));
+      for (check::Call* read : std::exchange(refused, {})) send(read);
+    }
+  };
+  for (const std::string_view key : keys) {
+    wait_for_fewer_than(kFinalReadsInFlight);
+    // One missing read fails the audit; there is no need to wait out the rest.
+    if (failed) break;
+    ++unfinished;
+    send(&reads.emplace_back(
+        check::Call{.client = client, .start = now(), .key = std::string(key), .final = true}));
+  }
+  wait_for_fewer_than(1);
+  return reads;
+}
 
 HistoryFile::HistoryFile(const std::string& path)
     : file_(path.empty() ? std::tmpfile() : std::fopen(path.c_str(), "w"), std::fclose) {
@@ -81,7 +93,16 @@ check::History HistoryFile::read() const {
 
 size_t finish_audit(const Settings& settings, const HistoryFile& file, Tally& tally) {
   check::History history = file.read();
-  for (check::Call& read : read_finally(settings, history)) {
+  std::set<std::string_view> written;
+  for (const check::Call& call : history.calls) {
+    if (call.kind != check::Kind::kGet && call.kind != check::Kind::kScan) written.insert(call.key);
+  }
+  std::optional<Result> unanswered;
+  for (check::Call& read :
+       read_finally(*connect(settings), written, settings.workload.clients, kFinalReadTimeout)) {
+    // The checker would take a final read that failed for a lost write.
+    read.final = is_answered(read);
+    if (!read.final) unanswered = read.result;
     file.append(check::to_line(read));
     history.calls.push_back(std::move(read));
   }
@@ -89,6 +110,10 @@ size_t finish_audit(const Settings& settings, const HistoryFile& file, Tally& ta
   tally.wrong_answers += verdict.violations.size();
   if (!verdict.ok()) {
     tally.examples.insert(tally.examples.begin(), describe(verdict.violations.front(), history));
+  }
+  if (unanswered && tally.wrong_answers == 0) {
+    throw Failure(unanswered->outcome,
+                  "The audit is incomplete, since a key could not be read. " + unanswered->message);
   }
   return history.calls.size();
 }
