@@ -56,7 +56,7 @@ def test_holds_end_while_the_cluster_is_down(new_cluster):
     cluster.kill(0, 1, 2)
     time.sleep(1.2)
     cluster.up()
-    assert cluster("dump").stdout == "long\tv\n"
+    assert cluster("scan").stdout == "long\tv\n"
     assert seconds_left(cluster, "long") < HOUR_S - 1
 
 

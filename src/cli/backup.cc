@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <filesystem>
-#include <fstream>
 #include <memory>
 
 #include "cli/backup_file.h"
@@ -12,6 +11,7 @@
 #include "cli/load.h"
 #include "cli/records.h"
 #include "cli/terminal.h"
+#include "net/socket.h"
 #include "store/file.h"
 
 namespace roamtree::cli {
@@ -23,49 +23,55 @@ void require(const store::Status& status) {
   if (!status.ok()) throw Failure(Outcome::kBadInput, status.sentence);
 }
 
-// The backup's file. It is written under another name, and renamed once it is whole and durable. A
-// pipe or a device cannot be replaced, and is written in place.
+// The backup's file. It is written under a name that no other backup can have, and renamed once it
+// is whole and durable. It holds every row, so only its owner may read it. A pipe or a device
+// cannot be replaced, and is written in place.
 class Output {
  public:
-  explicit Output(const fs::path& path)
-      : in_place_(fs::exists(path) && !fs::is_regular_file(path)),
-        path_(in_place_ ? path : fs::weakly_canonical(fs::absolute(path))),
-        draft_(in_place_ ? path_.string() : fmt::format("{}.partial-{}", path_.string(), getpid())),
-        file_(draft_, std::ios::binary) {
-    check();
+  explicit Output(const fs::path& path) : path_(path) {
+    if (fs::exists(path) && !fs::is_regular_file(path)) {
+      file_ = net::Descriptor(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+      check(static_cast<bool>(file_));
+      return;
+    }
+    path_ = fs::weakly_canonical(fs::absolute(path));
+    std::string draft = path_.string() + ".partial-XXXXXX";
+    file_ = net::Descriptor(mkostemp(draft.data(), O_CLOEXEC));
+    check(static_cast<bool>(file_));
+    draft_ = draft;
   }
   Output(const Output&) = delete;
   ~Output() {
     std::error_code ignored;
-    if (!in_place_) fs::remove(draft_, ignored);
+    if (!draft_.empty()) fs::remove(draft_, ignored);
   }
 
-  void write(std::string_view bytes) {
-    file_ << bytes;
-    check();
+  void write(std::string_view bytes) const {
+    while (!bytes.empty()) {
+      const ssize_t written = ::write(file_.get(), bytes.data(), bytes.size());
+      check(written > 0 || errno == EINTR);
+      if (written > 0) bytes.remove_prefix(written);
+    }
   }
 
   void commit() {
-    file_.close();
-    check();
-    if (in_place_) return;
-    const store::Result<store::File> written = store::File::open(draft_, O_RDONLY);
-    require(written.status);
-    require(written.value.sync());
+    if (draft_.empty()) return;
+    check(fsync(file_.get()) == 0);
     require(store::rename_file(draft_, path_));
+    draft_.clear();
   }
 
  private:
-  void check() const {
-    if (file_) return;
+  void check(bool succeeded) const {
+    if (succeeded) return;
     throw bad_input("Cannot write {} ({}); put the backup somewhere else.", path_.string(),
                     std::generic_category().message(errno));
   }
 
-  const bool in_place_;
-  const fs::path path_;
-  const fs::path draft_;
-  std::ofstream file_;
+  fs::path path_;
+  // Empty if there is none to remove.
+  fs::path draft_;
+  net::Descriptor file_;
 };
 
 uint64_t write_rows(Client& client, BackupWriter::Sink sink) {
@@ -91,7 +97,8 @@ void backup(Client& client, const std::string& path) {
   const uint64_t count = write_rows(client, [&](std::string_view bytes) { output.write(bytes); });
   output.commit();
   // Not on standard output, which the path may lead to.
-  fmt::print(stderr, "Backed up {} rows, each as it was when read: not a point in time.\n", count);
+  print_aside(
+      fmt::format("Backed up {} rows, each as it was when read: not a point in time.\n", count));
 }
 
 void restore(Client& client, const std::string& path) {

@@ -3,6 +3,7 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <iostream>
 
 #include "base/keys.h"
@@ -30,6 +31,35 @@ Failure usage(const CLI::App& app, std::string_view problem) {
                    chosen.empty() ? "" : chosen.front()->get_name() + " ");
 }
 
+bool takes_a_value(const CLI::App& app, const std::string& flag) {
+  if (!flag.starts_with("--")) return false;
+  const CLI::Option* option = app.get_option_no_throw(flag);
+  if (option != nullptr && option->get_items_expected_max() > 0) return true;
+  return std::ranges::any_of(app.get_subcommands({}), [&](const CLI::App* command) {
+    return takes_a_value(*command, flag);
+  });
+}
+
+// The arguments, last first, as CLI11 wants them. It would take whatever follows `--flag=` for that
+// flag's value, so the empty value is made an argument of its own.
+std::vector<std::string> arguments_for(const CLI::App& app, int argc, const char* const* argv) {
+  std::vector<std::string> arguments;
+  bool flags_have_ended = false;
+  for (int i = 1; i < argc; i++) {
+    std::string& word = arguments.emplace_back(argv[i]);
+    flags_have_ended |= word == "--";
+    if (flags_have_ended) continue;
+    if (word.ends_with('=') && takes_a_value(app, word.substr(0, word.size() - 1))) {
+      word.pop_back();
+      arguments.emplace_back();
+    } else if (takes_a_value(app, word) && i + 1 < argc) {
+      arguments.emplace_back(argv[++i]);
+    }
+  }
+  std::ranges::reverse(arguments);
+  return arguments;
+}
+
 // CLI11 runs the chosen command as the last step of parsing.
 void parse_and_run(int argc, const char* const* argv) {
   ClusterFlags cluster;
@@ -43,7 +73,7 @@ void parse_and_run(int argc, const char* const* argv) {
   app.footer(kFooter);
 
   try {
-    app.parse(argc, argv);
+    app.parse(arguments_for(app, argc, argv));
   } catch (const CLI::Success& help_or_version) {
     app.exit(help_or_version);
     return;
@@ -57,13 +87,14 @@ void parse_and_run(int argc, const char* const* argv) {
 
 int report(const Failure& failure) {
   std::fflush(stdout);
-  fmt::print(stderr, "{}\n", failure.what());
+  print_aside(fmt::format("{}\n", failure.what()));
   return failure.exit_code;
 }
 
 }  // namespace
 
 int run(int argc, const char* const* argv) {
+  reserve_standard_streams();
   std::ios::sync_with_stdio(false);
   spdlog::set_default_logger(spdlog::stderr_color_mt("roamtree"));
   try {

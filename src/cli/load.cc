@@ -1,6 +1,7 @@
 #include "cli/load.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@
 #include "cli/failure.h"
 #include "cli/row_text.h"
 #include "cli/terminal.h"
+#include "client/call.h"
 
 namespace roamtree::cli {
 namespace {
@@ -94,15 +96,6 @@ std::fstream open_spool() {
   return spool;
 }
 
-uint64_t count_rows(const RowSource& next_row) {
-  ProgressLine progress;
-  uint64_t count = 0;
-  while (next_row()) {
-    if (++count % kRowsPerProgress == 0) progress.show(fmt::format("Checked {} rows", count));
-  }
-  return count;
-}
-
 std::vector<Row> read_batch(const RowSource& next_row) {
   std::vector<Row> rows;
   for (size_t bytes = 0; bytes < kBatchBytes;) {
@@ -114,21 +107,65 @@ std::vector<Row> read_batch(const RowSource& next_row) {
   return rows;
 }
 
-uint64_t store_rows(Client& client, const RowSource& next_row, uint64_t count) {
+size_t hash_of(const std::vector<Row>& rows) {
+  size_t hash = 0;
+  for (const Row& row : rows) {
+    hash = absl::HashOf(hash, row.key, row.value, client::expiry_ms(row.expires_at));
+  }
+  return hash;
+}
+
+// What the first reading of the input found, so that the second stores nothing else.
+struct CheckedInput {
+  uint64_t rows = 0;
+  std::vector<size_t> batch_hashes;
+};
+
+CheckedInput check_rows(const RowSource& next_row) {
+  ProgressLine progress;
+  CheckedInput checked;
+  for (auto rows = read_batch(next_row); !rows.empty(); rows = read_batch(next_row)) {
+    checked.rows += rows.size();
+    checked.batch_hashes.push_back(hash_of(rows));
+    progress.show(fmt::format("Checked {} rows", checked.rows));
+  }
+  return checked;
+}
+
+// Empty unless the batch can be read, and is what it was before.
+std::vector<Row> read_batch_again(const RowSource& next_row, size_t hash) {
+  try {
+    std::vector<Row> rows = read_batch(next_row);
+    if (hash_of(rows) == hash) return rows;
+  } catch (const Failure&) {
+    // Its outcome would say that nothing has changed.
+  }
+  return {};
+}
+
+uint64_t store_rows(Client& client, const RowSource& next_row, const CheckedInput& checked,
+                    const std::string& name) {
   ProgressLine progress;
   Pipeline pipeline(client);
-  for (auto rows = read_batch(next_row); !rows.empty(); rows = read_batch(next_row)) {
+  for (const size_t hash : checked.batch_hashes) {
+    std::vector<Row> rows = read_batch_again(next_row, hash);
+    if (rows.empty()) break;
     pipeline.send(std::move(rows));
-    progress.show(fmt::format("Stored {} of {} rows", pipeline.stored(), count));
+    progress.show(fmt::format("Stored {} of {} rows", pipeline.stored(), checked.rows));
   }
   pipeline.finish();
-  return pipeline.stored();
+  if (pipeline.stored() == checked.rows) return checked.rows;
+  throw Failure(
+      pipeline.stored() == 0 ? Outcome::kBadInput : Outcome::kUnknown,
+      fmt::format("Only the first {} of {} rows were stored, since {} changed or could no "
+                  "longer be read; run this again on a file that nothing is writing.",
+                  pipeline.stored(), checked.rows, name));
 }
 
 RowSource read_lines(std::istream& input, const std::string& name, std::ostream* copy) {
   return [reader = RowReader(input, name), copy]() mutable {
     std::optional<Row> row = reader.next();
-    if (row && copy != nullptr) *copy << format_row(*row);
+    if (row && copy != nullptr) *copy << format_row_with_expiry(*row);
     return row;
   };
 }
@@ -151,15 +188,15 @@ uint64_t check_and_store(Client& client, const std::string& path, const RowForma
   // What can be read only once is copied while it is checked.
   const bool spooled = from_stdin || !std::filesystem::is_regular_file(path);
   std::fstream spool = spooled ? open_spool() : std::fstream();
-  const uint64_t count = count_rows(format(input, name, spooled ? &spool : nullptr));
+  const CheckedInput checked = check_rows(format(input, name, spooled ? &spool : nullptr));
   if (spooled && !spool.flush()) {
     throw bad_input("Cannot keep a copy of the input; set TMPDIR to a folder with more room.");
   }
 
-  std::istream& checked = spooled ? spool : input;
-  checked.clear();
-  checked.seekg(0);
-  return store_rows(client, format(checked, name, nullptr), count);
+  std::istream& again = spooled ? spool : input;
+  again.clear();
+  again.seekg(0);
+  return store_rows(client, format(again, name, nullptr), checked, name);
 }
 
 }  // namespace roamtree::cli

@@ -20,7 +20,8 @@ using RowSource = std::function<std::optional<Row>()>;
 using RowFormat =
     std::function<RowSource(std::istream& input, const std::string& name, std::ostream* copy)>;
 
-// Reads the file to its end, and only then again to store it. Returns the number of rows.
+// Reads the file to its end, and only then again to store it. It stores no row that differs from
+// the first reading. Returns the number of rows.
 uint64_t check_and_store(Client& client, const std::string& path, const RowFormat& format);
 
 }  // namespace roamtree::cli

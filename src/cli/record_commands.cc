@@ -68,8 +68,8 @@ void add_key_commands(CLI::App& app, ClusterFlags& cluster) {
 
 void add_scan_commands(CLI::App& app, ClusterFlags& cluster) {
   const auto request = std::make_shared<ScanRequest>();
-  const auto add = [&](const char* name, const char* help) -> CLI::App& {
-    CLI::App& command = add_client_command(app, cluster, name, help, request, scan);
+  const auto add = [&](const char* name, const char* help, auto action) -> CLI::App& {
+    CLI::App& command = add_client_command(app, cluster, name, help, request, action);
     add_parsed(command, "--from", "KEY", request->from, verbatim, "The least key, included");
     add_parsed(command, "--to", "KEY", request->to, verbatim, "The key to stop before");
     command.add_flag("--escaped", request->escaped, "--from and --to use \\xNN");
@@ -77,11 +77,11 @@ void add_scan_commands(CLI::App& app, ClusterFlags& cluster) {
     return command;
   };
 
-  CLI::App& scanning = add("scan", "Print rows in order, as KEY<tab>VALUE");
+  CLI::App& scanning = add("scan", "Print rows in order, as KEY<tab>VALUE", scan);
   add_parsed(scanning, "--limit", "N", request->limit, between<uint64_t>(0, UINT64_MAX),
              "Stop after so many rows");
   scanning.add_flag("--reverse", request->reverse, "The same range, greatest key first");
-  add("dump", "Print every row, in the form that load reads");
+  add("dump", "Print every row and its expiry time, in the form that load reads", dump);
 }
 
 void add_file_commands(CLI::App& app, ClusterFlags& cluster) {

@@ -127,6 +127,10 @@ void scan(Client& client, const ScanRequest& request) {
   for_each_row(client, request, [](const Row& row) { print(format_row(row)); });
 }
 
+void dump(Client& client, const ScanRequest& request) {
+  for_each_row(client, request, [](const Row& row) { print(format_row_with_expiry(row)); });
+}
+
 void for_each_row(Client& client, const ScanRequest& request,
                   const std::function<void(const Row&)>& use) {
   ScanOptions page{.from = bytes_of(request.from, request.escaped),

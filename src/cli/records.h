@@ -38,6 +38,8 @@ void put(Client& client, const RecordRequest& request);
 void erase(Client& client, const RecordRequest& request);
 // Prints rows as they come, so its memory does not grow with their number.
 void scan(Client& client, const ScanRequest& request);
+// The same, with the expiry times, which `load` keeps.
+void dump(Client& client, const ScanRequest& request);
 void for_each_row(Client& client, const ScanRequest& request,
                   const std::function<void(const Row&)>& use);
 

@@ -13,10 +13,13 @@
 namespace roamtree::cli {
 
 struct Roster {
-  // Empty if `up` has not been run there.
+  // Empty if `up` has not been run there. In a copy of a directory, no server is running.
   static std::optional<Roster> read(const std::filesystem::path& directory);
   void write(const std::filesystem::path& directory) const;
 
+  // The path, and the device and inode, of the directory that the servers were started in.
+  std::string home_path;
+  std::string home_inode;
   int base_port = 0;
   // The first server's port for its status page; zero if any ports will do.
   int http_port = 0;

@@ -1,4 +1,5 @@
 // Rows as lines of text: KEY, a tab, and VALUE, with \xNN for the bytes that cannot be shown.
+// A row that expires may have a further tab, and `expires=` with milliseconds since 1970.
 #pragma once
 
 #include <cstdint>
@@ -13,6 +14,7 @@ namespace roamtree::cli {
 
 // One row as a line, with its newline.
 std::string format_row(const Row& row);
+std::string format_row_with_expiry(const Row& row);
 
 // Reads any number of lines, in bounded memory.
 class RowReader {
@@ -25,6 +27,7 @@ class RowReader {
 
  private:
   Row parse(std::string_view line) const;
+  WallTime parse_expiry(std::string_view field) const;
   [[noreturn]] void refuse(std::string_view problem) const;
 
   std::istream& input_;

@@ -12,6 +12,13 @@ namespace roamtree::cli {
 void print(std::string_view text);
 void flush_output();
 
+// To standard error. If that cannot be written, the command goes on and keeps its exit code.
+void print_aside(std::string_view text);
+
+// If a standard stream is closed, the next file that is opened gets its number, and its output.
+// This gives each such number to something that fails in the same way as a closed stream.
+void reserve_standard_streams();
+
 // Progress is shown once in this many rows, which is often enough for the eye and spares most rows
 // a look at the clock.
 inline constexpr size_t kRowsPerProgress = 1024;

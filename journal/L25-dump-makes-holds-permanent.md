@@ -1,0 +1,27 @@
+# L25: `dump` followed by `load` made every hold permanent
+
+**Status: fixed.** `dump` prints a hold's expiry time, and `load` keeps it.
+
+## How it showed
+
+Seats that were held for minutes stayed held for good after they were dumped and loaded. Nothing said so.
+
+## Cause
+
+The text form had no place for an expiry time.
+
+## Fix
+
+A row that expires has a third field, `expires=` and milliseconds since 1970. `load` stores that time as `restore` does. `scan` prints two fields, as before.
+
+## Cost
+
+The format of `dump` has changed for rows that expire. An older `load` refuses such a line, and stores nothing. A script that wants two fields should use `scan`.
+
+## Tests
+
+`test_a_hold_that_is_dumped_and_loaded_is_still_a_hold`, from a file and from standard input. Without the fix the time to live is "never".
+
+## Replaced tests
+
+`test_holds_end_while_the_cluster_is_down` compared the output of `dump` with a hold's key and value. It now compares that of `scan`, which is the same read, with the same text.

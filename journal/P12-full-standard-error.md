@@ -1,0 +1,23 @@
+# P12: the command aborted if its standard error was full or closed
+
+**Status: fixed.** A failure to write there is ignored, and the exit code stands.
+
+## How it showed
+
+With standard error on a full disk, `get` of an absent key and a whole `backup` both died of SIGABRT.
+
+## Cause
+
+`fmt::print` throws, and the handler that reported it threw again.
+
+## Fix
+
+All such text goes through `print_aside`, which uses `fwrite`. A sibling: if a standard stream was closed, the next file to be opened got its number, and so its text. The command now reserves those numbers first.
+
+## Cost
+
+None.
+
+## Tests
+
+`test_the_exit_code_does_not_depend_on_standard_error`, full and closed. Without the fix both abort. The original reproduction now passes.
