@@ -1,6 +1,6 @@
-"""Upgrades a cluster from the last program of feature level 0, one server at a time, under load.
+"""Upgrades a cluster from the last programs of feature levels 0 and 2, a server at a time, under load.
 
-`scripts/test processes` builds that program from the git history. See src/base/features.h for what
+`scripts/test processes` builds those programs from the git history. See src/base/features.h for what
 a feature level is.
 """
 
@@ -19,6 +19,7 @@ from load import Caller, contend_for_seats, under_load
 OLD_BIN = Path(os.environ.get("ROAMTREE_OLD_BIN", ROOT / "build" / "old" / "bin"))
 OLD, NEW = OLD_BIN / "roamtree", ROAMTREE
 OLD_BENCH = OLD_BIN / "roamtree-bench"
+PREVIOUS = ROOT / "build" / "previous" / "bin" / "roamtree"
 HOUR_S = 3600
 
 pytestmark = pytest.mark.skipif(
@@ -32,20 +33,21 @@ class Upgrade:
     keep branches moving.
     """
 
-    def __init__(self, fleet):
+    def __init__(self, fleet, old=OLD):
         self.fleet = fleet
+        self.programs = (old, NEW)
         self.calls = []
-        self.clients = [Caller(fleet, self.calls, program) for program in (OLD, NEW)]
+        self.clients = [Caller(fleet, self.calls, program) for program in self.programs]
         self.answered_writes = []
         self.loaded = []
 
     def jobs(self):
         return [self.load_in_bulk, *(
             functools.partial(contend_for_seats, Caller(self.fleet, self.calls, program))
-            for program in (OLD, NEW))]
+            for program in self.programs)]
 
     def load_in_bulk(self, stop):
-        for batch, program in enumerate(itertools.cycle([OLD, NEW])):
+        for batch, program in enumerate(itertools.cycle(self.programs)):
             rows = lines((b"a-bulk/%05d/%03d" % (batch, row), b"v" * 1000) for row in range(200))
             self.fleet("load", "-", *PATIENTLY, stdin=rows, program=program)
             self.loaded.append(rows)
@@ -95,7 +97,7 @@ class Upgrade:
 
     def finish(self):
         assert_promises_kept(save_history(self.calls, self.fleet.directory / "upgrade.jsonl"))
-        for program in (OLD, NEW):
+        for program in self.programs:
             found = self.fleet("dump", "--from", "a-bulk/", "--to", "a-bulk0", *PATIENTLY,
                                program=program).stdout
             assert found.splitlines() == "".join(self.loaded).splitlines()
@@ -150,6 +152,32 @@ def test_an_upgrade_with_a_roll_back(fleet, bench, is_rebuilt):
             upgrade.await_work(load)
     upgrade.finish()
     assert HOUR_S / 2 < float(fleet("ttl", "a-long-hold", *PATIENTLY).stdout) < HOUR_S
+
+
+@pytest.mark.skipif(not PREVIOUS.exists(), reason=f"{PREVIOUS} is missing")
+@pytest.mark.parametrize("old, level", [(OLD, 0), (PREVIOUS, 2)], ids=["from-level-0", "from-level-2"])
+def test_an_upgrade_with_tls(new_fleet, tmp_path, monkeypatch, old, level):
+    """Over TLS, an older server may hang up on a field that it does not know."""
+    certs = tmp_path / "certs"
+    roamtree("certs", "--dir", certs)
+    monkeypatch.setenv("ROAMTREE_CREDENTIALS", str(certs / "read-write"))
+    fleet = new_fleet(4, {"--stop-wait": TIMEOUT_S, "--credentials": certs / "server"}, program=old,
+                      prepare=lambda fleet: setattr(fleet, "credentials", certs / "operator"))
+    fleet.program = NEW
+    fleet.await_status(lambda status: levels(status) == {level})
+    first, second, third, last = fleet.servers
+    upgrade = Upgrade(fleet, old)
+
+    with under_load(fleet, callers_programs=(old, NEW)) as load:
+        with in_background(upgrade.jobs()):
+            for server, program in [(first, NEW), (second, NEW), (first, old), (first, NEW), (third, NEW)]:
+                upgrade.switch(server, program, load)
+            assert levels(fleet.await_health()) == {level}
+
+            upgrade.switch(last, NEW, load)
+            await_newest_level(fleet)
+            upgrade.await_work(load)
+    upgrade.finish()
 
 
 @pytest.mark.parametrize("sender, receiver", [(OLD, NEW), (NEW, OLD)], ids=["to-new", "to-old"])
