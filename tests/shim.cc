@@ -10,8 +10,10 @@
 
 #include <atomic>
 #include <cerrno>
+#include <climits>
 #include <cstdlib>
 #include <ctime>
+#include <string>
 
 namespace {
 
@@ -64,6 +66,20 @@ ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {
     if (dials->log_delay_ms > 0) usleep(dials->log_delay_ms * 1000);
     wait_while_hung();
     if (fails_with(dials->log_error)) return -1;
+  }
+  return real(file, bytes, size, offset);
+}
+
+// A read fails once for each file that has a companion named FILE.fails-once.
+ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
+  static const auto real = REAL(pread);
+  std::string path(PATH_MAX, '\0');
+  const std::string link = "/proc/self/fd/" + std::to_string(file);
+  const ssize_t length = readlink(link.c_str(), path.data(), path.size());
+  path.resize(length > 0 ? length : 0);
+  if (path.ends_with(".segment") && unlink((path + ".fails-once").c_str()) == 0) {
+    errno = EIO;
+    return -1;
   }
   return real(file, bytes, size, offset);
 }

@@ -16,39 +16,56 @@ bool is_well_formed(const pb::Identity& identity) {
                                   : !identity.founders().empty();
 }
 
-}  // namespace
-
-Identity::Identity(store::Disk& disk, std::string address)
-    : disk_(disk), address_(std::move(address)) {}
-
-std::optional<pb::Directory> Identity::load() {
-  const auto loaded = disk_.load_identity();
-  claimed_ = !loaded.ok() || loaded.value || !disk_.list_stores().empty();
-  if (!claimed_) return std::nullopt;
-
+// Returns nothing if no identity was ever written, and kDamaged if it makes no sense.
+store::Result<std::optional<pb::Identity>> read(store::Disk& disk, const std::string& address) {
+  const auto [status, bytes] = disk.load_identity();
+  if (!status.ok()) return status;
+  if (!bytes) return std::optional<pb::Identity>();
   pb::Identity identity;
-  const bool parsed = loaded.ok() && loaded.value && identity.ParseFromString(*loaded.value);
-  if (loaded.status.code == store::Status::kFatal) {
-    fatal_error_ = loaded.status;
-  } else if (parsed && identity.format() > format_for(kNewestFeatureLevel)) {
-    fatal_error_ = {store::Status::kFatal,
-                    "This data directory was written by a newer roamtree; run that version on it."};
-  } else if (!parsed || !is_well_formed(identity)) {
-    RT_REACHED("control: a server's identity was damaged");
-    spdlog::warn("The record of this server's cluster is damaged; asking the other servers.");
-  } else if (identity.address() != address_) {
-    fatal_error_ = {
+  const bool parsed = identity.ParseFromString(*bytes);
+  if (parsed && identity.format() > format_for(kNewestFeatureLevel)) {
+    return store::Status{
+        store::Status::kFatal,
+        "This data directory was written by a newer roamtree; run that version on it."};
+  }
+  if (!parsed || !is_well_formed(identity)) return store::Status{store::Status::kDamaged};
+  if (identity.address() != address) {
+    return store::Status{
         store::Status::kFatal,
         fmt::format(
             "This data directory belongs to the server at {0}; use --listen {0}, or an empty "
             "directory.",
             identity.address())};
-  } else if (identity.has_directory()) {
-    format_ = identity.format();
-    return std::move(*identity.mutable_directory());
-  } else {
-    founders_ = {identity.founders().begin(), identity.founders().end()};
-    claimed_ = !disk_.list_stores().empty();
+  }
+  return std::optional(std::move(identity));
+}
+
+}  // namespace
+
+Identity::Identity(store::Disk& disk, std::string address)
+    : disk_(disk), address_(std::move(address)) {}
+
+store::Status Identity::check(store::Disk& disk, const std::string& address) {
+  const store::Status status = read(disk, address).status;
+  return status.code == store::Status::kFatal ? status : store::Status{};
+}
+
+std::optional<pb::Directory> Identity::load() {
+  auto [status, identity] = read(disk_, address_);
+  const auto [listed, stores] = disk_.list_stores();
+  if (!listed.ok()) status = listed;
+  claimed_ = !status.ok() || !stores.empty();
+  if (status.code == store::Status::kFatal) {
+    fatal_error_ = status;
+  } else if (identity && identity->has_directory()) {
+    claimed_ = true;
+    format_ = identity->format();
+    return std::move(*identity->mutable_directory());
+  } else if (identity) {
+    founders_ = {identity->founders().begin(), identity->founders().end()};
+  } else if (claimed_) {
+    RT_REACHED("control: a server's identity was damaged");
+    spdlog::warn("The record of this server's cluster is damaged; asking the other servers.");
   }
   return std::nullopt;
 }

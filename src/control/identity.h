@@ -19,6 +19,10 @@ class Identity {
  public:
   Identity(store::Disk& disk, std::string address);
 
+  // Returns kFatal if a server at `address` must not use the disk. Ask before anything changes the
+  // disk, as recovering the log does. This blocks.
+  static store::Status check(store::Disk& disk, const std::string& address);
+
   // Reads the disk, which blocks. Returns nothing if the disk belongs to no cluster, if the record
   // is damaged, or if there is a fatal error.
   std::optional<pb::Directory> load();

@@ -11,8 +11,9 @@
 namespace roamtree::replica {
 
 Host::Host(const Settings& settings, const Clock& clock, Random& random, store::Disk& disk,
-           net::Transport& transport, MachineFactory make_machine)
+           net::Transport& transport, MachineFactory make_machine, store::Status refusal)
     : disk_(disk),
+      failure_(std::move(refusal)),
       context_{.settings = settings,
                .clock = clock,
                .random = random,
@@ -20,7 +21,10 @@ Host::Host(const Settings& settings, const Clock& clock, Random& random, store::
                .make_machine = std::move(make_machine),
                .log = store::Log(disk, settings.log,
                                  [this](const store::Status& status) { log_synced(status); })} {
-  for (const GroupId group : disk_.list_stores()) slots_[group].found_on_disk = true;
+  const auto [listed, stores] = disk_.list_stores();
+  fail_if_fatal(listed);
+  if (!failure_.ok()) return;
+  for (const GroupId group : stores) slots_[group].found_on_disk = true;
   replay_log();
   if (!failure_.ok()) return;
   for (auto& [group, slot] : slots_) open_store(group, slot);

@@ -32,9 +32,10 @@ namespace roamtree::replica {
 class Host {
  public:
   // Replays the log, which blocks, and begins to open every replica on the disk. `random` must not
-  // repeat the draws of an earlier start.
+  // repeat the draws of an earlier start. If `refusal` is not ok, it is the host's failure, and the
+  // disk is left as it is.
   Host(const Settings& settings, const Clock& clock, Random& random, store::Disk& disk,
-       net::Transport& transport, MachineFactory make_machine);
+       net::Transport& transport, MachineFactory make_machine, store::Status refusal = {});
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 

@@ -32,7 +32,9 @@ raft::LogPosition QuarantinedData::usable_end() const {
 
 QuarantinedReplicas::QuarantinedReplicas(store::Quarantine& quarantine, ErrorHandler on_error)
     : quarantine_(quarantine), on_error_(std::move(on_error)) {
-  for (const store::QuarantineId id : quarantine_.list()) copies_[id] = {++last_serial_};
+  const auto [status, ids] = quarantine_.list();
+  if (!status.ok()) on_error_(status);
+  for (const store::QuarantineId id : ids) copies_[id] = {++last_serial_};
 }
 
 void QuarantinedReplicas::start(uint64_t cluster) {
@@ -69,9 +71,10 @@ void QuarantinedReplicas::read(store::QuarantineId id) {
     const QuarantinedData data = QuarantinedData::read(quarantine, id, cluster);
     *found = {found->serial, /*is_read=*/true, data.end, data.checkpoint.raft.last.index,
               data.is_foreign};
-    return store::Status{};
+    return data.store->status;
   };
-  quarantine_.run(id.group, std::move(work), lifetime_.guard([this, id, found](const auto&) {
+  quarantine_.run(id.group, std::move(work), lifetime_.guard([this, id, found](const auto& status) {
+    if (!status.ok()) return on_error_(status);
     const auto copy = copies_.find(id);
     if (copy != copies_.end() && copy->second.serial == found->serial) copy->second = *found;
   }));

@@ -28,13 +28,31 @@ Status write_aligned(const File& file, uint64_t offset, std::string_view bytes) 
 
 }  // namespace
 
-std::vector<FileId> DirectLogFiles::list() {
+Result<std::vector<FileId>> DirectLogFiles::list() {
+  const auto [status, numbers] = numbered_files(directory_, kSuffix);
+  if (!status.ok()) return status;
   std::vector<FileId> files;
-  for (const uint32_t number : numbered_files(directory_, kSuffix)) files.push_back(FileId{number});
+  for (const uint32_t number : numbers) files.push_back(FileId{number});
   return files;
 }
 
-Result<std::string> DirectLogFiles::load(FileId file) { return load_file(path_of(file)); }
+Result<uint64_t> DirectLogFiles::settle(FileId file) {
+  auto [status, segment] = File::open(path_of(file), O_RDONLY);
+  if (status.ok()) status = segment.settle();
+  if (!status.ok()) return status;
+  return segment.size();
+}
+
+Result<std::string> DirectLogFiles::read(FileId file, uint64_t offset, size_t size) {
+  auto [status, segment] = File::open(path_of(file), O_RDONLY);
+  if (!status.ok()) return status;
+  // With reading ahead, one bad sector could fail the reads of its neighbours.
+  ::posix_fadvise(segment.descriptor(), 0, 0, POSIX_FADV_RANDOM);
+  std::string bytes;
+  status = segment.read(offset, size, bytes);
+  if (!status.ok()) return status;
+  return bytes;
+}
 
 Status DirectLogFiles::cut(FileId file, uint64_t size) {
   const auto [opened, segment] = File::open(path_of(file), O_WRONLY);
@@ -57,6 +75,19 @@ void DirectLogFiles::reserve(FileId file, uint64_t size, Done<Status> done) {
 void DirectLogFiles::remove(FileId file, Done<Status> done) {
   preparer_.run(completion_queue_.make_task([=, this] { return remove_file(path_of(file)); },
                                             std::move(done)));
+}
+
+void DirectLogFiles::set_aside(FileId file, Done<Status> done) {
+  preparer_.run(
+      completion_queue_.make_task([=, this] { return set_aside_now(file); }, std::move(done)));
+}
+
+Status DirectLogFiles::set_aside_now(FileId file) const {
+  if (Status status = ensure_folder(operators_folder_); !status.ok()) return status;
+  const auto [status, taken] = numbered_files(operators_folder_, kSuffix);
+  if (!status.ok()) return status;
+  const uint32_t number = taken.empty() ? 0 : taken.back() + 1;
+  return move_file(path_of(file), operators_folder_ / fmt::format("{}{}", number, kSuffix));
 }
 
 Path DirectLogFiles::path_of(FileId file) const {

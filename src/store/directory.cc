@@ -29,7 +29,8 @@ class Directory final : public Disk {
       : path_(std::move(path)),
         lock_(std::move(lock)),
         completion_queue_(std::move(post)),
-        log_files_(path_ / kLogFolder, completion_queue_),
+        log_files_(path_ / kLogFolder, path_ / QuarantineFolder::kOperatorsFolder,
+                   completion_queue_),
         quarantine_(path_, stores_),
         stores_(path_ / kNodesFolder, completion_queue_, settings) {}
 
@@ -56,7 +57,7 @@ class Directory final : public Disk {
     identity_writer_.run(completion_queue_.make_task(std::move(work), std::move(done)));
   }
 
-  std::vector<GroupId> list_stores() override { return stores_.list(); }
+  Result<std::vector<GroupId>> list_stores() override { return stores_.list(); }
 
   std::unique_ptr<NodeStore> open_store(GroupId group, Done<Result<Checkpoint>> done) override {
     return stores_.open(group, std::move(done));

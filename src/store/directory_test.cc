@@ -85,6 +85,36 @@ TEST(Directory, ReadsAnIdentityInTheFirstFormat) {
   EXPECT_EQ(rig.disk->load_identity().value, "cluster");
 }
 
+// A link to itself fails every access, also root's.
+TEST(Directory, DoesNotTakeWhatItCannotReadForEmpty) {
+  RealTestDisk rig;
+  const auto make_unreadable = [&](const char* name) {
+    std::filesystem::remove_all(rig.path / name);
+    std::filesystem::create_symlink(rig.path / name, rig.path / name);
+  };
+  std::filesystem::create_directory(rig.path / "quarantine");
+  make_unreadable("quarantine/1-0.entries");
+  make_unreadable("quarantine/2-0.lmdb");
+  for (const GroupId group : {GroupId{1}, GroupId{2}}) {
+    EXPECT_EQ(rig.disk->quarantine().open({group, 0})->status.code, Status::kFatal);
+  }
+  for (const char* folder : {"log", "nodes", "quarantine"}) make_unreadable(folder);
+  EXPECT_EQ(rig.disk->log_files().list().status.code, Status::kFatal);
+  EXPECT_EQ(rig.disk->list_stores().status.code, Status::kFatal);
+  EXPECT_EQ(rig.disk->quarantine().list().status.code, Status::kFatal);
+}
+
+TEST(Directory, SetsLogFilesAsideWithoutReplacingAny) {
+  RealTestDisk rig;
+  for (const char* contents : {"first", "second"}) {
+    std::ofstream(rig.path / "log/7.segment") << contents;
+    const auto set_aside = [&](auto done) { rig.disk->log_files().set_aside(FileId{7}, done); };
+    EXPECT_TRUE(rig.await<Status>(set_aside).ok());
+  }
+  EXPECT_EQ(contents_of(rig.path / "orphans/0.segment"), "first");
+  EXPECT_EQ(contents_of(rig.path / "orphans/1.segment"), "second");
+}
+
 TEST(Directory, LeavesNoDraftsBehind) {
   RealTestDisk rig;
   std::ofstream(rig.path / "nodes/5.draft") << "half a store";

@@ -32,9 +32,11 @@ class LogFiles {
   virtual ~LogFiles() = default;
 
   // In ascending order.
-  virtual std::vector<FileId> list() = 0;
-  // The whole file, made durable first: a killed server may have left it unsynced.
-  virtual Result<std::string> load(FileId file) = 0;
+  virtual Result<std::vector<FileId>> list() = 0;
+  // Makes the file durable, since a killed server may have left it unsynced, and returns its size.
+  virtual Result<uint64_t> settle(FileId file) = 0;
+  // Returns kDamaged if any of the bytes cannot be read. Another attempt may succeed.
+  virtual Result<std::string> read(FileId file, uint64_t offset, size_t size) = 0;
   // Durably drops all but the first `size` bytes.
   virtual Status cut(FileId file, uint64_t size) = 0;
 
@@ -45,6 +47,8 @@ class LogFiles {
   virtual void reserve(FileId file, uint64_t size, Done<Status> done) = 0;
   // The file may be back after a crash.
   virtual void remove(FileId file, Done<Status> done) = 0;
+  // Like `remove`, but leaves the file where only the operator will look at it.
+  virtual void set_aside(FileId file, Done<Status> done) = 0;
 };
 
 class Disk {
@@ -60,7 +64,7 @@ class Disk {
   virtual void save_identity(std::string bytes, Done<Status> done) = 0;
 
   // The groups that have a node store here, in ascending order.
-  virtual std::vector<GroupId> list_stores() = 0;
+  virtual Result<std::vector<GroupId>> list_stores() = 0;
   // Opens and verifies a group's store, or creates an empty one. Use it once `done` says ok. A
   // group has one NodeStore at a time; the work of an earlier one ends before this begins.
   virtual std::unique_ptr<NodeStore> open_store(GroupId group, Done<Result<Checkpoint>> done) = 0;

@@ -259,7 +259,7 @@ TEST_P(AnyDisk, ASpoolIsFirstInFirstOut) {
 TEST_P(AnyDisk, ADestroyedStoreComesBackEmptyAndItsCallbacksNever) {
   std::unique_ptr<NodeStore> other;
   rig->open(other, kOtherGroup);
-  EXPECT_THAT(rig->disk->list_stores(), ElementsAre(kFirstGroup, kOtherGroup));
+  EXPECT_THAT(rig->disk->list_stores().value, ElementsAre(kFirstGroup, kOtherGroup));
 
   const auto never = [](const auto&) { ADD_FAILURE() << "called after its store was gone"; };
   store->checkpoint(first_nodes(3, 1), never);
@@ -272,7 +272,7 @@ TEST_P(AnyDisk, ADestroyedStoreComesBackEmptyAndItsCallbacksNever) {
 
   other.reset();
   EXPECT_TRUE(rig->destroy(kOtherGroup).ok());
-  EXPECT_THAT(rig->disk->list_stores(), ElementsAre(kFirstGroup));
+  EXPECT_THAT(rig->disk->list_stores().value, ElementsAre(kFirstGroup));
 }
 
 }  // namespace

@@ -110,14 +110,37 @@ Result<std::string> load_file(const Path& path) {
   if (!opened.ok()) return opened;
   if (Status status = file.settle(); !status.ok()) return status;
   std::string bytes;
-  if (Status status = file.read(0, file.size(), bytes); !status.ok()) return status;
-  return bytes;
+  Status status;
+  for (int attempt = 0; attempt < kReadAttempts; ++attempt) {
+    status = file.read(0, file.size(), bytes);
+    if (status.ok()) return bytes;
+  }
+  return status;
 }
 
 Result<File> write_file(const Path& path, std::string_view bytes) {
   Result<File> file = File::open(path, O_WRONLY | O_CREAT | O_TRUNC);
   if (file.ok()) file.status = file.value.write(0, bytes);
   return file;
+}
+
+Result<bool> is_there(const Path& path) {
+  if (::access(path.c_str(), F_OK) == 0) return true;
+  if (errno == ENOENT) return false;
+  return cannot("look for", path, errno);
+}
+
+Status ensure_folder(const Path& path) {
+  std::error_code error;
+  std::filesystem::create_directory(path, error);
+  if (error) return cannot("create the directory", path, error.value());
+  return sync_directory(path.parent_path());
+}
+
+Status move_file(const Path& from, const Path& to) {
+  if (const Result<bool> found = is_there(from); !found.value) return found.status;
+  const Status status = rename_file(from, to);
+  return status.ok() ? sync_directory(from.parent_path()) : status;
 }
 
 Status rename_file(const Path& from, const Path& to) {
@@ -135,15 +158,18 @@ Status sync_directory(const Path& path) {
   return directory.ok() ? directory.value.sync() : directory.status;
 }
 
-std::vector<uint32_t> numbered_files(const Path& directory, std::string_view suffix) {
+Result<std::vector<uint32_t>> numbered_files(const Path& directory, std::string_view suffix) {
   std::vector<uint32_t> numbers;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
-    const std::string name = entry.path().filename();
+  std::error_code error;
+  std::filesystem::directory_iterator entry(directory, error);
+  if (error == std::errc::no_such_file_or_directory) return numbers;
+  for (; !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    const std::string name = entry->path().filename();
     uint32_t number = 0;
     std::from_chars(name.data(), name.data() + name.size(), number);
     if (name == fmt::format("{}{}", number, suffix)) numbers.push_back(number);
   }
+  if (error) return cannot("list", directory, error.value());
   std::ranges::sort(numbers);
   return numbers;
 }

@@ -48,17 +48,26 @@ class File {
   Path path_;
 };
 
+// A read is tried this often before its bytes count as unreadable.
+inline constexpr int kReadAttempts = 3;
+
 // Syncs a file, and returns all that is durably in it.
 Result<std::string> load_file(const Path& path);
 // Replaces a file's contents, and does not sync.
 Result<File> write_file(const Path& path, std::string_view bytes);
 
-// These two are durable when they return. A file that is not there needs no removing.
+// False only if the file is known not to be there.
+Result<bool> is_there(const Path& path);
+
+// These are durable when they return. A file that is not there needs no moving or removing.
+Status ensure_folder(const Path& path);
+Status move_file(const Path& from, const Path& to);
 Status rename_file(const Path& from, const Path& to);
 Status remove_file(const Path& path);
 Status sync_directory(const Path& path);
 
-// The numbers N, ascending, for which a file is named N followed by `suffix`.
-std::vector<uint32_t> numbered_files(const Path& directory, std::string_view suffix);
+// The numbers N, ascending, for which a file is named N followed by `suffix`. A directory that is
+// not there has none.
+Result<std::vector<uint32_t>> numbered_files(const Path& directory, std::string_view suffix);
 
 }  // namespace roamtree::store

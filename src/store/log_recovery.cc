@@ -8,27 +8,10 @@
 #include "base/probes.h"
 #include "store/bytes.h"
 #include "store/log_block.h"
+#include "store/log_scan.h"
 
 namespace roamtree::store {
 namespace {
-
-struct Block {
-  BlockHeader header;
-  std::string payload;
-};
-
-// A block that fails its checksum, with what its header claims.
-struct TornBlock {
-  uint64_t offset = 0;
-  BlockHeader header;
-};
-
-// The intact blocks of a file's latest use, by position, and all its torn ones.
-struct Scan {
-  Segment segment;
-  std::map<uint64_t, Block> blocks;
-  std::vector<TornBlock> torn;
-};
 
 struct Batch {
   std::string payload;
@@ -36,30 +19,6 @@ struct Batch {
   uint64_t end = 0;
   uint64_t last_checksum = 0;
 };
-
-// Positions only grow, so the latest use of a recycled file is the one with the highest start.
-Result<Scan> scan_file(FileId file, std::string_view bytes) {
-  Scan scan{.segment = {.file = file, .file_bytes = bytes.size() - bytes.size() % kBlockBytes}};
-  for (uint64_t offset = 0; offset < scan.segment.file_bytes; offset += kBlockBytes) {
-    const std::string_view block = bytes.substr(offset, kBlockBytes);
-    const std::optional<BlockHeader> header = decode_block(block);
-    if (!header) {
-      const auto claimed = tree::load<BlockHeader>(block.data());
-      if (claimed.magic != 0) scan.torn.push_back({offset, claimed});
-      continue;
-    }
-    if (header->version > kFormatVersion) return newer_format("The log", header->version);
-    if (header->position < scan.segment.start + offset) {
-      RT_REACHED("store: a recycled segment's stale block is passed over");
-      continue;
-    }
-    if (header->position > scan.segment.start + offset) scan.blocks.clear();
-    scan.segment.start = header->position - offset;
-    const std::string_view payload = block.substr(sizeof(BlockHeader), header->payload_bytes);
-    scan.blocks[header->position] = {*header, std::string(payload)};
-  }
-  return scan;
-}
 
 // False if the payload is not a whole number of records.
 template <typename Visit>
@@ -87,10 +46,11 @@ class Recovery {
       log_.end = batch->end;
       log_.last_checksum = batch->last_checksum;
     }
-    if (newest_batch_ > log_.end) log_.damaged = true;
+    log_.damaged = newest_batch_ > log_.end || may_go_on_unread();
     if (log_.damaged) skip_to_last_block();
+    if (!failure_.ok()) return failure_;
     for (const auto* scans : {&blank_, &scans_}) {
-      for (const Scan& scan : *scans) {
+      for (const LogScan& scan : *scans) {
         if (Status status = erase_beyond_end(scan); !status.ok()) return status;
       }
     }
@@ -99,44 +59,86 @@ class Recovery {
 
  private:
   Status scan_files() {
-    for (const FileId file : files_.list()) {
-      const Result<std::string> bytes = files_.load(file);
-      if (bytes.status.code == Status::kFatal) return bytes.status;
-      if (!bytes.ok()) log_.damaged = true;
-      Result<Scan> scan = scan_file(file, bytes.value);
+    const auto [listed, files] = files_.list();
+    if (!listed.ok()) return listed;
+    for (const FileId file : files) {
+      Result<LogScan> scan = scan_log_file(files_, file);
       if (!scan.ok()) return scan.status;
-      // Part of a block must go: were the file extended with zeros, it might be whole again.
-      if (const uint64_t whole = scan.value.segment.file_bytes;
-          !bytes.ok() || whole != bytes.value.size()) {
-        if (Status status = files_.cut(file, whole); !status.ok()) return status;
-      }
       add(std::move(scan.value));
     }
     std::ranges::stable_sort(scans_, {}, start_of);
     return {};
   }
 
-  void add(Scan scan) {
-    for (const auto& [position, block] : scan.blocks) {
-      log_.released = std::max(log_.released, block.header.released);
-      newest_batch_ = std::max(newest_batch_, block.header.batch_begin);
-      if (position != block.header.batch_begin) continue;
-      uint64_t& successor = successors_[block.header.previous];
+  void add(LogScan scan) {
+    for (const auto& [position, header] : scan.blocks) {
+      log_.released = std::max(log_.released, header.released);
+      newest_batch_ = std::max(newest_batch_, header.batch_begin);
+      if (position != header.batch_begin) continue;
+      uint64_t& successor = successors_[header.previous];
       successor = std::max(successor, position);
     }
     (scan.blocks.empty() ? blank_ : scans_).push_back(std::move(scan));
   }
 
-  const Block* find(uint64_t position) const {
+  // The file that a position lies in, if any does.
+  const LogScan* scan_at(uint64_t position) const {
     const auto after = std::ranges::upper_bound(scans_, position, {}, start_of);
-    if (after == scans_.begin()) return nullptr;
-    const auto& blocks = std::prev(after)->blocks;
-    const auto found = blocks.find(position);
-    return found == blocks.end() ? nullptr : &found->second;
+    return after == scans_.begin() ? nullptr : &*std::prev(after);
+  }
+
+  const BlockHeader* find(uint64_t position) const {
+    const LogScan* scan = scan_at(position);
+    if (scan == nullptr) return nullptr;
+    const auto found = scan->blocks.find(position);
+    return found == scan->blocks.end() ? nullptr : &found->second;
+  }
+
+  // Whether the batch at the end may be whole, and only unreadable. It would lie in the last file,
+  // or at the start of one that seems to be free.
+  bool may_go_on_unread() const {
+    if (const LogScan* last = scan_at(log_.end)) {
+      uint64_t position = log_.end;
+      while (find(position) != nullptr) position += kBlockBytes;
+      if (last->unreadable.contains(position - last->segment.start)) return true;
+    }
+    const auto may_be_next = [&](const LogScan& scan) {
+      return scan.unreadable.contains(0) &&
+             (scan.blocks.empty() || scan.blocks.rbegin()->first < log_.released);
+    };
+    return std::ranges::any_of(blank_, may_be_next) || std::ranges::any_of(scans_, may_be_next);
+  }
+
+  // Reads again the payload of a block that the scan found intact. If that fails, so does recovery.
+  std::string_view payload_of(const BlockHeader& header) {
+    if (!failure_.ok()) return {};
+    const LogScan& scan = *scan_at(header.position);
+    if (&scan != buffered_ || header.position < buffered_from_ ||
+        header.position >= buffered_from_ + buffer_.size()) {
+      fill_buffer(scan, header.position);
+    }
+    if (!buffer_.empty()) {
+      const std::string_view block =
+          std::string_view(buffer_).substr(header.position - buffered_from_, kBlockBytes);
+      const std::optional<BlockHeader> again = decode_block(block);
+      if (again && again->checksum == header.checksum) {
+        return block.substr(sizeof(BlockHeader), header.payload_bytes);
+      }
+    }
+    failure_ = unreadable_log(scan.segment.file);
+    return {};
+  }
+
+  void fill_buffer(const LogScan& scan, uint64_t position) {
+    size_t size = kBlockBytes;
+    while (size < kLogReadBytes && scan.blocks.contains(position + size)) size += kBlockBytes;
+    buffer_ = read_log_file(files_, scan.segment.file, position - scan.segment.start, size).value;
+    buffered_ = &scan;
+    buffered_from_ = position;
   }
 
   // The batch that follows what has been replayed, if all of it is there.
-  std::optional<Batch> next_batch() const {
+  std::optional<Batch> next_batch() {
     const auto successor = successors_.find(log_.last_checksum);
     if (successor != successors_.end() && successor->second > log_.end) {
       return batch_at(successor->second, log_.last_checksum);
@@ -147,10 +149,10 @@ class Recovery {
   }
 
   // Moves the end past every intact block, and collects the records of the whole batches on the
-  // way.
+  // way. It also passes every position that an unreadable block could claim, were it to heal.
   void skip_to_last_block() {
     const uint64_t hole = log_.end;
-    for (const Scan& scan : scans_) {
+    for (const LogScan& scan : scans_) {
       for (const auto& [position, block] : scan.blocks) {
         log_.end = std::max(log_.end, position + kBlockBytes);
         if (position <= hole || find(position) != &block) continue;
@@ -161,32 +163,38 @@ class Recovery {
         });
       }
     }
+    for (const auto* scans : {&blank_, &scans_}) {
+      for (const LogScan& scan : *scans) {
+        if (!scan.unreadable.empty()) log_.end += scan.segment.file_bytes;
+      }
+    }
   }
 
   // `previous` is the checksum of the block before it, if that is known.
-  std::optional<Batch> batch_at(uint64_t begin, std::optional<uint64_t> previous) const {
-    const Block* first = find(begin);
+  std::optional<Batch> batch_at(uint64_t begin, std::optional<uint64_t> previous) {
+    const BlockHeader* first = find(begin);
     if (first == nullptr) return {};
     Batch batch{.begin = begin,
-                .end = first->header.batch_end,
-                .last_checksum = previous.value_or(first->header.previous)};
+                .end = first->batch_end,
+                .last_checksum = previous.value_or(first->previous)};
     for (uint64_t position = begin; position < batch.end; position += kBlockBytes) {
-      const Block* block = find(position);
-      if (block == nullptr || block->header.batch_begin != begin ||
-          block->header.previous != batch.last_checksum) {
+      const BlockHeader* block = find(position);
+      if (block == nullptr || block->batch_begin != begin ||
+          block->previous != batch.last_checksum) {
         return {};
       }
-      batch.payload += block->payload;
-      batch.last_checksum = block->header.checksum;
+      batch.payload += payload_of(*block);
+      batch.last_checksum = block->checksum;
     }
-    if (!for_each_record(batch.payload, [](GroupId, std::string_view) {})) return {};
+    if (!failure_.ok() || !for_each_record(batch.payload, [](GroupId, std::string_view) {}))
+      return {};
     return batch;
   }
 
   // Positions from the end on will be used again, so no block may go on claiming one. That includes
   // a torn block at the end: if the next write over it were torn too, its padding might complete
   // the old block, and a dropped batch would come back.
-  Status erase_beyond_end(const Scan& scan) {
+  Status erase_beyond_end(const LogScan& scan) {
     Segment segment = scan.segment;
     if (!scan.blocks.empty() && scan.blocks.rbegin()->first >= log_.end) {
       RT_REACHED("store: the log's torn tail is dropped");
@@ -202,19 +210,25 @@ class Recovery {
     }
     const bool live = !scan.blocks.empty() && segment.file_bytes > 0;
     (live ? log_.live : log_.free).push_back(segment);
-    if (segment.file_bytes == scan.segment.file_bytes) return {};
+    // Part of a block must go too: were the file extended with zeros, it might be whole again.
+    if (segment.file_bytes == scan.segment.file_bytes && !scan.ends_within_a_block) return {};
     return files_.cut(segment.file, segment.file_bytes);
   }
 
-  static uint64_t start_of(const Scan& scan) { return scan.segment.start; }
+  static uint64_t start_of(const LogScan& scan) { return scan.segment.start; }
 
   LogFiles& files_;
   // The files that have intact blocks, in the log's order, and those that have none.
-  std::vector<Scan> scans_;
-  std::vector<Scan> blank_;
+  std::vector<LogScan> scans_;
+  std::vector<LogScan> blank_;
   // The position of the newest batch that names each checksum as its predecessor's.
   std::map<uint64_t, uint64_t> successors_;
   uint64_t newest_batch_ = 0;
+  // A run of intact blocks, from the position `buffered_from_` on.
+  const LogScan* buffered_ = nullptr;
+  uint64_t buffered_from_ = 0;
+  std::string buffer_;
+  Status failure_;
   RecoveredLog log_;
 };
 

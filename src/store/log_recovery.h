@@ -4,6 +4,9 @@
 // Only one batch is ever in flight. So an intact block of a *later* batch proves that a broken one
 // had been durable, and that is how damage is told from a torn tail.
 //
+// A block that cannot be read is a hole like one that fails its checksum. At the log's end it may
+// be a whole batch, so there it counts as damage and not as a tear.
+//
 // Nothing beyond a hole is erased. The log carries on after the last block on the disk, with a
 // batch that names the last one before the hole as its predecessor. That one write both saves what
 // was salvaged and drops the rest, so no crash can come between the two.

@@ -8,6 +8,7 @@
 
 #include "base/probes.h"
 #include "store/bytes.h"
+#include "store/file.h"
 #include "store/log_block.h"
 #include "store/simulated/simulated_disk.h"
 
@@ -63,6 +64,15 @@ struct Machine {
       }
     }
     throw std::out_of_range("no such block");
+  }
+
+  void spoil_sector_at(LogPosition position) {
+    const char* block = block_at(position);
+    for (auto& [id, file] : drive.log) {
+      for (size_t at = 0; at < file.durable.size(); at += kBlockBytes) {
+        if (&file.durable[at] == block) file.unreadable.insert(at);
+      }
+    }
   }
 
   LogSettings settings{4 * kBlockBytes, 16 * kBlockBytes, 2};
@@ -276,6 +286,81 @@ TEST(Log, WhatWasSkippedStaysOutEvenIfTheHoleHeals) {
     std::vector<std::string> expected = {"first", "after"};
     if (is_oldest) expected = {"after"};
     EXPECT_EQ(machine.replayed, expected);
+  }
+}
+
+TEST(Log, APassingReadErrorCostsNothing) {
+  for (uint64_t errors = 1; errors <= kReadAttempts; ++errors) {
+    Machine machine;
+    std::vector<std::string> expected;
+    for (int i = 0; i < 10; ++i) machine.commit(expected.emplace_back(std::to_string(i)));
+    machine.drive.passing_read_errors = errors;
+    EXPECT_TRUE(machine.restart().ok());
+    EXPECT_EQ(machine.replayed, expected);
+  }
+}
+
+TEST(Log, ADiskThatCannotBeReadStopsTheStartAndIsLeftAlone) {
+  Machine machine;
+  std::vector<std::string> expected;
+  for (int i = 0; i < 10; ++i) machine.commit(expected.emplace_back(std::to_string(i)));
+  machine.drive.passing_read_errors = 1'000'000;
+  const Status status = machine.restart();
+  EXPECT_EQ(status.code, Status::kFatal);
+  EXPECT_TRUE(status.may_pass);
+  machine.tasks.drain();
+
+  machine.drive.passing_read_errors = 0;
+  EXPECT_TRUE(machine.restart().ok());
+  EXPECT_EQ(machine.replayed, expected);
+}
+
+TEST(Log, AnUnreadableSectorBeyondTheEndIsNoDamage) {
+  Machine machine;
+  machine.commit("kept");
+  machine.commit("kept too");
+  machine.commit("last");
+  machine.drive.log[FileId{0}].durable.resize(8 * kBlockBytes);
+  machine.drive.log[FileId{0}].unreadable.insert(7 * kBlockBytes);
+  EXPECT_TRUE(machine.restart().ok());
+  EXPECT_THAT(machine.replayed, ElementsAre("kept", "kept too", "last"));
+}
+
+// Also where it is the last batch, or the first of a recycled file, and also if it heals.
+TEST(Log, AnUnreadableSectorLosesOnlyItsOwnBatchAndIsAlwaysReported) {
+  for (size_t batches = 30; batches < 60; ++batches) {
+    for (size_t from_last = 0; from_last < 4; ++from_last) {
+      SCOPED_TRACE(testing::Message() << batches << " batches, " << from_last << " from the last");
+      Machine machine;
+      for (size_t i = 0; i < batches; ++i) machine.log->release_before(machine.commit("old"));
+      machine.log->release_before(machine.log->end());
+      std::vector<std::string> expected;
+      LogPosition hole{};
+      for (size_t left = 5; left-- > 0;) {
+        const LogPosition at = machine.commit(expected.emplace_back("keep" + std::to_string(left)));
+        if (left != from_last) continue;
+        hole = at;
+        expected.pop_back();
+      }
+      machine.spoil_sector_at(hole);
+      ASSERT_EQ(machine.restart().code, Status::kDamaged);
+      ASSERT_EQ(machine.replayed, expected);
+
+      machine.commit(expected.emplace_back("after"));
+      ASSERT_TRUE(machine.restart().ok());
+      ASSERT_EQ(machine.replayed, expected);
+      const Drive unhealed = machine.drive;
+      for (auto& [id, file] : machine.drive.log) file.unreadable.clear();
+      ASSERT_TRUE(machine.restart().ok());
+      ASSERT_EQ(machine.replayed, expected);
+
+      machine.kill();
+      machine.drive = unhealed;
+      machine.restart();
+      for (int i = 0; i < 40; ++i) machine.log->release_before(machine.commit("new"));
+      ASSERT_EQ(machine.drive.orphaned_log.size(), 1);
+      ASSERT_EQ(machine.drive.orphaned_log[0].unreadable.size(), 1);
+    }
   }
 }
 

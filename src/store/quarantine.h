@@ -35,6 +35,8 @@ class DamagedStore {
   // Null unless the node is there and passes its checksum.
   virtual tree::NodeRef read(NodeId id) const = 0;
 
+  // kFatal if the disk did not give up the files, so that nothing can be said of what they hold.
+  Status status;
   // Each of these two is empty if it is damaged too.
   std::string note;
   std::optional<Checkpoint> checkpoint;
@@ -56,7 +58,7 @@ class Quarantine {
   virtual ~Quarantine() = default;
 
   // Blocks, and is for start-up only.
-  virtual std::vector<QuarantineId> list() = 0;
+  virtual Result<std::vector<QuarantineId>> list() = 0;
   // Durably moves the group's store, whose NodeStore has been destroyed, into the quarantine,
   // replacing any store with that ID. The note is durable first. An open_store may follow at once,
   // and finds an empty store.

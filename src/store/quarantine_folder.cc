@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <map>
 
 #include <absl/container/btree_map.h>
@@ -21,30 +22,14 @@ constexpr std::string_view kNoteSuffix = ".entries";
 // Bounds the memory and the length of each sync, while a store is written.
 constexpr size_t kNodesPerCommit = 1024;
 
-bool is_there(const Path& path) {
-  std::error_code ignored;
-  return std::filesystem::exists(path, ignored);
-}
-
-// The folders are made when first needed, so that a directory which has neither has had no damage.
-Status ensure_folder(const Path& path) {
-  std::error_code error;
-  std::filesystem::create_directory(path, error);
-  if (error) return cannot("create the directory", path, error.value());
-  return sync_directory(path.parent_path());
-}
-
-// Moves a file, durably in both folders. A file that is not there needs no moving.
-Status move_file(const Path& from, const Path& to) {
-  if (!is_there(from)) return {};
-  const Status status = rename_file(from, to);
-  return status.ok() ? sync_directory(from.parent_path()) : status;
-}
-
 class DamagedFile final : public DamagedStore {
  public:
   explicit DamagedFile(const Path& path) {
+    const Result<bool> found = is_there(path);
+    status = found.status;
+    if (!found.value) return;
     Result<File> opened = File::open(path, O_RDONLY);
+    status = opened.status;
     if (!opened.ok()) return;
     file_ = std::move(opened.value);
     // Without its record, nothing says what a checkpoint's nodes are for.
@@ -107,8 +92,9 @@ class DamagedFile final : public DamagedStore {
 
 Status QuarantineFolder::settle(const Path& data_directory) {
   for (const Path& folder : {data_directory / kOperatorsFolder, data_directory / kFolder}) {
-    if (!is_there(folder)) continue;
-    if (Status status = sync_directory(folder); !status.ok()) return status;
+    auto [status, found] = is_there(folder);
+    if (found) status = sync_directory(folder);
+    if (!status.ok()) return status;
   }
   return {};
 }
@@ -118,12 +104,12 @@ Path QuarantineFolder::path_of(QuarantineId id, std::string_view suffix) const {
 }
 
 // Stores are listed by their notes, which are written first and removed last.
-std::vector<QuarantineId> QuarantineFolder::list() {
+Result<std::vector<QuarantineId>> QuarantineFolder::list() {
   std::vector<QuarantineId> ids;
   for (uint32_t slot = 0; slot < kSlots; ++slot) {
-    for (const uint32_t group : numbered_files(folder_, fmt::format("-{}{}", slot, kNoteSuffix))) {
-      ids.push_back({GroupId{group}, slot});
-    }
+    const auto [status, groups] = numbered_files(folder_, fmt::format("-{}{}", slot, kNoteSuffix));
+    if (!status.ok()) return status;
+    for (const uint32_t group : groups) ids.push_back({GroupId{group}, slot});
   }
   return ids;
 }
@@ -157,7 +143,12 @@ Status QuarantineFolder::leave_to_operator(QuarantineId id) const {
     return operators_folder_ / fmt::format("{}-{}{}", raw(id.group), number, suffix);
   };
   uint32_t number = 0;
-  while (is_there(target(number, kStoreSuffix)) || is_there(target(number, kNoteSuffix))) ++number;
+  for (;; ++number) {
+    Result<bool> taken = is_there(target(number, kStoreSuffix));
+    if (taken.ok() && !taken.value) taken = is_there(target(number, kNoteSuffix));
+    if (!taken.ok()) return taken.status;
+    if (!taken.value) break;
+  }
   Status status = ensure_folder(operators_folder_);
   for (const std::string_view suffix : {kStoreSuffix, kNoteSuffix}) {
     if (status.ok()) status = move_file(path_of(id, suffix), target(number, suffix));
@@ -171,7 +162,15 @@ void QuarantineFolder::run(GroupId group, Work work, Done<Status> done) {
 
 std::unique_ptr<DamagedStore> QuarantineFolder::open(QuarantineId id) {
   auto store = std::make_unique<DamagedFile>(path_of(id, kStoreSuffix));
-  store->note = unseal(load_file(path_of(id, kNoteSuffix)).value, "").value;
+  const Path note_path = path_of(id, kNoteSuffix);
+  Result<std::string> sealed = std::string();
+  if (const Result<bool> found = is_there(note_path); found.value || !found.ok()) {
+    sealed = load_file(note_path);
+  }
+  // An empty note would say that the replica had no entries.
+  if (sealed.status.code == Status::kDamaged) sealed.status = cannot("read", note_path, EIO);
+  if (!sealed.ok()) store->status = sealed.status;
+  store->note = unseal(sealed.value, "").value;
   return store;
 }
 

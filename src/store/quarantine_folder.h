@@ -8,6 +8,9 @@ namespace roamtree::store {
 
 class QuarantineFolder final : public Quarantine {
  public:
+  // Both folders are made when first needed, so a directory that has neither has had no damage.
+  static constexpr const char* kOperatorsFolder = "orphans";
+
   // `stores` need not have been constructed yet, and must be destroyed first.
   QuarantineFolder(const Path& data_directory, ThreadedStores& stores)
       : folder_(data_directory / kFolder),
@@ -18,7 +21,7 @@ class QuarantineFolder final : public Quarantine {
   // syncing the folder that the files came from.
   static Status settle(const Path& data_directory);
 
-  std::vector<QuarantineId> list() override;
+  Result<std::vector<QuarantineId>> list() override;
   void add(QuarantineId id, std::string note, Done<Status> done) override;
   void remove(QuarantineId id, Fate fate, Done<Status> done) override;
   void run(GroupId group, Work work, Done<Status> done) override;
@@ -28,7 +31,6 @@ class QuarantineFolder final : public Quarantine {
 
  private:
   static constexpr const char* kFolder = "quarantine";
-  static constexpr const char* kOperatorsFolder = "orphans";
 
   Path path_of(QuarantineId id, std::string_view suffix) const;
   Status leave_to_operator(QuarantineId id) const;

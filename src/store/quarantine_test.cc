@@ -74,7 +74,7 @@ class DamagedFileTest : public testing::Test {
 TEST_F(DamagedFileTest, TheQuarantineKeepsAStoreUntilItIsRemoved) {
   set_aside();
   rig.restart();
-  EXPECT_THAT(quarantine().list(), ElementsAre(kId));
+  EXPECT_THAT(quarantine().list().value, ElementsAre(kId));
   EXPECT_EQ(rig.open(store).value, Checkpoint{});
   EXPECT_EQ(contents_of(quarantined), good);
   const auto remove = [&](Quarantine::Fate fate) {
@@ -89,7 +89,7 @@ TEST_F(DamagedFileTest, TheQuarantineKeepsAStoreUntilItIsRemoved) {
   EXPECT_EQ(contents_of(rig.path / "orphans/1-0.lmdb"), good);
   EXPECT_TRUE(exists(rig.path / "orphans/1-1.entries"));
   EXPECT_TRUE(is_empty(rig.path / "quarantine"));
-  EXPECT_THAT(quarantine().list(), IsEmpty());
+  EXPECT_THAT(quarantine().list().value, IsEmpty());
 }
 
 TEST_F(DamagedFileTest, WhatIsReadOfAStoreCanBeWrittenAsAnother) {

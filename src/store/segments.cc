@@ -20,7 +20,7 @@ Segments::Segments(LogFiles& files, const LogSettings& settings,
 
 void Segments::adopt(const std::vector<Segment>& live, const std::vector<Segment>& free) {
   live_.assign(live.begin(), live.end());
-  free_ = free;
+  for (const Segment& segment : free) add_free(segment);
   for (const auto* segments : {&live, &free}) {
     for (const Segment& segment : *segments) {
       next_file_ = std::max(next_file_, FileId{raw(segment.file) + 1});
@@ -46,16 +46,27 @@ Segments::Place Segments::place(uint64_t position, uint64_t bytes) {
 
 void Segments::release_before(uint64_t position) {
   for (; live_.size() > 1 && live_[1].start <= position; live_.pop_front()) {
-    free_.push_back(live_.front());
+    add_free(live_.front());
   }
+  // A batch is durable by now, so the log itself says whatever these files showed to be lost.
+  for (const FileId file : std::exchange(to_set_aside_, {})) files_.set_aside(file, reporter());
   while (free_.size() > settings_.max_free_segments) {
     RT_REACHED("bound: free log segments");
     const auto smallest = std::ranges::min_element(free_, {}, &Segment::file_bytes);
-    files_.remove(smallest->file, lifetime_.guard([this](const Status& status) {
-      if (!status.ok()) failed_(status);
-    }));
+    files_.remove(smallest->file, reporter());
     free_.erase(smallest);
   }
+}
+
+void Segments::add_free(const Segment& segment) {
+  if (segment.has_unreadable_blocks) return to_set_aside_.push_back(segment.file);
+  free_.push_back(segment);
+}
+
+Done<Status> Segments::reporter() {
+  return lifetime_.guard([this](const Status& status) {
+    if (!status.ok()) failed_(status);
+  });
 }
 
 void Segments::prepare_spare() {

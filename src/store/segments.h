@@ -29,6 +29,8 @@ struct Segment {
   // The position in the log of the file's first byte.
   uint64_t start = 0;
   uint64_t file_bytes = 0;
+  // Such a file is never reused or deleted, since nobody knows what it holds.
+  bool has_unreadable_blocks = false;
 };
 
 class Segments {
@@ -48,6 +50,8 @@ class Segments {
   void release_before(uint64_t position);
 
  private:
+  void add_free(const Segment& segment);
+  Done<Status> reporter();
   void prepare_spare();
   Segment new_segment();
 
@@ -57,6 +61,8 @@ class Segments {
 
   std::deque<Segment> live_;
   std::vector<Segment> free_;
+  // Files with unreadable blocks that the log no longer needs.
+  std::vector<FileId> to_set_aside_;
   std::optional<Segment> spare_;
   bool preparing_ = false;
   uint64_t next_bytes_;

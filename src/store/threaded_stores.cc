@@ -282,7 +282,9 @@ ThreadedStores::ThreadedStores(Path directory, const CompletionQueue& completion
 
 Status ThreadedStores::remove_drafts() const {
   for (const std::string_view suffix : {kDraftSuffix, kScratchSuffix}) {
-    for (const uint32_t number : numbered_files(directory_, suffix)) {
+    const auto [listed, numbers] = numbered_files(directory_, suffix);
+    if (!listed.ok()) return listed;
+    for (const uint32_t number : numbers) {
       Status status = remove_file(path_of(directory_, number, suffix));
       if (!status.ok()) return status;
     }
@@ -290,11 +292,11 @@ Status ThreadedStores::remove_drafts() const {
   return {};
 }
 
-std::vector<GroupId> ThreadedStores::list() const {
+Result<std::vector<GroupId>> ThreadedStores::list() const {
+  const auto [status, numbers] = numbered_files(directory_, kStoreSuffix);
+  if (!status.ok()) return status;
   std::vector<GroupId> groups;
-  for (const uint32_t group : numbered_files(directory_, kStoreSuffix)) {
-    groups.push_back(GroupId{group});
-  }
+  for (const uint32_t group : numbers) groups.push_back(GroupId{group});
   return groups;
 }
 

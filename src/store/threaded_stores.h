@@ -24,7 +24,7 @@ class ThreadedStores {
   Status remove_drafts() const;
 
   // As in Disk.
-  std::vector<GroupId> list() const;
+  Result<std::vector<GroupId>> list() const;
   std::unique_ptr<NodeStore> open(GroupId group, Done<Result<Checkpoint>> done);
   void destroy(GroupId group, Done<Status> done);
 

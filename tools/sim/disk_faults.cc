@@ -2,20 +2,27 @@
 
 #include "sim/faults.h"
 #include "sim/nemesis.h"
+#include "store/file.h"
 
 namespace roamtree::sim {
 namespace {
+
+void restart_on_exit(Nemesis& nemesis, SimulatedServer& server) {
+  server.on_exit = [&nemesis, &server](const std::string& last_words) {
+    // As the server advises, the operator copies what can be read of a file that it gave up on.
+    if (last_words.starts_with("Cannot read log/")) {
+      for (auto& [id, file] : server.drive.log) file.zero_unreadable();
+    }
+    nemesis.restart_later(server);
+  };
+}
 
 bool misbehave(Nemesis& nemesis, const store::DiskBehaviour& behaviour) {
   SimulatedServer* server = nemesis.running_server();
   if (server == nullptr) return false;
   spdlog::info("{}'s disk misbehaves", server->address());
   server->set_disk_behaviour(behaviour);
-  if (behaviour.full || behaviour.sync_failure_chance > 0) {
-    server->on_exit = [&nemesis, server](const std::string& /*last_words*/) {
-      nemesis.restart_later(*server);
-    };
-  }
+  if (behaviour.full || behaviour.sync_failure_chance > 0) restart_on_exit(nemesis, *server);
   nemesis.later([&nemesis, server] { server->set_disk_behaviour(nemesis.model.disk); });
   return true;
 }
@@ -112,6 +119,30 @@ bool rot_disk(Nemesis& nemesis) {
   return true;
 }
 
+bool spoil_sectors(Nemesis& nemesis) {
+  SimulatedServer* server = nemesis.claim_casualty();
+  if (server == nullptr) return false;
+  nemesis.crash(*server);
+  for (uint64_t spots = 1 + nemesis.random.below(6); spots > 0; spots--) {
+    server->drive.spoil_log_sector(nemesis.random);
+  }
+  restart_on_exit(nemesis, *server);
+  nemesis.restart_later(*server);
+  return true;
+}
+
+// No byte is bad, so this may strike any number of servers at once.
+bool fail_reads_for_a_moment(Nemesis& nemesis) {
+  SimulatedServer* server = nemesis.running_server();
+  if (server == nullptr) return false;
+  nemesis.crash(*server);
+  server->drive.passing_read_errors = nemesis.random.below(store::kReadAttempts + 1);
+  server->drive.passing_listing_errors = nemesis.random.below(2);
+  restart_on_exit(nemesis, *server);
+  nemesis.restart_later(*server);
+  return true;
+}
+
 // Ends with a restart, which finds whatever no read has found.
 bool rot_disk_in_use(Nemesis& nemesis) {
   SimulatedServer* server = nemesis.claim_casualty();
@@ -181,6 +212,8 @@ Faults disk_faults() {
           {"disk rolled back", roll_back_disk},
           {"disk holds a misplaced file", misplace_file},
           {"disk rots", rot_disk},
+          {"disk has unreadable sectors", spoil_sectors},
+          {"disk fails reads for a moment", fail_reads_for_a_moment},
           {"disk rots while in use", rot_disk_in_use},
           {"disk rolled back while the other copy is down", forget_on_half_a_majority},
           {"disk lost while another member is demoted", forget_while_another_is_demoted}};

@@ -63,7 +63,7 @@ class Workload {
     require_ok(status);
     settle(promises_.identity, identity ? std::stoul(*identity) : Promises::kAbsent, "identity");
     replay_log();
-    const std::vector<GroupId> groups = rig_.disk->list_stores();
+    const std::vector<GroupId> groups = rig_.disk->list_stores().value;
     for (auto& [group, possible] : promises_.stores) {
       const bool exists = std::ranges::count(groups, group) > 0;
       settle(possible, exists ? open_and_read(group) : Promises::kAbsent, "a store");
@@ -200,7 +200,7 @@ class Workload {
   void check_quarantined(GroupId group, uint64_t version) {
     Quarantine& quarantine = rig_.disk->quarantine();
     const std::unique_ptr<DamagedStore> store = quarantine.open({group});
-    require(quarantine.list().size() == promises_.kept.size() && store->checkpoint &&
+    require(quarantine.list().value.size() == promises_.kept.size() && store->checkpoint &&
                 std::stoul(store->checkpoint->blob) == version &&
                 store->note == record_of(version, 700),
             "a store is neither in its place nor in the quarantine");

@@ -46,6 +46,11 @@ void Drive::File::lose_unsynced(Random& random) {
   unsynced.clear();
 }
 
+void Drive::File::zero_unreadable() {
+  for (const uint64_t offset : unreadable) put(offset, std::string(kBlockBytes, '\0'));
+  unreadable.clear();
+}
+
 void Drive::cut_power(Random& random) {
   for (auto& [id, file] : log) file.lose_unsynced(random);
 }
@@ -56,6 +61,14 @@ bool Drive::rot_log(Random& random) {
   if (bytes.empty()) return false;
   const auto bit = static_cast<char>(1 << random.below(8));
   random.pick(bytes) ^= bit;
+  return true;
+}
+
+bool Drive::spoil_log_sector(Random& random) {
+  if (log.empty()) return false;
+  File& file = std::next(log.begin(), static_cast<ptrdiff_t>(random.below(log.size())))->second;
+  if (file.durable.size() < kBlockBytes) return false;
+  file.unreadable.insert(random.below(file.durable.size() / kBlockBytes) * kBlockBytes);
   return true;
 }
 

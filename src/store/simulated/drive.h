@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,9 +32,12 @@ struct Drive {
     void put(uint64_t offset, std::string_view bytes);
     void sync();
     void lose_unsynced(Random& random);
+    void zero_unreadable();
 
     std::string durable;
     std::vector<Write> unsynced;
+    // The offsets of the blocks that cannot be read, until they are written again.
+    std::set<uint64_t> unreadable;
   };
 
   struct Store {
@@ -56,6 +60,7 @@ struct Drive {
   // Bit rot, at any time. Each returns whether there was anything to damage. A flip in the log may
   // fall on bytes that nobody needs; one in its last batch looks like a torn write.
   bool rot_log(Random& random);
+  bool spoil_log_sector(Random& random);
   bool rot_store(Random& random);
   bool rot_identity();
 
@@ -64,8 +69,13 @@ struct Drive {
   std::map<QuarantineId, Quarantined> quarantine;
   // The quarantined stores that have been left to the operator.
   std::multimap<GroupId, Quarantined> orphans;
+  std::vector<File> orphaned_log;
   std::optional<std::string> identity;
   bool identity_rotten = false;
+  // So many reads of the log at the next starts fail, though nothing is wrong with the bytes.
+  uint64_t passing_read_errors = 0;
+  // Likewise for listings of the node stores.
+  uint64_t passing_listing_errors = 0;
 };
 
 }  // namespace roamtree::store

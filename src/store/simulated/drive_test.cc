@@ -23,7 +23,8 @@ TEST(Drive, AKillKeepsUnsyncedWrites) {
   SimulatedTestDisk rig;
   write_unsynced(rig, 0);
   rig.restart();
-  EXPECT_EQ(rig.disk->log_files().load(kFile).value, std::string(kBlockBytes, 'x'));
+  EXPECT_EQ(rig.disk->log_files().settle(kFile).value, kBlockBytes);
+  EXPECT_EQ(rig.disk->log_files().read(kFile, 0, kBlockBytes).value, std::string(kBlockBytes, 'x'));
 }
 
 TEST(Drive, APowerCutKeepsDropsOrTearsEachUnsyncedWriteByItself) {

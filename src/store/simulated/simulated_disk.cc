@@ -18,19 +18,35 @@ auto keys_of(const Map& map) {
   return keys;
 }
 
+bool take_one(uint64_t& count) {
+  if (count == 0) return false;
+  --count;
+  return true;
+}
+
 class SimulatedLogFiles final : public LogFiles {
  public:
   explicit SimulatedLogFiles(Device& device) : device_(device), files_(device.drive.log) {}
 
-  std::vector<FileId> list() override { return keys_of(files_); }
+  Result<std::vector<FileId>> list() override { return keys_of(files_); }
 
-  Result<std::string> load(FileId file) override {
+  Result<uint64_t> settle(FileId file) override {
     files_[file].sync();
-    return files_[file].durable;
+    return uint64_t{files_[file].durable.size()};
+  }
+
+  Result<std::string> read(FileId file, uint64_t offset, size_t size) override {
+    const std::set<uint64_t>& bad = files_[file].unreadable;
+    if (take_one(device_.drive.passing_read_errors) ||
+        bad.lower_bound(offset) != bad.lower_bound(offset + size)) {
+      return Status{Status::kDamaged, "The simulated disk failed to read."};
+    }
+    return files_[file].durable.substr(offset, size);
   }
 
   Status cut(FileId file, uint64_t size) override {
     files_[file].durable.resize(size);
+    std::erase_if(files_[file].unreadable, [&](uint64_t offset) { return offset >= size; });
     return {};
   }
 
@@ -41,6 +57,8 @@ class SimulatedLogFiles final : public LogFiles {
     device_.run([=, this, bytes = std::move(bytes), done = std::move(done)]() mutable -> Task {
       const bool grows = offset + bytes.size() > files_[file].durable.size();
       if (grows && device_.behaviour.full) return report(std::move(done), device_.take_space());
+      std::set<uint64_t>& bad = files_[file].unreadable;
+      bad.erase(bad.lower_bound(offset), bad.lower_bound(offset + bytes.size()));
       files_[file].unsynced.push_back({offset, std::move(bytes)});
       return [=, this, done = std::move(done)]() mutable {
         done(sync ? sync_file(files_[file]) : Status{});
@@ -58,6 +76,14 @@ class SimulatedLogFiles final : public LogFiles {
 
   void remove(FileId file, Done<Status> done) override {
     device_.run([=, this, done = std::move(done)]() mutable {
+      files_.erase(file);
+      return report(std::move(done), Status{});
+    });
+  }
+
+  void set_aside(FileId file, Done<Status> done) override {
+    device_.run([=, this, done = std::move(done)]() mutable {
+      device_.drive.orphaned_log.push_back(std::move(files_[file]));
       files_.erase(file);
       return report(std::move(done), Status{});
     });
@@ -106,7 +132,12 @@ void SimulatedDisk::save_identity(std::string bytes, Done<Status> done) {
   });
 }
 
-std::vector<GroupId> SimulatedDisk::list_stores() { return keys_of(device_->drive.stores); }
+Result<std::vector<GroupId>> SimulatedDisk::list_stores() {
+  if (take_one(device_->drive.passing_listing_errors)) {
+    return Status{Status::kFatal, "The simulated disk failed to list a folder.", /*may_pass=*/true};
+  }
+  return keys_of(device_->drive.stores);
+}
 
 std::unique_ptr<NodeStore> SimulatedDisk::open_store(GroupId group, Done<Result<Checkpoint>> done) {
   return open_simulated_store(*device_, group, std::move(done));

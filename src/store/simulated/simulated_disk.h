@@ -56,7 +56,7 @@ class SimulatedDisk final : public Disk {
   LogFiles& log_files() override;
   Result<std::optional<std::string>> load_identity() override;
   void save_identity(std::string bytes, Done<Status> done) override;
-  std::vector<GroupId> list_stores() override;
+  Result<std::vector<GroupId>> list_stores() override;
   std::unique_ptr<NodeStore> open_store(GroupId group, Done<Result<Checkpoint>> done) override;
   void destroy_store(GroupId group, Done<Status> done) override;
   Quarantine& quarantine() override { return *quarantine_; }

@@ -32,7 +32,7 @@ class SimulatedQuarantine final : public Quarantine {
  public:
   explicit SimulatedQuarantine(Device& device) : device_(device), drive_(device.drive) {}
 
-  std::vector<QuarantineId> list() override {
+  Result<std::vector<QuarantineId>> list() override {
     std::vector<QuarantineId> ids;
     for (const auto& [id, kept] : drive_.quarantine) ids.push_back(id);
     return ids;

@@ -1,0 +1,31 @@
+# L3: one read error at a start erased a whole segment of the log
+
+**Status: fixed.** An error in reading is no longer taken for an empty file or folder. A block is tried three times. A few blocks that stay
+unreadable are holes, and their file is never reused. More than that stops the start, with nothing changed.
+
+## How it showed
+
+One passing error for each segment, on all three servers after a power cut, lost 50 of 50 writes since the checkpoint, and `status` was healthy.
+On a last copy, an unreadable sector in the unused end of a segment lost every write in that segment.
+
+## Cause
+
+A failed read returned no bytes, and recovery cut the file to the length of what it had read. Likewise a folder that could not be listed counted as empty,
+a file that could not be looked for as absent, and a quarantined replica's entries that could not be read as none.
+
+## Fix
+
+- After an error, [the scan](../src/store/log_scan.h) reads block by block. It stops the server with code 5 if over 16 blocks of a file, or all of them, are unreadable.
+- An unreadable block where the log would go on may be a whole batch, so it counts as damage. The log carries on beyond every position that the block could claim if it healed.
+- Such a file goes to `orphans` when the log no longer needs it.
+- An error in listing `log`, `nodes` or `quarantine`, or in opening a quarantined replica or reading its entries, stops the server with code 5. The identity is read three times.
+
+## Cost
+
+A server with a badly worn disk now stops where it used to erase and carry on. Its sentence says how to copy what can be read. No format changes.
+
+## Tests
+
+`Log.APassingReadError…`, `Log.ADiskThatCannotBeRead…`, `Log.AnUnreadableSector…`, `Directory.DoesNotTakeWhatItCannotReadForEmpty` and two `BadStart` stories. They use read errors
+that the simulated disk did not have before, which are now also among the random faults. `test_a_passing_read_error_on_every_server` uses real processes, and without the fix its write had not come back after 100 s.
+Both original reproductions pass.

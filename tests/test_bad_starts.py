@@ -1,0 +1,58 @@
+"""A start that meets errors, or is refused, must erase nothing, and must fit in memory."""
+
+import os
+import pathlib
+import re
+
+from harness import BAD_INPUT, PATIENTLY, free_ports, roamtree
+from test_disk_faults import flip_bit, live_log_blocks
+
+
+def test_a_passing_read_error_on_every_server(new_fleet):
+    fleet = new_fleet()
+    fleet("insert", "a-seat", "alice", *PATIENTLY)
+    fleet.kill(*fleet.servers)
+    for server in fleet.servers:
+        for segment in list(server.disk.glob("log/*.segment")):
+            segment.with_suffix(".segment.fails-once").touch()
+        server.start()
+    assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"
+    assert not any(list(server.disk.glob("log/*.fails-once")) for server in fleet.servers)
+
+
+def test_a_refused_start_leaves_the_log_alone(new_fleet):
+    fleet = new_fleet()
+    for number in range(10):
+        fleet("put", f"seat{number}", "alice", *PATIENTLY)
+    server = fleet.home_of("seat9")
+    server.kill()
+    blocks = live_log_blocks(server)
+    hole = blocks[len(blocks) // 2]
+    flip_bit(hole.file, hole.offset + 100)
+
+    def log():
+        return {file: hash(file.read_bytes()) for file in server.disk.glob("log/*")}
+
+    before = log()
+    refused = roamtree("serve", "--dir", server.disk, "--listen", f"127.0.0.1:{free_ports(1)}",
+                       "--join", fleet.addresses, "--http", "off", expect=BAD_INPUT)
+    assert "belongs to the server at" in refused.stderr
+    assert log() == before
+    server.start()
+
+
+def test_a_start_does_not_hold_the_log_in_memory(new_fleet):
+    fleet = new_fleet()
+    server = fleet.servers[0]
+    for _ in range(3):
+        fleet("load", "-", *PATIENTLY, stdin="".join(f"k{n}\t{'v' * 3000}\n" for n in range(2000)))
+    server.kill()
+    # Recovery cannot tell these copies from released segments until it has read them.
+    fullest = max(server.disk.glob("log/*.segment"), key=lambda file: file.read_bytes().count(b"vvvv"))
+    for number in range((400 << 20) // (fullest.read_bytes().count(b"vvvv") * 4)):
+        os.link(fullest, fullest.with_name(f"{1000 + number}.segment"))
+    server.start()
+    fleet.await_status(lambda status: all(each["up"] for each in status["servers"]))
+    status = pathlib.Path(f"/proc/{server.process.pid}/status").read_text()
+    server.kill()
+    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) < 300 << 10
