@@ -6,6 +6,8 @@ For the same reason `roamtree reset-time` can set a group's time back, and no wr
 A group that is ahead takes no slices, and serves writes other than holds meanwhile.
 The story and its invariants are in [`group/group_time.h`](../src/group/group_time.h).
 
+Later changes: [a hold that is taken during a jump](L9-hold-after-a-correction.md), and [a restart during one](L10-restart-during-a-jump.md).
+
 ## The problem
 
 Two of six servers' clocks were a day ahead for three seconds. The groups that had both logged that time, which could never go back. A group that adopted a slice

@@ -30,9 +30,12 @@ def test_a_brief_jump_is_harmless(new_fleet):
     time.sleep(3)
     assert fleet("get", "hold", *PATIENTLY).stdout == "alice\n"
     assert "has jumped by +86400 s" in fleet("status").stdout
-    fleet("insert", "new hold", "bob", "--ttl", HOUR_S, "--request-id", request_id(), *PATIENTLY)
+    fleet("put", "plain", "bob", "--request-id", request_id(), *PATIENTLY)
+    # The jump may be a correction, and following it would end a hold that is taken now.
+    fleet("insert", "new hold", "bob", "--ttl", HOUR_S, "--timeout", 1, expect=REFUSED)
 
     set_two_clocks(fleet, 0)
+    fleet("insert", "new hold", "bob", "--ttl", HOUR_S, "--request-id", request_id(), *PATIENTLY)
     assert float(fleet("ttl", "new hold", *PATIENTLY).stdout) <= HOUR_S + 1
     fleet(*sale)
     fleet("get", "seat", *PATIENTLY, expect=NO)

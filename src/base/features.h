@@ -50,4 +50,7 @@ inline constexpr FeatureLevel kWriteBatches{2};
 // or close the connection of the client that sent it.
 inline constexpr FeatureLevel kMirrors{2};
 
+// A group whose time has gone ahead since it agreed to a move refuses the slice, if that has holds.
+inline constexpr FeatureLevel kTimeLimitOnAdoption{3};
+
 }  // namespace roamtree

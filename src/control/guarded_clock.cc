@@ -20,6 +20,10 @@ constexpr int kDriftDivisor = 8;
 constexpr milliseconds kCheckInterval = 100ms;
 // If reading both clocks took longer than this, the process was paused in between.
 constexpr Duration kLongestReading = 10ms;
+// A starting server that has heard from one other waits this long for the rest.
+constexpr Duration kLongestSettling = 2s;
+// No packet that was sent before a jump arrives later than this after it.
+constexpr Duration kRecentJump = 5s;
 
 int64_t in_seconds(auto length) { return std::chrono::round<std::chrono::seconds>(length).count(); }
 
@@ -28,6 +32,11 @@ WallTime median_of(std::vector<WallTime> others, WallTime own) {
   if (others.size() % 2 == 0) others.push_back(own);
   std::ranges::sort(others);
   return others[others.size() / 2];
+}
+
+bool agrees_with(const std::vector<WallTime>& others, WallTime own) {
+  const auto is_close = [&](WallTime time) { return std::chrono::abs(time - own) < kLargestStep; };
+  return std::ranges::any_of(others, is_close) && is_close(median_of(others, own));
 }
 
 // One group may have logged a wrong time, so only a clock that is behind them all counts as slow.
@@ -40,7 +49,11 @@ bool catches_up_with(const std::vector<WallTime>& groups, WallTime from, WallTim
 }  // namespace
 
 GuardedClock::GuardedClock(const Clock& system, Duration timeout)
-    : system_(system), timeout_(timeout), followed_(read_both()) {}
+    : system_(system),
+      timeout_(timeout),
+      followed_(read_both()),
+      standing_(timeout == 0s ? ClockStanding::kConfirmed : ClockStanding::kStarting),
+      started_at_(followed_.wall) {}
 
 WallTime GuardedClock::wall() const {
   const WallTime wall = system_.wall();
@@ -57,10 +70,21 @@ WallTime GuardedClock::wall() const {
                    in_seconds(reading.wall - expected), in_seconds(timeout_));
       jumped_at_ = reading.at;
     }
+    if (std::chrono::abs(reading.wall - expected - noted_jump_) > kLargestStep) {
+      note_jump(reading, expected);
+    }
     if (reading.at - *jumped_at_ < timeout_) return expected;
   }
   follow(reading);
   return reading.wall;
+}
+
+ClockDoubts GuardedClock::doubts() const {
+  ClockDoubts doubts{.ignored_jump = ignored_jump()};
+  doubts.standing = standing_;
+  if (last_jump_ && now() - last_jump_->at >= kRecentJump) last_jump_.reset();
+  if (last_jump_) doubts.recent_jump_at = last_jump_->wall;
+  return doubts;
 }
 
 milliseconds GuardedClock::ignored_jump() const {
@@ -70,16 +94,60 @@ milliseconds GuardedClock::ignored_jump() const {
 
 void GuardedClock::follow_jump() { follow(read_both()); }
 
-void GuardedClock::follow_jump_if_correction(absl::FunctionRef<TimeSources()> ask) {
-  if (!jumped_at_ || now() < compare_at_) return;
+void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
+  if (standing_ == ClockStanding::kConfirmed && !jumped_at_) return;
+  if (standing_ != ClockStanding::kStarting && now() < compare_at_) return;
   compare_at_ = now() + kCheckInterval;
   const TimeSources sources = ask();
-  const Reading reading = read_both();
-  const WallTime former = expected_at(reading.at);
-  if (std::chrono::abs(reading.wall - median_of(sources.servers, former)) < kLargestStep ||
-      catches_up_with(sources.groups, former, reading.wall)) {
-    follow(reading);
+  if (standing_ == ClockStanding::kStarting) settle(sources);
+  if (jumped_at_) {
+    const Reading reading = read_both();
+    const WallTime former = expected_at(reading.at);
+    if (std::chrono::abs(reading.wall - median_of(sources.servers, former)) < kLargestStep ||
+        catches_up_with(sources.groups, former, reading.wall)) {
+      follow(reading);
+    }
   }
+  if (standing_ == ClockStanding::kUnconfirmed && agrees_with(sources.servers, wall())) {
+    standing_ = ClockStanding::kConfirmed;
+  }
+}
+
+void GuardedClock::settle(const TimeSources& sources) {
+  if (sources.servers.empty() && sources.witnesses.empty()) return;
+  settle_by_ = std::min(settle_by_, now() + kLongestSettling);
+  std::vector<WallTime> earliest;
+  std::vector<WallTime> latest;
+  for (const Witness& witness : sources.witnesses) {
+    if (!witness.is_confirmed) continue;
+    earliest.push_back(witness.earliest);
+    latest.push_back(witness.latest);
+  }
+  const WallTime own = wall();
+  if (own > median_of(latest, own) + kLargestStep) {
+    take_time(median_of(earliest, own));
+  } else if (sources.has_heard_all && earliest.size() >= 2 &&
+             earliest.size() == sources.witnesses.size() &&
+             own + kLargestStep < std::ranges::min(earliest)) {
+    take_time(std::ranges::min(earliest));
+  } else if (!sources.has_heard_all && !agrees_with(earliest, own) && now() < settle_by_) {
+    return;
+  }
+  standing_ = ClockStanding::kUnconfirmed;
+}
+
+void GuardedClock::take_time(WallTime time) {
+  const Reading reading = read_both();
+  spdlog::warn(
+      "The wall clock is {:+} s from the other servers'. It is ignored unless that lasts {} s.",
+      in_seconds(reading.wall - time), in_seconds(timeout_));
+  followed_ = {reading.at, time};
+  jumped_at_ = reading.at;
+}
+
+void GuardedClock::note_jump(const Reading& reading, WallTime told) const {
+  noted_jump_ = reading.wall - told;
+  last_jump_ = {reading.at, told};
 }
 
 GuardedClock::Reading GuardedClock::read_both() const {
@@ -95,8 +163,13 @@ WallTime GuardedClock::expected_at(Instant time) const {
 
 void GuardedClock::follow(const Reading& reading) const {
   if (jumped_at_) {
+    const milliseconds leap = reading.wall - expected_at(reading.at);
     spdlog::warn("The wall clock is followed again, at {:+} s from its former course.",
-                 in_seconds(reading.wall - expected_at(reading.at)));
+                 in_seconds(leap));
+    note_jump(reading, reading.wall);
+    if (standing_ == ClockStanding::kConfirmed && std::chrono::abs(leap) > kLargestStep) {
+      standing_ = ClockStanding::kUnconfirmed;
+    }
   }
   followed_ = reading;
   jumped_at_.reset();

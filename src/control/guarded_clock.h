@@ -5,7 +5,15 @@
 // against the monotonic clock, in either direction, the guarded clock carries on by the monotonic
 // clock. It follows the jump only once the jump has lasted for `timeout`, or other sources of time
 // show it to be a correction, or the operator says so. Steps of up to a second are followed at
-// once, and so is the time at start-up.
+// once. An ignored jump may be a true correction, so packets tell of it, and homes date holds by
+// the later of the two times (home/member_clocks.h).
+//
+// A restart must not end the guard, or a rolling restart would let a brief jump through. So a clock
+// counts for nothing until it has been compared with those of the servers that were running. If it
+// is ahead of theirs, it takes their time, and treats its own as a jump that is being ignored. An
+// earlier time ends no hold, so the word of one server is enough, provided that others have agreed
+// with that server. A later time would end holds, so it is taken only if every server with which
+// this one shares a group tells it. If nobody was running, the system's clock is believed.
 //
 // See group/group_time.h for what depends on the wall clock. For one thread only.
 #pragma once
@@ -21,12 +29,22 @@ namespace roamtree::control {
 
 class GuardedClock final : public Clock {
  public:
+  // Another server that has answered this one since it started.
+  struct Witness {
+    // Its wall clock is between these, however long the packets took.
+    WallTime earliest;
+    WallTime latest;
+    bool is_confirmed = false;
+  };
   // What a server knows of the time apart from its own clock.
   struct TimeSources {
-    // The wall clocks of the other servers that it hears.
+    // The wall clocks of the other servers that it hears, but for those that are starting.
     std::vector<WallTime> servers;
     // The latest time logged by each of its groups that has logged one.
     std::vector<WallTime> groups;
+    std::vector<Witness> witnesses;
+    // Whether it has groups, and all their other members are among the witnesses.
+    bool has_heard_all = false;
   };
 
   // With a timeout of zero, nothing is guarded and this is the system's clock.
@@ -34,15 +52,18 @@ class GuardedClock final : public Clock {
 
   Instant now() const override { return system_.now(); }
   WallTime wall() const override;
+  ClockDoubts doubts() const override;
+  // What this clock said first.
+  WallTime started_at() const { return started_at_; }
 
   // How far the system's wall clock is ahead of this one, or behind if negative. Zero unless a jump
   // is being ignored.
   std::chrono::milliseconds ignored_jump() const;
   void follow_jump();
-  // Follows an ignored jump if it leads to the other servers' time, or away from a time that is
-  // behind every group's. A machine that starts with a wrong clock needs this. Cheap enough to call
-  // in every turn.
-  void follow_jump_if_correction(absl::FunctionRef<TimeSources()> ask);
+  // Settles the time after a start. Follows an ignored jump if it leads to the other servers' time,
+  // or away from a time that is behind every group's, which a machine that starts with a wrong
+  // clock needs. Cheap enough to call in every turn.
+  void compare_with_others(absl::FunctionRef<TimeSources()> ask);
 
  private:
   // A reading of both of the system's clocks at one moment.
@@ -55,6 +76,9 @@ class GuardedClock final : public Clock {
   // What the wall clock would say at `time`, had it not jumped.
   WallTime expected_at(Instant time) const;
   void follow(const Reading& reading) const;
+  void note_jump(const Reading& reading, WallTime told) const;
+  void settle(const TimeSources& sources);
+  void take_time(WallTime time);
 
   const Clock& system_;
   const Duration timeout_;
@@ -62,6 +86,13 @@ class GuardedClock final : public Clock {
   mutable Reading followed_;
   // When the jump that is being ignored was first seen.
   mutable std::optional<Instant> jumped_at_;
+  // Its size, when it was last noted.
+  mutable std::chrono::milliseconds noted_jump_{};
+  // When a jump was last seen or followed, with what this clock said then.
+  mutable std::optional<Reading> last_jump_;
+  mutable ClockStanding standing_;
+  const WallTime started_at_;
+  Instant settle_by_ = kNever;
   Instant compare_at_{};
 };
 

@@ -31,7 +31,7 @@ class GuardedClockTest : public testing::Test {
     return told - system.right_time();
   }
   void show(const GuardedClock::TimeSources& sources) {
-    clock.follow_jump_if_correction([&] { return sources; });
+    clock.compare_with_others([&] { return sources; });
   }
 
   SystemClock system;

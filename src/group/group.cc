@@ -135,8 +135,7 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
     case pb::Command::kSeal:
       return rescue_.frozen() || seal(command.seal(), edit);
     case pb::Command::kAdopt:
-      return rescue_.frozen() ||
-             adopt(GroupId{command.adopt().source()}, command.adopt().slice(), edit);
+      return rescue_.frozen() || adopt(command.adopt(), edit);
     case pb::Command::kEndMove:
       return rescue_.frozen() || end_move(command.end_move(), edit);
     case pb::Command::kRescue:
@@ -287,7 +286,9 @@ bool Group::seal(const pb::Command::Seal& seal, tree::Edit& edit) {
   return owned_branches_.seal(edit, seal);
 }
 
-bool Group::adopt(GroupId source, const pb::Slice& slice, tree::Edit& edit) {
+bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
+  const GroupId source{adoption.source()};
+  const pb::Slice& slice = adoption.slice();
   if (slice.number() <= owned_branches_.partner(source).last_received.number()) return true;
   // The move is from before a rescue, whose settlement has ended it.
   if (era_of(slice.number()) < Era{rescue_.era()}) return true;
@@ -301,6 +302,11 @@ bool Group::adopt(GroupId source, const pb::Slice& slice, tree::Edit& edit) {
   }
   if (!retry_records_.has_room_for(slice)) {
     RT_REACHED("home: a branch was refused for want of room for its retry records");
+    owned_branches_.note_received(source, outcome);
+    return true;
+  }
+  // The slice's holds would end early here.
+  if (adoption.time_limit_ms() != 0 && time_.now_ms() > adoption.time_limit_ms()) {
     owned_branches_.note_received(source, outcome);
     return true;
   }

@@ -123,7 +123,7 @@ class Group {
   bool reset_time(uint64_t now_ms, tree::Edit& edit);
   bool write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
   bool seal(const pb::Command::Seal& seal, tree::Edit& edit);
-  bool adopt(GroupId source, const pb::Slice& slice, tree::Edit& edit);
+  bool adopt(const pb::Command::Adopt& adoption, tree::Edit& edit);
   bool end_move(const pb::Command::EndMove& end, tree::Edit& edit);
   bool purge(tree::Edit& edit);
   bool expire(const pb::Command::Expire& expire, tree::Edit& edit);

@@ -37,7 +37,7 @@ bool Expirer::is_about_to_end(const tree::Node* leaf, std::string_view key) {
   const uint64_t earliest =
       leaf == nullptr ? leadership_.group().earliest_expiry_ms() : leaf->summary().earliest_expiry;
   if (earliest == tree::kNoExpiry) return false;
-  const uint64_t now_ms = latest_ms(settings_.most_lag);
+  const uint64_t now_ms = latest_write_ms();
   if (!tree::has_expired(earliest, now_ms)) return false;
   if (leaf == nullptr) return true;
   const std::optional<tree::Row> row = leaf->find(key);

@@ -53,15 +53,14 @@ class Expirer {
     const uint64_t now_ms = latest_read_ms();
     return now_ms - std::min<uint64_t>(now_ms, settings_.grace / 1ms);
   }
+  // The latest that the time can be, for writes.
+  uint64_t latest_write_ms() const { return latest_ms(settings_.most_lag); }
   Instant turn(Instant now);
 
  private:
   bool prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry);
   bool is_in_log() const { return !leadership_.has_applied(logged_at_); }
-  // The group's time as a command that is logged now will find it.
-  uint64_t time_ms() const {
-    return std::max(leadership_.group().time().now_ms(), leadership_.clocks().earliest_ms());
-  }
+  uint64_t time_ms() const { return leadership_.time_ms(); }
   uint64_t latest_ms(Duration tolerance) const {
     return std::max(leadership_.group().time().now_ms(), leadership_.clocks().latest_ms(tolerance));
   }

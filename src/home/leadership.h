@@ -47,6 +47,8 @@ class Leadership {
 
   const MemberClocks& clocks() const { return clocks_; }
   void refresh_clocks(Instant now) { clocks_.refresh(now); }
+  // The group's time as a command that is logged now will find it.
+  uint64_t time_ms() const { return std::max(group_.time().now_ms(), clocks_.earliest_ms()); }
   // How far the group's time is ahead of its members' clocks. Zero unless that is more than
   // `most_time_ahead`.
   std::chrono::milliseconds time_ahead() const;

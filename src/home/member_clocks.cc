@@ -19,6 +19,10 @@ constexpr uint64_t kMostStalenessMs = 5000;
 // A hold that must be dated by the others' clocks alone is given this much more.
 constexpr uint64_t kUsualStalenessMs = 20;
 
+std::chrono::milliseconds jump_ahead(const ClockDoubts& doubts) {
+  return std::max(doubts.ignored_jump, 0ms);
+}
+
 }  // namespace
 
 MemberClocks::Reading MemberClocks::read() const {
@@ -38,9 +42,10 @@ uint64_t MemberClocks::latest_ms(Duration tolerance) const {
   return to_unix_ms(std::max(own, from_unix_ms(earliest_ms())));
 }
 
-uint64_t MemberClocks::median_ms() const {
-  const auto times = read_clocks(Err::kLate);
-  const uint64_t own = to_unix_ms(clock_.wall());
+uint64_t MemberClocks::median_of(Err side) const {
+  const auto times = read_clocks(side);
+  const uint64_t own =
+      to_unix_ms(clock_.wall() + (side == Err::kAfterJumps ? jump_ahead(clock_.doubts()) : 0ms));
   const uint64_t median = times.empty() ? own : times[times.size() / 2];
   if (own >= median && own - median <= kMostStalenessMs) return own;
   const bool is_own_wrong = own > median || median - own > kUsualStalenessMs;
@@ -48,10 +53,18 @@ uint64_t MemberClocks::median_ms() const {
 }
 
 bool MemberClocks::are_fresh() const {
-  const size_t heard = std::ranges::count_if(replica_.members(), [&](PeerId member) {
-    return member == transport_.self() || transport_.silence_of(member) < kUsualSilence;
-  });
-  return heard >= majority();
+  const std::optional<WallTime> jump_at = clock_.doubts().recent_jump_at;
+  size_t heard = 0;
+  for (const PeerId member : replica_.members()) {
+    const bool is_self = member == transport_.self();
+    const Duration silence = is_self ? 0ns : transport_.silence_of(member);
+    if (silence < kUsualSilence) heard++;
+    if (jump_at && !is_self && silence < kReadingLife &&
+        !transport_.has_answered_since(member, *jump_at)) {
+      return false;
+    }
+  }
+  return heard >= majority() && earliest_ms() != 0;
 }
 
 // How far another's clock has got since its last packet is reckoned by this server's monotonic one,
@@ -60,8 +73,12 @@ absl::InlinedVector<uint64_t, 4> MemberClocks::read_clocks(Err side) const {
   absl::InlinedVector<uint64_t, 4> times;
   for (const PeerId member : replica_.members()) {
     const Duration silence = member == transport_.self() ? 0ns : transport_.silence_of(member);
-    const std::optional<WallTime> time = transport_.wall_clock_of(member);
+    std::optional<WallTime> time = transport_.wall_clock_of(member);
     if (!time || silence >= kReadingLife) continue;
+    const ClockDoubts doubts = transport_.clock_doubts_of(member);
+    // A lone member may never hear another clock.
+    if (doubts.standing == ClockStanding::kStarting && replica_.members().size() > 1) continue;
+    if (side == Err::kAfterJumps) *time += jump_ahead(doubts);
     const double margin = replica_.drift_margin();
     const auto doubt =
         std::chrono::round<std::chrono::milliseconds>(silence * margin / (1 - margin));

@@ -10,6 +10,11 @@
 //                has ended by this time, so a stale reading cannot show a hold after its end.
 //
 // A hold is a row with a time to live. While its end lies between the two, operations on it wait.
+//
+// A member may be ignoring a jump ahead (control/guarded_clock.h). Nobody can tell whether that is
+// a fault or a correction, and the group's time will leap if most members follow it. So a new hold
+// counts from the later time. The clock of a member that has only just started is left out.
+//
 // See group/group_time.h for the whole story of a group's time.
 #pragma once
 
@@ -39,14 +44,17 @@ class MemberClocks {
   // The home's own clock, unless a round trip has proved that to be more than `tolerance` ahead of
   // another member's. It is then corrected by as much. Never below `earliest_ms`.
   uint64_t latest_ms(Duration tolerance) const;
-  // A best guess that one wrong clock cannot spoil, and that errs by being late. A time to live
-  // counts from it, so that no row expires too soon.
-  uint64_t median_ms() const;
-  // False after a pause or a cut, until enough members have spoken that a write could commit.
+  // A best guess that one wrong clock cannot spoil, and that errs by being late.
+  uint64_t median_ms() const { return median_of(Err::kLate); }
+  // The same, had every member followed the jump ahead that it is ignoring. A time to live counts
+  // from this, so that no row expires too soon.
+  uint64_t hold_start_ms() const { return median_of(Err::kAfterJumps); }
+  // False after a pause or a cut, until enough members have spoken that a write could commit. Also
+  // false after a jump of this server's clock, until the others have said whether theirs jumped.
   bool are_fresh() const;
 
  private:
-  enum class Err { kEarly, kLate };
+  enum class Err { kEarly, kLate, kAfterJumps };
   struct Reading {
     Instant stale_at;
     uint64_t earliest_ms = 0;
@@ -56,6 +64,7 @@ class MemberClocks {
 
   const Reading& reading() const { return reading_ ? *reading_ : reading_.emplace(read()); }
   Reading read() const;
+  uint64_t median_of(Err side) const;
   size_t majority() const { return replica_.members().size() / 2 + 1; }
   // The clocks of the members that have been heard lately, in ascending order.
   absl::InlinedVector<uint64_t, 4> read_clocks(Err side) const;

@@ -3,10 +3,15 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "base/uuid.h"
 #include "base/work.h"
 
 namespace roamtree::home {
 namespace {
+
+// While the members' clocks leave the time in doubt, a hold counts from the later time. It is
+// refused if it might then last more than this much too long.
+constexpr uint64_t kMostHoldExcessMs = 60'000;
 
 // Whether the write's retry record needs no more room than any other caller's would, so that a
 // refusal is an outage and not the caller's own doing. The request ID table's room is shared, but a
@@ -21,6 +26,13 @@ bool needs_only_usual_room(const pb::Continuation& continuation, const group::Gr
 
 bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
   if (!may_log(continuation, owned)) return false;
+  const uint64_t ttl_from_ms =
+      continuation.write().ttl_ms() != 0 ? leadership_.clocks().hold_start_ms() : 0;
+  if (ttl_from_ms > leadership_.time_ms() + kMostHoldExcessMs) {
+    outages_.note_refusal(leadership_.replica(), continuation, pb::Outage::CLOCKS_DISAGREE, now);
+    responder_.reject(continuation, pb::Reply::UNAVAILABLE);
+    return true;
+  }
 
   // A node that is missing now loads while the entry is being replicated.
   const Position at = walk::position_of(continuation);
@@ -40,7 +52,7 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
       continuation.mutable_write()->clear_leaf();
     }
   }
-  log(continuation, leaf, now);
+  log(continuation, leaf, planted(Bug::kCountTtlFromGroupTime) ? 0 : ttl_from_ms, now);
   return true;
 }
 
@@ -57,11 +69,21 @@ bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBra
   // time only once that hold has been applied to its leaf.
   if (logged_.has_outlasted_a_hold(continuation.key(), clock_)) return false;
   if (continuation.write().ttl_ms() != 0 && !leadership_.clocks().are_fresh()) return false;
+  if (is_dated_after_a_stale_time(continuation)) return false;
   // A load's rows may have expiry times, and a group whose time is wrong would erase them at once.
   const bool may_hold = continuation.write().ttl_ms() != 0 || walk::is_load(continuation);
   if (may_hold && leadership_.refuses_holds()) return false;
   if (walk::is_load(continuation) && !spreader_.admits(continuation, owned)) return false;
   return true;
+}
+
+// Whether the write's ID would be rejected as dated in the future only because the home has no
+// fresh word of its members' clocks, as after a pause.
+bool Writer::is_dated_after_a_stale_time(const pb::Continuation& continuation) const {
+  const uint64_t date_ms =
+      group::request_date_ms(group::LoggedWrite::of(continuation.key(), continuation.write()));
+  return date_ms > leadership_.time_ms() + kMostFutureMs &&
+         date_ms <= expirer_.latest_write_ms() + kMostFutureMs;
 }
 
 // A versioned write that is sure to conflict is not worth logging. A conflict is not a result, so
@@ -77,10 +99,9 @@ bool Writer::is_sure_to_conflict(const pb::Continuation& continuation,
                                               recorded);
 }
 
-void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, Instant now) {
+void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,
+                 Instant now) {
   note_work(Work::kProposal);
-  const bool is_dated = continuation.write().ttl_ms() != 0 && !planted(Bug::kCountTtlFromGroupTime);
-  const uint64_t ttl_from_ms = is_dated ? leadership_.clocks().median_ms() : 0;
   auto write = group::LoggedWrite::of(continuation.key(), continuation.write(), ttl_from_ms);
   if (leaf != nullptr) write.leaf_hint = leaf->id();
   const bool joins_batch = write.fits_in_batch() && command_.write().conflicts().empty() &&

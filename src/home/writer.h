@@ -100,9 +100,11 @@ class Writer {
 
  private:
   bool may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned);
+  bool is_dated_after_a_stale_time(const pb::Continuation& continuation) const;
   bool is_sure_to_conflict(const pb::Continuation& continuation, const tree::Node& leaf) const;
   // `leaf` covers the key, and is null if it is not in memory.
-  void log(pb::Continuation& continuation, const tree::Node* leaf, Instant now);
+  void log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,
+           Instant now);
   std::optional<replica::LogIndex> propose_alone(pb::Continuation& continuation,
                                                  uint64_t ttl_from_ms);
   void finish(LoggedWrites::Entry& logged, group::ApplyResult& apply_result);

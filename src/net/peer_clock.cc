@@ -9,15 +9,29 @@ namespace {
 constexpr Duration kStampLife = 10s;
 // Longer than a heartbeat. An older stamp is not echoed, since clocks that drift would blur it.
 constexpr Duration kEchoLife = 100ms;
+// A peer's word on a jump is cut to this, so that sums of times cannot overflow.
+constexpr std::chrono::milliseconds kLargestJump = std::chrono::years(1000);
 
 }  // namespace
+
+void PeerClock::add_stamp(pb::Packet& packet, const Clock& local) {
+  packet.set_wall_ms(to_unix_ms(local.wall()));
+  const ClockDoubts doubts = local.doubts();
+  packet.set_ignored_jump_ms(doubts.ignored_jump.count());
+  packet.set_clock_standing(static_cast<uint32_t>(doubts.standing));
+}
 
 void PeerClock::read_stamps(const pb::Packet& packet, Instant now, const Clock& local) {
   heard_at_ = now;
   wall_when_heard_ = from_unix_ms(packet.wall_ms());
+  doubts_.ignored_jump =
+      std::clamp(std::chrono::milliseconds(packet.ignored_jump_ms()), -kLargestJump, kLargestJump);
+  doubts_.standing = static_cast<ClockStanding>(
+      std::min(packet.clock_standing(), static_cast<uint32_t>(ClockStanding::kStarting)));
   if (packet.echoed_wall_ms() == 0) return;
+  last_echo_ = from_unix_ms(packet.echoed_wall_ms());
   // When the peer read its clock, this server's clock had already passed the echo.
-  local_lead_ = from_unix_ms(packet.echoed_wall_ms()) - *wall_when_heard_;
+  local_lead_ = last_echo_ - *wall_when_heard_;
   const uint64_t now_ms = to_unix_ms(local.wall());
   const uint64_t age_ms = now_ms - std::min(now_ms, packet.echoed_wall_ms());
   distance_ = {std::min<uint64_t>(age_ms, kStampLife / 1ms) * 1ms, packet.nearest_ms() * 1ms};

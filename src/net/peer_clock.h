@@ -22,6 +22,7 @@ struct Distance {
 
 class PeerClock {
  public:
+  static void add_stamp(pb::Packet& packet, const Clock& local);
   // Learns from a stamped packet that came from the peer at `now`. `local` is this server's clock.
   void read_stamps(const pb::Packet& packet, Instant now, const Clock& local);
   // Echoes the peer's last stamp in a packet for it, if that stamp is recent.
@@ -29,6 +30,10 @@ class PeerClock {
 
   // What the peer's wall clock says at `now`. Empty if its last stamp came long ago, or never.
   std::optional<WallTime> wall_at(Instant now) const;
+  // As of its last stamp. A peer does not tell of its recent jumps.
+  const ClockDoubts& doubts() const { return doubts_; }
+  // This server's wall clock had passed this time when the peer last echoed it.
+  WallTime last_echo() const { return last_echo_; }
   // A lower bound on how far this server's wall clock is ahead of the peer's.
   std::chrono::milliseconds local_lead() const { return local_lead_; }
   // Empty until the peer has echoed a stamp.
@@ -37,6 +42,8 @@ class PeerClock {
  private:
   Instant heard_at_{};
   std::optional<WallTime> wall_when_heard_;
+  ClockDoubts doubts_;
+  WallTime last_echo_{};
   std::chrono::milliseconds local_lead_{};
   std::optional<Distance> distance_;
 };

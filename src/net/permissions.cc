@@ -27,6 +27,7 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "Packet", "cluster sender number continuations control calls signal"},
     {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us leaving"},
     {kServer, "Packet", "replies replication moves feature_level recipient"},
+    {kServer, "Packet", "ignored_jump_ms clock_standing"},
 
     {kReadOnly, "ControlMessage", "directory_query"},
     {kOperator, "ControlMessage", "init_request drain_request status_query audit_query rescue"},

@@ -275,7 +275,7 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
   packet.set_leaving(leaving_);
   if (!address_.empty() && !peer.address.empty()) {
     const Instant now = clock_.now();
-    packet.set_wall_ms(to_unix_ms(clock_.wall()));
+    PeerClock::add_stamp(packet, clock_);
     packet.set_feature_level(raw(kNewestFeatureLevel));
     packet.set_nearest_ms(nearest_ / 1ms);
     if (peer.is_advertised && state.heard != peer.id) packet.set_recipient(raw(peer.id));
@@ -506,6 +506,17 @@ std::optional<WallTime> Transport::wall_clock_of(PeerId server) const {
   if (server == self_) return clock_.wall();
   const Peer* peer = find(server);
   return peer != nullptr ? peer->clock.wall_at(clock_.now()) : std::nullopt;
+}
+
+ClockDoubts Transport::clock_doubts_of(PeerId server) const {
+  if (server == self_) return clock_.doubts();
+  const Peer* peer = find(server);
+  return peer != nullptr ? peer->clock.doubts() : ClockDoubts{};
+}
+
+bool Transport::has_answered_since(PeerId server, WallTime time) const {
+  const Peer* peer = find(server);
+  return peer != nullptr && peer->clock.last_echo() >= time;
 }
 
 std::chrono::milliseconds Transport::clock_lead_over(PeerId server) const {

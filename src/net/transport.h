@@ -133,6 +133,9 @@ class Transport {
   size_t backlog(PeerId peer) const;
   // What a server's wall clock says now, going by its last packet. Empty if that was long ago.
   std::optional<WallTime> wall_clock_of(PeerId server) const;
+  ClockDoubts clock_doubts_of(PeerId server) const;
+  // Whether a round trip proves that a packet left `server` after this server's clock said `time`.
+  bool has_answered_since(PeerId server, WallTime time) const;
   // A lower bound on how far this server's wall clock is ahead of `server`'s, from the last round
   // trip. No delay and no pause can make it more than the truth.
   std::chrono::milliseconds clock_lead_over(PeerId server) const;

@@ -115,7 +115,7 @@ Instant Server::run_due_work() {
   const flow::Working working(transport_.meter());
   operation_admission_.end_turn();
   control_admission_.end_turn();
-  clock_.follow_jump_if_correction([this] { return time_sources(); });
+  clock_.compare_with_others([this] { return time_sources(); });
   replicas_.apply();
   salvage_.turn();
   Instant wake = control_plane_.turn();
@@ -140,11 +140,23 @@ void Server::reset_time() {
 
 control::GuardedClock::TimeSources Server::time_sources() const {
   control::GuardedClock::TimeSources sources;
+  const auto has_answered = [&](PeerId server) {
+    return server == transport_.self() ||
+           transport_.has_answered_since(server, clock_.started_at());
+  };
   for (const PeerId server : directory_.servers()) {
     const std::optional<WallTime> time = transport_.wall_clock_of(server);
-    if (time && server != transport_.self()) sources.servers.push_back(*time);
+    if (!time || server == transport_.self()) continue;
+    const ClockStanding standing = transport_.clock_doubts_of(server).standing;
+    if (standing != ClockStanding::kStarting) sources.servers.push_back(*time);
+    if (!has_answered(server)) continue;
+    sources.witnesses.push_back({.earliest = *time,
+                                 .latest = clock_.wall() - transport_.clock_lead_over(server),
+                                 .is_confirmed = standing == ClockStanding::kConfirmed});
   }
+  sources.has_heard_all = !replicas_.replicas().empty();
   for (const replica::Replica* replica : replicas_.replicas()) {
+    sources.has_heard_all &= std::ranges::all_of(replica->members(), has_answered);
     const uint64_t time_ms = home::group_of(*replica).time().now_ms();
     if (time_ms != 0) sources.groups.push_back(from_unix_ms(time_ms));
   }

@@ -78,15 +78,23 @@ TEST_F(WrongTime, ABriefJumpIsHarmlessThoughTheHomeDiesInIt) {
   ASSERT_TRUE(alice.insert("hold", "alice", {.ttl = 1h}).ok());
   for (const Duration error : {24h, -24h}) {
     for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), error);
-    expect_a_hold_to_last_its_time("seat 1");
+    // A jump ahead may be a correction, and following it would end a hold that is taken now.
+    const auto expect_no_wrong_hold = [&](const std::string& key) {
+      if (error < 0s) return expect_a_hold_to_last_its_time(key);
+      EXPECT_EQ(bob.insert(key, "bob", {.timeout = 2s, .ttl = 2s}).outcome, Outcome::kRefused);
+      EXPECT_EQ(alice.get(key).outcome, Outcome::kNo);
+      EXPECT_TRUE(bob.put("plain", "bob", {.request_id = cluster.new_request_id()}).ok());
+    };
+    expect_no_wrong_hold("seat 1");
     EXPECT_TRUE(status_advises_a_reset());
     SimulatedServer& home = cluster.home_of("seat");
     home.kill();
     home.start();
     cluster.wait(3s);
-    expect_a_hold_to_last_its_time("seat 2");
+    expect_no_wrong_hold("seat 2");
     for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 0s);
     cluster.wait(1s);
+    expect_a_hold_to_last_its_time("seat 2");
     EXPECT_FALSE(status_advises_a_reset()) << "The restarted server kept the wrong time.";
   }
   EXPECT_EQ(bob.get("hold").value, "alice");

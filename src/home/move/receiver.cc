@@ -4,6 +4,7 @@
 
 #include "base/probes.h"
 #include "group/slice.h"
+#include "tree/rows.h"
 
 namespace roamtree::home {
 namespace {
@@ -11,6 +12,13 @@ namespace {
 // No key has two routes of one epoch.
 bool is_same(const pb::Route& a, const pb::Route& b) {
   return a.epoch() == b.epoch() && a.low() == b.low() && a.high() == b.high();
+}
+
+bool has_holds(const pb::Slice& slice) {
+  for (tree::RowReader rows(slice.rows()); const auto row = rows.next();) {
+    if (row->expiry != tree::kNoExpiry) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -65,9 +73,7 @@ bool Receiver::agrees_to(const pb::Burden& burden) {
 // Whether this group's time is so far ahead of the source's clocks that the slice's rows would
 // expire early here.
 bool Receiver::is_ahead_of(uint64_t source_ms) const {
-  const uint64_t own_ms =
-      std::max(leadership_.group().time().now_ms(), leadership_.clocks().earliest_ms());
-  return source_ms != 0 && own_ms > source_ms + most_time_apart_ / 1ms;
+  return source_ms != 0 && leadership_.time_ms() > source_ms + most_time_apart_ / 1ms;
 }
 
 void Receiver::receive_offer(const ReturnPath& path, pb::Slice& slice) {
@@ -88,6 +94,13 @@ void Receiver::receive_offer(const ReturnPath& path, pb::Slice& slice) {
       return;
     }
     pb::Command command;
+    // The group's time may have gone ahead since it agreed. The refusal must be logged, since only
+    // that lets the source take the keys back.
+    if (leadership_.group().level() >= kTimeLimitOnAdoption && has_holds(slice)) {
+      // An entry with no stamp would be judged by a time that may be long past.
+      if (leadership_.clocks().earliest_ms() == 0) return;
+      command.mutable_adopt()->set_time_limit_ms(slice.time_ms() + most_time_apart_ / 1ms);
+    }
     command.mutable_adopt()->set_source(raw(source));
     command.mutable_adopt()->mutable_slice()->Swap(&slice);
     if (!leadership_.propose(command)) return;

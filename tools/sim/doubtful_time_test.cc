@@ -1,0 +1,249 @@
+// Stories in which the servers cannot tell which of two times is right. A hold may then be refused,
+// or last up to a minute too long, but it must not end early.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/known_issue.h"
+#include "sim/testing.h"
+
+namespace roamtree::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Duration kJumpWait = 30s;
+
+class DoubtfulTime : public testing::Test {
+ protected:
+  void SetUp() override {
+    found(cluster);
+    ASSERT_TRUE(alice.put("other", "v").ok());
+  }
+
+  void set_clocks(Duration error) {
+    for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), error);
+  }
+  void restart(SimulatedServer& server) {
+    server.kill();
+    server.start();
+  }
+  SimulatedServer& follower(size_t number) {
+    std::vector<SimulatedServer*> others;
+    for (SimulatedServer& server : cluster.servers()) {
+      if (&server != &cluster.home_of("seat")) others.push_back(&server);
+    }
+    return *others.at(number);
+  }
+  Result hold(std::chrono::milliseconds ttl) {
+    return alice.insert("seat", "alice", {.timeout = 3s, .ttl = ttl});
+  }
+  void expect_a_hold_to_last_its_time() {
+    ASSERT_EQ(alice.insert("brief", "alice", {.ttl = 2s}).outcome, Outcome::kDone);
+    const WallTime end = alice.get("brief").expires_at.value();
+    EXPECT_LT(std::chrono::abs(end - cluster.right_time() - 2s), 300ms);
+  }
+
+  Cluster cluster{{.servers = 3, .server = {.clock_jump_wait = kJumpWait}}};
+  SimulatedClient& alice = cluster.add_client();
+};
+
+TEST_F(DoubtfulTime, AHoldTakenAfterACorrectionOutlastsTheMomentWhenItIsFollowed) {
+  cluster.skip_ahead(50s);
+  cluster.wait(kJumpWait - 3s);
+  ASSERT_TRUE(hold(10s).ok());
+  cluster.wait(9s);
+  EXPECT_EQ(alice.get("seat").value, "alice");
+  cluster.wait(1200ms);
+  EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
+}
+
+// The home has not yet heard that the others' clocks were corrected too.
+TEST_F(DoubtfulTime, SoDoesOneTakenInTheSameInstant) {
+  cluster.skip_ahead(50s);
+  ASSERT_TRUE(hold(10s).ok());
+  ASSERT_EQ(cluster.reset_time(), "");
+  EXPECT_EQ(alice.get("seat").value, "alice");
+}
+
+TEST_F(DoubtfulTime, SoDoesOneWhoseHomeSawNoJump) {
+  cluster.set_wall_error(follower(0).host(), 50s);
+  cluster.set_wall_error(follower(1).host(), 50s);
+  cluster.wait(kJumpWait - 3s);
+  ASSERT_TRUE(hold(10s).ok());
+  cluster.wait(9s);
+  EXPECT_EQ(alice.get("seat").value, "alice");
+}
+
+TEST_F(DoubtfulTime, AfterALargeCorrectionHoldsAreRefusedUntilTheOperatorConfirmsIt) {
+  cluster.skip_ahead(1h);
+  cluster.wait(1s);
+  const Result refused = hold(30min);
+  EXPECT_EQ(refused.outcome, Outcome::kRefused);
+  EXPECT_THAT(refused.message, HasSubstr("roamtree reset-time"));
+  EXPECT_TRUE(alice.put("other", "w").ok());
+  ASSERT_EQ(cluster.reset_time(), "");
+  expect_a_hold_to_last_its_time();
+}
+
+TEST_F(DoubtfulTime, OneClockThatJumpsAheadChangesNothing) {
+  for (SimulatedServer& server : cluster.servers()) {
+    cluster.set_wall_error(server.host(), 1h);
+    expect_a_hold_to_last_its_time();
+    ASSERT_TRUE(alice.erase("brief").ok());
+    cluster.set_wall_error(server.host(), 0s);
+    cluster.wait(200ms);
+  }
+}
+
+TEST_F(DoubtfulTime, ARollingRestartDuringAJumpEndsNoHold) {
+  ASSERT_TRUE(hold(1h).ok());
+  set_clocks(2h);
+  for (SimulatedServer& server : cluster.servers()) {
+    cluster.wait(3s);
+    restart(server);
+  }
+  cluster.wait(3s);
+  EXPECT_EQ(alice.get("seat").value, "alice");
+  set_clocks(0s);
+  cluster.wait(1s);
+  expect_a_hold_to_last_its_time();
+}
+
+// The two must not take each other's word, and the home must not take theirs.
+TEST_F(DoubtfulTime, NorDoTwoRestartsAtOnce) {
+  ASSERT_TRUE(hold(1h).ok());
+  for (SimulatedServer* server : {&follower(0), &follower(1)}) {
+    cluster.set_wall_error(server->host(), 2h);
+    restart(*server);
+  }
+  cluster.wait(5s);
+  EXPECT_EQ(alice.get("seat").value, "alice");
+}
+
+TEST_F(DoubtfulTime, ARollingRestartDuringAJumpBackDatesNoHoldInThePast) {
+  set_clocks(-2h);
+  for (SimulatedServer& server : cluster.servers()) {
+    cluster.wait(3s);
+    restart(server);
+  }
+  cluster.wait(3s);
+  expect_a_hold_to_last_its_time();
+}
+
+TEST_F(DoubtfulTime, ServersThatStartDoNotTakeTheTimeOfOneWrongClock) {
+  ASSERT_TRUE(hold(1h).ok());
+  for (const Duration error : {2h, -2h}) {
+    cluster.set_wall_error(cluster.servers()[0].host(), error);
+    cluster.wait(kJumpWait + 1s);
+    restart(cluster.servers()[1]);
+    restart(cluster.servers()[2]);
+    cluster.wait(5s);
+    EXPECT_EQ(alice.get("seat").value, "alice");
+    expect_a_hold_to_last_its_time();
+  }
+}
+
+TEST_F(DoubtfulTime, AFastClockMakesNoHoldLastLongWhileAnotherMemberIsDown) {
+  SimulatedServer& fast = follower(0);
+  follower(1).kill();
+  cluster.set_wall_error(fast.host(), 2h);
+  for (const Duration wait : {Duration(6s), kJumpWait}) {
+    cluster.wait(wait);
+    EXPECT_EQ(hold(10s).outcome, Outcome::kRefused);
+  }
+  cluster.set_wall_error(fast.host(), 0s);
+  cluster.wait(1s);
+  expect_a_hold_to_last_its_time();
+}
+
+// Nothing tells these clocks from ones that have been put right.
+TEST_F(DoubtfulTime, KnownIssueALastingJumpOfMostClocksEndsHoldsEarly) {
+  ASSERT_TRUE(hold(1h).ok());
+  set_clocks(2h);
+  cluster.wait(kJumpWait + 2s);
+  const Result found = alice.get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("wrong-clocks", found.value == "alice");
+}
+
+// Two of the target's servers lose power during a move, and start with their clocks a day ahead.
+// The source has neither of them.
+TEST(SealedSlice, IsNotAdoptedByAGroupThatHasGoneAhead) {
+  Cluster cluster({.servers = 6});
+  found(cluster);
+  cluster.wait(2s);
+  SimulatedClient& alice = cluster.add_client();
+  const GroupId target = cluster.owner_of("seat");
+  GroupId source{};
+  std::vector<PeerId> wrong;
+  for (const GroupId group : cluster.data_groups()) {
+    wrong.clear();
+    for (const uint64_t member : cluster.listing_of(target).members()) {
+      if (!names(cluster.listing_of(group), PeerId{member})) wrong.push_back(PeerId{member});
+    }
+    source = group;
+    if (wrong.size() >= 2) break;
+  }
+  ASSERT_GE(wrong.size(), 2);
+  wrong.resize(2);
+  // Large enough that its branch is not given back as a sliver.
+  ASSERT_TRUE(alice.put("x filler", std::string(2000, 'a')).ok());
+  ASSERT_EQ(cluster.move({"x", "y"}, source), "");
+  ASSERT_TRUE(alice.insert("x hold", "alice", {.ttl = 1h}).ok());
+  cluster.wait(500ms);
+
+  Trap& offers = cluster.intercept(is_offer);
+  ASSERT_TRUE(cluster.begin_move({"x", "y"}, target));
+  ASSERT_TRUE(cluster.wait_for(offers));
+  for (const PeerId id : wrong) cluster.server(id).cut_power();
+  offers.disarm();
+  cluster.wait(2s);
+  for (const PeerId id : wrong) {
+    cluster.set_wall_error(cluster.server(id).host(), 24h);
+    cluster.server(id).start();
+  }
+  cluster.wait(10s);
+  EXPECT_EQ(alice.get("x hold").value, "alice");
+  EXPECT_EQ(cluster.owner_of("x hold"), source);
+}
+
+// The home wakes with no fresh word of the time, and its group has logged none for eleven minutes.
+TEST(RightId, IsNotBadInputAtAHomeThatWakesFromAPause) {
+  Cluster cluster({.servers = 3});
+  found(cluster);
+  cluster.wait(1s);
+  SimulatedClient& alice = cluster.add_client();
+  // With one follower dead nobody else can be elected, so the home is still the home when it wakes.
+  cluster.servers()[&cluster.home_of("seat") == &cluster.servers()[0] ? 1 : 0].kill();
+  cluster.wait(6s);
+  cluster.skip_ahead(11min);
+  cluster.wait(3s);
+  ASSERT_EQ(alice.get("seat").outcome, Outcome::kNo);
+
+  SimulatedServer& home = cluster.home_of("seat");
+  home.host().pause();
+  // It takes a turn before it has heard from the other, as a real process does.
+  Trap& unread = cluster.intercept([&](const Message& message) {
+    return message.to == home.address() && message.from.starts_with("server");
+  });
+  // Long enough that its first turn looks for old records, and so reads the members' clocks.
+  cluster.wait(2500ms);
+  int open = 0;
+  for (; open < 20; open++, cluster.wait(5ms)) {
+    alice.begin({.kind = check::Kind::kPut,
+                 .key = "seat",
+                 .value = "alice",
+                 .request_id = cluster.new_request_id().to_string()},
+                [&](const check::Call& call) {
+                  EXPECT_TRUE(call.result.ok()) << call.result.message;
+                  open--;
+                });
+  }
+  home.host().resume();
+  cluster.wait(20us);
+  unread.release();
+  EXPECT_TRUE(cluster.wait_until([&] { return open == 0; }));
+}
+
+}  // namespace
+}  // namespace roamtree::sim
