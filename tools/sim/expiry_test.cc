@@ -92,7 +92,10 @@ TEST_F(ExpiryStory, EveryPolicySeesTheTimeLeftAndThenNothing) {
     for (int read = 0; read < 3; read++) {
       const Result found = reader.get("seat");
       EXPECT_EQ(found.expires_at, end);
-      EXPECT_EQ(found.ttl, *end - cluster.right_time());
+      // The reader's machine is microseconds ahead of the scheduler, by its work in this turn. So
+      // these are one figure, unless a new millisecond began in that turn.
+      EXPECT_LE(found.ttl, *end - cluster.right_time());
+      EXPECT_GE(found.ttl, *end - reader.host().clock().wall());
       EXPECT_EQ(reader.scan({}).rows, (std::vector<Row>{{"seat", "held", end}}));
     }
   }
