@@ -150,8 +150,8 @@ TEST_F(WrongTime, TheOperatorSetsItBackAndNothingReturnsOrRunsTwice) {
   for (SimulatedServer& server : cluster.servers()) server.start();
   ASSERT_EQ(cluster.wait_until_healthy(), "");
   EXPECT_EQ(alice.get("hold").outcome, Outcome::kNo);
-  // The power cut broke her links in silence. A read on one of those would take 100 ms to go another
-  // way, and so might rightly come too late for the hold.
+  // The power cut broke her links in silence. A read on one of those would take 100 ms to go
+  // another way, and so might rightly come too late for the hold.
   alice.restart();
   expect_a_hold_to_last_its_time("seat 1");
   EXPECT_EQ(bob.get("hold").outcome, Outcome::kNo);
