@@ -38,7 +38,6 @@ def test_a_refused_start_leaves_the_log_alone(new_fleet):
                        "--join", fleet.addresses, "--http", "off", expect=BAD_INPUT)
     assert "belongs to the server at" in refused.stderr
     assert log() == before
-    server.start()
 
 
 def test_a_start_does_not_hold_the_log_in_memory(new_fleet):
