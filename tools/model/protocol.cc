@@ -1,5 +1,7 @@
 #include "model/protocol.h"
 
+#include <utility>
+
 #include "base/probes.h"
 #include "model/rules.h"
 
@@ -35,6 +37,10 @@ class Steps {
     if (actor_ == kTwin) return;
     restart();
     lose_disk();
+    lose_machine();
+    lose_disk_evidently();
+    rescue();
+    learn_of_rescue();
   }
 
  private:
@@ -55,6 +61,8 @@ class Steps {
 
   void send(State& next, int from, int to, bool is_replication = false) const {
     if (tells_of_twin(next, from, is_replication)) fence_twin(next, next.processes[to]);
+    // Whatever it says but an answer waits for its disk.
+    if (is_replication) next.processes[from].fence_is_unsynced = false;
   }
 
   // A lost reply only holds the asker back, unless it would have told of the twin.
@@ -75,8 +83,35 @@ class Steps {
     if (flaw_ != Flaw::kKeepEarlierAcknowledgements) next.processes[other].memory.match[actor_] = 0;
     send(next, other, actor_);
     observe_term(next.processes[actor_], now_.processes[other].term);
+    if (me_.role == Role::kSecondSurvey) {
+      uint8_t& known = next.processes[other].claims[actor_];
+      known = std::max(known, me_.claims[actor_]);
+    }
+    learn_claims(next, other, actor_);
     note_answer(now_, other, next.processes[actor_].memory.survey, flaw_);
+    const Process& answerer = now_.processes[other];
+    if (scope_.hung_disks && next.processes[other].fences_twin &&
+        (!answerer.fences_twin || answerer.fence_is_unsynced)) {
+      State hung = next;
+      hung.processes[other].fence_is_unsynced = true;
+      hung.processes[actor_].memory.survey.unsynced |= now_.address_of(other);
+      take(hung, "gets an unsynced answer from", other);
+    }
+    next.processes[other].fence_is_unsynced = false;
     take(next, "is answered by", other);
+  }
+
+  void learn_claims(State& next, int from, int to) const {
+    Process& learner = next.processes[to];
+    for (int server = 0; server < kMaxServers; server++) {
+      const uint8_t told = next.processes[from].claims[server];
+      if (server != to) {
+        learner.claims[server] = std::max(learner.claims[server], told);
+      } else if (learner.claims[to] != 0 && told > learner.claims[to] && !learner.has_recovered() &&
+                 flaw_ != Flaw::kIgnoreClaims) {
+        learner.established = false;
+      }
+    }
   }
 
   void copy_from(int other) {
@@ -95,7 +130,9 @@ class Steps {
   // In the term after its own, or after the latest, of which it may have heard from anybody.
   void stand() {
     if (now_.budget.campaigns == 0 || me_.role == Role::kLeader || !may_stand(me_, self_)) return;
-    const uint8_t latest = std::ranges::max(now_.processes, {}, &Process::term).term;
+    const uint8_t latest = now_.predates_rescue(me_)
+                               ? me_.term
+                               : std::ranges::max(now_.processes, {}, &Process::term).term;
     for (const uint8_t term : {me_.term, latest}) {
       State next = now_;
       next.budget.campaigns--;
@@ -116,6 +153,7 @@ class Steps {
     State next = now_;
     send(next, actor_, other);
     observe_term(next.processes[other], me_.term);
+    next.processes[other].fence_is_unsynced = false;
     Servers& vote = next.processes[other].voted_for;
     if (vote == 0 && is_worthy(me_, self_, voter, flaw_)) vote = self_;
     if (vote != self_) return take(next, "is refused a vote by", other);
@@ -125,7 +163,7 @@ class Steps {
   }
 
   void win() {
-    if (!is_majority(me_.memory.votes, me_.log.membership().voters)) return;
+    if (!me_.log.membership().is_quorum(me_.memory.votes)) return;
     State next = now_;
     next.term_was_won_twice = (now_.terms_won >> me_.term & 1) != 0;
     next.terms_won |= 1 << me_.term;
@@ -164,6 +202,7 @@ class Steps {
       if (receiver.has_recovered()) receiver.become(Role::kFollower);
       receiver.log = me_.log;
       receiver.log.keep(size);
+      if (flaw_ != Flaw::kClaimsOnlyInAnswers) learn_claims(next, actor_, other);
       reply(next, other, "hears no reply to the log that it sends to", /*is_replication=*/true);
       if (receiver.has_recovered()) {
         next.processes[actor_].memory.match[std::countr_zero(now_.address_of(other))] = size;
@@ -181,12 +220,14 @@ class Steps {
     }
     if (!may_change_membership(me_)) return;
     if (me_.log.membership().in_transit() != 0) return finish_transit();
+    if (me_.log.membership().swapping != 0) return end_shared_vote();
     for (int server = 0; server < kMaxServers; server++) {
       if ((me_.log.membership().voters & only(server)) != 0) {
         remove(server, /*stays=*/false);
         if (only(server) != self_) remove(server, /*stays=*/true);
       } else {
         promote(server);
+        drop_demoted(server);
         delete_replica(server);
       }
     }
@@ -214,12 +255,50 @@ class Steps {
     Membership membership = me_.log.membership();
     membership.joining = only(server);
     membership.demoted = without(membership.demoted, only(server));
+    const Servers neighbour = neighbour_of(server);
+    const bool involves_demoted = (me_.log.membership().demoted & now_.one_machine) != 0;
+    if (flaw_ != Flaw::kPromoteBesideNeighbour &&
+        !(flaw_ == Flaw::kPromoteBesideDemotedNeighbour && involves_demoted)) {
+      if ((membership.demoted & neighbour) != 0) return;
+      if ((membership.voters & neighbour) != 0) {
+        if (count(membership.voters) < 3) return;
+        membership.swapping = now_.one_machine;
+      }
+    }
     change(membership, "begins to promote", server);
+  }
+
+  Servers neighbour_of(int server) const {
+    return (now_.one_machine & only(server)) == 0 ? 0 : without(now_.one_machine, only(server));
+  }
+
+  // To make way for its neighbour.
+  void drop_demoted(int server) {
+    Membership membership = me_.log.membership();
+    if ((membership.demoted & only(server)) == 0 || neighbour_of(server) == 0) return;
+    membership.demoted = without(membership.demoted, only(server));
+    State next = now_;
+    append(next, membership);
+    take(next, "drops the demoted", server);
+  }
+
+  // The program always removes the older of the two. Here it may be either.
+  void end_shared_vote() {
+    for (int server = 0; server < kMaxServers; server++) {
+      Membership membership = me_.log.membership();
+      if ((membership.swapping & only(server)) == 0) continue;
+      membership.voters = without(membership.voters, only(server));
+      membership.leaving = only(server);
+      State next = now_;
+      append(next, membership);
+      take(next, "ends the swap by removing", server);
+    }
   }
 
   void finish_transit() {
     Membership membership = me_.log.membership();
     membership.voters |= membership.joining;
+    if (membership.leaving != 0) membership.swapping = 0;
     membership.joining = membership.leaving = 0;
     State next = now_;
     append(next, membership);
@@ -260,13 +339,16 @@ class Steps {
 
   // ---- Faults ----
 
-  void start(State& next) const {
-    Process& process = next.processes[actor_];
+  void start(State& next) const { start(next, actor_); }
+
+  void start(State& next, int server) const {
+    Process& process = next.processes[server];
+    if (std::exchange(process.fence_is_unsynced, false)) process.fences_twin = false;
     process.log.keep(process.log.size() - process.unsynced);
     process.unsynced = 0;
     process.become(Role::kFirstSurvey);
     if (flaw_ == Flaw::kTrustHalfFilledReplica) process.established = process.log.size() > 0;
-    if (self_ == next.twin_address && flaw_ != Flaw::kNoFence) process.fences_twin = true;
+    if (only(server) == next.twin_address && flaw_ != Flaw::kNoFence) process.fences_twin = true;
   }
 
   void restart() {
@@ -277,15 +359,30 @@ class Steps {
     take(next, "restarts");
   }
 
+  // Leaves the server a disk with this much of its log.
+  void set_back(State& next, int server, uint8_t size) const {
+    const Process& was = now_.processes[server];
+    Process& process = next.processes[server];
+    process = {.term = was.log.term_at(size), .established = size > 0, .log = was.log};
+    process.log.keep(size);
+    if (size > 0) process.claims[server] = was.claims[server];
+    next.has_lost_disk |= only(server);
+  }
+
+  // A disk that the rescue gave up is an old one too, for as long as it has not heard of that.
+  bool would_undo_rescue(uint8_t size) const {
+    const auto predates = [&](const Process& process) { return now_.predates_rescue(process); };
+    return me_.log.term_at(size) < kRescueTerm && std::ranges::any_of(now_.processes, predates);
+  }
+
   void lose_disk() {
     if (now_.budget.lost_disks == 0 || now_.has_lost_disk != 0) return;
     for (uint8_t size = 0; size <= me_.log.size() - me_.unsynced; size++) {
+      if (would_undo_rescue(size)) continue;
       State next = now_;
       next.budget.lost_disks--;
-      next.has_lost_disk = self_;
-      Process& process = next.processes[actor_];
-      process = {.term = me_.log.term_at(size), .established = size > 0, .log = me_.log};
-      process.log.keep(size);
+      next.loss_is_hidden = now_.budget.evident_losses > 0;
+      set_back(next, actor_, size);
       if (now_.budget.twins > 0 && me_.has_recovered()) {
         State twinned = next;
         twinned.budget.twins--;
@@ -297,6 +394,92 @@ class Steps {
       start(next);
       take(next, size == 0 ? "restarts with an empty disk" : "restarts with an old disk");
     }
+  }
+
+  void lose_machine() {
+    if (now_.budget.lost_machines == 0 || now_.has_lost_disk != 0) return;
+    if (neighbour_of(actor_) <= self_) return;
+    const int other = std::countr_zero(neighbour_of(actor_));
+    const Process& neighbour = now_.processes[other];
+    for (uint8_t size = 0; size <= me_.log.size() - me_.unsynced; size++) {
+      for (uint8_t theirs = 0; theirs <= neighbour.log.size() - neighbour.unsynced; theirs++) {
+        State next = now_;
+        next.budget.lost_machines--;
+        set_back(next, actor_, size);
+        set_back(next, other, theirs);
+        start(next, actor_);
+        start(next, other);
+        take(next, "loses its disk, and so does", other);
+      }
+    }
+  }
+
+  // Otherwise the only witness of a claim may be the other disk that is lost.
+  bool three_know_that_they_vote() const {
+    const Servers voters = now_.committed.membership().voters;
+    for (int server = 0; server < kMaxServers; server++) {
+      const Process& process = now_.processes[server];
+      if ((without(voters, now_.has_lost_disk) & only(server)) == 0) continue;
+      if (!process.log.contains(now_.committed.membership_since())) return false;
+    }
+    return count(voters) >= 3;
+  }
+
+  void lose_disk_evidently() {
+    if (now_.budget.evident_losses == 0 || now_.loss_is_hidden) return;
+    const auto restart_with = [&](uint8_t size, std::string_view verb, auto change_disk) {
+      State next = now_;
+      next.budget.evident_losses--;
+      set_back(next, actor_, size);
+      change_disk(next.processes[actor_]);
+      start(next);
+      take(next, verb);
+    };
+    const uint8_t synced = me_.log.size() - me_.unsynced;
+    restart_with(0, "restarts with an empty disk", [](Process&) {});
+    if (me_.established && (now_.has_lost_disk & self_) == 0) {
+      restart_with(0, "sets its damaged replica aside", [&](Process& process) {
+        process.lost_log_end = {me_.log.term_at(synced), synced};
+      });
+    }
+    if (now_.recovered_claims[actor_] <= 1 || !three_know_that_they_vote()) return;
+    for (uint8_t size = 1; size <= synced; size++) {
+      restart_with(size, "restarts with a disk from before its last recovery",
+                   [&](Process& process) { process.claims[actor_] = 1; });
+    }
+  }
+
+  // ---- Rescue ----
+
+  // What the replica lacks is given up. The other servers may start again, with their disks.
+  void rescue() {
+    if (now_.budget.rescues == 0 || me_.log.size() == 0) return;
+    State next = now_;
+    next.budget.rescues--;
+    for (int server = 0; server < kMaxServers; server++) {
+      if (next.processes[server].role != Role::kAbsent) start(next, server);
+    }
+    Process& survivor = next.processes[actor_];
+    survivor.become(Role::kLeader);
+    survivor.term = kRescueTerm;
+    survivor.voted_for = self_;
+    survivor.established = true;
+    survivor.log.append(kRescueTerm, {.voters = self_});
+    next.was_rescued = true;
+    next.terms_won |= 1 << kRescueTerm;
+    next.committed = survivor.log;
+    next.has_lost_disk = 0;
+    take(next, "is rescued");
+  }
+
+  // Raft::is_outdated_by.
+  void learn_of_rescue() {
+    if (!now_.predates_rescue(me_)) return;
+    if (std::ranges::max(now_.processes, {}, &Process::term).term < kRescueTerm) return;
+    State next = now_;
+    next.processes[actor_] = {};
+    start(next);
+    take(next, "hears of the rescue, and gives up its replica");
   }
 
   const State& now_;
@@ -312,8 +495,10 @@ class Steps {
 
 State initial_state(const Scope& scope) {
   State state{.named = static_cast<Servers>(scope.voters | scope.demoted | scope.learners),
+              .one_machine = scope.one_machine,
               .budget = scope.budget,
               .terms_won = 1 << 1};
+  if (scope.claims) state.latest_claims = state.recovered_claims = {1, 1, 1, 1};
   state.committed.append(1, {.voters = scope.voters, .demoted = scope.demoted});
   Process& leader = state.processes[0];
   for (int server = 0; server < kMaxServers; server++) {
@@ -322,6 +507,7 @@ State initial_state(const Scope& scope) {
                                .voted_for = A,
                                .established = true,
                                .log = state.committed,
+                               .claims = state.latest_claims,
                                .role = Role::kFollower};
     if (server > 0) leader.memory.match[server] = 1;
   }

@@ -8,12 +8,12 @@
 //  - The network. A request and its reply are one step, which may come at any time or never. What
 //    was said is remembered, and acted on later, by when it may be false. A twin stands in for the
 //    late messages of an earlier process.
-//  - Most of the disk. Only a leader's own entries are ever unsynced. A log is sent whole, except
-//  to
-//    a replica that is being filled. An old disk holds a prefix of the present log.
+//  - Most of the disk. Only a leader's own entries, and the fence, are ever unsynced. A log is sent
+//    whole, except to a replica that is being filled. An old disk holds a prefix of the present
+//    log.
 //  - Generations. Each process has one bit, for whether it ignores the twin, which never restarts.
 //  - The directory's delays. Every server knows at once whom it names.
-//  - Snapshots, founding, --trust-disk, rescue, and whether the group makes progress.
+//  - Snapshots, founding, --trust-disk, a second rescue, and whether the group makes progress.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -42,6 +42,14 @@ enum class Flaw {
   kExcuseAllReferrals,
   kNoFence,
   kWriteAfterLeaving,
+  kPromoteBesideNeighbour,
+  kPromoteBesideDemotedNeighbour,
+  kCountEmptyDisks,
+  kIgnoreClaims,
+  kClaimsOnlyInAnswers,
+  kTrustLoneVoter,
+  kTrustLoneVoterWithJoiner,
+  kUseAnyUnsyncedAnswer,
 };
 
 // At the start A leads, and all of these have its one entry.
@@ -49,10 +57,16 @@ struct Scope {
   Servers voters = A | B | C;
   Servers demoted = 0;
   Servers learners = 0;
+  // Two servers that share a machine, or a zone.
+  Servers one_machine = 0;
   Budget budget;
   // Whether a leader's own disk may lag, and a new replica be left with part of a log.
   bool slow_syncs = false;
   bool partial_copies = false;
+  // Whether a member may answer before it has synced the fence.
+  bool hung_disks = false;
+  // Whether claims are modelled. They add many states, and matter only with `evident_losses`.
+  bool claims = false;
   // Steps that lead from there to where the search begins, written as in a counterexample.
   std::string_view opening;
 };

@@ -71,6 +71,36 @@ TEST(Recovery, IsKnownToFailWithTwoVotersATwinOfOneAndThenTheOthersDisk) {
   EXPECT_THAT(search(scope).counterexample, HasSubstr("'s twin"));
 }
 
+TEST(Recovery, ATwinAHungDiskAndARestart) {
+  expect_safe(
+      {.budget = {.writes = 1, .restarts = 1, .lost_disks = 1, .twins = 1}, .hung_disks = true});
+}
+
+TEST(Domains, TheLeaderIsSwappedAndItsMachineLosesBothDisks) {
+  expect_safe({.learners = D, .one_machine = A | D, .budget = {.changes = 1, .lost_machines = 1}});
+}
+
+TEST(TwoBadDisks, AndAChange) {
+  expect_safe({.budget = {.writes = 1, .changes = 1, .evident_losses = 2}});
+  // Not every group that has two waits.
+  EXPECT_GT(Probe::counts().at("model: a survey ended while two disks were lost"), 0);
+}
+
+TEST(TwoBadDisks, AndAnElection) {
+  expect_safe({.budget = {.writes = 1, .campaigns = 1, .evident_losses = 2}});
+}
+
+TEST(Rescue, OfAnyMemberAtAnyTime) {
+  expect_safe({.budget = {.writes = 1, .lost_disks = 1, .rescues = 1}});
+}
+
+// The two that were given up need not ask the survivor.
+TEST(Rescue, IsKnownToFailIfTheSurvivorWasDemotedAndTheOthersReturn) {
+  const Scope scope{
+      .voters = A | B, .demoted = C, .budget = {.rescues = 1}, .opening = "C is rescued"};
+  EXPECT_THAT(search(scope).counterexample, HasSubstr("could be elected"));
+}
+
 TEST(DISABLED_Larger, AWriteAChangeAnElectionAndTwoRecoveriesAtOnce) {
   expect_safe(
       {.budget = {.writes = 1, .campaigns = 1, .changes = 1, .restarts = 1, .lost_disks = 1}});
@@ -94,6 +124,31 @@ TEST(DISABLED_Larger, TwoChangesTwoElectionsAndATwin) {
   expect_safe({.budget = {.writes = 1, .campaigns = 2, .changes = 2, .lost_disks = 1, .twins = 1}});
 }
 
+TEST(DISABLED_Larger, AFollowerIsSwappedAndItsMachineLosesBothDisks) {
+  expect_safe({.learners = D,
+               .one_machine = C | D,
+               .budget = {.writes = 1, .changes = 1, .lost_machines = 1}});
+}
+
+TEST(DISABLED_Larger, ASwapAnElectionAndALostDisk) {
+  expect_safe({.learners = D,
+               .one_machine = A | D,
+               .budget = {.campaigns = 1, .changes = 1, .lost_disks = 1}});
+}
+
+TEST(DISABLED_Larger, TwoBadDisksAChangeAndAnElection) {
+  expect_safe({.budget = {.writes = 1, .campaigns = 1, .changes = 1, .evident_losses = 2}});
+}
+
+TEST(DISABLED_Larger, TwoBadDisksWhileAFourthServerJoins) {
+  expect_safe({.learners = D, .budget = {.changes = 1, .evident_losses = 2}});
+}
+
+TEST(DISABLED_Larger, ATwinAHungDiskAChangeAndAnElection) {
+  expect_safe({.budget = {.campaigns = 1, .changes = 1, .restarts = 1, .lost_disks = 1, .twins = 1},
+               .hung_disks = true});
+}
+
 // Each rule is needed: within one scope the model is safe with it, and is not without it.
 struct Rule {
   const char* broken_as;
@@ -105,6 +160,9 @@ constexpr Scope kOneWrite{.budget = {.writes = 1, .campaigns = 1, .restarts = 1,
                           .slow_syncs = true};
 constexpr Scope kAReturningMember{
     .voters = A | B, .demoted = C, .budget = {.changes = 2, .lost_disks = 1, .deletions = 1}};
+
+constexpr Scope kALoneVoter{.budget = {.writes = 1, .changes = 2, .lost_disks = 1, .rescues = 1},
+                            .opening = "A is rescued"};
 
 constexpr Rule kRules[] = {
     {"RemoveInOneEntry",
@@ -148,6 +206,42 @@ constexpr Rule kRules[] = {
     {"WriteAfterLeaving",
      Flaw::kWriteAfterLeaving,
      {.voters = A | B | C | D, .budget = {.writes = 1, .changes = 1, .lost_disks = 1}}},
+    {"PromoteBesideNeighbour",
+     Flaw::kPromoteBesideNeighbour,
+     {.voters = A | B,
+      .demoted = C,
+      .learners = D,
+      .one_machine = A | D,
+      .budget = {.writes = 1, .changes = 1}}},
+    {"PromoteBesideNeighbourToFourVoters",
+     Flaw::kPromoteBesideNeighbour,
+     {.learners = D, .one_machine = A | D, .budget = {.campaigns = 1, .changes = 1}}},
+    {"PromoteBesideDemotedNeighbour",
+     Flaw::kPromoteBesideDemotedNeighbour,
+     {.voters = A | B,
+      .demoted = C,
+      .learners = D,
+      .one_machine = C | D,
+      .budget = {.writes = 1, .changes = 2}}},
+    {"CountEmptyDisks", Flaw::kCountEmptyDisks, {.budget = {.writes = 1, .evident_losses = 2}}},
+    {"IgnoreClaims",
+     Flaw::kIgnoreClaims,
+     {.budget = {.writes = 1, .restarts = 1, .evident_losses = 2}, .claims = true}},
+    {"ClaimsOnlyInAnswers",
+     Flaw::kClaimsOnlyInAnswers,
+     {.voters = A | B,
+      .demoted = C,
+      .budget = {.writes = 1, .changes = 1, .restarts = 1, .evident_losses = 2},
+      .claims = true,
+      .opening = "B restarts (\nB is answered by A\nB is answered by A\nA sends its log to B"}},
+    {"TrustLoneVoter", Flaw::kTrustLoneVoter, kALoneVoter},
+    {"TrustLoneVoterWithJoiner", Flaw::kTrustLoneVoterWithJoiner, kALoneVoter},
+    {"UseAnyUnsyncedAnswer",
+     Flaw::kUseAnyUnsyncedAnswer,
+     {.voters = A | B,
+      .demoted = C,
+      .budget = {.writes = 1, .campaigns = 1, .restarts = 1, .lost_disks = 1, .twins = 1},
+      .hung_disks = true}},
 };
 
 using EachRule = testing::TestWithParam<Rule>;

@@ -7,6 +7,40 @@ namespace {
 
 constexpr Servers kEverybody = A | B | C | D;
 
+// Survey::may_lack_commits. A committed entry was on two disks, so the best log must reach as far
+// as the second furthest of the logs that are known to be lost.
+bool may_lack_commits(const Process& process, Servers self, Membership best, Flaw flaw) {
+  const Survey& survey = process.memory.survey;
+  const Servers deciding = best.voters | best.in_transit();
+  const bool is_lone =
+      count(flaw == Flaw::kTrustLoneVoterWithJoiner ? deciding : best.voters) == 1 &&
+      flaw != Flaw::kTrustLoneVoter;
+  std::array<Position, kMaxServers> bounds{};
+  for (int server = 0; server < kMaxServers; server++) {
+    if ((deciding & only(server)) == 0) continue;
+    Position bound = only(server) == self && !process.established ? process.lost_log_end
+                                                                  : survey.lost_log_ends[server];
+    const uint8_t claim = survey.own_claims[server];
+    if (claim != 0 && claim < process.claims[server] && flaw != Flaw::kIgnoreClaims) {
+      bound = kUnbounded;
+    }
+    if (is_lone && (best.voters & only(server) & (survey.recovering | self)) != 0) return true;
+    Position& place = bounds[std::countr_zero((best.swapping & only(server)) != 0 ? best.swapping
+                                                                                  : only(server))];
+    place = std::max(place, bound);
+  }
+  std::ranges::sort(bounds, std::greater());
+  return flaw != Flaw::kCountEmptyDisks && std::max(survey.best, process.log.last()) < bounds[1];
+}
+
+// Survey::has_answered. One answer may come from a hung disk, if another member will remember the
+// fence.
+bool fence_is_durable(const Survey& survey, Servers deciding, Flaw flaw) {
+  if (survey.unsynced == 0 || flaw == Flaw::kUseAnyUnsyncedAnswer) return true;
+  const Servers witnesses = without(survey.answered & deciding, survey.unsynced | survey.referring);
+  return count(survey.unsynced) == 1 && witnesses != 0;
+}
+
 // Survey::missing.
 bool has_heard_enough(const State& state, const Process& process, Servers self, Flaw flaw) {
   const Survey& survey = process.memory.survey;
@@ -30,6 +64,12 @@ bool has_heard_enough(const State& state, const Process& process, Servers self, 
   if (flaw != Flaw::kIgnoreReferrals && without(referred, heard | survey.excused) != 0)
     return false;
 
+  if (!fence_is_durable(survey, deciding, flaw)) return false;
+  if (may_lack_commits(process, self, best, flaw)) return false;
+  if (count(state.has_lost_disk) > 1 && (state.has_lost_disk & self) != 0) {
+    RT_REACHED("model: a survey ended while two disks were lost");
+  }
+
   if (without(best.demoted, heard) != 0 && survey.excused != kEverybody) {
     if (process.established) RT_REACHED("model: recovered without the demoted member");
     if (!process.established) RT_REACHED("model: refilled without the demoted member");
@@ -45,6 +85,9 @@ void advance_recovery(State& state, Process& process, Servers self, Flaw flaw) {
   }
   if (process.is_surveying() && has_heard_enough(state, process, self, flaw)) {
     if (process.role == Role::kFirstSurvey && flaw != Flaw::kSurveyOnce) {
+      if (uint8_t& latest = state.latest_claims[std::countr_zero(self)]; latest != 0) {
+        process.claims[std::countr_zero(self)] = ++latest;
+      }
       return process.become(Role::kSecondSurvey);
     }
     const Position target = std::max(process.memory.survey.best, process.log.last());
@@ -55,7 +98,10 @@ void advance_recovery(State& state, Process& process, Servers self, Flaw flaw) {
   if (process.role == Role::kCatchingUp && process.log.last() >= process.memory.target) {
     process.become(Role::kFollower);
     process.established = true;
+    process.lost_log_end = kUnbounded;
     state.has_lost_disk = without(state.has_lost_disk, self);
+    if (state.has_lost_disk == 0) state.loss_is_hidden = false;
+    state.recovered_claims[std::countr_zero(self)] = process.claims[std::countr_zero(self)];
   }
 }
 
@@ -77,7 +123,7 @@ void advance_commit(State& state, Process& leader, Servers self) {
     for (int server = 0; server < kMaxServers; server++) {
       if (memory.match[server] >= index) holders |= only(server);
     }
-    if (!is_majority(holders, log.membership().voters)) continue;
+    if (!log.membership().is_quorum(holders)) continue;
     memory.commit = index;
     record_commit(state, log, index);
   }
@@ -99,14 +145,31 @@ bool could_be_elected(const State& state, int candidate, Flaw flaw) {
       votes |= state.address_of(voter);
     }
   }
-  return is_majority(votes, process.log.membership().voters);
+  return process.log.membership().is_quorum(votes);
 }
 
-int64_t count_disks_with(Position entry, const State& state) {
-  const auto has_it = [&](const Process& process) {
-    return process.log.contains(entry) && entry.index <= process.log.size() - process.unsynced;
-  };
-  return std::count_if(state.processes.begin(), state.processes.begin() + kTwin, has_it);
+Servers disks_with(Position entry, const State& state) {
+  Servers disks = 0;
+  for (int server = 0; server < kMaxServers; server++) {
+    const Process& process = state.processes[server];
+    if (process.log.contains(entry) && entry.index <= process.log.size() - process.unsynced) {
+      disks |= only(server);
+    }
+  }
+  return disks;
+}
+
+std::string_view find_lack_of_copies(const State& state) {
+  const Membership membership = state.committed.membership();
+  if (state.has_lost_disk != 0 || (state.was_rescued && count(membership.voters) == 1)) return "";
+  const Servers disks = disks_with(state.committed.last(), state);
+  if (count(disks) < 2)
+    return "Another disk may be lost now, and a committed entry is on only one.";
+  if (disks == state.one_machine) return "A committed entry is on only one machine.";
+  if (count(membership.voters) == 4 && !membership.is_quorum(~state.one_machine)) {
+    return "The group would not outlive the loss of one machine.";
+  }
+  return "";
 }
 
 }  // namespace
@@ -165,7 +228,10 @@ void note_answer(const State& state, int from, Survey& survey, Flaw flaw) {
   if (!answerer.established) {
     survey.referring |= address;
     survey.referred |= state.named;
+    survey.lost_log_ends[std::countr_zero(address)] = answerer.lost_log_end;
   }
+  survey.own_claims[std::countr_zero(address)] = answerer.claims[std::countr_zero(address)];
+  if (state.was_rescued && !answerer.has_recovered()) survey.recovering |= address;
 
   const bool in_every_quorum = (answerer.has_recovered() || flaw == Flaw::kVouchWhileRecovering) &&
                                (membership.voters & address) != 0 &&
@@ -190,9 +256,7 @@ std::string_view find_violation(const State& state, Flaw flaw) {
   if (state.term_was_won_twice) return "One term has had two leaders.";
   if (state.commits_conflict) return "Two entries were committed at one index.";
   const Position committed = state.committed.last();
-  if (state.has_lost_disk == 0 && count_disks_with(committed, state) < 2) {
-    return "Another disk may be lost now, and a committed entry is on only one.";
-  }
+  if (const std::string_view lack = find_lack_of_copies(state); !lack.empty()) return lack;
   for (int each = 0; each <= kTwin; each++) {
     const Process& process = state.processes[each];
     if (!process.has_recovered() || process.log.contains(committed)) continue;

@@ -20,6 +20,8 @@ inline constexpr int kMaxEntries = 12;
 // Processes 0 to 3 are the latest at each server's address. This one is an earlier process that is
 // still running at one of them.
 inline constexpr int kTwin = kMaxServers;
+// The first term of the era that a rescue begins.
+inline constexpr uint8_t kRescueTerm = 4;
 
 // A set of servers, one bit for each.
 using Servers = uint8_t;
@@ -32,7 +34,9 @@ constexpr bool is_majority(Servers some, Servers all) { return 2 * count(some & 
 
 // As raft::Membership. Any other server that has a replica is a learner.
 struct Membership {
-  Servers voters = 0;
+  Servers voters : 4 = 0;
+  // Two servers of one machine, of which one is taking the other's place.
+  Servers swapping : 4 = 0;
   Servers joining : 4 = 0;
   Servers leaving : 4 = 0;
   Servers demoted : 4 = 0;
@@ -40,6 +44,12 @@ struct Membership {
   uint8_t fences_twin : 4 = 0;
 
   Servers in_transit() const { return joining | leaving; }
+  // While both servers of a swap are voters they have one vote, which needs them both.
+  bool is_quorum(Servers some) const {
+    if (swapping == 0 || (voters & swapping) != swapping) return is_majority(some, voters);
+    return is_majority(some, voters & ~(swapping & -swapping)) &&
+           is_majority(some, voters & ~(swapping & (swapping - 1)));
+  }
   bool operator==(const Membership&) const = default;
 };
 
@@ -49,6 +59,12 @@ struct Position {
 
   auto operator<=>(const Position&) const = default;
 };
+
+// Beyond the end of every log.
+inline constexpr Position kUnbounded{UINT8_MAX, UINT8_MAX};
+
+// For each address, the latest start there that is known to have finished its first survey.
+using Claims = std::array<uint8_t, kMaxServers>;
 
 class Log {
  public:
@@ -100,6 +116,14 @@ struct Survey {
   // Need not answer even if they are referred to.
   Servers excused = 0;
   bool heard_twin = false;
+  // Those who said that they were recovering, once there may be a lone voter.
+  Servers recovering = 0;
+  // Those whose disks may not have the asker's generation.
+  Servers unsynced = 0;
+  // How far the lost log of each of `referring` reached.
+  std::array<Position, kMaxServers> lost_log_ends{};
+  // The claim that each had on its own disk.
+  Claims own_claims{};
 };
 
 enum class Role : uint8_t {
@@ -121,6 +145,11 @@ struct Process {
   Log log;
   // So many entries at the end of the log, which it appended as leader, are not on the disk yet.
   uint8_t unsynced = 0;
+  // Its disk hangs, and a restart would lose `fences_twin`.
+  bool fence_is_unsynced = false;
+  // How far the damaged replica reached that this one replaces, if that is known.
+  Position lost_log_end = kUnbounded;
+  Claims claims{};
 
   struct Memory {
     Survey survey;
@@ -156,6 +185,13 @@ struct Budget {
   uint8_t twins = 0;
   // A server that was removed deletes its replica, and may be given a new one.
   uint8_t deletions = 0;
+  // Both servers of the shared machine get old or empty disks at once.
+  uint8_t lost_machines = 0;
+  // A disk is empty, or damaged, or older than a start that has recovered since. These leave
+  // evidence, so they may overlap each other.
+  uint8_t evident_losses = 0;
+  // One replica becomes the only voter, and all the other processes are stopped. At most one.
+  uint8_t rescues = 0;
 };
 
 struct State {
@@ -164,6 +200,8 @@ struct State {
   // The directory: the members that are wanted, and those that are leaving.
   Servers named = 0;
   Servers has_lost_disk = 0;
+  // The two servers that share a machine, if any do.
+  Servers one_machine = 0;
   Budget budget;
 
   // Known to no process, and kept only to judge them.
@@ -171,14 +209,26 @@ struct State {
   uint8_t terms_won = 0;
   bool term_was_won_twice = false;
   bool commits_conflict = false;
+  bool was_rescued = false;
+  // Some disk that is lost now left no evidence.
+  bool loss_is_hidden = false;
+  // The latest claim at each address, and the latest under which a process there has recovered.
+  Claims latest_claims{};
+  Claims recovered_claims{};
 
   Servers address_of(int process) const { return process == kTwin ? twin_address : only(process); }
+  // A process that has seen no term belongs to the first era that it hears of.
+  bool predates_rescue(const Process& process) const {
+    return was_rescued && process.term > 0 && process.term < kRescueTerm;
+  }
   // Whether a message from one would be heeded by the other.
   bool are_in_touch(int one, int other) const {
     if (processes[one].role == Role::kAbsent || processes[other].role == Role::kAbsent)
       return false;
     if (one == kTwin && processes[other].fences_twin) return false;
     if (other == kTwin && processes[one].fences_twin) return false;
+    const auto [low, high] = std::minmax(processes[one].term, processes[other].term);
+    if (was_rescued && low > 0 && low < kRescueTerm && high >= kRescueTerm) return false;
     return address_of(one) != address_of(other);
   }
 };
