@@ -60,6 +60,7 @@ SimulatedServer& Cluster::add_server(std::string zone) {
   }
   Host& machine = world_.fabric.add_host(settings.control_plane.address);
   SimulatedServer& server = servers_.emplace_back(world_, machine, std::move(settings));
+  server.after_turn = watch_;
   set_wall_error(machine, 0s);
   server.start();
   return server;
@@ -70,6 +71,7 @@ SimulatedServer& Cluster::replace(SimulatedServer& server, store::Drive drive) {
   SimulatedServer& replacement = replacements_.emplace_back(world_, machine, server.settings);
   replacement.settings.control_plane.join = addresses();
   replacement.drive = std::move(drive);
+  replacement.after_turn = watch_;
   set_wall_error(machine, 0s);
   world_.fabric.give_address_to(machine);
   replacement.start();
@@ -87,6 +89,11 @@ SimulatedClient& Cluster::add_client(client::EngineSettings settings) {
   clients_.emplace_back(world_, history_, clients_.size() + 1, std::move(settings));
   set_wall_error(clients_.back().host(), 0s);
   return clients_.back();
+}
+
+void Cluster::watch_turns(const std::function<void(SimulatedServer&)>& watch) {
+  watch_ = watch;
+  for (SimulatedServer& server : servers_) server.after_turn = watch;
 }
 
 std::vector<Host*> Cluster::hosts() {

@@ -75,6 +75,8 @@ class Cluster {
   SimulatedServer& replace(SimulatedServer& server, store::Drive drive);
   SimulatedClient& add_client(Policy policy = Policy::kAdaptive);
   SimulatedClient& add_client(client::EngineSettings settings);
+  // Calls `watch` after each turn of every server, present or future.
+  void watch_turns(const std::function<void(SimulatedServer&)>& watch);
   // Those of the servers and the clients.
   std::vector<Host*> hosts();
   std::vector<std::string> addresses() const;
@@ -140,6 +142,7 @@ class Cluster {
   Interceptor interceptor_;
   check::History history_;
   pb::Directory directory_;
+  std::function<void(SimulatedServer&)> watch_;
   Duration skipped_{};
   Duration furthest_{};
   Instant skip_is_known_at_{};

@@ -201,7 +201,55 @@ bool forget_while_another_is_demoted(Nemesis& nemesis) {
   return true;
 }
 
+bool wipe_machine(Nemesis& nemesis) {
+  const SimulatedServer* first = nemesis.claim_casualty();
+  if (first == nullptr) return false;
+  for (SimulatedServer& server : nemesis.cluster.servers()) {
+    if (server.machine() != first->machine()) continue;
+    nemesis.simulated_operator.note_change_of_disk(server);
+    server.cut_power();
+    server.drive = {};
+    nemesis.restart_later(server);
+  }
+  return true;
+}
+
+// In a way that the server notices, which is not so of an old disk.
+void ruin_disk(Nemesis& nemesis, SimulatedServer& server) {
+  spdlog::info("{}'s disk is ruined", server.address());
+  nemesis.crash(server);
+  if (const double way = nemesis.random.fraction(); way < 0.6) {
+    server.drive = {};
+  } else if (way < 0.8) {
+    server.drive.stores.clear();
+  } else {
+    for (size_t spots = 2 * server.drive.stores.size(); spots > 0; spots--) {
+      server.drive.rot_store(nemesis.random);
+    }
+  }
+  nemesis.restart_later(server);
+}
+
+// A third server misses the last writes before the first loss, and may have been demoted.
+bool ruin_two_disks(Nemesis& nemesis) {
+  std::vector<SimulatedServer*> three;
+  while (three.size() < 3) {
+    SimulatedServer* server = &nemesis.random.pick(nemesis.cluster.servers());
+    if (std::ranges::count(three, server) == 0) three.push_back(server);
+  }
+  const Duration absence = nemesis.draw_length();
+  const Duration gap = nemesis.random.chance(0.5) ? 0s : nemesis.draw_length() / 4;
+  nemesis.isolate_for(absence, {&three[2]->host()});
+  nemesis.after(absence, [&nemesis, first = three[0]] { ruin_disk(nemesis, *first); });
+  nemesis.after(absence + gap, [&nemesis, second = three[1]] { ruin_disk(nemesis, *second); });
+  return true;
+}
+
 }  // namespace
+
+Faults special_faults() {
+  return {{"machine loses its disks", wipe_machine}, {"two disks ruined", ruin_two_disks}};
+}
 
 Faults disk_faults() {
   return {{"disk slow", slow_disk},

@@ -17,6 +17,9 @@ Faults network_faults();
 Faults machine_faults();
 Faults disk_faults();
 Faults clock_faults();
+// Those that a seed draws from.
 Faults all_faults();
+// Those that only some kinds of run have (run_kinds.h).
+Faults special_faults();
 
 }  // namespace roamtree::sim

@@ -23,6 +23,7 @@ struct Options {
   std::string seed_file;
   BatchSettings batch{.jobs = std::max(1U, std::thread::hardware_concurrency())};
   RunOptions run;
+  std::string kind = "passing-faults";
   bool in_process = false;
   bool stop_at_failure = false;
   bool show_probes = false;
@@ -32,6 +33,9 @@ struct Options {
 void add_flags(CLI::App& app, Options& options) {
   app.add_option("--seed", options.seed, "The first seed")->capture_default_str();
   app.add_option("--runs", options.runs, "How many seeds to run")->check(CLI::PositiveNumber);
+  app.add_option("--kind", options.kind, "The kind of run")
+      ->capture_default_str()
+      ->check(CLI::IsMember(run_kinds()));
   app.add_option("--seeds-from", options.seed_file, "Run the seeds that begin this file's lines")
       ->check(CLI::ExistingFile);
   app.add_option("--jobs", options.batch.jobs, "How many to run at once; by default, one a core")
@@ -117,8 +121,8 @@ class Tally {
                total_.trace_hash);
     fmt::print("{} of {} runs passed.\n", runs_ - failed_.size(), runs_);
     if (!failed_.empty()) {
-      fmt::print("Failed: {}. To watch one: roamtree-sim --seed {} --verbose\n",
-                 fmt::join(failed_, " "), *failed_.begin());
+      fmt::print("Failed: {}. To watch one: roamtree-sim --kind {} --seed {} --verbose\n",
+                 fmt::join(failed_, " "), options.kind, *failed_.begin());
     }
     return failed_.empty() && (unreached == 0 || !options.require_probes);
   }
@@ -148,7 +152,8 @@ int run_main(int argc, char** argv) {
   options.batch.show_output = options.run.verbosity > 0;
 
   Tally tally;
-  const auto run = [&](uint64_t seed) { return simulate(seed, options.run); };
+  const RunKind kind = run_kinds().at(options.kind);
+  const auto run = [&](uint64_t seed) { return simulate(seed, options.run, kind); };
   if (options.in_process) {
     tally.add(options.seed, run(options.seed));
   } else {

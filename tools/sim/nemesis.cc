@@ -74,7 +74,9 @@ void Nemesis::strike() {
 }
 
 void Nemesis::strike_with(const std::string& name) {
-  if (!all_faults().at(name)(*this)) return;
+  Faults faults = all_faults();
+  faults.merge(special_faults());
+  if (!faults.at(name)(*this)) return;
   spdlog::info("FAULT: {}", name);
   struck_[name]++;
 }
@@ -186,17 +188,21 @@ bool Nemesis::claim_casualty(SimulatedServer& server) {
 }
 
 void Nemesis::review_casualty() {
-  if (casualty_ != nullptr && casualty_is_over()) casualty_ = nullptr;
+  if (casualty_ == nullptr || damage_is_hidden) return;
+  // The other servers of its machine may have lost their disks with it.
+  for (SimulatedServer& server : cluster.servers()) {
+    if (server.machine() == casualty_->machine() && !has_recovered(server)) return;
+  }
+  casualty_ = nullptr;
 }
 
-bool Nemesis::casualty_is_over() {
-  if (damage_is_hidden) return false;
-  if (!casualty_->running() && !simulated_operator.is_gone(*casualty_)) return false;
+bool Nemesis::has_recovered(SimulatedServer& server) {
+  if (!server.running() && !simulated_operator.is_gone(server)) return false;
   return std::ranges::all_of(cluster.directory().groups(), [&](const auto& group) {
     const GroupId id{group.id()};
     // An old disk brings back replicas that have moved away, and --trust-disk would cover them too.
-    const bool is_involved = names(group, casualty_->id()) || casualty_->status_of(id).has_value();
-    return !is_involved || casualty_->has_caught_up(id);
+    const bool is_involved = names(group, server.id()) || server.status_of(id).has_value();
+    return !is_involved || server.has_caught_up(id);
   });
 }
 

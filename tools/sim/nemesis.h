@@ -26,6 +26,7 @@ class Nemesis {
   // Before `start`, for the moments in which the cluster is created.
   void harass_founders();
   void start();
+  void strike_with(const std::string& name);
   // Undoes every fault but the loss of a server and the drift of clocks.
   void stop();
   bool stopped() const { return stopped_; }
@@ -73,11 +74,10 @@ class Nemesis {
 
  private:
   void strike();
-  void strike_with(const std::string& name);
   void force_move();
   void lag_paths();
   void back_up();
-  bool casualty_is_over();
+  bool has_recovered(SimulatedServer& server);
 
   Scheduler& scheduler_;
   bool stopped_ = false;

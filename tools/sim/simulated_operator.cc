@@ -44,14 +44,17 @@ void SimulatedOperator::write_off(SimulatedServer& server) {
 
 void SimulatedOperator::make_room_for_leaving(const SimulatedServer& server) {
   const std::string& zone = server.settings.control_plane.zone;
-  int staying = 0;
+  std::set<std::string> staying;
   bool zone_survives = false;
   for (const SimulatedServer& other : cluster_.servers()) {
     if (&other == &server || &other == draining_ || is_gone(other)) continue;
-    staying++;
+    staying.insert(other.machine());
     zone_survives = zone_survives || other.settings.control_plane.zone == zone;
   }
-  if (staying < balance::kReplicas || !zone_survives) cluster_.add_server(zone);
+  while (std::ssize(staying) < balance::kReplicas || !zone_survives) {
+    staying.insert(cluster_.add_server(zone).machine());
+    zone_survives = true;
+  }
 }
 
 void SimulatedOperator::ask_for_drain() {

@@ -98,6 +98,7 @@ Instant SimulatedServer::turn() {
   // A host that has costs does this when a real loop would.
   if (!host_.has_costs() && random_.chance(0.5)) head_start();
   const Instant due = server_->turn();
+  if (after_turn) after_turn(*this);
   if (server_->fatal_error()) {
     scheduler_.after(0s, [this] {
       const auto last_words = running() ? server_->fatal_error() : std::nullopt;

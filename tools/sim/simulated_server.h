@@ -18,6 +18,9 @@ class SimulatedServer final : private Process {
   const std::string& address() const { return host_.address(); }
   PeerId id() const { return server_id(address()); }
   Host& host() { return host_; }
+  const std::string& machine() const {
+    return settings.control_plane.machine.empty() ? address() : settings.control_plane.machine;
+  }
   bool running() const { return host_.running(); }
   // Only while it runs.
   server::Server& process() { return *server_; }
@@ -48,6 +51,8 @@ class SimulatedServer final : private Process {
   store::Drive drive;
   // Hears the last words of a server that has stopped of its own accord. By default they are fatal.
   std::function<void(const std::string&)> on_exit;
+  // If set, is called at the end of each turn.
+  std::function<void(SimulatedServer&)> after_turn;
 
  private:
   void receive(LinkId from, std::string_view packet) override { server_->receive(from, packet); }

@@ -9,6 +9,7 @@
 
 #include "base/probes.h"
 #include "check/history_file.h"
+#include "sim/failure_domains.h"
 #include "sim/nemesis.h"
 #include "sim/small_bounds.h"
 
@@ -22,6 +23,10 @@ using check::Kind;
 constexpr Duration kRecoveryLimit = 120s;
 // For each call to a cluster that has recovered.
 constexpr Duration kCallLimit = 10s;
+// From the end of the load until a lasting fault must have stopped mattering.
+constexpr Duration kSettlingTime = 45s;
+// For the groups that can serve after the loss of two disks to do so.
+constexpr Duration kTimeToServeAgain = 15s;
 constexpr std::array kOutcomeNames = {"done", "no", "bad input", "refused", "unknown"};
 
 // In any replica, and also in a branch that is sealed.
@@ -42,9 +47,10 @@ std::string misdated(const Row& row) {
 // Each stage returns what went wrong, or "".
 class Simulation {
  public:
-  Simulation(uint64_t seed, const RunOptions& options)
+  Simulation(uint64_t seed, const RunOptions& options, const RunKind& kind)
       : options_(options),
-        model_(with_small_bounds(FaultModel::draw(seed))),
+        kind_(kind),
+        model_(draw_model(seed, kind)),
         cluster_(model_.cluster),
         workload_(cluster_, model_.workload),
         simulated_operator_(cluster_),
@@ -56,13 +62,17 @@ class Simulation {
                                                        : spdlog::level::debug);
     }
     spdlog::info("{}", model_.describe());
+    cluster_.watch_turns([this](SimulatedServer& server) {
+      if (narrow_quorum_.empty()) narrow_quorum_ = find_quorum_in_one_domain(server, cluster_);
+    });
     std::string failure;
-    for (const auto stage :
-         {&Simulation::found_cluster, &Simulation::suffer, &Simulation::recover,
-          &Simulation::read_everything, &Simulation::check_promises, &Simulation::outlast_holds,
-          &Simulation::write_everything, &Simulation::verify}) {
+    for (const Stage stage : stages()) {
       if (failure.empty()) failure = (this->*stage)();
     }
+    if (!failure.empty() && kind_.family == RunKind::kLastingFault) {
+      failure += "\n" + cluster_.status().to_text();
+    }
+    failure = narrow_quorum_ + failure;
     // A wrong answer is the graver finding, and often the cause of the rest.
     if (!failure.empty() && !checked_) {
       for (Call& call : cluster_.history().calls) call.final = false;
@@ -76,6 +86,23 @@ class Simulation {
   }
 
  private:
+  using Stage = std::string (Simulation::*)();
+
+  std::vector<Stage> stages() const {
+    using S = Simulation;
+    if (kind_.family == RunKind::kLastingFault) {
+      return {&S::found_cluster,   &S::recover,        &S::suffer_lasting_fault,
+              &S::read_everything, &S::check_promises, &S::write_everything};
+    }
+    if (kind_.family == RunKind::kTwoBadDisks) {
+      return {&S::found_cluster,  &S::recover,          &S::lose_two_disks, &S::read_what_is_served,
+              &S::check_promises, &S::rescue_if_needed, &S::recover,        &S::write_everything,
+              &S::verify};
+    }
+    return {&S::found_cluster,  &S::suffer,        &S::recover,          &S::read_everything,
+            &S::check_promises, &S::outlast_holds, &S::write_everything, &S::verify};
+  }
+
   std::string found_cluster() {
     cluster_.world().fabric.conditions() = model_.calm;
     nemesis_.harass_founders();
@@ -96,6 +123,67 @@ class Simulation {
     workload_.stop();
     spdlog::info("The faults have stopped");
     return "";
+  }
+
+  void in_first_half(Task task) {
+    World& world = cluster_.world();
+    world.scheduler.after(world.random.between(1s, model_.length / 2), std::move(task));
+  }
+
+  std::string suffer_lasting_fault() {
+    Random& random = cluster_.world().random;
+    in_first_half([&] {
+      SimulatedServer& victim = random.pick(cluster_.servers());
+      SimulatedServer* other = &victim;
+      while (other == &victim) other = &random.pick(cluster_.servers());
+      spdlog::info("FAULT for good: at {}, towards {}", victim.address(), other->address());
+      kind_.lasting_fault(cluster_, victim, *other);
+    });
+    suffer();
+    // Some faults are found only by writes.
+    int writes = 0;
+    for (const Instant end = cluster_.now() + kSettlingTime; cluster_.now() < end;) {
+      random.pick(cluster_.clients())
+          .begin({.kind = Kind::kPut,
+                  .key = random.pick(workload_.keys()),
+                  .value = fmt::format("later {}", ++writes)});
+      cluster_.wait(random.between(10ms, 200ms));
+    }
+    // The last of them must have ended before the final reads begin.
+    cluster_.wait(std::ranges::max(model_.clients, {},
+                                   [](const auto& client) { return client.options.timeout; })
+                      .options.timeout +
+                  1s);
+    return workload_.idle() ? "" : "A call outlived its deadline.";
+  }
+
+  std::string lose_two_disks() {
+    in_first_half([this] { nemesis_.strike_with("two disks ruined"); });
+    suffer();
+    cluster_.wait(kTimeToServeAgain);
+    return "";
+  }
+
+  // A refusal is allowed. The checker judges every other answer.
+  std::string read_what_is_served() {
+    size_t open = 0;
+    for (const std::string& key : workload_.keys()) {
+      open++;
+      cluster_.world()
+          .random.pick(cluster_.clients())
+          .begin({.kind = Kind::kGet, .key = key}, [&](const Call&) { open--; });
+      cluster_.wait(5ms);
+    }
+    RT_CHECK(cluster_.wait_until([&] { return open == 0; }, kRecoveryLimit));
+    return "";
+  }
+
+  std::string rescue_if_needed() {
+    if (recover().empty()) return "";
+    rescues_++;
+    const admin::AdminResult result = cluster_.rescue({{}, /*accept_data_loss=*/true});
+    if (result.outcome == Outcome::kDone) return "";
+    return fmt::format("The rescue failed: {}\n{}", result.message, cluster_.status().to_text());
   }
 
   std::string recover() {
@@ -233,6 +321,7 @@ class Simulation {
     report.faults["restart with --trust-disk"] = simulated_operator_.disks_trusted();
     report.faults["empty server at a lost one's address"] = simulated_operator_.addresses_reused();
     report.faults["restart of a superseded server"] = simulated_operator_.superseded_restarts();
+    report.faults["rescue"] = rescues_;
     for (const Call& call : cluster_.history().calls) {
       report.calls[kOutcomeNames.at(static_cast<size_t>(call.result.outcome))]++;
     }
@@ -240,18 +329,22 @@ class Simulation {
   }
 
   const RunOptions options_;
+  const RunKind kind_;
   const FaultModel model_;
   Cluster cluster_;
   Workload workload_;
   SimulatedOperator simulated_operator_;
   Nemesis nemesis_;
   bool checked_ = false;
+  uint64_t rescues_ = 0;
+  // The first time that one machine or zone was a quorum.
+  std::string narrow_quorum_;
 };
 
 }  // namespace
 
-Report simulate(uint64_t seed, const RunOptions& options) {
-  return Simulation(seed, options).run();
+Report simulate(uint64_t seed, const RunOptions& options, const RunKind& kind) {
+  return Simulation(seed, options, kind).run();
 }
 
 }  // namespace roamtree::sim

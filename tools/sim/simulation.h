@@ -6,6 +6,7 @@
 #include <string>
 
 #include "sim/report.h"
+#include "sim/run_kinds.h"
 
 namespace roamtree::sim {
 
@@ -18,6 +19,6 @@ struct RunOptions {
 };
 
 // The report's probe counts are those of the whole process.
-Report simulate(uint64_t seed, const RunOptions& options = {});
+Report simulate(uint64_t seed, const RunOptions& options = {}, const RunKind& kind = {});
 
 }  // namespace roamtree::sim

@@ -1,0 +1,67 @@
+#include "sim/run_kinds.h"
+
+#include <set>
+
+#include "sim/faults.h"
+#include "sim/small_bounds.h"
+
+namespace roamtree::sim {
+namespace {
+
+void share_machines(FaultModel& model) {
+  model.cluster.servers = 6;
+  model.cluster.servers_per_machine = 2;
+  model.cluster.zones = 0;
+  // These two make replicas move within a machine.
+  model.faults.insert(model.faults.end(), {"server drained", "server added"});
+  model.faults.emplace_back("machine loses its disks");
+}
+
+// An old disk cannot be told from a sound one, so no promise covers it beside another bad one.
+void spare_the_disks(FaultModel& model) {
+  const std::set<std::string> harmless = {"network storm",     "partition",    "partial partition",
+                                          "one-way partition", "pause",        "kill",
+                                          "clean stop",        "power cut",    "disk slow",
+                                          "disk hung",         "server added", "power cut to all"};
+  std::erase_if(model.faults, [&](const std::string& name) { return !harmless.contains(name); });
+}
+
+// A stall or a slow path would be a second fault, and so would a demotion after two heartbeats.
+void leave_one_fault(FaultModel& model) {
+  model.faults.clear();
+  model.founding_faults.clear();
+  model.stall_chance = 0;
+  model.slow_paths = 0;
+  model.disk.copy_expiry_chance = 0;
+  model.small_bounds.clear();
+  const server::ServerSettings usual;
+  server::ServerSettings& server = model.cluster.server;
+  server.replica.raft.demote_after = usual.replica.raft.demote_after;
+  server.home.session_bytes = usual.home.session_bytes;
+  server.home.request_id_table_bytes = usual.home.request_id_table_bytes;
+}
+
+}  // namespace
+
+std::map<std::string, RunKind> run_kinds() {
+  std::map<std::string, RunKind> kinds = {{"passing-faults", {}},
+                                          {"shared-machines", {RunKind::kSharedMachines}},
+                                          {"two-bad-disks", {RunKind::kTwoBadDisks}}};
+  for (const auto& [name, fault] : lasting_faults()) {
+    kinds["lasting-" + name] = {RunKind::kLastingFault, fault};
+  }
+  return kinds;
+}
+
+FaultModel draw_model(uint64_t seed, const RunKind& kind) {
+  FaultModel model = FaultModel::draw(seed);
+  if (kind.family == RunKind::kLastingFault) {
+    leave_one_fault(model);
+    return model;
+  }
+  if (kind.family == RunKind::kSharedMachines) share_machines(model);
+  if (kind.family == RunKind::kTwoBadDisks) spare_the_disks(model);
+  return with_small_bounds(std::move(model));
+}
+
+}  // namespace roamtree::sim

@@ -1,0 +1,35 @@
+// The kinds of run that a seed can be given to. See docs/simulation.md.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "sim/fault_model.h"
+#include "sim/lasting_faults.h"
+
+namespace roamtree::sim {
+
+struct RunKind {
+  enum Family {
+    // Many faults overlap, and all are undone.
+    kPassingFaults,
+    // The same, with two servers on each machine, which may lose the disks of both.
+    kSharedMachines,
+    // Two servers lose their disks together. Each group must then refuse or be right, until a
+    // rescue.
+    kTwoBadDisks,
+    // One fault stays, and no operator acts. Every key must be served again.
+    kLastingFault,
+  };
+
+  Family family = kPassingFaults;
+  LastingFault lasting_fault = nullptr;
+};
+
+// By the names that `--kind` takes.
+std::map<std::string, RunKind> run_kinds();
+
+// The seed's model, changed as this kind of run needs.
+FaultModel draw_model(uint64_t seed, const RunKind& kind);
+
+}  // namespace roamtree::sim
