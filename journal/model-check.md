@@ -1,8 +1,8 @@
 # Model-checking recovery
 
-**Decision.** `tools/model` is a hand-written model of elections, replication, recovery, changes of membership, demotion and the fence against twins.
+**Decision.** `tools/model` is a hand-written model of elections, replication, recovery, changes of membership, demotion, the fence against twins, failure domains and a rescue.
 A depth-first search tries every schedule within a budget of faults, on three or four servers, as part of the test suite.
-Fourteen rules can each be broken on purpose, and a test shows that the model is safe with the rule and fails without it.
+Twenty-two rules can each be broken on purpose, and a test shows that the model is safe with the rule and fails without it.
 It found two ways to lose a committed write with one old disk, both older than the model, and both now closed.
 It checks the rules and not the program, and only within the scopes below.
 
@@ -41,7 +41,7 @@ The last two look ahead by one election and one lost disk, which keeps budgets s
 - Most of the disk. Only a leader's own entries are ever unsynced. A log is sent whole, except to a new replica. An old disk holds a prefix of the present log, never an abandoned branch.
 - Generations are one bit for each process: whether it ignores the twin. There is one twin, which had recovered, and it never restarts.
 - The directory is never stale, and learners are not in the log.
-- Snapshots, founding, `--trust-disk`, `rescue`, and progress. One test does require that recovery without the demoted member is reached.
+- Snapshots, founding, `--trust-disk`, a second rescue, and progress. One test does require that recovery without the demoted member is reached.
 
 ## What it found
 
@@ -69,7 +69,7 @@ One core of a busy machine. Every scope has one lost disk, of any age, unless it
 | A write, two changes, two disks lost in turn | 488,586 |
 | Two voters and a demoted member: a write, a change, an election, a twin | 372,360 |
 | Three voters and a learner: a write, a change, a twin | 2,050,073 |
-| The scopes of the fourteen rules, with deleted replicas and four voters among them | up to 3,405,053 |
+| The scopes of the first fourteen rules, with deleted replicas and four voters among them | up to 3,405,053 |
 
 All of that takes 28 s of one core.
 
@@ -86,6 +86,46 @@ For three of the rules the search begins after a fixed opening, to keep it short
 
 A throwaway random search of the same model went deeper, with up to three changes and three elections, through about 600 million states, not all different. It raised two alarms, both the model's own: it let a second disk go while a twin was still unfenced,
 and on three servers it deletes a replica while only two others vote, which the planner never does.
+
+## Failure domains, two bad disks and a rescue
+
+The model had assumed away three causes of lost writes: servers that share a machine, a second bad disk, and the lone voter that a rescue leaves. It now has these steps too:
+
+- Two servers may share a machine, swap places through a shared vote, and lose both their disks at once, to any age. A committed entry must be on two machines, and four voters must outlive the loss of one.
+- Disks may be lost together if each loss leaves evidence: the disk is empty, or its replica is damaged and set aside, or it is from before a start that has since recovered. Two old disks without evidence are left out, since nothing can tell.
+- Any replica may be rescued at any moment. The others are stopped, and may start again with their disks.
+- A member may answer before it has synced the fence against a twin, and forget that at a restart.
+
+With the earlier rules it finds each known loss, and a test of `EachRule` keeps each:
+
+| Earlier rule | Bug | What the model finds |
+|---|---|---|
+| `PromoteBesideNeighbour`, `…ToFourVoters`, `PromoteBesideDemotedNeighbour` | L1 | A committed entry on one machine; four voters that one machine would stop |
+| `CountEmptyDisks` | L2 | Two empty replicas recover from the third, which lacks a write |
+| `TrustLoneVoter` | L4 | An old disk of the lone voter recovers without a message |
+| `IgnoreClaims` | L8 | The disk of a replaced machine vouches for an empty one |
+
+It also broke the first draft of the new rules twice, before they were merged:
+
+- **A lone voter with a joiner** (`TrustLoneVoterWithJoiner`). The draft took a group for lone only if nobody was in transit. But the voter still commits alone while another joins, so its old disk recovered from the joiner and lost a write.
+- **A member that was demoted never learnt a claim** (`ClaimsOnlyInAnswers`). Claims travelled only in surveys. So a member that had been away during one could not tell the replaced disk from a sound one, even long after it had its vote back.
+  The same loss remains possible until that member has heard from the leader again: the only witness is then the other lost disk, and the model leaves that moment out.
+
+One more known limit is a test that must find it: after a rescue from a demoted member, the two that were given up can elect a leader if they return (L13).
+
+| Safe with the new rules | States | In the test suite |
+|---|---|---|
+| The leader is swapped, and its machine loses both disks | 444,442 | Yes |
+| Two evident losses: a write and a change; a write and an election | 1,978,836; 688,424 | Yes |
+| The same with claims and a restart | 1,645,505 | Yes |
+| A rescue of anybody at any time, a write, a lost disk | 154,250 | Yes |
+| A lone voter: a write, two changes, a lost disk | 302,412 | Yes |
+| A hung disk, a twin, a restart; with three voters, and with two and an election | 84,728; 789,657 | Yes |
+| A follower is swapped, with a write, and its machine loses both disks | 29,912,423 | No |
+| A swap, an election, a lost disk | 7,812,386 | No |
+| Two evident losses: a write, a change and an election | 34,552,828 | No |
+
+Those counts are from a version in which a leader with a lease let a survey end beside two bad disks. That exception was then dropped, here and in the program, which only makes replicas wait longer.
 
 ```
 build/tools/model/model_test --gtest_also_run_disabled_tests     # prints each counterexample too

@@ -63,6 +63,7 @@ class Simulation {
     }
     spdlog::info("{}", model_.describe());
     cluster_.watch_turns([this](SimulatedServer& server) {
+      if (kind_.family != RunKind::kSharedMachines) return;
       if (narrow_quorum_.empty()) narrow_quorum_ = find_quorum_in_one_domain(server, cluster_);
     });
     std::string failure;
