@@ -50,6 +50,7 @@ enum class Flaw {
   kTrustLoneVoter,
   kTrustLoneVoterWithJoiner,
   kUseAnyUnsyncedAnswer,
+  kLetALeaverKeepTheFence,
 };
 
 // At the start A leads, and all of these have its one entry.

@@ -33,11 +33,12 @@ bool may_lack_commits(const Process& process, Servers self, Membership best, Fla
   return flaw != Flaw::kCountEmptyDisks && std::max(survey.best, process.log.last()) < bounds[1];
 }
 
-// Survey::has_answered. One answer may come from a hung disk, if another member will remember the
+// Survey::has_answered. One answer may come from a hung disk, if another voter will remember the
 // fence.
-bool fence_is_durable(const Survey& survey, Servers deciding, Flaw flaw) {
+bool fence_is_durable(const Survey& survey, Membership best, Flaw flaw) {
   if (survey.unsynced == 0 || flaw == Flaw::kUseAnyUnsyncedAnswer) return true;
-  const Servers witnesses = without(survey.answered & deciding, survey.unsynced | survey.referring);
+  const Servers eligible = best.voters | (flaw == Flaw::kLetALeaverKeepTheFence ? best.leaving : 0);
+  const Servers witnesses = without(survey.answered & eligible, survey.unsynced | survey.referring);
   return count(survey.unsynced) == 1 && witnesses != 0;
 }
 
@@ -64,7 +65,7 @@ bool has_heard_enough(const State& state, const Process& process, Servers self, 
   if (flaw != Flaw::kIgnoreReferrals && without(referred, heard | survey.excused) != 0)
     return false;
 
-  if (!fence_is_durable(survey, deciding, flaw)) return false;
+  if (!fence_is_durable(survey, best, flaw)) return false;
   if (may_lack_commits(process, self, best, flaw)) return false;
   if (count(state.has_lost_disk) > 1 && (state.has_lost_disk & self) != 0) {
     RT_REACHED("model: a survey ended while two disks were lost");
