@@ -58,6 +58,7 @@ enum class Bug {
   kDropRetryRecordsInMove,
   kSkipNewSiblingInScan,
   kIgnoreLeaseEnd,
+  kTrustLease,
   kVoteWithOldDisk,
   kHeedSupersededProcess,
   kExpireByOwnClock,

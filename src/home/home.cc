@@ -5,8 +5,17 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "base/work.h"
 
 namespace roamtree::home {
+namespace {
+
+flow::Work work_of(const pb::Continuation& read) {
+  if (read.has_check()) return flow::Work::kCheck;
+  return read.has_fetch() ? flow::Work::kLeaf : flow::Work::kRead;
+}
+
+}  // namespace
 
 Home::Home(replica::Replica& replica, const group::Group& group, const Settings& settings,
            const ServerParts& server)
@@ -26,6 +35,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       receiver_(leadership_, server.move_channel, mover_, server.meter, settings.most_time_apart),
       order_follower_(settings, leadership_, mover_, server.meter, server.planner_advice),
       spreader_(settings, leadership_, mover_, server.planner_advice),
+      unconfirmed_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       waiting_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       held_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       writer_(leadership_, responder_, expirer_, spreader_, waiting_, outages_, clock_,
@@ -34,6 +44,33 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
                    settings.tidy_interval) {}
 
 void Home::take(pb::Continuation& continuation) {
+  if (needs_confirmation(continuation)) {
+    unconfirmed_.add(continuation, leadership_.take_read_ticket());
+  } else {
+    serve(continuation);
+  }
+}
+
+// What the top branch says is only a hint. So is all that a write is told without being logged:
+// its caller tries again.
+bool Home::needs_confirmation(const pb::Continuation& continuation) const {
+  if (planted(Bug::kTrustLease) || planted(Bug::kIgnoreLeaseEnd) ||
+      (planted(Bug::kVouchWithoutLease) && continuation.has_check())) {
+    return false;
+  }
+  return id() != kTopGroup && !continuation.has_write();
+}
+
+Instant Home::serve_confirmed_reads() {
+  return unconfirmed_.run_confirmed(leadership_.confirmed_reads(), [this](pb::Continuation& read) {
+    const flow::Timing timing(transport_.meter(), work_of(read),
+                              std::max(read.check().items_size(), 1));
+    serve(read);
+  });
+}
+
+void Home::serve(pb::Continuation& continuation) {
+  note_work(continuation.has_check() ? Work::kCheckAtHome : Work::kAtHome);
   if (!continuation.has_check() && mover_.is_held(walk::position_of(continuation))) {
     held_due_ = std::min(held_due_, held_.add(continuation));
   } else if (!run(continuation)) {
@@ -139,6 +176,7 @@ Instant Home::turn() {
   Instant wake = maintenance_.turn(now);
   if (leadership_.group().id() != kTopGroup) wake = std::min(wake, order_follower_.turn(now));
   wake = std::min(wake, mover_.turn(now));
+  wake = std::min(wake, serve_confirmed_reads());
   wake = std::min(wake, release_held(now));
   wake = std::min(wake, retry_waiting());
   return std::min(wake, expirer_.turn(now));
@@ -167,6 +205,7 @@ std::vector<pb::Continuation> Home::step_down() {
   writer_.step_down();
   std::vector<pb::Continuation> waiting = waiting_.take_all();
   std::ranges::move(held_.take_all(), std::back_inserter(waiting));
+  std::ranges::move(unconfirmed_.take_all(), std::back_inserter(waiting));
   return waiting;
 }
 

@@ -1,8 +1,12 @@
 // A group's home: what its leader does, for one term, with the continuations that reach it.
 //
-// While the leader's lease is live and the group owns the key, the home gives a continuation to the
-// Reader, the Writer or the MirrorService. One that cannot go on yet waits here for a while, and is
-// then rejected. One whose key belongs to another group goes back to the walker.
+// A write gets its result from the log. Anything else is a read, and first waits until a majority
+// has confirmed, after it arrived, that this is still the home (raft/read_index.h). So no answer
+// rests on a clock.
+//
+// Then, while the leader's lease is live and the group owns the key, the home gives a continuation
+// to the Reader, the Writer or the MirrorService. One that cannot go on yet waits here for a while,
+// and is then rejected. One whose key belongs to another group goes back to the walker.
 //
 // The home owns its parts and wires them together. Each part's constructor lists all that it uses.
 #pragma once
@@ -77,6 +81,10 @@ class Home {
   tree::NodeSource& nodes() const { return leadership_.nodes(); }
 
  private:
+  bool needs_confirmation(const pb::Continuation& continuation) const;
+  // Goes on with a continuation that has been confirmed, or needs no confirmation.
+  void serve(pb::Continuation& continuation);
+  Instant serve_confirmed_reads();
   // Returns false if the continuation must wait.
   bool run(pb::Continuation& continuation);
   bool reject_if_transport_full(const pb::Continuation& read);
@@ -98,6 +106,8 @@ class Home {
   Receiver receiver_;
   OrderFollower order_follower_;
   LoadSpreader spreader_;
+  // Reads that wait for a majority, in the order of their arrival.
+  WaitQueue unconfirmed_;
   // Continuations that are retried at every turn.
   WaitQueue waiting_;
   // Continuations that wait for a move. There may be thousands, so they are retried only when the

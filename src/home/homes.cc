@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/probes.h"
-#include "base/work.h"
 
 namespace roamtree::home {
 
@@ -69,7 +68,6 @@ void Homes::reset_time() {
 bool Homes::take(pb::Continuation& continuation) {
   const GroupId group{continuation.group()};
   if (Home* home = find(group)) {
-    note_work(continuation.has_check() ? Work::kCheckAtHome : Work::kAtHome);
     if (group != kTopGroup) {
       recorder_.note_arrival(continuation);
       load_meter_.note(continuation);

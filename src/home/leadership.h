@@ -29,6 +29,12 @@ class Leadership {
   // Whether the leader's lease is live, and all that earlier leaders committed has been applied.
   bool can_serve() const { return replica_.can_serve(); }
   bool can_serve(Instant now) const { return replica_.can_serve(now); }
+  // A read takes a ticket when it arrives, and may be served once `confirmed_reads` has reached it:
+  // a majority has then said that this term had not ended (raft/read_index.h).
+  raft::ReadTicket take_read_ticket() { return replica_.take_read_ticket(); }
+  raft::ReadTicket confirmed_reads() const {
+    return is_held() ? replica_.confirmed_reads() : raft::ReadTicket::min();
+  }
 
   // False while the leadership is being transferred.
   bool takes_proposals() const { return replica_.takes_proposals(); }

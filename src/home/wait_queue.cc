@@ -17,7 +17,7 @@ constexpr size_t kAssuredShares = 16;
 
 }  // namespace
 
-Instant WaitQueue::add(pb::Continuation& continuation) {
+Instant WaitQueue::add(pb::Continuation& continuation, raft::ReadTicket ticket) {
   if (is_full()) {
     responder_.reject(continuation, pb::Reply::OVERLOADED);
     return kNever;
@@ -27,7 +27,8 @@ Instant WaitQueue::add(pb::Continuation& continuation) {
   bytes_ += bytes;
   budget_->bytes += bytes;
   waiting_.push_back(
-      {std::make_unique<pb::Continuation>(std::move(continuation)), give_up_at, bytes});
+      {std::make_unique<pb::Continuation>(std::move(continuation)), give_up_at, bytes, ticket});
+  first_timeout_ = std::min(first_timeout_, give_up_at);
   return give_up_at;
 }
 
@@ -69,6 +70,32 @@ Instant WaitQueue::retry(absl::FunctionRef<bool(pb::Continuation&)> run) {
   Instant wake = kNever;
   for (const Waiting& waiting : waiting_) wake = std::min(wake, waiting.give_up_at);
   return wake;
+}
+
+Instant WaitQueue::run_confirmed(raft::ReadTicket confirmed,
+                                 absl::FunctionRef<void(pb::Continuation&)> run) {
+  if (waiting_.empty()) return kNever;
+  const auto can_run = [&] { return !waiting_.empty() && waiting_.front().ticket <= confirmed; };
+  for (size_t count = 1; can_run(); count++) {
+    const Waiting waiting = std::move(waiting_.front());
+    waiting_.pop_front();
+    release(waiting.bytes);
+    run(*waiting.continuation);
+    if (count % kBatch == 0 && clock_.now() >= budget_->retry_until) {
+      RT_REACHED("bound: time for confirmed reads in a turn");
+      break;
+    }
+  }
+  if (waiting_.empty()) return first_timeout_ = kNever;
+  const Instant now = clock_.now();
+  if (now >= first_timeout_) {
+    first_timeout_ = kNever;
+    for (Waiting& waiting : std::exchange(waiting_, {})) {
+      if (now < waiting.give_up_at) first_timeout_ = std::min(first_timeout_, waiting.give_up_at);
+      keep_or_reject(std::move(waiting), now);
+    }
+  }
+  return can_run() ? now : first_timeout_;
 }
 
 void WaitQueue::keep_or_reject(Waiting&& waiting, Instant now) {

@@ -42,11 +42,14 @@ class WaitQueue {
 
   // Moves the continuation into the queue, and returns when it will time out. If the queue is full,
   // rejects it and returns kNever.
-  Instant add(pb::Continuation& continuation);
+  Instant add(pb::Continuation& continuation, raft::ReadTicket ticket = {});
   // Removes each continuation for which `run` returns true, and rejects any other that has timed
   // out. `run` may add to the queue. Returns when the next will time out, or the present if the
   // turn had no time to try them all: the rest are then tried first in the next turn.
   Instant retry(absl::FunctionRef<bool(pb::Continuation&)> run);
+  // Like `retry`, for a queue whose tickets rise. It removes and runs the continuations whose
+  // tickets are `confirmed` or earlier, and looks at the others only when one has timed out.
+  Instant run_confirmed(raft::ReadTicket confirmed, absl::FunctionRef<void(pb::Continuation&)> run);
   std::vector<pb::Continuation> take_all();
   size_t size() const { return waiting_.size(); }
 
@@ -55,6 +58,7 @@ class WaitQueue {
     std::unique_ptr<pb::Continuation> continuation;
     Instant give_up_at;
     size_t bytes;
+    raft::ReadTicket ticket;
   };
 
   bool is_full() const;
@@ -71,6 +75,8 @@ class WaitQueue {
 
   std::deque<Waiting> waiting_;
   size_t bytes_ = 0;
+  // No continuation times out before this. Only `run_confirmed` moves it on.
+  Instant first_timeout_ = kNever;
 };
 
 }  // namespace roamtree::home

@@ -46,7 +46,9 @@ class Chaos {
  public:
   explicit Chaos(uint64_t seed, Twins twins = Twins::kNo)
       : group_(seed, draw_settings(seed, twins)), twins_(twins) {}
-  Chaos(uint64_t seed, const Settings& settings) : group_(seed, settings), twins_(Twins::kNo) {}
+  // These runs have reads as well.
+  Chaos(uint64_t seed, const Settings& settings)
+      : group_(seed, settings), twins_(Twins::kNo), reads_(true) {}
 
   // What went wrong, or "".
   std::string run() {
@@ -77,6 +79,7 @@ class Chaos {
         Server& server = group_[id];
         if (!server.raft || server.paused || !server.raft->is_leader()) continue;
         if (random_.chance(0.2)) server.raft->propose(std::to_string(++commands_));
+        if (reads_) group_.safety_checker.begin_read(server);
         follow_directory(server);
       }
       if (awake_twin_ != kNobody && group_.twin(awake_twin_).raft && random_.chance(0.2)) {
@@ -297,6 +300,7 @@ class Chaos {
 
   Group group_;
   const Twins twins_;
+  const bool reads_ = false;
   Random& random_ = group_.random;
   const std::vector<PeerId> servers_{A, B, C, D, E, PeerId{6}};
   std::vector<PeerId> directory_{A, B, C};

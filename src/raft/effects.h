@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/clock.h"
 #include "proto/raft.pb.h"
 #include "raft/membership.h"
 #include "raft/types.h"
@@ -57,6 +58,10 @@ struct Effects {
   // not named again.
   std::vector<PeerId> snapshots_needed;
 };
+
+// A read's place among its leader's appends (raft/read_index.h). Tickets of one term are compared
+// with each other, and never with a clock.
+using ReadTicket = Instant;
 
 // A member as its leader sees it.
 struct MemberStatus {

@@ -35,7 +35,7 @@ void Follower::receive(PeerId from, const pb::RaftMessage::Append& append) {
   }
 
   // Normally the reply leaves when the disk is done. But the lease must not wait for a slow disk.
-  const bool at_once = retry_from.has_value() || matched_ <= log.synced();
+  const bool at_once = append.reply_at_once() || retry_from.has_value() || matched_ <= log.synced();
   reply_by_ = std::min(reply_by_, state_.now + (at_once ? 0s : state_.settings.heartbeat / 4));
 }
 

@@ -63,7 +63,7 @@ Leader::Verdict Leader::poll() {
 
 Instant Leader::deadline() const {
   if (std::ranges::any_of(tracker_.all(), &Progress::has_entries_to_send)) return state_.now;
-  return std::min(heartbeat_at_, hedge_.deadline());
+  return std::min({heartbeat_at_, hedge_.deadline(), read_index_.deadline()});
 }
 
 std::optional<Index> Leader::propose(std::string command, EntryKind kind) {
@@ -109,7 +109,17 @@ void Leader::send_appends(bool heartbeat) {
   }
   hedge_.update();
   tracker_.choose_spares(/*any=*/!hedge_.is_on() && membership_is_settled());
+  ask_to_confirm_reads();
   for (Progress& other : tracker_.all()) other.send(stamp_, heartbeat);
+}
+
+void Leader::ask_to_confirm_reads() {
+  const ReadIndex::Ask ask = read_index_.poll(stamp_, acked_at_);
+  if (ask == ReadIndex::Ask::kNobody) return;
+  for (Progress& other : tracker_.all()) {
+    if (!state_.log.membership().is_voter(other.id())) continue;
+    if (ask == ReadIndex::Ask::kAllVoters || !other.is_spare()) other.ask_for_reply();
+  }
 }
 
 // ---- The lease ----

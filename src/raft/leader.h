@@ -13,6 +13,7 @@
 
 #include "raft/election_timer.h"
 #include "raft/hedge.h"
+#include "raft/read_index.h"
 #include "raft/tracker.h"
 
 namespace roamtree::raft {
@@ -39,6 +40,8 @@ class Leader {
   bool extend(Index index, std::string_view more);
   Instant lease_end() const { return transfer_ ? Instant{} : lease_end_; }
   bool may_serve_reads(Instant now, Index applied) const;
+  ReadTicket take_read_ticket() { return read_index_.take_ticket(stamp_); }
+  ReadTicket confirmed_reads() const { return acked_at_; }
   bool transfer_to(PeerId successor);
   bool is_transferring() const { return transfer_.has_value(); }
 
@@ -60,6 +63,7 @@ class Leader {
   void advance_commit();
   void renew_lease();
   void send_appends(bool heartbeat);
+  void ask_to_confirm_reads();
   void send_timeout_now_if_caught_up(bool heartbeat);
   void send_timeout_now_to_any_voter();
   bool may_change_membership() const;
@@ -77,6 +81,7 @@ class Leader {
   const std::vector<PeerId>& hinted_;
   ProgressTracker tracker_;
   Hedge hedge_;
+  ReadIndex read_index_{state_};
   // This term's first entry.
   Index term_start_;
   // The stamp of the latest append: the time, made to rise strictly (raft/progress.h).

@@ -1,6 +1,7 @@
 #include "raft/progress.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probes.h"
 #include "raft/entries.h"
@@ -111,6 +112,7 @@ void Progress::send(Instant stamp, bool heartbeat) {
   pb::RaftMessage::Append& append = *state_->send(id_).mutable_append();
   pack(log, previous, through, *append.mutable_entries());
   append.set_stamp(stamp.time_since_epoch().count());
+  append.set_reply_at_once(std::exchange(wants_reply_, false));
   sent_at_ = state_->now;
   probe_due_ = false;
 }

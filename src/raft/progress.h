@@ -30,6 +30,9 @@ class Progress {
 
   // A spare's entries may wait for the next heartbeat (raft/hedge.h).
   void set_spare(bool spare) { spare_ = spare; }
+  bool is_spare() const { return spare_; }
+  // Makes the next `send` send an append that is to be answered at once (raft/read_index.h).
+  void ask_for_reply() { probe_due_ = wants_reply_ = true; }
   bool has_entries_to_send() const;
   // Sends the entries that fit the window; failing that, a heartbeat if one is owed.
   void send(Instant stamp, bool heartbeat);
@@ -76,6 +79,7 @@ class Progress {
   // No entries were sent at that heartbeat, nor since.
   bool is_idle_ = true;
   bool probe_due_ = true;
+  bool wants_reply_ = false;
   bool spare_ = false;
 };
 

@@ -419,6 +419,15 @@ bool Raft::may_serve_reads(Instant now, Index applied) const {
   return leading() && leading()->may_serve_reads(now, applied);
 }
 
+ReadTicket Raft::take_read_ticket() {
+  wake();
+  return leading() ? leading()->take_read_ticket() : ReadTicket::max();
+}
+
+ReadTicket Raft::confirmed_reads() const {
+  return leading() ? leading()->confirmed_reads() : ReadTicket::min();
+}
+
 bool Raft::transfer_leadership(PeerId to, Instant now) {
   advance_to(now);
   return leading() && leading()->transfer_to(to);

@@ -75,8 +75,13 @@ class Raft {
   bool extend(Index index, std::string_view more);
   // No other replica can lead before this instant. In the past if there is no lease.
   Instant lease_end() const;
-  // Whether the lease is live, and the caller has applied an entry of this term.
+  // Whether the lease is live, and the caller has applied an entry of this term. A read must have
+  // been confirmed as well, since the clock may have stood still.
   bool may_serve_reads(Instant now, Index applied) const;
+  // For a read that has arrived. The read is confirmed once, in the same term, `confirmed_reads`
+  // has reached its ticket (raft/read_index.h).
+  ReadTicket take_read_ticket();
+  ReadTicket confirmed_reads() const;
   // Gives up the lease at once, so whatever the caller has promised under it must have ended.
   // Refused unless `to` is a live, recovered voter. If the transfer times out, this replica goes on
   // leading, perhaps in a new term.

@@ -12,8 +12,9 @@ struct Settings {
   Duration heartbeat = 60ms;
   // How long a replica refuses to vote after it hears from a leader, and after it starts.
   Duration lease = 300ms;
-  // The leader gives up this share of each lease. Reads are safe while no member's monotonic clock
-  // runs slower than (1 - drift_margin) times another's.
+  // The leader gives up this share of each lease. Two leases do not overlap while no member's
+  // monotonic clock runs slower than (1 - drift_margin) times another's. No read relies on that
+  // (raft/read_index.h).
   double drift_margin = 0.1;
   // A follower stands for election after a silence drawn from this range, which must not begin
   // below `lease`. A leader that has heard from no quorum for `election_max` steps down.

@@ -78,6 +78,9 @@ class Replica {
   bool can_serve() const { return raft_.may_serve_reads(context_.clock.now(), applied_); }
   // The same, as of an instant that the caller read after the requests in question had arrived.
   bool can_serve(Instant now) const { return raft_.may_serve_reads(now, applied_); }
+  // As in Raft. A read is served only once it is confirmed, whatever the lease says.
+  raft::ReadTicket take_read_ticket() { return raft_.take_read_ticket(); }
+  raft::ReadTicket confirmed_reads() const { return raft_.confirmed_reads(); }
   double drift_margin() const { return context_.settings.raft.drift_margin; }
   Term term() const { return raft_.term(); }
   // kNobody if none is known.

@@ -41,6 +41,9 @@ constexpr Duration kReviewInterval = 40ms;
 constexpr Duration kDriftInterval = 5s;
 // A relay that was answering has stalled after this much silence, and its usual waits.
 constexpr Duration kStall = 15ms;
+// A read goes to the relay, on to the home, and on to a majority. At each step it may first have to
+// wait for the round trip of an earlier one.
+constexpr int kRoundTripsOfARead = 6;
 
 // Enough relays for a first surge, and few enough that each has many clients.
 size_t first_breadth(size_t servers) { return std::lround(std::ceil(std::sqrt(servers))); }
@@ -140,8 +143,8 @@ bool Relays::is_many(size_t shipments) const {
 bool Relays::has_stalled(Instant now) const {
   const Instant since = transport_.unanswered_since(relay_);
   return since != kNever && now - since > kStall &&
-         now - since >
-             kStall + 2 * (transport_.gap_to(relay_) + transport_.round_trip_to(relay_)) &&
+         now - since > kStall + 2 * transport_.gap_to(relay_) +
+                           kRoundTripsOfARead * transport_.round_trip_to(relay_) &&
          transport_.silence_of(relay_) < now - chosen_at_;
 }
 

@@ -11,16 +11,10 @@
 namespace roamtree::server {
 namespace {
 
-flow::Work work_of(const pb::Continuation& continuation) {
-  if (continuation.relay_to() != 0) return flow::Work::kForward;
-  if (continuation.has_write()) return flow::Work::kWrite;
-  if (continuation.has_check()) return flow::Work::kCheck;
-  return continuation.has_fetch() ? flow::Work::kLeaf : flow::Work::kRead;
-}
-
-// A relay's walker counts for itself, since it may answer a read instead of passing it on.
-int pieces_of(const pb::Continuation& continuation) {
-  return continuation.relay_to() != 0 ? 0 : std::max(continuation.check().items_size(), 1);
+// A relay's walker counts for itself, since it may answer a read instead of passing it on. So does
+// a home, which answers a read in a later turn.
+bool is_counted_on_arrival(const pb::Continuation& continuation) {
+  return continuation.relay_to() == 0 && (continuation.has_write() || continuation.fetch().top());
 }
 
 }  // namespace
@@ -89,7 +83,9 @@ void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogge
   if (backlogged || !operation_admission_.try_admit()) {
     return walker.refuse(continuation, pb::Reply::OVERLOADED);
   }
-  const flow::Timing timing(transport_.meter(), work_of(continuation), pieces_of(continuation));
+  if (!is_counted_on_arrival(continuation)) return walker.arrive(continuation);
+  const flow::Timing timing(transport_.meter(),
+                            continuation.has_write() ? flow::Work::kWrite : flow::Work::kLeaf);
   walker.arrive(continuation);
 }
 

@@ -43,6 +43,32 @@ bool step_clock(Nemesis& nemesis) {
   return true;
 }
 
+// A virtual machine is paused with its clocks, so a home cannot tell that its lease has ended.
+bool pause_with_clocks(Nemesis& nemesis) {
+  Cluster& cluster = nemesis.cluster;
+  const std::vector<Host*> hosts = cluster.hosts();
+  Host* host = nemesis.random.pick(hosts);
+  if (!host->running() || host->paused()) return false;
+  spdlog::info("{} is paused, and its clocks stop", host->address());
+  host->freeze();
+  const Duration election = nemesis.model.raft().election_max;
+  const Duration length = nemesis.draw_length() + nemesis.random.between(0s, 3 * election);
+  // Its peers repeat what it missed at times of their own, so a client may reach it first.
+  std::vector<Host*> peers;
+  for (SimulatedServer& server : cluster.servers()) {
+    if (&server.host() != host) peers.push_back(&server.host());
+  }
+  nemesis.cut_for(length + nemesis.random.between(0s, election), peers, {host});
+  // The wall clock is put right at once, or after a while if it is no further off than a step.
+  const bool stays_behind =
+      nemesis.random.chance(0.3) && length <= nemesis.model.cluster.server.home.retention / 8;
+  nemesis.after(length, [&nemesis, host, length, stays_behind] {
+    if (stays_behind && !nemesis.stopped()) misset(nemesis, *host, -length, nemesis.draw_length());
+    host->resume();
+  });
+  return true;
+}
+
 bool skip_ahead(Nemesis& nemesis) {
   nemesis.cluster.skip_ahead(
       nemesis.random.between(0s, 2 * nemesis.model.cluster.server.home.retention));
@@ -122,6 +148,7 @@ Faults clock_faults() {
           {"clocks step in different groups", step_two_clocks},
           {"most clocks step together", step_most_clocks},
           {"most clocks step, and the time is reset", step_most_clocks_and_reset},
+          {"pause in which the clocks stop", pause_with_clocks},
           {"time reset", reset_time},
           {"all clocks skip ahead", skip_ahead}};
 }

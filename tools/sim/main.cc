@@ -64,6 +64,7 @@ void add_flags(CLI::App& app, Options& options) {
       {"drop-retry-records-in-move", Bug::kDropRetryRecordsInMove},
       {"skip-new-sibling-in-scan", Bug::kSkipNewSiblingInScan},
       {"ignore-lease-end", Bug::kIgnoreLeaseEnd},
+      {"trust-lease", Bug::kTrustLease},
       {"vote-with-old-disk", Bug::kVoteWithOldDisk},
       {"heed-superseded-process", Bug::kHeedSupersededProcess},
       {"expire-by-own-clock", Bug::kExpireByOwnClock},

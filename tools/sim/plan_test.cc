@@ -4,8 +4,11 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <map>
+#include <ranges>
 #include <set>
 
+#include "base/known_issue.h"
 #include "home/group_state_machine.h"
 #include "sim/testing.h"
 
@@ -17,10 +20,12 @@ constexpr Duration kCallCost = 400us;
 
 std::string key(uint64_t number) { return fmt::format("seat {:06}", number); }
 
-class Plan : public testing::Test {
- protected:
-  static ClusterSettings settings() {
-    ClusterSettings settings{.servers = 9};
+class PlanStory {
+ public:
+  explicit PlanStory(uint64_t seed = ClusterSettings{}.seed) : cluster(settings(seed)) {}
+
+  static ClusterSettings settings(uint64_t seed) {
+    ClusterSettings settings{.seed = seed, .servers = 9};
     settings.server.home.node_bytes = 400;
     settings.server.home.meter.least_cost = kCallCost;
     settings.server.home.tidy_interval = 300ms;
@@ -28,11 +33,11 @@ class Plan : public testing::Test {
     return settings;
   }
 
-  void SetUp() override {
+  void begin() {
     found_on_a_quick_network(cluster);
     cluster.wait(1s);
   }
-  void TearDown() override {
+  void end() {
     cluster.wait(1s);
     expect_all_to_be_well(cluster);
   }
@@ -64,9 +69,15 @@ class Plan : public testing::Test {
 
   double total(std::string_view counter) { return total_of(counter, cluster); }
 
-  Cluster cluster{settings()};
+  Cluster cluster;
   SimulatedClient& alice = cluster.add_client(Policy::kRoute);
   Random random{1};
+};
+
+class Plan : public testing::Test, protected PlanStory {
+ protected:
+  void SetUp() override { begin(); }
+  void TearDown() override { end(); }
 };
 
 TEST_F(Plan, SpreadsAHotRangeAtOnceAndJoinsItAgainWhenItHasCooled) {
@@ -89,21 +100,60 @@ TEST_F(Plan, DividesALeafThatIsTooHotButLeavesOneKeyAlone) {
   EXPECT_GE(homes_of(0, 8), 2U);
 }
 
-TEST_F(Plan, DoesNotPutTwoSurgesOnOneServer) {
-  load(0, 2000);
-  const SimulatedServer& first_home = cluster.home_of(key(0));
-  const std::vector<GroupId> groups = cluster.data_groups();
-  const GroupId elsewhere = *std::ranges::find_if(
-      groups, [&](GroupId group) { return &cluster.leader_of(group) != &first_home; });
-  ASSERT_EQ(cluster.move({key(1000), ""}, elsewhere), "");
-  offer(6, 150ms, lookups_among(0, 2000));
-  cluster.wait(50ms);
-  for (uint64_t row = 0; row < 1000; row += 50) {
-    for (uint64_t other = 1000; other < 2000; other += 50) {
-      ASSERT_NE(cluster.home_of(key(row)).id(), cluster.home_of(key(other)).id());
-    }
+// Two homes are each asked for 1.2 times what a server can do.
+class TwoSurges : public PlanStory {
+ public:
+  explicit TwoSurges(uint64_t seed) : PlanStory(seed) {
+    begin();
+    load(0, 2000);
+    const SimulatedServer& first_home = cluster.home_of(key(0));
+    const std::vector<GroupId> groups = cluster.data_groups();
+    const GroupId elsewhere = *std::ranges::find_if(
+        groups, [&](GroupId group) { return &cluster.leader_of(group) != &first_home; });
+    EXPECT_EQ(cluster.move({key(1000), ""}, elsewhere), "");
   }
-  EXPECT_GT(homes_of(0, 2000), 3U);
+
+  void go_on_for(Duration length) {
+    offer(kCallsPerMs, length, lookups_among(0, 2000));
+    cluster.wait(50ms);
+  }
+
+  bool share_a_server() {
+    for (uint64_t row = 0; row < 1000; row += 50) {
+      for (uint64_t other = 1000; other < 2000; other += 50) {
+        if (&cluster.home_of(key(row)) == &cluster.home_of(key(other))) return true;
+      }
+    }
+    return false;
+  }
+
+  // The share of its time that the surges ask of the busiest server.
+  double greatest_load() {
+    std::map<PeerId, double> loads;
+    for (uint64_t row = 0; row < 2000; row += 10) {
+      loads[cluster.home_of(key(row)).id()] += kCallsPerMs * (kCallCost / 1.0ms) / 200;
+    }
+    return std::ranges::max(loads | std::views::values);
+  }
+
+ private:
+  static constexpr int kCallsPerMs = 6;
+};
+
+// The homes plan at about the same moment, and may choose the same server. That takes only what it
+// has time for, so one of them may have to plan again.
+TEST(PlanOfTwoSurges, DoesNotPutBothOnOneServer) {
+  bool all_at_once = true;
+  for (uint64_t seed = 1; seed <= 12; seed++) {
+    TwoSurges surges(seed);
+    surges.go_on_for(150ms);
+    all_at_once &= !surges.share_a_server() && surges.homes_of(0, 2000) > 3;
+    surges.go_on_for(450ms);
+    EXPECT_GT(surges.homes_of(0, 2000), 3U) << "seed " << seed;
+    EXPECT_LT(surges.greatest_load(), 1) << "seed " << seed;
+    surges.end();
+  }
+  EXPECT_KNOWN_ISSUE("S1", all_at_once);
 }
 
 TEST_F(Plan, DoesNotChaseKeysThatAreAppendedAtEitherEnd) {

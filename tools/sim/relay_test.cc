@@ -65,7 +65,6 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
     claim(20ms);
     read_for(1000ms);
     claim(0ms);
-    read_for(500ms);
     cluster.intercept([&](const Message& message) {
       const pb::Continuation& sent = message.continuation();
       const bool is_from_relay = server_id(message.from) == relay->id();
@@ -79,6 +78,9 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
       return false;
     });
     read_for(500ms);
+    past_the_relay_ = 0;
+    read_for(500ms);
+    // A check takes two round trips, since the home asks a majority.
     EXPECT_GT(checks_, 50);
     EXPECT_EQ(past_the_relay_, 0);
     server.host().pause();

@@ -61,15 +61,26 @@ class StaleReadStory : public testing::Test {
     return *read;
   }
 
+  // While the disks hang nothing is committed, but the members still confirm reads.
+  void hang_disks(bool hung) {
+    for (SimulatedServer& server : cluster.servers()) server.set_disk_behaviour({.hung = hung});
+  }
+
+  bool has_uncommitted_entry() const {
+    const replica::Replica& replica = *home->process().replicas().find(source);
+    return replica.commit_index() < replica.last_index();
+  }
+
   // Alice begins to mirror while `write` is in the home's log. She must not see it until it
   // applies.
   void mirror_over(check::Call write) {
-    Trap& replication = cluster.intercept(is_replication);
+    hang_disks(true);
     const auto& written = bob.begin(std::move(write));
-    cluster.wait(20ms);
+    ASSERT_TRUE(cluster.wait_until([&] { return has_uncommitted_entry(); }));
     EXPECT_TRUE(comes_to_mirror(alice, "seat"));
     EXPECT_EQ(alice.get("seat").value, "old");
-    replication.release();
+    EXPECT_TRUE(has_uncommitted_entry() && !written);
+    hang_disks(false);
     ASSERT_TRUE(cluster.wait_for(written));
     EXPECT_EQ(alice.get("seat").value, "new");
   }
@@ -187,11 +198,12 @@ TEST_F(StaleReadStory, ACheckDoesNotVouchForASealedRange) {
 
 TEST_F(StaleReadStory, AMirrorThatIsMadeOverALoggedSealEndsWithIt) {
   const GroupId target = group_other_than({source}, cluster);
-  Trap& replication = cluster.intercept(is_replication);
+  hang_disks(true);
   ASSERT_TRUE(cluster.begin_move({"seat", "t"}, target));
-  cluster.wait(20ms);
+  ASSERT_TRUE(cluster.wait_until([&] { return has_uncommitted_entry(); }));
   EXPECT_TRUE(comes_to_mirror(alice, "seat"));
-  replication.release();
+  EXPECT_TRUE(has_uncommitted_entry());
+  hang_disks(false);
   ASSERT_EQ(cluster.move({"seat", "t"}, target), "");
   ASSERT_TRUE(bob.put("seat", "new").ok());
   EXPECT_EQ(alice.get("seat").value, "new");

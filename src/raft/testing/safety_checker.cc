@@ -25,6 +25,12 @@ void SafetyChecker::saw_applied(const Server& server, Index index) {
   require(committed_.at(raw(index) - 1).entry == entry, server, "applied another entry");
 }
 
+void SafetyChecker::begin_read(const Server& server) {
+  const Term term = server.raft->term();
+  const ReadTicket ticket = server.raft->take_read_ticket();
+  if (leaders_.upper_bound(term) != leaders_.end()) stale_reads_.try_emplace(term, ticket);
+}
+
 void SafetyChecker::inspect(const Server& server, Instant now) {
   if (!server.raft || !server.raft->is_leader()) return;
   const Raft& raft = *server.raft;
@@ -37,6 +43,9 @@ void SafetyChecker::inspect(const Server& server, Instant now) {
     require(raft.term() == leaders_.rbegin()->first, server, "kept its lease too long");
   }
   if (raft.term() >= lease_.term) lease_ = {raft.term(), end};
+  if (const auto stale = stale_reads_.find(raft.term()); stale != stale_reads_.end()) {
+    require(raft.confirmed_reads() < stale->second, server, "confirmed a stale read");
+  }
   if (server.serves_reads(now)) {
     require(raw(server.applied) == committed_.size(), server, "would serve a stale read");
   }

@@ -17,6 +17,8 @@ class SafetyChecker {
   void saw_applied(const Server& server, Index index);
   // Election safety, leader completeness, one lease at a time, and no stale read.
   void inspect(const Server& server, Instant now);
+  // A read arrives at a leader. If a later one has been elected, the read must never be confirmed.
+  void begin_read(const Server& server);
 
   // The first thing that went wrong, or "".
   const std::string& violation() const { return violation_; }
@@ -44,6 +46,8 @@ class SafetyChecker {
   std::map<Term, const Server*> leaders_;
   // As its holder last claimed, in true time. It stands even if the holder crashes or steps down.
   Lease lease_;
+  // By term, the ticket of the first read that arrived after a later term had had a leader.
+  std::map<Term, ReadTicket> stale_reads_;
 };
 
 }  // namespace roamtree::raft::testing

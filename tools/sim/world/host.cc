@@ -45,12 +45,19 @@ void Host::stop() {
   process_ = nullptr;
   stops_++;
   paused_ = false;
+  clock_.set_stopped(false);
   next_turn_ = wanted_at_ = kNever;
   forget_process();
 }
 
+void Host::freeze() {
+  pause();
+  clock_.set_stopped(true);
+}
+
 void Host::resume() {
   paused_ = false;
+  clock_.set_stopped(false);
   wake_at(scheduler_.now());
 }
 

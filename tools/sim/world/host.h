@@ -61,6 +61,8 @@ class Host : public Network {
 
   // As SIGSTOP and SIGCONT: the clock runs on and the kernel still accepts packets.
   void pause() { paused_ = true; }
+  // As a hypervisor's pause: the monotonic clock stops too, until the process resumes or ends.
+  void freeze();
   void resume();
   bool paused() const { return paused_; }
   // The least time between two turns, so that work arrives in batches.

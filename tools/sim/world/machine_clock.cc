@@ -32,6 +32,12 @@ void MachineClock::set_rate(double rate) {
   rate_ = rate;
 }
 
+void MachineClock::set_stopped(bool stopped) {
+  if (stopped == stopped_) return;
+  set_rate(rate_);
+  stopped_ = stopped;
+}
+
 void MachineClock::set_stalls(double chance, Duration longest) {
   stall_chance_ = chance;
   longest_stall_ = longest;
@@ -44,6 +50,7 @@ Instant MachineClock::when_it_shows(Instant reading) const {
 }
 
 Instant MachineClock::reading_at(Instant time) const {
+  if (stopped_) return reading_then_;
   return reading_then_ + std::chrono::floor<Duration>((time - rate_set_at_) * rate_);
 }
 

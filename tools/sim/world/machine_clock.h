@@ -24,6 +24,8 @@ class MachineClock final : public Clock {
 
   // From now on the monotonic clock shows `rate` seconds for each true one.
   void set_rate(double rate);
+  // While it is stopped, the monotonic clock stands still. It never makes up for that time.
+  void set_stopped(bool stopped);
   // Steps the wall clock to the right time plus `error`.
   void set_wall_error(Duration error) { wall_error_ = error; }
   // Each reading has this chance of taking up to `longest`.
@@ -49,6 +51,7 @@ class MachineClock final : public Clock {
   Instant rate_set_at_{};
   Instant reading_then_;
   double rate_ = 1;
+  bool stopped_ = false;
   Duration wall_error_{};
   double stall_chance_ = 0;
   Duration longest_stall_{};

@@ -1,0 +1,48 @@
+// Confirming reads (the paper's ReadIndex): when a leader asks its followers whether it still
+// leads.
+//
+// A lease cannot tell it that, since a paused machine's clock may stand still. So a read takes a
+// *ticket* when it arrives: a stamp later than any that the leader has sent. The read is confirmed
+// once a quorum has echoed a stamp at least that late (raft/progress.h). Each of those members was
+// still in the leader's term after the read arrived, so no later leader had been elected by then,
+// and every write that had been acknowledged is one that this leader applies before it serves.
+//
+// Safety rests on the order of stamps alone, and any append will do. The rest is about cost. One
+// *round* of appends that ask for a reply at once is under way at a time, for all the reads that
+// arrived before it left. It goes to a quorum, and rides on entries if there are any. When a round
+// takes twice as long as usual, the spares are asked too for a while, as in raft/hedge.h.
+#pragma once
+
+#include "raft/state.h"
+
+namespace roamtree::raft {
+
+class ReadIndex {
+ public:
+  enum class Ask { kNobody, kQuorum, kAllVoters };
+
+  explicit ReadIndex(const State& state) : state_(state) {}
+
+  // `stamp` is the last that the leader has used.
+  ReadTicket take_ticket(Instant stamp) { return wanted_ = stamp + 1ns; }
+  // Whom to ask with the appends that will carry `stamp`. A quorum has echoed `confirmed`.
+  Ask poll(Instant stamp, ReadTicket confirmed);
+  Instant deadline() const;
+
+ private:
+  struct Round {
+    Instant stamp;
+    Instant began;
+    Ask asked;
+  };
+
+  Duration timeout() const;
+
+  const State& state_;
+  ReadTicket wanted_ = ReadTicket::min();
+  std::optional<Round> round_;
+  Duration usual_{};
+  Instant ask_all_until_{};
+};
+
+}  // namespace roamtree::raft
