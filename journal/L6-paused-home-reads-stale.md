@@ -1,0 +1,55 @@
+# L6: a home whose virtual machine was paused with its clock gave a stale read
+
+**Status: fixed.** No answer rests on the lease any more. A home answers a read only once a majority has said, after the read arrived, that it still leads.
+That costs every read a round trip between servers. No fix is cheaper, since such a machine has no clock that could tell it of the pause.
+
+## How it showed
+
+A home was paused with its clocks. Another was elected, and confirmed a write. A read that began after that reached the first home before any word of the election did, and got the old value.
+
+## Cause
+
+The home compared its clock with the end of its lease. By that clock no time had passed.
+
+## Fix
+
+[`raft/read_index.h`](../src/raft/read_index.h) has the protocol, which is Raft's ReadIndex. It uses the stamps that appends already carry, and only their order.
+Every continuation but a write waits at its home for it: lookups, scans at each home that they cross, fetches, inspections, and the checks of mirrors in clients and relays.
+One round is under way at a time, for all the reads that are waiting. It goes to one follower, on its entries if there are any, and to the other as well when the first is late.
+
+The other users of the lease were read through:
+
+- A write has its result from the log. What it can be told without being logged is a refusal, or that its leaf has changed, and its caller then tries again.
+- A mirror trusted no clock before: it answers only after a check that left after the read arrived. The top branch is only a hint.
+- A move's target answers an offer from its log. Its agreement beforehand binds nobody.
+- Reports, and the answers to a server that is stopping, to a rescue and to a recovering replica, still say "I lead" by the lease. They were not changed here.
+
+The lease stays, to keep a working leader from being deposed.
+
+## Cost
+
+Simulated `onsale` on the `quarter` fleet, whose round trip is 2 ms, for 4 s with seeds 1, 2 and 3. "Before" is 2d7bd97. The simulator does not charge for putting a read in a queue.
+
+| Operations a second | | Lookup p50, ms | Lookup p99, ms | Write p99, ms | Servers' packets for each | Servers' CPU for each, µs |
+|---|---|---|---|---|---|---|
+| 100,000 | before | 6.8, 3.8, 5.6 | 19, 16, 17 | 23, 21, 21 | 1.04, 1.04, 1.03 | 64, 57, 55 |
+| 100,000 | after | 10.9, 10.0, 10.6 | 25, 23, 24 | 24, 22, 21 | 1.05, 1.09, 1.00 | 65, 67, 57 |
+| 400,000 | before | 9.4, 9.3, 9.5 | 23, 22, 23 | 27, 25, 27 | 0.36, 0.37, 0.35 | 24, 23, 21 |
+| 400,000 | after | 14.4, 14.0, 14.4 | 31, 29, 30 | 28, 26, 27 | 0.37, 0.38, 0.36 | 25, 24, 22 |
+
+There were no errors. At 400,000, seed 1 now has one second whose p99 is over the limit of 50 ms. [A surge is spread later](S1-a-surge-is-spread-late.md) as well.
+
+- **Availability.** A home that is cut off stops answering at once, and not 270 ms later. A client waits four round trips longer before it leaves a silent relay.
+- **Protocol.** An append has a new flag, which asks for a reply that does not wait for the disk. An older follower ignores it, and confirms up to 15 ms later. No feature level is needed. A home that runs an older program still trusts its lease.
+
+## Tests
+
+- `FrozenHome.*`: with the confirmation switched off, a lookup, a scan, a mirror's check, a fetch and a read behind an earlier reply all failed. The first is the original reproduction's schedule. The sixth, of a frozen client, passes either way.
+- `Confirmation.*` in `raft_test`, and reads in a third of the runs of `Chaos`.
+- The simulator has a new fault, a pause in which the clocks stop. With the confirmation off, 1 seed of 400 broke linearizability. That is too few to list `--plant trust-lease` among the bugs that CI must catch.
+
+## Replaced tests
+
+- `StaleReadStory.OnlyAWriteThatHasBeenAppliedIsSent`, `ALoadThatBeginsInAnotherLeafIsSent` and `AMirrorThatIsMadeOverALoggedSealEndsWithIt` kept an entry uncommitted by holding back all replication, and expected reads to be answered meanwhile. That is the bug. They now hang the disks, and also check that the entry is logged and uncommitted throughout.
+- `RelayedCrowd.*` counted over 50 checks in 500 ms, to show that the relay was in use before the fault. A check now takes two round trips in place of one, and 43 to 50 were counted. The count now begins 500 ms earlier, so it asks for half the rate. The schedule, the fault and the limits after it are unchanged.
+- For two tests of `Plan`, see [S1](S1-a-surge-is-spread-late.md).
