@@ -29,6 +29,9 @@ class Links final : public Network {
   }
   void send(LinkId link, std::string_view packet) override { network_.send(link, packet); }
   size_t backlog(LinkId link) const override { return network_.backlog(link); }
+  Duration time_since_transfer(LinkId link) const override {
+    return network_.time_since_transfer(link);
+  }
   void close(LinkId link) override {
     if (closed(link)) network_.close(link);
   }

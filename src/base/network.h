@@ -48,6 +48,9 @@ class Network {
   virtual void send(LinkId link, std::string_view packet) = 0;
   // Bytes accepted by send that have not left this process yet.
   virtual size_t backlog(LinkId link) const = 0;
+  // How long ago the link last moved a part of something long, in either direction. That is the
+  // only sign of life on a narrow link until a large packet is whole.
+  virtual Duration time_since_transfer(LinkId /*link*/) const { return Duration::max(); }
   // Closes the link. No call of link_closed follows.
   virtual void close(LinkId link) = 0;
   virtual LoopTimes loop_times() const { return {}; }

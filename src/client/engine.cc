@@ -123,10 +123,12 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   if (packet->leaving()) directory_.suspect(PeerId{packet->sender()});
   heard_at_ = working.began();
   if (packet->has_signal()) walker_.relays().note_signal(PeerId{packet->sender()}, heard_at_);
+  hearing_ = PeerId{packet->sender()};
   const bool is_intact = transport_.for_each_reply([&](pb::Reply& reply) {
     if (reply.has_outage()) outages_.add(reply.outage(), heard_at_);
     walker_.receive(reply);
   });
+  hearing_ = kNobody;
   if (!is_intact) return link_closed(from, true);
   for (pb::ControlMessage& message : *packet->mutable_control()) {
     if (!message.has_directory_answer()) continue;
@@ -146,6 +148,13 @@ void Engine::link_closed(LinkId link, bool ever_connected) {
     directory_.suspect(pending.sent_to->server);
     back_off(pending);
   }
+  absl::erase_if(orphans_, [&](const auto& entry) {
+    const PendingCall::Destination& to = entry.second.to;
+    if (to.link != link) return false;
+    directory_.suspect(to.server);
+    windows_.leave({to.group, to.is_write});
+    return true;
+  });
 }
 
 Instant Engine::turn() {
@@ -153,6 +162,7 @@ Instant Engine::turn() {
   const Instant now = working->began();
   const WallTime wall = clock_.wall();
   if (sleep_detector_.has_slept(now, wall)) take_new_identity();
+  if (now >= orphans_due_) expire_orphans(now);
   while (PendingCall* pending = pending_calls_.due(now)) timer_fired(*pending);
   pings_.finish_due(now);
   Instant wake = kNever;
@@ -173,7 +183,7 @@ Instant Engine::turn() {
   transport_.hurry_if_holding(pending_calls_.size());
   wake = std::min(wake, transport_.flush());
   large_bytes_this_turn_ = 0;
-  wake = std::min(wake, pending_calls_.next_due());
+  wake = std::min({wake, pending_calls_.next_due(), orphans_due_});
   sleep_detector_.note_turn(now, wall, pending_calls_.size() > 0 ? std::max(wake, now) : now);
   return wake;
 }
@@ -253,6 +263,8 @@ void Engine::attempt(PendingCall& pending) {
       settings_.attempt_timeout *
       (1 << std::clamp(pending.timeouts - kTimeoutsBeforeDoubling, 0, kMostDoublings));
   if (walk::is_load(continuation_)) attempt_timeout *= kLoadTimeoutFactor;
+  pending.awaited_since = now;
+  pending.attempt_timeout = attempt_timeout;
   attempt_timeout = std::clamp(pending.deadline - now, Duration(0), attempt_timeout);
   continuation_.set_timeout_ms(
       std::chrono::ceil<std::chrono::milliseconds>(attempt_timeout).count());
@@ -321,15 +333,49 @@ bool Engine::is_retry(uint64_t call) {
          (pending->refusals > 0 && !pending->overloaded);
 }
 
+void Engine::note_fetch_reply(Instant sent_at, const pb::Reply& reply) {
+  if (hearing_ == kNobody) return;
+  transit_.note_reply(hearing_, sent_at, reply.status() == pb::Reply::DONE, heard_at_);
+}
+
+bool Engine::may_be_in_transit(PeerId server, Instant sent_at) {
+  return transit_.time_since_progress(server, sent_at, clock_.now()) <
+         settings_.attempt_timeout * 3 / 4;
+}
+
+// Learns what a reply says of the load at its home, and on the way.
+void Engine::note_reply(const PendingCall::Destination& to, Instant asked_at,
+                        const pb::Reply& reply) {
+  const bool is_result = reply.status() == pb::Reply::DONE || reply.status() == pb::Reply::NO;
+  const bool is_late =
+      hearing_ != kNobody &&
+      transit_.note_reply(hearing_, asked_at, is_result && !to.is_write, heard_at_);
+  if (reply.status() == pb::Reply::UNAVAILABLE) return;
+  // A home marks its replies. A relay only passes those on, and speaks for itself in its signal.
+  // A link marks nothing, so the client does that for it.
+  const bool marked = reply.congested() || reply.status() == pb::Reply::OVERLOADED ||
+                      (to.is_relay && transport_.signal_of(to.server).congested) || is_late ||
+                      to.is_delayed;
+  windows_.answered({to.group, to.is_write}, to.at, marked, heard_at_);
+}
+
 void Engine::deliver(pb::Reply& reply) {
+  if (const auto orphan = orphans_.find(reply.call()); orphan != orphans_.end()) {
+    const PendingCall::Destination& to = orphan->second.to;
+    note_reply(to, to.at, reply);
+    windows_.leave({to.group, to.is_write});
+    if (reply.status() == pb::Reply::UNAVAILABLE) directory_.pass_over(to.group, to.server);
+    orphans_.erase(orphan);
+    return;
+  }
   PendingCall* pending = pending_calls_.find_on_wire(reply.call());
   if (pending == nullptr || pending->attempt_of(reply.call()) < pending->first_attempt) return;
-  if (pending->sent_to && reply.status() != pb::Reply::UNAVAILABLE) {
-    const PendingCall::Destination& to = *pending->sent_to;
-    // A home marks its replies. A relay only passes those on, and speaks for itself in its signal.
-    const bool marked = reply.congested() || reply.status() == pb::Reply::OVERLOADED ||
-                        (to.is_relay && transport_.signal_of(to.server).congested);
-    windows_.answered({to.group, to.is_write}, to.at, marked, heard_at_);
+  if (pending->sent_to) {
+    PendingCall::Destination& to = *pending->sent_to;
+    const bool is_latest = reply.call() == pending->on_wire();
+    to.is_answered |= is_latest;
+    // An earlier attempt has timed out.
+    note_reply(to, is_latest ? to.at : to.at - settings_.attempt_timeout, reply);
   }
   switch (reply.status()) {
     case pb::Reply::DONE:
@@ -364,6 +410,7 @@ void Engine::take_home_time(PendingCall& pending, const pb::Reply& reply) {
 void Engine::answered(PendingCall& pending, pb::Reply& reply) {
   const Call::Next next = pending.call->take(reply);
   if (next == Call::Next::kNothing) return;
+  if (next != Call::Next::kWait) orphan_attempt(pending, /*has_failed=*/false);
   if (next == Call::Next::kFinish) {
     return finish(pending, reply.status() == pb::Reply::DONE ? Outcome::kDone : Outcome::kNo, "");
   }
@@ -372,6 +419,7 @@ void Engine::answered(PendingCall& pending, pb::Reply& reply) {
   if (next == Call::Next::kRequest) return begin_request(pending);
   // The scan has gone on to a home that this client did not choose.
   leave_window(pending);
+  pending.awaited_since = now;
   pending_calls_.set_timer(pending, std::min(now + settings_.attempt_timeout, pending.deadline));
 }
 
@@ -442,22 +490,85 @@ void Engine::back_off(PendingCall& pending) {
 }
 
 void Engine::timer_fired(PendingCall& pending) {
-  if (clock_.now() >= pending.deadline) return give_up(pending);
+  if (clock_.now() >= pending.deadline) {
+    doubt_hints(pending);
+    orphan_attempt(pending, /*has_failed=*/true);
+    return give_up(pending);
+  }
   if (!pending.backing_off) {
+    if (extend_if_in_transit(pending)) return;
     RT_REACHED("client: an attempt went unanswered");
     pending.timeouts++;
-    if (pending.sent_to) {
-      // A server that answers other calls is passed over only when it has failed this call twice.
-      const PeerId server = pending.sent_to->server;
-      if (transport_.silence_of(server) > settings_.attempt_timeout / 2) {
-        directory_.suspect(server);
-      } else if (pending.timeouts > 1) {
-        directory_.pass_over(pending.sent_to->group, server);
-      }
-    }
+    // An earlier refusal for overload does not explain this silence.
+    pending.overloaded = false;
+    if (pending.sent_to) blame(*pending.sent_to, pending.timeouts > 1);
     discovery_.refresh();
   }
   attempt(pending);
+}
+
+bool Engine::extend_if_in_transit(PendingCall& pending) {
+  const Instant now = clock_.now();
+  const PeerId server = pending.sent_to ? pending.sent_to->server : kNobody;
+  const Duration stood_for = transit_.time_since_progress(server, pending.awaited_since, now);
+  if (stood_for >= pending.attempt_timeout) return false;
+  RT_REACHED("client: an attempt waited for a narrow link");
+  if (pending.sent_to) pending.sent_to->is_delayed = true;
+  pending_calls_.set_timer(pending,
+                           std::min(now - stood_for + pending.attempt_timeout, pending.deadline));
+  return true;
+}
+
+// For an attempt that went unanswered. A server that answers other calls gets a second chance.
+void Engine::blame(const PendingCall::Destination& to, bool has_failed_before) {
+  if (transport_.silence_of(to.server) > settings_.attempt_timeout / 2) {
+    directory_.suspect(to.server);
+  } else if (has_failed_before) {
+    directory_.pass_over(to.group, to.server);
+  }
+}
+
+// A call that has run out of time may have had too few attempts to doubt its route. It does so now,
+// for the calls that follow, unless it is known what it was waiting for.
+void Engine::doubt_hints(const PendingCall& pending) {
+  const bool is_delayed = pending.sent_to && pending.sent_to->is_delayed;
+  if (pending.overloaded || pending.queued || is_delayed || !directory_.known()) return;
+  discovery_.refresh();
+  if (settings_.options.policy == Policy::kShip) return;
+  continuation_.Clear();
+  pending.call->describe(continuation_);
+  walker_.refresh_routes_at(walk::position_of(continuation_));
+}
+
+void Engine::orphan_attempt(PendingCall& pending, bool has_failed) {
+  if (!pending.sent_to || pending.sent_to->is_answered) return;
+  const Orphan orphan{*pending.sent_to, pending.attempt_timeout, has_failed};
+  if (!orphans_.try_emplace(pending.on_wire(), orphan).second) return;
+  orphans_due_ = std::min(orphans_due_, orphan.to.at + orphan.timeout);
+  pending.sent_to.reset();
+}
+
+void Engine::expire_orphans(Instant now) {
+  orphans_due_ = kNever;
+  for (auto entry = orphans_.begin(); entry != orphans_.end();) {
+    auto& [to, timeout, has_failed] = entry->second;
+    Duration waited = now - to.at;
+    if (waited >= timeout) {
+      waited = transit_.time_since_progress(to.server, to.at, now);
+      to.is_delayed = true;
+    }
+    if (waited < timeout) {
+      // Every orphan is looked at each time, so that is not done for each one's own moment.
+      orphans_due_ = std::min(orphans_due_, now + std::max(timeout - waited, timeout / 16));
+      ++entry;
+      continue;
+    }
+    RT_REACHED("client: an attempt that had outlived its call went unanswered");
+    // Its call will make no second attempt.
+    if (has_failed) blame(to, /*has_failed_before=*/true);
+    windows_.leave({to.group, to.is_write});
+    entry = orphans_.erase(entry);
+  }
 }
 
 void Engine::give_up(PendingCall& pending) {

@@ -7,15 +7,20 @@
 // - It is answered. The call finishes, or begins its next request.
 // - It is rejected, and so has had no effect. The engine backs off and tries again.
 // - It goes unanswered. The engine suspects the server and the route, and tries again. The attempt
-//   of a write is now in doubt, so its retries carry the same ID (request_id.h).
+//   of a write is now in doubt, so its retries carry the same ID (request_id.h). An attempt
+//   whose answer may still be queued on a narrow link is given more time instead (transit.h).
 //
 // At its deadline, a write with an attempt in doubt ends in kUnknown, and any other call in
-// kRefused.
+// kRefused. An attempt that is still out then becomes an orphan: it keeps its place in its window
+// until it is answered or times out, and its silence counts against its server. So a client learns
+// of a bad server however short its calls are, and never mistakes its own haste for one.
 //
 // An Engine belongs to one thread and does no I/O of its own, so the library and the simulator run
 // the same code. Every callback is called exactly once, never from the call that starts it, and may
 // start other calls.
 #pragma once
+
+#include <absl/container/btree_map.h>
 
 #include <chrono>
 #include <functional>
@@ -31,6 +36,7 @@
 #include "client/pending_calls.h"
 #include "client/pings.h"
 #include "client/request_id.h"
+#include "client/transit.h"
 #include "client/windows.h"
 #include "net/transport.h"
 #include "roamtree/client.h"
@@ -138,8 +144,11 @@ class Engine final : public Process, private walk::Caller {
   bool may_ship(pb::Continuation& continuation, PeerId server) override;
   void deliver(pb::Reply& reply) override;
   bool is_retry(uint64_t call) override;
+  void note_fetch_reply(Instant sent_at, const pb::Reply& reply) override;
+  bool may_be_in_transit(PeerId server, Instant sent_at) override;
 
   // Ending attempts and calls.
+  void note_reply(const PendingCall::Destination& to, Instant asked_at, const pb::Reply& reply);
   void answered(PendingCall& pending, pb::Reply& reply);
   void rejected(PendingCall& pending, const pb::Reply& reply);
   void attempt_queued_calls();
@@ -147,10 +156,23 @@ class Engine final : public Process, private walk::Caller {
   bool is_too_late(const PendingCall& pending, Instant at) const;
   void back_off(PendingCall& pending);
   void timer_fired(PendingCall& pending);
+  bool extend_if_in_transit(PendingCall& pending);
+  void blame(const PendingCall::Destination& to, bool has_failed_before);
+  void doubt_hints(const PendingCall& pending);
   void give_up(PendingCall& pending);
   // Ends a call that has no result, and adds to its message the outage that it met, if any.
   void fail(PendingCall& pending, Outcome outcome, std::string message);
   void finish(PendingCall& pending, Outcome outcome, std::string message);
+
+  // Attempts that have outlived their request.
+  struct Orphan {
+    PendingCall::Destination to;
+    Duration timeout;
+    // If not, an earlier attempt was answered, so nothing is wrong with the server.
+    bool has_failed;
+  };
+  void orphan_attempt(PendingCall& pending, bool has_failed);
+  void expire_orphans(Instant now);
 
   const EngineSettings settings_;
   const Clock& clock_;
@@ -161,6 +183,10 @@ class Engine final : public Process, private walk::Caller {
   Pings pings_{discovery_, settings_.input_error};
   walk::Walker walker_;
   Windows windows_{settings_.windows};
+  Transit transit_{settings_.attempt_timeout, transport_, directory_};
+  // By their numbers on the wire. The windows bound how many there are.
+  absl::btree_map<uint64_t, Orphan> orphans_;
+  Instant orphans_due_ = kNever;
   PendingCalls pending_calls_{settings_.attempt_timeout / 2};
   Sessions sessions_;
   SleepDetector sleep_detector_;
@@ -173,6 +199,8 @@ class Engine final : public Process, private walk::Caller {
   pb::Continuation continuation_;
   uint64_t retries_ = 0;
   Instant heard_at_{};
+  // The sender of the packet that is being delivered, if one is.
+  PeerId hearing_ = kNobody;
   size_t large_bytes_this_turn_ = 0;
 };
 

@@ -74,8 +74,14 @@ struct PendingCall {
     Instant at;
     bool is_write = false;
     bool is_relay = false;
+    // Its timeout has been extended, because its link has a queue (transit.h).
+    bool is_delayed = false;
+    bool is_answered = false;
   };
   std::optional<Destination> sent_to;
+  // Since when the latest attempt has waited for its next reply, and how long it may.
+  Instant awaited_since{};
+  Duration attempt_timeout{};
 
   OpenWrite write;
 

@@ -5,8 +5,8 @@
 // their retries would keep it so. Instead it marks its replies while it has a standing queue
 // (flow/signal.h). A window narrows once in each round trip that brings a mark, and doubles in one
 // that does not. So the queue forms here, where it costs nothing and can follow a range that moves.
-// Latency alone narrows nothing. Reads and writes have separate windows, so that neither waits
-// behind the other.
+// Latency alone narrows nothing, but a queue on the link counts as a mark (transit.h). Reads and
+// writes have separate windows, so that neither waits behind the other.
 //
 // A queue that keeps growing is a surge at first, and is waited out. Once it holds more than a
 // surge's worth of calls, it is an overload: from then on, and for as long as there is an excess,

@@ -81,6 +81,8 @@ class Link {
   void abandon(std::string_view reason);
   bool is_broken() const { return broken_; }
   bool is_connected() const { return connected_; }
+  bool is_mid_frame() const { return reader_.is_mid_frame(); }
+  Duration time_since_upload_moved() const { return net::time_since_upload_moved(socket_); }
   bool has_socket() const { return static_cast<bool>(socket_); }
   const std::string& peer() const { return peer_; }
   // Null for a link in the clear.

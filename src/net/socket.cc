@@ -1,8 +1,10 @@
 #include "net/socket.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -113,6 +115,20 @@ Descriptor accept_from(const Descriptor& listener, Endpoint& from, Duration sile
   Descriptor connection(accept4(listener.get(), from.get(), &from.size, kSocketFlags));
   if (connection) tune(connection, silence);
   return connection;
+}
+
+Duration time_since_upload_moved(const Descriptor& socket) {
+  // More than the ordinary requests of one round trip.
+  constexpr int kManyBytes = 8 << 10;
+  int queued = 0;
+  if (ioctl(socket.get(), SIOCOUTQ, &queued) != 0 || queued < kManyBytes) return Duration::max();
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+      info.tcpi_unacked == 0) {
+    return Duration::max();
+  }
+  return std::chrono::milliseconds(info.tcpi_last_ack_recv);
 }
 
 }  // namespace roamtree::net

@@ -78,6 +78,13 @@ size_t TcpNetwork::backlog(LinkId link) const {
   return slot != nullptr ? slot->link.backlog() : 0;
 }
 
+Duration TcpNetwork::time_since_transfer(LinkId link) const {
+  const Slot* slot = find(link);
+  if (slot == nullptr || !slot->link.is_connected()) return Duration::max();
+  return std::min(slot->link.time_since_upload_moved(),
+                  slot->partly_read_at ? clock_.now() - *slot->partly_read_at : Duration::max());
+}
+
 void TcpNetwork::close(LinkId link) {
   if (auto entry = slots_.extract(link)) closed_.push_back(std::move(entry.mapped()));
 }
@@ -299,6 +306,10 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
   if (slot->link.is_broken()) {
     failed_.push_back(link);
     return packets;
+  }
+  // With TLS, a read that completes no record does not even begin a frame.
+  if (slot->link.is_mid_frame() || (was_connected && packets == 0)) {
+    slot->partly_read_at = clock_.now();
   }
   if (more) mark_readable(link, *slot);
   behind_ |= more;

@@ -66,6 +66,7 @@ class TcpNetwork final : public Network {
   LinkId dial(const std::string& address) override;
   void send(LinkId link, std::string_view packet) override;
   size_t backlog(LinkId link) const override;
+  Duration time_since_transfer(LinkId link) const override;
   void close(LinkId link) override;
   void favour(LinkId link) override;
   const Principal* principal_of(LinkId link) const override;
@@ -103,6 +104,8 @@ class TcpNetwork final : public Network {
     Quotas::Share share;
     // The time that this link has had in turns where links competed. Only the order matters.
     Duration time_served{};
+    // When a read last ended in the middle of a packet.
+    std::optional<Instant> partly_read_at;
 
     bool is_from_client() const { return share && !favoured; }
   };

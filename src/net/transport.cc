@@ -502,6 +502,10 @@ size_t Transport::backlog(PeerId peer) const {
   return has_link(peer) ? network_.backlog(open_link_to(*find(peer))) : 0;
 }
 
+Duration Transport::time_since_transfer(PeerId peer) const {
+  return has_link(peer) ? network_.time_since_transfer(open_link_to(*find(peer))) : Duration::max();
+}
+
 std::optional<WallTime> Transport::wall_clock_of(PeerId server) const {
   if (server == self_) return clock_.wall();
   const Peer* peer = find(server);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "base/clock.h"
 #include "base/ids.h"
 #include "walk/continuation.h"
 
@@ -19,6 +20,9 @@ class Caller {
   virtual void deliver(pb::Reply& reply) = 0;
   // Whether an earlier attempt of the same call has failed.
   virtual bool is_retry(uint64_t /*call*/) { return false; }
+  // These two let a fetch wait for as long as its answer may be queued on a narrow link.
+  virtual void note_fetch_reply(Instant /*sent_at*/, const pb::Reply& /*reply*/) {}
+  virtual bool may_be_in_transit(PeerId /*server*/, Instant /*sent_at*/) { return false; }
 };
 
 // A server's homes, as its walker sees them.

@@ -39,6 +39,7 @@ struct Fetch {
   GroupId group = kTopGroup;
   PeerId server = kNobody;
   LinkId link = kNoLink;
+  Instant sent_at{};
   std::vector<pb::Continuation> waiting;
   size_t waiting_bytes = 0;
   // Unless this is zero, the fetch stands for the check of this number, and wants no node.

@@ -102,6 +102,7 @@ bool Shipper::note_departure(pb::Continuation& continuation, PeerId server) {
   own->group = GroupId{continuation.group()};
   own->server = server;
   own->link = transport_.connect(server);
+  own->sent_at = clock_.now();
   return true;
 }
 

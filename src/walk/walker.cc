@@ -303,6 +303,8 @@ void Walker::receive(pb::Reply& reply) {
   }
   std::optional<Fetch> fetch = fetches_.take(reply.call());
   if (!fetch) return;
+  if (caller_ != nullptr && fetch->server != kNobody)
+    caller_->note_fetch_reply(fetch->sent_at, reply);
   if (reply.status() == pb::Reply::DONE) {
     if (fetch->check != 0) {
       checks_.settle(fetch->check, reply, clock_.now());
@@ -356,12 +358,18 @@ void Walker::link_closed(LinkId link) {
   if (fetches_.expire_on_link(link)) next_sweep_ = Instant{};
 }
 
+bool Walker::is_delayed(const Fetch& fetch) const {
+  const bool has_link = fetch.server != kNobody && fetch.deadline != Instant{};
+  return caller_ != nullptr && has_link && caller_->may_be_in_transit(fetch.server, fetch.sent_at);
+}
+
 Instant Walker::turn() {
   const Instant now = clock_.now();
   if (now >= next_sweep_) {
     next_sweep_ = now + kSweepInterval;
     routes_.trim(settings_.max_routes);
     for (const uint64_t call : fetches_.overdue(now)) {
+      if (is_delayed(*fetches_.find(call))) continue;
       Fetch fetch = *fetches_.take(call);
       directory_.suspect(fetch.server);
       fetch_failed(std::move(fetch), pb::Reply::UNAVAILABLE);

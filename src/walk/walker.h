@@ -116,6 +116,7 @@ class Walker {
   void fetched(Fetch fetch, const tree::NodeRef& node);
   void resume(pb::Continuation& continuation, const tree::Node& node);
   void fetch_failed(Fetch fetch, pb::Reply::Status status);
+  bool is_delayed(const Fetch& fetch) const;
 
   // Reading from mirrors (checks.h).
   bool may_mirror() const;

@@ -29,5 +29,152 @@ TEST(ShipPolicy, LeavesAPausedHomeWhoseGroupTheRootsHomeIsNotIn) {
   EXPECT_LT(cluster.now() - start, 2s);
 }
 
+int calls_until_one_succeeds(SimulatedClient& client, const check::Call& call, Duration timeout) {
+  int calls = 1;
+  while (calls < 100 && !client.call(call, timeout).ok()) calls++;
+  return calls;
+}
+
+const check::Call kLookup{.kind = check::Kind::kGet, .key = "seat"};
+
+TEST(ShortTimeout, LeavesAPausedHome) {
+  for (const Duration timeout : {20ms, 150ms, 200ms}) {
+    Cluster cluster({});
+    found(cluster);
+    SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+    ASSERT_TRUE(alice.put("seat", "taken").ok());
+    cluster.home_of("seat").host().pause();
+    cluster.wait(2s);
+    const check::Call put{.kind = check::Kind::kPut, .key = "seat", .value = "sold"};
+    EXPECT_LT(calls_until_one_succeeds(alice, put, timeout) * timeout, 700ms);
+    EXPECT_EQ(cluster.check_history(), "");
+  }
+}
+
+TEST(ShortTimeout, DoesNotTurnAClientFromAHealthyHome) {
+  Cluster cluster({});
+  found_on_a_quick_network(cluster);
+  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+  ASSERT_TRUE(alice.put("seat", "taken").ok());
+  cluster.wait(1s);
+  const double passed_on = total_of("shipped_on", cluster);
+  for (int call = 0; call < 20; call++) {
+    EXPECT_FALSE(alice.call(kLookup, 1ms).ok());
+    cluster.wait(300ms);
+  }
+  EXPECT_EQ(total_of("shipped_on", cluster), passed_on);
+}
+
+// Alice's route to the key "seat" leads to a group that no longer owns it.
+class StaleRoute : public testing::Test {
+ protected:
+  void SetUp() override {
+    found(cluster);
+    const auto are_apart = [&](GroupId a, GroupId b) {
+      const pb::Directory::Group listed = cluster.listing_of(a);
+      return std::ranges::none_of(listed.members(),
+                                  [&](uint64_t id) { return is_member(cluster, b, PeerId{id}); });
+    };
+    ASSERT_TRUE(alice.put("seat", "taken").ok());
+    const GroupId first = cluster.owner_of("seat");
+    for (const GroupId group : cluster.data_groups()) {
+      if (are_apart(group, kTopGroup) && are_apart(group, first)) former = group;
+    }
+    ASSERT_NE(former, kTopGroup);
+    ASSERT_EQ(cluster.move({"s", ""}, former), "");
+    cluster.wait(1200ms);
+    ASSERT_TRUE(alice.get("seat").ok());
+    ASSERT_EQ(cluster.move({"s", ""}, first), "");
+    cluster.wait(1200ms);
+  }
+
+  Cluster cluster{{.servers = 12}};
+  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+  GroupId former = kTopGroup;
+};
+
+TEST_F(StaleRoute, ToAGroupThatIsDownIsLeftByCallsWithShortTimeouts) {
+  const pb::Directory::Group listed = cluster.listing_of(former);
+  cluster.server(PeerId{listed.members(0)}).kill();
+  cluster.server(PeerId{listed.members(1)}).kill();
+  cluster.wait(2s);
+  EXPECT_LT(calls_until_one_succeeds(alice, kLookup, 300ms), 5);
+}
+
+// A thousand rows of a kilobyte each.
+std::vector<Row> large_rows() {
+  std::vector<Row> rows;
+  for (int row = 1000; row < 2000; row++)
+    rows.push_back({std::to_string(row), std::string(1000, 'x')});
+  return rows;
+}
+
+TEST(NarrowLink, MakesAScanSlowButSendsNothingTwice) {
+  Cluster cluster({});
+  found(cluster);
+  ASSERT_TRUE(cluster.add_client().load(large_rows()).ok());
+  cluster.wait(2s);
+  SimulatedClient& alice = cluster.add_client();
+  cluster.world().fabric.narrow(alice.host(), 100'000);
+  const Result result = alice.scan({});
+  EXPECT_EQ(result.rows.size(), 1000) << result.message;
+  EXPECT_LT(alice.engine().counters().bytes_received, 1'200'000);
+}
+
+TEST(NarrowLink, NorDoesALoad) {
+  Cluster cluster({});
+  found(cluster);
+  SimulatedClient& alice = cluster.add_client();
+  cluster.world().fabric.narrow(alice.host(), 30'000);
+  std::vector<Row> rows = large_rows();
+  rows.resize(500);
+  EXPECT_EQ(alice.load(rows).message, "");
+  EXPECT_LT(alice.engine().counters().bytes_sent, 700'000);
+}
+
+// The load takes 60% of the link. Values of 1,000 bytes come in packets of one segment.
+TEST(NarrowLink, RecoversFromAStallOfItsClient) {
+  for (const Policy policy : {Policy::kRoute, Policy::kAdaptive}) {
+    Cluster cluster({});
+    found(cluster);
+    const std::vector<Row> rows = large_rows();
+    ASSERT_TRUE(cluster.add_client().load(rows).ok());
+    SimulatedClient& alice = cluster.add_client({.options = {.policy = policy, .cache_bytes = 0}});
+    cluster.world().fabric.narrow(alice.host(), 350'000);
+
+    size_t quick = 0;
+    size_t failed = 0;
+    const auto read_for = [&](Duration length) {
+      quick = 0;
+      for (const Instant end = cluster.now() + length; cluster.now() < end; cluster.wait(5ms)) {
+        alice.begin({.kind = check::Kind::kGet, .key = cluster.world().random.pick(rows).key},
+                    [&](const check::Call& call) {
+                      failed += call.result.ok() ? 0 : 1;
+                      quick += call.end - call.start < 100ms ? 1 : 0;
+                    });
+      }
+    };
+    read_for(1s);
+    alice.host().pause();
+    read_for(2s);
+    alice.host().resume();
+    read_for(6s);
+    read_for(1s);
+    EXPECT_GT(quick, 190);
+    EXPECT_EQ(failed, 0);
+  }
+}
+
+TEST(NarrowLink, DoesNotHideTheLossOfAHome) {
+  Cluster cluster({});
+  found(cluster);
+  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+  ASSERT_TRUE(alice.put("seat", std::string(10'000, 'x')).ok());
+  cluster.world().fabric.narrow(alice.host(), 2'000'000);
+  slowest_of({kLookup}, cluster, 300ms);
+  cluster.isolate({&cluster.home_of("seat").host()});
+  EXPECT_LT(slowest_of({kLookup}, cluster, 1s), 1500ms);
+}
+
 }  // namespace
 }  // namespace roamtree::sim

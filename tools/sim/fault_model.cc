@@ -138,6 +138,8 @@ client::EngineSettings draw_client(Dice& dice) {
   client.options.cache_bytes = client.walker.cache_bytes;
   client.attempt_timeout = dice.time(20ms, 300ms);
   client.load_chunk_bytes = dice.count(200, 128 * kKiB);
+  // Some calls end before their first attempt has timed out.
+  if (dice.chance(0.15)) client.options.timeout = client.attempt_timeout * 3 / 4;
   return client;
 }
 

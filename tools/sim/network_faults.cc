@@ -72,6 +72,14 @@ bool lose_large_packets(Nemesis& nemesis) {
   return true;
 }
 
+bool narrow_a_clients_link(Nemesis& nemesis) {
+  const Host& host = nemesis.random.pick(nemesis.cluster.clients()).host();
+  Fabric& fabric = nemesis.cluster.world().fabric;
+  fabric.narrow(host, static_cast<double>(uint64_t{100'000} << nemesis.random.below(6)));
+  nemesis.later([&fabric, &host] { fabric.widen(host); });
+  return true;
+}
+
 bool reset_links(Nemesis& nemesis) {
   const std::vector<Host*> hosts = nemesis.cluster.hosts();
   nemesis.cluster.world().fabric.reset_links(*nemesis.random.pick(hosts));
@@ -87,6 +95,7 @@ Faults network_faults() {
           {"one-way partition", cut_one_way},
           {"client stranded with a minority", strand_client_with_server},
           {"large packets lost", lose_large_packets},
+          {"narrow link of a client", narrow_a_clients_link},
           {"all links of a host reset", reset_links}};
 }
 

@@ -14,6 +14,7 @@ namespace {
 // The pause before a kernel tries again. Linux's own least is 200 ms.
 constexpr Duration kLeastRetransmitPause = 20ms;
 constexpr Duration kMostRetransmitPause = 300ms;
+constexpr size_t kSegmentBytes = 1400;
 
 }  // namespace
 
@@ -140,7 +141,8 @@ void Fabric::transmit(LinkId link, End& end, Outgoing packet) {
 
   const auto lag = lags_.find({end.host, end.remote});
   const Duration delay = draw_delay() + (lag == lags_.end() ? 0s : lag->second);
-  end.last_arrival = std::max(end.last_arrival, end.wire_free_at + delay);
+  end.last_arrival =
+      std::max(end.last_arrival, pass_narrow_lines(end, packet.bytes.size()) + delay);
   const auto launch = [&](Parcel parcel, bool late) {
     const Duration lateness = late ? random_.between(0s, conditions_.most_lateness) : 0s;
     const Instant arrives_at = parcel.arrives_at = end.last_arrival + lateness;
@@ -152,6 +154,23 @@ void Fabric::transmit(LinkId link, End& end, Outgoing packet) {
   Parcel parcel{end.host, end.remote, end.far_end, std::move(packet.bytes), packet.postmark};
   if (strikes(conditions_.duplication, "packet duplicated")) launch(parcel, true);
   launch(std::move(parcel), strikes(conditions_.reordering, "packet reordered"));
+}
+
+// Returns when the packet that has just been put on the wire is through.
+Instant Fabric::pass_narrow_lines(End& end, size_t bytes) {
+  Instant through_at = end.wire_free_at;
+  if (lines_.empty()) return through_at;
+  for (const auto& [host, direction] :
+       {std::pair(end.host, &Line::up_free_at), std::pair(end.remote, &Line::down_free_at)}) {
+    const auto line = lines_.find(host);
+    if (line == lines_.end()) continue;
+    const std::chrono::duration<double> takes(static_cast<double>(bytes) /
+                                              line->second.bytes_per_s);
+    Instant& free_at = line->second.*direction;
+    through_at = free_at = std::max(free_at, through_at) + std::chrono::ceil<Duration>(takes);
+    if (bytes > kSegmentBytes) end.transfer_ends_at = through_at;
+  }
+  return through_at;
 }
 
 void Fabric::arrive(LinkId sent_on, Parcel parcel) {
@@ -175,6 +194,16 @@ size_t Fabric::backlog(LinkId link) const {
   const End& end = *end_of(link);
   const Duration queued = std::max<Duration>(end.wire_free_at - end.host->clock().busy_until(), 0s);
   return end.waiting_bytes + static_cast<size_t>(to_seconds(queued) * conditions_.bytes_per_s);
+}
+
+Duration Fabric::time_since_transfer(LinkId link) const {
+  Duration least = Duration::max();
+  if (!is_open(link)) return least;
+  for (const End* end : {end_of(link), end_of(end_of(link)->far_end)}) {
+    if (end == nullptr || !end->transfer_ends_at) continue;
+    least = std::clamp<Duration>(scheduler_.now() - *end->transfer_ends_at, 0s, least);
+  }
+  return least;
 }
 
 void Fabric::close(LinkId link) {

@@ -73,6 +73,9 @@ class Fabric {
   // behind it on its link wait until the link times out.
   void limit_packets(const Host& host, size_t bytes) { packet_limits_[&host] = bytes; }
   void lift_packet_limit(const Host& host) { packet_limits_.erase(&host); }
+  // All of `host`'s links share a line of this speed each way, whose queue has no bound.
+  void narrow(const Host& host, double bytes_per_s) { lines_[&host].bytes_per_s = bytes_per_s; }
+  void widen(const Host& host) { lines_.erase(&host); }
   // Breaks every link that `host` has.
   void reset_links(const Host& host);
 
@@ -105,8 +108,16 @@ class Fabric {
     Instant waiting_since{};
     Instant wire_free_at{};
     Instant last_arrival{};
+    // When the last of its packets of several segments will have passed a narrow line.
+    std::optional<Instant> transfer_ends_at;
     // The link is dead, and its process will hear so in its next turn.
     bool failed = false;
+  };
+
+  struct Line {
+    double bytes_per_s = 0;
+    Instant up_free_at{};
+    Instant down_free_at{};
   };
 
   LinkId dial(Host& host, const std::string& address);
@@ -114,6 +125,7 @@ class Fabric {
   // Until its process closes it, or has heard that it failed.
   bool is_open(LinkId link) const { return end_of(link) != nullptr; }
   size_t backlog(LinkId link) const;
+  Duration time_since_transfer(LinkId link) const;
   void close(LinkId link);
   void close_all(const Host& host);
 
@@ -131,6 +143,7 @@ class Fabric {
   void retry_later(LinkId link, void (Fabric::*attempt)(LinkId));
   void send_waiting(LinkId link);
   void transmit(LinkId link, End& end, Outgoing packet);
+  Instant pass_narrow_lines(End& end, size_t bytes);
   void arrive(LinkId sent_on, Parcel parcel);
   void tell_far_end(const End& end);
   void fail(LinkId link);
@@ -150,6 +163,7 @@ class Fabric {
   std::map<std::pair<const Host*, const Host*>, int> cuts_;
   std::map<std::pair<const Host*, const Host*>, Duration> lags_;
   std::map<const Host*, size_t> packet_limits_;
+  std::map<const Host*, Line> lines_;
   std::function<bool(Parcel&)> filter_;
   std::map<std::string, uint64_t> mishaps_;
 };

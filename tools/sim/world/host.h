@@ -82,6 +82,7 @@ class Host : public Network {
   LinkId dial(const std::string& address) override;
   void send(LinkId link, std::string_view packet) override;
   size_t backlog(LinkId link) const override;
+  Duration time_since_transfer(LinkId link) const override;
   void close(LinkId link) override;
   LoopTimes loop_times() const override;
 

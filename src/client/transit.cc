@@ -1,0 +1,34 @@
+#include "client/transit.h"
+
+#include <algorithm>
+
+namespace roamtree::client {
+
+bool Transit::note_reply(PeerId server, Instant asked_at, bool is_result_of_read, Instant now) {
+  Replies& replies = replies_[server];
+  replies.asked_at = std::max(replies.asked_at, asked_at);
+  // A home keeps a read for half of an attempt's timeout at most.
+  const Duration excess = now - asked_at - attempt_timeout_ * 3 / 4;
+  if (!is_result_of_read || excess < 0ns || excess < transport_.round_trip_to(server)) return false;
+  replies.late_at = now;
+  return true;
+}
+
+Duration Transit::time_since_progress(PeerId server, Instant asked_at, Instant now) const {
+  if (server != kNobody) return on_link_to(server, asked_at, now);
+  Duration least = Duration::max();
+  for (const PeerId any : directory_.servers()) {
+    least = std::min(least, on_link_to(any, asked_at, now));
+  }
+  return least;
+}
+
+Duration Transit::on_link_to(PeerId server, Instant asked_at, Instant now) const {
+  const auto found = replies_.find(server);
+  const Replies replies = found != replies_.end() ? found->second : Replies{};
+  if (replies.asked_at > asked_at + attempt_timeout_ / 2) return Duration::max();
+  return std::min(transport_.time_since_transfer(server),
+                  replies.late_at ? now - *replies.late_at : Duration::max());
+}
+
+}  // namespace roamtree::client
