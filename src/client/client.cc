@@ -1,6 +1,8 @@
 // The public face of the library: an Engine on an event loop, reached by posting tasks to it.
 #include "roamtree/client.h"
 
+#include <sys/random.h>
+
 #include <atomic>
 #include <future>
 #include <thread>
@@ -18,9 +20,16 @@ using client::Engine;
 
 namespace {
 
+// The kernel of a cloned machine may repeat itself for a while, but its clock's last digits do not.
+uint64_t draw_entropy() {
+  uint64_t drawn = 0;
+  getentropy(&drawn, sizeof drawn);
+  return drawn ^ std::chrono::steady_clock::now().time_since_epoch().count();
+}
+
 struct Setup {
   explicit Setup(ClientOptions options) : engine{.options = std::move(options)} {
-    engine.entropy = [] { return Random::from_entropy().next(); };
+    engine.entropy = draw_entropy;
     if (engine.options.credentials.empty()) return;
     auto loaded = net::TlsContext::load(engine.options.credentials);
     if (auto* problem = std::get_if<std::string>(&loaded)) {

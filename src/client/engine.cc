@@ -1,5 +1,7 @@
 #include "client/engine.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "base/bound.h"
@@ -161,7 +163,7 @@ Instant Engine::turn() {
   std::optional<flow::Working> working(transport_.meter());
   const Instant now = working->began();
   const WallTime wall = clock_.wall();
-  if (sleep_detector_.has_slept(now, wall)) take_new_identity();
+  if (std::exchange(has_copy_, false) || sleep_detector_.has_slept(now, wall)) take_new_identity();
   if (now >= orphans_due_) expire_orphans(now);
   while (PendingCall* pending = pending_calls_.due(now)) timer_fired(*pending);
   pings_.finish_due(now);
@@ -189,10 +191,16 @@ Instant Engine::turn() {
 }
 
 void Engine::take_new_identity() {
-  RT_REACHED("client: a new identity was drawn after a sleep");
+  RT_REACHED("client: a new identity was drawn");
   random_ = Random(random_.next() ^ settings_.entropy());
   transport_.set_self(PeerId{random_.nonzero()});
-  sessions_.skip_numbers();
+}
+
+void Engine::draw_names() {
+  const uint64_t entropy = settings_.entropy();
+  drawn_ = XXH3_64bits_withSeed(&entropy, sizeof entropy, drawn_);
+  sessions_.skip_numbers(drawn_);
+  walker_.renumber_fetches(drawn_);
 }
 
 void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
@@ -204,6 +212,7 @@ void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
 }
 
 void Engine::launch_waiting() {
+  if (!starting_.empty()) draw_names();
   for (const uint64_t serial : std::exchange(starting_, {})) {
     if (PendingCall* pending = pending_calls_.find(serial)) launch(*pending);
   }
@@ -218,6 +227,7 @@ void Engine::launch(PendingCall& pending) {
   if (pending.call->is_empty()) return finish(pending, Outcome::kDone, "");
   if (!directory_.known()) return pending_calls_.set_timer(pending, pending.deadline);
   discovery_.keep_fresh();
+  pending.name_by(drawn_);
   begin_request(pending);
 }
 
@@ -236,8 +246,8 @@ void Engine::attempt(PendingCall& pending) {
   pending.backing_off = false;
   if (pending.call->wants_request_id() && pending.may_be_redated()) {
     if (!discovery_.is_sure_of_time()) return back_off(pending);
-    pending.call->set_request_id(
-        make_request_id(pending.write.home_time.value_or(discovery_.cluster_time()), random_));
+    pending.call->set_request_id(make_request_id(
+        pending.write.home_time.value_or(discovery_.cluster_time()), random_, drawn_));
   }
   continuation_.Clear();
   pending.call->describe(continuation_);
@@ -369,6 +379,7 @@ void Engine::deliver(pb::Reply& reply) {
     return;
   }
   PendingCall* pending = pending_calls_.find_on_wire(reply.call());
+  if (pending == nullptr && pending_calls_.is_foreign(reply.call())) has_copy_ = true;
   if (pending == nullptr || pending->attempt_of(reply.call()) < pending->first_attempt) return;
   if (pending->sent_to) {
     PendingCall::Destination& to = *pending->sent_to;

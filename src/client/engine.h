@@ -47,9 +47,10 @@ namespace roamtree::client {
 // Notices that a client has not run for a while.
 //
 // A virtual machine can be copied while it is stopped, and no system call tells a process that it
-// is one of the copies. The copies would share a peer ID, and so get each other's replies.
-// But each copy finds that time has passed, so a client draws a new identity after any
-// long sleep. That costs nothing, since by then its attempts are overdue.
+// is one of the copies. The copies share a peer ID, and so get each other's replies. None takes
+// such a reply for its own, because whatever names a request is drawn afresh after its call has
+// begun (Engine::draw_names). A copy that gets one draws a new identity. So does a client after any
+// long sleep, which costs nothing, since by then its attempts are overdue.
 class SleepDetector {
  public:
   // Whether this turn is far later than expected, by either clock. A machine that is resumed may
@@ -93,7 +94,7 @@ struct EngineSettings {
   // Large writes wait while this much has yet to leave, so that no link's backlog overflows.
   size_t max_unsent_bytes = 8 << 20;
   // Returns a number that differs between the copies of a process, unlike the next number from a
-  // Random.
+  // Random. It is called in every turn that begins a call.
   std::function<uint64_t()> entropy = [] { return uint64_t{0}; };
   WindowSettings windows;
   walk::WalkerSettings walker;
@@ -134,6 +135,7 @@ class Engine final : public Process, private walk::Caller {
              Callback done);
   void start(std::unique_ptr<Call> call, Timeout timeout);
   void take_new_identity();
+  void draw_names();
   void launch_waiting();
   void launch(PendingCall& pending);
   void begin_request(PendingCall& pending);
@@ -197,6 +199,9 @@ class Engine final : public Process, private walk::Caller {
   std::vector<uint64_t> starting_;
   // Reused, so that an attempt allocates little.
   pb::Continuation continuation_;
+  // A hash of all the entropy so far.
+  uint64_t drawn_ = 0;
+  bool has_copy_ = false;
   uint64_t retries_ = 0;
   Instant heard_at_{};
   // The sender of the packet that is being delivered, if one is.

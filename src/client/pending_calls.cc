@@ -66,6 +66,14 @@ std::unique_ptr<Call> PendingCalls::remove(PendingCall& pending) {
   return call;
 }
 
+bool PendingCalls::is_foreign(uint64_t on_wire) {
+  constexpr uint64_t kMask = PendingCall::kSerialMask;
+  const uint64_t serial = on_wire >> PendingCall::kAttemptBits & kMask;
+  const PendingCall* pending = slot_of(serial).get();
+  const bool is_yet_to_come = ((serial - next_serial_) & kMask) < kMask / 2;
+  return is_yet_to_come || (pending != nullptr && (pending->serial & kMask) == serial);
+}
+
 std::vector<uint64_t> PendingCalls::serials() const {
   std::vector<uint64_t> serials;
   serials.reserve(size_);

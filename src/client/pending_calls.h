@@ -42,14 +42,19 @@ class CallReport {
 
 // A call that has not finished.
 struct PendingCall {
-  // On the wire, an attempt is named by its call's serial number, followed by this many low bits of
-  // the attempt's own number. A call makes far fewer attempts than the bits can count while one
-  // attempt is on its way.
+  // On the wire, an attempt is named by its call's salt, the low bits of its serial number, and the
+  // low bits of the attempt's own number. A call makes far fewer attempts than those can count
+  // while one attempt is on its way, and no memory holds as many calls as the serial's bits can
+  // count. The highest bit is the walker's.
+  static constexpr int kSaltBits = 19;
+  static constexpr int kSerialBits = 28;
+  static constexpr uint64_t kSerialMask = (uint64_t{1} << kSerialBits) - 1;
   static constexpr int kAttemptBits = 16;
   static constexpr uint64_t kAttemptMask = (uint64_t{1} << kAttemptBits) - 1;
 
   std::unique_ptr<Call> call;
   uint64_t serial = 0;
+  uint64_t salt = 0;
   Duration timeout{};
   Instant deadline;
   Instant timer = kNever;
@@ -87,7 +92,15 @@ struct PendingCall {
 
   // A long scan renews its deadline as it goes, so this is when its latest piece began.
   Instant began_at() const { return deadline - timeout; }
-  uint64_t on_wire() const { return serial << kAttemptBits | (attempt & kAttemptMask); }
+  // Call this before the first attempt, with a number that was drawn after the call began. Copies
+  // of a process (engine.h) then name their calls differently, in the salt and in where the count
+  // of attempts starts.
+  void name_by(uint64_t drawn) {
+    salt = drawn >> (64 - kSaltBits);
+    attempt = kAttemptMask + (drawn & kAttemptMask);
+  }
+  uint64_t name() const { return salt << kSerialBits | (serial & kSerialMask); }
+  uint64_t on_wire() const { return name() << kAttemptBits | (attempt & kAttemptMask); }
   uint64_t attempt_of(uint64_t on_wire) const {
     return attempt - ((attempt - on_wire) & kAttemptMask);
   }
@@ -109,7 +122,14 @@ class PendingCalls {
     PendingCall* pending = slot_of(serial).get();
     return pending != nullptr && pending->serial == serial ? pending : nullptr;
   }
-  PendingCall* find_on_wire(uint64_t on_wire) { return find(on_wire >> PendingCall::kAttemptBits); }
+  PendingCall* find_on_wire(uint64_t on_wire) {
+    const uint64_t name = on_wire >> PendingCall::kAttemptBits;
+    PendingCall* pending = slot_of(name).get();
+    return pending != nullptr && pending->name() == name ? pending : nullptr;
+  }
+  // For a number that `find_on_wire` does not find: whether it is surely not that of a call which
+  // has ended here.
+  bool is_foreign(uint64_t on_wire);
   // Oldest first.
   std::vector<uint64_t> serials() const;
   size_t size() const { return size_; }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/random.h>
 
+#include <bit>
 #include <charconv>
 #include <utility>
 
@@ -36,9 +37,12 @@ RequestId stamped(RequestId id, WallTime created) {
 
 }  // namespace
 
-RequestId client::make_request_id(WallTime created, Random& random) {
+RequestId client::make_request_id(WallTime created, Random& random, uint64_t salt) {
   RequestId id;
-  for (uint8_t& byte : id.bytes) byte = static_cast<uint8_t>(random.next());
+  for (uint8_t& byte : id.bytes) {
+    byte = static_cast<uint8_t>(random.next() ^ salt);
+    salt = std::rotr(salt, 8);
+  }
   return stamped(id, created);
 }
 
@@ -81,7 +85,8 @@ namespace {
 constexpr Duration kHeldUpAfter = 1s;
 // Beyond this many sessions, the groups that hold up writes share one.
 constexpr size_t kMostSessions = 8;
-// Far more than a client's open writes, and still short on the wire.
+// Two copies skip alike once in so many times. At a million turns a second, the numbers would
+// last for a year; at a thousand, for a thousand years.
 constexpr uint64_t kMostSkipped = 1 << 20;
 
 // The write that has been open for too long, if there is one.
@@ -145,7 +150,7 @@ Session& Sessions::choose_session(Destination destination, Instant now) {
     RT_REACHED("client: a stuck write's session was left to its group");
   }
   sessions_.remove_if([](const Session& old) { return old.is_shared && old.open.empty(); });
-  return sessions_.emplace_back(Session{.id = random_.next()});
+  return sessions_.emplace_back(Session{.id = random_.next() ^ drawn_});
 }
 
 void Sessions::take_home_time(OpenWrite& write, const pb::Reply& reply) {
@@ -167,8 +172,9 @@ void Sessions::release_if_unused(OpenWrite& write) {
   std::exchange(write.session, nullptr)->open.erase(write.sequence);
 }
 
-void Sessions::skip_numbers() {
-  for (Session& session : sessions_) session.next_sequence += random_.below(kMostSkipped);
+void Sessions::skip_numbers(uint64_t drawn) {
+  drawn_ = drawn;
+  for (Session& session : sessions_) session.next_sequence += drawn % kMostSkipped;
 }
 
 }  // namespace roamtree::client

@@ -29,8 +29,9 @@
 
 namespace roamtree::client {
 
-// Like RequestId::generate, but with the caller's time and source of randomness.
-RequestId make_request_id(WallTime created, Random& random);
+// Like RequestId::generate, but with the caller's time and source of randomness. The `salt` tells
+// apart the copies of a process, whose `random` is the same.
+RequestId make_request_id(WallTime created, Random& random, uint64_t salt = 0);
 
 WallTime created_at(const RequestId& id);
 
@@ -99,10 +100,10 @@ class Sessions {
   // Frees the sequence number of a write that must wait for its next attempt, unless an attempt is
   // in doubt. Otherwise the write would hold up its session meanwhile.
   void release_if_unused(OpenWrite& write);
-  // Call this when the process may be one of several copies. Each copy skips a random stretch of
+  // The process may at any time be one of several copies. Each skips a different stretch of
   // numbers, so that if two make the very same write in the same millisecond, a home does not take
   // one for a retry of the other.
-  void skip_numbers();
+  void skip_numbers(uint64_t drawn);
 
  private:
   WallTime choose_date(const OpenWrite& write) const;
@@ -110,6 +111,8 @@ class Sessions {
 
   Random& random_;
   Discovery& discovery_;
+  // The latest number that tells copies apart. A new session's ID depends on it.
+  uint64_t drawn_ = 0;
   // Oldest first. A list, since open writes point into it.
   std::list<Session> sessions_;
 };

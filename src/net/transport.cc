@@ -341,8 +341,10 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
     state.has_brought_signal = true;
     hear_signal(peer);
   }
-  // A newer link from this peer may have come and gone.
-  if (peer.dialled == kNoLink && peer.accepted == kNoLink) peer.accepted = from;
+  // A newer link from this peer may have come and gone. And the copies of a cloned client share an
+  // ID until they notice each other, so a client is answered where it last spoke.
+  const bool is_client = !address_.empty() && peer.address.empty() && packet.wall_ms() == 0;
+  if (peer.dialled == kNoLink && (peer.accepted == kNoLink || is_client)) peer.accepted = from;
   return &packet;
 }
 

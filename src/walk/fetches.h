@@ -55,6 +55,9 @@ class Fetches {
   // could be taken for the answer to a new one.
   explicit Fetches(Random& random) : next_call_(kCallBit | random.next() >> 2) {}
 
+  // Goes on numbering from elsewhere, so that no copy of this process uses the same numbers.
+  void renumber(uint64_t drawn) { next_call_ = kCallBit | (next_call_ ^ drawn) << 2 >> 2; }
+
   // Returns the fetch of this node, or null. Pointers are valid until the next change.
   Fetch* find_shared(const WantedNode& wanted);
   Fetch* find(uint64_t call);

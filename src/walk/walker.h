@@ -96,6 +96,7 @@ class Walker {
 
   // Fetches, in the background, the top leaf that covers a key.
   void refresh_routes_at(Position at);
+  void renumber_fetches(uint64_t drawn) { fetches_.renumber(drawn); }
   routing::Relays& relays() { return shipper_.relays(); }
   const Ranges& ranges() const { return ranges_; }
   routing::Routes& routes() { return routes_; }
