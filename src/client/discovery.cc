@@ -22,6 +22,8 @@ constexpr Duration kClockTolerance = 1s;
 // How long a disputed time may be used: a few pauses between queries, so that a busy client with a
 // wrong clock never waits.
 constexpr Duration kDisputedTimeLife = 250ms;
+// Far longer than a new directory takes to reach every server.
+constexpr Duration kDoubtPause = 5s;
 const Bound kMostFormerServers{"former servers that a client remembers", 1000, /*least=*/0};
 
 }  // namespace
@@ -35,12 +37,35 @@ Discovery::Discovery(const std::vector<std::string>& addresses, const Clock& clo
       directory_(directory),
       next_address_(random.below(addresses.size() + 1)) {}
 
+void Discovery::doubt() {
+  refresh();
+  if (clock_.now() < may_doubt_at_) return;
+  may_doubt_at_ = clock_.now() + kDoubtPause;
+  wants_whole_ = true;
+}
+
+// One older directory may be from a server that lags. A second, some time later, is believed.
+bool Discovery::has_gone_back_to(const pb::Directory& offered) {
+  if (offered.version() == 0 || !std::exchange(wants_whole_, false)) return false;
+  const uint64_t own = directory_.get().version();
+  if (offered.version() >= own || offered.cluster() != directory_.get().cluster()) {
+    contradicted_version_ = 0;
+    return false;
+  }
+  return std::exchange(contradicted_version_, own) == own;
+}
+
 void Discovery::receive(pb::DirectoryAnswer& answer) {
   heard_uninitialised_ = !answer.initialised();
   if (heard_uninitialised_) return;
-  if (answer.directory().version() > directory_.get().version()) {
+  const bool has_gone_back = has_gone_back_to(answer.directory());
+  if (has_gone_back || answer.directory().version() > directory_.get().version()) {
     const std::vector<PeerId> before = directory_.servers();
-    directory_.update(std::move(*answer.mutable_directory()));
+    if (has_gone_back) {
+      directory_.replace(std::move(*answer.mutable_directory()));
+    } else {
+      directory_.update(std::move(*answer.mutable_directory()));
+    }
     transport_.set_cluster(directory_.get().cluster());
     remember_former_servers(before);
   }
@@ -98,7 +123,7 @@ PeerId Discovery::choose_server() {
 void Discovery::ask(PeerId server, Instant now) {
   if (server == kNobody) return;
   pb::DirectoryQuery& query = *transport_.to(server).add_control()->mutable_directory_query();
-  query.set_known_version(directory_.get().version());
+  query.set_known_version(wants_whole_ ? 0 : directory_.get().version());
   last_asked_ = server;
   asked_at_ = now;
   unanswered_++;

@@ -23,6 +23,9 @@ class Discovery {
 
   // Asks again soon, because something suggests that the directory or the time is out of date.
   void refresh() { wanted_ = true; }
+  // Like `refresh`, because a call has failed. Now and then it asks for the whole directory, whose
+  // version goes back when all servers are restored from copies of their disks.
+  void doubt();
   // Asks often until an answer comes, because a call waits for it.
   void hurry() { wanted_ = is_awaited_ = true; }
   // Notes that the client is in use. It must then hear of new servers before the old ones go, even
@@ -52,6 +55,7 @@ class Discovery {
   std::string failure_message() const;
 
  private:
+  bool has_gone_back_to(const pb::Directory& offered);
   PeerId choose_server();
   void ask(PeerId server, Instant now);
   void remember_former_servers(const std::vector<PeerId>& servers);
@@ -66,6 +70,10 @@ class Discovery {
   bool in_use_ = false;
   bool heard_uninitialised_ = false;
   bool is_awaited_ = false;
+  bool wants_whole_ = false;
+  Instant may_doubt_at_{};
+  // The version of this client's directory when the last whole one to come was older.
+  uint64_t contradicted_version_ = 0;
   // Counts through the given addresses, from a random start.
   size_t next_address_;
   size_t unanswered_ = 0;

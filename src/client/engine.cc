@@ -22,6 +22,8 @@ constexpr int kLoadTimeoutFactor = 5;
 constexpr int kRefusalsPerRouteCheck = 6;
 // A cluster that is merely busy is never silent for this long.
 constexpr Duration kLongestBusySilence = 1s;
+// As long as the default timeout, so that only a more patient write is ended early.
+constexpr Duration kLongestWaitForOldId = 10s;
 // It would take hundreds of thousands of writes this small to fill a link.
 constexpr size_t kSmallWriteBytes = 256;
 // A call with bad input ends at once, and its callback may start another. Meanwhile nothing is sent
@@ -244,6 +246,7 @@ void Engine::attempt(PendingCall& pending) {
   pending.queued = false;
   leave_window(pending);
   pending.backing_off = false;
+  if (pending.write.in_doubt.empty()) pending.too_old_since = kNever;
   if (pending.call->wants_request_id() && pending.may_be_redated()) {
     if (!discovery_.is_sure_of_time()) return back_off(pending);
     pending.call->set_request_id(make_request_id(
@@ -283,7 +286,7 @@ void Engine::attempt(PendingCall& pending) {
   const bool doubts_route =
       pending.timeouts > 0 || (pending.refusals + 1) % kRefusalsPerRouteCheck == 0;
   if (doubts_route && !pending.overloaded && settings_.options.policy != Policy::kShip) {
-    walker_.refresh_routes_at(walk::position_of(continuation_));
+    walker_.doubt_route_at(walk::position_of(continuation_));
   }
   walker_.walk(continuation_);
 }
@@ -404,12 +407,22 @@ void Engine::deliver(pb::Reply& reply) {
       }
       if (pending->write.is_undated()) return take_home_time(*pending, reply);
       // The library's own ID gets a new date once every attempt has been rejected.
-      if (pending->has_own_id()) return rejected(*pending, reply);
+      if (pending->has_own_id() && !has_outlived_its_id(*pending, reply)) {
+        return rejected(*pending, reply);
+      }
       return fail(*pending, Outcome::kUnknown,
                   "The request ID is too old to recognise; read the key to see what it holds.");
     default:
       return rejected(*pending, reply);
   }
+}
+
+// No retry can settle an attempt in doubt whose ID is too old. Only that attempt's own reply can.
+bool Engine::has_outlived_its_id(PendingCall& pending, const pb::Reply& too_old) {
+  pending.write.rule_out(&OpenWrite::Doubt::attempt, pending.attempt_of(too_old.call()));
+  const Instant now = clock_.now();
+  pending.too_old_since = std::min(pending.too_old_since, now);
+  return !pending.write.in_doubt.empty() && now - pending.too_old_since >= kLongestWaitForOldId;
 }
 
 void Engine::take_home_time(PendingCall& pending, const pb::Reply& reply) {
@@ -544,11 +557,11 @@ void Engine::blame(const PendingCall::Destination& to, bool has_failed_before) {
 void Engine::doubt_hints(const PendingCall& pending) {
   const bool is_delayed = pending.sent_to && pending.sent_to->is_delayed;
   if (pending.overloaded || pending.queued || is_delayed || !directory_.known()) return;
-  discovery_.refresh();
+  discovery_.doubt();
   if (settings_.options.policy == Policy::kShip) return;
   continuation_.Clear();
   pending.call->describe(continuation_);
-  walker_.refresh_routes_at(walk::position_of(continuation_));
+  walker_.doubt_route_at(walk::position_of(continuation_));
 }
 
 void Engine::orphan_attempt(PendingCall& pending, bool has_failed) {

@@ -153,6 +153,7 @@ class Engine final : public Process, private walk::Caller {
   void note_reply(const PendingCall::Destination& to, Instant asked_at, const pb::Reply& reply);
   void answered(PendingCall& pending, pb::Reply& reply);
   void rejected(PendingCall& pending, const pb::Reply& reply);
+  bool has_outlived_its_id(PendingCall& pending, const pb::Reply& too_old);
   void attempt_queued_calls();
   void leave_window(PendingCall& pending);
   bool is_too_late(const PendingCall& pending, Instant at) const;

@@ -89,6 +89,8 @@ struct PendingCall {
   Duration attempt_timeout{};
 
   OpenWrite write;
+  // Since when homes have called its ID too old, while an earlier attempt has been in doubt.
+  Instant too_old_since = kNever;
 
   // A long scan renews its deadline as it goes, so this is when its latest piece began.
   Instant began_at() const { return deadline - timeout; }

@@ -43,6 +43,12 @@ bool Directory::update(pb::Directory directory) {
   return true;
 }
 
+void Directory::replace(pb::Directory directory) {
+  directory_.Clear();
+  groups_.clear();
+  update(std::move(directory));
+}
+
 PeerId Directory::leader_of(GroupId id) const {
   const auto group = groups_.find(id);
   if (group == groups_.end()) return kNobody;

@@ -21,6 +21,8 @@ class Directory {
 
   // Takes a newer directory, and makes its servers reachable. Returns whether it was newer.
   bool update(pb::Directory directory);
+  // Takes a directory whatever its version, and forgets what was known of the leaders.
+  void replace(pb::Directory directory);
   const pb::Directory& get() const { return directory_; }
   bool known() const { return directory_.version() != 0; }
   const std::vector<PeerId>& servers() const { return servers_; }

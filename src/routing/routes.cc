@@ -7,6 +7,10 @@
 namespace roamtree::routing {
 namespace {
 
+// A copy of the top branch is up to a second old, and the top branch hears of a move a little late.
+constexpr Duration kLongestContradiction = 3s;
+constexpr size_t kMostContradictions = 1024;
+
 std::string_view high_of(const Routes::Stretch& stretch) { return stretch.high; }
 
 }  // namespace
@@ -97,6 +101,23 @@ bool Routes::learn(const tree::Node& top_leaf) {
     if (const auto owner = Owner::decode(top_leaf.value_at(row))) changed |= learn(range, *owner);
   }
   return changed;
+}
+
+void Routes::yield_if_contradicted(const tree::Node& top_leaf, Position at, Instant now) {
+  Routes listed;
+  listed.learn(top_leaf);
+  const std::optional<Owner> own = find(at);
+  if (!own || listed.find(at) == own) return;
+  if (contradicted_.size() >= kMostContradictions) contradicted_.clear();
+  const auto entry = contradicted_.try_emplace({own->group, own->epoch}, now).first;
+  if (now - entry->second < kLongestContradiction) return;
+  contradicted_.erase(entry);
+  const std::string low(top_leaf.low());
+  const std::string high(top_leaf.high());
+  split_at(low);
+  if (!high.empty()) split_at(high);
+  map_.erase(map_.lower_bound(low), high.empty() ? map_.end() : map_.lower_bound(high));
+  learn(top_leaf);
 }
 
 void Routes::trim(size_t most) {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "base/clock.h"
 #include "base/ids.h"
 #include "base/key_ranges.h"
 #include "base/keys.h"
@@ -51,6 +52,10 @@ class Routes {
   bool learn(const KeyRange& range, Owner owner);
   bool learn(const pb::Route& route);
   bool learn(const tree::Node& top_leaf);
+  // Call this with a fresh copy of a top leaf while calls fail at `at`. If such copies have long
+  // contradicted the route there, the leaf's routes replace those that it covers, whatever their
+  // epochs. Epochs go back when all servers are restored from copies of their disks.
+  void yield_if_contradicted(const tree::Node& top_leaf, Position at, Instant now);
   // Forgets routes, going round the key space, until no more than `most` are left.
   void trim(size_t most);
   const Map& all() const { return map_; }
@@ -61,6 +66,8 @@ class Routes {
 
   Map map_;
   std::string trim_from_;
+  // Since when the top branch has contradicted a route, by the route's group and epoch.
+  absl::btree_map<std::pair<GroupId, uint64_t>, Instant> contradicted_;
 };
 
 }  // namespace roamtree::routing

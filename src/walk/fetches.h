@@ -42,6 +42,8 @@ struct Fetch {
   Instant sent_at{};
   std::vector<pb::Continuation> waiting;
   size_t waiting_bytes = 0;
+  // Calls are failing on the route at `key`.
+  bool doubts_route = false;
   // Unless this is zero, the fetch stands for the check of this number, and wants no node.
   uint64_t check = 0;
 };

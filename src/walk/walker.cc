@@ -243,6 +243,9 @@ void Walker::fetched(Fetch fetch, const tree::NodeRef& node) {
     return fetch_failed(std::move(fetch), pb::Reply::UNAVAILABLE);
   }
   if (node == fetch.held) keep(node);
+  if (fetch.doubts_route && TreeLevel::of(*node) == kTopLeaves) {
+    routes_.yield_if_contradicted(*node, at, clock_.now());
+  }
   if (wanted.parent && (node->low() != wanted.range.low || node->high() != wanted.range.high)) {
     RT_REACHED("walk: a child's fences exposed a stale parent");
     cache_.erase(*wanted.parent, at);
@@ -347,6 +350,14 @@ void Walker::refresh_routes_at(Position at) {
   WantedNode wanted = below_lowest_copy(kTopLeaves, at);
   wanted.tree_level = kTopLeaves;
   if (fetches_.find_shared(wanted) == nullptr) send_fetch(wanted, placeholder);
+}
+
+void Walker::doubt_route_at(Position at) {
+  refresh_routes_at(at);
+  WantedNode wanted = below_lowest_copy(kTopLeaves, at);
+  wanted.tree_level = kTopLeaves;
+  Fetch* fetch = fetches_.find_shared(wanted);
+  if (fetch != nullptr && fetch->key == at.key) fetch->doubts_route = true;
 }
 
 void Walker::keep(const tree::NodeRef& node) {

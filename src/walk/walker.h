@@ -96,6 +96,8 @@ class Walker {
 
   // Fetches, in the background, the top leaf that covers a key.
   void refresh_routes_at(Position at);
+  // The same, for a route on which calls are failing. That one may even give way to an older route.
+  void doubt_route_at(Position at);
   void renumber_fetches(uint64_t drawn) { fetches_.renumber(drawn); }
   routing::Relays& relays() { return shipper_.relays(); }
   const Ranges& ranges() const { return ranges_; }

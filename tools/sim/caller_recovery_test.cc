@@ -101,6 +101,75 @@ TEST_F(StaleRoute, ToAGroupThatIsDownIsLeftByCallsWithShortTimeouts) {
   EXPECT_LT(calls_until_one_succeeds(alice, kLookup, 300ms), 5);
 }
 
+TEST(WriteInDoubt, ThatOutlivesItsIdEndsLongBeforeItsDeadline) {
+  Cluster cluster({});
+  found(cluster);
+  SimulatedClient& alice = cluster.add_client();
+  ASSERT_TRUE(alice.put("seat", "old").ok());
+  Trap& sent = cluster.intercept([](const Message& m) { return m.continuation().has_write(); });
+  std::optional<Result> result;
+  alice.begin(
+      {.kind = check::Kind::kPut, .key = "seat", .value = "new"},
+      [&](const check::Call& call) { result = call.result; }, 24h);
+  ASSERT_TRUE(cluster.wait_for(sent));
+  cluster.skip_ahead(11min);
+  cluster.wait(5s);
+  sent.disarm();
+  ASSERT_TRUE(cluster.wait_for(result));
+  EXPECT_EQ(result->outcome, Outcome::kUnknown);
+  EXPECT_EQ(alice.get("seat").value, "old");
+}
+
+// Every server is set back to a copy of its disk, while Alice runs on.
+class Restore : public testing::Test {
+ protected:
+  void SetUp() override {
+    found(cluster);
+    ASSERT_TRUE(alice.put("seat", "alice").ok());
+    for (SimulatedServer& server : cluster.servers()) server.cut_power();
+    for (SimulatedServer& server : cluster.servers()) copies.push_back(server.drive);
+    for (SimulatedServer& server : cluster.servers()) server.start();
+    ASSERT_EQ(cluster.wait_until_healthy(), "");
+  }
+
+  void restore() {
+    for (SimulatedServer& server : cluster.servers()) {
+      if (server.running()) server.cut_power();
+    }
+    for (size_t i = 0; i < copies.size(); i++) {
+      cluster.servers()[i].drive = copies[i];
+      cluster.servers()[i].start();
+    }
+    cluster.wait(5s);
+    ASSERT_EQ(cluster.add_client().get("seat").value, "alice");
+  }
+
+  Cluster cluster{{}};
+  SimulatedClient& alice = cluster.add_client();
+  std::vector<store::Drive> copies;
+};
+
+TEST_F(Restore, TakesBackARouteThatARunningClientHasLearned) {
+  ASSERT_EQ(cluster.move({"s", "t"}, group_other_than({cluster.owner_of("seat")}, cluster)), "");
+  ASSERT_TRUE(alice.get("seat").ok());
+  restore();
+  EXPECT_LT(calls_until_one_succeeds(alice, kLookup, 300ms), 20);
+}
+
+TEST_F(Restore, AndItsDirectory) {
+  for (int added = 0; added < 3; added++) cluster.add_server();
+  cluster.wait(5s);
+  for (size_t i = 0; i < copies.size(); i++) {
+    ASSERT_EQ(cluster.drain(cluster.servers()[i]), "");
+    cluster.wait(1s);
+    ASSERT_TRUE(alice.get("seat").ok());
+  }
+  cluster.wait(1s);
+  ASSERT_TRUE(alice.get("seat").ok());
+  restore();
+  EXPECT_LT(calls_until_one_succeeds(alice, kLookup, 1s), 30);
+}
+
 // A thousand rows of a kilobyte each.
 std::vector<Row> large_rows() {
   std::vector<Row> rows;
