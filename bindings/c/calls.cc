@@ -2,7 +2,6 @@
 // callback that pushes to a queue. A blocking call is an asynchronous one with a queue of its own.
 #include <algorithm>
 #include <cstring>
-#include <system_error>
 
 #include "options.h"
 #include "queue.h"
@@ -57,11 +56,7 @@ roamtree_client* roamtree_open(const roamtree_client_options* options, const cha
   };
   auto converted = c::convert(options);
   if (const auto* wrong = std::get_if<const char*>(&converted)) return fail(*wrong);
-  try {
-    return new roamtree_client(std::get<ClientOptions>(std::move(converted)));
-  } catch (const std::system_error&) {
-    return fail("The client's thread could not be started; raise the limit on threads.");
-  }
+  return new roamtree_client(std::get<ClientOptions>(std::move(converted)));
 }
 
 void roamtree_close(roamtree_client* client) { delete client; }

@@ -198,11 +198,7 @@ class LoadCall final : public ResultCall {
  public:
   LoadCall(std::vector<Row> rows, size_t chunk_bytes, Client::Callback done)
       : ResultCall(std::move(done)), rows_(std::move(rows)), chunk_bytes_(chunk_bytes) {
-    if (std::ranges::adjacent_find(rows_, std::greater_equal(), &Row::key) == rows_.end()) return;
-    // Reversed, so that of equal keys the latest comes first and is the one kept.
-    std::ranges::reverse(rows_);
-    std::ranges::stable_sort(rows_, {}, &Row::key);
-    rows_.erase(std::ranges::unique(rows_, {}, &Row::key).begin(), rows_.end());
+    sort_for_load(rows_);
   }
 
   std::string input_error() const override {
@@ -350,6 +346,14 @@ std::unique_ptr<Call> write_call(pb::Write::Kind kind, std::string key, std::str
 
 std::unique_ptr<Call> scan_call(ScanOptions options, Client::Callback done) {
   return std::make_unique<ScanCall>(std::move(options), std::move(done));
+}
+
+void sort_for_load(std::vector<Row>& rows) {
+  if (std::ranges::adjacent_find(rows, std::greater_equal(), &Row::key) == rows.end()) return;
+  // Reversed, so that of equal keys the latest comes first and is the one kept.
+  std::ranges::reverse(rows);
+  std::ranges::stable_sort(rows, {}, &Row::key);
+  rows.erase(std::ranges::unique(rows, {}, &Row::key).begin(), rows.end());
 }
 
 std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, Client::Callback done) {

@@ -56,6 +56,9 @@ std::unique_ptr<Call> lookup_call(std::string key, Client::Callback done);
 std::unique_ptr<Call> write_call(pb::Write::Kind kind, std::string key, std::string value,
                                  WriteOptions options, Client::Callback done);
 std::unique_ptr<Call> scan_call(ScanOptions options, Client::Callback done);
+// Puts rows in the order of their keys, and of equal keys keeps the last. A load does this itself,
+// but quickly if it has been done.
+void sort_for_load(std::vector<Row>& rows);
 std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, Client::Callback done);
 // The transport supplies the addresses of the servers on the path.
 std::unique_ptr<Call> explain_call(std::string key, const net::Transport& transport,

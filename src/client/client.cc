@@ -1,10 +1,14 @@
 // The public face of the library: an Engine on an event loop, reached by posting tasks to it.
 #include "roamtree/client.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/random.h>
 
 #include <atomic>
+#include <deque>
+#include <exception>
 #include <future>
+#include <system_error>
 #include <thread>
 #include <utility>
 
@@ -12,6 +16,7 @@
 #include "client/engine.h"
 #include "client/forks.h"
 #include "net/event_loop.h"
+#include "net/fork_gate.h"
 
 namespace roamtree {
 
@@ -46,57 +51,84 @@ struct Setup {
   net::LoopSettings loop;
 };
 
+Result& result_of(Result& result) { return result; }
+Result& result_of(Explanation& explanation) { return explanation.result; }
+
 // An engine and its loop, which belong to the process that made them.
 class Runner {
  public:
   explicit Runner(Setup setup)
       : own_thread_(setup.engine.options.own_thread),
+        uses_tls_(setup.loop.links.tls != nullptr),
         loop_(setup.loop),
-        engine_(std::move(setup.engine), loop_.network(), loop_.clock(), random_) {
-    if (!own_thread_) return;
-    thread_ = std::thread([this] {
-      run_until(kNever);
-      abandon_all_calls();
-    });
+        engine_(std::move(setup.engine), loop_.network(), loop_.clock(), random_) {}
+
+  // Returns null, or else a sentence on what the process is short of.
+  const char* start() {
+    if (!loop_.can_run()) {
+      return "This process has no file descriptor left for the client; raise ulimit -n.";
+    }
+    if (!own_thread_) return nullptr;
+    try {
+      thread_ = std::thread([this] {
+        run_until(kNever);
+        abandon_all_calls();
+        if (uses_tls_) net::release_tls_of_thread();
+      });
+    } catch (const std::system_error&) {
+      return "The client's thread could not be started; raise the limit on threads.";
+    }
+    return nullptr;
   }
 
-  ~Runner() {
-    RT_CHECK(!is_in_callback());
-    if (!own_thread_) {
-      abandon_all_calls();
-      return;
+  // Ends all calls, and destroys a runner that has started.
+  static void close(Runner* runner) {
+    RT_CHECK(!runner->is_in_callback());
+    if (runner->own_thread_) {
+      runner->loop_.stop();
+      runner->thread_.join();
+    } else {
+      runner->abandon_all_calls();
     }
-    loop_.stop();
-    thread_.join();
+    const net::Busy busy;
+    delete runner;
   }
 
   bool is_inherited() const { return forks_ != count_forks(); }
+  // A child may call this, since the fork came between turns or in a callback.
+  void pass_on_contacts(Setup& setup) const { engine_.pass_on_contacts(setup.engine); }
 
-  // Calls a method of the engine, on the engine's thread.
-  template <typename Method, typename... Arguments>
-  void post(Method method, Arguments... arguments) {
-    if (!own_thread_ || is_in_callback()) {
-      loop_.note_task();
-      return std::invoke(method, engine_, std::move(arguments)...);
+  // Calls a method of the engine, on the engine's thread, with `done` as the last argument.
+  template <typename Answer, typename Method, typename... Arguments>
+  void post(std::function<void(Answer)> done, Method method, Arguments... arguments) {
+    if (own_thread_ && !is_in_callback()) {
+      return loop_.post(
+          [this, method, ... arguments = std::move(arguments), done = std::move(done)]() mutable {
+            std::invoke(method, engine_, std::move(arguments)..., std::move(done));
+          });
     }
-    loop_.post([this, method, ... arguments = std::move(arguments)]() mutable {
-      std::invoke(method, engine_, std::move(arguments)...);
-    });
+    if constexpr (!std::is_same_v<Answer, ClientCounters>) {
+      if (is_closing_) done = as_closed(std::move(done));
+    }
+    if (!own_thread_) done = catching(std::move(done));
+    const net::Busy busy;
+    loop_.note_task();
+    std::invoke(method, engine_, std::move(arguments)..., std::move(done));
   }
 
-  // Like `post`, with a callback added as the last argument. Blocks, and returns what the callback
-  // is given.
-  template <typename Answer = Result, typename Method, typename... Arguments>
+  // Like `post`, but blocks, and returns the answer.
+  template <typename Answer, typename Method, typename... Arguments>
   Answer await(Method method, Arguments... arguments) {
     // A callback that blocked would wait for itself.
     RT_CHECK(!is_in_callback());
     // Shared, since the caller may be gone before set_value has returned.
     const auto promise = std::make_shared<std::promise<Answer>>();
     std::future<Answer> future = promise->get_future();
-    post(method, std::move(arguments)..., [this, promise](Answer answer) {
+    const auto done = [this, promise](Answer answer) {
       promise->set_value(std::move(answer));
       if (!own_thread_) loop_.stop();
-    });
+    };
+    post<Answer>(done, method, std::move(arguments)...);
     if (!own_thread_) run_until(kNever);
     return future.get();
   }
@@ -105,7 +137,12 @@ class Runner {
     RT_CHECK(!own_thread_ && !is_in_callback());
     const auto now = std::chrono::steady_clock::now();
     const Instant start = loop_.clock().now();
-    run_until(start + std::min(std::max(deadline, now) - now, kNever - start));
+    if (!thrown_) {
+      stops_at_throw_ = true;
+      run_until(start + std::min(std::max(deadline, now) - now, kNever - start));
+      stops_at_throw_ = false;
+    }
+    if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
   }
 
   ClientCounters counters() {
@@ -116,6 +153,29 @@ class Runner {
  private:
   bool is_in_callback() const { return running_on_ == std::this_thread::get_id(); }
 
+  // A callback would repeat a call that was refused, and so for ever.
+  template <typename Answer>
+  static std::function<void(Answer)> as_closed(std::function<void(Answer)> done) {
+    return [done = std::move(done)](Answer answer) {
+      result_of(answer) = {.outcome = Outcome::kBadInput,
+                           .message = "The client is being destroyed; begin no more calls."};
+      done(std::move(answer));
+    };
+  }
+
+  // The engine cannot be left in the middle of a turn, so an exception waits for the turn's end.
+  template <typename Answer>
+  std::function<void(Answer)> catching(std::function<void(Answer)> done) {
+    return [this, done = std::move(done)](Answer answer) {
+      try {
+        done(std::move(answer));
+      } catch (...) {
+        if (!thrown_) thrown_ = std::current_exception();
+        if (stops_at_throw_) loop_.stop();
+      }
+    };
+  }
+
   void run_until(Instant deadline) {
     running_on_ = std::this_thread::get_id();
     loop_.run_until(engine_, deadline);
@@ -124,45 +184,104 @@ class Runner {
 
   // Callbacks may start further calls, which must get their answers too.
   void abandon_all_calls() {
+    const net::Busy busy;
     running_on_ = std::this_thread::get_id();
+    is_closing_ = true;
     while (loop_.run_posted() > 0 || engine_.calls_in_flight() > 0) engine_.abandon_calls();
   }
 
   const uint64_t forks_ = count_forks();
   const bool own_thread_;
+  const bool uses_tls_;
   net::EventLoop loop_;
-  Random random_ = Random::from_entropy();
+  Random random_{draw_entropy()};
   Engine engine_;
+  bool is_closing_ = false;
+  // The first exception from a callback that run_for_caller has yet to pass on.
+  std::exception_ptr thrown_;
+  bool stops_at_throw_ = false;
   std::atomic<std::thread::id> running_on_;
   std::thread thread_;
 };
+
+// Runs a task on this thread: at once, or else after the one that is running here. So a callback
+// that begins its call again does not nest.
+void run_in_order(std::function<void()> task) {
+  static thread_local std::deque<std::function<void()>>* waiting = nullptr;
+  if (waiting != nullptr) return waiting->push_back(std::move(task));
+  std::deque<std::function<void()>> tasks = {std::move(task)};
+  waiting = &tasks;
+  const absl::Cleanup reset = [] { waiting = nullptr; };
+  for (; !tasks.empty(); tasks.pop_front()) tasks.front()();
+}
 
 }  // namespace
 
 // Gives each process a runner of its own, when it first uses a client that it has inherited.
 //
-// An inherited runner is never touched, not even to destroy it. Its thread does not exist in this
+// An inherited runner is only read, and not even destroyed. Its thread does not exist in this
 // process, its locks may be held, and its sockets and its session still belong to the process that
 // made it.
+//
+// If the process is too short of descriptors or threads for a runner, a call is refused at once,
+// and the next tries again.
 class Client::Impl {
  public:
-  explicit Impl(Setup setup) : setup_(std::move(setup)), runner_(new Runner(setup_)) {}
+  explicit Impl(Setup setup) : setup_(std::move(setup)) { runner(); }
   ~Impl() {
-    if (Runner* runner = runner_; !runner->is_inherited()) delete runner;
+    if (Runner* runner = runner_; runner != nullptr && !runner->is_inherited())
+      Runner::close(runner);
   }
 
-  Runner& runner() {
+  // Returns null if there can be none now.
+  Runner* runner() {
     Runner* runner = runner_;
-    if (!runner->is_inherited()) return *runner;
+    if (runner != nullptr && !runner->is_inherited()) return runner;
+    std::unique_ptr<Runner> own = start_runner(runner);
+    if (own == nullptr) return nullptr;
     // This takes no lock, because a fork could happen while one was held. If threads race here, the
     // first wins.
-    auto own = std::make_unique<Runner>(setup_);
-    return runner_.compare_exchange_strong(runner, own.get()) ? *own.release() : *runner;
+    if (runner_.compare_exchange_strong(runner, own.get())) return own.release();
+    Runner::close(own.release());
+    return runner;
+  }
+
+  template <typename Answer = Result, typename Method, typename... Arguments>
+  Answer await(Method method, Arguments... arguments) {
+    Runner* own = runner();
+    return own != nullptr ? own->await<Answer>(method, std::move(arguments)...) : refusal<Answer>();
+  }
+
+  template <typename Answer, typename Method, typename... Arguments>
+  void post(std::function<void(Answer)> done, Method method, Arguments... arguments) {
+    if (Runner* own = runner()) return own->post(std::move(done), method, std::move(arguments)...);
+    run_in_order([done = std::move(done), answer = refusal<Answer>()] { done(answer); });
   }
 
  private:
+  std::unique_ptr<Runner> start_runner(const Runner* inherited) {
+    // The first count registers a handler, which waits for a fork that is under way.
+    count_forks();
+    const net::Busy busy;
+    Setup setup = setup_;
+    if (inherited != nullptr) inherited->pass_on_contacts(setup);
+    auto own = std::make_unique<Runner>(std::move(setup));
+    const char* shortage = own->start();
+    if (shortage == nullptr) return own;
+    shortage_ = shortage;
+    return nullptr;
+  }
+
+  template <typename Answer>
+  Answer refusal() const {
+    Answer answer;
+    result_of(answer) = {.outcome = Outcome::kRefused, .message = shortage_.load()};
+    return answer;
+  }
+
   const Setup setup_;
-  std::atomic<Runner*> runner_;
+  std::atomic<Runner*> runner_ = nullptr;
+  std::atomic<const char*> shortage_ = "";
 };
 
 Client::Client(ClientOptions options) : impl_(std::make_unique<Impl>(Setup(std::move(options)))) {}
@@ -171,75 +290,79 @@ Client::Client(Client&&) noexcept = default;
 Client& Client::operator=(Client&&) noexcept = default;
 
 Result Client::get(std::string key, ReadOptions options) {
-  return impl_->runner().await(&Engine::get, std::move(key), options);
+  return impl_->await(&Engine::get, std::move(key), options);
 }
 
 Result Client::insert(std::string key, std::string value, WriteOptions options) {
-  return impl_->runner().await(&Engine::insert, std::move(key), std::move(value),
-                               std::move(options));
+  return impl_->await(&Engine::insert, std::move(key), std::move(value), std::move(options));
 }
 
 Result Client::put(std::string key, std::string value, WriteOptions options) {
-  return impl_->runner().await(&Engine::put, std::move(key), std::move(value), std::move(options));
+  return impl_->await(&Engine::put, std::move(key), std::move(value), std::move(options));
 }
 
 Result Client::erase(std::string key, WriteOptions options) {
-  return impl_->runner().await(&Engine::erase, std::move(key), std::move(options));
+  return impl_->await(&Engine::erase, std::move(key), std::move(options));
 }
 
-Result Client::scan(ScanOptions options) {
-  return impl_->runner().await(&Engine::scan, std::move(options));
-}
+Result Client::scan(ScanOptions options) { return impl_->await(&Engine::scan, std::move(options)); }
 
 Result Client::load(std::vector<Row> rows, Timeout timeout) {
-  return impl_->runner().await(&Engine::load, std::move(rows), timeout);
+  // Here, since the client's thread keeps the deadlines of all other calls.
+  client::sort_for_load(rows);
+  return impl_->await(&Engine::load, std::move(rows), timeout);
 }
 
 Explanation Client::explain_get(std::string key, ReadOptions options) {
-  return impl_->runner().await<Explanation>(&Engine::explain_get, std::move(key), options);
+  return impl_->await<Explanation>(&Engine::explain_get, std::move(key), options);
 }
 
-Result Client::ping(Timeout timeout) { return impl_->runner().await(&Engine::ping, timeout); }
+Result Client::ping(Timeout timeout) { return impl_->await(&Engine::ping, timeout); }
 
 void Client::get(std::string key, ReadOptions options, Callback done) {
-  impl_->runner().post(&Engine::get, std::move(key), options, std::move(done));
+  impl_->post(std::move(done), &Engine::get, std::move(key), options);
 }
 
 void Client::insert(std::string key, std::string value, WriteOptions options, Callback done) {
-  impl_->runner().post(&Engine::insert, std::move(key), std::move(value), std::move(options),
-                       std::move(done));
+  impl_->post(std::move(done), &Engine::insert, std::move(key), std::move(value),
+              std::move(options));
 }
 
 void Client::put(std::string key, std::string value, WriteOptions options, Callback done) {
-  impl_->runner().post(&Engine::put, std::move(key), std::move(value), std::move(options),
-                       std::move(done));
+  impl_->post(std::move(done), &Engine::put, std::move(key), std::move(value), std::move(options));
 }
 
 void Client::erase(std::string key, WriteOptions options, Callback done) {
-  impl_->runner().post(&Engine::erase, std::move(key), std::move(options), std::move(done));
+  impl_->post(std::move(done), &Engine::erase, std::move(key), std::move(options));
 }
 
 void Client::scan(ScanOptions options, Callback done) {
-  impl_->runner().post(&Engine::scan, std::move(options), std::move(done));
+  impl_->post(std::move(done), &Engine::scan, std::move(options));
 }
 
 void Client::load(std::vector<Row> rows, Timeout timeout, Callback done) {
-  impl_->runner().post(&Engine::load, std::move(rows), timeout, std::move(done));
+  client::sort_for_load(rows);
+  impl_->post(std::move(done), &Engine::load, std::move(rows), timeout);
 }
 
 void Client::explain_get(std::string key, ReadOptions options,
                          std::function<void(Explanation)> done) {
-  impl_->runner().post(&Engine::explain_get, std::move(key), options, std::move(done));
+  impl_->post(std::move(done), &Engine::explain_get, std::move(key), options);
 }
 
 void Client::ping(Timeout timeout, Callback done) {
-  impl_->runner().post(&Engine::ping, timeout, std::move(done));
+  impl_->post(std::move(done), &Engine::ping, timeout);
 }
 
 void Client::run_until(std::chrono::steady_clock::time_point deadline) {
-  impl_->runner().run_for_caller(deadline);
+  if (Runner* runner = impl_->runner()) return runner->run_for_caller(deadline);
+  // No call is in flight. The caller may well loop, and should not spin.
+  std::this_thread::sleep_until(std::min(deadline, std::chrono::steady_clock::now() + 100ms));
 }
 
-ClientCounters Client::counters() const { return impl_->runner().counters(); }
+ClientCounters Client::counters() const {
+  Runner* runner = impl_->runner();
+  return runner != nullptr ? runner->counters() : ClientCounters{};
+}
 
 }  // namespace roamtree

@@ -3,9 +3,12 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
+#include <stdexcept>
 #include <thread>
 
 #include "base/clock.h"
+#include "base/random.h"
 
 namespace roamtree {
 namespace {
@@ -30,19 +33,66 @@ TEST_P(ClientTest, BlockingCallsReturnTheirOwnResults) {
 
 TEST_P(ClientTest, DestructionAnswersEveryCallAlsoThoseThatItsCallbacksStart) {
   int refused = 0;
+  int too_late = 0;
   {
     Client client = make_client(1h);
-    const auto count = [&](const Result& result) {
-      refused += result.outcome == Outcome::kRefused;
-    };
     for (int i = 0; i < 1000; i++) {
-      client.get("key", {}, [&client, count](const Result& result) {
-        count(result);
-        client.erase("key", {}, count);
+      client.get("key", {}, [&](const Result& first) {
+        refused += first.outcome == Outcome::kRefused;
+        client.erase("key", {}, [&](const Result& second) {
+          too_late += second.outcome == Outcome::kBadInput;
+        });
       });
     }
   }
-  EXPECT_EQ(refused, 2000);
+  EXPECT_EQ(refused, 1000);
+  EXPECT_EQ(too_late, 1000);
+}
+
+TEST_P(ClientTest, DestructionEndsACallbackThatRepeatsWhatWasRefused) {
+  int calls = 0;
+  Client::Callback repeat;
+  {
+    Client client = make_client(1h);
+    repeat = [&](const Result& result) {
+      if (++calls < 1000 && result.outcome == Outcome::kRefused) client.get("key", {}, repeat);
+    };
+    client.get("key", {}, repeat);
+  }
+  EXPECT_EQ(calls, 2);
+}
+
+TEST(Client, WithoutAThreadPassesOnAnExceptionFromACallbackAndCarriesOn) {
+  Client client({.cluster = {"127.0.0.1:1"}, .own_thread = false});
+  const auto fail = [](const Result& /*result*/) { throw std::runtime_error("from a callback"); };
+  const auto later = std::chrono::steady_clock::now() + 1h;
+  client.get("", {}, fail);
+  EXPECT_THROW(client.run_until(later), std::runtime_error);
+
+  // A blocking call must return its own result, so the exception waits.
+  client.get("", {}, fail);
+  EXPECT_EQ(client.get("key", {.timeout = 5ms}).outcome, Outcome::kRefused);
+  EXPECT_THROW(client.run_until(later), std::runtime_error);
+}
+
+Duration time_of_this_thread() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// The client's thread keeps the deadlines of all other calls.
+TEST(Client, SortsALoadOnItsCallersThread) {
+  Client client({.cluster = {"127.0.0.1:1"}});
+  std::vector<Row> rows(300'000);
+  Random random(1);
+  for (Row& row : rows) row.key = std::to_string(random.next() >> 32);
+  std::promise<Duration> clients_time;
+  const Duration before = time_of_this_thread();
+  client.load(std::move(rows), 1ms,
+              [&](const Result& /*result*/) { clients_time.set_value(time_of_this_thread()); });
+  const Duration callers_time = time_of_this_thread() - before;
+  EXPECT_LT(clients_time.get_future().get(), callers_time);
 }
 
 TEST(Client, WithoutAThreadRunsCallbacksOnlyWhenItIsDriven) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "base/bound.h"
@@ -175,10 +176,12 @@ std::string Discovery::failure_message() const {
                               : "The cluster has not been created yet; run `roamtree init`.";
   }
   if (std::string refusal = transport_.last_refusal(); !refusal.empty()) return refusal;
+  constexpr size_t kMostNamed = 8;
+  const std::span named = std::span(addresses_).first(std::min(addresses_.size(), kMostNamed));
   return fmt::format(
-      "No server answered at {}; check the address, that the cluster is up, and whether it needs "
+      "No server answered at {}{}; check the address, that the cluster is up, and whether it needs "
       "credentials.",
-      fmt::join(addresses_, ","));
+      fmt::join(named, ","), named.size() < addresses_.size() ? " and others" : "");
 }
 
 }  // namespace roamtree::client

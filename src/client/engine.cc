@@ -8,6 +8,7 @@
 #include "base/probes.h"
 #include "base/work.h"
 #include "client/request_id.h"
+#include "net/fork_gate.h"
 
 namespace roamtree::client {
 namespace {
@@ -46,7 +47,9 @@ Engine::Engine(EngineSettings settings, Network& network, const Clock& clock, Ra
       directory_(transport_),
       discovery_(settings_.options.cluster, clock, random, transport_, directory_),
       walker_(walker_settings(settings_), clock, random, transport_, directory_, this, nullptr),
-      sessions_(random, discovery_) {}
+      sessions_(random, discovery_) {
+  transport_.set_cluster(settings_.cluster_id);
+}
 
 Engine::~Engine() = default;
 
@@ -103,6 +106,16 @@ void Engine::abandon_calls() {
   while (pending_calls_.size() > 0) {
     for (const uint64_t serial : pending_calls_.serials()) give_up(*pending_calls_.find(serial));
   }
+}
+
+void Engine::pass_on_contacts(EngineSettings& successor) const {
+  successor.cluster_id = transport_.cluster();
+  std::vector<std::string>& addresses = successor.options.cluster;
+  const auto add = [&](const std::string& address) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  };
+  for (const pb::Directory::Server& server : directory_.get().servers()) add(server.address());
+  if (!directory_.known()) std::ranges::for_each(settings_.options.cluster, add);
 }
 
 ClientCounters Engine::counters() const {
@@ -624,7 +637,10 @@ void Engine::finish(PendingCall& pending, Outcome outcome, std::string message) 
   leave_window(pending);
   sessions_.close(pending.write);
   pending.call->fill_in_ttl(discovery_);
-  pending_calls_.remove(pending)->finish(outcome, std::move(message));
+  std::unique_ptr<Call> call = pending_calls_.remove(pending);
+  // The callback is the user's code, and so is its destructor.
+  const net::Idle idle;
+  std::exchange(call, nullptr)->finish(outcome, std::move(message));
 }
 
 }  // namespace roamtree::client

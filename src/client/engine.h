@@ -83,6 +83,8 @@ struct EngineSettings {
   bool may_write = true;
   // If not empty, every call ends in kBadInput with this sentence.
   std::string input_error;
+  // If not zero, no other cluster will do.
+  uint64_t cluster_id = 0;
   // How long a first attempt may go unanswered. Far above the p99 of a busy cluster, and short
   // enough that a retry finds a new home within a second of the old one's loss.
   Duration attempt_timeout = 200ms;
@@ -124,6 +126,8 @@ class Engine final : public Process, private walk::Caller {
   PeerId id() const { return transport_.self(); }
   size_t calls_in_flight() const { return pending_calls_.size() + pings_.size(); }
   ClientCounters counters() const;
+  // Tells a successor, such as the engine of a forked child, of the cluster and its known servers.
+  void pass_on_contacts(EngineSettings& successor) const;
 
   void receive(LinkId from, std::string_view packet) override;
   void link_closed(LinkId link, bool ever_connected) override;

@@ -10,11 +10,16 @@
 
 namespace roamtree::client {
 
-// How many forks lie between this process and the first of its ancestors to call this.
+// A number that is higher in a child than in its parent, once the parent has called this.
 inline uint64_t count_forks() {
-  static std::atomic<uint64_t> forks = 0;
-  static const bool is_watching = pthread_atfork(nullptr, nullptr, [] { forks++; }) == 0;
-  if (!is_watching) std::abort();
+  static constinit std::atomic<uint64_t> forks = 0;
+  // Not a guarded static, whose guard a fork could leave locked. Threads that race here each add a
+  // handler, which does no harm.
+  static constinit std::atomic<bool> is_watching = false;
+  if (!is_watching) {
+    if (pthread_atfork(nullptr, nullptr, [] { forks++; }) != 0) std::abort();
+    is_watching = true;
+  }
   return forks.load(std::memory_order_relaxed);
 }
 

@@ -1,6 +1,9 @@
 #include "client/pings.h"
 
+#include <utility>
 #include <vector>
+
+#include "net/fork_gate.h"
 
 namespace roamtree::client {
 
@@ -18,7 +21,8 @@ void Pings::finish_due(Instant now) {
   for (auto ping = waiting_.begin(); ping != end; ping = waiting_.erase(ping)) {
     due.push_back(std::move(ping->second));
   }
-  for (const Client::Callback& done : due) done(result);
+  const net::Idle idle;
+  for (const Client::Callback& done : std::exchange(due, {})) done(result);
 }
 
 Instant Pings::turn() {

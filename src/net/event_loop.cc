@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "net/fork_gate.h"
+
 namespace roamtree::net {
 
 EventLoop::EventLoop(const LoopSettings& settings)
@@ -22,6 +24,7 @@ void EventLoop::stop() {
 }
 
 void EventLoop::run_until(Process& process, Instant deadline) {
+  const Busy busy;
   if (has_posted()) turns_.cut_pause_short(clock_.now());
   do {
     const bool has_work = pause(deadline) && wait(deadline);

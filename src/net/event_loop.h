@@ -31,6 +31,8 @@ class EventLoop final : private Turns::Inputs {
 
   explicit EventLoop(const LoopSettings& settings = {});
 
+  // See Poller::is_open.
+  bool can_run() const { return poller_.is_open(); }
   const Clock& clock() const { return clock_; }
   TcpNetwork& network() { return network_; }
 

@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "base/check.h"
+#include "net/fork_gate.h"
 
 namespace roamtree::net {
 namespace {
@@ -27,7 +28,7 @@ Poller::Poller()
       events_(kMaxEvents) {
   // Every write to the eventfd is a new edge, so it never needs to be read.
   epoll_event interest{.events = EPOLLIN | EPOLLET, .data = {.u64 = kWakeTag}};
-  RT_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wake_event_.get(), &interest) == 0);
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wake_event_.get(), &interest) != 0) epoll_ = {};
 }
 
 bool Poller::watch(const Descriptor& socket, uint64_t tag) {
@@ -36,6 +37,8 @@ bool Poller::watch(const Descriptor& socket, uint64_t tag) {
 }
 
 std::span<const epoll_event> Poller::wait(Duration timeout) {
+  RT_CHECK(is_open());
+  const Idle idle;
   const timespec limit = to_timespec(timeout);
   int count = epoll_pwait2(epoll_.get(), events_.data(), kMaxEvents, &limit, nullptr);
   if (count < 0 && errno != EINTR) {
@@ -50,6 +53,7 @@ std::span<const epoll_event> Poller::wait(Duration timeout) {
 void Poller::wake() { eventfd_write(wake_event_.get(), 1); }
 
 void sleep_for(Duration duration) {
+  const Idle idle;
   const timespec length = to_timespec(duration);
   if (duration > 0ns) nanosleep(&length, nullptr);
 }

@@ -21,6 +21,8 @@ class Poller {
   static constexpr uint64_t kWakeTag = 0;
 
   Poller();
+  // False if the process had no descriptors to spare. Nothing can then be waited for.
+  bool is_open() const { return static_cast<bool>(epoll_); }
 
   // Until the socket is closed, its events carry `tag`. False if the kernel has no room.
   bool watch(const Descriptor& socket, uint64_t tag);

@@ -19,8 +19,9 @@ class Resolver {
   explicit Resolver(Answer answer);
   ~Resolver();
 
-  // If this address is being looked up already, that answer serves for both.
-  void look_up(const Address& address);
+  // If this address is being looked up already, that answer serves for both. Returns false, and
+  // gives no answer, if no thread can be started.
+  bool look_up(const Address& address);
 
  private:
   struct Shared;

@@ -54,8 +54,10 @@ LinkId TcpNetwork::dial(const std::string& address) {
     failed_.push_back(link);
   } else if (const std::optional<Endpoint> endpoint = Endpoint::from_number(*parsed)) {
     connect(link, endpoint);
-  } else {
-    resolver_.look_up(*parsed);
+  } else if (!resolver_.look_up(*parsed)) {
+    last_refusal_ = fmt::format(
+        "No thread could be started to look up {}; raise the limit on threads.", parsed->host);
+    failed_.push_back(link);
   }
   return link;
 }
@@ -211,6 +213,9 @@ LinkId TcpNetwork::add_link(std::string peer) {
 
 void TcpNetwork::connect(LinkId link, const std::optional<Endpoint>& endpoint) {
   Descriptor socket = endpoint ? begin_connect(*endpoint, settings_.silence_timeout) : Descriptor();
+  if (endpoint && !socket && (errno == EMFILE || errno == ENFILE)) {
+    last_refusal_ = "This process has no file descriptor left to connect with; raise ulimit -n.";
+  }
   if (settings_.spares_descriptors && !can_be_spared(socket, Use::kUpkeep)) socket = {};
   if (socket && poller_.watch(socket, static_cast<uint64_t>(link))) {
     find(link)->link.attach_dialled(std::move(socket), settings_.tls.get());

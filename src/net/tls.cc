@@ -5,9 +5,12 @@
 #include <openssl/ssl.h>
 
 #include <array>
+#include <atomic>
+#include <cstdlib>
 
 #include "base/check.h"
 #include "net/credentials.h"
+#include "net/fork_gate.h"
 
 namespace roamtree::net {
 namespace {
@@ -19,6 +22,24 @@ constexpr long kMostCertificateBytes = 16 << 10;
 constexpr uint32_t kWritesPerKey = 1 << 16;
 // What an idle link may keep, so that ordinary packets cost no allocation.
 constexpr size_t kKeptBytes = 8 << 10;
+
+// OpenSSL frees its state when the program exits, while clients' threads may still be running. Just
+// before that this is set, between their turns, and from then on nothing here calls OpenSSL.
+constinit std::atomic<bool> is_exiting = false;
+constexpr const char* kExiting = "this program is exiting, and OpenSSL has shut down";
+
+// Call this once OpenSSL has been used, since exit handlers run in the reverse order of their
+// registration.
+void watch_for_exit() {
+  static constinit std::atomic<bool> is_watching = false;
+  if (!is_watching.exchange(true)) std::atexit([] { run_alone([] { is_exiting = true; }); });
+}
+
+template <typename Object, void (*kFree)(Object*)>
+void free_unless_exiting(Object* object) {
+  const Busy busy;
+  if (!is_exiting) kFree(object);
+}
 
 // Called for each certificate of a chain, the holder's last.
 int check_role(int is_trusted, X509_STORE_CTX* chain) {
@@ -58,9 +79,16 @@ std::string explain_failure(const SSL& ssl) {
 
 }  // namespace
 
-TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+void release_tls_of_thread() {
+  const Busy busy;
+  if (!is_exiting) OPENSSL_thread_stop();
+}
+
+TlsContext::TlsContext()
+    : context_(SSL_CTX_new(TLS_method()), free_unless_exiting<SSL_CTX, SSL_CTX_free>) {
   SSL_CTX* context = context_.get();
   RT_CHECK(context != nullptr);
+  watch_for_exit();
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, check_role);
@@ -74,6 +102,8 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
 
 std::variant<std::shared_ptr<const TlsContext>, std::string> TlsContext::load(
     const std::filesystem::path& credentials, Role needed) {
+  const Busy busy;
+  if (is_exiting) return fmt::format("The credentials cannot be loaded, because {}.", kExiting);
   const std::shared_ptr<TlsContext> loaded(new TlsContext);
   if (auto problem = load_credentials(*loaded->context_, credentials)) return *problem;
   loaded->role_ = role_of(*SSL_CTX_get0_certificate(loaded->context_.get())).value();
@@ -108,7 +138,9 @@ const BIO_METHOD* TlsSession::method() {
 }
 
 TlsSession::TlsSession(const TlsContext& context, Side side)
-    : ssl_(SSL_new(context.context_.get()), SSL_free) {
+    : ssl_(is_exiting ? nullptr : SSL_new(context.context_.get()),
+           free_unless_exiting<SSL, SSL_free>) {
+  if (ssl_ == nullptr && fails_for_exit()) return;
   BIO* bio = BIO_new(method());
   RT_CHECK(ssl_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
@@ -124,6 +156,7 @@ TlsSession::TlsSession(const TlsContext& context, Side side)
 
 std::string_view TlsSession::decrypt(std::string_view input, std::span<char> buffer) {
   RT_CHECK(buffer.size() >= input.size() + kRecordBytes);
+  if (fails_for_exit()) return {};
   input_ = input;
   if (!principal_ && fault_.empty()) shake_hands();
   size_t filled = 0;
@@ -142,6 +175,7 @@ std::string_view TlsSession::decrypt(std::string_view input, std::span<char> buf
 }
 
 bool TlsSession::encrypt(std::string_view bytes) {
+  if (fails_for_exit()) return false;
   if (++writes_with_key_ % kWritesPerKey == 0) {
     SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   }
@@ -154,6 +188,12 @@ bool TlsSession::encrypt(std::string_view bytes) {
 void TlsSession::consume_output(size_t bytes) {
   output_.erase(0, bytes);
   if (output_.empty() && output_.capacity() > kKeptBytes) output_.shrink_to_fit();
+}
+
+bool TlsSession::fails_for_exit() {
+  if (!is_exiting) return false;
+  fault_ = kExiting;
+  return true;
 }
 
 void TlsSession::shake_hands() {

@@ -21,6 +21,10 @@
 
 namespace roamtree::net {
 
+// Call this last in a thread that has used TLS. Otherwise OpenSSL frees the thread's state as it
+// ends, under a lock that no fork or exit waits for (fork_gate.h).
+void release_tls_of_thread();
+
 class TlsContext {
  public:
   // Loads credentials that have at least the role `needed`. On failure, returns a sentence that
@@ -68,6 +72,7 @@ class TlsSession {
 
  private:
   static const BIO_METHOD* method();
+  bool fails_for_exit();
   void shake_hands();
   void note_failure(int result);
 
