@@ -1,0 +1,36 @@
+# L12: a cloned client got another key's value
+
+**Status: fixed.** Whatever names a request now depends on entropy that is drawn after its call began. So copies of a client name their requests differently,
+whenever the copy was made and whatever their clocks say.
+
+## How it showed
+
+Two copies of a client resumed with their clocks where they had stopped, as virtual machines from one snapshot may. In 12 of 20 pairs a lookup returned the other's value.
+
+## Cause
+
+The copies shared a peer ID and numbered their calls alike, and a reply names only the call's number. [Only a long sleep](copied-clients.md) made a copy draw a new ID.
+
+Two siblings showed in the new tests. Copies that inserted the same seat with the same value, in the same millisecond, were both told "done". And one copy could get no replies at all.
+
+## Fix
+
+A hash of the request would not do, since two copies may make the same request at different times. `Engine::draw_names` draws once in each turn that begins a call, from the kernel and from the clock's last digits. The draw goes into:
+
+- the call's number, which has 35 bits of it;
+- the numbers of fetches and version checks;
+- the session's next sequence number, which skips up to 2²⁰, a new session's ID, and a request ID that the library makes.
+
+A server now answers a client on the link where it last spoke. A copy that gets a reply which cannot be its own draws a new peer ID, and the two are apart from then on.
+
+A call that was already in flight when the copy was made is one call, which both copies share. Either may get its answer.
+
+## Cost
+
+One system call in each turn that begins a call. A call's number takes 9 bytes where it took about 5, in the request and in the reply. A write's two sequence numbers take up to about 4 bytes more each, on the wire and in the log.
+No format changed. With an older server the answers are right too, but one copy may go unanswered.
+
+## Tests
+
+`ClonedClient.GetsItsOwnAnswersThoughNoTimeHasPassed` failed for 6 of its 10 seeds without the fix. `ClonedClient.DoesNotWinTheSeatThatItsCopyWonWithTheVerySameWrite` failed too. Their copies draw the same entropy until they are
+connected, so entropy that is drawn only at the start does not pass them.

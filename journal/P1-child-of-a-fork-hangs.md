@@ -1,0 +1,27 @@
+# P1: with TLS or host names, a child that was forked while the client connected hung for ever
+
+**Status: fixed.** A fork now waits until no thread of the library is in a turn, or in the lookup of a name.
+
+## How it showed
+
+A program made a client and forked eight workers, as a pre-forking web server does. Some hung in their first call, past any deadline. With host names, some were refused for ever.
+
+## Cause
+
+The client's threads went on through the fork. A lock that one of them held stayed held in the child: OpenSSL's, the C library's resolver's, or the guard of a function's static.
+
+## Fix
+
+[`net/fork_gate.h`](../src/net/fork_gate.h). A thread counts as busy for its whole turn, and while it makes or destroys a client. It is not busy while it waits or runs a callback, so a callback may fork, or
+wait for a thread that does. OpenSSL and the resolver also take their locks when a thread ends, so that work is done earlier, while it still counts.
+
+## Cost
+
+A fork waits for the turns in progress, and for up to 2 s for a lookup. Other threads run on during that second wait. A lookup that takes longer is
+taken to be waiting for a name server, with no lock held. If it does take the lock at that very instant, the child cannot look up names, and its calls are refused at their deadlines.
+Each turn and each callback costs a few atomic operations.
+
+## Tests
+
+`test_workers_are_forked_while_a_tls_client_connects` and `test_workers_are_forked_while_a_client_looks_up_names`, in
+[`test_host_program.py`](../tests/test_host_program.py), both failed without the fix. They use Python, which is built on the C and C++ libraries. `ForkGate` tests the gate alone.
