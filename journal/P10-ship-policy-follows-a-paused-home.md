@@ -18,3 +18,5 @@ corrected, and a paused process closes none.
 ## Tests
 
 `ShipPolicy.LeavesAPausedHomeWhoseGroupTheRootsHomeIsNotIn` allows 2 s. Without the fix the lookup took 6.4 s.
+
+On seven real servers, the lookup that was refused is now answered.

@@ -35,3 +35,5 @@ A call that fails at its deadline may cause one version check of a top leaf; cal
 | `StaleRoute.ToAGroupThatIsDownIsLeftByCallsWithShortTimeouts` | No call of 100 succeeded |
 | `Doubt.ARefusalForOverloadDoesNotExplainALaterSilence` | No route was fetched |
 | `ShortTimeout.DoesNotTurnAClientFromAHealthyHome` | It passed. It guards against a fix that blames too soon |
+
+On real processes, with a home paused, a client with a timeout of 150 ms now had 356 of 357 pairs of calls succeed.

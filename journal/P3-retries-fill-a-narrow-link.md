@@ -42,3 +42,5 @@ Without the fix means here with both signs switched off.
 | `NarrowLink.NorDoesALoad` | Unknown, after sending 1.7 MB for 0.5 MB |
 | `NarrowLink.RecoversFromAStallOfItsClient` | Six seconds after the stall, no call of 200 was quick |
 | `NarrowLink.DoesNotHideTheLossOfAHome` | It passed. It guards the fail-over |
+
+On real links, the stalled client was back at a median of 1 ms within five seconds, with no refusal and no retry. Over 2 Mbit/s the backup and the scan each took 15 s, and the scan received 3.5 MB for its 3 MB.

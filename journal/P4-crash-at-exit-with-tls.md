@@ -23,3 +23,5 @@ used to run on a freed OpenSSL.
 ## Tests
 
 `test_a_program_exits_while_its_tls_client_connects` exits 100 times, at delays of up to 5 ms, with and without the program's own use of OpenSSL. Both cases failed without the fix.
+
+In the original reproduction, none of 400 C programs now dies.

@@ -21,3 +21,5 @@ With no thread to run it on, the callback of such a call runs on the caller's th
 ## Tests
 
 `test_a_call_at_a_limit_is_refused_and_a_later_one_succeeds`, in four cases, and `test_a_name_that_no_thread_can_look_up_refuses_the_call`. All five failed without the fix.
+
+In the original reproduction, none of the four programs is aborted now.

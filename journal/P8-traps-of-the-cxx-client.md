@@ -21,7 +21,7 @@ The form of `load` that takes a callback returns only when the rows are sorted.
 ## Tests
 
 `ClientTest.DestructionEndsACallbackThatRepeatsWhatWasRefused`, `Client.WithoutAThreadPassesOnAnExceptionFromACallbackAndCarriesOn` and `Client.SortsALoadOnItsCallersThread`, which compares the two threads' CPU times.
-Each failed without the fix, the second by an abort.
+Each failed without the fix, the second by an abort. In the original reproduction the first two now end normally, and the lookup beside 8 million rows ended after 0.5 s on a busy machine.
 
 ## Replaced tests
 

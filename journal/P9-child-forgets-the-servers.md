@@ -21,3 +21,5 @@ Like its parent, a child now refuses a cluster that was created afresh at the sa
 ## Tests
 
 `test_a_child_knows_the_servers_that_its_parent_knew` kills the one server that the client was given. It failed without the fix.
+
+In the original reproduction, which drains all three first servers, the child is now answered.
