@@ -7,6 +7,27 @@
 #include "base/probes.h"
 
 namespace roamtree::home {
+namespace {
+
+// A member that has lost its leader asks the others for their votes more often than this.
+constexpr Duration kLongestMemberSilence = 1s;
+
+// For a member that does not hear its leader: another member that may, or kNobody.
+PeerId member_in_touch(const replica::Replica& replica, GroupId group,
+                       const routing::Directory& directory, const net::Transport& transport) {
+  PeerId best = kNobody;
+  Duration least_silence = kLongestMemberSilence;
+  for (const PeerId member : directory.members_of(group)) {
+    if (member == transport.self() || member == replica.leader() || transport.is_down(member))
+      continue;
+    if (transport.silence_of(member) >= least_silence) continue;
+    best = member;
+    least_silence = transport.silence_of(member);
+  }
+  return best;
+}
+
+}  // namespace
 
 Homes::Homes(const Settings& settings, const walk::WalkerSettings& walker_settings,
              const Clock& clock, Random& random, net::Transport& transport,
@@ -74,6 +95,12 @@ bool Homes::take(pb::Continuation& continuation) {
     }
     home->take(continuation);
   } else if (awaits_leader(group)) {
+    // Under this policy the caller cannot try another member itself: all its attempts come here.
+    const replica::Replica* top = replicas_.find(kTopGroup);
+    if (walk::policy_of(continuation) == Policy::kShip && top != nullptr && top->leads() &&
+        member_in_touch(*replicas_.find(group), group, directory_, transport_) != kNobody) {
+      return false;
+    }
     RT_REACHED("home: a continuation waited for an election");
     continuation.set_detoured(true);
     election_queue_.add(continuation);
@@ -98,7 +125,11 @@ void Homes::explain_refusal(const pb::Continuation& continuation, pb::Reply& rep
   outages_.explain(continuation, reply);
 }
 
-PeerId Homes::leader_of(GroupId group) { return move_channel_.leader_of(group); }
+PeerId Homes::leader_of(GroupId group) {
+  if (!awaits_leader(group)) return move_channel_.leader_of(group);
+  const PeerId member = member_in_touch(*replicas_.find(group), group, directory_, transport_);
+  return member != kNobody ? member : move_channel_.leader_of(group);
+}
 
 Home* Homes::update_home(replica::Replica& replica) {
   GroupStateMachine& machine = GroupStateMachine::of(replica);

@@ -1,5 +1,4 @@
 // A client that reaches every server should be served whichever one link between servers is cut.
-#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -28,11 +27,8 @@ bool is_served_beside_a_cut_link(Policy policy) {
 
 TEST(CutBehindTheTop, LeavesNoPolicyUnserved) {
   for (const Policy policy : walk::kPolicies) {
-    if (policy != Policy::kShip) {
-      EXPECT_TRUE(is_served_beside_a_cut_link(policy)) << name_of(policy);
-    }
+    EXPECT_TRUE(is_served_beside_a_cut_link(policy)) << name_of(policy);
   }
-  EXPECT_KNOWN_ISSUE("H24", is_served_beside_a_cut_link(Policy::kShip));
 }
 
 }  // namespace
