@@ -390,7 +390,6 @@ void Engine::deliver(pb::Reply& reply) {
     const PendingCall::Destination& to = orphan->second.to;
     note_reply(to, to.at, reply);
     windows_.leave({to.group, to.is_write});
-    if (reply.status() == pb::Reply::UNAVAILABLE) directory_.pass_over(to.group, to.server);
     orphans_.erase(orphan);
     return;
   }
