@@ -1,6 +1,6 @@
 # H24: one cut link between servers leaves a client with the `ship` policy unserved
 
-**Status: open.** No fix has been tried yet.
+**Status: fixed.** When the leader of group 0 cannot hear a group's leader, it passes such a call to another member of that group.
 
 ## How it showed
 
@@ -12,10 +12,15 @@ That client always had the `ship` policy. With `route` in its place, 100 seeds o
 By reading: such a client keeps no routes, so every call goes to the leader of group 0, which passes it to the home. If the cut is between those two, that server refuses or the call is lost.
 The client turns to another member of group 0, which passes the call to the same leader.
 
+## Fix
+
+If that server is a member of the key's group, it used to keep the call until it had a leader. It now passes it to another member that it has heard from within a second (`Homes::take`), and keeps it only if there is none.
+If it is not a member, [it probes the silent leader and turns to the others](slow-fail-over-of-an-unknown-home.md).
+
+## Cost
+
+One more hop for such calls while the cut lasts, or during an election. No format changed.
+
 ## Tests
 
-`CutBehindTheTop.LeavesNoPolicyUnserved` is expected to fail for `ship`, and passes for every other policy. Until it is fixed, the simulator's two kinds of run with a lasting cut give such clients `route`.
-
-## Known issue
-
-A client with the `ship` policy is refused the keys of any home whose link to the leader of group 0 is cut, for as long as the cut lasts. No data is lost, and the default policy is not affected. Mend the link, or use another policy.
+`CutBehindTheTop.LeavesNoPolicyUnserved` was expected to fail for `ship`, and now passes for every policy. The simulator's two kinds of run with a lasting cut have that policy again; 60 seeds of each passed.
