@@ -53,4 +53,15 @@ inline constexpr FeatureLevel kMirrors{2};
 // A group whose time has gone ahead since it agreed to a move refuses the slice, if that has holds.
 inline constexpr FeatureLevel kTimeLimitOnAdoption{3};
 
+// A purge stops once it has written enough bytes, and a load rewrites a leaf once for many rows,
+// however long that leaf's own rows are when spelled out.
+inline constexpr FeatureLevel kBoundedEdits{3};
+
+// Part of a group's room for sessions is kept for those that it knows already, and a session is
+// charged for all the records that a write would leave it with.
+inline constexpr FeatureLevel kSessionReserve{3};
+
+// The top branch drops a leaf whose only row repeats the route before it.
+inline constexpr FeatureLevel kTopDropsBoundaries{3};
+
 }  // namespace roamtree

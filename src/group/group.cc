@@ -72,7 +72,7 @@ template <typename Run>
 bool Group::transact(uint64_t time_ms, tree::Changes& changes, Run run) {
   const uint64_t time_before = time_.advance(time_ms);
   tree::Edit edit(nodes_, counters_,
-                  has_begun() ? config_.node_bytes() : tree::kDefaultNodeLimitBytes);
+                  has_begun() ? config_.node_bytes() : tree::kDefaultNodeLimitBytes, level_);
   changed_rows_.clear();
   if (lists_changed_rows_) edit.list_changes_in(&changed_rows_);
   if (!run(edit)) {
@@ -357,6 +357,8 @@ bool Group::expire(const pb::Command::Expire& expire, tree::Edit& edit) {
   // owned branches as they were.
   std::map<std::string_view, tree::Branch> branches;
   for (const pb::Command::Expire::Leaf& leaf : expire.leaves()) {
+    // The home will find the other leaves again.
+    if (edit.has_erased_enough()) break;
     const OwnedBranch* owned = owned_branches_.find(Position{leaf.low()});
     if (owned == nullptr || owned->sealed_for) {
       RT_REACHED("expiry: an erasure landed after a seal");

@@ -21,16 +21,21 @@ uint64_t expiry_of(const LoggedWrite& write, uint64_t now_ms) {
 
 // Loaded rows that have already expired are erased at once, so that restoring a backup revives
 // none.
-bool load(std::string_view packed, uint64_t now_ms, tree::Edit& edit, tree::Branch& branch) {
-  if (!edit.put_sorted(branch, packed)) return false;
+bool load(std::string_view packed, uint64_t now_ms, tree::Edit& edit, tree::Branch& branch,
+          pb::WriteResult& result) {
+  const std::optional<std::string> end = edit.put_some_sorted(branch, packed);
+  if (!end) return false;
+  result.set_done(true);
+  result.set_value(*end);
+  const KeyRange stored{branch.range.low, *end};
   for (tree::RowReader rows(packed); edit.lists_changes();) {
     const std::optional<tree::Row> row = rows.next();
-    if (!row || !branch.range.contains(row->key)) break;
+    if (!row || !stored.contains(row->key)) break;
     edit.note({ChangeKind::kPut, *row});
   }
   for (tree::RowReader rows(packed); branch.summary.has_expired_rows(now_ms);) {
     const std::optional<tree::Row> row = rows.next();
-    if (!row || !branch.range.contains(row->key)) break;
+    if (!row || !stored.contains(row->key)) break;
     if (!tree::has_expired(row->expiry, now_ms)) continue;
     if (!edit.erase_expired_in_leaf(branch, row->key, "", now_ms)) return false;
   }
@@ -46,9 +51,7 @@ bool returns_value(const LoggedWrite& write, const std::optional<tree::Row>& row
 bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level, tree::Edit& edit,
              Target& target, pb::WriteResult& result) {
   if (write.kind == pb::Write::LOAD) {
-    result.set_done(true);
-    result.set_value(target.branch.range.high);
-    return load(write.value, now_ms, edit, target.changed.emplace(target.branch));
+    return load(write.value, now_ms, edit, target.changed.emplace(target.branch), result);
   }
 
   tree::Splice change{.index = target.leaf.lower_bound(write.key)};

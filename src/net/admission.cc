@@ -11,11 +11,11 @@ constexpr size_t kOperationsPerClockReading = 32;
 
 }  // namespace
 
-bool OperationAdmission::try_admit() {
+bool OperationAdmission::try_admit(bool is_costly) {
   if (admitted_ == 0) {
     admit_until_ = clock_.now() + max_time_;
     out_of_time_ = false;
-  } else if (admitted_ % kOperationsPerClockReading == 0 && !out_of_time_) {
+  } else if ((is_costly || admitted_ % kOperationsPerClockReading == 0) && !out_of_time_) {
     out_of_time_ = RT_REACHED_IF("bound: time for admitting operations in a turn",
                                  clock_.now() >= admit_until_);
   }

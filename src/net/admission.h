@@ -21,8 +21,9 @@ class OperationAdmission {
   OperationAdmission(const Clock& clock, size_t max_operations, Duration max_time)
       : clock_(clock), max_operations_(max_operations), max_time_(max_time) {}
 
-  // Counts one operation, or returns false if this turn has no room for it.
-  bool try_admit();
+  // Counts one operation, or returns false if this turn has no room for it. The clock is read
+  // before each costly one, and otherwise only now and then.
+  bool try_admit(bool is_costly = false);
   void end_turn() { admitted_ = 0; }
 
  private:

@@ -79,10 +79,11 @@ void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogge
   note_work(continuation.has_check() ? Work::kCheckMessage : Work::kContinuationIn);
   walk::Walker& walker = homes_.walker();
   continuation.add_path(raw(sender));
-  if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);
-  if (backlogged || !operation_admission_.try_admit()) {
+  // Admission comes first, because even to check a load takes long.
+  if (backlogged || !operation_admission_.try_admit(/*is_costly=*/walk::is_load(continuation))) {
     return walker.refuse(continuation, pb::Reply::OVERLOADED);
   }
+  if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);
   if (!is_counted_on_arrival(continuation)) return walker.arrive(continuation);
   const flow::Timing timing(transport_.meter(),
                             continuation.has_write() ? flow::Work::kWrite : flow::Work::kLeaf);

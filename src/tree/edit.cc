@@ -15,6 +15,10 @@ namespace {
 const Bound kSettledLeaves{"leaves left unpacked at the right edge", 24, /*least=*/1};
 // Bounds the memory that put_sorted uses for decoded rows, however well their keys were compressed.
 const Bound kMaxDraftBytes{"bytes in the draft of a load", 256 << 10, /*least=*/64};
+// Each takes some milliseconds. Erasures get less, since they need their leaves' siblings and so
+// are begun again more often, and since nothing has to be sent again for the rest.
+const Bound kMaxLoadWorkBytes{"bytes written for a load", 16 << 20, /*least=*/1};
+const Bound kMaxErasureWorkBytes{"bytes written for an erasure", 4 << 20, /*least=*/1};
 // Bounds the loads that one failed erase_expired starts.
 const Bound kMaxExpiredLeavesAsked{"expired leaves asked for at once", 256, /*least=*/1};
 
@@ -56,17 +60,21 @@ class Input {
 };
 
 // Drafts the leaf's rows together with the input's rows for that leaf. Where both have a key, the
-// input wins.
-void interleave(const Node& leaf, Input& input, Draft& draft) {
+// input wins. Older programs count the leaf's own rows towards the bound, and so may add only one
+// row each time that they rewrite the leaf.
+void interleave(const Node& leaf, Input& input, bool counts_own_rows, Draft& draft) {
   size_t next = 0;
+  size_t input_bytes = 0;
   while (input.has_row_below(leaf.high()) &&
-         !kMaxDraftBytes.is_reached_by(draft.encoded_size(0, draft.count()))) {
+         !kMaxDraftBytes.is_reached_by(counts_own_rows ? draft.encoded_size(0, draft.count())
+                                                       : input_bytes)) {
     if (next < leaf.count()) {
       const size_t place = leaf.lower_bound(input.row().key);
       draft.add(leaf, next, place);
       next = leaf.key_is(place, input.row().key) ? place + 1 : place;
     }
     draft.add(input.row());
+    input_bytes += draft.encoded_size(draft.count() - 1, draft.count());
     input.advance();
   }
   draft.add(leaf, next, leaf.count());
@@ -177,6 +185,7 @@ Branch Edit::create(KeyRange range) {
 }
 
 bool Edit::put(Branch& branch, const Row& row) {
+  nodes_.release_replaced();
   Path path;
   const Node* leaf = descend(nodes_, branch, {row.key}, 0, &path);
   if (leaf == nullptr) return false;
@@ -193,6 +202,7 @@ bool Edit::put(Branch& branch, const Row& row) {
 }
 
 bool Edit::erase(Branch& branch, std::string_view key) {
+  nodes_.release_replaced();
   Path path;
   const Node* leaf = descend(nodes_, branch, {key}, 0, &path);
   if (leaf == nullptr) return false;
@@ -219,18 +229,32 @@ bool Edit::change_in_place(const Branch& branch, const Node& leaf, const Splice&
 }
 
 bool Edit::put_sorted(Branch& branch, std::string_view packed) {
+  return put_sorted(branch, packed, /*may_stop=*/false).has_value();
+}
+
+std::optional<std::string> Edit::put_some_sorted(Branch& branch, std::string_view packed) {
+  return put_sorted(branch, packed, /*may_stop=*/is_bounded_);
+}
+
+std::optional<std::string> Edit::put_sorted(Branch& branch, std::string_view packed,
+                                            bool may_stop) {
+  const size_t work_before = nodes_.work_bytes();
   Input input(packed);
   if (!branch.range.low.empty()) input.skip_below(branch.range.low);
   for (Path path; input.has_row_below(branch.range.high);) {
+    if (may_stop && kMaxLoadWorkBytes.is_reached_by(nodes_.work_bytes() - work_before)) {
+      return std::string(input.row().key);
+    }
+    nodes_.release_replaced();
     const Node* leaf = descend(nodes_, branch, {input.row().key}, 0, &path);
     if (leaf == nullptr) {
       ask_for_leaves(nodes_, branch, input);
-      return false;
+      return std::nullopt;
     }
     const bool appends =
         leaf->right() == kNoNode && leaf->lower_bound(input.row().key) == leaf->count();
     Draft draft;
-    interleave(*leaf, input, draft);
+    interleave(*leaf, input, /*counts_own_rows=*/!is_bounded_, draft);
     // A few rows scattered among old ones say nothing of where the next will land. A long run is
     // part of a bulk load.
     const bool loads = appends || draft.count() >= 2 * leaf->count();
@@ -238,7 +262,11 @@ bool Edit::put_sorted(Branch& branch, std::string_view packed) {
             write_nodes(nodes_, Frame::of(*leaf), draft, loads ? Fill::kTight : Fill::kEven));
     row_change_ += static_cast<int64_t>(draft.count() - leaf->count());
   }
-  return true;
+  return branch.range.high;
+}
+
+bool Edit::has_erased_enough() const {
+  return is_bounded_ && kMaxErasureWorkBytes.is_reached_by(nodes_.work_bytes());
 }
 
 std::optional<size_t> Edit::erase_expired(Branch& branch, uint64_t now_ms, size_t limit) {
@@ -249,7 +277,9 @@ std::optional<size_t> Edit::erase_expired(Branch& branch, uint64_t now_ms, size_
     ask_for_expired(nodes_, branch.root, now_ms, with_siblings, leaves_wanted);
     return std::nullopt;
   };
-  for (Path path; erased < limit && branch.summary.has_expired_rows(now_ms);) {
+  for (Path path;
+       erased < limit && branch.summary.has_expired_rows(now_ms) && !has_erased_enough();) {
+    nodes_.release_replaced();
     if (!descend_to_expired(nodes_, branch, now_ms, path))
       return ask_ahead(/*with_siblings=*/false);
     const Node& leaf = *path.back();
@@ -266,6 +296,7 @@ std::optional<size_t> Edit::erase_expired(Branch& branch, uint64_t now_ms, size_
 
 bool Edit::erase_expired_in_leaf(Branch& branch, std::string_view low, std::string_view high,
                                  uint64_t now_ms) {
+  nodes_.release_replaced();
   Path path;
   const Node* leaf = descend(nodes_, branch, {low}, 0, &path);
   if (leaf == nullptr) return false;

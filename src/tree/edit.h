@@ -5,15 +5,22 @@
 // passed to it (so pass copies), and start again when the nodes have loaded. An edit that succeeds
 // has the same outcome, byte for byte, whatever was in memory.
 //
+// An entry of the log is applied as one edit, by every replica and again at every start. So an edit
+// keeps only the latest version of each node, and the operations that could touch any number of
+// nodes stop once they have written enough bytes. Rows are no measure of that, since with long keys
+// one row costs a dozen large nodes.
+//
 // Every node that changes takes a fresh version. A fence made by splitting or evening out leaves is
 // the key of the row to its right; only `cut` makes others.
 #pragma once
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <utility>
 
+#include "base/features.h"
 #include "tree/branch.h"
 #include "tree/changes.h"
 #include "tree/row_changes.h"
@@ -30,12 +37,14 @@ struct Pieces {
 
 class Edit final : public NodeSource {
  public:
-  // Replicas must agree on `node_limit`, the size in bytes beyond which a node splits.
-  Edit(NodeSource& source, Counters counters, size_t node_limit = kDefaultNodeLimitBytes)
-      : nodes_(source, counters, node_limit) {}
+  // Replicas must agree on `node_limit`, the size in bytes beyond which a node splits, and on
+  // `level`.
+  Edit(NodeSource& source, Counters counters, size_t node_limit = kDefaultNodeLimitBytes,
+       FeatureLevel level = kNewestFeatureLevel)
+      : nodes_(source, counters, node_limit), is_bounded_(level >= kBoundedEdits) {}
 
-  // Reads a node as this edit has left it. The pointer stays valid through later operations of the
-  // same edit.
+  // Reads a node as this edit has left it. The pointer is valid until an operation that changes the
+  // node has ended.
   const Node* get(NodeId id) override { return nodes_.get(id); }
 
   // A branch with no rows.
@@ -52,11 +61,17 @@ class Edit final : public NodeSource {
   [[nodiscard]] bool change_in_place(const Branch& branch, const Node& leaf, const Splice& change);
   // Puts those of the packed rows that are in the branch. They must have passed count_sorted_rows.
   [[nodiscard]] bool put_sorted(Branch& branch, std::string_view packed);
-  // Erases the first `limit` rows whose expiry is at or before `now_ms`, and returns how many.
+  // The same, but stops early if the rows are scattered over very many leaves. It puts at least
+  // one. Returns the key of the first row that was left out, or else the branch's high end.
+  [[nodiscard]] std::optional<std::string> put_some_sorted(Branch& branch, std::string_view packed);
+  // Erases the first `limit` rows whose expiry is at or before `now_ms`, and returns how many. It
+  // stops early if `has_erased_enough`.
   [[nodiscard]] std::optional<size_t> erase_expired(Branch& branch, uint64_t now_ms, size_t limit);
   // The same for the keys in [low, high), as far as the leaf that holds `low` goes.
   [[nodiscard]] bool erase_expired_in_leaf(Branch& branch, std::string_view low,
                                            std::string_view high, uint64_t now_ms);
+  // Whether so much has been written that further erasures should be left to another edit.
+  bool has_erased_enough() const;
 
   // Each of the following operations uses up the branches that it is given.
   //
@@ -87,7 +102,10 @@ class Edit final : public NodeSource {
   Changes finish() const;
 
  private:
+  std::optional<std::string> put_sorted(Branch& branch, std::string_view packed, bool may_stop);
+
   Workspace nodes_;
+  const bool is_bounded_;
   std::optional<LeafChange> in_place_;
   int64_t row_change_ = 0;
   std::string* change_list_ = nullptr;

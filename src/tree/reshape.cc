@@ -26,6 +26,7 @@ std::optional<size_t> merge_with_sibling(Workspace& nodes, Branch& branch, Ances
 }  // namespace
 
 Siblings write_nodes(Workspace& nodes, const Frame& frame, const Draft& draft, Fill fill) {
+  nodes.note_draft(draft.encoded_size(0, draft.count()));
   Siblings written;
   NodeId id = frame.id;
   size_t begin = 0;

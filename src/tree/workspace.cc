@@ -15,22 +15,28 @@ Workspace::Workspace(NodeSource& source, Counters counters, size_t node_limit)
 const Node* Workspace::get(NodeId id) {
   const auto found = changed_.find(id);
   if (found == changed_.end()) return source_.get(id);
-  RT_CHECK(found->second != nullptr);
-  return found->second;
+  RT_CHECK(found->second.get() != nullptr);
+  return found->second.get();
 }
 
 const Node* Workspace::write(NodeRef node) {
-  const Node* written = made_.emplace_back(std::move(node)).get();
-  changed_[written->id()] = written;
+  const Node* written = node.get();
+  work_bytes_ += written->size();
+  replace(written->id(), std::move(node));
   return written;
 }
 
-void Workspace::free(NodeId id) { changed_[id] = nullptr; }
+void Workspace::free(NodeId id) { replace(id, {}); }
+
+void Workspace::replace(NodeId id, NodeRef node) {
+  if (NodeRef old = std::exchange(changed_[id], std::move(node)))
+    replaced_.push_back(std::move(old));
+}
 
 Changes Workspace::changes() const {
   Changes changes{.counters = counters_};
   for (const auto& [id, node] : changed_) {
-    if (node != nullptr) {
+    if (node) {
       changes.written.emplace_back(node);
     } else if (id < first_new_id_) {
       changes.freed.push_back(id);

@@ -13,6 +13,9 @@ namespace {
 constexpr size_t kMaxCursorBytes = kMaxKeyBytes + 1;
 // An admitted continuation may have to fit in a log entry and in a packet, with any unknown fields.
 constexpr size_t kMaxContinuationBytes = 1 << 20;
+// The keys and values of a load, spelled out. Keys that share a prefix take a few bytes each on the
+// wire, but their whole length in time. The library sends an eighth of this.
+constexpr size_t kMaxLoadBytes = 1 << 20;
 // Several times what the longest way through the tree takes.
 constexpr int kMaxTraceSteps = 256;
 // The memory that a parsed continuation takes beyond its size on the wire, and the same for each
@@ -24,13 +27,15 @@ constexpr size_t kPartBytes = 112;
 size_t slack_of(const std::string& text) { return text.capacity() - text.size(); }
 
 bool is_well_formed_load(std::string_view first_key, std::string_view packed) {
-  if (tree::count_sorted_rows(packed).value_or(0) == 0) return false;
-  if (tree::RowReader(packed).next()->key != first_key) return false;
+  size_t bytes = 0;
   for (tree::RowReader reader(packed); const auto row = reader.next();) {
     if (!is_key(row->key) || row->value.size() > kMaxValueBytes) return false;
     if (row->expiry > kLatestExpiryMs) return false;
+    bytes += row->key.size() + row->value.size();
+    if (bytes > kMaxLoadBytes) return false;
   }
-  return true;
+  if (tree::count_sorted_rows(packed).value_or(0) == 0) return false;
+  return tree::RowReader(packed).next()->key == first_key;
 }
 
 bool is_well_formed_write(std::string_view key, const pb::Write& write) {

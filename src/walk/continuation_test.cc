@@ -114,5 +114,20 @@ TEST(Footprint, CountsWhatTheWireDoesNotShow) {
   EXPECT_GT(footprint(parsed), 100'000);
 }
 
+TEST(Continuation, ALoadIsBoundedByItsKeysSpelledOut) {
+  const auto load_of = [](int rows) {
+    const std::string prefix(1000, 'x');
+    pb::Continuation load;
+    load.set_key(prefix + "10000");
+    load.mutable_write()->set_kind(pb::Write::LOAD);
+    load.mutable_write()->mutable_session_id();
+    tree::RowWriter writer(*load.mutable_write()->mutable_value());
+    for (int row = 0; row < rows; row++) writer.add({prefix + std::to_string(10'000 + row), ""});
+    return load;
+  };
+  EXPECT_TRUE(is_well_formed(load_of(1000)));
+  EXPECT_FALSE(is_well_formed(load_of(2000)));
+}
+
 }  // namespace
 }  // namespace roamtree::walk
