@@ -106,13 +106,14 @@ class WriteCall final : public ResultCall {
     return options_.make_request_id && !options_.request_id;
   }
   void set_request_id(const RequestId& id) override { result_.request_id = id; }
+  bool switch_to_request_id() override { return options_.make_request_id = true; }
 
  private:
   static bool is_shorter(const std::string& a, const std::string& b) { return a.size() < b.size(); }
 
   const pb::Write::Kind kind_;
   const Row row_;
-  const WriteOptions options_;
+  WriteOptions options_;
 };
 
 // Chunks may come from several homes in any order. Each says what interval it covers, and only one

@@ -470,6 +470,11 @@ void Engine::rejected(PendingCall& pending, const pb::Reply& reply) {
   if (reply.status() == pb::Reply::LEAF_CHANGED && clock_.now() < pending.deadline) {
     return attempt(pending);
   }
+  // A request ID is recorded on the group's disk, where there is far more room.
+  if (reply.no_room_for_session() && pending.write.uses_session && pending.may_be_redated() &&
+      pending.call->switch_to_request_id()) {
+    sessions_.close(pending.write);
+  }
   // The group refused the date of the ID, because the group's time is not the cluster's, or because
   // the group has barred that date (group/group_time.h).
   if (reply.time_ms() != 0 && pending.may_be_redated()) {

@@ -225,6 +225,9 @@ bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply
     // Dropping what this attempt acknowledges may make room for the next attempt.
     retry_records_.acknowledge(write);
     apply_result.status = pb::Reply::OVERLOADED;
+    apply_result.no_room_for_session =
+        !write.has_caller_id() &&
+        (!sessions().knows(write.session_id) || sessions().is_first_of_oldest(write.session_id));
     return true;
   }
 

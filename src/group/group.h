@@ -39,12 +39,15 @@ struct ApplyResult {
   pb::WriteResult result;
   // With ID_TOO_OLD: the write's session has already acknowledged this ID.
   bool acknowledged = false;
+  // With OVERLOADED: other sessions have taken the room, and not this one's own records.
+  bool no_room_for_session = false;
 
   void clear() {
     owned = true;
     status = pb::Reply::DONE;
     result.Clear();
     acknowledged = false;
+    no_room_for_session = false;
   }
 };
 
@@ -88,6 +91,7 @@ class Group {
   const Sessions& sessions() const { return retry_records_.sessions(); }
   const tree::Branch& request_id_table() const { return retry_records_.request_id_table(); }
   Usage session_usage() const { return retry_records_.session_usage(); }
+  Usage new_session_usage() const { return retry_records_.new_session_usage(); }
   Usage request_id_table_usage() const { return retry_records_.request_id_table_usage(); }
   const GroupTime& time() const { return time_; }
   // For how long after its date a request ID is honoured. This is never longer than in any group

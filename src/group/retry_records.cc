@@ -15,6 +15,9 @@ namespace {
 // A session may hold the free bytes divided by this. A session that is alone therefore gets a fifth
 // of the limit.
 constexpr uint64_t kShareDivisor = 4;
+// The limit divided by these is kept from new sessions, and from all but sessions' oldest writes.
+constexpr uint64_t kKnownSessionsDivisor = 4;
+constexpr uint64_t kOldestWritesDivisor = 8;
 // Bounds the time that one purge takes to apply.
 const Bound kRequestIdTableRowsPerPurge{"retry records in a purge", 2000, /*least=*/1};
 // A slice that did not fit in a packet could be neither adopted nor refused, and would stay sealed.
@@ -48,6 +51,12 @@ void RetryRecords::restore(const pb::SavedGroup& saved) {
 Usage RetryRecords::session_usage() const {
   const uint64_t limit = config_.session_bytes();
   return {sessions_.bytes(), limit != 0 ? limit : kUsualSessionBytes};
+}
+
+Usage RetryRecords::new_session_usage() const {
+  Usage usage = session_usage();
+  if (level_ >= kSessionReserve) usage.limit -= usage.limit / kKnownSessionsDivisor;
+  return usage;
 }
 
 Usage RetryRecords::request_id_table_usage() const {
@@ -86,14 +95,27 @@ void RetryRecords::acknowledge(const LoggedWrite& write) {
   if (!write.has_caller_id()) sessions_.acknowledge(write.session_id);
 }
 
+RetryRecords::Claim RetryRecords::claim_of(const LoggedWrite& write) const {
+  const SessionId& id = write.session_id;
+  Claim claim{session_usage(), sessions_.bytes_needed(id, write.key)};
+  if (level_ < kSessionReserve) return claim;
+  if (!sessions_.knows(id)) {
+    claim.room = new_session_usage();
+  } else if (!sessions_.is_first_of_oldest(id)) {
+    claim.room.limit -= claim.room.limit / kOldestWritesDivisor;
+    // Further writes under the oldest number are charged like any other.
+    if (id.sequence <= id.acknowledged) claim.bytes += sessions_.record_bytes(id);
+  }
+  return claim;
+}
+
 bool RetryRecords::has_room_for(const LoggedWrite& write, const tree::Node& leaf) const {
   if (!is_bounded()) return true;
-  const uint64_t needed =
-      write.has_caller_id() ? 0 : sessions_.bytes_needed(write.session_id, write.key);
+  const Claim claim = write.has_caller_id() ? Claim{} : claim_of(write);
   const auto fits = [&](uint64_t value_bytes) {
     return write.has_caller_id()
                ? has_room_in_request_id_table(request_id_table_usage(), value_bytes)
-               : has_room_for_session(session_usage(), needed + value_bytes);
+               : has_room_for_session(claim.room, claim.bytes + value_bytes);
   };
   // The largest value nearly always fits, and then the leaf need not be searched.
   if (fits(kMaxValueBytes)) return true;
@@ -130,7 +152,7 @@ std::optional<bool> RetryRecords::fit_in_slice(tree::Edit& edit, const KeyRange&
 
 bool RetryRecords::has_room_for(const pb::Slice& slice) const {
   if (!is_bounded()) return true;
-  return (slice.sessions().empty() || session_usage().free() > 0) &&
+  return (slice.sessions().empty() || new_session_usage().free() > 0) &&
          (slice.request_id_table_rows().empty() || request_id_table_usage().free() > 0);
 }
 

@@ -31,7 +31,8 @@
 //    (group_time.h): ID_TOO_OLD.
 //  - The ID is dated so far ahead that its record would stay too long: ID_FROM_FUTURE.
 //  - The write names a version of its leaf that is no longer current: LEAF_CHANGED.
-//  - The record would not fit: OVERLOADED. The client waits, and tries again.
+//  - The record would not fit: OVERLOADED. The client waits, and tries again. If other sessions
+//    have taken the room, it does so under a caller's ID of its own making.
 //  - Otherwise the write is run and recorded, in one atomic step.
 //
 // The invariants:
@@ -41,6 +42,9 @@
 //  3. Both places are bounded in bytes. No record is ever dropped to make room for a write, so a
 //     retry is answered even when new writes are refused.
 //  4. As room runs out, the largest sessions and the largest records are refused first.
+//  5. New sessions cannot take the last quarter of the sessions' room, and only a session's oldest
+//     open write can take the last eighth. So clients that come and go, or that hoard results,
+//     leave room for those that stay. This holds from the feature level kSessionReserve.
 //
 // Below the feature level kBoundedRetryRecords there are no bounds, and the records of session IDs
 // have no fingerprints.
@@ -101,6 +105,8 @@ class RetryRecords {
   const Sessions& sessions() const { return sessions_; }
   const tree::Branch& request_id_table() const { return table_; }
   Usage session_usage() const;
+  // The same, with the limit that holds for sessions which the group does not know yet.
+  Usage new_session_usage() const;
   Usage request_id_table_usage() const;
 
   // Writes.
@@ -122,7 +128,8 @@ class RetryRecords {
   // Whether the records of these keys are few enough to travel in one slice.
   std::optional<bool> fit_in_slice(tree::Edit& edit, const KeyRange& keys,
                                    uint64_t max_pages) const;
-  // One slice may take the group past its bounds, but then no other slice with records follows it.
+  // One slice may take the group past its bounds for new records, but then no other slice with
+  // records follows it.
   bool has_room_for(const pb::Slice& slice) const;
   // Importing takes two steps, because the caller has more to do in between that may fail. The
   // first changes no record, and returns the new request ID table to be passed to the second.
@@ -141,6 +148,12 @@ class RetryRecords {
 
  private:
   bool is_bounded() const { return level_ >= kBoundedRetryRecords; }
+  // The room that a write under a session ID may draw on, and what it is charged besides its value.
+  struct Claim {
+    Usage room;
+    uint64_t bytes = 0;
+  };
+  Claim claim_of(const LoggedWrite& write) const;
 
   const pb::Config& config_;
   const FeatureLevel& level_;

@@ -91,6 +91,38 @@ TEST_F(RetryRecordsTest, NewSessionsAreBoundedTooUntilOldOnesArePurged) {
   EXPECT_EQ(write(key, session_write(kPut, "v", 1, 1, group.clock_ms)), pb::Reply::DONE);
 }
 
+TEST_F(RetryRecordsTest, ClientsThatComeAndGoLeaveRoomForOneThatStays) {
+  ASSERT_EQ(write("seat", session_write(kPut, "v", 1, 1)), pb::Reply::DONE);
+  uint64_t session = 2;
+  for (const std::string& key : {std::string(kMaxKeyBytes, 'k'), std::string("k")}) {
+    while (write(key, in_session(session, session_write(kPut, "v", 1, 1))) == pb::Reply::DONE) {
+      ASSERT_LT(++session, kLimit / kMaxKeyBytes);
+    }
+  }
+  // It may have many writes open, and get the largest result.
+  for (uint64_t sequence = 2; sequence < 100; sequence++) {
+    ASSERT_EQ(write("seat", session_write(kPut, "v", sequence, 2)), pb::Reply::DONE);
+  }
+  EXPECT_EQ(write("large", session_write(kInsert, "", 100, 100)), pb::Reply::NO);
+}
+
+TEST_F(RetryRecordsTest, ManyWritesUnderOneNumberGetNoMoreThanOneSessionsShare) {
+  uint64_t serial = 0;
+  const auto insert = [&] {
+    return in_session(5, session_write(kInsert, std::to_string(serial++), 1, 1));
+  };
+  while (write("large", insert()) == pb::Reply::NO) ASSERT_LT(serial, kLimit / kMaxValueBytes);
+  EXPECT_LT(group->sessions().bytes(), kLimit / 4);
+}
+
+TEST_F(RetryRecordsTest, ManySessionsThatHoardLeaveRoomForAnothersOldestWrite) {
+  for (uint64_t session = 1; session < 60; session++) {
+    ASSERT_EQ(write("k", in_session(session, session_write(kPut, "v", 1, 1))), pb::Reply::DONE);
+  }
+  for (uint64_t session = 2; session < 60; session++) hoard(group, session);
+  EXPECT_EQ(write("large", session_write(kInsert, "", 2, 2)), pb::Reply::NO);
+}
+
 TEST_F(RetryRecordsTest, TheRequestIdTableRefusesLargeRecordsFirstAndInTheEndAll) {
   uint64_t serial = 0;
   while (write("large", caller_write(kInsert, "", ++serial)) == pb::Reply::NO) {
@@ -117,8 +149,9 @@ TEST_F(RetryRecordsTest, MovesDoNotPileRecordsUpBeyondTheBound) {
       group.apply(target.adopt(group.offer(target->id())));
     EXPECT_NE(group.serves(key), target.serves(key));
   }
-  EXPECT_GT(target->sessions().bytes(), kLimit);
-  EXPECT_LT(target->sessions().bytes(), kLimit + kLimit / 4);
+  // They stop at the bound for new sessions, which is three quarters of the limit.
+  EXPECT_GT(target->sessions().bytes(), kLimit - kLimit / 4);
+  EXPECT_LT(target->sessions().bytes(), kLimit);
 }
 
 TEST_F(RetryRecordsTest, ARecordAnswersNoOtherRequestWithItsNumberEvenAfterAMove) {

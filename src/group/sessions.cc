@@ -111,6 +111,20 @@ uint64_t Sessions::bytes_needed(const SessionId& id, std::string_view key) const
   return alone + found->second.record_bytes;
 }
 
+bool Sessions::is_first_of_oldest(const SessionId& id) const {
+  if (id.sequence > id.acknowledged) return false;
+  const auto found = sessions_.find(id.session);
+  if (found == sessions_.end()) return true;
+  const auto& records = found->second.records;
+  const auto same = records.lower_bound(Request{id.sequence, 0});
+  return same == records.end() || same->first.first != id.sequence;
+}
+
+uint64_t Sessions::record_bytes(const SessionId& id) const {
+  const auto found = sessions_.find(id.session);
+  return found == sessions_.end() ? 0 : found->second.record_bytes;
+}
+
 Sessions::Session& Sessions::find_or_add(uint64_t id, const KeyRange& keys) {
   const auto [place, is_new] = sessions_.try_emplace(id, Session{.written = keys});
   Session& session = place->second;

@@ -44,6 +44,11 @@ class Sessions {
   // value. For the session's oldest open write only its own record counts, since nothing can be
   // acknowledged until that write has ended.
   uint64_t bytes_needed(const SessionId& id, std::string_view key) const;
+  bool knows(const SessionId& id) const { return sessions_.contains(id.session); }
+  // Whether the write is its session's oldest open one, and no other has run under its number.
+  bool is_first_of_oldest(const SessionId& id) const;
+  // What the session's records take.
+  uint64_t record_bytes(const SessionId& id) const;
 
   // Adds to `list` the marks and the records that concern the keys in `range`.
   void export_to(List& list, const KeyRange& range) const;

@@ -132,7 +132,7 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
           "callers' own request IDs, and {2}% of that for clients' sessions",
           "Make fewer writes with request IDs of your own, or start fewer clients. Records "
           "are dropped after {3} s.",
-          percent_used(group.request_id_table_usage()), percent_used(group.session_usage()),
+          percent_used(group.request_id_table_usage()), percent_used(group.new_session_usage()),
           group.retention_ms() / 1000);
     case pb::Outage::NO_OWNER:
       return say("their route leads to this group, which does not hold them",

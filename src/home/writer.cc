@@ -166,6 +166,7 @@ void Writer::answer(const pb::Continuation& continuation, group::ApplyResult& ap
     outages_.explain(continuation, reply);
   }
   reply.set_acknowledged(apply_result.acknowledged);
+  reply.set_no_room_for_session(apply_result.no_room_for_session);
   if (apply_result.status == pb::Reply::ID_TOO_OLD ||
       apply_result.status == pb::Reply::ID_FROM_FUTURE) {
     reply.set_time_ms(leadership_.group().time().date_for_new_id(continuation.key()));

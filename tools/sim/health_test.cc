@@ -238,10 +238,11 @@ TEST(Outage, OfAGroupWithNoRoomForAnotherSession) {
   found(cluster);
   SimulatedClient& alice = cluster.add_client();
   const std::string key(100, 'k');
-  Result last = alice.put(key, "");
+  // Any other write would take a request ID instead.
+  Result last = alice.load({{key, ""}});
   for (int sessions = 0; last.ok() && sessions < 2000; sessions++) {
     alice.restart();
-    last = alice.put(key, "", {.timeout = 3s});
+    last = alice.load({{key, ""}});
   }
   ASSERT_EQ(last.outcome, Outcome::kRefused);
   EXPECT_TRUE(names_key(only_outage(cluster, pb::Outage::RETRY_RECORDS_FULL), key));

@@ -59,6 +59,26 @@ TEST_F(StuckWriteStory, AFloodBehindItIsSlowedAndAnswered) {
   EXPECT_EQ(lost, 600);
 }
 
+TEST(ShortLivedClients, AreAllServedAndSoIsOneThatStays) {
+  constexpr uint64_t kSessionBytes = 128 << 10;
+  Cluster cluster({.server = {.home = {.session_bytes = kSessionBytes}}});
+  found(cluster);
+  SimulatedClient& stays = cluster.add_client();
+  SimulatedClient& visitor = cluster.add_client();
+  ASSERT_TRUE(stays.put("seat", "alice").ok());
+  for (const size_t key_bytes : {kMaxKeyBytes, size_t{10}}) {
+    for (int visit = 0; visit < 60; visit++) {
+      visitor.restart();
+      std::string key = "seat" + std::to_string(visit);
+      key.resize(key_bytes, 'x');
+      ASSERT_TRUE(visitor.insert(key, "").ok()) << visit;
+    }
+  }
+  EXPECT_LT(state_of(cluster.owner_of("seat"), cluster).sessions().size(), 120);
+  // A load can only use its session.
+  EXPECT_TRUE(stays.load({{"seat", "bob"}}).ok());
+}
+
 // Two clients that begin with the same random numbers are two copies of one.
 TEST(CopiedClient, EachCopyGetsItsOwnAnswersAndMakesItsOwnWrites) {
   Cluster cluster({});

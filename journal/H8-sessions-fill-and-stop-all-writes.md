@@ -1,0 +1,48 @@
+# H8: short-lived clients, or one greedy one, stopped all writes to a group
+
+**Status: fixed.** New sessions may fill only three quarters of a group's room for sessions. A session is charged for every
+record that it holds, under whatever number. And a write that is refused because other sessions have taken the room is sent
+again under a request ID, whose record goes on the disk. So both the client that stays and those that come and go are served.
+
+## How it showed
+
+About 10,000 clients each wrote one key of 1,024 bytes. For ten minutes nobody could write to that group. One client did the
+same in 3 s, with 2,500 different writes under one sequence number.
+
+## Cause
+
+A known session was charged against what was free exactly as a new one was, so in the end nobody fitted. And a session's oldest
+open write is not charged for the session's other records, since nothing can be acknowledged until it ends; but any number of
+writes could claim to be that one.
+
+## Fix
+
+`RetryRecords::claim_of`, from feature level 3:
+
+| The write | May draw on | Is charged for |
+|---|---|---|
+| Of a session that the group does not know; also a slice's sessions | Three quarters of the bound | Its own record |
+| Of a known session | Seven eighths | All the session's records |
+| The first under a known session's oldest open number | All | Its own record |
+
+A refusal of the first or the last kind sets `Reply.no_room_for_session`. If no attempt is in doubt, the library then gives the
+write a request ID, just as it may give it a new date. That holds at any level.
+
+## Cost
+
+A group admits new sessions up to 24 MiB, not 32. A write that takes a request ID costs a refusal, a pause and a row on the disk,
+and its result carries that ID. A load and an older library cannot take one, so their first write to such a group still waits for
+sessions to age. A writer that fills the 2 GiB for request IDs as well as the reserve, through many sessions, still stops others' writes.
+
+## Tests
+
+These failed without the fix: `ShortLivedClients.AreAllServedAndSoIsOneThatStays`, and in `RetryRecordsTest`,
+`ClientsThatComeAndGoLeaveRoomForOneThatStays`, `ManyWritesUnderOneNumberGetNoMoreThanOneSessionsShare` and
+`ManySessionsThatHoardLeaveRoomForAnothersOldestWrite`. Both original cases, on real servers, now pass.
+
+## Replaced tests
+
+- `RetryRecordsTest.MovesDoNotPileRecordsUpBeyondTheBound` expected moves to stop between the bound and a quarter more. That let
+  them take the reserve. It now expects them to stop between three quarters of the bound and the bound: as narrow, and lower.
+- `Outage.OfAGroupWithNoRoomForAnotherSession` made puts from new clients until one was refused, which is this bug. It now makes
+  loads, which are still refused, and asserts the same of `status`.
