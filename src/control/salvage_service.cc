@@ -31,7 +31,8 @@ std::optional<SalvagedGroup::Commands> commands_after(raft::Index index,
       continue;
     }
     pb::Command& command = commands.emplace(raw(index), pb::Command())->second;
-    if (!command.ParseFromString(entry.data) || !group::Group::knows(command)) return std::nullopt;
+    if (!group::Group::parse(entry.data, command) || !group::Group::knows(command))
+      return std::nullopt;
   }
   return commands;
 }

@@ -1,5 +1,7 @@
 #include "group/group.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <map>
 
 #include "base/check.h"
@@ -60,6 +62,16 @@ std::string Group::save() const {
   *saved.mutable_directory() = directory_;
   if (rescue_.era() != 0) *saved.mutable_rescue() = rescue_;
   return serialize(saved);
+}
+
+// A message may lie deeper in a command than it did in its packet, where it may have been nested as
+// deeply as Protocol Buffers allow.
+bool Group::parse(std::string_view entry, pb::Command& command) {
+  using google::protobuf::io::CodedInputStream;
+  CodedInputStream stream(reinterpret_cast<const uint8_t*>(entry.data()),
+                          static_cast<int>(entry.size()));
+  stream.SetRecursionLimit(2 * CodedInputStream::GetDefaultRecursionLimit());
+  return command.ParseFromCodedStream(&stream) && stream.ConsumedEntireMessage();
 }
 
 // A body that this program does not know parses as none.

@@ -63,6 +63,8 @@ class Group {
   Group(GroupId id, tree::NodeSource& nodes, std::string_view saved);
   std::string save() const;
 
+  // Reads a log entry that is not a batch. Whatever was parsed from a packet can be parsed here.
+  [[nodiscard]] static bool parse(std::string_view entry, pb::Command& command);
   // False for a command from a newer program, which must not be applied or skipped.
   static bool knows(const pb::Command& command);
   // Applies one committed command. The caller must commit the changed nodes. Returns nothing, and

@@ -269,5 +269,21 @@ TEST_F(GroupTest, ALoadStopsAtItsBranchsEndAndItsRetrySaysTheSameAfterAJoin) {
   EXPECT_EQ(b->rows(), 2);
 }
 
+TEST(Command, ParsesWhateverWasWithinTheLimitOfDepthInItsPacket) {
+  // An unknown field, number 15, as groups within groups.
+  const std::string nested = std::string(99, '\x7b') + std::string(99, '\x7c');
+  pb::Continuation sent;
+  ASSERT_TRUE(sent.mutable_write()->ParseFromString(nested));
+  pb::Continuation received;
+  ASSERT_TRUE(received.ParseFromString(sent.SerializeAsString()));
+
+  pb::Command command;
+  *command.mutable_write()->mutable_write() = received.write();
+  const std::string entry = command.SerializeAsString();
+  ASSERT_FALSE(command.ParseFromString(entry));
+  EXPECT_TRUE(Group::parse(entry, command));
+  EXPECT_FALSE(Group::parse(entry.substr(0, entry.size() - 1), command));
+}
+
 }  // namespace
 }  // namespace roamtree::group

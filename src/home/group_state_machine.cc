@@ -84,7 +84,7 @@ void GroupStateMachine::prefetch(std::string_view command) {
 }
 
 void GroupStateMachine::parse(std::string_view command) {
-  RT_CHECK(command_.ParseFromArray(command.data(), static_cast<int>(command.size())));
+  RT_CHECK(group::Group::parse(command, command_));
 }
 
 void GroupStateMachine::audit(uint64_t nonce, replica::LogIndex index) {

@@ -22,6 +22,18 @@ bool needs_only_usual_room(const pb::Continuation& continuation, const group::Gr
                                       group.sessions().bytes_needed({}, write.key);
 }
 
+// A copy without the fields that this program does not know, which nothing has checked. An older
+// replica might fail to parse them, and a newer one might act on them. A batch leaves them out too.
+pb::Write known_fields_of(const pb::Write& write) {
+  pb::Command command = group::to_command(group::LoggedWrite::of("", write), 0);
+  pb::Write& known = *command.mutable_write()->mutable_write();
+  if (write.has_leaf()) {
+    known.mutable_leaf()->set_id(write.leaf().id());
+    known.mutable_leaf()->set_version(write.leaf().version());
+  }
+  return std::move(known);
+}
+
 }  // namespace
 
 bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
@@ -118,15 +130,13 @@ void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_
   logged_.add(*index, continuation, now, ttl_from_ms);
 }
 
-std::optional<replica::LogIndex> Writer::propose_alone(pb::Continuation& continuation,
+std::optional<replica::LogIndex> Writer::propose_alone(const pb::Continuation& continuation,
                                                        uint64_t ttl_from_ms) {
   pb::Command::KeyWrite& logged = *command_.mutable_write();
   logged.set_key(continuation.key());
   logged.set_ttl_from_ms(ttl_from_ms);
-  // The write is swapped into the command and back, so that its value is not copied.
-  logged.mutable_write()->Swap(continuation.mutable_write());
+  *logged.mutable_write() = known_fields_of(continuation.write());
   const std::optional<replica::LogIndex> index = leadership_.propose(command_);
-  logged.mutable_write()->Swap(continuation.mutable_write());
   if (index) logged.clear_conflicts();
   return index;
 }

@@ -105,7 +105,7 @@ class Writer {
   // `leaf` covers the key, and is null if it is not in memory.
   void log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,
            Instant now);
-  std::optional<replica::LogIndex> propose_alone(pb::Continuation& continuation,
+  std::optional<replica::LogIndex> propose_alone(const pb::Continuation& continuation,
                                                  uint64_t ttl_from_ms);
   void finish(LoggedWrites::Entry& logged, group::ApplyResult& apply_result);
   void answer(const pb::Continuation& continuation, group::ApplyResult& apply_result);
