@@ -396,7 +396,7 @@ bool Group::expire(const pb::Command::Expire& expire, tree::Edit& edit) {
 bool Group::record_route(const pb::Route& route, tree::Edit& edit) {
   OwnedBranch& owned = *owned_branches_.find(Position{});
   tree::Branch branch = owned.branch;
-  if (!top::record(edit, branch, route)) return false;
+  if (!top::record(edit, branch, route, level_)) return false;
   owned.branch = std::move(branch);
   return true;
 }
@@ -425,7 +425,7 @@ bool Group::settle(const pb::Settlement& settlement, tree::Edit& edit) {
     tree::Branch branch = owned_branches_.find(Position{})->branch;
     for (pb::Route route : settlement.routes()) {
       route.set_epoch(epoch);
-      if (is_movable({route.low(), route.high()}) && !top::record(edit, branch, route)) {
+      if (is_movable({route.low(), route.high()}) && !top::record(edit, branch, route, level_)) {
         return false;
       }
     }

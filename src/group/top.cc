@@ -1,6 +1,7 @@
 #include "group/top.h"
 
 #include <map>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/probes.h"
@@ -14,6 +15,17 @@ struct Stretch {
   std::map<std::string, std::string> rows;
 };
 
+// Begins to load all that can be reached of a range, so that the next try gets further than one
+// leaf.
+void ask_for(tree::NodeSource& nodes, NodeId id, const KeyRange& range) {
+  const tree::Node* node = nodes.get(id);
+  if (node == nullptr || node->is_leaf()) return;
+  for (size_t index = 0; index < node->count(); index++) {
+    const tree::Child child = node->child_at(index);
+    if (child.range.overlaps(range)) ask_for(nodes, child.id, range);
+  }
+}
+
 std::optional<Stretch> read_around(tree::Edit& edit, const tree::Branch& top,
                                    const KeyRange& range) {
   Stretch stretch;
@@ -25,7 +37,28 @@ std::optional<Stretch> read_around(tree::Edit& edit, const tree::Branch& top,
     }
     if (leaf->high().empty() || (!range.high.empty() && range.high < leaf->high())) return stretch;
   }
+  ask_for(edit, top.root, range);
   return std::nullopt;
+}
+
+// Drops each leaf whose only row repeats the route before it. With long keys such a leaf is not
+// underfull, and would stay for ever. An emptied leaf is merged into its left sibling. A first
+// child has none, so it keeps its low fence and gets its row back. Going from right to left, its
+// parent has usually been merged by then.
+bool drop_repeating_leaves(tree::Edit& edit, tree::Branch& top, const Stretch& stretch) {
+  for (const std::string& key : std::views::reverse(std::views::keys(stretch.rows))) {
+    if (stretch.routes.all().contains(key)) continue;
+    const tree::Node* leaf = tree::descend(edit, top, Position{key});
+    if (leaf == nullptr) return false;
+    if (leaf->low() != key || leaf->count() > 1) continue;
+    if (!edit.erase(top, key)) return false;
+    leaf = tree::descend(edit, top, Position{key});
+    if (leaf == nullptr) return false;
+    if (leaf->low() == key && !edit.put(top, {key, stretch.routes.find(Position{key})->encode()})) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -40,7 +73,7 @@ routing::Owner owner_at(const tree::Node& leaf, Position at) {
   return routing::Owner::decode(leaf.value_at(leaf.floor(at).value())).value();
 }
 
-bool record(tree::Edit& edit, tree::Branch& top, const pb::Route& route) {
+bool record(tree::Edit& edit, tree::Branch& top, const pb::Route& route, FeatureLevel level) {
   std::optional<Stretch> stretch = read_around(edit, top, {route.low(), route.high()});
   if (!stretch) return false;
   if (!stretch->routes.learn(route)) {
@@ -61,7 +94,7 @@ bool record(tree::Edit& edit, tree::Branch& top, const pb::Route& route) {
       if (!edit.put(top, {key, owner})) return false;
     }
   }
-  return true;
+  return level < kTopDropsBoundaries || drop_repeating_leaves(edit, top, *stretch);
 }
 
 }  // namespace roamtree::group::top

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/features.h"
 #include "proto/walk.pb.h"
 #include "routing/routes.h"
 #include "tree/edit.h"
@@ -17,6 +18,7 @@ routing::Owner owner_at(const tree::Node& leaf, Position at);
 
 // Records a route for those of its keys that have no route of a higher or equal epoch yet. So
 // routes may arrive late, twice or out of order. Returns false if a node is missing.
-[[nodiscard]] bool record(tree::Edit& edit, tree::Branch& top, const pb::Route& route);
+[[nodiscard]] bool record(tree::Edit& edit, tree::Branch& top, const pb::Route& route,
+                          FeatureLevel level);
 
 }  // namespace roamtree::group::top

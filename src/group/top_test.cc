@@ -58,5 +58,32 @@ TEST(Top, AgreesWithAModelAndKeepsARowAtEveryLeafsLowFence) {
   EXPECT_GE(tallest, 2);
 }
 
+// A queue of long keys, which is filled at one end and drained at the other.
+TEST(Top, ForgetsBoundariesBetweenLongKeys) {
+  pb::Config config;
+  config.set_node_bytes(tree::kDefaultNodeLimitBytes);
+  TestGroup top(kTopGroup, config);
+  const auto key = [](int number) { return fmt::format("{:06}{:x<1018}", number, ""); };
+  uint64_t epoch = 1;
+  const auto give = [&](const KeyRange& range, uint32_t group) {
+    record(top, range, {GroupId{group}, ++epoch});
+  };
+  for (int number = 1; number <= 10; number++) give({key(number), ""}, 2 + number % 2);
+  for (int number = 11; number <= 120; number++) {
+    give({key(number), ""}, 5 + number % 2);
+    // The drained part grows by one move, or by many at once.
+    if (number < 60 || number % 30 == 0) give({key(10), key(number)}, 4);
+    for (int earlier = 1; earlier <= number; earlier++) {
+      const tree::Node& leaf = top.leaf_at({key(earlier)});
+      ASSERT_TRUE(leaf.count() > 0 && leaf.key_is(0, leaf.low()));
+    }
+  }
+  for (int number = 10; number < 120; number++) {
+    EXPECT_EQ(owner_at(top, {key(number)}).group, GroupId{4});
+  }
+  EXPECT_LT(top.inspect(top->owned_branches().find({})->branch), 20);
+  EXPECT_LT(top->node_count(), 40);
+}
+
 }  // namespace
 }  // namespace roamtree::group

@@ -343,12 +343,25 @@ tree::NodeRef Walker::learn(const pb::Reply& reply) {
 }
 
 void Walker::refresh_routes_at(Position at) {
+  WantedNode wanted = below_lowest_copy(kTopLeaves, at);
+  wanted.tree_level = kTopLeaves;
+  refresh(wanted, at);
+}
+
+void Walker::refresh_top_leaf_at(Position at) {
+  const Copy* copy = cache_.find(kTopLeaves, at);
+  // Without a copy, the place names its own fetch. The gap before a key may be in another leaf than
+  // the key.
+  const std::string low = copy != nullptr ? std::string(copy->node->low())
+                                          : std::string(at.key) + (at.before ? "<" : "");
+  refresh({.tree_level = kTopLeaves, .range = {.low = low}}, at);
+}
+
+void Walker::refresh(const WantedNode& wanted, Position at) {
   pb::Continuation placeholder;
   placeholder.mutable_key()->assign(at.key);
   placeholder.set_before(at.before);
   placeholder.set_timeout_ms(1000);
-  WantedNode wanted = below_lowest_copy(kTopLeaves, at);
-  wanted.tree_level = kTopLeaves;
   if (fetches_.find_shared(wanted) == nullptr) send_fetch(wanted, placeholder);
 }
 

@@ -98,6 +98,9 @@ class Walker {
   void refresh_routes_at(Position at);
   // The same, for a route on which calls are failing. That one may even give way to an older route.
   void doubt_route_at(Position at);
+  // Refreshes too, for a caller that asks about many places at once. It shares a fetch only among
+  // places that a copy shows to be in one leaf, and not by what a stale or missing parent says.
+  void refresh_top_leaf_at(Position at);
   void renumber_fetches(uint64_t drawn) { fetches_.renumber(drawn); }
   routing::Relays& relays() { return shipper_.relays(); }
   const Ranges& ranges() const { return ranges_; }
@@ -113,6 +116,7 @@ class Walker {
   void give_copy(const pb::Continuation& continuation, const tree::Node& node);
 
   // Fetching one node (fetches.h).
+  void refresh(const WantedNode& wanted, Position at);
   WantedNode below_lowest_copy(TreeLevel from, Position at);
   void fetch(const WantedNode& wanted, pb::Continuation& continuation, std::string_view why);
   uint64_t send_fetch(const WantedNode& wanted, const pb::Continuation& first);

@@ -266,5 +266,11 @@ TEST_F(WalkerTest, AReplyGoesBackTheWayThatItsContinuationCame) {
   EXPECT_THAT(network.replies.at(0).path(), ElementsAre(5));
 }
 
+TEST_F(WalkerTest, PlacesThatMayBeInDifferentTopLeavesAreRefreshedAtOnce) {
+  for (const char* key : {"a", "b", "c", "c"}) walker.refresh_top_leaf_at({key});
+  walker.refresh_top_leaf_at({"c", true});
+  EXPECT_THAT(turn(), SizeIs(4));
+}
+
 }  // namespace
 }  // namespace roamtree::walk

@@ -15,6 +15,8 @@ using balance::Situation;
 constexpr Duration kAdviceLag = 600ms;
 // The routes to a loose branch's neighbours are fetched again this often.
 constexpr Duration kRouteRefresh = 500ms;
+// Bounds the fetches from group 0. If there are more loose branches, they take turns.
+constexpr size_t kBranchesPerRefresh = 32;
 // A target may end up with this much more load than was planned for it.
 constexpr float kTolerance = 0.1F;
 // Slices are planned this much smaller than they may be, since their sizes are only estimated.
@@ -88,9 +90,12 @@ void LoadBalancer::add_servers(Situation& situation) const {
 void LoadBalancer::add_neighbours(Situation& situation, Instant now) {
   const bool is_due = now >= refresh_routes_at_;
   if (is_due) refresh_routes_at_ = now + kRouteRefresh;
+  const size_t loose = std::ranges::count_if(situation.branches, &Situation::Branch::is_loose);
+  if (is_due) refresh_offset_ += kBranchesPerRefresh;
+  size_t place = refresh_offset_;
   for (Situation::Branch& branch : situation.branches) {
     if (!branch.is_loose && branch.pages > situation.slice_pages) continue;
-    const bool refreshes = is_due && branch.is_loose;
+    const bool refreshes = is_due && branch.is_loose && place++ % loose < kBranchesPerRefresh;
     const KeyRange& range = branch.range;
     if (!range.low.empty()) branch.left = owner_of({range.low, true}, branch.group, refreshes);
     if (!range.high.empty()) branch.right = owner_of({range.high}, branch.group, refreshes);
@@ -99,7 +104,7 @@ void LoadBalancer::add_neighbours(Situation& situation, Instant now) {
 
 std::optional<Situation::Target> LoadBalancer::owner_of(Position at, GroupId own, bool refreshes) {
   const std::optional<routing::Owner> owner = walker_.routes().find(at);
-  if (refreshes) walker_.refresh_routes_at(at);
+  if (refreshes) walker_.refresh_top_leaf_at(at);
   if (!owner || owner->group == own) return std::nullopt;
   return Situation::Target{owner->group, move_channel_.leader_of(owner->group)};
 }

@@ -56,6 +56,7 @@ class LoadBalancer {
   balance::RentOrBuy rent_or_buy_{plan_settings_};
   absl::btree_map<PeerId, Expected> expected_;
   Instant refresh_routes_at_{};
+  size_t refresh_offset_ = 0;
 };
 
 }  // namespace roamtree::home
