@@ -11,6 +11,10 @@
 namespace roamtree::balance {
 namespace {
 
+// A server is full at this many times the mean. That follows the mean, so a cluster may shrink as
+// far as it likes. Only a zone with far fewer servers than the others comes near it.
+constexpr int kMostMeans = 3;
+
 bool anybody(PeerId /*server*/) { return true; }
 
 Members members_except(const pb::Directory::Group& group, PeerId server) {
@@ -165,6 +169,11 @@ std::vector<PeerId> Layout::emptiest_first() const {
   std::vector<PeerId> sorted = usable_;
   std::ranges::stable_sort(sorted, {}, [&](PeerId server) { return replicas_on(server); });
   return sorted;
+}
+
+bool Layout::is_full(PeerId server) const {
+  const int all = kReplicas * directory_.groups_size();
+  return replicas_on(server) * std::ssize(usable_) >= kMostMeans * int64_t{all};
 }
 
 bool Layout::is_misplaced(const pb::Directory::Group& group, PeerId member) const {

@@ -50,6 +50,8 @@ class Layout {
   Layout(pb::Directory& directory, size_t groups_per_server, Filter present);
 
   int replicas_on(PeerId server) const { return servers_.at(server).replicas; }
+  // Whether the server holds so many more replicas than the mean that it may lack room for another.
+  bool is_full(PeerId server) const;
   bool is_draining(PeerId server) const { return servers_.at(server).draining; }
   // The servers that are present and not draining, those with the fewest replicas first.
   std::vector<PeerId> emptiest_first() const;

@@ -259,8 +259,15 @@ void Planner::replace_members(pb::Directory& next, Layout& layout, const std::se
     for (pb::Directory::Group& group : *next.mutable_groups()) {
       for (const PeerId member : members_of(group)) {
         if (!unwanted(group, member) || !transfers.can_send(group)) continue;
-        const auto move = layout.move_from(
-            group, member, [&](PeerId server) { return transfers.can_receive(server); });
+        // The last server of a zone would otherwise be given every group. The rest wait, as for a
+        // lost zone. But a drain must end, and a rescued group may have only one copy.
+        const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
+        const bool must_move =
+            layout.is_draining(member) ||
+            (led != nullptr && led->report.has_rescue() && led->report.voters_size() < 2);
+        const auto move = layout.move_from(group, member, [&](PeerId server) {
+          return transfers.can_receive(server) && (must_move || !layout.is_full(server));
+        });
         if (!move) continue;
         RT_REACHED("planner: a member was replaced");
         layout.apply(*move);

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "balance/testing.h"
+#include "base/known_issue.h"
 
 namespace roamtree::balance {
 namespace {
@@ -256,6 +257,47 @@ TEST_F(PlannerTest, DoesNotDoubleUpInAZoneUntilTheLostOneIsDrained) {
   drain(one);
   drain(other);
   run_until([&] { return directory.servers_size() == 4; });
+}
+
+// Thirty servers in three zones. The first is to be the last of its zone.
+class UnevenZones : public PlannerTest {
+ protected:
+  static constexpr int kServers = 30;
+
+  void SetUp() override {
+    start(make_servers(kServers, 1, 3));
+    last = server_at(0);
+    for (int place = 1; place < kServers; place++) {
+      if (directory.servers(place).zone() == directory.servers(0).zone()) {
+        others.push_back(server_at(place));
+      }
+    }
+  }
+  bool last_holds_a_fair_share() const {
+    return Shares(directory).replicas.at(last) < directory.groups_size() / 2;
+  }
+
+  PeerId last = kNobody;
+  std::vector<PeerId> others;
+};
+
+TEST_F(UnevenZones, TheLastServerOfAZoneIsNotGivenEveryGroupOfTheLostOnes) {
+  std::vector<pb::Directory::Server> stopped;
+  for (const PeerId server : others) stopped.push_back(stop(server));
+  run_for(5min);
+  EXPECT_GT(copies, 0);
+  EXPECT_TRUE(last_holds_a_fair_share());
+
+  for (const auto& server : stopped) run(server);
+  settle();
+  EXPECT_TRUE(are_apart(directory, &pb::Directory::Server::zone));
+}
+
+TEST_F(UnevenZones, TheLastServerOfAZoneIsNotGivenEveryGroupOfTheDrainedOnes) {
+  for (const PeerId server : others) drain(server);
+  run_for(5min);
+  ASSERT_GT(copies, 0);
+  EXPECT_KNOWN_ISSUE("H21", last_holds_a_fair_share());
 }
 
 TEST_F(PlannerTest, GivesNewServersTheirShare) {
