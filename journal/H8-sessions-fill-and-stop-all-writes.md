@@ -31,7 +31,7 @@ write a request ID, just as it may give it a new date. That holds at any level.
 ## Cost
 
 A group admits new sessions up to 24 MiB, not 32. A write that takes a request ID costs a refusal, a pause and a row on the disk,
-and its result carries that ID. A load and an older library cannot take one, so their first write to such a group still waits for
+and its result carries that ID. A load, an older library and a write with an attempt in doubt cannot take one, so such a first write to such a group still waits for
 sessions to age. A writer that fills the 2 GiB for request IDs as well as the reserve, through many sessions, still stops others' writes.
 
 ## Tests
