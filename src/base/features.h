@@ -64,4 +64,7 @@ inline constexpr FeatureLevel kSessionReserve{3};
 // The top branch drops a leaf whose only row repeats the route before it.
 inline constexpr FeatureLevel kTopDropsBoundaries{3};
 
+// A continuation says how old its call is. With TLS, an older server would close the connection.
+inline constexpr FeatureLevel kCallAges{3};
+
 }  // namespace roamtree

@@ -37,6 +37,9 @@ walk::WalkerSettings walker_settings(const EngineSettings& settings) {
   return walker;
 }
 
+// The least that a call's age can be, though this machine's clock runs an eighth too fast.
+uint32_t least_age_ms(Duration age) { return std::min<int64_t>(age / 1ms * 7 / 8, UINT32_MAX); }
+
 }  // namespace
 
 Engine::Engine(EngineSettings settings, Network& network, const Clock& clock, Random& random)
@@ -222,7 +225,8 @@ void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
   note_work(Work::kCall);
   PendingCall& pending = pending_calls_.add(std::move(call));
   pending.timeout = std::min<Duration>(timeout.value_or(settings_.options.timeout), 24h * 365);
-  pending.deadline = clock_.now() + pending.timeout;
+  pending.started_at = clock_.now();
+  pending.deadline = pending.started_at + pending.timeout;
   starting_.push_back(pending.serial);
 }
 
@@ -294,6 +298,9 @@ void Engine::attempt(PendingCall& pending) {
   attempt_timeout = std::clamp(pending.deadline - now, Duration(0), attempt_timeout);
   continuation_.set_timeout_ms(
       std::chrono::ceil<std::chrono::milliseconds>(attempt_timeout).count());
+  if (pending.attempt > 1 && directory_.get().feature_level() >= raw(kCallAges)) {
+    continuation_.set_age_ms(least_age_ms(now - pending.started_at));
+  }
   pending_calls_.set_timer(pending, now + attempt_timeout);
   // Only the key's home corrects a route, and a wrong route may never lead there.
   const bool doubts_route =

@@ -55,6 +55,7 @@ struct PendingCall {
   std::unique_ptr<Call> call;
   uint64_t serial = 0;
   uint64_t salt = 0;
+  Instant started_at;
   Duration timeout{};
   Instant deadline;
   Instant timer = kNever;

@@ -99,6 +99,7 @@ class Group {
   // For how long after its date a request ID is honoured. This is never longer than in any group
   // that a key came from, since that group may have purged older records.
   uint64_t retention_ms() const { return config_.retention_ms(); }
+  uint32_t node_bytes() const { return config_.node_bytes(); }
   // Whether a purge at `now_ms` would drop any retry records.
   bool has_old_records(uint64_t now_ms) const;
   // The earliest expiry time among the rows that are not sealed.

@@ -1,6 +1,7 @@
 #include "home/expirer.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/probes.h"
 
@@ -13,6 +14,10 @@ constexpr std::chrono::milliseconds kLongestForecast = 1s;
 constexpr float kHighestPrice = 40;
 // A cost that was timed across a stall is far too high, and only further erasures can correct it.
 constexpr Duration kLongestPause = 1s;
+// Once a row is this far overdue, the highest price halves with each further such time.
+constexpr Duration kPriceHalfLife = 1s;
+// By this age of a backlog the sweep has all the time that it can get, and new holds are slowed.
+constexpr Duration kLongBacklog = 10s;
 
 Duration time_until(uint64_t expiry, uint64_t now_ms) {
   const uint64_t left_ms = expiry - std::min(expiry, now_ms);
@@ -21,8 +26,9 @@ Duration time_until(uint64_t expiry, uint64_t now_ms) {
 
 }  // namespace
 
-bool Expirer::prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry) {
-  if (expiry > overdue_ms()) return false;
+bool Expirer::prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry, uint32_t age_ms) {
+  const uint64_t overdue = overdue_ms();
+  if (expiry > overdue - std::min<uint64_t>(overdue, age_ms)) return false;
   RT_REACHED("expiry: a read waited for an overdue row to be erased");
   // The group's time has not reached the expiry, so an erasure would do nothing yet.
   if (!tree::has_expired(expiry, time_ms())) return true;
@@ -49,7 +55,7 @@ Instant Expirer::turn(Instant now) {
   const uint64_t earliest = leadership_.group().earliest_expiry_ms();
   if (earliest == tree::kNoExpiry || is_in_log()) return kNever;
   const Instant due =
-      std::max({now + time_until(earliest, time_ms()), rest_until_, budget_.next_sweep_at});
+      std::max({now + time_until(earliest, time_ms()), rest_until_, next_sweep_at()});
   if (now < due && awaited_.empty()) return due;
   if (leadership_.can_serve(now) && leadership_.takes_proposals()) {
     std::vector<KeyRange> leaves = std::exchange(awaited_, {});
@@ -60,7 +66,33 @@ Instant Expirer::turn(Instant now) {
   return is_in_log() ? kNever : now + settings_.interval;
 }
 
-Duration Expirer::pause_per_leaf() const {
+// The cursor is empty unless the last sweep left work undone. So the overdue rows of a sealed
+// branch, which no sweep may touch, slow nothing.
+bool Expirer::admits_holds() const {
+  return allowance_bytes_ > 0 || cursor_.empty() || backlog_age() < kLongBacklog;
+}
+
+void Expirer::note_holds(size_t bytes) {
+  if (cursor_.empty() || backlog_age() < kLongBacklog) return;
+  allowance_bytes_ -= static_cast<int64_t>(bytes);
+}
+
+Duration Expirer::backlog_age() const {
+  const uint64_t earliest = leadership_.group().earliest_expiry_ms();
+  if (!tree::has_expired(earliest, time_ms())) return 0s;
+  return std::chrono::milliseconds(std::min<uint64_t>(time_ms() - earliest, kLongBacklog / 1ms));
+}
+
+// Of a server's homes, the one that is furthest behind is the first to be due.
+Instant Expirer::next_sweep_at() const {
+  const double halvings = 1.0 * backlog_age() / kPriceHalfLife - 1;
+  if (halvings <= 0) return budget_.next_sweep_at;
+  const double price = std::max(1.0, kHighestPrice / std::exp2(halvings));
+  return std::min(budget_.next_sweep_at,
+                  budget_.swept_at + duration_cast<Duration>(budget_.cost * price));
+}
+
+Duration Expirer::pause_per_leaf(float highest_price) const {
   // A sweep dirties leaves faster than checkpoints can write them, which would hold up every write.
   const bool has_room = leadership_.replica().has_room_for_background_changes();
   Duration pause = settings_.time_per_leaf;
@@ -69,7 +101,7 @@ Duration Expirer::pause_per_leaf() const {
     if (!is_self && transport_.silence_of(member) > kLongestForecast) continue;
     const flow::Signal& signal =
         is_self ? transport_.meter().signal() : transport_.signal_of(member);
-    const float price = has_room ? std::min(signal.price(), kHighestPrice) : kHighestPrice;
+    const float price = has_room ? std::min(signal.price(), highest_price) : highest_price;
     const auto worth = signal.cost(flow::Work::kErase) * price;
     pause = std::max(pause, duration_cast<Duration>(worth));
   }
@@ -91,7 +123,11 @@ void Expirer::sweep(std::vector<KeyRange>& leaves, Instant now) {
                 ? leaves.back().high
                 : "";
   if (found == 0) return;
-  budget_.next_sweep_at = now + std::min(found * pause_per_leaf(), kLongestPause);
+  budget_.next_sweep_at = now + std::min(found * pause_per_leaf(kHighestPrice), kLongestPause);
+  budget_.swept_at = now;
+  budget_.cost = std::min(found * pause_per_leaf(/*highest_price=*/1), kLongestPause);
+  allowance_bytes_ =
+      std::min<int64_t>(allowance_bytes_, 0) + found * leadership_.group().node_bytes() / 2;
   if (cursor_.empty()) rest_until_ = now + settings_.interval;
 }
 

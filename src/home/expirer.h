@@ -11,6 +11,10 @@
 // all pause for as long as that entry's work is worth to the member that is shortest of time: its
 // cost there, times that member's price (flow/signal.h). So an idle cluster gives about half its
 // time to a backlog, and a busy one a few hundredths.
+//
+// A backlog must not grow for ever, so the price counts for less as the oldest row grows overdue,
+// until the sweep has half the time however busy the members are. If the backlog is still long, new
+// holds may add only half of what the sweep passes over.
 #pragma once
 
 #include <vector>
@@ -24,6 +28,10 @@ namespace roamtree::home {
 struct ExpiryBudget {
   // When any of them may next erase expired rows that no read is waiting for.
   Instant next_sweep_at{};
+  // When the last sweep was, and what it cost before any price. One that is far behind goes by
+  // these.
+  Instant swept_at{};
+  Duration cost{};
 };
 
 class Expirer {
@@ -33,17 +41,19 @@ class Expirer {
       : settings_(settings), leadership_(leadership), transport_(transport), budget_(budget) {}
 
   // True if a read must wait because a row of the leaf is long overdue, as after an outage or in a
-  // backlog. That leaf is then erased ahead of the others.
-  bool delays_read(const tree::Node& leaf) {
+  // backlog. That leaf is then erased ahead of the others. A read is judged by when its call began,
+  // `age_ms` ago, or it might wait for as long as further holds keep ending.
+  bool delays_read(const tree::Node& leaf, uint32_t age_ms) {
     const uint64_t earliest = leaf.summary().earliest_expiry;
-    return earliest != tree::kNoExpiry && prioritize_if_overdue(leaf, earliest);
+    return earliest != tree::kNoExpiry && prioritize_if_overdue(leaf, earliest, age_ms);
   }
   // The same for a lookup, which waits for its own row only. A leaf that is emptied is merged with
   // its neighbour, so a wait for the whole leaf could become a wait for a long run of leaves.
-  bool delays_read(const tree::Node& leaf, std::string_view key) {
+  bool delays_lookup(const tree::Node& leaf, std::string_view key) {
     if (leaf.summary().earliest_expiry == tree::kNoExpiry) return false;
     const std::optional<tree::Row> row = leaf.find(key);
-    return row && row->expiry != tree::kNoExpiry && prioritize_if_overdue(leaf, row->expiry);
+    return row && row->expiry != tree::kNoExpiry &&
+           prioritize_if_overdue(leaf, row->expiry, /*age_ms=*/0);
   }
   // True if a write must wait because its row's time has come, but the group's time, by which the
   // write will be judged, lags. The leaf is null if it is not in memory.
@@ -55,10 +65,13 @@ class Expirer {
   }
   // The latest that the time can be, for writes.
   uint64_t latest_write_ms() const { return latest_ms(settings_.most_lag); }
+  // False if a write that may add holds must wait for the sweep.
+  bool admits_holds() const;
+  void note_holds(size_t bytes);
   Instant turn(Instant now);
 
  private:
-  bool prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry);
+  bool prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry, uint32_t age_ms);
   bool is_in_log() const { return !leadership_.has_applied(logged_at_); }
   uint64_t time_ms() const { return leadership_.time_ms(); }
   uint64_t latest_ms(Duration tolerance) const {
@@ -67,7 +80,9 @@ class Expirer {
   // The latest that the time can be, for reads. This server's clock is believed unless it is proved
   // fast by more than three quarters of the grace, which leaves reads the last quarter.
   uint64_t latest_read_ms() const { return latest_ms(settings_.grace * 3 / 4); }
-  Duration pause_per_leaf() const;
+  Duration backlog_age() const;
+  Instant next_sweep_at() const;
+  Duration pause_per_leaf(float highest_price) const;
   void sweep(std::vector<KeyRange>& leaves, Instant now);
   void erase(const std::vector<KeyRange>& leaves);
 
@@ -85,6 +100,8 @@ class Expirer {
   // never reach the rest.
   std::string cursor_;
   Instant rest_until_{};
+  // What new holds may add before the next sweep, in a long backlog. One load may overdraw it.
+  int64_t allowance_bytes_ = 0;
 };
 
 }  // namespace roamtree::home

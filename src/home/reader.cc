@@ -22,7 +22,7 @@ constexpr uint64_t kShortScanRows = 256;
 
 bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
   const tree::Node* leaf = descend(continuation, owned);
-  if (leaf == nullptr || expirer_.delays_read(*leaf, continuation.key())) return false;
+  if (leaf == nullptr || expirer_.delays_lookup(*leaf, continuation.key())) return false;
   counters_.lookups++;
   pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
   walk::look_up(*leaf, continuation.key(), reply);
@@ -37,7 +37,8 @@ bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& o
 }
 
 bool Reader::fetch(pb::Continuation& continuation, const group::OwnedBranch& owned) {
-  const tree::Node* node = if_readable(descend(continuation, owned, continuation.fetch().level()));
+  const tree::Node* node =
+      if_readable(continuation, descend(continuation, owned, continuation.fetch().level()));
   if (node == nullptr) return false;
   walk::give_copy(continuation.fetch(), *node, responder_.answer(leadership_, continuation, owned));
   if (leadership_.group().id() == kTopGroup) {
@@ -62,7 +63,7 @@ bool Reader::inspect(pb::Continuation& continuation, const group::OwnedBranch& o
 }
 
 bool Reader::scan(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
-  const tree::Node* leaf = if_readable(descend(continuation, owned));
+  const tree::Node* leaf = if_readable(continuation, descend(continuation, owned));
   if (leaf == nullptr) {
     read_ahead(continuation, owned);
     return false;
@@ -129,11 +130,14 @@ const tree::Node* Reader::next_leaf(const pb::Continuation& continuation,
   const Position at = walk::position_of(continuation);
   if (!owned.branch.range.contains(at)) return nullptr;
   tree::NodeSource& nodes = leadership_.nodes();
-  return if_readable(at.before ? tree::descend(nodes, owned.branch, at) : nodes.get(leaf.right()));
+  return if_readable(continuation,
+                     at.before ? tree::descend(nodes, owned.branch, at) : nodes.get(leaf.right()));
 }
 
-const tree::Node* Reader::if_readable(const tree::Node* node) {
-  return node == nullptr || (node->is_leaf() && expirer_.delays_read(*node)) ? nullptr : node;
+const tree::Node* Reader::if_readable(const pb::Continuation& continuation,
+                                      const tree::Node* node) {
+  if (node == nullptr || !node->is_leaf()) return node;
+  return expirer_.delays_read(*node, continuation.age_ms()) ? nullptr : node;
 }
 
 void Reader::read_ahead(const pb::Continuation& continuation, const group::OwnedBranch& owned) {

@@ -42,7 +42,7 @@ class Reader {
                             uint32_t level = 0);
   const tree::Node* next_leaf(const pb::Continuation& continuation, const group::OwnedBranch& owned,
                               const tree::Node& leaf);
-  const tree::Node* if_readable(const tree::Node* node);
+  const tree::Node* if_readable(const pb::Continuation& continuation, const tree::Node* node);
   void read_ahead(const pb::Continuation& continuation, const group::OwnedBranch& owned);
 
   const Leadership& leadership_;

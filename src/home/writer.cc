@@ -34,6 +34,11 @@ pb::Write known_fields_of(const pb::Write& write) {
   return std::move(known);
 }
 
+// A load's rows may have expiry times.
+bool may_hold(const pb::Continuation& continuation) {
+  return continuation.write().ttl_ms() != 0 || walk::is_load(continuation);
+}
+
 }  // namespace
 
 bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
@@ -82,9 +87,9 @@ bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBra
   if (logged_.has_outlasted_a_hold(continuation.key(), clock_)) return false;
   if (continuation.write().ttl_ms() != 0 && !leadership_.clocks().are_fresh()) return false;
   if (is_dated_after_a_stale_time(continuation)) return false;
-  // A load's rows may have expiry times, and a group whose time is wrong would erase them at once.
-  const bool may_hold = continuation.write().ttl_ms() != 0 || walk::is_load(continuation);
-  if (may_hold && leadership_.refuses_holds()) return false;
+  // A group whose time is wrong would erase a load's holds at once.
+  if (may_hold(continuation) && leadership_.refuses_holds()) return false;
+  if (may_hold(continuation) && !expirer_.admits_holds()) return false;
   if (walk::is_load(continuation) && !spreader_.admits(continuation, owned)) return false;
   return true;
 }
@@ -125,6 +130,9 @@ void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_
     return responder_.reject(continuation, pb::Reply::OVERLOADED);
   }
   counters_.writes++;
+  if (may_hold(continuation)) {
+    expirer_.note_holds(continuation.key().size() + continuation.write().value().size());
+  }
   if (continuation.write().has_leaf()) contention_.logged(continuation);
   if (walk::is_load(continuation)) spreader_.logged(continuation);
   logged_.add(*index, continuation, now, ttl_from_ms);

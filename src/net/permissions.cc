@@ -41,6 +41,7 @@ constexpr Permission kPermissions[] = {
 
     {kReadOnly, "Continuation", "call key before group epoch policy timeout_ms trace"},
     {kReadOnly, "Continuation", "relay_to relayed demand scan fetch check old_check"},
+    {kReadOnly, "Continuation", "age_ms"},
     {kReadWrite, "Continuation", "write"},
     {kOperator, "Continuation", "inspect"},
     // With a path of its own making, a client could have its replies sent to another.

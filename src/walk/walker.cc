@@ -177,6 +177,7 @@ uint64_t Walker::send_fetch(const WantedNode& wanted, const pb::Continuation& fi
   request.set_key(first.key());
   request.set_before(first.before());
   request.set_policy(first.policy());
+  request.set_age_ms(first.age_ms());
   if (!wanted.tree_level.top) {
     request.set_group(first.group());
     request.set_epoch(first.epoch());
