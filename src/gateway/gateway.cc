@@ -19,6 +19,9 @@ constexpr Duration kLinger = 1s;
 constexpr uint64_t kListenerTag = UINT64_MAX;
 // The most that a turn reads from one connection, so that it cannot starve the others.
 constexpr size_t kReadBytes = 64 << 10;
+// A stranger can have many connections, so each is read less, and all share a part of the turn.
+constexpr size_t kStrangerReadBytes = 4 << 10;
+constexpr Duration kStrangersTimePerTurn = 5ms;
 constexpr int kMostAcceptsPerTurn = 64;
 // The timeouts that a sweep enforces are a second or more.
 constexpr Duration kSweepInterval = 500ms;
@@ -60,7 +63,7 @@ bool Connection::serve(std::span<char> buffer, Instant now) {
   if (!stream_) return false;
   bool was_backed_up = false;
   if (stream_->has_output_ended()) {
-    stream_->read(buffer);
+    stream_->read(buffer, kReadBytes);
   } else {
     if (conversation_.wants_input()) read(buffer);
     if (!stream_->is_broken()) conversation_.advance();
@@ -76,11 +79,15 @@ bool Connection::serve(std::span<char> buffer, Instant now) {
 }
 
 void Connection::read(std::span<char> buffer) {
-  const std::string_view bytes = stream_->read(buffer);
+  const std::string_view bytes =
+      stream_->read(buffer, is_stranger() ? kStrangerReadBytes : kReadBytes);
+  if (!bytes.empty()) {
+    if (!std::exchange(role_known_, true) && stream_->is_read_only()) {
+      conversation_.make_read_only();
+    }
+    conversation_.receive(bytes);
+  }
   if (stream_->has_input_ended()) conversation_.end_input();
-  if (bytes.empty()) return;
-  if (!std::exchange(role_known_, true) && stream_->is_read_only()) conversation_.make_read_only();
-  conversation_.receive(bytes);
 }
 
 void Connection::write(Instant now) {
@@ -96,10 +103,13 @@ void Connection::write(Instant now) {
   }
 }
 
+bool Connection::is_stranger() const {
+  return stream_ && (!stream_->is_established() || !conversation_.is_authenticated());
+}
+
 bool Connection::is_overdue(Instant now) const {
   if (!stream_) return false;
-  const bool is_stranger = !stream_->is_established() || !conversation_.is_authenticated();
-  if (is_stranger && now - opened_at_ > client_timeout_) return true;
+  if (is_stranger() && now - opened_at_ > client_timeout_) return true;
   if (!waiting_since_) return false;
   return now - *waiting_since_ > (stream_->has_output_ended() ? kLinger : client_timeout_);
 }
@@ -111,7 +121,7 @@ void Connection::drop() {
 
 Gateway::Gateway(Settings settings, ClientOptions cluster)
     : shared_state_(std::move(settings), Random::from_entropy()),
-      read_buffer_(kReadBytes),
+      read_buffer_(2 * kReadBytes + net::TlsSession::kRecordBytes),
       call_timeout_(cluster.timeout),
       client_(std::move(cluster)) {}
 
@@ -120,6 +130,7 @@ std::optional<std::string> Gateway::listen() {
   auto tls = make_tls_context(shared_state_.settings);
   if (const auto* problem = std::get_if<std::string>(&tls)) return *problem;
   tls_ = std::get<TlsContext>(tls);
+  if (tls_) handshakes_ = std::make_unique<net::HandshakeWorker>([this] { poller_.wake(); });
   auto listener = net::listen_on(shared_state_.settings.listen);
   if (const auto* problem = std::get_if<std::string>(&listener)) return *problem;
   listener_ = std::get<net::Descriptor>(std::move(listener));
@@ -167,7 +178,7 @@ void Gateway::take_snapshot() {
 
 void Gateway::wait() {
   std::unique_lock lock(mutex_);
-  const bool sleeps = completions_.empty() && due_.empty() && !may_accept_;
+  const bool sleeps = completions_.empty() && due_.empty() && strangers_.empty() && !may_accept_;
   asleep_ = sleeps;
   lock.unlock();
   for (const epoll_event& event : poller_.wait(sleeps ? sweep_at_ - clock_.now() : 0ns)) {
@@ -178,6 +189,8 @@ void Gateway::wait() {
       due_.push_back(tag);
     }
   }
+  if (!handshakes_) return;
+  for (const uint64_t id : handshakes_->take_done()) due_.push_back(id);
 }
 
 void Gateway::accept_waiting() {
@@ -196,7 +209,7 @@ void Gateway::accept_waiting() {
     shared_state_.counters.connections_rejected++;
     // Sending the error through TLS would cost a handshake, which is just what a flood of
     // connections is after.
-    if (!tls_) Stream(std::move(socket), tls_).write("-ERR max number of clients reached\r\n");
+    if (!tls_) Stream(std::move(socket)).write("-ERR max number of clients reached\r\n");
   }
 }
 
@@ -214,8 +227,10 @@ void Gateway::admit(net::Descriptor socket, std::string host) {
   const auto start_call = [this, id](Ticket ticket, Call call) {
     start(id, ticket, std::move(call));
   };
-  connections_[id] = std::make_unique<Connection>(Stream(std::move(socket), tls_), std::move(host),
-                                                  shared_state_, id, start_call, clock_.now());
+  Stream stream =
+      tls_ ? Stream(std::move(socket), *tls_, *handshakes_, host, id) : Stream(std::move(socket));
+  connections_[id] = std::make_unique<Connection>(std::move(stream), std::move(host), shared_state_,
+                                                  id, start_call, clock_.now());
   shared_state_.counters.connected = connections_.size();
 }
 
@@ -270,7 +285,29 @@ void Gateway::serve_due() {
     connections_.at(id)->is_queued = false;
     serve(id, now);
   }
-  for (const uint64_t id : due) serve(id, now);
+  for (const uint64_t id : due) {
+    const auto found = connections_.find(id);
+    if (found == connections_.end() || !found->second->is_stranger()) {
+      serve(id, now);
+    } else if (!std::exchange(found->second->waits_as_stranger, true)) {
+      strangers_.push({found->second->host(), id}, net::FairQueue::Stage::kContinues);
+    }
+  }
+  serve_strangers(now);
+}
+
+void Gateway::serve_strangers(Instant now) {
+  for (Duration spent{}; !strangers_.empty() && spent < kStrangersTimePerTurn;) {
+    const auto [host, id] = strangers_.pop();
+    const auto found = connections_.find(id);
+    if (found == connections_.end()) continue;
+    found->second->waits_as_stranger = false;
+    const Instant began = clock_.now();
+    serve(id, now);
+    const Duration took = clock_.now() - began;
+    strangers_.charge(host, took);
+    spent += took;
+  }
 }
 
 void Gateway::serve(uint64_t id, Instant now) {

@@ -7,6 +7,9 @@
 // One thread serves every connection, and the library's own thread hands results back to it. Each
 // turn takes what has come from both sides, and writes once to each connection that has new
 // replies. Only `stop`, `snapshot` and `ping` may be called from another thread.
+//
+// A stranger is a client that has not yet proved who it is. TLS handshakes are computed on a third
+// thread, and all else that strangers need gets a small part of each turn, shared between hosts.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,6 +25,7 @@
 
 #include "gateway/conversation.h"
 #include "gateway/stream.h"
+#include "net/fair_queue.h"
 #include "net/poller.h"
 #include "net/system_clock.h"
 #include "roamtree/client.h"
@@ -39,6 +43,7 @@ class Connection {
 
   // Reads once, runs what it can, and writes. Returns whether there is more to do at once.
   bool serve(std::span<char> buffer, Instant now);
+  bool is_stranger() const;
   // Whether the client has taken too long to prove who it is, to read, or to leave.
   bool is_overdue(Instant now) const;
   // Closes the socket. Commands that have not started never will.
@@ -50,10 +55,11 @@ class Connection {
   const std::string& host() const { return host_; }
   size_t buffered_bytes() const { return stream_ ? conversation_.buffered_bytes() : 0; }
 
-  // Kept by the Gateway: the bytes that it last counted for this connection, and whether the
-  // connection is queued for the budget of rows.
+  // Kept by the Gateway: the bytes that it last counted for this connection, whether the
+  // connection is queued for the budget of rows, and whether it is queued among the strangers.
   size_t counted_bytes = 0;
   bool is_queued = false;
+  bool waits_as_stranger = false;
 
  private:
   void read(std::span<char> buffer);
@@ -109,6 +115,7 @@ class Gateway {
   void hand_back(Completion completion);
   void take_completions();
   void serve_due();
+  void serve_strangers(Instant now);
   void serve(uint64_t id, Instant now);
   void count_buffers(Connection& connection);
   void drop_fullest();
@@ -119,6 +126,8 @@ class Gateway {
   TlsContext tls_;
   net::SystemClock clock_;
   net::Poller poller_;
+  // Null without TLS. It outlives the connections, which may have steps in it.
+  std::unique_ptr<net::HandshakeWorker> handshakes_;
   net::Descriptor listener_;
   bool may_accept_ = false;
   std::atomic<bool> stopping_ = false;
@@ -130,6 +139,7 @@ class Gateway {
   absl::flat_hash_map<std::string, size_t> connections_by_host_;
   // The connections that have something to do. One may be listed twice.
   std::vector<uint64_t> due_;
+  net::FairQueue strangers_;
   // The connections that wait for the budget of rows, in the order in which they are to have it.
   std::deque<uint64_t> queued_;
   size_t buffered_bytes_ = 0;

@@ -1,14 +1,21 @@
 #include "gateway/stream.h"
 
 #include <fmt/format.h>
-#include <openssl/err.h>
 #include <openssl/x509v3.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <utility>
 
 namespace roamtree::gateway {
+namespace {
+
+// More than a handshake or a record of replies, which is all that waits in a session.
+constexpr size_t kMostUnsentBytes = 4 * net::TlsSession::kRecordBytes;
+
+}  // namespace
 
 std::variant<TlsContext, std::string> make_tls_context(const Settings& settings) {
   if (settings.tls.empty()) return TlsContext();
@@ -23,87 +30,122 @@ std::variant<TlsContext, std::string> make_tls_context(const Settings& settings)
   }
   // The cluster's own links can ask for more, but these clients are other people's.
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
-  // A command states its length, so one that was cut short is noticed without TLS's help.
-  SSL_CTX_set_options(context.get(),
-                      SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_IGNORE_UNEXPECTED_EOF);
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context.get(), 0);
-  SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE |
-                                      SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
-                                      SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_read_ahead(context.get(), 1);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
   const int demand = SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT;
   SSL_CTX_set_verify(context.get(), settings.client_certificates ? demand : SSL_VERIFY_NONE,
                      nullptr);
   return context;
 }
 
-Stream::Stream(net::Descriptor socket, const TlsContext& tls) : socket_(std::move(socket)) {
-  if (!tls) return;
-  tls_.reset(SSL_new(tls.get()));
-  broken_ = !tls_ || SSL_set_fd(tls_.get(), socket_.get()) != 1;
-  if (!broken_) SSL_set_accept_state(tls_.get());
-}
+Stream::Stream(net::Descriptor socket, SSL_CTX& tls, net::HandshakeWorker& worker, std::string host,
+               uint64_t tag)
+    : socket_(std::move(socket)),
+      tls_(std::make_unique<net::TlsSession>(tls, net::TlsSession::Side::kAcceptor)),
+      worker_(&worker),
+      host_(std::move(host)),
+      tag_(tag) {}
 
 void Stream::note_event(uint32_t epoll_events) {
   hung_up_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP)) != 0;
   broken_ |= (epoll_events & EPOLLERR) != 0;
+  // A client that left before its hello was answered has no use for a handshake.
+  broken_ |= hung_up_ && !has_sent_ && !is_established();
   may_read_ = !input_ended_;
 }
 
-std::string_view Stream::read(std::span<char> buffer) {
-  if (broken_ || !may_read_) return {};
-  return {buffer.data(), tls_ && !output_ended_ ? read_tls(buffer) : read_plain(buffer)};
+std::string_view Stream::read(std::span<char> buffer, size_t most_bytes) {
+  if (broken_ || !may_read()) return {};
+  if (worker_ != nullptr && !output_ended_) return read_tls(buffer, most_bytes);
+  return receive(buffer.first(most_bytes));
 }
 
-size_t Stream::read_plain(std::span<char> buffer) {
+// The input may end without TLS's goodbye. A command states its length, so one that was cut short
+// is noticed all the same.
+std::string_view Stream::receive(std::span<char> buffer) {
   const ssize_t bytes = recv(socket_.get(), buffer.data(), buffer.size(), 0);
   input_ended_ = bytes == 0;
   broken_ = bytes < 0 && errno != EAGAIN;
   // A short read has emptied the socket, which saves asking again to be told so.
   may_read_ = bytes > 0 && (hung_up_ || static_cast<size_t>(bytes) == buffer.size());
-  return bytes > 0 ? bytes : 0;
+  return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(bytes, 0))};
 }
 
-size_t Stream::read_tls(std::span<char> buffer) {
-  size_t bytes = 0;
-  if (SSL_read_ex(tls_.get(), buffer.data(), buffer.size(), &bytes) == 1) return bytes;
-  const int error = SSL_get_error(tls_.get(), 0);
-  ERR_clear_error();
+std::string_view Stream::read_tls(std::span<char> buffer, size_t most_bytes) {
+  std::string_view data;
+  if (step_) {
+    data = std::exchange(step_, nullptr)->finish(tls_, buffer);
+  } else if (tls_->is_established()) {
+    data = tls_->decrypt(receive(buffer.first(most_bytes)), buffer.subspan(most_bytes));
+  } else {
+    const std::string_view input =
+        receive(buffer.first(std::min(most_bytes, net::HandshakeWorker::kStepBytes)));
+    broken_ |= input_ended_;
+    if (input.empty()) return {};
+    step_ =
+        std::make_unique<net::HandshakeWorker::Step>(*worker_, host_, tag_, std::move(tls_), input);
+    return {};
+  }
+  // A client can provoke alerts, and need not read them.
+  broken_ |= tls_->output().size() > kMostUnsentBytes;
+  if (tls_->fault().empty()) return data;
   may_read_ = false;
-  input_ended_ = error == SSL_ERROR_ZERO_RETURN;
-  broken_ = !input_ended_ && error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE;
-  return 0;
+  input_ended_ = tls_->is_established() && tls_->has_heard_goodbye();
+  if (!input_ended_) {
+    // The alert tells the client why.
+    transmit_encrypted();
+    broken_ = true;
+  }
+  return data;
 }
 
 size_t Stream::write(std::string_view bytes) {
-  if (broken_ || bytes.empty()) return 0;
-  if (tls_) return write_tls(bytes);
+  broken_ |= !bytes.empty() && !is_established();
+  if (broken_ || step_) return 0;
+  return tls_ ? write_tls(bytes) : transmit(bytes);
+}
+
+size_t Stream::transmit(std::string_view bytes) {
+  if (bytes.empty()) return 0;
   const ssize_t sent = send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  broken_ = sent < 0 && errno != EAGAIN;
+  broken_ |= sent < 0 && errno != EAGAIN;
+  has_sent_ |= sent > 0;
   return sent > 0 ? sent : 0;
+}
+
+// Returns whether nothing is left.
+bool Stream::transmit_encrypted() {
+  tls_->consume_output(transmit(tls_->output()));
+  return tls_->output().empty();
 }
 
 size_t Stream::write_tls(std::string_view bytes) {
   size_t sent = 0;
-  for (size_t record = 0; sent < bytes.size(); sent += record) {
-    if (SSL_write_ex(tls_.get(), &bytes[sent], bytes.size() - sent, &record) == 1) continue;
-    broken_ = SSL_get_error(tls_.get(), 0) != SSL_ERROR_WANT_WRITE;
-    ERR_clear_error();
-    break;
+  while (!broken_ && transmit_encrypted()) {
+    sent += std::exchange(encrypted_bytes_, 0);
+    const std::string_view record = bytes.substr(sent, net::TlsSession::kRecordBytes);
+    if (record.empty()) break;
+    encrypted_bytes_ = record.size();
+    broken_ = !tls_->encrypt(record);
   }
   return sent;
 }
 
 void Stream::end_output() {
   output_ended_ = true;
-  if (tls_ && is_established()) SSL_shutdown(tls_.get());
-  ERR_clear_error();
+  if (!is_established()) {
+    broken_ = true;
+  } else if (tls_) {
+    tls_->say_goodbye();
+    transmit_encrypted();
+  }
   shutdown(socket_.get(), SHUT_WR);
 }
 
 bool Stream::is_read_only() const {
-  const X509* certificate = tls_ ? SSL_get0_peer_certificate(tls_.get()) : nullptr;
+  const X509* certificate = tls_ ? SSL_get0_peer_certificate(&tls_->ssl()) : nullptr;
   if (certificate == nullptr) return false;
   return net::role_of(*certificate).value_or(Role::kReadOnly) == Role::kReadOnly;
 }

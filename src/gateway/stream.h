@@ -1,5 +1,5 @@
-// The bytes to and from one client, through TLS or not. Nothing blocks, and the handshake happens
-// inside the first reads. A write to a closed socket raises SIGPIPE, so ignore that.
+// The bytes to and from one client, through TLS or not. Nothing blocks, and a read takes one
+// bounded piece from the socket. The first reads pass the handshake to a worker, a step at a time.
 #pragma once
 
 #include <openssl/ssl.h>
@@ -13,6 +13,7 @@
 
 #include "gateway/settings.h"
 #include "net/credentials.h"
+#include "net/handshake_worker.h"
 #include "net/socket.h"
 
 namespace roamtree::gateway {
@@ -26,32 +27,47 @@ std::variant<TlsContext, std::string> make_tls_context(const Settings& settings)
 
 class Stream {
  public:
-  Stream(net::Descriptor socket, const TlsContext& tls);
+  // In the clear.
+  explicit Stream(net::Descriptor socket) : socket_(std::move(socket)) {}
+  // Read it again whenever `worker` reports `tag`.
+  Stream(net::Descriptor socket, SSL_CTX& tls, net::HandshakeWorker& worker, std::string host,
+         uint64_t tag);
 
   // The poller has reported the socket.
   void note_event(uint32_t epoll_events);
-  // Reads once. Empty if nothing has come, the client has ended, or the stream is broken.
-  std::string_view read(std::span<char> buffer);
+  // Reads once, at most `most_bytes`, and returns the data that this completes. The buffer must
+  // hold twice that, and a record of TLS.
+  std::string_view read(std::span<char> buffer, size_t most_bytes);
   // Returns how many bytes were taken. The next call must begin with the rest.
   size_t write(std::string_view bytes);
   // Tells the client that nothing more will be written. Reads then only throw bytes away.
   void end_output();
 
-  bool may_read() const { return may_read_; }
+  bool may_read() const { return step_ ? step_->is_done() : may_read_; }
   bool has_input_ended() const { return input_ended_; }
   bool has_output_ended() const { return output_ended_; }
   bool is_broken() const { return broken_; }
-  bool is_established() const { return !tls_ || SSL_is_init_finished(tls_.get()) == 1; }
+  bool is_established() const { return !step_ && (!tls_ || tls_->is_established()); }
   // Whether the client has shown a certificate whose role does not let it write.
   bool is_read_only() const;
 
  private:
-  size_t read_plain(std::span<char> buffer);
-  size_t read_tls(std::span<char> buffer);
+  std::string_view receive(std::span<char> buffer);
+  std::string_view read_tls(std::span<char> buffer, size_t most_bytes);
+  size_t transmit(std::string_view bytes);
+  bool transmit_encrypted();
   size_t write_tls(std::string_view bytes);
 
   net::Descriptor socket_;
-  std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
+  // With TLS there is either a session, or the step for which the worker has it.
+  std::unique_ptr<net::TlsSession> tls_;
+  std::unique_ptr<net::HandshakeWorker::Step> step_;
+  net::HandshakeWorker* worker_ = nullptr;
+  std::string host_;
+  uint64_t tag_ = 0;
+  // The bytes that are in the session's output. They count as taken once that has all been sent.
+  size_t encrypted_bytes_ = 0;
+  bool has_sent_ = false;
   bool may_read_ = true;
   bool hung_up_ = false;
   bool input_ended_ = false;

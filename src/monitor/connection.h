@@ -12,18 +12,32 @@
 #include <httplib.h>
 #include <openssl/ssl.h>
 
+#include <atomic>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
+#include <string_view>
 
 #include "base/clock.h"
+#include "net/handshake_worker.h"
 
 namespace roamtree::monitor {
 
+// Takes the bytes of a request as they come, and returns the request as the library is to see it:
+// empty if it is too long, and nullopt while its headers have not ended.
+std::optional<std::string> screen_request(std::string_view received);
+
 class Connection final : public httplib::Stream {
  public:
-  // The socket must not block, and stays the caller's. `tls` may be null.
-  Connection(int socket, SSL_CTX* tls);
+  // In the clear. The socket must not block, and stays the caller's. `is_busy` is true while it
+  // waits for its turn at a handshake, which shutting the socket down would not end.
+  Connection(int socket, std::atomic<bool>& is_busy) : socket_(socket), is_busy_(is_busy) {}
+  // From now on it speaks TLS. `worker` computes the handshake, at the expense of `host`.
+  void use_tls(SSL_CTX& context, net::HandshakeWorker& worker, std::string host);
+
+  // Tells a client with TLS that the answer is whole. It does not wait.
+  void say_goodbye();
 
   // Null without TLS.
   const SSL* tls() const;
@@ -39,14 +53,19 @@ class Connection final : public httplib::Stream {
 
  private:
   // Reads as far as the empty line that ends the headers. Empty if that does not come.
-  std::string read_head();
-  // Call it after a read or a write made no progress. Waits until that is worth repeating, and
-  // returns false if the time allowed runs out.
-  bool wait(Duration allowed) const;
+  std::string read_request();
+  std::string_view decrypt(std::string_view input, std::span<char> buffer);
+  bool transmit(std::string_view bytes, Duration allowed);
+  bool transmit_encrypted(Duration allowed);
+  // Waits until the socket is ready. False once the connection is older than `allowed`.
+  bool wait(short events, Duration allowed) const;
 
   const int socket_;
+  std::atomic<bool>& is_busy_;
   const Instant opened_ = std::chrono::steady_clock::now();
-  std::unique_ptr<BIO, decltype(&BIO_free_all)> bio_;
+  std::unique_ptr<net::TlsSession> tls_;
+  net::HandshakeWorker* worker_ = nullptr;
+  std::string host_;
   // The request as the library is to see it.
   std::optional<std::string> request_;
   size_t taken_ = 0;

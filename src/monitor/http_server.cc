@@ -3,9 +3,10 @@
 #include <poll.h>
 #include <pthread.h>
 
-#include <csignal>
+#include <algorithm>
 #include <future>
 #include <list>
+#include <map>
 #include <thread>
 
 #include "monitor/connection.h"
@@ -18,6 +19,10 @@ namespace {
 
 // A browser opens six connections at once.
 constexpr size_t kMostConnections = 32;
+// A connection that was closed to make room keeps its thread until its handler returns. Beyond
+// these numbers of threads, a new connection is closed at once.
+constexpr size_t kMostThreadsOfHost = kMostConnections + 8;
+constexpr size_t kMostThreads = 4 * kMostConnections;
 constexpr Duration kLongestSilence = 20s;
 // The pause after a failure to accept, which may be for lack of descriptors.
 constexpr Duration kAcceptPause = 10ms;
@@ -57,7 +62,11 @@ class HttpServer::Core final : private httplib::Server {
  private:
   struct Worker {
     net::Descriptor socket;
+    std::string host;
+    // Whether its thread would outlast the closing of its socket.
+    std::atomic<bool> is_busy = false;
     std::future<void> over;
+    bool is_closed = false;
 
     ~Worker() {
       ::shutdown(socket.get(), SHUT_RDWR);
@@ -66,13 +75,15 @@ class HttpServer::Core final : private httplib::Server {
   };
 
   void accept_all(const std::stop_token& stop);
-  void serve(int socket);
+  static bool make_room(std::list<Worker>& workers, const std::string& host);
+  void serve(Worker& worker);
   void respond(const httplib::Request& request, httplib::Response& response) const;
   Answer answer_to(const httplib::Request& request) const;
   std::string denial_of(const httplib::Request& request) const;
 
   const HttpServer::Handler handler_;
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> tls_{nullptr, SSL_CTX_free};
+  std::optional<net::HandshakeWorker> handshakes_;
   net::Descriptor listener_;
   bool trusts_locals_ = false;
   std::jthread acceptor_;
@@ -103,6 +114,7 @@ std::optional<std::string> HttpServer::Core::open(const std::string& address,
     SSL_CTX_set_verify(tls_.get(), SSL_VERIFY_PEER, demand_role);
     // So every connection shows its certificate afresh, and nothing is kept between them.
     SSL_CTX_set_num_tickets(tls_.get(), 0);
+    handshakes_.emplace();
   }
   auto listener = net::listen_on(address);
   if (const auto* problem = std::get_if<std::string>(&listener)) return *problem;
@@ -116,12 +128,6 @@ std::optional<std::string> HttpServer::Core::open(const std::string& address,
 
 void HttpServer::Core::accept_all(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "http");
-  // OpenSSL would raise SIGPIPE by writing to a peer that has gone. New threads inherit the mask.
-  sigset_t broken_pipe;
-  sigemptyset(&broken_pipe);
-  sigaddset(&broken_pipe, SIGPIPE);
-  pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
-
   std::list<Worker> workers;
   pollfd watched{.fd = listener_.get(), .events = POLLIN};
   while (poll(&watched, 1, -1), !stop.stop_requested()) {
@@ -131,13 +137,13 @@ void HttpServer::Core::accept_all(const std::stop_token& stop) {
       std::this_thread::sleep_for(kAcceptPause);
       continue;
     }
-    workers.remove_if(
-        [](const Worker& worker) { return worker.over.wait_for(0s) == std::future_status::ready; });
-    if (workers.size() == kMostConnections) workers.pop_front();
+    const std::string host = from.address().host;
+    if (!make_room(workers, host)) continue;
     Worker& worker = workers.emplace_back();
     worker.socket = std::move(socket);
+    worker.host = host;
     try {
-      worker.over = std::async(std::launch::async, &Core::serve, this, worker.socket.get());
+      worker.over = std::async(std::launch::async, &Core::serve, this, std::ref(worker));
     } catch (const std::system_error&) {
       // No thread could be started. That drops the connection, but must not end the server.
       workers.pop_back();
@@ -145,14 +151,37 @@ void HttpServer::Core::accept_all(const std::stop_token& stop) {
   }
 }
 
-void HttpServer::Core::serve(int socket) {
-  {
-    Connection connection(socket, tls_.get());
-    bool closed = false;
-    process_request(connection, /*close_connection=*/true, closed,
-                    [&](httplib::Request& request) { request.ssl = connection.tls(); });
+// Returns whether there is room for one more connection from `host`.
+bool HttpServer::Core::make_room(std::list<Worker>& workers, const std::string& host) {
+  workers.remove_if(
+      [](const Worker& worker) { return worker.over.wait_for(0s) == std::future_status::ready; });
+  const size_t of_host = std::ranges::count(workers, host, &Worker::host);
+  if (of_host >= kMostThreadsOfHost || workers.size() >= kMostThreads) return false;
+  if (std::ranges::count(workers, false, &Worker::is_closed) < std::ptrdiff_t{kMostConnections}) {
+    return true;
   }
-  ::shutdown(socket, SHUT_RDWR);
+  std::map<std::string_view, size_t> open_by_host = {{host, 1}};
+  for (const Worker& worker : workers) open_by_host[worker.host] += worker.is_closed ? 0 : 1;
+  Worker& chosen = *std::ranges::max_element(workers, {}, [&](const Worker& worker) {
+    return worker.is_closed ? 0 : open_by_host[worker.host];
+  });
+  chosen.is_closed = true;
+  ::shutdown(chosen.socket.get(), SHUT_RDWR);
+  // An idle thread ends at once, and then does not count against its host.
+  while (!chosen.is_busy && chosen.over.wait_for(1ms) != std::future_status::ready) continue;
+  return true;
+}
+
+void HttpServer::Core::serve(Worker& worker) {
+  Connection connection(worker.socket.get(), worker.is_busy);
+  if (tls_) connection.use_tls(*tls_, *handshakes_, worker.host);
+  bool closed = false;
+  process_request(connection, /*close_connection=*/true, closed, [&](httplib::Request& request) {
+    request.ssl = connection.tls();
+    worker.is_busy = true;
+  });
+  connection.say_goodbye();
+  ::shutdown(worker.socket.get(), SHUT_RDWR);
 }
 
 void HttpServer::Core::respond(const httplib::Request& request, httplib::Response& response) const {

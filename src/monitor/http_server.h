@@ -1,9 +1,10 @@
 // A read-only HTTP server that can be left facing strangers, and that sleeps while nobody asks.
 //
 // One thread accepts. Each connection carries one request, on a thread of its own, and there are
-// never more than a few dozen: the oldest is closed to make room. With credentials it speaks only
-// TLS. Whoever shows no certificate from the same authority, as an orchestrator's probe cannot, is
-// told only the status codes of /healthz and /readyz.
+// never more than a few dozen. The host that has the most loses its oldest to make room, and the
+// thread that accepts never waits for a handler. With credentials it speaks only TLS, and one more
+// thread computes the handshakes. Whoever shows no certificate from the same authority, as an
+// orchestrator's probe cannot, is told only the status codes of /healthz and /readyz.
 #pragma once
 
 #include <functional>

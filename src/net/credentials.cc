@@ -9,6 +9,8 @@
 #include <memory>
 #include <system_error>
 
+#include "net/certificate_screen.h"
+
 namespace roamtree::net {
 namespace {
 
@@ -27,10 +29,26 @@ ChainCheck check_chain(SSL_CTX& context) {
   return check;
 }
 
+bool is_cheap_to_decode(const X509* certificate) {
+  std::string encoded(std::max(i2d_X509(certificate, nullptr), 0), '\0');
+  auto* to = reinterpret_cast<unsigned char*>(encoded.data());
+  return i2d_X509(certificate, &to) > 0 && has_cheap_key(encoded);
+}
+
 // A bad certificate that is caught here can be explained. At the other end of a link it would be
 // only a failed handshake.
 std::optional<std::string> check_own_certificate(SSL_CTX& context) {
   if (!role_of(*SSL_CTX_get0_certificate(&context))) return "it names no role";
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(&context, &chain);
+  if (sk_X509_num(chain) >= static_cast<int>(kMostCertificates)) {
+    return fmt::format("it holds more than {} certificates", kMostCertificates);
+  }
+  bool is_cheap = is_cheap_to_decode(SSL_CTX_get0_certificate(&context));
+  for (int link = 0; link < sk_X509_num(chain); link++) {
+    is_cheap = is_cheap && is_cheap_to_decode(sk_X509_value(chain, link));
+  }
+  if (!is_cheap) return "a key in it spells out its parameters, where it should name a curve";
   const int verdict = X509_STORE_CTX_get_error(check_chain(context).get());
   if (verdict == X509_V_OK) return std::nullopt;
   return X509_verify_cert_error_string(verdict);

@@ -58,9 +58,15 @@ void Link::attach_accepted(Descriptor socket, const TlsContext* tls) {
   tls_ = std::make_unique<TlsSession>(*tls, TlsSession::Side::kAcceptor);
 }
 
+void Link::use_worker(HandshakeWorker& worker, std::string host, uint64_t tag) {
+  worker_ = &worker;
+  host_ = std::move(host);
+  tag_ = tag;
+}
+
 bool Link::read(std::span<char> buffer) {
   if (has_rest()) return true;
-  if (tls_) return read_encrypted(buffer);
+  if (tls_ || step_) return read_encrypted(buffer);
   const std::optional<std::string_view> bytes = receive(buffer);
   if (!bytes) return false;
   reader_.feed(*bytes);
@@ -82,10 +88,27 @@ std::optional<std::string_view> Link::receive(std::span<char> buffer) {
 bool Link::read_encrypted(std::span<char> buffer) {
   // A handshake is costly, and whoever gave up waiting for it has no use for it.
   if (accepted_ && hung_up_ && !greeted_) broken_ = true;
-  const std::span<char> inbox = buffer.first((buffer.size() - TlsSession::kRecordBytes) / 2);
-  const std::optional<std::string_view> bytes = broken_ ? std::nullopt : receive(inbox);
+  if (broken_ || (step_ && !step_->is_done())) return false;
+  if (step_) {
+    note_decrypted(std::exchange(step_, nullptr)->finish(tls_, buffer));
+    // Whatever came meanwhile is still in the socket.
+    return true;
+  }
+  const bool is_for_worker = worker_ != nullptr && !tls_->is_established();
+  const std::span<char> inbox = buffer.first(
+      is_for_worker ? HandshakeWorker::kStepBytes : (buffer.size() - TlsSession::kRecordBytes) / 2);
+  const std::optional<std::string_view> bytes = receive(inbox);
   if (!bytes) return false;
-  reader_.feed(tls_->decrypt(*bytes, buffer.subspan(inbox.size())));
+  if (is_for_worker) {
+    step_ = std::make_unique<HandshakeWorker::Step>(*worker_, host_, tag_, std::move(tls_), *bytes);
+    return false;
+  }
+  note_decrypted(tls_->decrypt(*bytes, buffer.subspan(inbox.size())));
+  return hung_up_ || bytes->size() == inbox.size();
+}
+
+void Link::note_decrypted(std::string_view bytes) {
+  reader_.feed(bytes);
   // Sends the next step of the handshake, or the alert that ends it.
   if (!connected_) transmit_encrypted();
   if (!tls_->fault().empty()) {
@@ -95,7 +118,6 @@ bool Link::read_encrypted(std::span<char> buffer) {
   } else if (accepted_ && !greeted_ && tls_->principal()) {
     greet();
   }
-  return hung_up_ || bytes->size() == inbox.size();
 }
 
 std::optional<std::string_view> Link::next_packet() {
@@ -159,6 +181,7 @@ void Link::note_greeting(const Greeting& greeting) {
 
 size_t Link::transmit(std::string_view bytes) {
   const ssize_t sent = send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  has_sent_ |= sent > 0;
   if (sent >= 0) return sent;
   if (errno != EAGAIN) broken_ = true;
   return 0;

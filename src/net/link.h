@@ -14,6 +14,7 @@
 
 #include "base/clock.h"
 #include "net/frame.h"
+#include "net/handshake_worker.h"
 #include "net/socket.h"
 #include "net/tls.h"
 
@@ -56,6 +57,9 @@ class Link {
   // `tls` is null for a link in the clear.
   void attach_dialled(Descriptor socket, const TlsContext* tls);
   void attach_accepted(Descriptor socket, const TlsContext* tls);
+  // Leaves the computing of the handshake to `worker`, at the expense of `host`. Read the link
+  // again whenever the worker reports `tag`.
+  void use_worker(HandshakeWorker& worker, std::string host, uint64_t tag);
 
   // Reads once into `buffer`, which must last until next_packet returns empty. Returns whether
   // there may be more to read.
@@ -84,13 +88,16 @@ class Link {
   bool is_mid_frame() const { return reader_.is_mid_frame(); }
   Duration time_since_upload_moved() const { return net::time_since_upload_moved(socket_); }
   bool has_socket() const { return static_cast<bool>(socket_); }
+  // Whether the socket has taken any bytes, which shows that somebody accepted the connection.
+  bool has_sent() const { return has_sent_; }
   const std::string& peer() const { return peer_; }
-  // Null for a link in the clear.
+  // Null for a link in the clear, and while a worker has the session.
   const TlsSession* tls() const { return tls_.get(); }
 
  private:
   std::optional<std::string_view> receive(std::span<char> buffer);
   bool read_encrypted(std::span<char> buffer);
+  void note_decrypted(std::string_view bytes);
   void write_encrypted(Instant now);
   bool transmit_encrypted();
   void greet();
@@ -101,9 +108,14 @@ class Link {
   Duration delay_;
   Descriptor socket_;
   std::unique_ptr<TlsSession> tls_;
+  HandshakeWorker* worker_ = nullptr;
+  std::string host_;
+  uint64_t tag_ = 0;
+  std::unique_ptr<HandshakeWorker::Step> step_;
   FrameReader reader_;
   Outbox outbox_;
   bool accepted_ = false;
+  bool has_sent_ = false;
   bool greeted_ = false;
   bool connected_ = false;
   bool hung_up_ = false;

@@ -63,6 +63,7 @@ class Quotas::Share {
   explicit operator bool() const { return host_ != nullptr; }
   bool is_of_same_host(const Share& other) const { return host_ == other.host_; }
   bool is_in_handshake() const { return in_handshake_; }
+  size_t handshakes_of_host() const { return host_->second.handshakes; }
   void end_handshake();
 
   size_t held_bytes() const { return held_bytes_; }

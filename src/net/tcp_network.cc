@@ -20,7 +20,13 @@ constexpr size_t kReadBytes = 256 << 10;
 constexpr int kAcceptsPerTurn = 64;
 // How long to leave connections waiting when there is no room for them.
 constexpr Duration kAcceptPause = 1s;
+// How many of the oldest handshakes are compared when one must make way.
+constexpr size_t kEvictionCandidates = 32;
 constexpr Instant kAtOnce{};
+
+bool is_established(const Link& link) {
+  return link.tls() != nullptr && link.tls()->is_established();
+}
 
 }  // namespace
 
@@ -31,6 +37,7 @@ TcpNetwork::TcpNetwork(const LinkSettings& settings, const Clock& clock, Poller&
       poller_(poller),
       turns_(turns),
       quotas_(settings.per_host),
+      backoff_(clock.now().time_since_epoch().count()),
       read_buffer_(settings.tls ? 2 * kReadBytes : kReadBytes),
       resolver_([this](const Address& address, std::optional<Endpoint> endpoint) {
         const std::scoped_lock lock(resolved_mutex_);
@@ -42,6 +49,7 @@ std::optional<std::string> TcpNetwork::listen(const std::string& address) {
   auto listener = listen_on(address);
   if (auto* problem = std::get_if<std::string>(&listener)) return std::move(*problem);
   listener_ = std::get<Descriptor>(std::move(listener));
+  if (settings_.tls) worker_ = std::make_unique<HandshakeWorker>([this] { poller_.wake(); });
   if (poller_.watch(listener_, kListenerTag)) return std::nullopt;
   return "Cannot watch another socket; raise fs.epoll.max_user_watches.";
 }
@@ -49,8 +57,11 @@ std::optional<std::string> TcpNetwork::listen(const std::string& address) {
 LinkId TcpNetwork::dial(const std::string& address) {
   const std::optional<Address> parsed = Address::parse(address);
   const LinkId link = add_link(parsed ? parsed->to_string() : address);
-  find(link)->known = true;
-  if (!parsed) {
+  Slot& slot = *find(link);
+  slot.known = true;
+  // With its port, a server's address is no dialler's host, and so has a share of its own.
+  if (worker_) slot.link.use_worker(*worker_, slot.link.peer(), static_cast<uint64_t>(link));
+  if (!parsed || backoff_.must_wait(slot.link.peer(), clock_.now())) {
     failed_.push_back(link);
   } else if (const std::optional<Endpoint> endpoint = Endpoint::from_number(*parsed)) {
     connect(link, endpoint);
@@ -109,6 +120,7 @@ void TcpNetwork::note(std::span<const epoll_event> events) {
       if (accept_at_ == kNever) accept_at_ = kAtOnce;
     } else if (event.data.u64 == Poller::kWakeTag) {
       connect_resolved();
+      note_worker_steps();
     } else if (Slot* slot = find(link)) {
       const bool ended = (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
       if (ended) slot->link.note_hang_up();
@@ -206,9 +218,26 @@ TcpNetwork::Slot* TcpNetwork::find(LinkId link) const {
 LinkId TcpNetwork::add_link(std::string peer) {
   const LinkId link{++last_link_};
   slots_[link] = std::make_unique<Slot>(Slot{Link(std::move(peer), settings_.round_trip / 2)});
-  const Duration extra = settings_.tls ? settings_.tls_timeout : 0s;
-  handshakes_.push_back({clock_.now() + settings_.connect_timeout + extra, link});
+  set_deadline(link, *find(link));
   return link;
+}
+
+void TcpNetwork::set_deadline(LinkId link, Slot& slot) {
+  const Duration extra = settings_.tls ? settings_.tls_timeout : 0s;
+  slot.connect_by = clock_.now() + settings_.connect_timeout + extra;
+  handshakes_.push_back({slot.connect_by, link});
+}
+
+bool TcpNetwork::is_current(const Handshake& handshake) const {
+  const Slot* slot = find(handshake.link);
+  return slot != nullptr && !slot->link.is_connected() && slot->connect_by == handshake.deadline;
+}
+
+void TcpNetwork::note_worker_steps() {
+  if (!worker_) return;
+  for (const uint64_t tag : worker_->take_done()) {
+    if (Slot* slot = find(LinkId{tag})) mark_readable(LinkId{tag}, *slot);
+  }
 }
 
 void TcpNetwork::connect(LinkId link, const std::optional<Endpoint>& endpoint) {
@@ -269,24 +298,33 @@ void TcpNetwork::admit(Descriptor socket, const Address& from) {
     if (may_warn()) warnings().warn("Rejected {}: it has too many connections.", from.host);
     return;
   }
-  if (quotas_.handshakes() > settings_.max_handshakes) end_oldest_handshake();
+  if (quotas_.handshakes() > settings_.max_handshakes) end_an_old_handshake();
   const LinkId link = add_link(from.to_string());
   Slot& slot = *find(link);
   slot.share = std::move(share);
+  if (worker_) slot.link.use_worker(*worker_, from.host, static_cast<uint64_t>(link));
   // If the socket cannot be watched, the link is left for its handshake to time out.
   if (!poller_.watch(socket, static_cast<uint64_t>(link))) return;
   slot.link.attach_accepted(std::move(socket), settings_.tls.get());
 }
 
-// An honest dialler is done in a moment, so the oldest is the likeliest not to be one.
-void TcpNetwork::end_oldest_handshake() {
-  const auto oldest = std::ranges::find_if(handshakes_, [&](const Handshake& handshake) {
-    const Slot* slot = find(handshake.link);
-    return slot != nullptr && slot->share.is_in_handshake();
+// An honest dialler is done in a moment, so the oldest are the likeliest not to be one. Of those it
+// closes one that has had no answer yet, if there is one, and from the host that has the most.
+void TcpNetwork::end_an_old_handshake() {
+  std::vector<Handshake> oldest;
+  for (size_t accepted = 0; accepted < kEvictionCandidates && !handshakes_.empty();
+       handshakes_.pop_front()) {
+    if (!is_current(handshakes_.front())) continue;
+    oldest.push_back(handshakes_.front());
+    if (find(oldest.back().link)->share) accepted++;
+  }
+  handshakes_.insert(handshakes_.begin(), oldest.begin(), oldest.end());
+  std::erase_if(oldest, [&](const Handshake& handshake) { return !find(handshake.link)->share; });
+  const auto chosen = std::ranges::max_element(oldest, {}, [&](const Handshake& handshake) {
+    const Slot& slot = *find(handshake.link);
+    return std::pair(!slot.link.has_sent(), slot.share.handshakes_of_host());
   });
-  if (oldest == handshakes_.end()) return;
-  close(oldest->link);
-  handshakes_.erase(oldest);
+  if (chosen != oldest.end()) close(chosen->link);
 }
 
 size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
@@ -294,6 +332,7 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
   if (slot == nullptr) return 0;
   slot->readable = false;
   const bool was_connected = slot->link.is_connected();
+  const bool was_established = is_established(slot->link);
   const bool more = slot->share.is_in_handshake() && settings_.tls ? read_handshake(*slot)
                                                                    : slot->link.read(read_buffer_);
   size_t packets = 0;
@@ -319,7 +358,13 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
   if (more) mark_readable(link, *slot);
   behind_ |= more;
   if (!was_connected) mark_writable(link, *slot);
-  if (!was_connected && slot->link.is_connected()) slot->share.end_handshake();
+  if (!was_connected && slot->link.is_connected()) {
+    slot->share.end_handshake();
+    backoff_.note_success(slot->link.peer());
+  } else if (!slot->share && !was_established && is_established(slot->link)) {
+    // A server has answered. The time so far may have gone on this process's other handshakes.
+    set_deadline(link, *slot);
+  }
   enforce_quota(*slot);
   return packets;
 }
@@ -361,11 +406,9 @@ void TcpNetwork::mark_writable(LinkId link, Slot& slot) {
 
 void TcpNetwork::expire_handshakes() {
   for (; !handshakes_.empty(); handshakes_.pop_front()) {
-    const auto [deadline, link] = handshakes_.front();
-    const Slot* slot = find(link);
-    if (slot == nullptr || slot->link.is_connected()) continue;
-    if (clock_.now() < deadline) return;
-    failed_.push_back(link);
+    if (!is_current(handshakes_.front())) continue;
+    if (clock_.now() < handshakes_.front().deadline) return;
+    failed_.push_back(handshakes_.front().link);
   }
 }
 
@@ -376,6 +419,10 @@ void TcpNetwork::report_closed(Process& process) {
     if (!entry || !entry.mapped()->known) continue;
     const Link& closed = entry.mapped()->link;
     if (!closed.is_connected()) note_refusal(closed);
+    // A connection that was refused cost the server nothing, and may be tried again at once.
+    if (!closed.is_connected() && closed.has_sent() && backs_off()) {
+      backoff_.note_failure(closed.peer(), clock_.now());
+    }
     process.link_closed(link, closed.is_connected());
   }
 }

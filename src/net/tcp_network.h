@@ -5,6 +5,9 @@
 // up, the packets that have not been delivered wait for the next turn. Then the links that have had
 // the least time go first (start-time fair queueing), so costly requests mostly delay their own
 // senders.
+//
+// A network that listens with TLS has one more thread, which computes all its handshakes
+// (net/handshake_worker.h). One that only dials has none, and backs off when a handshake fails.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -18,9 +21,11 @@
 #include <vector>
 
 #include "base/network.h"
+#include "net/handshake_worker.h"
 #include "net/link.h"
 #include "net/poller.h"
 #include "net/quotas.h"
+#include "net/redial_backoff.h"
 #include "net/resolver.h"
 #include "net/turns.h"
 
@@ -37,7 +42,7 @@ struct LinkSettings {
   size_t max_backlog_bytes = 4 * kMaxPacketBytes;
   // Connections beyond these wait to be accepted.
   size_t max_links = 20'000;
-  // The most links that may be accepted and not yet connected. Beyond this, the oldest is closed.
+  // The most links that may be accepted and not yet connected. Beyond this, an old one is closed.
   size_t max_handshakes = 2048;
   QuotaSettings per_host;
   // No more clients' links are read in a turn once they have taken this long. It is twice the time
@@ -50,7 +55,8 @@ struct LinkSettings {
   std::shared_ptr<const TlsContext> tls;
   // Added to connect_timeout, since many handshakes at once must wait for each other.
   Duration tls_timeout = 2s;
-  // What a turn may spend on others' handshakes, so that a flood of them delays no heartbeat.
+  // What a turn may spend on reading and writing for others' handshakes, so that a flood of them
+  // delays no heartbeat.
   Duration handshake_time_per_turn = 5ms;
 };
 
@@ -106,6 +112,8 @@ class TcpNetwork final : public Network {
     Duration time_served{};
     // When a read last ended in the middle of a packet.
     std::optional<Instant> partly_read_at;
+    // When it is closed, unless it is connected by then.
+    Instant connect_by{};
 
     bool is_from_client() const { return share && !favoured; }
   };
@@ -120,11 +128,15 @@ class TcpNetwork final : public Network {
 
   Slot* find(LinkId link) const;
   LinkId add_link(std::string peer);
+  void set_deadline(LinkId link, Slot& slot);
+  bool is_current(const Handshake& handshake) const;
+  void note_worker_steps();
+  bool backs_off() const { return settings_.tls && !listener_; }
   void connect(LinkId link, const std::optional<Endpoint>& endpoint);
   void connect_resolved();
   void accept_waiting();
   void admit(Descriptor socket, const Address& from);
-  void end_oldest_handshake();
+  void end_an_old_handshake();
   size_t read_fairly(Process& process);
   // Delivers at least one packet, if one has come, and keeps those that `until` leaves no time for.
   size_t read(LinkId link, Process& process, Instant until = kNever);
@@ -144,6 +156,9 @@ class TcpNetwork final : public Network {
   Instant accept_at_ = kNever;
 
   Quotas quotas_;
+  RedialBackoff backoff_;
+  // Null unless it listens with TLS. It outlives the links, which may have steps in it.
+  std::unique_ptr<HandshakeWorker> worker_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Slot>> slots_;
   uint64_t last_link_ = 0;
   // These may name links that are gone.

@@ -4,11 +4,13 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdlib>
 
 #include "base/check.h"
+#include "net/certificate_screen.h"
 #include "net/credentials.h"
 #include "net/fork_gate.h"
 
@@ -17,6 +19,13 @@ namespace {
 
 // What a stranger can make a process keep before it has proved anything.
 constexpr long kMostCertificateBytes = 16 << 10;
+constexpr size_t kMostHandshakeBytes = 32 << 10;
+// The dialler chooses among these. The system's defaults may include groups that cost a hundred
+// times as much. TLS 1.3 requires P-256 of everybody.
+constexpr const char* kKeyExchangeGroups = "X25519:P-256";
+// In one piece of input. A key update is short, and costs as much as ten ordinary records. An
+// honest peer sends one in many megabytes.
+constexpr int kMostKeyUpdates = 32;
 // AES-GCM is good for about 2^24 records to a key, and OpenSSL does not count them. A new key is
 // cheap, so it is changed often enough for every long test to see it done.
 constexpr uint32_t kWritesPerKey = 1 << 16;
@@ -52,11 +61,13 @@ int check_role(int is_trusted, X509_STORE_CTX* chain) {
   return 0;
 }
 
-Principal principal_of(const X509& certificate) {
+std::optional<Principal> principal_of(const X509* certificate) {
+  const std::optional<Role> role = certificate != nullptr ? role_of(*certificate) : std::nullopt;
+  if (!role) return std::nullopt;
   std::array<char, 256> name{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, name.data(),
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
                             name.size());
-  return {role_of(certificate).value(), name.data()};
+  return Principal{*role, name.data()};
 }
 
 std::string explain_failure(const SSL& ssl) {
@@ -92,7 +103,6 @@ TlsContext::TlsContext()
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, check_role);
-  SSL_CTX_set_max_cert_list(context, kMostCertificateBytes);
   // Nothing is resumed, so every link has had its certificate checked.
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
@@ -126,7 +136,9 @@ const BIO_METHOD* TlsSession::method() {
       return *taken > 0 ? 1 : 0;
     });
     BIO_meth_set_write_ex(method, [](BIO* bio, const char* bytes, size_t size, size_t* taken) {
-      static_cast<TlsSession*>(BIO_get_data(bio))->output_.append(bytes, size);
+      auto* session = static_cast<TlsSession*>(BIO_get_data(bio));
+      session->output_.append(bytes, size);
+      session->has_spoken_ = true;
       *taken = size;
       return 1;
     });
@@ -137,15 +149,26 @@ const BIO_METHOD* TlsSession::method() {
   return made;
 }
 
-TlsSession::TlsSession(const TlsContext& context, Side side)
-    : ssl_(is_exiting ? nullptr : SSL_new(context.context_.get()),
-           free_unless_exiting<SSL, SSL_free>) {
+TlsSession::TlsSession(SSL_CTX& context, Side side)
+    : ssl_(is_exiting ? nullptr : SSL_new(&context), free_unless_exiting<SSL, SSL_free>) {
   if (ssl_ == nullptr && fails_for_exit()) return;
   BIO* bio = BIO_new(method());
   RT_CHECK(ssl_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
+  RT_CHECK(SSL_set1_groups_list(ssl_.get(), kKeyExchangeGroups) == 1);
+  SSL_set_max_cert_list(ssl_.get(), kMostCertificateBytes);
+#ifdef SSL_OP_NO_RX_CERTIFICATE_COMPRESSION
+  // Compressed certificates could not be screened.
+  SSL_set_options(ssl_.get(), SSL_OP_NO_RX_CERTIFICATE_COMPRESSION);
+#endif
+  SSL_set_msg_callback_arg(ssl_.get(), this);
+  SSL_set_msg_callback(ssl_.get(), [](int is_sent, int /*version*/, int type, const void* bytes,
+                                      size_t size, SSL*, void* session) {
+    if (is_sent != 0 || type != SSL3_RT_HANDSHAKE || size < SSL3_HM_HEADER_LENGTH) return;
+    static_cast<TlsSession*>(session)->screen({static_cast<char*>(const_cast<void*>(bytes)), size});
+  });
   if (side == Side::kAcceptor) {
     SSL_set_accept_state(ssl_.get());
   } else {
@@ -158,9 +181,10 @@ std::string_view TlsSession::decrypt(std::string_view input, std::span<char> buf
   RT_CHECK(buffer.size() >= input.size() + kRecordBytes);
   if (fails_for_exit()) return {};
   input_ = input;
-  if (!principal_ && fault_.empty()) shake_hands();
+  key_updates_ = 0;
+  if (!established_ && fault_.empty()) shake_hands();
   size_t filled = 0;
-  while (principal_ && fault_.empty() && !input_.empty()) {
+  while (established_ && fault_.empty() && !input_.empty()) {
     // Otherwise an error that the user's program left in OpenSSL's queue would be taken for this
     // link's.
     if (ERR_peek_error() != 0) ERR_clear_error();
@@ -185,6 +209,12 @@ bool TlsSession::encrypt(std::string_view bytes) {
   return false;
 }
 
+void TlsSession::say_goodbye() {
+  if (fails_for_exit()) return;
+  SSL_shutdown(ssl_.get());
+  ERR_clear_error();
+}
+
 void TlsSession::consume_output(size_t bytes) {
   output_.erase(0, bytes);
   if (output_.empty() && output_.capacity() > kKeptBytes) output_.shrink_to_fit();
@@ -196,16 +226,42 @@ bool TlsSession::fails_for_exit() {
   return true;
 }
 
+// OpenSSL shows each message of the handshake protocol here, before it parses that message.
+void TlsSession::screen(std::span<char> message) {
+  const std::span<char> body = message.subspan(SSL3_HM_HEADER_LENGTH);
+  if (message[0] == SSL3_MT_CERTIFICATE) {
+    const int verdict =
+        screen_certificates({body.data(), body.size()}, SSL_version(ssl_.get()) >= TLS1_3_VERSION);
+    if (verdict == X509_V_OK) return;
+    SSL_set_verify_result(ssl_.get(), verdict);
+    // No callback that can refuse comes early enough. So the message is overwritten in OpenSSL's
+    // buffer, with lengths that cannot be right, and the handshake fails at the first of them.
+    std::ranges::fill(body, '\xff');
+  } else if (established_ && ++key_updates_ > kMostKeyUpdates) {
+    fault_ = "it changes its keys without end; check that program";
+    input_ = {};
+  }
+}
+
 void TlsSession::shake_hands() {
   ERR_clear_error();
-  if (const int result = SSL_do_handshake(ssl_.get()); result != 1) return note_failure(result);
-  principal_ = principal_of(*SSL_get0_peer_certificate(ssl_.get()));
+  handshake_bytes_ += input_.size();
+  if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
+    note_failure(result);
+    if (fault_.empty() && handshake_bytes_ > kMostHandshakeBytes) {
+      fault_ = "its TLS handshake is too long; check that program";
+    }
+    return;
+  }
+  established_ = true;
+  principal_ = principal_of(SSL_get0_peer_certificate(ssl_.get()));
 }
 
 void TlsSession::note_failure(int result) {
   const int error = SSL_get_error(ssl_.get(), result);
   if (error == SSL_ERROR_WANT_READ) return;
-  fault_ = error == SSL_ERROR_ZERO_RETURN ? "it said goodbye" : explain_failure(*ssl_);
+  heard_goodbye_ = error == SSL_ERROR_ZERO_RETURN;
+  fault_ = heard_goodbye_ ? "it said goodbye" : explain_failure(*ssl_);
 }
 
 }  // namespace roamtree::net

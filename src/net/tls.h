@@ -3,7 +3,10 @@
 //
 // Each side must show a certificate from an authority that the other trusts, with a role in it,
 // and the side that was dialled must be a server. Host names are not compared: all servers are
-// trusted alike. A context may be shared between threads; a session belongs to one.
+// trusted alike. A context may be shared between threads; a session is used by one at a time.
+//
+// The gateway and the HTTP port have other rules on who may connect, and so contexts of their own.
+// They too use TlsSession, because it bounds the work that a peer can cause with a piece of input.
 #pragma once
 
 #include <openssl/bio.h>
@@ -52,27 +55,37 @@ class TlsSession {
   static constexpr size_t kRecordBytes = 16 << 10;
 
   // A dialler has output at once.
-  TlsSession(const TlsContext& context, Side side);
+  TlsSession(const TlsContext& context, Side side) : TlsSession(*context.context_, side) {}
+  TlsSession(SSL_CTX& context, Side side);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
   // Takes all of `input`, and returns what that completes, in `buffer`. The buffer must be
   // kRecordBytes longer than the input.
   std::string_view decrypt(std::string_view input, std::span<char> buffer);
-  // Adds to the output. Call it only once the handshake has given a principal.
+  // Adds to the output. Call it only once the handshake has ended.
   [[nodiscard]] bool encrypt(std::string_view bytes);
+  // Adds the alert which says that nothing more will be written.
+  void say_goodbye();
 
   std::string_view output() const { return output_; }
   void consume_output(size_t bytes);
 
-  // Who the other side is. Empty until the handshake has ended.
+  // Whether it has ever had output. An acceptor has none until it has worked on a hello.
+  bool has_spoken() const { return has_spoken_; }
+  bool is_established() const { return established_; }
+  const SSL& ssl() const { return *ssl_; }
+  // Who the other side is. Empty until the handshake has ended, and if it showed no role.
   const std::optional<Principal>& principal() const { return principal_; }
   // Empty, or what went wrong and what to do, worded to follow "because". Nothing is read after it.
   const std::string& fault() const { return fault_; }
+  // Whether the fault is only that the other side will write no more.
+  bool has_heard_goodbye() const { return heard_goodbye_; }
 
  private:
   static const BIO_METHOD* method();
   bool fails_for_exit();
+  void screen(std::span<char> message);
   void shake_hands();
   void note_failure(int result);
 
@@ -80,6 +93,12 @@ class TlsSession {
   std::string_view input_;
   std::string output_;
   uint32_t writes_with_key_ = 0;
+  size_t handshake_bytes_ = 0;
+  // In the piece of input that is being read.
+  int key_updates_ = 0;
+  bool has_spoken_ = false;
+  bool established_ = false;
+  bool heard_goodbye_ = false;
   std::optional<Principal> principal_;
   std::string fault_;
 };

@@ -1,0 +1,39 @@
+# X4: one stranger's handshakes kept all new links out of a server, and stalled a gateway
+
+**Status: fixed.** Each port computes its TLS handshakes on one thread of its own, whose time is shared equally between hosts.
+Only X25519 and P-256 are offered. When there are too many handshakes, the host that has the most makes way.
+
+## How it showed
+
+A few hundred hellos a second from one host made every command from another fail with "No server answered". 1,900 hellos at once held up a gateway's
+authenticated clients for 4 to 7 s.
+
+## Cause
+
+A server's handshakes waited in one queue for 5 ms a turn, and an honest one had to pass through it twice within 3 s. The gateway had no limit at all.
+The stranger also chose the key exchange, from whatever the system's OpenSSL allowed.
+
+## Fix
+
+The loop keeps the socket, reads a piece, and lends the session to the [`HandshakeWorker`](../src/net/handshake_worker.h) for one step. So quotas, deadlines
+and closing stay on the loop, and closing a link cancels its step without waiting. The worker charges each host for its CPU time, and serves the one that has had
+least. [H20](H20-a-crowd-never-gets-back-in.md) explains the order beyond that.
+
+One thread, and not a pool, because that bounds what strangers can take of a machine. A server's own dials use it too, each with its own share. The client library gains no thread.
+
+Five hosts could also fill the 2,048 places, and so have an honest handshake closed for being the oldest. Now the 32 oldest are compared, and one that has had no
+answer goes first, and then one from the host that has the most.
+
+## Cost
+
+One more thread for each port with TLS. A peer that offers neither X25519 nor P-256 is refused; every release of roamtree offers X25519 unless the system's configuration forbids it.
+Under TLS 1.2 the list of groups also bounds the curve of a client's certificate, so by OpenSSL's rules a gateway's client with a P-384 key needs TLS 1.3.
+Whoever shares a source address with a stranger shares its lot, and a flood from many addresses can still crowd out new links, as [the documents](../docs/security.md#what-is-not-covered) say.
+
+## Tests
+
+- `test_strangers.py`, `test_the_thread_that_serves_does_not_compute_handshakes`. Without the fix that thread took 99% or more of the process's CPU time, in a server and in a gateway.
+- There too, `test_only_cheap_key_exchanges_are_offered`. Without the fix all three ports took P-384. The still slower ffdhe8192 was not run, since the test machine's configuration of OpenSSL turns it off.
+- `Handshakes.OneHostsFloodDoesNotHoldUpAnotherHost`, `Handshakes.TheHostThatHasTheMostMakesWay` and `FairQueue.*`. They fail with one queue in order of arrival, and with the oldest closed.
+
+Both original reproductions now pass.
