@@ -64,7 +64,7 @@ struct Admin::Job {
       : links(admin.network_),
         engine_links(admin.network_),
         transport(links, admin.clock_, PeerId{admin.random_.nonzero()}),
-        survey(admin.settings_, admin.clock_, transport),
+        survey(admin.settings_, admin.clock_, admin.network_, transport),
         context{admin.settings_, admin.clock_, admin.random_, transport, survey},
         done(std::move(when_done)) {}
 

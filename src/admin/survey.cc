@@ -6,8 +6,13 @@
 
 namespace roamtree::admin {
 
-Survey::Survey(const AdminSettings& settings, const Clock& clock, net::Transport& transport)
-    : settings_(settings), clock_(clock), transport_(transport), began_(clock.now()) {}
+Survey::Survey(const AdminSettings& settings, const Clock& clock, const Network& network,
+               net::Transport& transport)
+    : settings_(settings),
+      clock_(clock),
+      network_(network),
+      transport_(transport),
+      began_(clock.now()) {}
 
 void Survey::receive(PeerId from, const pb::ControlMessage& message) {
   if (message.has_server_status() && asked_at_) {
@@ -44,13 +49,15 @@ void Survey::ask() {
 
 std::optional<ClusterStatus> Survey::conclude() {
   if (!asked_at_) return std::nullopt;
+  const bool held_up = is_held_up();
   bool complete = directory_.version() == newest_version_;
   for (const pb::Directory::Server& server : directory_.servers()) {
     const PeerId id = server_id(server.address());
     if (transport_.is_down(id)) unreachable_.insert(id);
-    complete = complete && (answers_.contains(id) || unreachable_.contains(id));
+    complete = complete && (answers_.contains(id) || (!held_up && unreachable_.contains(id)));
   }
-  const Instant due = std::min(*asked_at_ + settings_.answer_timeout, first_due_);
+  Instant due = *asked_at_ + settings_.answer_timeout + (own_time() - own_time_when_asked_);
+  if (!held_up) due = std::min(due, first_due_);
   if (!complete && clock_.now() < due) return std::nullopt;
   asked_at_.reset();
   first_due_ = kNever;
@@ -64,6 +71,16 @@ bool Survey::found_no_cluster() const {
           clock_.now() >= began_ + settings_.answer_timeout);
 }
 
+bool Survey::is_held_up() const {
+  return asked_at_ && own_time() - own_time_when_asked_ >= settings_.answer_timeout;
+}
+
+Duration Survey::own_time() const {
+  const LoopTimes times = network_.loop_times();
+  const Duration this_turn = times.turn_began == kNever ? 0ns : clock_.now() - times.turn_began;
+  return times.busy + this_turn + times.lateness;
+}
+
 void Survey::ask_for_directory(PeerId server) {
   transport_.to(server).add_control()->mutable_directory_query()->set_known_version(
       directory_.version());
@@ -72,6 +89,7 @@ void Survey::ask_for_directory(PeerId server) {
 void Survey::ask_for_statuses() {
   if (!asked_at_) {
     asked_at_ = clock_.now();
+    own_time_when_asked_ = own_time();
     unreachable_.clear();
   }
   pb::StatusQuery query;

@@ -1,5 +1,8 @@
 // Asks every server for its status, round after round. A survey needs one address that answers, and
 // no leader.
+//
+// A server's silence is measured only while this process is free to listen. With TLS and many
+// servers, a slow machine can spend seconds on its own side of the handshakes.
 #pragma once
 
 #include <map>
@@ -13,7 +16,8 @@ namespace roamtree::admin {
 
 class Survey {
  public:
-  Survey(const AdminSettings& settings, const Clock& clock, net::Transport& transport);
+  Survey(const AdminSettings& settings, const Clock& clock, const Network& network,
+         net::Transport& transport);
 
   void receive(PeerId from, const pb::ControlMessage& message);
   // From now on, also asks for the activity of the last `seconds`, with at most `most_keys` sampled
@@ -28,25 +32,31 @@ class Survey {
   bool found_cluster() const { return directory_.version() != 0; }
   // Whether servers answer, and none that does belongs to a cluster.
   bool found_no_cluster() const;
+  // Whether this process has been so slow in this round that it may have caused links to fail.
+  bool is_held_up() const;
 
  private:
+  // How long this process has been at work, or has been late to wake, since it began.
+  Duration own_time() const;
   void ask_for_directory(PeerId server);
   void ask_for_statuses();
 
   const AdminSettings& settings_;
   const Clock& clock_;
+  const Network& network_;
   net::Transport& transport_;
   uint32_t activity_seconds_ = 0;
   uint32_t most_keys_per_second_ = 0;
   pb::Directory directory_;
   const Instant began_;
   // The first round ends by this time, so that its answers are reported however short the
-  // operator's timeout is.
+  // operator's timeout is, unless it is held up.
   Instant first_due_ = began_ + settings_.timeout;
   std::set<PeerId> uninitialised_;
 
   // Empty between rounds.
   std::optional<Instant> asked_at_;
+  Duration own_time_when_asked_{};
   std::map<PeerId, pb::ServerStatus> answers_;
   std::set<PeerId> unreachable_;
   uint64_t newest_version_ = 0;

@@ -117,6 +117,10 @@ AdminResult AdminTask::give_up() const {
   if (context_.survey.found_no_cluster()) {
     return {Outcome::kRefused, "These servers belong to no cluster yet; run `roamtree init`."};
   }
+  if (context_.survey.is_held_up()) {
+    return {Outcome::kRefused,
+            "This machine was too slow to ask every server in time; give a longer --timeout."};
+  }
   if (std::string refusal = context_.transport.last_refusal(); !refusal.empty()) {
     return {Outcome::kRefused, std::move(refusal)};
   }

@@ -88,7 +88,7 @@ class Watcher::Surveyor final : private Process {
   net::EventLoop loop_{{.pace = 0ms, .links = {.spares_descriptors = true, .tls = settings_.tls}}};
   net::Transport transport_{loop_.network(), loop_.clock(),
                             PeerId{Random::from_entropy().nonzero()}};
-  admin::Survey survey_{settings_, loop_.clock(), transport_};
+  admin::Survey survey_{settings_, loop_.clock(), loop_.network(), transport_};
   // The links on which an answer has come.
   std::set<LinkId> links_;
   Instant ask_at_{};
