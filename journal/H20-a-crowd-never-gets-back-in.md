@@ -28,6 +28,7 @@ A dialler also gets a fresh 3 s once a server has proved itself, since the time 
 ## Cost
 
 No format changes. With TLS, a client may take up to 2 s longer to find a server again that was paused or overloaded for several seconds.
+A server cannot tell a peer's hello from a client's, so peers have only their hosts' shares, and may need a second try while a crowd gets in.
 
 ## Tests
 
@@ -35,5 +36,6 @@ No format changes. With TLS, a client may take up to 2 s longer to find a server
   `Handshakes.ThoseThatHaveBegunEndBeforeOthersBeginAndThoseGivenUpCostNothing`, which uses the real worker.
 - `Handshakes.AClientBacksOffWhileTheyFail` and `Handshakes.ADiallerThatWasSlowToReadAnAnswerStillFinishes`, over sockets, with a clock that the test moves. Each fails without its change.
 
-The original reproduction could not start its clients within the second that it gives them, on a busy machine. With four seconds for that and nothing else changed but the wait before the fault, all 1,500 clients were served
-within 10 s of the restart.
+The original reproduction could not start its clients within the second that it gives them, on a busy machine. With four seconds for that and nothing else changed but the wait before the fault, it showed the bug before the fix: nothing was served for 60 s.
+After it, all 1,500 clients were served within 10 s of the restart, and so were 1,500 of the older library. After a cut of 4 s, none was served at 10 s and all at 20 s, on a machine with several times
+more work than cores. Each was run once.
