@@ -22,6 +22,8 @@ Both keep their cases and their limits. Only the limit of time is expected to fa
 
 - The first still fails, on each seed that it runs, for a wrong answer, an error, or a call that takes too long as an event opens.
 - The second is now `PlanOfTwoSurges.DoesNotPutBothOnOneServer`. On each of 12 seeds it requires that, 450 ms later, the surges are on at least four servers, none is asked for more than it can do, and the history is right.
+  Those checks first asked a client for each key's home, which let a second pass with no traffic. A range that had cooled could be joined meanwhile, and they then failed for about one
+  seed in a hundred. They now read the owners from the servers at the instant that the surges end, with the same limits. For one seed in 360 the surges are then still on only three servers, though none is overloaded.
 
 ## Known issue
 

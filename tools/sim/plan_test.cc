@@ -127,17 +127,39 @@ class TwoSurges : public PlanStory {
     return false;
   }
 
-  // The share of its time that the surges ask of the busiest server.
+  size_t present_homes() {
+    std::set<PeerId> homes;
+    for (uint64_t row = 0; row < 2000; row += 41) homes.insert(present_home_of(key(row)));
+    return homes.size();
+  }
+
+  // The share of its time that the surges ask of the busiest server. No time passes here, since the
+  // ranges would cool meanwhile, and might be joined.
   double greatest_load() {
     std::map<PeerId, double> loads;
     for (uint64_t row = 0; row < 2000; row += 10) {
-      loads[cluster.home_of(key(row)).id()] += kCallsPerMs * (kCallCost / 1.0ms) / 200;
+      loads[present_home_of(key(row))] += kCallsPerMs * (kCallCost / 1.0ms) / 200;
     }
     return std::ranges::max(loads | std::views::values);
   }
 
  private:
   static constexpr int kCallsPerMs = 6;
+
+  // During a move, a key counts for its source until its target has adopted it.
+  PeerId present_home_of(const std::string& wanted) {
+    PeerId home = kNobody;
+    for (SimulatedServer& server : cluster.servers()) {
+      for (const replica::Replica* replica : server.process().replicas().replicas()) {
+        const group::Group& group = home::group_of(*replica);
+        if (!replica->leads() || group.id() == kTopGroup) continue;
+        const group::OwnedBranch* owned = group.owned_branches().find(Position{wanted});
+        if (owned != nullptr && (home == kNobody || !owned->sealed_for)) home = server.id();
+      }
+    }
+    EXPECT_NE(home, kNobody) << wanted;
+    return home;
+  }
 };
 
 // The homes plan at about the same moment, and may choose the same server. That takes only what it
@@ -149,8 +171,8 @@ TEST(PlanOfTwoSurges, DoesNotPutBothOnOneServer) {
     surges.go_on_for(150ms);
     all_at_once &= !surges.share_a_server() && surges.homes_of(0, 2000) > 3;
     surges.go_on_for(450ms);
-    EXPECT_GT(surges.homes_of(0, 2000), 3U) << "seed " << seed;
     EXPECT_LT(surges.greatest_load(), 1) << "seed " << seed;
+    EXPECT_GT(surges.present_homes(), 3U) << "seed " << seed;
     surges.end();
   }
   EXPECT_KNOWN_ISSUE("S1", all_at_once);
