@@ -104,4 +104,14 @@ But one address that has passed to another cluster makes every failure say "Anot
 No unit test sends a foreign packet that holds both a query and a write.
 
 Since that review, `TheWriteThatHoldsBack…` refuses with `OVERLOADED` as it asked, `StatusTest` names the groups again, and a connection whose TLS cannot be set up stops the process instead of being served in the clear.
-The rest of its findings are open.
+The rest were taken up later:
+
+| Finding | Now |
+|---|---|
+| `choice_test` looks at one second, after a mix that hardly writes | `Choice.AMirrorThatLosesOnEveryReadIsGivenUpForGood` writes throughout, and looks at 24 seconds. Its limit is 56 s, just under the older story's, and is not derived, since a process prices its own work. It takes 45 s, and took 28 before reads were confirmed; a first draft with a limit of 32 s failed then. `RentOrBuy.AMirrorIsGivenUpOnceItHasLost…` takes its limit from the prices, to the read |
+| No test shows that the transport sets the pace | `TransportTest.SetsThePaceOfALoopThatIsWokenLate` |
+| No story shows that a few callers of one key are not relayed | `Relays.AreNotUsedByAFewCallersOfOneKey`, with real prices. One call in a hundred is a write |
+| All operations could be labelled as relayed | The test of the metrics asks that some were shipped |
+| No test sends a foreign packet with a query and a write | `TransportTest.KeepsOnlyTheDirectoryQueryOfAnotherClustersPacket` |
+| A stranger holds up the HTTP port, and no fuzzer reaches its parser | That is X6, in [the list of bugs](README.md#bugs) |
+| "Another cluster now answers" should name the address | **Open.** It is only the wording of an error |

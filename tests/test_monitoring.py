@@ -78,6 +78,7 @@ def test_the_metrics_count_what_clients_did(new_fleet):
     # What is shipped to a busy home may go through a relay.
     ways = ('roamtree_operations_total{way="shipped', 'roamtree_operations_total{way="relayed')
     wait_until(lambda: total(pages, ways) >= served)
+    assert total(pages, ways[0]) > 0
     assert total(pages, "roamtree_call_duration_seconds_count") < 2 * served
     assert total(pages, 'roamtree_operations_total{way="fetched"}') == 0
     assert total(pages, "roamtree_commit_duration_seconds_count") > 0

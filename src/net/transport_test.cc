@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "flow/batching.h"
 #include "net/parse_packet.h"
 
 namespace roamtree::net {
@@ -34,7 +35,11 @@ struct FakeNetwork : Network {
   }
   size_t backlog(LinkId /*link*/) const override { return 0; }
   void close(LinkId link) override { closed.push_back(link); }
+  LoopTimes loop_times() const override { return times; }
+  void set_pace(Duration wanted) override { pace = wanted; }
 
+  LoopTimes times;
+  Duration pace{};
   std::vector<std::string> dialled;
   std::vector<LinkId> sent_on;
   std::vector<std::string> sent;
@@ -337,6 +342,38 @@ TEST_F(TransportTest, ClosesALinkThatSendsNonsenseOrAnotherClustersTraffic) {
   EXPECT_EQ(transport.open(LinkId{9}, packet_from(kClient, kCluster + 1)), nullptr);
   EXPECT_NE(transport.open(LinkId{10}, packet_from(kClient, 0)), nullptr);
   EXPECT_THAT(network.closed, ElementsAre(LinkId{7}, LinkId{8}, LinkId{9}));
+}
+
+TEST_F(TransportTest, KeepsOnlyTheDirectoryQueryOfAnotherClustersPacket) {
+  transport.set_cluster(kCluster);
+  pb::Packet foreign;
+  foreign.set_sender(raw(kClient));
+  foreign.set_cluster(kCluster + 1);
+  foreign.add_control()->mutable_directory_query();
+  foreign.add_control()->mutable_leaving();
+  foreign.add_continuations()->mutable_write()->set_value("v");
+  foreign.add_replies()->set_call(1);
+  foreign.add_replication();
+  const std::string bytes = foreign.SerializeAsString();
+  const pb::Packet* kept = transport.open(LinkId{7}, bytes);
+  ASSERT_NE(kept, nullptr);
+  ASSERT_THAT(kept->control(), SizeIs(1));
+  EXPECT_TRUE(kept->control(0).has_directory_query());
+  EXPECT_THAT(kept->replication(), IsEmpty());
+  EXPECT_FALSE(transport.has_continuations());
+  transport.for_each_reply([](pb::Reply&) { ADD_FAILURE() << "A reply was kept."; });
+}
+
+TEST_F(TransportTest, SetsThePaceOfALoopThatIsWokenLate) {
+  transport.flush();
+  EXPECT_EQ(network.pace, 0ns);
+  for (int turn = 0; turn < 100; turn++) {
+    clock.elapsed += 10ms;
+    network.times.note_wake_up(1ms);
+    transport.flush();
+  }
+  EXPECT_GT(network.pace, 0ns);
+  EXPECT_EQ(network.pace, flow::wanted_pace(transport.meter().signal()));
 }
 
 TEST_F(TransportTest, OneWildClockDoesNotMoveTheMedian) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "walk/continuation.h"
+
 namespace roamtree::walk {
 namespace {
 
@@ -65,6 +67,16 @@ TEST_F(RentOrBuy, AMirrorOutlastsShortLossesButNotALongOne) {
   EXPECT_EQ(fetches, 10);
   read(100'000, kSharedAndQuiet);
   EXPECT_GT(read(2000, kOftenWritten), 1000);
+}
+
+TEST_F(RentOrBuy, AMirrorIsGivenUpOnceItHasLostItsSavingsAndThePriceOfItsLeaves) {
+  read(100'000, kSharedAndQuiet);
+  constexpr Upkeep kLosing{.checks = 1, .changes = 1};
+  read(1, kLosing);
+  EXPECT_LE(access.savings, kMaxItemsPerCheck * prices.leaf);
+  const int reads = static_cast<int>((access.savings + 10 * prices.leaf) / prices.change);
+  EXPECT_EQ(read(reads, kLosing), 0);
+  EXPECT_EQ(read(1, kLosing), 1);
 }
 
 TEST_F(RentOrBuy, NothingIsFetchedWithoutHistoryOrRoom) {

@@ -93,5 +93,34 @@ TEST(Choice, AMirrorThatIsOftenWrittenIsKeptOnlyWhileReadsShareItsChecks) {
   EXPECT_EQ(busy.tally.wrong_answers + quiet.tally.wrong_answers, 0);
 }
 
+// The same, but the mix writes throughout, and no second after the limit may have a mirror again.
+// walk/policy_test.cc shows after exactly how many losing reads one is given up.
+TEST(Choice, AMirrorThatLosesOnEveryReadIsGivenUpForGood) {
+  BenchmarkSettings settings = shift();
+  settings.fleet.prices = named_fleets().at("tiny").prices;
+  Benchmark benchmark(settings);
+  RunSettings run = across_a_change_at(12s);
+  ASSERT_GT(mirrored_share(benchmark.run(run), 2), 0.95 * kReadsWhileWriting);
+  run.rate = 200;
+  run.seconds = 8;
+  for (int part = 0; part < 7; part++) benchmark.run(run);
+  for (int part = 0; part < 3; part++) {
+    const Report quiet = benchmark.run(run);
+    for (size_t second = 0; second < run.seconds; second++) {
+      EXPECT_LT(mirrored_share(quiet, second), 0.05) << to_text(quiet);
+    }
+  }
+}
+
+TEST(Relays, AreNotUsedByAFewCallersOfOneKey) {
+  BenchmarkSettings settings{
+      .fleet = named_fleets().at("tiny"), .workload = {.name = "hotkey"}, .policy = Policy::kRoute};
+  settings.fleet.clients = 2;
+  const Report report = Benchmark(settings).run({.rate = 20'000, .seconds = 2, .warmup = 1s});
+  EXPECT_EQ(report.why_not_served(), std::nullopt) << to_text(report);
+  for (const auto& server : report.snapshots.back().servers)
+    EXPECT_EQ(server.counters.at("relayed"), 0);
+}
+
 }  // namespace
 }  // namespace roamtree::sim

@@ -1,0 +1,14 @@
+# Three stories about load that fail for some seeds
+
+**They are unchanged, and each is traced.** None gives a wrong answer or an error. Each asserts how well load is placed, which the system decides from samples or by chance.
+They pass for the seed that CI uses, but a change of timing can turn any of them. Better placement is speed, and was not attempted.
+
+`ROAMTREE_STORY_SEED=N` adds N to the seed of every story's world. These are seeds 1 to 20, before reads were confirmed by a majority.
+
+| Story | Failed | Cause |
+|---|---|---|
+| `Plan.SpreadsAHotRangeAtOnce…` | 5 | The plan fills each target to exactly the comfortable load, by a sample of 124 calls. In the two traced, one target really got 0.62 or 0.72, and a second later passed a slice on. If the first plan had used four servers, that makes five, and the story allows four |
+| `Plan.DoesNotChaseKeysThatAreAppended…` | 1 | The story turns from appending at the top to appending at the bottom. A plan drawn just before has a slice that reaches down to the empty key, so it is credited with the new traffic, and one round of moves is made in vain. This is a small defect of rent or buy |
+| `RelayedCrowd.LeavesARelayThatHangs` | 2 | Both fail before the fault, where the story checks that every client is at its relay. In one, a client's spell of relaying, drawn from 2 to 6 s, ended after 2.01 s. In the other, a client took a silence of the relay for a stall, and left. Not having seen it hang, that client later drifted back, and one read took 209 ms against a limit of 100 |
+
+See also [S1](S1-a-surge-is-spread-late.md), which is expected to fail.
