@@ -23,6 +23,8 @@ constexpr size_t kMostConnections = 32;
 // these numbers of threads, a new connection is closed at once.
 constexpr size_t kMostThreadsOfHost = kMostConnections + 8;
 constexpr size_t kMostThreads = 4 * kMostConnections;
+// Once half of the threads are taken. So a few hosts together cannot take them all.
+constexpr size_t kMostThreadsOfHostInACrowd = 2;
 constexpr Duration kLongestSilence = 20s;
 // The pause after a failure to accept, which may be for lack of descriptors.
 constexpr Duration kAcceptPause = 10ms;
@@ -156,7 +158,9 @@ bool HttpServer::Core::make_room(std::list<Worker>& workers, const std::string& 
   workers.remove_if(
       [](const Worker& worker) { return worker.over.wait_for(0s) == std::future_status::ready; });
   const size_t of_host = std::ranges::count(workers, host, &Worker::host);
-  if (of_host >= kMostThreadsOfHost || workers.size() >= kMostThreads) return false;
+  const size_t most_of_host =
+      workers.size() < kMostThreads / 2 ? kMostThreadsOfHost : kMostThreadsOfHostInACrowd;
+  if (of_host >= most_of_host || workers.size() >= kMostThreads) return false;
   if (std::ranges::count(workers, false, &Worker::is_closed) < std::ptrdiff_t{kMostConnections}) {
     return true;
   }

@@ -79,5 +79,19 @@ TEST_F(HttpPort, AStrangersSlowRequestsDelayNoProbeAndTakeFewThreads) {
   EXPECT_LE(blocked, 40);
 }
 
+TEST_F(HttpPort, AFewStrangersTogetherCannotTakeAllTheThreads) {
+  for (int count = 0; count < 160; count++) {
+    const std::string host = "127.0.0." + std::to_string(10 + count % 8);
+    const net::Descriptor connection = connect_from(host.c_str());
+    const int before = blocked;
+    ask(connection, "/slow");
+    pollfd watched{.fd = connection.get(), .events = POLLIN};
+    while (blocked == before && poll(&watched, 1, 1) == 0) continue;
+  }
+  const net::Descriptor probe = connect_from(kProber);
+  ask(probe, "/healthz");
+  EXPECT_THAT(answer_on(probe), StartsWith("HTTP/1.1 200"));
+}
+
 }  // namespace
 }  // namespace roamtree::monitor
