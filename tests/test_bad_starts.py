@@ -4,7 +4,7 @@ import os
 import pathlib
 import re
 
-from harness import BAD_INPUT, PATIENTLY, free_ports, roamtree
+from harness import BAD_INPUT, DONE, PATIENTLY, free_ports, roamtree, wait_until
 from test_disk_faults import flip_bit, live_log_blocks
 
 
@@ -55,3 +55,19 @@ def test_a_start_does_not_hold_the_log_in_memory(new_fleet):
     status = pathlib.Path(f"/proc/{server.process.pid}/status").read_text()
     server.kill()
     assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) < 300 << 10
+
+
+def test_a_rescue_from_a_last_copy_with_a_damaged_identity(new_fleet):
+    fleet = new_fleet()
+    fleet("insert", "a-seat", "alice", *PATIENTLY)
+    last = fleet.home_of("a-seat")
+    fleet.kill(*fleet.servers)
+    flip_bit(last.disk / "identity", 40)
+    last.start()
+    wait_until(lambda: "Serving" in last.log())
+    assert "cluster is damaged" not in last.log()
+    lost = ",".join(server.address for server in fleet.servers if server is not last)
+    rescue = ("rescue", "--lost", lost, "--accept-data-loss", *PATIENTLY)
+    # It is refused while a replica is still being opened.
+    wait_until(lambda: fleet(*rescue, expect=None).returncode == DONE)
+    assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"

@@ -265,9 +265,9 @@ def mount_small_disk():
     """Name it before new_fleet, so that the servers have stopped when it unmounts."""
     mounted = []
 
-    def mount(path):
+    def mount(path, mib=256):
         path.mkdir()
-        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "small", path]).returncode:
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={mib}m", "small", path]).returncode:
             pytest.skip("only root can mount a small disk; test_failing_disks stands in for this")
         mounted.append(path)
 

@@ -40,10 +40,15 @@ bool GroupSalvage::receive(PeerId from, const pb::SalvageAnswer& answer) {
     return server_id(each.listed.server) == from && each.listed.slot == answer.slot();
   });
   if (is_done_ || answer.busy() || copy == copies_.end()) return answer.busy();
-  if (answer.has_rows()) {
+  if (answer.has_rows() || !answer.entries().empty()) {
     const std::vector<const Copy*> ranked = ranking();
     if (ranked.empty()) return false;
-    *request_to(ranked[0]->listed.server, ranked[0]->listed.slot).mutable_fill() = answer.rows();
+    pb::SalvageRequest& request = request_to(ranked[0]->listed.server, ranked[0]->listed.slot);
+    if (answer.has_rows()) {
+      *request.mutable_fill() = answer.rows();
+    } else {
+      request.set_add_entries(answer.entries());
+    }
     return false;
   }
   // Requests are repeated at every survey, and only the first answer to each may lead to more.
@@ -72,6 +77,8 @@ void GroupSalvage::take_next_step() {
   const std::vector<const Copy*> ranked = ranking();
   if (ranked.empty()) {
     begin_again();
+  } else if (ask_for_later_entries(*ranked.front())) {
+    return;
   } else {
     complete(ranked);
   }
@@ -80,6 +87,29 @@ void GroupSalvage::take_next_step() {
   if (listed_.best_copy.empty() || group_ == kTopGroup) return;
   source_ = "from damaged copies, and an older sound one on " + listed_.best_copy;
   lost_.clear();
+}
+
+// Where several copies continue the base, the one that had got furthest is the likeliest to hold
+// what was committed.
+bool GroupSalvage::ask_for_later_entries(const Copy& base) {
+  if (!base.answer->takes_entries()) return false;
+  const uint64_t term = base.answer->last_term();
+  const uint64_t index = base.answer->last_index();
+  const auto continues = [&](const pb::SalvagedRun& run) {
+    if (index < run.before().index() || index >= run.last().index()) return false;
+    return term == (index == run.before().index() ? run.before() : run.last()).term();
+  };
+  const Copy* donor = nullptr;
+  for (const Copy& copy : copies_) {
+    if (std::ranges::none_of(copy.answer->runs(), continues)) continue;
+    if (donor == nullptr || copy.listed.end > donor->listed.end) donor = &copy;
+  }
+  if (donor == nullptr) return false;
+  pb::SalvagedPosition& after =
+      *request_to(donor->listed.server, donor->listed.slot).mutable_read_entries();
+  after.set_term(term);
+  after.set_index(index);
+  return true;
 }
 
 void GroupSalvage::begin_again() {

@@ -49,6 +49,8 @@ class GroupSalvage {
   void take_next_step();
   // The copies that are worth using, the best first. Empty until every copy has answered.
   std::vector<const Copy*> ranking() const;
+  // Returns false if no copy has entries that continue those of `base`.
+  bool ask_for_later_entries(const Copy& base);
   void begin_again();
   void complete(const std::vector<const Copy*>& ranked);
   pb::SalvageRequest& request_to(const std::string& server, uint32_t slot = 0) const;

@@ -91,6 +91,7 @@ void ReplicaReconciler::create_replicas() {
     if (std::ranges::count(members, self_) == 0) members.push_back(self_);
     host_.create(id, std::move(members), !group.founded());
   }
+  host_.forget_vanished();
 }
 
 void ReplicaReconciler::destroy_replicas() {

@@ -37,6 +37,40 @@ std::optional<SalvagedGroup::Commands> commands_after(raft::Index index,
   return commands;
 }
 
+raft::LogPosition position_of(const pb::SalvagedPosition& position) {
+  return {raft::Term{position.term()}, raft::Index{position.index()}};
+}
+
+void set_position(raft::LogPosition position, pb::SalvagedPosition& into) {
+  into.set_term(raw(position.term));
+  into.set_index(raw(position.index));
+}
+
+void list_by_term(const replica::EntryRun& run, pb::SalvageAnswer& answer) {
+  raft::LogPosition at = run.before;
+  pb::SalvagedRun* listed = nullptr;
+  for (const raft::Entry& entry : run.entries) {
+    if (listed == nullptr || entry.term != at.term) {
+      listed = answer.add_runs();
+      set_position(at, *listed->mutable_before());
+    }
+    at = {entry.term, at.index + 1};
+    set_position(at, *listed->mutable_last());
+  }
+}
+
+// Some of the entries that follow `position`, encoded. Empty if the run holds none.
+std::string entries_after(raft::LogPosition position, const replica::EntryRun& run) {
+  if (position.index < run.before.index || position.index >= run.last().index) return "";
+  size_t next = position.index - run.before.index;
+  if (position.term != (next == 0 ? run.before.term : run.entries[next - 1].term)) return "";
+  replica::ReplayedLog log{.before_entries = position};
+  for (size_t bytes = 0; next < run.entries.size() && bytes < kRowBytesPerAnswer; ++next) {
+    bytes += log.entries.emplace_back(run.entries[next]).data.size() + sizeof(raft::Entry);
+  }
+  return log.encode();
+}
+
 }  // namespace
 
 // The salvage of one quarantined copy, or of no copy for a group that begins again empty. Every
@@ -49,6 +83,13 @@ class SalvageService::Salvage {
   pb::SalvageAnswer serve(const pb::SalvageRequest& request) {
     if (remains_.store == nullptr) examine();
     pb::SalvageAnswer answer;
+    if (group_ && request.has_add_entries()) add_entries(request.add_entries());
+    answer.set_takes_entries(true);
+    for (const replica::EntryRun& run : remains_.runs) {
+      list_by_term(run, answer);
+      if (!request.has_read_entries() || !answer.entries().empty()) continue;
+      answer.set_entries(entries_after(position_of(request.read_entries()), run));
+    }
     if (group_ && request.has_fill() && !group_->fill(request.fill())) group_.reset();
     if (group_ && request.has_read()) read({request.read().low(), request.read().high()}, answer);
     if (!group_) return answer;
@@ -83,9 +124,21 @@ class SalvageService::Salvage {
  private:
   void examine() {
     remains_ = replica::QuarantinedData::read(quarantine_, id_, cluster_);
+    replay();
+  }
+
+  // Two logs that hold an entry of the same index and term agree up to there. So what follows it in
+  // another copy continues this one.
+  void add_entries(std::string_view bytes) {
+    replica::ReplayedLog log = replica::ReplayedLog::decode(bytes);
+    if (log.before_entries != end_ || log.entries.empty()) return;
+    std::ranges::move(log.entries, std::back_inserter(remains_.entries));
+    replay();
+  }
+
+  void replay() {
     end_ = remains_.usable_end();
-    const auto commands =
-        commands_after(remains_.checkpoint.raft.last.index, std::exchange(remains_.entries, {}));
+    const auto commands = commands_after(remains_.checkpoint.raft.last.index, remains_.entries);
     group_.emplace(id_.group, remains_.store.get());
     if (!commands || !group_->recover(remains_.checkpoint.machine, *commands)) group_.reset();
   }

@@ -29,18 +29,26 @@ std::optional<Obstacle> diagnose_whole_group(const replica::Replica& replica,
   if (group.time().now_ms() >= to_unix_ms(cluster_time) + group.retention_ms()) {
     return {{.cause = pb::Outage::TIME_AHEAD, .reads = false}};
   }
+  if (!replica.voters_without_room().empty()) {
+    return {{.cause = pb::Outage::DISKS_FULL, .reads = false}};
+  }
   if (!has_room_for_smallest_records(group)) {
     return {{.cause = pb::Outage::RETRY_RECORDS_FULL, .reads = false}};
   }
   return std::nullopt;
 }
 
-std::string followers_of(const replica::Replica& replica, const net::Transport& transport) {
+std::string addresses_of(const std::vector<PeerId>& servers, const net::Transport& transport) {
   std::vector<std::string_view> addresses;
-  for (const PeerId member : replica.members()) {
-    if (member != transport.self()) addresses.emplace_back(transport.address_of(member));
-  }
+  addresses.reserve(servers.size());
+  for (const PeerId server : servers) addresses.emplace_back(transport.address_of(server));
   return fmt::format("{}", fmt::join(addresses, " and "));
+}
+
+std::string followers_of(const replica::Replica& replica, const net::Transport& transport) {
+  std::vector<PeerId> followers = replica.members();
+  std::erase(followers, transport.self());
+  return addresses_of(followers, transport);
 }
 
 uint64_t percent_used(group::Usage usage) { return 100 * usage.used / usage.limit; }
@@ -100,6 +108,11 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
       return say("the group's leader, {0}, has too much that is not yet stored to take more",
                  "Write less, or check the disks of {0} and of {1}.",
                  followers_of(replica, transport));
+    case pb::Outage::DISKS_FULL:
+      return say("too little room is left on the disks of {1}",
+                 "Make room on those disks, enlarge them, or delete keys. Reads, deletes and "
+                 "writes that add nothing are still served.",
+                 addresses_of(replica.voters_without_room(), transport));
     case pb::Outage::MOVE_STUCK:
       return say("they are moving to group {1}, which does not answer",
                  "See that group {1} has a leader and takes writes, and that {0} can reach its "

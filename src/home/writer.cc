@@ -39,6 +39,15 @@ bool may_hold(const pb::Continuation& continuation) {
   return continuation.write().ttl_ms() != 0 || walk::is_load(continuation);
 }
 
+// A delete cannot, and nor can a put that replaces a value by one that is no longer.
+bool may_grow_the_data(const pb::Continuation& continuation, const tree::Node* leaf) {
+  const pb::Write& write = continuation.write();
+  if (write.kind() == pb::Write::DELETE) return false;
+  if (write.kind() == pb::Write::LOAD || leaf == nullptr) return true;
+  const std::optional<tree::Row> row = leaf->find(continuation.key());
+  return !row || (write.kind() == pb::Write::PUT && write.value().size() > row->value.size());
+}
+
 }  // namespace
 
 bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
@@ -68,6 +77,12 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
       RT_REACHED("home: a versioned write followed its caller's own");
       continuation.mutable_write()->clear_leaf();
     }
+  }
+  if (!leadership_.replica().voters_without_room().empty() &&
+      may_grow_the_data(continuation, leaf)) {
+    RT_REACHED("home: a write was refused for lack of room on the disks");
+    responder_.reject(continuation, pb::Reply::OVERLOADED);
+    return true;
   }
   log(continuation, leaf, planted(Bug::kCountTtlFromGroupTime) ? 0 : ttl_from_ms, now);
   return true;

@@ -80,6 +80,8 @@ constexpr Permission kPermissions[] = {
     {kOperator, "Directory.Server", "address machine zone draining feature_level"},
     {kOperator, "Directory.Group", "id members leaving founded era"},
     {kOperator, "SalvageRequest", "group slot era withdraw examine read fill install"},
+    {kOperator, "SalvageRequest", "read_entries add_entries"},
+    {kOperator, "SalvagedPosition", "term index"},
     {kOperator, "SalvageRequest.Install", "lost blank directory_version"},
     {kOperator, "SalvagedRows", "range rows"},
     {kOperator, "Settlement", "given_up emptied routes"},

@@ -80,7 +80,8 @@ void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, 
   const bool short_of_memory = context_.cache.dirty_bytes() > settings.max_dirty_bytes / 2 ||
                                entry_bytes > settings.max_uncheckpointed_entry_bytes / 2;
   const auto is_due = [&](const Replica& replica) {
-    return short_of_memory || unsaved_bytes_of(replica) >= settings.checkpoint_bytes ||
+    return short_of_memory ||
+           unsaved_bytes_of(replica) >= while_room_lasts(settings.checkpoint_bytes) ||
            now >= replica.checkpoint_due() || pins_log(replica);
   };
   // The group with the most unsaved bytes goes first, except that a busy group must not keep a
@@ -100,14 +101,21 @@ void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, 
   }
 }
 
+// On a disk that is short of room, the log and the stores must reuse the space that they have.
+size_t CheckpointScheduler::while_room_lasts(size_t bound) const {
+  constexpr size_t kDivisorWhenShort = 16;
+  return context_.room.is_short() ? bound / kDivisorWhenShort : bound;
+}
+
 bool CheckpointScheduler::pins_log(const Replica& replica, size_t slack) const {
-  return context_.log.bytes_since(replica.log_pin()) > context_.settings.max_log_bytes + slack;
+  return context_.log.bytes_since(replica.log_pin()) >
+         while_room_lasts(context_.settings.max_log_bytes) + slack;
 }
 
 // An idle group's vote, and entries that cannot be applied yet, belong in no checkpoint. The only
 // way to free their part of the shared log is to write them again at its end.
 void CheckpointScheduler::rewrite_pinned_records(std::span<Replica* const> replicas) {
-  if (context_.log.size_bytes() <= context_.settings.max_log_bytes) return;
+  if (context_.log.size_bytes() <= while_room_lasts(context_.settings.max_log_bytes)) return;
   // Without this slack, one group's rewrite could make another's necessary, for ever.
   size_t slack = 0;
   for (const Replica* replica : replicas) {

@@ -4,6 +4,7 @@
 #include "base/clock.h"
 #include "base/random.h"
 #include "net/transport.h"
+#include "replica/disk_room.h"
 #include "replica/group_log.h"
 #include "replica/node_cache.h"
 #include "replica/settings.h"
@@ -27,6 +28,7 @@ struct Context {
   net::Transport& transport;
   const MachineFactory make_machine;
   store::Log log;
+  DiskRoom room;
   NodeCache cache{settings.cache_bytes};
   // The rate limiter that all outgoing snapshots share: the earliest time at which more nodes may
   // be sent.

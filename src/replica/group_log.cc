@@ -57,6 +57,11 @@ std::optional<store::LogPosition> EntryLocations::oldest() const {
   return locations_.front().position;
 }
 
+raft::LogPosition EntryRun::last() const {
+  if (entries.empty()) return before;
+  return {entries.back().term, before.index + entries.size()};
+}
+
 store::Status ReplayedLog::add(store::LogPosition position, std::string_view bytes) {
   pb::LogRecord record;
   const bool parsed = record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
@@ -78,7 +83,11 @@ store::Status ReplayedLog::add(store::LogPosition position, std::string_view byt
   hard_state.established = record.established();
   if (record.has_generations()) hard_state.generations = std::move(*generations);
   checkpointed = raft::Index{record.checkpointed()};
-  if (record.reset()) restart_after({});
+  if (record.reset()) {
+    restart_after({});
+    stranded.clear();
+  }
+  stranded.insert(stranded.end(), record.stranded().begin(), record.stranded().end());
   // Keeps a replay's memory to what the server held when it ran.
   drop_through(checkpointed);
   if (added->empty()) return {};
@@ -110,8 +119,11 @@ void ReplayedLog::add_from_beyond_hole(const std::vector<std::string>& records, 
     add(log.append(group, bytes), bytes);
   };
   const uint64_t in_store = own.empty() ? 0 : own.back().checkpointed();
+  pb::LogRecord distrust;
   for (const pb::LogRecord& record : own) {
+    if (record.reset()) distrust.clear_stranded();
     if (record.previous().index() > in_store && !holds(raft::from_proto(record.previous()))) {
+      distrust.add_stranded(serialize(record));
       continue;
     }
     RT_REACHED("replica: a record was kept from beyond a hole in the log");
@@ -119,7 +131,6 @@ void ReplayedLog::add_from_beyond_hole(const std::vector<std::string>& records, 
   }
   // Later starts will not see the hole, so the batch that skips it must also say that this replica
   // is no longer established. The record names no owner, which leaves a foreign log foreign.
-  pb::LogRecord distrust;
   distrust.set_format(kFormat);
   distrust.set_term(raw(hard_state.term));
   distrust.set_voted_for(raw(hard_state.voted_for));
@@ -132,11 +143,33 @@ raft::LogPosition ReplayedLog::last() const {
   return {entries.back().term, before_entries.index + entries.size()};
 }
 
+raft::LogPosition ReplayedLog::furthest() const {
+  raft::LogPosition end = last();
+  if (stranded.empty()) return end;
+  for (const EntryRun& run : runs()) end = std::max(end, run.last());
+  return end;
+}
+
+std::vector<EntryRun> ReplayedLog::runs() const {
+  std::vector<EntryRun> all = {{before_entries, {entries.begin(), entries.end()}}};
+  for (const std::string& bytes : stranded) {
+    pb::LogRecord record;
+    if (!record.ParseFromString(bytes)) continue;
+    std::optional<std::vector<raft::Entry>> added = entries_of(record);
+    if (!added) continue;
+    const raft::LogPosition previous = raft::from_proto(record.previous());
+    if (all.back().last() != previous) all.push_back({previous});
+    std::ranges::move(*added, std::back_inserter(all.back().entries));
+  }
+  return all;
+}
+
 std::string ReplayedLog::encode() const {
   pb::LogRecord record;
   record.set_format(kFormat);
   *record.mutable_previous() = raft::to_proto(before_entries);
   for (const raft::Entry& entry : entries) add_entry(entry, record);
+  for (const std::string& bytes : stranded) record.add_stranded(bytes);
   return serialize(record);
 }
 

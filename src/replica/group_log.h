@@ -38,6 +38,14 @@ struct LogOwner {
   PeerId server = kNobody;
 };
 
+// Consecutive entries of a log, and the position of the one before them.
+struct EntryRun {
+  raft::LogPosition last() const;
+
+  raft::LogPosition before;
+  std::vector<raft::Entry> entries;
+};
+
 // What a replay of the shared log has said about one group so far.
 struct ReplayedLog {
   // Replays one record. Returns kFatal for a newer format. A malformed record gives kDamaged, and
@@ -46,6 +54,7 @@ struct ReplayedLog {
   // `records` are the group's records from beyond a hole that damage left in the shared log. Those
   // that leave no gap after the group's checkpoint are replayed, and appended to the log again.
   // One more record follows, even if none was kept, and says that the replica is not established.
+  // It carries the other records, as `stranded`.
   void add_from_beyond_hole(const std::vector<std::string>& records, store::Log& log, GroupId group,
                             PeerId self);
   // Forgets everything if another cluster wrote this log. If another server of this cluster wrote
@@ -55,9 +64,13 @@ struct ReplayedLog {
   // Returns the state that Raft starts from, with only the entries that continue the checkpoint.
   raft::Saved take_after(const raft::SnapshotInfo& checkpoint);
   raft::LogPosition last() const;
+  // Like `last`, but also counts stranded entries.
+  raft::LogPosition furthest() const;
+  // All the entries, stranded or not.
+  std::vector<EntryRun> runs() const;
 
-  // Encodes only the entries and their positions, as one record. Malformed bytes decode as an empty
-  // log.
+  // Encodes only the entries, stranded or not, and their positions, as one record. Malformed bytes
+  // decode as an empty log.
   std::string encode() const;
   static ReplayedLog decode(std::string_view bytes);
 
@@ -70,6 +83,9 @@ struct ReplayedLog {
   raft::LogPosition before_entries;
   std::deque<raft::Entry> entries;
   EntryLocations locations;
+  // Records whose entries lie beyond a gap. Raft cannot use them, but a rescue may, if another
+  // server's copy fills the gap.
+  std::vector<std::string> stranded;
 
  private:
   bool holds(raft::LogPosition position) const;

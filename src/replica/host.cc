@@ -20,7 +20,8 @@ Host::Host(const Settings& settings, const Clock& clock, Random& random, store::
                .transport = transport,
                .make_machine = std::move(make_machine),
                .log = store::Log(disk, settings.log,
-                                 [this](const store::Status& status) { log_synced(status); })} {
+                                 [this](const store::Status& status) { log_synced(status); }),
+               .room = DiskRoom(disk)} {
   const auto [listed, stores] = disk_.list_stores();
   fail_if_fatal(listed);
   if (!failure_.ok()) return;
@@ -28,10 +29,13 @@ Host::Host(const Settings& settings, const Clock& clock, Random& random, store::
   replay_log();
   if (!failure_.ok()) return;
   for (auto& [group, slot] : slots_) open_store(group, slot);
-  for (const auto& [id, copy] : quarantined_.copies()) create(id.group, {}, /*may_found=*/false);
+  for (const auto& [id, copy] : quarantined_.copies()) {
+    vanished_.erase(id.group);
+    create(id.group, {}, /*may_found=*/false);
+  }
 }
 
-// The records of a group that has no store are those of a replica that was destroyed.
+// A group may have records and no store: its replica was destroyed, or its store has vanished.
 void Host::replay_log() {
   store::Status damage;
   const auto note = [&](const store::Status& status) {
@@ -40,12 +44,18 @@ void Host::replay_log() {
   };
   const auto replay = [&](GroupId group, store::LogPosition at, std::string_view record) {
     const auto found = slots_.find(group);
-    if (found != slots_.end()) note(found->second.origin.log.add(at, record));
+    if (found != slots_.end()) return note(found->second.origin.log.add(at, record));
+    vanished_[group].add(at, record);
   };
   note(context_.log.recover(replay, [&](store::Log::RecordsByGroup beyond_hole) {
     for (auto& [group, slot] : slots_) {
       slot.origin.log.add_from_beyond_hole(beyond_hole[group], context_.log, group,
                                            context_.transport.self());
+    }
+    for (const auto& [group, records] : beyond_hole) {
+      if (slots_.contains(group)) continue;
+      vanished_[group].add_from_beyond_hole(records, context_.log, group,
+                                            context_.transport.self());
     }
   }));
   if (damage.ok()) return;
@@ -86,6 +96,7 @@ void Host::create(GroupId group, std::vector<PeerId> members, bool may_found) {
   if (!failure_.ok()) return;
   const auto [place, is_new] = slots_.try_emplace(group);
   place->second.must_forget |= is_new;
+  if (is_new) keep_if_vanished(group);
   forget_records(group, place->second);
   place->second.set_hint({std::move(members), may_found});
 }
@@ -93,6 +104,34 @@ void Host::create(GroupId group, std::vector<PeerId> members, bool may_found) {
 void Host::Slot::set_hint(raft::Hint hint) {
   if (replica != nullptr) return replica->set_hint(std::move(hint));
   origin.hint = std::move(hint);
+}
+
+// The store may come back, as a folder does that was mounted late, and then needs its entries.
+void Host::keep_if_vanished(GroupId group) {
+  auto found = vanished_.extract(group);
+  if (found.empty()) return;
+  ReplayedLog& log = found.mapped();
+  log.discard_if_foreign(context_.log_owner());
+  if (log.entries.empty() && log.stranded.empty()) return;
+  RT_REACHED("replica: the entries of a vanished store were set aside");
+  spdlog::warn("The node store of group {} is missing, so its log has been set aside.", raw(group));
+  log.hard_state.established = false;
+  quarantined_.add_entries(group, log);
+}
+
+// The replica carries on without the entries beyond a gap in its log. They may be the only copy.
+void Host::keep_stranded(GroupId group, Slot& slot) {
+  ReplayedLog& log = slot.origin.log;
+  if (log.stranded.empty()) return;
+  raft::LogPosition kept = std::max(log.last(), slot.opened->value.raft.last);
+  for (const auto& [id, copy] : quarantined_.copies()) {
+    if (id.group == group) kept = std::max(kept, copy.end);
+  }
+  if (log.furthest() > kept) {
+    RT_REACHED("replica: entries beyond a gap were set aside");
+    quarantined_.add_entries(group, log);
+  }
+  log.stranded.clear();
 }
 
 // The group's records are the only copy of a damaged replica's last entries until the quarantine
@@ -190,6 +229,8 @@ void Host::continue_opening(GroupId group, Slot& slot) {
   store::Status& status = slot.opened->status;
   if (status.ok()) status = slot.opened->value.check_owner(cluster, group);
   if (!status.ok()) return rebuild(group, slot, status);
+  keep_stranded(group, slot);
+  if (quarantined_.is_busy(group)) return;
 
   slot.origin.checkpoint = std::move(slot.opened->value);
   slot.origin.lost_log_end = quarantined_.end_of(group);
@@ -233,8 +274,11 @@ void Host::release_quarantined() {
 Instant Host::flush() {
   if (!failure_.ok()) return kNever;
   const Instant now = context_.clock.now();
+  context_.room.measure(context_.cache.dirty_bytes(), now);
   for (Replica* replica : open_) replica->flush(now);
-  const bool may_release_log = has_started() && !quarantined_.is_busy();
+  // A server that does not know its cluster cannot tell which stores have vanished.
+  const bool may_release_log =
+      context_.transport.cluster() != 0 && has_started() && !quarantined_.is_busy();
   Instant deadline = scrubber_.run(open_, now);
   deadline = std::min(deadline, checkpoint_scheduler_.run(open_, may_release_log, now));
   if (!std::exchange(had_head_start_, false)) {

@@ -53,6 +53,9 @@ class Host {
   // raft::Hint: which `members` to ask, and whether it may found the group if they all turn out to
   // be empty. The call is cheap to repeat.
   void create(GroupId group, std::vector<PeerId> members, bool may_found);
+  // Call this once every replica that belongs here has been created. Any other group whose entries
+  // the start found in the log was deleted on purpose.
+  void forget_vanished() { vanished_.clear(); }
   // Deletes the replica, so that a later replica of the same group sees nothing of it. A crash may
   // undo the call.
   void destroy(GroupId group);
@@ -115,6 +118,8 @@ class Host {
   void log_synced(const store::Status& status);
   void open_store(GroupId group, Slot& slot);
   void continue_opening(GroupId group, Slot& slot);
+  void keep_if_vanished(GroupId group);
+  void keep_stranded(GroupId group, Slot& slot);
   void forget_records(GroupId group, Slot& slot);
   void rebuild(GroupId group, const Slot& slot, const store::Status& error);
   void close(GroupId group);
@@ -132,6 +137,8 @@ class Host {
   uint64_t replicas_lost_ = 0;
   std::vector<Replica*> open_;
   std::map<GroupId, Slot> slots_;
+  // What the log said at the start of the groups that had no store.
+  std::map<GroupId, ReplayedLog> vanished_;
   bool had_head_start_ = false;
   // When the log's batch in flight, if any, was sent.
   Instant batch_sent_at_ = context_.clock.now();

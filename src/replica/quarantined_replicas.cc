@@ -20,7 +20,8 @@ QuarantinedData QuarantinedData::read(store::Quarantine& quarantine, store::Quar
 
   ReplayedLog log = ReplayedLog::decode(data.store->note);
   data.store->note = {};
-  data.end = std::max(log.last(), data.checkpoint.raft.last);
+  data.end = std::max(log.furthest(), data.checkpoint.raft.last);
+  data.runs = log.runs();
   data.entries = log.take_after(data.checkpoint.raft).entries;
   return data;
 }
@@ -46,6 +47,14 @@ void QuarantinedReplicas::add(GroupId group, const ReplayedLog& log) {
   const store::QuarantineId id = choose_slot(group);
   copies_[id] = {++last_serial_};
   quarantine_.add(id, log.encode(), reporter());
+  read(id);
+}
+
+void QuarantinedReplicas::add_entries(GroupId group, const ReplayedLog& log) {
+  const store::QuarantineId id = choose_slot(group);
+  if (copies_.contains(id)) remove(id, Fate::kLeaveToOperator);
+  copies_[id] = {++last_serial_};
+  quarantine_.add_note(id, log.encode(), reporter());
   read(id);
 }
 

@@ -35,6 +35,8 @@ struct QuarantinedData {
   Checkpoint checkpoint;
   // The entries that continue the checkpoint.
   std::vector<raft::Entry> entries;
+  // All the entries of its log, also those beyond a gap, or without their checkpoint.
+  std::vector<EntryRun> runs;
   // How far the replica had got. It is beyond `usable_end` if a checkpoint was lost.
   raft::LogPosition end;
   // The store belongs to another group or cluster.
@@ -63,6 +65,8 @@ class QuarantinedReplicas {
   // Quarantines the group's store, whose NodeStore has been destroyed, together with `log`. The
   // group's records must stay in the shared log while `is_busy`.
   void add(GroupId group, const ReplayedLog& log);
+  // Like `add`, for entries alone. The group's store, if there is one, stays where it is.
+  void add_entries(GroupId group, const ReplayedLog& log);
   // Releases the group's copies because the server's replica has caught up. Its log ends at `end`.
   void release_replaced(GroupId group, raft::LogPosition end);
   // Releases the group's copies because the server no longer has a replica of the group.

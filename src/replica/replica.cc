@@ -103,6 +103,7 @@ void Replica::receive(PeerId from, pb::ReplicaMessage& message) {
     return report({store::Status::kDamaged, "A rescue has carried on from another server's copy."});
   }
   if (message.has_raft()) return raft_.receive(from, message.raft(), context_.clock.now());
+  if (message.lacks_room()) return room_.note_lack(from, raft_, context_.clock.now());
   snapshots_.receive(from, message, context_.clock.now());
 }
 
@@ -160,6 +161,19 @@ void Replica::flush(Instant now) {
   snapshots_due_ = snapshots_.is_idle() ? kNever : snapshots_.flush(now);
   pager_.start_loads(now);
   if (checkpoint_waits_) checkpoint();
+  if (context_.room.is_short()) announce_lack_of_room(now);
+}
+
+void Replica::announce_lack_of_room(Instant now) {
+  const uint64_t unused = store_->unused_bytes();
+  const uint64_t spare = unused - std::min<uint64_t>(unused, pager_.dirty_bytes());
+  if (now < announce_lack_at_ || context_.room.lets_grow(spare)) return;
+  announce_lack_at_ = now + GroupRoom::kRepeatInterval;
+  const PeerId self = context_.transport.self();
+  room_.note_lack(self, raft_, now);
+  for (const PeerId voter : members()) {
+    if (voter != self) context_.message_to(voter, group_).set_lacks_room(true);
+  }
 }
 
 void Replica::poll(Instant now) {
@@ -274,7 +288,7 @@ void Replica::note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool n
   checkpointed_ = checkpoint;
   stored_bytes_ = stored_bytes;
   log_.checkpointed(checkpoint);
-  snapshots_.checkpointed(stored_bytes);
+  snapshots_.checkpointed(stored_bytes, pager_.node_count());
   // The age is random, so that groups which began together do not go on checkpointing together.
   const Duration age = context_.settings.checkpoint_age;
   checkpoint_due_ = context_.clock.now() + context_.random.between(age / 2, age);

@@ -107,6 +107,10 @@ class Replica {
   bool takes_proposals() const { return leads() && !is_transferring(); }
   // False while the checkpoints are so far behind that more dirty nodes could hold up every write.
   bool has_room_for_background_changes() const;
+  // On a leader: the voters for whose full disks the group must not grow (replica/disk_room.h).
+  std::vector<PeerId> voters_without_room() const {
+    return room_.obstacles(raft_, context_.clock.now());
+  }
   bool is_transferring() const { return raft_.is_transferring(); }
   // Gives up the lease at once. Refused unless `to` is a live, recovered voter.
   bool transfer_leadership(PeerId to);
@@ -177,6 +181,7 @@ class Replica {
   void prefetch();
   void poll(Instant now);
   void warn_if_superseded();
+  void announce_lack_of_room(Instant now);
   void note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool named);
   void begin_installation(Instant now);
   void finish_installation();
@@ -199,6 +204,8 @@ class Replica {
   // Pager::loads_completed when the next entry last found a node missing.
   std::optional<uint64_t> stalled_at_;
   Backpressure backpressure_;
+  GroupRoom room_;
+  Instant announce_lack_at_{};
   bool was_superseded_ = false;
 
   LogIndex checkpointed_{};

@@ -27,6 +27,8 @@ SnapshotReceiver::SnapshotReceiver(Context& context, GroupId group, store::NodeS
       transfer_(offer.transfer()),
       index_(LogIndex{offer.index()}),
       on_error_(std::move(on_error)),
+      claim_(std::in_place, context.room, offer.disk_bytes(),
+             context.clock.now() + settings_.timeout),
       writer_(store.write_copy()),
       spool_(store.make_spool()),
       heard_at_(context.clock.now()) {}
@@ -48,8 +50,16 @@ void SnapshotReceiver::store(pb::SnapshotChunk chunk) {
   if (!last_ && !chunk.bytes().empty()) {
     if (chunk.last()) last_ = sequence;
     writing_.insert(sequence);
+    const uint64_t bytes = chunk.bytes().size();
     writer_->add(std::move(*chunk.mutable_bytes()),
-                 [this, sequence](const store::Status& status) { written(sequence, status); });
+                 [this, sequence, bytes](const store::Status& status) {
+                   if (status.ok()) {
+                     context_.room.chunks_stored++;
+                     claim_->unwritten_bytes -= std::min(claim_->unwritten_bytes, bytes);
+                     claim_->has_turn_until = context_.clock.now() + settings_.timeout;
+                   }
+                   written(sequence, status);
+                 });
   }
   if (!chunk.has_entries()) return;
   chunk.clear_bytes();

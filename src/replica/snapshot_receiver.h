@@ -46,7 +46,10 @@ class SnapshotReceiver {
   uint64_t stored() const { return writing_.empty() ? received_ : *writing_.begin(); }
   bool can_install() const { return !is_installed() && last_ && stored() > *last_; }
   void install(store::Done<store::Result<store::Checkpoint>> done);
-  void set_installed() { writer_.reset(); }
+  void set_installed() {
+    writer_.reset();
+    claim_.reset();
+  }
   bool is_installed() const { return writer_ == nullptr; }
 
   // Gives Raft the next chunk of entries, if it has been read. Call it again after the disk
@@ -67,6 +70,7 @@ class SnapshotReceiver {
   const LogIndex index_;
   ErrorHandler on_error_;
 
+  std::optional<DiskRoom::Claim> claim_;
   std::unique_ptr<store::CopyWriter> writer_;
   // The chunks that arrived ahead of an earlier one, by sequence number.
   std::map<uint64_t, pb::SnapshotChunk> early_;

@@ -216,6 +216,7 @@ Instant SnapshotSender::send_chunks(Instant now) {
 void SnapshotSender::ask_again(Instant now) {
   pb::ReplicaMessage& message = context_.message_to(to_, group_);
   if (!is_accepted()) {
+    offer_.set_needed_for_quorum(is_needed_for_a_quorum());
     *message.mutable_snapshot_offer() = offer_;
     return;
   }

@@ -60,6 +60,58 @@ class SnapshotTest : public ::testing::Test {
   Reached given_up{"replica: gave up receiving a snapshot"};
 };
 
+class SnapshotRoomTest : public SnapshotTest {
+ protected:
+  SnapshotRoomTest() { groups = {GroupId{1}, GroupId{2}, GroupId{3}, GroupId{4}}; }
+
+  uint64_t stored_bytes(size_t server) {
+    uint64_t bytes = 0;
+    for (const auto& [group, store] : cluster.drive(server).stores) {
+      bytes += store.checkpoint.node_bytes;
+    }
+    return bytes;
+  }
+};
+
+TEST_F(SnapshotRoomTest, AServerThatIsSeventyPercentFullCatchesUpInEveryGroup) {
+  found_and_wipe();
+  ASSERT_TRUE(repairs_under_writes(100, 30s));
+  cluster.kill(kWiped);
+  for (const GroupId group : groups) ASSERT_TRUE(cluster.write(group, 3000));
+  cluster.run_for(5s);
+  const uint64_t installed_before = installed.times();
+  cluster.start(kWiped);
+  cluster.disk(kWiped).capacity_bytes = stored_bytes(kWiped) * 10 / 7;
+  EXPECT_TRUE(repairs_under_writes(100, 30s));
+  EXPECT_TRUE(cluster.host(kWiped).failure().ok());
+  EXPECT_EQ(installed.times() - installed_before, groups.size());
+  EXPECT_EQ(given_up.times(), 0);
+}
+
+TEST_F(SnapshotRoomTest, CopiesThatDoNotFitAreNotBegun) {
+  found_and_wipe();
+  cluster.disk(kWiped).capacity_bytes = stored_bytes(0) * 5 / 8;
+  EXPECT_FALSE(repairs_under_writes(100, 5s));
+  EXPECT_TRUE(cluster.host(kWiped).failure().ok());
+  EXPECT_EQ(installed.times(), 2);
+  EXPECT_EQ(given_up.times(), 0);
+
+  cluster.disk(kWiped).capacity_bytes = 0;
+  EXPECT_TRUE(repairs_under_writes(100, 30s));
+}
+
+TEST_F(SnapshotRoomTest, ACopyThatWaitsForItsTurnShowsProgress) {
+  found_and_wipe();
+  cluster.bytes_per_s_to[kWiped] = kStoreBytes / 4;
+  cluster.run_for(3s);
+  for (const GroupId group : groups) {
+    const Replica& leader = *cluster.replica(*cluster.leader(group), group);
+    EXPECT_GT(leader.snapshot_chunks_stored_by(cluster.id(kWiped)), 0);
+  }
+  ASSERT_TRUE(cluster.run_until([&] { return installed.times() > 0; }, 5s));
+  EXPECT_EQ(installed.times(), 1);
+}
+
 // Each write also changes a node forty times its size, so the store changes faster than the link.
 TEST_F(SnapshotTest, FinishesThoughFarMoreIsWrittenMeanwhileThanTheSenderKeeps) {
   found_and_wipe();

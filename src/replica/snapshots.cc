@@ -1,5 +1,7 @@
 #include "replica/snapshots.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/probes.h"
@@ -19,6 +21,7 @@ void Snapshots::send(PeerId to, LogIndex index, Instant now) {
   pb::SnapshotOffer offer;
   offer.set_index(raw(index));
   offer.set_era(raw(raft_.era()));
+  offer.set_disk_bytes(disk_bytes_);
   senders_.try_emplace(to, context_, group_, store_, raft_, offer, to, on_error_);
 }
 
@@ -52,7 +55,30 @@ void Snapshots::consider(PeerId from, const pb::SnapshotOffer& offer, Instant no
                                         receiver_ ? receiver_->stored() : 0);
   }
   if (receiver_) give_up_receiving();
+  if (!may_begin(from, offer, now)) return;
   receiver_.emplace(context_, group_, store_, from, offer, on_error_);
+}
+
+// Declines the offer unless the disk can take the copy now. The sender will offer it again.
+bool Snapshots::may_begin(PeerId from, const pb::SnapshotOffer& offer, Instant now) {
+  const DiskRoom& room = context_.room;
+  const SnapshotSettings& settings = context_.settings.snapshot;
+  const uint64_t bytes = offer.has_disk_bytes() ? offer.disk_bytes() : disk_bytes_;
+  const bool is_small = bytes <= settings.window_chunks * settings.chunk_bytes;
+  if (!is_small && !offer.needed_for_quorum() && room.is_taking_a_copy(now)) {
+    RT_REACHED("replica: a snapshot waited for another group's");
+    SnapshotReceiver::send_ended(context_, group_, from, offer.transfer(), room.chunks_stored);
+    return false;
+  }
+  if (room.fits_copy(bytes, disk_bytes_ > 0 || offer.needed_for_quorum())) return true;
+  RT_REACHED("replica: a snapshot was declined for lack of room");
+  if (now >= warn_of_no_room_at_) {
+    warn_of_no_room_at_ = now + 1min;
+    spdlog::warn("The disk has too little room for a copy of group {}, of {} MiB; make room on it.",
+                 raw(group_), bytes >> 20);
+  }
+  SnapshotReceiver::send_ended(context_, group_, from, offer.transfer());
+  return false;
 }
 
 Instant Snapshots::flush(Instant now) {
@@ -61,7 +87,9 @@ Instant Snapshots::flush(Instant now) {
   return receiver_ ? std::min(due, now + context_.settings.snapshot.timeout) : due;
 }
 
-void Snapshots::checkpointed(uint64_t stored_bytes) {
+void Snapshots::checkpointed(uint64_t stored_bytes, uint64_t node_count) {
+  // A node of over half a page takes a whole one.
+  disk_bytes_ = std::clamp(node_count * store::kBlockBytes, stored_bytes, 2 * stored_bytes);
   for (auto& [peer, sender] : senders_) sender.checkpointed(stored_bytes);
 }
 

@@ -21,7 +21,7 @@ class Snapshots {
   // Returns when to call it again.
   Instant flush(Instant now);
   // The store has a later checkpoint, whose nodes take `stored_bytes`.
-  void checkpointed(uint64_t stored_bytes);
+  void checkpointed(uint64_t stored_bytes, uint64_t node_count);
 
   bool is_idle() const { return senders_.empty() && !receiver_; }
   // Ends the transfers that have been silent for a while, rather than wait for them to go on.
@@ -51,6 +51,7 @@ class Snapshots {
   void flush_receiver(Instant now);
   void give_up_receiving();
   void consider(PeerId from, const pb::SnapshotOffer& offer, Instant now);
+  bool may_begin(PeerId from, const pb::SnapshotOffer& offer, Instant now);
 
   Context& context_;
   const GroupId group_;
@@ -63,6 +64,9 @@ class Snapshots {
   Instant just_sent_until_{};
   std::optional<SnapshotReceiver> receiver_;
   bool installing_ = false;
+  // About how much of a disk a copy of the store would take.
+  uint64_t disk_bytes_ = 0;
+  Instant warn_of_no_room_at_{};
 };
 
 }  // namespace roamtree::replica

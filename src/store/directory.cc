@@ -19,6 +19,7 @@ namespace {
 
 constexpr const char* kLockFile = "lock";
 constexpr const char* kIdentityFile = "identity";
+constexpr const char* kSpareIdentityFile = "identity.spare";
 constexpr const char* kIdentityDraft = "identity.draft";
 constexpr const char* kLogFolder = "log";
 constexpr const char* kNodesFolder = "nodes";
@@ -39,20 +40,22 @@ class Directory final : public Disk {
   LogFiles& log_files() override { return log_files_; }
 
   Result<std::optional<std::string>> load_identity() override {
-    const Path path = path_ / kIdentityFile;
-    if (::access(path.c_str(), F_OK) != 0 && errno == ENOENT) return std::optional<std::string>();
-    const Result<std::string> sealed = load_file(path);
-    if (!sealed.ok()) return sealed.status;
-    const Result<std::string_view> identity = unseal(sealed.value, path.string());
-    if (!identity.ok()) return identity.status;
-    return std::optional<std::string>(identity.value);
+    Result<std::optional<std::string>> first = read_identity(kIdentityFile);
+    if (first.status.code == Status::kFatal) return first;
+    Result<std::optional<std::string>> spare = read_identity(kSpareIdentityFile);
+    // Each mends the other. If that fails, the next save or start tries again.
+    if (first.value) {
+      if (spare.status.code == Status::kDamaged) write_identity(kSpareIdentityFile, *first.value);
+      return first;
+    }
+    if (spare.value) write_identity(kIdentityFile, *spare.value);
+    return spare.value || !spare.ok() ? spare : first;
   }
 
   void save_identity(std::string bytes, Done<Status> done) override {
     auto work = [this, bytes = std::move(bytes)] {
-      auto [status, draft] = write_file(path_ / kIdentityDraft, seal(bytes));
-      if (status.ok()) status = draft.sync();
-      return status.ok() ? rename_file(path_ / kIdentityDraft, path_ / kIdentityFile) : status;
+      const Status status = write_identity(kIdentityFile, bytes);
+      return status.ok() ? write_identity(kSpareIdentityFile, bytes) : status;
     };
     identity_writer_.run(completion_queue_.make_task(std::move(work), std::move(done)));
   }
@@ -69,7 +72,27 @@ class Directory final : public Disk {
 
   Quarantine& quarantine() override { return quarantine_; }
 
+  Space space() override { return space_at(path_ / kNodesFolder); }
+
  private:
+  Result<std::optional<std::string>> read_identity(const char* name) const {
+    const Path path = path_ / name;
+    const auto [status, found] = is_there(path);
+    if (!status.ok()) return status;
+    if (!found) return std::optional<std::string>();
+    const Result<std::string> sealed = load_file(path);
+    if (!sealed.ok()) return sealed.status;
+    const Result<std::string_view> identity = unseal(sealed.value, path.string());
+    if (!identity.ok()) return identity.status;
+    return std::optional<std::string>(identity.value);
+  }
+
+  Status write_identity(const char* name, std::string_view bytes) const {
+    auto [status, draft] = write_file(path_ / kIdentityDraft, seal(bytes));
+    if (status.ok()) status = draft.sync();
+    return status.ok() ? rename_file(path_ / kIdentityDraft, path_ / name) : status;
+  }
+
   // The order matters: on destruction the threads end first, and the lock is released last.
   const Path path_;
   const File lock_;

@@ -62,6 +62,7 @@ TEST(Directory, IsCreatedWithItsParentsOrRefusedInASentence) {
 TEST(Directory, TellsADamagedIdentityFromANewerOne) {
   RealTestDisk rig;
   rig.await<Status>([&](auto done) { rig.disk->save_identity("cluster", done); });
+  std::filesystem::remove(rig.path / "identity.spare");
   const std::string good = contents_of(rig.path / "identity");
   for (size_t at = 0; at < good.size(); ++at) {
     for (const std::string& bad : {good.substr(0, at), std::string(good).replace(at, 1, "?")}) {
@@ -74,6 +75,17 @@ TEST(Directory, TellsADamagedIdentityFromANewerOne) {
   put<uint16_t>(newer, kFormatVersion + 1);
   overwrite(rig.path / "identity", newer);
   EXPECT_EQ(rig.disk->load_identity().status.code, Status::kFatal);
+}
+
+TEST(Directory, MendsEitherCopyOfTheIdentityFromTheOther) {
+  RealTestDisk rig;
+  rig.await<Status>([&](auto done) { rig.disk->save_identity("cluster", done); });
+  for (const char* name : {"identity", "identity.spare", "identity"}) {
+    overwrite(rig.path / name, "rotten");
+    EXPECT_EQ(rig.disk->load_identity().value, "cluster") << name;
+  }
+  std::filesystem::remove(rig.path / "identity");
+  EXPECT_EQ(rig.disk->load_identity().value, "cluster");
 }
 
 TEST(Directory, ReadsAnIdentityInTheFirstFormat) {
@@ -196,6 +208,40 @@ TEST(Directory, ASpoolGivesBackWhatHasBeenReadAndAFullOneCostsOnlyItsCopy) {
   const FileSizeLimit limit(1 << 20);
   EXPECT_EQ(push().code, Status::kAbandoned);
   EXPECT_TRUE(rig.checkpoint(*store, all_nodes(1, 1)).ok());
+}
+
+TEST(Directory, ACopyThatRunsOutOfRoomIsOnlyAbandoned) {
+  RealTestDisk rig;
+  std::unique_ptr<NodeStore> source;
+  std::unique_ptr<NodeStore> target;
+  rig.open(source, kTopGroup);
+  rig.open(target);
+  rig.checkpoint(*source, all_nodes(500, 1));
+  std::unique_ptr<CopyReader> reader;
+  rig.begin_copy(*source, reader);
+  const std::vector<std::string> chunks = rig.read_chunks(*reader, 200'000).value;
+
+  const FileSizeLimit limit(1 << 20);
+  const std::unique_ptr<CopyWriter> writer = target->write_copy();
+  Status status;
+  for (size_t next = 0; next < chunks.size() && status.ok(); ++next) {
+    status = rig.await<Status>([&](auto done) { writer->add(chunks[next], done); });
+  }
+  EXPECT_EQ(status.code, Status::kAbandoned);
+  EXPECT_THAT(status.sentence, HasSubstr("room"));
+  EXPECT_TRUE(rig.checkpoint(*target, all_nodes(1, 1)).ok());
+}
+
+TEST(Directory, AStoreKnowsTheRoomThatDeletesLeaveInIt) {
+  RealTestDisk rig;
+  std::unique_ptr<NodeStore> store;
+  rig.open(store);
+  rig.checkpoint(*store, all_nodes(500, 1));
+  EXPECT_LT(store->unused_bytes(), 20 * tree::kPageBytes);
+  Changes deletes;
+  for (uint64_t id = 1; id <= 400; ++id) deletes.freed.push_back(NodeId{id});
+  rig.checkpoint(*store, deletes);
+  EXPECT_GE(store->unused_bytes(), 400 * tree::kPageBytes);
 }
 
 TEST(Directory, AFullNodeTakesOnePage) {

@@ -6,6 +6,7 @@
 // callback once it is destroyed.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -25,6 +26,16 @@ enum class FileId : uint32_t {};
 // Offsets and sizes in the log's files are multiples of this: the largest sector in common use, so
 // that a torn write cannot reach what an earlier one put down.
 inline constexpr size_t kBlockBytes = 4096;
+
+// The file system that a disk is on.
+struct Space {
+  // What copies and growing data must leave free, so that the log and the checkpoints can go on.
+  uint64_t reserve_bytes() const { return std::min<uint64_t>(total_bytes / 10, 1 << 30); }
+
+  // A file system that does not tell its size counts as endless.
+  uint64_t free_bytes = uint64_t{1} << 60;
+  uint64_t total_bytes = uint64_t{1} << 60;
+};
 
 // The files under the shared log. Only Log uses them, with one call at a time for each file.
 class LogFiles {
@@ -73,6 +84,9 @@ class Disk {
   virtual void destroy_store(GroupId group, Done<Status> done) = 0;
 
   virtual Quarantine& quarantine() = 0;
+
+  // May be called at any time, since a local file system answers from memory.
+  virtual Space space() = 0;
 };
 
 }  // namespace roamtree::store

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -21,13 +22,12 @@ bool is_wrong_directory(int error) {
          error == ENOENT || error == ENOTDIR || error == EISDIR;
 }
 
+bool is_lack_of_room(int error) { return error == ENOSPC || error == EDQUOT || error == EFBIG; }
+
 std::string_view remedy(int error) {
+  if (is_lack_of_room(error)) return "make room on the disk";
   if (is_wrong_directory(error)) return "choose a directory that this user can write to";
   switch (error) {
-    case ENOSPC:
-    case EDQUOT:
-    case EFBIG:
-      return "make room on the disk";
     case EMFILE:
     case ENOMEM:
       return "raise this process's limits";
@@ -42,7 +42,7 @@ Status cannot(std::string_view verb, const Path& path, int error) {
   return {Status::kFatal,
           fmt::format("Cannot {} {}: {}; {}, then start the server again.", verb, path.string(),
                       std::generic_category().message(error), remedy(error)),
-          !is_wrong_directory(error)};
+          !is_wrong_directory(error), is_lack_of_room(error)};
 }
 
 Result<File> File::open(const Path& path, int flags) {
@@ -122,6 +122,12 @@ Result<File> write_file(const Path& path, std::string_view bytes) {
   Result<File> file = File::open(path, O_WRONLY | O_CREAT | O_TRUNC);
   if (file.ok()) file.status = file.value.write(0, bytes);
   return file;
+}
+
+Space space_at(const Path& path) {
+  struct statvfs about {};
+  if (::statvfs(path.c_str(), &about) != 0 || about.f_blocks == 0) return {};
+  return {about.f_bavail * about.f_frsize, about.f_blocks * about.f_frsize};
 }
 
 Result<bool> is_there(const Path& path) {

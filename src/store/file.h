@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "store/disk.h"
 #include "store/status.h"
 
 namespace roamtree::store {
@@ -55,6 +56,8 @@ inline constexpr int kReadAttempts = 3;
 Result<std::string> load_file(const Path& path);
 // Replaces a file's contents, and does not sync.
 Result<File> write_file(const Path& path, std::string_view bytes);
+
+Space space_at(const Path& path);
 
 // False only if the file is known not to be there.
 Result<bool> is_there(const Path& path);

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <mutex>
 #include <vector>
 
@@ -88,6 +89,14 @@ bool Lmdb::read_if_cached(ValuePage page, std::span<char> value) const {
   const iovec into{value.data(), value.size()};
   const auto offset = static_cast<off_t>(raw(page) * page_bytes_ + kPageHeaderBytes);
   return ::preadv2(file_.descriptor(), &into, 1, offset, RWF_NOWAIT) == std::ssize(value);
+}
+
+uint64_t Lmdb::unused_bytes() const {
+  MDB_stat about{};
+  if (!run_guarded([&] { mdb_env_stat(environment_, &about); })) return 0;
+  const uint64_t pages = about.ms_branch_pages + about.ms_leaf_pages + about.ms_overflow_pages;
+  const uint64_t size = file_.size();
+  return size - std::min(size, pages * page_bytes_);
 }
 
 int Lmdb::grow_map() {
@@ -189,6 +198,9 @@ bool Transaction::attempt(absl::FunctionRef<int()> call) {
 
 Status lmdb_status(int error, std::string_view verb, const Path& path) {
   if (error == 0) return {};
+  // LMDB reports a short write as EIO. The log may have freed a little space since.
+  constexpr uint64_t kNearlyNothing = 1 << 20;
+  if (error == EIO && space_at(path.parent_path()).free_bytes < kNearlyNothing) error = ENOSPC;
   if (error > 0) return cannot(verb, path, error);
   return {Status::kDamaged, fmt::format("{} is damaged: {}.", path.string(), mdb_strerror(error))};
 }

@@ -41,6 +41,9 @@ class Lmdb {
   // Every transaction must have ended, and none may have committed since `fresh` was opened.
   void swap_environment(Lmdb& fresh) { std::swap(environment_, fresh.environment_); }
 
+  // How much of the file holds no entry. Zero if that cannot be told.
+  uint64_t unused_bytes() const;
+
   // For plain reads.
   const File& file() const { return file_; }
   // Copies a value out of the kernel's page cache, or returns false: it never waits for the disk.

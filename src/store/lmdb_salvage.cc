@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <map>
 
 #include "store/bytes.h"
 #include "store/lmdb_layout.h"
@@ -39,8 +41,13 @@ class Snapshot {
     std::string bytes;
     if (!file_.read(meta_page * page_bytes_, sizeof(Meta), bytes).ok()) return;
     meta_ = tree::load<Meta>(bytes.data());
-    walk(meta_.free.root, kMaxDepth, [this](const FoundEntry& entry) { note_free_pages(entry); });
-    knows_free_pages_ = last_freeing_commit_ != 0 && !met_damage_;
+    read_free_list();
+  }
+
+  Snapshot(const File& file, const Tree& free) : file_(file), seen_(file.size() / page_bytes_) {
+    meta_.free = free;
+    meta_.last_page = kNoPage;
+    read_free_list();
   }
 
   // The free list dates a commit too, and one bad byte cannot spoil both.
@@ -62,6 +69,11 @@ class Snapshot {
   }
 
  private:
+  void read_free_list() {
+    walk(meta_.free.root, kMaxDepth, [this](const FoundEntry& entry) { note_free_pages(entry); });
+    knows_free_pages_ = last_freeing_commit_ != 0 && !met_damage_;
+  }
+
   void note_free_pages(const FoundEntry& entry) {
     std::string bytes;
     std::string_view key = entry.key;
@@ -133,7 +145,58 @@ class Snapshot {
   bool knows_free_pages_ = false;
 };
 
+// The last commit that a leaf of the free list names, or zero if the leaf is of the main tree. The
+// free list's keys are small little-endian numbers, and the main tree's are big-endian.
+uint64_t last_commit_in(const std::vector<Cell>& cells) {
+  constexpr uint64_t kMostCommits = uint64_t{1} << 40;
+  uint64_t commit = 0;
+  for (const Cell& cell : cells) {
+    if (cell.key.size() != sizeof commit) return 0;
+    commit = tree::load<uint64_t>(cell.key.data());
+    if (commit > kMostCommits) return 0;
+  }
+  return commit;
+}
+
 }  // namespace
+
+std::vector<uint64_t> guess_free_lists(const File& file) {
+  // Each guess costs a pass over the file.
+  constexpr size_t kMostGuesses = 8;
+  const uint64_t page_bytes = ::getpagesize();
+  std::multimap<uint64_t, PageNumber, std::greater<>> leaves_by_commit;
+  std::multimap<PageNumber, PageNumber> branches_by_last_child;
+  std::string page;
+  for (PageNumber number = kMetaPages; number < file.size() / page_bytes; ++number) {
+    if (!file.read(number * page_bytes, page_bytes, page).ok()) continue;
+    const auto header = tree::load<PageHeader>(page.data());
+    const bool is_leaf = header.kind == Kind::kLeaf;
+    if (header.number != number || (!is_leaf && header.kind != Kind::kBranch)) continue;
+    const std::vector<Cell> cells = readable_cells(page, is_leaf);
+    if (cells.empty()) continue;
+    if (!is_leaf) {
+      const CellHeader& last = cells.back().header;
+      branches_by_last_child.emplace(PageNumber{last.flags} << 32 | last.size, number);
+    } else if (const uint64_t commit = last_commit_in(cells); commit != 0) {
+      leaves_by_commit.emplace(commit, number);
+    }
+  }
+  std::vector<uint64_t> roots;
+  for (const auto& [commit, leaf] : leaves_by_commit) {
+    // The root is the newest leaf, or one of the branches above it.
+    size_t next = roots.size();
+    for (roots.push_back(leaf); next < roots.size() && roots.size() < kMostGuesses; ++next) {
+      const auto [begin, end] = branches_by_last_child.equal_range(roots[next]);
+      for (auto parent = begin; parent != end; ++parent) roots.push_back(parent->second);
+    }
+    if (roots.size() >= kMostGuesses) break;
+  }
+  return roots;
+}
+
+void salvage_by_free_list(const File& file, uint64_t root, Visit visit) {
+  Snapshot(file, Tree{.root = root}).visit_entries(visit);
+}
 
 void salvage(const File& file, Commit commit, Visit visit) {
   std::array<Snapshot, kMetaPages> both{Snapshot(file, 0), Snapshot(file, 1)};

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include <absl/functional/function_ref.h>
 
@@ -27,5 +28,12 @@ enum class Commit { kLast, kBeforeLast };
 
 // Entries that the tree leads to are visited first.
 void salvage(const File& file, Commit commit, absl::FunctionRef<void(const FoundEntry&)> visit);
+
+// For a file whose meta pages are both lost: the pages that may be the root of the list of free
+// pages, the newest first. Whatever that list does not name belongs to its commit.
+std::vector<uint64_t> guess_free_lists(const File& file);
+// A wrong guess mixes the entries of several commits, so the caller must check the whole.
+void salvage_by_free_list(const File& file, uint64_t root,
+                          absl::FunctionRef<void(const FoundEntry&)> visit);
 
 }  // namespace roamtree::store::lmdb

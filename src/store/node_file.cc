@@ -69,6 +69,7 @@ Result<Checkpoint> NodeFile::open() {
   const int error = lmdb_.open(path_, std::max(settings_.first_map_bytes, 2 * file.size()));
   if (error != 0) return fail(lmdb_status(error, "open", path_));
   find_pages(fingerprints_);
+  unused_bytes_ = lmdb_.unused_bytes();
   record_pieces_ = pieces.size();
   return checkpoint_ = recorded.value;
 }
@@ -135,6 +136,7 @@ Result<Checkpoint> NodeFile::commit(const Changes& changes) {
   if (Status status = write(changes); !status.ok()) return fail(status);
   if (changes.written.size() > kMaxKeptBuffers) free_buffers();
   find_pages(staged_->changed);
+  unused_bytes_ = lmdb_.unused_bytes();
 
   const std::lock_guard lock(mutex_);
   for (const auto& [id, fingerprint] : staged_->changed) {

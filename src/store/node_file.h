@@ -11,6 +11,7 @@
 // failure is final: every later call repeats it.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -49,6 +50,8 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   Result<Checkpoint> commit(const Changes& changes);
   // Only between commits, on the thread that makes them.
   Result<std::shared_ptr<Copy>> begin_copy();
+  // As in NodeStore. Never blocks.
+  uint64_t unused_bytes() const { return unused_bytes_; }
 
  private:
   // An empty fingerprint stands for no node. The page fits in its padding.
@@ -84,6 +87,7 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   const Path path_;
   const DirectorySettings settings_;
   Lmdb lmdb_;
+  std::atomic<uint64_t> unused_bytes_ = 0;
   // The next three members are used only by the committing thread.
   //
   // The nodes that the scrub's present pass has yet to read, in descending order.

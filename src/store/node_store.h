@@ -64,7 +64,7 @@ class CopyReader {
 
 // Builds a new store beside the old one, which serves on. Destroying it discards the new one.
 // Chunks are outside input: bad, missing, repeated or reordered ones give kAbandoned, from `add` or
-// at the latest from `install`.
+// at the latest from `install`. So does a disk with too little room.
 class CopyWriter {
  public:
   virtual ~CopyWriter() = default;
@@ -111,6 +111,9 @@ class NodeStore {
   // A store has at most one CopyWriter at a time.
   virtual std::unique_ptr<CopyWriter> write_copy() = 0;
   virtual std::unique_ptr<Spool> make_spool() = 0;
+
+  // A store never shrinks. This much of it holds nothing, and is used before it grows again.
+  virtual uint64_t unused_bytes() = 0;
 };
 
 }  // namespace roamtree::store

@@ -63,6 +63,8 @@ class Quarantine {
   // replacing any store with that ID. The note is durable first. An open_store may follow at once,
   // and finds an empty store.
   virtual void add(QuarantineId id, std::string note, Done<Status> done) = 0;
+  // Durably stores a note with no store beside it, under an ID that is not in use.
+  virtual void add_note(QuarantineId id, std::string note, Done<Status> done) = 0;
   virtual void remove(QuarantineId id, Fate fate, Done<Status> done) = 0;
 
   // Runs `work` off the loop's thread. Only such work may make the two calls below, which block.

@@ -33,7 +33,14 @@ class DamagedFile final : public DamagedStore {
     if (!opened.ok()) return;
     file_ = std::move(opened.value);
     // Without its record, nothing says what a checkpoint's nodes are for.
-    if (!index(lmdb::Commit::kLast)) index(lmdb::Commit::kBeforeLast);
+    for (const lmdb::Commit commit : {lmdb::Commit::kLast, lmdb::Commit::kBeforeLast}) {
+      if (index([&](Visit visit) { lmdb::salvage(file_, commit, visit); })) return;
+    }
+    for (const uint64_t root : lmdb::guess_free_lists(file_)) {
+      const auto search = [&](Visit visit) { lmdb::salvage_by_free_list(file_, root, visit); };
+      if (index(search) && nodes_add_up()) return;
+      checkpoint.reset();
+    }
   }
 
   std::vector<NodeId> ids() const override {
@@ -48,16 +55,18 @@ class DamagedFile final : public DamagedStore {
   }
 
  private:
+  using Visit = absl::FunctionRef<void(const lmdb::FoundEntry&)>;
+
   struct Place {
     uint64_t offset;
     uint64_t size;
   };
 
   // Of two places for one node, the first is the one that LMDB's tree leads to.
-  bool index(lmdb::Commit commit) {
+  bool index(absl::FunctionRef<void(Visit)> search) {
     places_.clear();
     std::map<std::string, std::string> pieces;
-    lmdb::salvage(file_, commit, [&](const lmdb::FoundEntry& entry) {
+    search([&](const lmdb::FoundEntry& entry) {
       const Place place{entry.offset, entry.size};
       if (entry.key.size() == piece_key(0).size()) {
         pieces.try_emplace(std::string(entry.key), bytes_at(place));
@@ -68,6 +77,14 @@ class DamagedFile final : public DamagedStore {
     Result<Checkpoint> recorded = decode_checkpoint(join_record(pieces), "");
     if (recorded.ok()) checkpoint = std::move(recorded.value);
     return recorded.ok();
+  }
+
+  bool nodes_add_up() const {
+    Checkpoint found;
+    for (const auto& [id, place] : places_) {
+      if (const tree::NodeRef node = read(place)) Fingerprint::of(id, node->bytes()).add_to(found);
+    }
+    return checkpoint && same_nodes(found, *checkpoint);
   }
 
   // A node is identified by its contents and not by its key, since only the node has a checksum.
@@ -116,14 +133,23 @@ Result<std::vector<QuarantineId>> QuarantineFolder::list() {
 
 void QuarantineFolder::add(QuarantineId id, std::string note, Done<Status> done) {
   auto work = [this, id, note = std::move(note)] {
-    if (Status status = ensure_folder(folder_); !status.ok()) return status;
-    auto [status, draft] = write_file(path_of(id, ".draft"), seal(note));
-    if (status.ok()) status = draft.sync();
-    if (status.ok()) status = rename_file(path_of(id, ".draft"), path_of(id, kNoteSuffix));
+    const Status status = write_note(id, note);
     return status.ok() ? move_file(stores_.path_of_store(id.group), path_of(id, kStoreSuffix))
                        : status;
   };
   run(id.group, std::move(work), std::move(done));
+}
+
+void QuarantineFolder::add_note(QuarantineId id, std::string note, Done<Status> done) {
+  auto work = [this, id, note = std::move(note)] { return write_note(id, note); };
+  run(id.group, std::move(work), std::move(done));
+}
+
+Status QuarantineFolder::write_note(QuarantineId id, std::string_view note) const {
+  if (Status status = ensure_folder(folder_); !status.ok()) return status;
+  auto [status, draft] = write_file(path_of(id, ".draft"), seal(note));
+  if (status.ok()) status = draft.sync();
+  return status.ok() ? rename_file(path_of(id, ".draft"), path_of(id, kNoteSuffix)) : status;
 }
 
 void QuarantineFolder::remove(QuarantineId id, Fate fate, Done<Status> done) {

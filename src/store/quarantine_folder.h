@@ -23,6 +23,7 @@ class QuarantineFolder final : public Quarantine {
 
   Result<std::vector<QuarantineId>> list() override;
   void add(QuarantineId id, std::string note, Done<Status> done) override;
+  void add_note(QuarantineId id, std::string note, Done<Status> done) override;
   void remove(QuarantineId id, Fate fate, Done<Status> done) override;
   void run(GroupId group, Work work, Done<Status> done) override;
   std::unique_ptr<DamagedStore> open(QuarantineId id) override;
@@ -33,6 +34,7 @@ class QuarantineFolder final : public Quarantine {
   static constexpr const char* kFolder = "quarantine";
 
   Path path_of(QuarantineId id, std::string_view suffix) const;
+  Status write_note(QuarantineId id, std::string_view note) const;
   Status leave_to_operator(QuarantineId id) const;
 
   const Path folder_;

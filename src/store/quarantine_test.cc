@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
+#include "base/known_issue.h"
 #include "store/file.h"
 #include "store/test_disks.h"
 
@@ -127,6 +128,33 @@ TEST_F(DamagedFileTest, ALostPageCostsOnlyTheNodesThatLieInIt) {
               std::max<size_t>(std::ranges::count_if(nodes, lies_in_page), 1));
   }
   EXPECT_EQ(fallbacks, 2);
+}
+
+TEST_F(DamagedFileTest, LosingBothMetaPagesCostsNothing) {
+  Random random(1);
+  for (uint64_t version = 5; version < 40; ++version) {
+    Changes changes{.blob = "blob " + std::to_string(version)};
+    for (uint64_t count = 1 + random.below(kNodes); count > 0; --count) {
+      const uint64_t id = 1 + random.below(kNodes);
+      nodes[NodeId{id}] = make_node(id, version, random.below(9000));
+      changes.written.emplace_back(NodeId{id}, nodes[NodeId{id}]);
+    }
+    last = rig.checkpoint(*store, changes).value;
+    create_directory(quarantined.parent_path());
+    std::ofstream(quarantined) << contents_of(file).replace(0, 2 * kPageBytes, 2 * kPageBytes, 0);
+    const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
+    ASSERT_TRUE(damaged->checkpoint == last) << version;
+    ASSERT_EQ(count_lost(*damaged), 0) << version;
+  }
+}
+
+TEST_F(DamagedFileTest, ABadBitInTheRecordCostsNoCheckpoint) {
+  set_aside();
+  std::string bytes = good;
+  ASSERT_NE(good.find(last.blob), std::string::npos);
+  bytes[good.find(last.blob)] ^= 1;
+  overwrite(quarantined, bytes);
+  EXPECT_KNOWN_ISSUE("L18", quarantine().open(kId)->checkpoint == last);
 }
 
 TEST_F(DamagedFileTest, ABadByteInLmdbsOwnStructureNeverGivesAnOldNode) {

@@ -26,6 +26,8 @@ struct Status {
   std::string sentence;
   // With kFatal: the fault is the disk's or the machine's, so the same start may succeed later.
   bool may_pass = false;
+  // With kFatal: the disk had no room.
+  bool lacks_room = false;
 
   bool ok() const { return code == kOk; }
 };

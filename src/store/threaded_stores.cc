@@ -47,6 +47,11 @@ class ThreadedStores::Slot {
     return lock ? file_->read_at_once(id) : tree::NodeRef();
   }
 
+  uint64_t unused_bytes() {
+    const std::lock_guard lock(mutex_);
+    return file_ != nullptr ? file_->unused_bytes() : 0;
+  }
+
   // A new store is a draft until it is complete, so an empty or partial one is always damage.
   Result<Checkpoint> open() {
     if (::access(path_.c_str(), F_OK) != 0 && errno == ENOENT) return install(*begin_draft(), {});
@@ -65,7 +70,10 @@ class ThreadedStores::Slot {
 
   Result<Checkpoint> install(NodeFile& draft, std::string blob) {
     Result<Checkpoint> checkpoint = draft.commit({.blob = std::move(blob)});
-    if (checkpoint.ok()) checkpoint.status = rename_file(draft_path_, path_);
+    if (!checkpoint.ok()) return checkpoint;
+    checkpoint.status = rename_file(draft_path_, path_);
+    // Nobody knows which file has the name now, so this is more than a copy without room.
+    checkpoint.status.lacks_room = false;
     if (checkpoint.ok()) replace(draft.shared_from_this());
     return checkpoint;
   }
@@ -136,10 +144,21 @@ class ThreadedStores::Writer final : public CopyWriter {
 
   void add(std::string chunk, Done<Status> done) override {
     RT_CHECK(!installing_);
-    auto work = [draft = draft_, chunk = std::move(chunk)] {
+    auto work = [draft = draft_, chunk = std::move(chunk), folder = stores_.directory_] {
+      // A draft that filled the disk would make the log's next write fail.
+      const Space space = space_at(folder);
+      if (space.free_bytes < space.reserve_bytes() / 4 + chunk.size()) return no_room();
       const SyncAtOnce small_commit;
       const Result<Changes> nodes = draft->decoder.add(chunk);
-      return nodes.ok() ? spare_the_store(draft->file->commit(nodes.value)).status : nodes.status;
+      if (!nodes.ok()) return nodes.status;
+      const Status status = spare_the_store(draft->file->commit(nodes.value)).status;
+      if (status.code != Status::kFatal) return status;
+      // Nothing depends on a draft, and under a quota LMDB reports a lack of room as any other
+      // error.
+      return Status{
+          Status::kAbandoned,
+          fmt::format("A copy cannot be written in {}; check the disk, and that it has room.",
+                      folder.string())};
     };
     run(stores_.completion_queue_.make_task(std::move(work), lifetime_.guard(std::move(done))));
   }
@@ -161,8 +180,13 @@ class ThreadedStores::Writer final : public CopyWriter {
     CopyDecoder decoder;
   };
 
-  // Damage to a draft is no reason to discard the store beside it.
+  static Status no_room() {
+    return {Status::kAbandoned, "The disk has too little room for a copy; make room on it."};
+  }
+
+  // Damage to a draft is no reason to discard the store beside it, nor is its size one to stop.
   static Result<Checkpoint> spare_the_store(Result<Checkpoint> result) {
+    if (result.status.lacks_room) return no_room();
     if (result.status.code == Status::kDamaged) result.status.code = Status::kAbandoned;
     return result;
   }
@@ -259,6 +283,8 @@ class ThreadedStores::Store final : public NodeStore {
   std::unique_ptr<Spool> make_spool() override {
     return std::make_unique<FileSpool>(stores_, group_);
   }
+
+  uint64_t unused_bytes() override { return slot_->unused_bytes(); }
 
  private:
   Task make_task(auto work, auto done) {

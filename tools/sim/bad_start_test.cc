@@ -61,5 +61,44 @@ TEST_F(BadStart, UnderTheWrongAddressChangesNothing) {
   }
 }
 
+// Each write is sound on two disks, but no disk has them all.
+TEST_F(BadStart, AHoleInEveryLogLosesNothing) {
+  rot_log_at(servers[0], "<3>");
+  rot_log_at(servers[1], "<12>");
+  rot_log_at(servers[2], "<21>");
+  start_all();
+  cluster.wait(2s);
+  // What was set aside outlasts a restart.
+  kill_all();
+  start_all();
+  EXPECT_FALSE(alice.get("late29").ok());
+  const admin::AdminResult result = rescue();
+  EXPECT_THAT(result.message, testing::Not(testing::HasSubstr("LACKS")));
+  expect_every_row();
+}
+
+TEST_F(BadStart, EntriesThatAreOnNoDiskAreNamedAndThoseBeyondThemAreKept) {
+  for (SimulatedServer& server : servers) rot_log_at(server, "<12>");
+  start_all();
+  EXPECT_THAT(rescue().message, testing::HasSubstr("LACKS THE WRITES"));
+  EXPECT_EQ(cluster.wait_until_healthy(), "");
+  const auto holds_last_write = [](const auto& each) {
+    return each.second.note.find("<29>") != std::string::npos;
+  };
+  EXPECT_TRUE(std::ranges::any_of(servers[0].drive.orphans, holds_last_write));
+}
+
+TEST_F(BadStart, WithoutTheNodeStoresLosesNothingOnceTheyAreBack) {
+  std::vector<std::map<GroupId, store::Drive::Store>> stores;
+  for (SimulatedServer& server : servers) stores.push_back(std::exchange(server.drive.stores, {}));
+  start_all();
+  cluster.wait(4s);
+  kill_all();
+  for (size_t i = 0; i < servers.size(); i++) servers[i].drive.stores = stores[i];
+  start_all();
+  rescue();
+  expect_every_row();
+}
+
 }  // namespace
 }  // namespace roamtree::sim

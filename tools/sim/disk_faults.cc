@@ -46,6 +46,17 @@ bool full_disk(Nemesis& nemesis) {
   return misbehave(nemesis, behaviour);
 }
 
+// Servers hold the same data, so they run short of room together.
+bool nearly_full_disks(Nemesis& nemesis) {
+  store::DiskBehaviour behaviour = nemesis.model.disk;
+  behaviour.nearly_full = true;
+  bool struck = false;
+  for (uint64_t disks = 1 + nemesis.random.below(4); disks > 0; disks--) {
+    struck |= misbehave(nemesis, behaviour);
+  }
+  return struck;
+}
+
 bool failing_syncs(Nemesis& nemesis) {
   store::DiskBehaviour behaviour = nemesis.model.disk;
   behaviour.sync_failure_chance = 0.1;
@@ -255,6 +266,7 @@ Faults disk_faults() {
   return {{"disk slow", slow_disk},
           {"disk hung", hung_disk},
           {"disk full", full_disk},
+          {"disks nearly full", nearly_full_disks},
           {"disk fails syncs", failing_syncs},
           {"disk wiped", wipe_disk},
           {"disk rolled back", roll_back_disk},

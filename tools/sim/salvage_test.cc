@@ -149,7 +149,11 @@ TEST(Salvage, ALostServerKeepsItsCopyOfAGroupThatHasMovedAway) {
   site.servers[1].start();
   site.cluster.wait(1min);
   EXPECT_EQ(site.servers[1].drive.orphans.count(kFirstGroup), 1);
-  EXPECT_THAT(site.servers[0].drive.orphans, IsEmpty());
+  // The survivor keeps only the log entries of the store that vanished.
+  ASSERT_EQ(site.servers[0].drive.orphans.size(), 1);
+  const auto& [group, kept] = *site.servers[0].drive.orphans.begin();
+  EXPECT_EQ(group, kFirstGroup);
+  EXPECT_THAT(kept.store.nodes, IsEmpty());
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "store/simulated/device.h"
 
+#include <algorithm>
+
 namespace roamtree::store {
 
 void Device::run(Operation operation) {
@@ -36,8 +38,18 @@ void Device::run_unless_hung(Duration delay, Task task) {
   }));
 }
 
+Space Device::space() const {
+  if (behaviour.nearly_full) return {.free_bytes = 0};
+  if (behaviour.capacity_bytes == 0) return {};
+  uint64_t used = draft_bytes;
+  for (const auto& [group, store] : drive.stores) used += store.checkpoint.node_bytes;
+  return {behaviour.capacity_bytes - std::min(used, behaviour.capacity_bytes),
+          behaviour.capacity_bytes};
+}
+
 Status Device::take_space() const {
-  return behaviour.full ? Status{Status::kFatal, "The simulated disk is full."} : Status{};
+  const bool is_full = behaviour.full || (!behaviour.nearly_full && space().free_bytes == 0);
+  return is_full ? Status{Status::kFatal, "The simulated disk is full."} : Status{};
 }
 
 Status Device::sync() {
@@ -46,7 +58,7 @@ Status Device::sync() {
 }
 
 Status Device::commit(Task change) {
-  if (behaviour.full) return take_space();
+  if (Status room = take_space(); !room.ok()) return room;
   Status status = sync();
   if (status.ok() || random.chance(0.5)) change();
   return status;

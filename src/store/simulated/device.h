@@ -26,6 +26,7 @@ class Device {
   void run(Operation operation);
   void run_in_order(Strand strand, Operation operation);
 
+  Space space() const;
   Status take_space() const;
   Status sync();
   // Makes an atomic change that needs space and a sync. If the sync fails, it may have happened.
@@ -34,6 +35,7 @@ class Device {
   Drive& drive;
   Random& random;
   DiskBehaviour behaviour;
+  uint64_t draft_bytes = 0;
 
  private:
   void after_latency(Task task);

@@ -114,6 +114,8 @@ SimulatedDisk::~SimulatedDisk() = default;
 
 DiskBehaviour& SimulatedDisk::behaviour() { return device_->behaviour; }
 
+Space SimulatedDisk::space() { return device_->space(); }
+
 LogFiles& SimulatedDisk::log_files() { return *log_files_; }
 
 Result<std::optional<std::string>> SimulatedDisk::load_identity() {

@@ -42,6 +42,10 @@ struct DiskBehaviour {
   bool hung = false;
   // Whatever needs new space fails with kFatal.
   bool full = false;
+  // If not zero, the disk is also full once its node stores and their drafts take more than this.
+  uint64_t capacity_bytes = 0;
+  // The disk says that it has no room left, though writes still succeed.
+  bool nearly_full = false;
   // The chance that a sync fails with kFatal. Any part of what it covered may then be on the drive.
   double sync_failure_chance = 0;
 };
@@ -60,6 +64,7 @@ class SimulatedDisk final : public Disk {
   std::unique_ptr<NodeStore> open_store(GroupId group, Done<Result<Checkpoint>> done) override;
   void destroy_store(GroupId group, Done<Status> done) override;
   Quarantine& quarantine() override { return *quarantine_; }
+  Space space() override;
 
  private:
   std::unique_ptr<class Device> device_;

@@ -50,6 +50,13 @@ class SimulatedQuarantine final : public Quarantine {
     run(id.group, std::move(work), std::move(done));
   }
 
+  void add_note(QuarantineId id, std::string note, Done<Status> done) override {
+    auto work = [this, id, note = std::move(note)] {
+      return device_.commit([&] { drive_.quarantine[id].note = note; });
+    };
+    run(id.group, std::move(work), std::move(done));
+  }
+
   void remove(QuarantineId id, Fate fate, Done<Status> done) override {
     auto work = [this, id, fate] {
       auto kept = drive_.quarantine.extract(id);

@@ -114,20 +114,24 @@ class Reader final : public CopyReader {
 class Writer final : public CopyWriter {
  public:
   Writer(Device& device, GroupId group) : device_(device), group_(group) {}
+  ~Writer() override { set_draft_bytes(0); }
 
   void add(std::string chunk, Done<Status> done) override {
     Result<Changes> changes = decoder_.add(chunk);
     if (changes.ok()) apply(incoming_, std::move(changes.value));
+    set_draft_bytes(incoming_.checkpoint.node_bytes);
     device_.run_in_order(raw(group_), [&device = device_, status = changes.status,
                                        done = lifetime_.guard(std::move(done))]() mutable {
-      return report<Status>(std::move(done), status.ok() ? device.take_space() : status);
+      return report<Status>(std::move(done), device.take_space().ok() ? status : no_room());
     });
   }
 
   void install(Done<Result<Checkpoint>> done) override {
+    set_draft_bytes(0);
     device_.run_in_order(raw(group_), [&device = device_, group = group_, copy = decoder_.finish(),
                                        incoming = std::move(incoming_),
                                        done = lifetime_.guard(std::move(done))]() mutable {
+      if (!device.take_space().ok()) copy.status = no_room();
       if (copy.ok()) {
         incoming.checkpoint = copy.value;
         copy.status = device.commit([&] { device.drive.stores[group] = std::move(incoming); });
@@ -137,8 +141,13 @@ class Writer final : public CopyWriter {
   }
 
  private:
+  void set_draft_bytes(uint64_t bytes) {
+    device_.draft_bytes += bytes - std::exchange(draft_bytes_, bytes);
+  }
+
   Device& device_;
   GroupId group_;
+  uint64_t draft_bytes_ = 0;
   CopyDecoder decoder_;
   Drive::Store incoming_;
   Lifetime lifetime_;
@@ -249,6 +258,8 @@ class Store final : public NodeStore {
   std::unique_ptr<Spool> make_spool() override {
     return std::make_unique<MemorySpool>(device_, group_);
   }
+
+  uint64_t unused_bytes() override { return 0; }
 
  private:
   Device& device_;

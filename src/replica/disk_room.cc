@@ -1,0 +1,76 @@
+#include "replica/disk_room.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace roamtree::replica {
+namespace {
+
+// The fastest load writes some 20 MB in this time.
+constexpr Duration kMeasureInterval = 50ms;
+// Each checkpoint needs new pages before it frees the old ones.
+constexpr uint64_t kLeastUnusedBytes = 4 << 20;
+// A voter's word outlasts a few lost messages.
+constexpr Duration kLackLasts = 8 * GroupRoom::kRepeatInterval;
+
+}  // namespace
+
+DiskRoom::Claim::Claim(DiskRoom& owner, uint64_t bytes, Instant until)
+    : room(owner), unwritten_bytes(bytes), has_turn_until(until) {
+  room.claims_.push_back(this);
+}
+
+DiskRoom::Claim::~Claim() { std::erase(room.claims_, this); }
+
+void DiskRoom::measure(uint64_t dirty_bytes, Instant now) {
+  if (now < measure_at_) return;
+  measure_at_ = now + kMeasureInterval;
+  const bool was_within_reserve = space_.free_bytes < space_.reserve_bytes();
+  space_ = disk_.space();
+  is_short_ = space_.free_bytes < space_.reserve_bytes() + dirty_bytes;
+  if (was_within_reserve || space_.free_bytes >= space_.reserve_bytes()) return;
+  spdlog::warn("The disk has only {} MiB free, of a reserve of {} MiB; make room on it.",
+               space_.free_bytes >> 20, space_.reserve_bytes() >> 20);
+}
+
+bool DiskRoom::lets_grow(uint64_t unused_bytes) const {
+  return !is_short_ ||
+         (unused_bytes > kLeastUnusedBytes && space_.free_bytes > space_.reserve_bytes() / 4);
+}
+
+bool DiskRoom::fits_copy(uint64_t bytes, bool may_use_reserve) const {
+  const store::Space space = disk_.space();
+  uint64_t kept = space.reserve_bytes() / (may_use_reserve ? 2 : 1);
+  for (const Claim* claim : claims_) kept += claim->unwritten_bytes;
+  return space.free_bytes >= kept && space.free_bytes - kept >= bytes;
+}
+
+bool DiskRoom::is_taking_a_copy(Instant now) const {
+  return std::ranges::any_of(claims_,
+                             [&](const Claim* claim) { return now < claim->has_turn_until; });
+}
+
+void GroupRoom::note_lack(PeerId voter, const raft::Raft& raft, Instant now) {
+  lacks_until_[voter] = now + kLackLasts;
+  std::erase_if(lacks_until_, [&](const auto& each) {
+    return each.second <= now || !raft.membership().is_voter(each.first);
+  });
+}
+
+std::vector<PeerId> GroupRoom::obstacles(const raft::Raft& raft, Instant now) const {
+  std::vector<PeerId> lacking;
+  for (const auto& [voter, until] : lacks_until_) {
+    if (now < until && raft.membership().is_voter(voter)) lacking.push_back(voter);
+  }
+  if (lacking.empty() || !raft.is_leader()) return {};
+  const auto has_room = [&](const raft::MemberStatus& member) {
+    return raft.membership().is_voter(member.id) && member.live &&
+           std::ranges::count(lacking, member.id) == 0;
+  };
+  const size_t with_room = std::ranges::count_if(raft.members(now), has_room);
+  if (2 * with_room > raft.membership().voters.size()) lacking.clear();
+  return lacking;
+}
+
+}  // namespace roamtree::replica

@@ -1,0 +1,67 @@
+// A full disk must not spread (replica/disk_room.h).
+#include "sim/damage_story.h"
+
+namespace roamtree::sim {
+namespace {
+
+uint64_t bytes_on(const SimulatedServer& server) {
+  uint64_t bytes = 0;
+  for (const auto& [group, store] : server.drive.stores) bytes += store.checkpoint.node_bytes;
+  return bytes;
+}
+
+// A server that stops by itself ends the test.
+class FullDisks : public testing::Test, public Site {
+ protected:
+  FullDisks() { fill(20); }
+
+  void expect_growth_to_be_refused() {
+    cluster.wait(3s);
+    const Result refused = alice.put("new", "value");
+    EXPECT_EQ(refused.outcome, Outcome::kRefused);
+    EXPECT_THAT(refused.message, testing::HasSubstr("too little room"));
+    EXPECT_FALSE(cluster.status().healthy());
+  }
+};
+
+TEST_F(FullDisks, RefuseGrowthAndServeTheRest) {
+  const std::string value(500, 'v');
+  for (SimulatedServer& server : servers) {
+    server.set_disk_behaviour({.capacity_bytes = bytes_on(server) + 50'000});
+  }
+  int written = 0;
+  for (; written < 200 && alice.put(fmt::format("m{:03}", written), value).ok(); written++) {
+    cluster.wait(200ms);
+  }
+  ASSERT_LT(written, 200);
+  expect_growth_to_be_refused();
+
+  EXPECT_TRUE(alice.get("k001").ok());
+  put("k001", "new");
+  for (int row = 0; row < written; row++) EXPECT_TRUE(alice.erase(fmt::format("m{:03}", row)).ok());
+  cluster.wait(3s);
+  put("new", "value");
+  expect_every_row();
+}
+
+TEST_F(FullDisks, OneAmongThreeStopsNoWrite) {
+  for (SimulatedServer& server : servers) {
+    server.set_disk_behaviour({.nearly_full = true});
+    cluster.wait(1s);
+    put(server.address(), "value");
+    server.set_disk_behaviour({});
+    cluster.wait(3s);
+  }
+  expect_every_row();
+}
+
+TEST_F(FullDisks, OfTwoFollowersAreKnownToTheirLeader) {
+  const SimulatedServer& home = cluster.home_of("new");
+  for (SimulatedServer& server : servers) {
+    if (&server != &home) server.set_disk_behaviour({.nearly_full = true});
+  }
+  expect_growth_to_be_refused();
+}
+
+}  // namespace
+}  // namespace roamtree::sim
