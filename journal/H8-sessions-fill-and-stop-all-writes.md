@@ -1,8 +1,9 @@
 # H8: short-lived clients, or one greedy one, stopped all writes to a group
 
-**Status: fixed.** New sessions may fill only three quarters of a group's room for sessions. A session is charged for every
+**Status: partly fixed.** New sessions may fill only three quarters of a group's room for sessions. A session is charged for every
 record that it holds, under whatever number. And a write that is refused because other sessions have taken the room is sent
 again under a request ID, whose record goes on the disk. So both the client that stays and those that come and go are served.
+But a new client's load cannot take a request ID, and is still refused.
 
 ## How it showed
 
@@ -38,7 +39,11 @@ sessions to age. A writer that fills the 2 GiB for request IDs as well as the re
 
 These failed without the fix: `ShortLivedClients.AreAllServedAndSoIsOneThatStays`, and in `RetryRecordsTest`,
 `ClientsThatComeAndGoLeaveRoomForOneThatStays`, `ManyWritesUnderOneNumberGetNoMoreThanOneSessionsShare` and
-`ManySessionsThatHoardLeaveRoomForAnothersOldestWrite`. Both original cases, on real servers, now pass.
+`ManySessionsThatHoardLeaveRoomForAnothersOldestWrite`. Both original cases, on real servers, now pass. The last
+expectation of that story, a new client's load, is expected to fail.
+
+Once, 300 simulator seeds were run with a program that refused most new sessions. None gave a wrong answer. In one, a write that
+was in doubt could not take a request ID, and so ended as unknown.
 
 ## Replaced tests
 
@@ -46,3 +51,8 @@ These failed without the fix: `ShortLivedClients.AreAllServedAndSoIsOneThatStays
   them take the reserve. It now expects them to stop between three quarters of the bound and the bound: as narrow, and lower.
 - `Outage.OfAGroupWithNoRoomForAnotherSession` made puts from new clients until one was refused, which is this bug. It now makes
   loads, which are still refused, and asserts the same of `status`.
+
+## Known issue
+
+If over about a hundred new clients a second write to one group, or a dozen with the longest keys, its room for new sessions fills. Ordinary
+writes go on, but a load from a client that is new to that group is refused for up to ten minutes. Keep clients open, or give short-lived clients' writes request IDs.

@@ -1,4 +1,5 @@
 // What a client's sessions cost the servers, and what becomes of a client that is copied.
+#include "base/known_issue.h"
 #include "home/group_state_machine.h"
 #include "sim/story.h"
 
@@ -77,6 +78,8 @@ TEST(ShortLivedClients, AreAllServedAndSoIsOneThatStays) {
   EXPECT_LT(state_of(cluster.owner_of("seat"), cluster).sessions().size(), 120);
   // A load can only use its session.
   EXPECT_TRUE(stays.load({{"seat", "bob"}}).ok());
+  visitor.restart();
+  EXPECT_KNOWN_ISSUE("H8", visitor.load({{"seat" + std::string(1000, 'y'), ""}}).ok());
 }
 
 // Two clients that begin with the same random numbers are two copies of one.
