@@ -1,6 +1,6 @@
 # H24: one cut link between servers leaves a client with the `ship` policy unserved
 
-**Status: fixed.** When the leader of group 0 cannot hear a group's leader, it passes such a call to another member of that group.
+**Status: partly fixed.** When the leader of group 0 cannot hear a group's leader, it passes such a call to another member of that group. A cut of one way is not mended.
 
 ## How it showed
 
@@ -24,3 +24,12 @@ One more hop for such calls while the cut lasts, or during an election. No forma
 ## Tests
 
 `CutBehindTheTop.LeavesNoPolicyUnserved` was expected to fail for `ship`, and now passes for every policy. The simulator's two kinds of run with a lasting cut have that policy again; 60 seeds of each passed.
+
+## What is left
+
+If only the way from the leader of group 0 to the home is cut, that server still hears the home, and takes any packet as a sign that the home hears it. It would have to wait for the answer to its own probe instead.
+That has not been tried. `CutBehindTheTop.NorDoesACutOfOneWay` is expected to fail for `ship`.
+
+## Known issue
+
+A client with the `ship` policy can go unserved on the keys of a home that the leader of group 0 hears but cannot reach, for as long as that one-way cut lasts. It is rare, no data is lost, and the default policy is not affected. Mend the link, or use another policy.

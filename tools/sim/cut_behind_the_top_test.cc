@@ -1,13 +1,15 @@
 // A client that reaches every server should be served whichever one link between servers is cut.
+#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
 namespace {
 
 // The cut is between the leader of group 0 and the home of the key.
-bool is_served_beside_a_cut_link(Policy policy) {
+bool is_served_beside_a_cut_link(Policy policy, bool both_ways = true) {
   Cluster cluster({.servers = 3});
   found(cluster);
+  cluster.world().fabric.conditions().cuts_hold_packets = both_ways;
   SimulatedClient& alice = cluster.add_client(policy);
   EXPECT_TRUE(alice.put("seat", "alice").ok());
   SimulatedServer& top = cluster.leader_of(kTopGroup);
@@ -17,7 +19,9 @@ bool is_served_beside_a_cut_link(Policy policy) {
     break;
   }
   cluster.wait(2s);
-  cluster.cut_between(top.host(), cluster.home_of("seat").host());
+  const Host& home = cluster.home_of("seat").host();
+  cluster.world().fabric.cut(top.host(), home);
+  if (both_ways) cluster.world().fabric.cut(home, top.host());
   cluster.wait(10s);
   for (int attempt = 0; attempt < 5; attempt++) {
     if (alice.get("seat").ok()) return true;
@@ -29,6 +33,12 @@ TEST(CutBehindTheTop, LeavesNoPolicyUnserved) {
   for (const Policy policy : walk::kPolicies) {
     EXPECT_TRUE(is_served_beside_a_cut_link(policy)) << name_of(policy);
   }
+}
+
+// A link that only loses packets never closes, and the leader of group 0 goes on hearing the home.
+TEST(CutBehindTheTop, NorDoesACutOfOneWay) {
+  EXPECT_TRUE(is_served_beside_a_cut_link(Policy::kRoute, /*both_ways=*/false));
+  EXPECT_KNOWN_ISSUE("H24", is_served_beside_a_cut_link(Policy::kShip, /*both_ways=*/false));
 }
 
 }  // namespace
