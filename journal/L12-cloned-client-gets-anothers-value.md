@@ -34,3 +34,5 @@ No format changed. With an older server the answers are right too, but one copy 
 
 `ClonedClient.GetsItsOwnAnswersThoughNoTimeHasPassed` failed for 6 of its 10 seeds without the fix. `ClonedClient.DoesNotWinTheSeatThatItsCopyWonWithTheVerySameWrite` failed too. Their copies draw the same entropy until they are
 connected, so entropy that is drawn only at the start does not pass them.
+
+In the original story, none of the twenty pairs now gets a wrong value.

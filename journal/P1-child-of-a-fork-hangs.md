@@ -27,3 +27,5 @@ Each turn and each callback costs a few atomic operations.
 [`test_host_program.py`](../tests/test_host_program.py), both failed without the fix. They use Python, which is built on the C and C++ libraries. `ForkGate` tests the gate alone.
 
 The original reproduction, a minute of masters that each fork eight workers with TLS, now has every worker answered.
+
+With host names, all the workers of 309 masters were answered.

@@ -44,3 +44,5 @@ Without the fix means here with both signs switched off.
 | `NarrowLink.DoesNotHideTheLossOfAHome` | It passed. It guards the fail-over |
 
 On real links, the stalled client was back at a median of 1 ms within five seconds, with no refusal and no retry. Over 2 Mbit/s the backup and the scan each took 15 s, and the scan received 3.5 MB for its 3 MB.
+
+Twenty clients that shared a gigabit link recovered within ten seconds, with no refusal.

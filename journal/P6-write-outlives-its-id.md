@@ -21,3 +21,5 @@ None, but that a rejection which comes later still no longer saves the write fro
 ## Tests
 
 `WriteInDoubt.ThatOutlivesItsIdEndsLongBeforeItsDeadline`. Without the fix the write had not ended 30 s after it could reach its home again.
+
+The original story, with a cut of eleven minutes and 100,000 later writes, now passes.

@@ -22,3 +22,5 @@ A client whose calls fail at their deadlines fetches the whole directory once in
 ## Tests
 
 `Restore.TakesBackARouteThatARunningClientHasLearned` and `Restore.AndItsDirectory`. Without the fix, no call of 100 succeeded in either.
+
+The original story, of one moved range, now passes.
