@@ -90,6 +90,7 @@ class Summary {
   std::map<Addresses, std::vector<GroupId>> held_up_;
   // Groups that have no leader because one of only two voters is down, keyed by that voter.
   std::map<std::string, std::vector<GroupId>> one_of_two_down_;
+  std::map<std::string, std::vector<GroupId>> stuck_;
   std::map<std::string, std::vector<GroupId>> demoted_;
   std::map<std::string, std::vector<GroupId>> superseded_;
   std::vector<GroupId> changing_;
@@ -185,6 +186,10 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   std::set<PeerId> healthy;
   for (const auto& [server, replica] : replicas) {
     if (replica->refilling()) group.incomplete.push_back(address_of(raw(server)));
+    if (replica->stuck()) {
+      stuck_[address_of(raw(server))].push_back(group.id);
+      continue;
+    }
     const bool keeps_up = !report.serving() || std::ranges::count(report.in_step(), raw(server));
     if (keeps_up && !replica->recovering() && std::ranges::count(report.voters(), raw(server))) {
       healthy.insert(server);
@@ -319,6 +324,12 @@ void Summary::write_notes() {
         "If it is gone for good, start a server with an empty disk at its address, which loses "
         "nothing; or see `roamtree rescue --help`.",
         groups_in_words(groups), down);
+  }
+  for (const auto& [server, groups] : stuck_) {
+    note(
+        "{} has been waiting for seconds, most likely for its disk, so it does not count in {}. "
+        "Check its machine, and stop no other member.",
+        server, groups_in_words(groups));
   }
   for (const auto& [server, groups] : demoted_) {
     note("{} was silent, and has no vote in {} until it has caught up.", server,

@@ -107,7 +107,10 @@ pb::ServerStatus ControlPlane::status(const pb::StatusQuery& query) const {
   pb::ServerStatus status;
   *status.mutable_server() = settings_.self();
   status.set_directory_version(directory_.get().version());
-  for (replica::Replica* replica : host_.replicas()) *status.add_replicas() = describe(*replica);
+  for (replica::Replica* replica : host_.replicas()) {
+    pb::ReplicaReport& report = *status.add_replicas() = describe(*replica);
+    report.set_stuck(slow_server_detector_.is_stuck());
+  }
   if (describer_) describer_(query, status);
   return status;
 }

@@ -20,6 +20,8 @@ constexpr size_t kTicksBeforeActing = 3 * kTicksPerReport;
 // looks fast while nothing is read from it, so where all are slow a group would otherwise go round
 // and round.
 constexpr Duration kSuspectFor = 1min;
+// No working disk or network keeps a server waiting for this long, time after time.
+constexpr Duration kStuckDelay = 3s;
 // A process that has had this share of a core is late because it is busy.
 constexpr double kBusyShare = 0.5;
 constexpr double kSaturatedShare = 0.9;
@@ -46,7 +48,8 @@ void SlowServerDetector::tick(Instant due, Instant last_turn, float busy) {
   const size_t sample = ticks_++ % waits_.size();
   const Duration remoteness = measure_remoteness();
   remotenesses_[sample] = busy < kBusyEnoughToQueue ? remoteness : 0ns;
-  waits_[sample] = measure_wait(due, last_turn, now, remotenesses_[sample]);
+  waits_[sample] = std::max(measure_wait(due, last_turn, now, remotenesses_[sample]),
+                            host_.wait_for_checkpoints(now));
   remoteness_ = upper_quartile(remotenesses_);
   delay_ = upper_quartile(waits_);
   slow_ticks_ = delay_ >= settings_.slow_delay ? slow_ticks_ + 1 : 0;
@@ -109,9 +112,12 @@ bool SlowServerDetector::is_saturated(PeerId server) const {
   return report != nullptr && report->saturated;
 }
 
+bool SlowServerDetector::is_stuck() const { return delay_ >= kStuckDelay; }
+
+// A member that is slow now and then is still far better than one that is stuck.
 bool SlowServerDetector::should_take_over(PeerId server) const {
   return slow_ticks_ >= kTicksBeforeActing && delay_of(server) * kSpeedRatio <= delay_ &&
-         !was_slow_lately(server);
+         (is_stuck() || !was_slow_lately(server));
 }
 
 void SlowServerDetector::receive(PeerId from, const pb::Slowness& slowness) {

@@ -1,11 +1,11 @@
 // Finds out whether a server's disk, machine or network is much slower than its peers'.
 //
 // At each tick a server measures how long it is being kept waiting: by its log, by a read of nodes,
-// for a core, or by a network that takes longer to reach anybody than its peers' networks do. Its
-// own work does not count, since overload would follow the groups wherever they went. A server that
-// often waits tells its peers. If it waits far longer than one of them, its ReplicaReconciler
-// transfers leadership to that peer, and it is given no group to lead until it has recovered. See
-// journal/slow-servers.md.
+// by checkpoints that do not end, for a core, or by a network that takes longer to reach anybody
+// than its peers' networks do. Its own work does not count, since overload would follow the groups
+// wherever they went. A server that often waits tells its peers. If it waits far longer than one of
+// them, its ReplicaReconciler transfers leadership to that peer, and it is given no group to lead
+// until it has recovered. See journal/slow-servers.md.
 #pragma once
 
 #include <array>
@@ -27,6 +27,8 @@ class SlowServerDetector {
   void receive(PeerId from, const pb::Slowness& slowness);
   // The upper quartile of this server's recent waits.
   Duration delay() const { return delay_; }
+  // Whether those waits last for seconds, as for a disk that hangs.
+  bool is_stuck() const;
   // Whether `server`, which may be this one or a peer, has lately used all of a core.
   bool is_saturated(PeerId server) const;
   // Whether this server is slow, and `server` should lead in its place.

@@ -292,7 +292,10 @@ std::vector<MemberStatus> Leader::members(Instant now) const {
     if (const Progress* other = tracker_.find(peer)) {
       all.push_back(status_of(*other, now));
     } else {
-      all.push_back({.id = peer, .live = true, .up_to_date = true, .match = state_.log.synced()});
+      // The others can commit without the leader's disk, which may have hung.
+      const Index synced = state_.log.synced();
+      const bool up_to_date = synced >= std::min(commit_a_heartbeat_earlier_, state_.log.commit());
+      all.push_back({.id = peer, .live = true, .up_to_date = up_to_date, .match = synced});
     }
   }
   return all;

@@ -10,6 +10,10 @@ namespace {
 
 // Without backpressure to lift, the only checkpoints to come are those due by age, which can wait.
 constexpr Duration kIdleInterval = 1s;
+// A large checkpoint may take seconds. So it counts as stalled only after the first of these, or
+// after the second if writes are waiting for it.
+constexpr Duration kLongestCheckpoint = 30s;
+constexpr Duration kLongestAwaitedCheckpoint = 5s;
 
 size_t unsaved_bytes_of(const Replica& replica) {
   return replica.nodes().dirty_bytes() + replica.uncheckpointed_bytes();
@@ -30,6 +34,7 @@ Instant CheckpointScheduler::run(std::span<Replica* const> replicas, bool all_op
     context_.cache.set_stored_nodes(nodes);
     under_backpressure_ = apply_backpressure(replicas, entry_bytes);
     start_checkpoints(replicas, entry_bytes, now);
+    note_stall(replicas);
     if (all_open) {
       rewrite_pinned_records(replicas);
       release_log(replicas);
@@ -105,6 +110,19 @@ void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, 
 size_t CheckpointScheduler::while_room_lasts(size_t bound) const {
   constexpr size_t kDivisorWhenShort = 16;
   return context_.room.is_short() ? bound / kDivisorWhenShort : bound;
+}
+
+void CheckpointScheduler::note_stall(std::span<Replica* const> replicas) {
+  stalled_since_ = kNever;
+  for (const Replica* replica : replicas) {
+    stalled_since_ = std::min(stalled_since_, replica->checkpointing_since());
+  }
+}
+
+Duration CheckpointScheduler::stall(Instant now) const {
+  const Duration running = now - std::min(stalled_since_, now);
+  const Duration longest = under_backpressure_ ? kLongestAwaitedCheckpoint : kLongestCheckpoint;
+  return running > longest ? running : 0s;
 }
 
 bool CheckpointScheduler::pins_log(const Replica& replica, size_t slack) const {

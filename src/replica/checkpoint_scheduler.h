@@ -18,12 +18,16 @@ class CheckpointScheduler {
   // only `replicas` need the shared log, so that older records may be released. Returns when to
   // call again.
   Instant run(std::span<Replica* const> replicas, bool all_open, Instant now);
+  // For how long the oldest unfinished checkpoint has been running. Zero unless that is far longer
+  // than a working disk would take.
+  Duration stall(Instant now) const;
 
  private:
   void compact_logs(std::span<Replica* const> replicas, Instant now);
   bool apply_backpressure(std::span<Replica* const> replicas, size_t entry_bytes);
   void start_checkpoints(std::span<Replica* const> replicas, size_t entry_bytes, Instant now);
   size_t while_room_lasts(size_t bound) const;
+  void note_stall(std::span<Replica* const> replicas);
   bool pins_log(const Replica& replica, size_t slack = 0) const;
   void rewrite_pinned_records(std::span<Replica* const> replicas);
   void release_log(std::span<Replica* const> replicas);
@@ -31,6 +35,8 @@ class CheckpointScheduler {
   Context& context_;
   Instant next_run_{};
   bool under_backpressure_ = false;
+  // When the oldest running checkpoint began.
+  Instant stalled_since_ = kNever;
 };
 
 }  // namespace roamtree::replica

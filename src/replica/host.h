@@ -82,6 +82,7 @@ class Host {
   const store::Status& failure() const { return failure_; }
   // How long the oldest unfinished write to the log, or read of nodes, had been running at `as_of`.
   Duration wait_for_disk(Instant as_of) const;
+  Duration wait_for_checkpoints(Instant now) const { return checkpoint_scheduler_.stall(now); }
   // How long the log's last write took, until the loop heard of it. Each write is reported once:
   // the result is then zero until the next.
   Duration take_sync_time() { return std::exchange(sync_time_, {}); }

@@ -263,7 +263,7 @@ bool Replica::can_checkpoint() const {
 }
 
 void Replica::checkpoint() {
-  checkpointing_ = true;
+  if (!std::exchange(checkpointing_, true)) checkpoint_began_ = context_.clock.now();
   checkpoint_waits_ = machine_->is_within_command();
   if (RT_REACHED_IF("replica: a checkpoint waited for the rest of an entry", checkpoint_waits_)) {
     return;

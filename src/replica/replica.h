@@ -151,6 +151,7 @@ class Replica {
   // The size of the entries that a checkpoint holds, and that are kept only for other members.
   size_t checkpointed_bytes() const;
   bool is_checkpointing() const { return checkpointing_; }
+  Instant checkpointing_since() const { return checkpointing_ ? checkpoint_began_ : kNever; }
   bool can_checkpoint() const;
   Instant checkpoint_due() const { return checkpoint_due_; }
   // If a command is half applied, the checkpoint begins when that is done.
@@ -216,6 +217,7 @@ class Replica {
   bool checkpointing_ = false;
   // The checkpoint has yet to begin.
   bool checkpoint_waits_ = false;
+  Instant checkpoint_began_{};
   Instant checkpoint_due_{};
 
   // Declared last, so that the machine can use all the other members for as long as it lives.

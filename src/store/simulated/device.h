@@ -25,6 +25,7 @@ class Device {
 
   void run(Operation operation);
   void run_in_order(Strand strand, Operation operation);
+  void run_unless_hung(Duration delay, Task task);
 
   Space space() const;
   Status take_space() const;
@@ -39,7 +40,6 @@ class Device {
 
  private:
   void after_latency(Task task);
-  void run_unless_hung(Duration delay, Task task);
   void run_first(Strand strand);
 
   Schedule schedule_;

@@ -40,6 +40,8 @@ struct DiskBehaviour {
   bool spares_copies_that_need_no_room = false;
   // No step ends for as long as this is set.
   bool hung = false;
+  // No checkpoint begins for as long as this is set, while the log and reads go on.
+  bool checkpoints_hang = false;
   // Whatever needs new space fails with kFatal.
   bool full = false;
   // If not zero, the disk is also full once its node stores and their drafts take more than this.

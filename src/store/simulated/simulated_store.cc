@@ -235,6 +235,12 @@ class Store final : public NodeStore {
   }
 
   void checkpoint(Changes changes, Done<Result<Checkpoint>> done) override {
+    if (device_.behaviour.checkpoints_hang) {
+      return device_.run_unless_hung(50ms, lifetime_.guard([this, changes = std::move(changes),
+                                                            done = std::move(done)]() mutable {
+        checkpoint(std::move(changes), std::move(done));
+      }));
+    }
     note_work(Work::kNodeStored, changes.written.size());
     device_.run_in_order(
         raw(group_), [&device = device_, group = group_, changes = std::move(changes),
