@@ -1,5 +1,7 @@
 #include "home/leadership.h"
 
+#include <algorithm>
+
 #include "base/bound.h"
 #include "base/serialize.h"
 
@@ -31,6 +33,17 @@ std::optional<replica::LogIndex> Leadership::propose(const group::LoggedWrite& w
   const auto index = replica_.propose(group::batch_header(time_ms) + encoded_);
   if (index) last_batch_ = {*index, time_ms, encoded_.size()};
   return index;
+}
+
+bool Leadership::hand_over() {
+  if (!is_held()) return false;
+  std::vector<raft::MemberStatus> members = replica_.status().members;
+  std::ranges::sort(members, {}, [self = replica_.leader()](const raft::MemberStatus& member) {
+    return std::pair(member.id <= self, member.id);
+  });
+  return std::ranges::any_of(members, [this](const raft::MemberStatus& member) {
+    return member.up_to_date && replica_.transfer_leadership(member.id);
+  });
 }
 
 std::chrono::milliseconds Leadership::time_ahead() const {

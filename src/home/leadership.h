@@ -38,6 +38,9 @@ class Leadership {
 
   // False while the leadership is being transferred.
   bool takes_proposals() const { return replica_.takes_proposals(); }
+  // Begins to transfer the leadership to the next member that is up to date, so that repeated
+  // transfers go round them all. False if there is none.
+  bool hand_over();
   // Stamps the command with the time, and logs it if the replica will take it now.
   std::optional<replica::LogIndex> propose(pb::Command& command);
   // The same for a write that fits in a batch. It shares an entry with the writes before it, unless

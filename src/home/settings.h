@@ -69,6 +69,11 @@ struct MoveSettings {
   uint64_t max_slice_growth = 4;
   // A question about a move is asked again if it has had no answer for this long.
   Duration move_retry = 150ms;
+  // A home whose offers have had no answer for this long hands its group to another member, in case
+  // the fault is its own. A home that took the move over waits for the second time, since the
+  // fault is then more likely the target's.
+  Duration offer_timeout = 3s;
+  Duration resumed_offer_timeout = 20s;
   // The rest between the slices of a large move.
   Duration slice_pause = 10ms;
   // A bulk load is handed on to a lighter group after at least this many bytes.

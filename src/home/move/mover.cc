@@ -1,5 +1,7 @@
 #include "home/move/mover.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/probes.h"
@@ -82,7 +84,8 @@ Instant Mover::turn(Instant now) {
     for (const auto& [target, state] : leadership_.group().owned_branches().partners()) {
       if (!state.sealed) continue;
       RT_REACHED("move: a new home finished its predecessor's move");
-      moves_.emplace(target, Move{.range = *state.sealed, .stage = Stage::kOffering});
+      moves_.emplace(target,
+                     Move{.range = *state.sealed, .stage = Stage::kOffering, .is_resumed = true});
     }
   }
 
@@ -176,11 +179,25 @@ void Mover::offer(GroupId target, Move& move, Instant now) {
   std::optional<group::PackedSlice> packed =
       group::pack_slice(leadership_.group(), leadership_.nodes(), move.range);
   if (!packed) return;
+  hand_over_if_unanswered(target, move, now);
   move.rows = packed->rows;
   move.pages =
       leadership_.group().owned_branches().find(Position{move.range.low})->branch.summary.pages;
   packed->slice.set_number(partner(target).last_sent);
   *ask(target, move, now).mutable_offer() = std::move(packed->slice);
+}
+
+void Mover::hand_over_if_unanswered(GroupId target, Move& move, Instant now) {
+  const Duration timeout =
+      move.is_resumed ? settings_.resumed_offer_timeout : settings_.offer_timeout;
+  if (move.questions == 0) move.hand_over_at = now + timeout;
+  if (now < move.hand_over_at || !leadership_.hand_over()) return;
+  RT_REACHED("move: a home whose offers went unanswered handed its group over");
+  spdlog::warn(
+      "Handing group {} over, since group {} does not answer its offer of some keys. If that group "
+      "has a leader, check that large packets get through from this server.",
+      raw(leadership_.group().id()), raw(target));
+  move.hand_over_at = now + timeout;
 }
 
 void Mover::end(GroupId target, Move& move) {

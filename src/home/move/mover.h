@@ -37,6 +37,8 @@
 //     three times `move_retry`, and it is forgotten if the source's home is deposed.
 //   - If the source's home fails after the seal, the next home finds the sealed branch in the
 //     group's state, and starts again at step 3.
+//   - If the offers get no answer for some seconds, the source's home may be losing its large
+//     packets. It hands its group to the next member, which starts again at step 3.
 //   - If the target's home fails, its `Adopt` is either committed or lost. The next home answers
 //     the repeated offer from the group's state, or logs it afresh.
 //   - While the target has no leader, the sealed keys are unavailable, and are reported as an
@@ -128,6 +130,10 @@ class Mover {
     // When the stage's question is next sent, and how often it has been.
     Instant ask_at{};
     int questions = 0;
+    // An earlier home sealed the slice.
+    bool is_resumed = false;
+    // When to hand the group over, if the offers are still unanswered.
+    Instant hand_over_at = kNever;
     std::optional<replica::LogIndex> logged_at;
     uint64_t rows = 0;
     uint64_t pages = 0;
@@ -143,6 +149,7 @@ class Mover {
   void measure(Move& move);
   void seal(GroupId target, Move& move);
   void offer(GroupId target, Move& move, Instant now);
+  void hand_over_if_unanswered(GroupId target, Move& move, Instant now);
   void end(GroupId target, Move& move);
   void note_handover(GroupId target, const Move& move);
   pb::MoveMessage& ask(GroupId group, Move& move, Instant now);

@@ -1,0 +1,80 @@
+// Moves whose offers do not get through, with the timers that production uses.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "base/known_issue.h"
+#include "sim/testing.h"
+
+namespace roamtree::sim {
+namespace {
+
+class StuckMove : public testing::Test {
+ protected:
+  void SetUp() override {
+    found(cluster);
+    std::vector<Row> rows;
+    for (int row = 0; row < 100; row++) {
+      rows.push_back({fmt::format("seat{:03}", row), std::string(100, 'v')});
+    }
+    ASSERT_TRUE(alice.load(rows).ok());
+    cluster.wait(3s);
+    home = &cluster.home_of("seat050");
+    source = cluster.owner_of("seat050");
+    const std::vector<GroupId> groups = cluster.data_groups();
+    const auto apart = std::ranges::find_if(
+        groups, [&](GroupId group) { return !names(cluster.listing_of(group), home->id()); });
+    ASSERT_NE(apart, groups.end());
+    target = *apart;
+  }
+
+  uint64_t term_of(GroupId group) {
+    return raw(cluster.leader_of(group).process().replicas().find(group)->term());
+  }
+
+  Cluster cluster{{.servers = 6}};
+  SimulatedClient& alice = cluster.add_client();
+  SimulatedServer* home = nullptr;
+  GroupId source{};
+  GroupId target{};
+};
+
+TEST_F(StuckMove, AnotherMemberFinishesItForAHomeThatLosesLargePackets) {
+  cluster.world().fabric.limit_packets(home->host(), 1400);
+  ASSERT_TRUE(cluster.begin_move({"seat", "seau"}, target));
+  cluster.wait(5s);
+  const Result result = cluster.add_client().put("seat050", "taken");
+  EXPECT_TRUE(result.ok()) << result.message;
+  cluster.world().fabric.lift_packet_limit(home->host());
+  expect_all_to_be_well(cluster);
+}
+
+TEST_F(StuckMove, TheSourceChangesItsLeaderSeldomWhileNoOfferGetsThrough) {
+  const uint64_t first_term = term_of(source);
+  Trap& offers = cluster.intercept(is_offer);
+  ASSERT_TRUE(cluster.begin_move({"seat", "seau"}, target));
+  cluster.wait(30s);
+  // Each hand-over is followed by a return to the leader that the planner wants.
+  EXPECT_LE(term_of(source) - first_term, 4);
+  EXPECT_TRUE(alice.put("aisle", "open").ok());
+  offers.release();
+  EXPECT_TRUE(alice.put("seat050", "taken").ok());
+  expect_all_to_be_well(cluster);
+}
+
+// The slice carries 1.4 MB of results that their callers have not acknowledged, in one log entry.
+// The target's heartbeats wait behind it, so its followers elect another leader before it arrives.
+TEST_F(StuckMove, ALargeSliceCrossesASlowLink) {
+  ASSERT_TRUE(alice.put("seat1", std::string(14000, 'v')).ok());
+  for (int buyer = 0; buyer < 110; buyer++) {
+    ASSERT_EQ(cluster.add_client().insert("seat1", "mine").outcome, Outcome::kNo);
+  }
+  cluster.world().fabric.conditions().bytes_per_s = 2.5e6;
+  cluster.wait(2s);
+  ASSERT_TRUE(alice.put("seat1a", "before").ok());
+  ASSERT_TRUE(cluster.begin_move({"seat1", "seat2"}, target));
+  cluster.wait(100ms);
+  EXPECT_KNOWN_ISSUE("H14", alice.put("seat1a", "after").ok());
+}
+
+}  // namespace
+}  // namespace roamtree::sim
