@@ -61,19 +61,26 @@ TEST_F(StuckMove, TheSourceChangesItsLeaderSeldomWhileNoOfferGetsThrough) {
   expect_all_to_be_well(cluster);
 }
 
-// The slice carries 1.4 MB of results that their callers have not acknowledged, in one log entry.
+// The slice carries 2.8 MB of results that their callers have not acknowledged, in one log entry.
 // The target's heartbeats wait behind it, so its followers elect another leader before it arrives.
 TEST_F(StuckMove, ALargeSliceCrossesASlowLink) {
-  ASSERT_TRUE(alice.put("seat1", std::string(14000, 'v')).ok());
-  for (int buyer = 0; buyer < 110; buyer++) {
-    ASSERT_EQ(cluster.add_client().insert("seat1", "mine").outcome, Outcome::kNo);
+  for (int seat = 0; seat < 14; seat++) {
+    ASSERT_TRUE(alice.put(fmt::format("seat1{}", seat), std::string(14000, 'v')).ok());
+  }
+  for (int buyer = 0; buyer < 200; buyer++) {
+    ASSERT_EQ(cluster.add_client().insert("seat11", "mine").outcome, Outcome::kNo);
   }
   cluster.world().fabric.conditions().bytes_per_s = 2.5e6;
   cluster.wait(2s);
   ASSERT_TRUE(alice.put("seat1a", "before").ok());
+  bool is_offered = false;
+  cluster.intercept([&](const Message& message) {
+    is_offered |= is_offer(message);
+    return false;
+  });
   ASSERT_TRUE(cluster.begin_move({"seat1", "seat2"}, target));
-  cluster.wait(100ms);
-  EXPECT_KNOWN_ISSUE("H14", alice.put("seat1a", "after").ok());
+  ASSERT_TRUE(cluster.wait_until([&] { return is_offered; }));
+  EXPECT_KNOWN_ISSUE("H14", alice.put("seat11", "after").ok());
 }
 
 }  // namespace
