@@ -72,8 +72,8 @@ struct MoveSettings {
   // A home whose offers have had no answer for this long hands its group to another member, in case
   // the fault is its own. A home that took the move over waits for the second time, since the
   // fault is then more likely the target's.
-  Duration offer_timeout = 3s;
-  Duration resumed_offer_timeout = 20s;
+  Duration offer_timeout = 10s;
+  Duration resumed_offer_timeout = 30s;
   // The rest between the slices of a large move.
   Duration slice_pause = 10ms;
   // A bulk load is handed on to a lighter group after at least this many bytes.

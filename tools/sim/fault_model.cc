@@ -333,6 +333,7 @@ FaultModel FaultModel::draw(uint64_t seed) {
   model.disk.cached_chance = Dice(seed + 2).maybe(0.1, 1);
   model.cluster.server.replica.raft.spare_batch_bytes = Dice(seed + 3).count(100, 64 * kKiB);
   model.cluster.server.home.max_waiting_bytes = Dice(seed + 4).count(64 * kKiB, 32 * kMiB);
+  model.cluster.server.home.offer_timeout = Dice(seed + 41).time(500ms, 10s);
   model.cluster.server.control_plane.slow_delay = Dice(seed + 5).time(2ms, 40ms);
   model.most_pace = dice.time(10us, 5ms);
   model.most_claimed_overhead = Dice(seed + 6).time(100us, 12ms);

@@ -41,7 +41,7 @@ class StuckMove : public testing::Test {
 TEST_F(StuckMove, AnotherMemberFinishesItForAHomeThatLosesLargePackets) {
   cluster.world().fabric.limit_packets(home->host(), 1400);
   ASSERT_TRUE(cluster.begin_move({"seat", "seau"}, target));
-  cluster.wait(5s);
+  cluster.wait(12s);
   const Result result = cluster.add_client().put("seat050", "taken");
   EXPECT_TRUE(result.ok()) << result.message;
   cluster.world().fabric.lift_packet_limit(home->host());
@@ -52,9 +52,9 @@ TEST_F(StuckMove, TheSourceChangesItsLeaderSeldomWhileNoOfferGetsThrough) {
   const uint64_t first_term = term_of(source);
   Trap& offers = cluster.intercept(is_offer);
   ASSERT_TRUE(cluster.begin_move({"seat", "seau"}, target));
-  cluster.wait(30s);
+  cluster.wait(40s);
   // Each hand-over is followed by a return to the leader that the planner wants.
-  EXPECT_LE(term_of(source) - first_term, 4);
+  EXPECT_LE(term_of(source) - first_term, 2);
   EXPECT_TRUE(alice.put("aisle", "open").ok());
   offers.release();
   EXPECT_TRUE(alice.put("seat050", "taken").ok());

@@ -1,0 +1,31 @@
+# H5: a leader whose disk or checkpoints hung led on, while `status` said healthy and safe to stop
+
+**Status: fixed.** A server that has been waiting for its disk for 3 s hands its groups to any member that is four times quicker. Checkpoints that do not end count as such a wait.
+`status` does not count that server's replicas, and says why.
+
+## How it showed
+
+Minutes after one disk hung, its server still led, and refused every key that was not in memory. That needed only that the other members' disks had taken 20 ms for a sync now and then.
+If just the node stores hung, writes stopped for good. `status` called the two sound members safe to stop.
+
+## Cause
+
+- A member that had been slow in the last minute was never chosen as a successor. That keeps groups from going round when all disks are slow.
+- Only the log and reads of nodes counted as waiting for the disk.
+- A leader reported itself as up to date, whatever it had synced.
+
+## Fix
+
+- A server that is [stuck](../src/control/slow_server_detector.h), with waits of 3 s, overlooks a successor's past slowness.
+- A checkpoint counts as a wait after 30 s, or after 5 s if writes are being held back for it.
+- A leader is judged by its own disk, as its followers are. A stuck server's replicas are not healthy in `status`, whether they lead or not.
+
+A hung disk to which nothing is written, and from which nothing is read, still goes unnoticed. A member whose checkpoints hang is not replaced until it has also stopped taking entries.
+
+## Cost
+
+One new field in a status. A leader whose disk is more than a heartbeat or two behind its group is now shown as not healthy.
+
+## Tests
+
+`HungLeader.*` has three stories: a hung disk among slow ones, and hung checkpoints with and without writes that wait for them. Without the fix all three failed, on who leads and on `status`.
