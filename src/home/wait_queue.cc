@@ -14,6 +14,13 @@ constexpr size_t kBatch = 32;
 // Every queue may take one part in this many of the memory bound, so that one home that is stuck
 // cannot leave the others with no room at all.
 constexpr size_t kAssuredShares = 16;
+// How often a read that has outstayed its time looks whether its home still has a lease.
+constexpr Duration kLeaseCheckInterval = 10ms;
+
+bool is_out_of_time(size_t tried, const Clock& clock, const WaitBudget& budget) {
+  return RT_REACHED_IF("bound: time for waiting operations in a turn",
+                       tried % kBatch == 0 && clock.now() >= budget.retry_until);
+}
 
 }  // namespace
 
@@ -62,10 +69,7 @@ Instant WaitQueue::retry(absl::FunctionRef<bool(pb::Continuation&)> run) {
     } else {
       keep_or_reject(std::move(waiting), now);
     }
-    if (tried % kBatch == 0 && clock_.now() >= budget_->retry_until) {
-      RT_REACHED("bound: time for waiting operations in a turn");
-      return now;
-    }
+    if (is_out_of_time(tried, clock_, *budget_)) return now;
   }
   Instant wake = kNever;
   for (const Waiting& waiting : waiting_) wake = std::min(wake, waiting.give_up_at);
@@ -81,16 +85,19 @@ Instant WaitQueue::run_confirmed(raft::ReadTicket confirmed,
     waiting_.pop_front();
     release(waiting.bytes);
     run(*waiting.continuation);
-    if (count % kBatch == 0 && clock_.now() >= budget_->retry_until) {
-      RT_REACHED("bound: time for confirmed reads in a turn");
-      break;
-    }
+    if (is_out_of_time(count, clock_, *budget_)) break;
   }
   if (waiting_.empty()) return first_timeout_ = kNever;
   const Instant now = clock_.now();
   if (now >= first_timeout_) {
     first_timeout_ = kNever;
+    // While the lease is live the majority is answering, and may just be far away. A caller that is
+    // refused would try again with no more time, whereas one that times out allows more.
+    const bool is_being_confirmed = led_->can_serve(now);
     for (Waiting& waiting : std::exchange(waiting_, {})) {
+      if (is_being_confirmed && waiting.ticket > confirmed) {
+        waiting.give_up_at = std::max(waiting.give_up_at, now + kLeaseCheckInterval);
+      }
       if (now < waiting.give_up_at) first_timeout_ = std::min(first_timeout_, waiting.give_up_at);
       keep_or_reject(std::move(waiting), now);
     }
