@@ -209,6 +209,8 @@ uint64_t Walker::await(Fetch fetch, uint32_t callers_timeout_ms, pb::Continuatio
   const uint64_t call = fetches_.add(std::move(fetch));
   request.set_call(call);
   walk(request);
+  // The home must first hear from a majority, which may be as far from it as it is from here.
+  if (Fetch* sent = fetches_.find(call)) sent->deadline += transport_.round_trip_to(sent->server);
   return call;
 }
 

@@ -2,10 +2,10 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
 #include "base/serialize.h"
 #include "flow/signal.h"
 #include "sim/testing.h"
+#include "walk/policy.h"
 
 namespace roamtree::sim {
 namespace {
@@ -33,9 +33,10 @@ TEST(EndingHolds, DoNotStarveAScanOnASlowNetwork) {
   EXPECT_GT(found.rows[0].expires_at, start - 100ms);
   EXPECT_LE(found.rows[0].expires_at, cluster.right_time() + 5ms);
 
-  // A fetch gives up at its home sooner than a majority this far away can confirm it.
-  EXPECT_KNOWN_ISSUE("H16",
-                     cluster.add_client(Policy::kFetch).scan({.limit = 1, .timeout = 3s}).ok());
+  for (const Policy policy : walk::kPolicies) {
+    const Result again = cluster.add_client(policy).scan({.limit = 1, .timeout = 3s});
+    EXPECT_TRUE(again.ok()) << static_cast<int>(policy) << ": " << again.message;
+  }
 }
 
 // Offers 200 holds a second, each of which has a leaf to itself and lasts a second. The servers
