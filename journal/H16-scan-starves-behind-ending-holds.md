@@ -1,6 +1,6 @@
 # H16: a scan never got past a leaf in which holds kept ending
 
-**Status: partly fixed.** A retried or resumed call tells the home how old it is, and a scan waits only for the holds that were overdue when it began. Under the policy `fetch` such a scan is still refused.
+**Status: fixed.** A retried or resumed call tells the home how old it is, and a scan waits only for the holds that were overdue when it began.
 
 ## How it showed
 
@@ -23,9 +23,4 @@ A new field in continuations, sent from feature level 3, so an older client can 
 
 In `EndingHolds.DoNotStarveAScanOnASlowNetwork` the scan was refused without the fix. The original script is now answered.
 
-Before reads were confirmed by a majority, that story failed under all six policies without this fix, and passed under all six with it. Since then the policy `fetch` is refused in it, which is marked as an expected failure. It now requires an answer under the default policy alone.
-By reading, the cause is another: a fetch may wait 75 ms at its home, and the confirmation takes a round trip of 80 ms.
-
-## Known issue
-
-With a round trip of 80 ms between servers, a scan under the policy `fetch` can be refused at every try. This needs a cluster that spans regions. Use the default policy there.
+Before reads were confirmed by a majority, that story failed under all six policies without this fix, and passed under all six with it. Confirming reads then had the policy `fetch` refused in it, for [another cause](L6-paused-home-reads-stale.md), which is fixed too.

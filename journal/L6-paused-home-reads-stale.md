@@ -17,6 +17,9 @@ The home compared its clock with the end of its lease. By that clock no time had
 Every continuation but a write waits at its home for it: lookups, scans at each home that they cross, fetches, inspections, and the checks of mirrors in clients and relays.
 One round is under way at a time, for all the reads that are waiting. It goes to one follower, on its entries if there are any, and to the other as well when the first is late.
 
+The first version refused a read after half of its attempt's time, like any other wait, and so served none at a round trip over 100 ms. A read now waits for as long as the lease is live,
+and a fetch is allowed one round trip more (`FarMajority.*`).
+
 The other users of the lease were read through:
 
 - A write has its result from the log. What it can be told without being logged is a refusal, or that its leaf has changed, and its caller then tries again.
