@@ -27,7 +27,7 @@ While a target cannot answer, its source changes leader about twice in 30 s. The
 
 ## Tests
 
-`StuckMove.AnotherMemberFinishesItForAHomeThatLosesLargePackets` failed without the fix. A second story bounds the changes of leader. `StuckMove.ALargeSliceCrossesASlowLink` is expected to fail.
+`StuckMove.AnotherMemberFinishesItForAHomeThatLosesLargePackets` failed without the fix, and the original story now passes on its three seeds. A second story bounds the changes of leader. `StuckMove.ALargeSliceCrossesASlowLink` is expected to fail.
 
 ## Known issue
 

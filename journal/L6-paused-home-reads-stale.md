@@ -47,7 +47,7 @@ There were no errors. At 400,000, seed 1 now has one second whose p99 is over th
 
 ## Tests
 
-- `FrozenHome.*`: with the confirmation switched off, a lookup, a scan, a mirror's check, a fetch and a read behind an earlier reply all failed. The first is the original reproduction's schedule. The sixth, of a frozen client, passes either way.
+- `FrozenHome.*`: with the confirmation switched off, a lookup, a scan, a mirror's check, a fetch and a read behind an earlier reply all failed. The first is the original reproduction's schedule, and that passes too. The sixth, of a frozen client, passes either way.
 - `Confirmation.*` in `raft_test`, and reads in a third of the runs of `Chaos`.
 - The simulator has a new fault, a pause in which the clocks stop. With the confirmation off, 1 seed of 400 broke linearizability. That is too few to list `--plant trust-lease` among the bugs that CI must catch.
 
