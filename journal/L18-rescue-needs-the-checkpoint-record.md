@@ -24,7 +24,7 @@ None, except further passes over such a store when it is set aside or salvaged.
 ## Tests
 
 `DamagedFileTest.LosingBothMetaPagesCostsNothing`. `DamagedFileTest.ABadBitInTheRecordCostsNoCheckpoint` is expected to fail.
-The first failed without the search for the list of free pages.
+The first failed without the search for the list of free pages. The original reproduction passes for the lost meta pages; its damaged record was not run again.
 
 ## Known issue
 
