@@ -29,4 +29,4 @@ One new field in a status. A leader whose disk is more than a heartbeat or two b
 ## Tests
 
 `HungLeader.*` has three stories: a hung disk among slow ones, and hung checkpoints with and without writes that wait for them. Without the fix all three failed, on who leads and on `status`.
-The original story of a hung disk among slow ones now passes in all three of its cases.
+The original story of a hung disk among slow ones now passes in all three of its cases, and so does the script that hangs the checkpoints of a real process.
