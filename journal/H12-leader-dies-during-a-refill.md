@@ -1,19 +1,23 @@
 # H12: the leader dies while it refills a disk, and the group stays down
 
-**Status: open.** No fix has been tried yet.
+**Status: fixed.** A replica that has its target and hears no leader copies from the best log among the answers so far.
 
 ## How it showed
 
-A server started with an empty disk, and its leader died during the copy. The third member held every committed entry, but the group took no write again. If the follower died instead, it did.
+A server started with an empty disk, and its leader died during the copy. The third member held every committed entry, but the group took no write again.
 
 ## Cause
 
-The replica chooses whom to copy from only when a survey concludes, and chooses nobody if a leader answered (`Recovery::conclude_survey`). Later surveys wait for the dead leader.
+The replica chose whom to copy from only when a survey concluded, and chose nobody if a leader had answered. Later surveys waited for the dead leader.
+
+## Fix
+
+`Recovery::poll` chooses again. The target stays that of a complete survey, so if only the dead leader had reached it, the replica still waits, as it must.
+
+## Cost
+
+None.
 
 ## Tests
 
-`EndlessWait.NotForAMemberThatDiedWhileADiskWasRefilled`, in `tools/sim/endless_wait_test.cc`, is expected to fail for the leader's death, and passes for the follower's.
-
-## Known issue
-
-If a group's leader dies while it refills a replaced disk, the group stops until that server returns. It takes two faults within the time of one copy. If the server is gone for good, run `rescue`.
+`EndlessWait.NotForAMemberThatDiedWhileADiskWasRefilled` failed for the leader's death before the fix. @H12@

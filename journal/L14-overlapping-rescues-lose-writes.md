@@ -1,6 +1,6 @@
 # L14: two overlapping rescues lose writes made after the first has finished
 
-**Status: open.** No fix has been tried yet.
+**Status: fixed.** A rescue stops reviving a group that has a majority again, and a replica refuses to be revived if it has had a leader since the rescue chose it.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Two rescues began within a second. After the first had finished and the cluster 
 
 ## Cause
 
-A rescue chooses its survivors once, and repeats `revive` for 30 s whatever later surveys show. A replica obeys whenever it hears no leader (`Raft::revive`).
+A rescue chose its survivors once, and repeated `revive` for 30 s whatever later surveys showed. A replica obeyed whenever it heard no leader.
+
+## Fix
+
+`RescueTask::spare_recovered_groups` treats such a group like any other that has a leader, and does the same for one that it was salvaging. From feature level 3, `revive` also names the last term of the log that was chosen, which stops a request that is already on its way.
+
+## Cost
+
+One new field in `revive`, which is not logged.
 
 ## Tests
 
-`TwoRescuesAtOnce.LoseNothingThatIsWrittenAfterOneIsDone`, in `tools/sim/after_a_rescue_test.cc`, is expected to fail.
-
-## Known issue
-
-If two `rescue` commands run at once, the second can set a group back after the first has mended it, and lose confirmed writes. They must begin within about a second of each other. Run one rescue at a time.
+`TwoRescuesAtOnce.LoseNothingThatIsWrittenAfterOneIsDone` lost the write before the fix. @L14@

@@ -5,6 +5,9 @@
 //   2. Freeze. Every group stops its moves, and says what it holds.
 //   3. Settle. Each key is given one owner, and moves begin again.
 //
+// If no group needs reviving, but the groups disagree about who holds some keys, as they may after
+// disks were restored from old copies, steps 2 and 3 mend that.
+//
 // Each step is logged by its group, and none is undone. If this is cut short, running it again
 // finishes the work in a later era. See journal/lost-majority.md.
 #include <fmt/format.h>
@@ -14,13 +17,17 @@
 #include <ranges>
 
 #include "admin/group_salvage.h"
+#include "admin/ownership_check.h"
 #include "admin/task.h"
 #include "balance/settlement.h"
-#include "base/keys.h"
+#include "base/features.h"
 #include "routing/routes.h"
 
 namespace roamtree::admin {
 namespace {
+
+constexpr const char* kNothingToRescue =
+    "No group has lost its majority with those servers, so there is nothing to rescue.";
 
 constexpr const char* kWarning =
     R"(THIS CAN LOSE ACKNOWLEDGED WRITES. These groups would carry on from one copy:
@@ -32,10 +39,17 @@ they come back, they never use their copies of these groups again.
 If any of them can be started with its disk, do that instead: it loses nothing.
 Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
 
-std::string in_words(const KeyRange& range) {
-  return fmt::format("from \"{}\" to {}", escape(range.low),
-                     range.high.empty() ? "the end" : '"' + escape(range.high) + '"');
-}
+constexpr const char* kWarningOnDisputes =
+    R"(THIS CAN LOSE ACKNOWLEDGED WRITES. The groups disagree about who holds which keys:
+{}Keys with several owners would stay with the one that got them last, and what the others hold there
+is gone for good. Keys with no owner would begin again, empty.
+Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
+
+// The sound copy that a group is revived from.
+struct Survivor {
+  std::string server;
+  uint64_t last_term = 0;
+};
 
 class RescueTask final : public AdminTask {
  public:
@@ -44,6 +58,9 @@ class RescueTask final : public AdminTask {
 
   void surveyed(const ClusterStatus& status) override {
     if (!era_ && !begin(status)) return;
+    if (ownership_ && !has_found_disputes(status)) return;
+    spare_recovered_groups(status);
+    if (result()) return;
     if (!salvage(status)) return;
     if (revives_any() && !request_.accept_data_loss) {
       return finish(Outcome::kBadInput, fmt::format(kWarning, describe_revivals()));
@@ -61,6 +78,7 @@ class RescueTask final : public AdminTask {
       return;
     }
     const pb::RescueAnswer& answer = message.rescue_answer();
+    if (ownership_ && answer.nonce() != 0) return ownership_->receive(answer);
     if (!era_ || Era{answer.state().era()} != *era_) return;
     const GroupId group{answer.group()};
     if (answer.state().frozen() ? frozen_.emplace(group, answer).second
@@ -70,6 +88,7 @@ class RescueTask final : public AdminTask {
   }
 
   AdminResult give_up() const override {
+    if (ownership_ && !ownership_->is_done()) return {Outcome::kBadInput, kNothingToRescue};
     if (!era_ || (revives_any() && !request_.accept_data_loss)) return AdminTask::give_up();
     return {Outcome::kUnknown,
             "The rescue is not finished, and no keys can move until it is. See `roamtree status` "
@@ -113,9 +132,10 @@ class RescueTask final : public AdminTask {
 
   std::string choose_survivors(const ClusterStatus& status, Era era) {
     for (const ClusterStatus::Group& group : status.groups) {
-      if (!group.founded || group.has_majority) continue;
+      if ((!group.founded && !group.may_lack_commits) || group.has_majority) continue;
       const auto is_member = [&](const std::string& lost) { return group.names(lost); };
-      if (!group.needs_salvage() && std::ranges::none_of(request_.lost, is_member)) continue;
+      const bool has_stopped = group.needs_salvage() || group.may_lack_commits;
+      if (!has_stopped && std::ranges::none_of(request_.lost, is_member)) continue;
       if (group.is_opening) {
         return fmt::format("A replica of group {} is still being opened; run this again shortly.",
                            raw(group.id));
@@ -129,13 +149,37 @@ class RescueTask final : public AdminTask {
       if (group.best_copy.empty() || group.servers_ahead_in_quarantine() > 0) {
         salvages_.try_emplace(group.id, context_, group.id, era, !request_.accept_data_loss);
       } else {
-        survivors_[group.id] = group.best_copy;
+        survivors_[group.id] = {group.best_copy, group.best_end.term};
       }
     }
     if (!revives_any() && std::ranges::none_of(status.groups, &ClusterStatus::Group::frozen)) {
-      return "No group has lost its majority with those servers, so there is nothing to rescue.";
+      if (!status.all_groups_led()) return kNothingToRescue;
+      ownership_.emplace(context_);
     }
     return "";
+  }
+
+  // Advances the check. Returns whether the rescue is to go on, and ends it if it never will.
+  bool has_found_disputes(const ClusterStatus& status) {
+    ownership_->surveyed(status);
+    if (!ownership_->is_done()) return false;
+    if (ownership_->disputes().empty()) {
+      finish(Outcome::kBadInput, kNothingToRescue);
+    } else if (!request_.accept_data_loss) {
+      finish(Outcome::kBadInput, fmt::format(kWarningOnDisputes, ownership_->disputes()));
+    }
+    return !result();
+  }
+
+  // A group may regain its majority meanwhile, by itself or by another rescue. To revive it then
+  // would give up what it has acknowledged since.
+  void spare_recovered_groups(const ClusterStatus& status) {
+    for (const ClusterStatus::Group& group : status.groups) {
+      if (!group.has_majority || group.era == *era_) continue;
+      if (survivors_.erase(group.id) + salvages_.erase(group.id) == 0) continue;
+      if (!request_.accept_data_loss && !revives_any())
+        finish(Outcome::kBadInput, kNothingToRescue);
+    }
   }
 
   bool revives_any() const { return !survivors_.empty() || !salvages_.empty(); }
@@ -151,8 +195,8 @@ class RescueTask final : public AdminTask {
 
   std::string describe_revivals() const {
     std::string lines;
-    for (const auto& [group, server] : survivors_) {
-      lines += fmt::format("  group {} on {}\n", raw(group), server);
+    for (const auto& [group, survivor] : survivors_) {
+      lines += fmt::format("  group {} on {}\n", raw(group), survivor.server);
     }
     for (const auto& [group, salvage] : salvages_) {
       lines += fmt::format("  group {} {}\n", raw(group), salvage.source());
@@ -191,7 +235,10 @@ class RescueTask final : public AdminTask {
       if (frozen_.contains(group.id) || (!group.founded && group.leader.empty())) continue;
       all_frozen = false;
       if (const auto survivor = survivors_.find(group.id); survivor != survivors_.end()) {
-        pb::Rescue::Revive& revive = *step_for(group.id, survivor->second).mutable_revive();
+        pb::Rescue::Revive& revive = *step_for(group.id, survivor->second.server).mutable_revive();
+        if (FeatureLevel{status.feature_level} >= kCheckedRescue) {
+          revive.set_last_term(survivor->second.last_term);
+        }
         if (group.id == kTopGroup) *revive.mutable_directory() = context_.survey.directory();
       } else if (!group.leader.empty()) {
         step_for(group.id, group.leader).mutable_freeze();
@@ -211,6 +258,9 @@ class RescueTask final : public AdminTask {
       *step_for(group.id, group.leader).mutable_settle() = settlement->second;
     }
     if (!settlements_->empty()) return;
+    if (!revives_any()) {
+      return finish(Outcome::kDone, "Every key has one owner again." + describe_losses());
+    }
     finish(Outcome::kDone,
            fmt::format("Revived {} groups, which may lack their latest writes. Each has ONE copy "
                        "until it has two more machines: add them now.{}",
@@ -227,8 +277,9 @@ class RescueTask final : public AdminTask {
   const RescueRequest request_;
   // Empty until the request has been found sound.
   std::optional<Era> era_;
-  // For each group that is revived from a sound copy, the server that has that copy.
-  std::map<GroupId, std::string> survivors_;
+  // Only if there is nothing else to rescue.
+  std::optional<OwnershipCheck> ownership_;
+  std::map<GroupId, Survivor> survivors_;
   std::map<GroupId, GroupSalvage> salvages_;
   std::map<GroupId, pb::RescueAnswer> frozen_;
   bool were_all_frozen_ = false;

@@ -105,7 +105,7 @@ size_t ClusterStatus::Group::servers_ahead_in_quarantine() const {
 bool ClusterStatus::Group::needs_salvage() const {
   if (!founded || has_majority || is_opening) return false;
   const bool all_up = holders.size() == members.size() + leaving.size();
-  return servers_ahead_in_quarantine() > (voters == 1 ? 0 : 1) ||
+  return servers_ahead_in_quarantine() > (voters == 1 || may_lack_commits ? 0 : 1) ||
          (best_copy.empty() && (all_up || !quarantined.empty()));
 }
 
@@ -163,6 +163,7 @@ std::string ClusterStatus::to_json() const {
                               {"leader", group.leader.empty() ? Json() : Json(group.leader)},
                               {"members", group.members},
                               {"leaving", group.leaving},
+                              {"may_lack_commits", group.may_lack_commits},
                               {"healthy_replicas", group.healthy_replicas},
                               {"keys", group.keys},
                               {"bytes", group.bytes},

@@ -85,6 +85,8 @@ struct ClusterStatus {
     std::chrono::milliseconds retention{};
     // Enough of its voters are up, and vote, to elect a leader.
     bool has_majority = false;
+    // It has stopped, because acknowledged writes may be on none of its members' disks.
+    bool may_lack_commits = false;
     // The server that is up and has the best log; "" if none has any.
     std::string best_copy;
     LogEnd best_end;

@@ -70,6 +70,7 @@ class Summary {
   void find_damaged_copies(const pb::Directory::Group& listed, ClusterStatus::Group& group);
   void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
                   bool has_majority);
+  void explain_missing_commits(GroupId id, const pb::ReplicaReport& best);
   void write_notes();
   void write_notes_on_time();
   Addresses awaited_for_upgrade() const;
@@ -96,6 +97,10 @@ class Summary {
   std::vector<GroupId> changing_;
   std::map<GroupId, std::vector<ClusterStatus::QuarantinedCopy>> quarantined_;
   std::vector<GroupId> damaged_;
+  // Groups that may lack commits, keyed by the members that have lost entries, or by the only
+  // voter.
+  std::map<Addresses, std::vector<GroupId>> forgetful_;
+  std::map<std::string, std::vector<GroupId>> lone_voters_;
 };
 
 Summary::Summary(const pb::Directory& directory,
@@ -205,12 +210,29 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   }
   group.has_majority =
       report.serving() || healthy.size() > static_cast<size_t>(report.voters_size() / 2);
+  group.may_lack_commits =
+      !group.has_majority && std::ranges::any_of(replicas, [&](const auto& each) {
+        return each.second->may_lack_commits() && balance::names(listed, each.first);
+      });
   group.voters = report.voters_size();
   group.frozen = report.rescue().frozen();
   find_best_copy(group);
   find_damaged_copies(listed, group);
   if (group.needs_salvage()) return damaged_.push_back(group.id);
+  if (group.may_lack_commits) return explain_missing_commits(group.id, report);
   find_waits(listed, report, group.has_majority);
+}
+
+void Summary::explain_missing_commits(GroupId id, const pb::ReplicaReport& best) {
+  Addresses forgetful;
+  for (const auto& [server, replica] : replicas_[id]) {
+    if (replica->refilling()) forgetful.push_back(address_of(raw(server)));
+  }
+  std::ranges::sort(forgetful);
+  if (best.voters_size() == 1 && std::ranges::count(forgetful, address_of(best.voters(0))) == 0) {
+    return lone_voters_[address_of(best.voters(0))].push_back(id);
+  }
+  forgetful_[forgetful].push_back(id);
 }
 
 void Summary::find_best_copy(ClusterStatus::Group& group) {
@@ -311,6 +333,23 @@ void Summary::write_notes() {
         "Start any member that is down. If that does not help, run `roamtree rescue`, which says "
         "what the damaged copies can give back before it changes anything.",
         groups_in_words(damaged_));
+  }
+  for (const auto& [servers, groups] : forgetful_) {
+    note(
+        "No reads or writes in {}: the copies on {} are empty, damaged or old, and acknowledged "
+        "writes may have been on no other. If a server has started without its volume, or on an "
+        "old "
+        "one, start it with the right one, which loses nothing. Otherwise run `roamtree rescue`, "
+        "which says what it would do before it changes anything.",
+        groups_in_words(groups), in_words(servers));
+  }
+  for (const auto& [server, groups] : lone_voters_) {
+    note(
+        "No reads or writes in {0}: {1} has restarted with a disk from when it was the only voter, "
+        "and nobody can tell whether that is an old copy. Start any other member that is down. If "
+        "you are sure that the disk is the one it last ran with, restart {1} with --trust-disk; "
+        "otherwise run `roamtree rescue`.",
+        groups_in_words(groups), server);
   }
   for (const auto& [down, groups] : held_up_) {
     note(

@@ -1,11 +1,13 @@
 // `roamtree verify`. The homes check the tree a stretch at a time. Then each group logs an audit,
 // at which every replica takes a digest of its state: at one index of one log, they must agree.
+// Meanwhile the groups say which keys they hold, since a walk sees only one owner of each.
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
 #include <set>
 
+#include "admin/ownership_check.h"
 #include "admin/task.h"
 #include "base/bound.h"
 #include "base/keys.h"
@@ -38,6 +40,7 @@ class VerifyTask final : public AdminTask {
   void inspect_from(const std::string& key);
   void inspected(const std::string& from, const pb::Inspection& inspection);
   void begin_audits();
+  void finish_if_done();
   void ask_replicas(GroupId group, Audit& audit);
   // Returns whether all replicas have answered for the same entry. Ends the task if they disagree.
   bool compare(GroupId group, const Audit& audit);
@@ -55,6 +58,7 @@ class VerifyTask final : public AdminTask {
   bool tree_checked_ = false;
   std::map<GroupId, Audit> audits_;
   std::set<GroupId> audited_;
+  OwnershipCheck ownership_{context_};
 };
 
 void VerifyTask::surveyed(const ClusterStatus& status) {
@@ -81,6 +85,8 @@ void VerifyTask::surveyed(const ClusterStatus& status) {
     }
   }
   servers_down_ = missed.size();
+  ownership_.surveyed(status);
+  finish_if_done();
 }
 
 void VerifyTask::inspect_from(const std::string& key) {
@@ -113,7 +119,17 @@ void VerifyTask::begin_audits() {
     audits_[group].timeout = context_.settings.answer_timeout;
     ask_replicas(group, audits_[group]);
   }
-  if (!audits_.empty()) return;
+  finish_if_done();
+}
+
+void VerifyTask::finish_if_done() {
+  if (!ownership_.is_done()) return;
+  if (const std::string disputes = ownership_.disputes(); !disputes.empty()) {
+    return finish(Outcome::kNo, fmt::format("The groups disagree about who holds which keys:\n{}"
+                                            "Run `roamtree rescue` to give each key one owner.",
+                                            disputes));
+  }
+  if (!tree_checked_ || !audits_.empty()) return;
   std::string message = fmt::format(
       "The tree is sound: {} keys in {} leaves of {} bytes on average. "
       "The replicas of all {} groups agree.",
@@ -148,6 +164,10 @@ void VerifyTask::ask_replicas(GroupId group, Audit& audit) {
 }
 
 void VerifyTask::receive(PeerId from, const pb::ControlMessage& message) {
+  if (message.has_rescue_answer()) {
+    ownership_.receive(message.rescue_answer());
+    return finish_if_done();
+  }
   if (!message.has_audit_answer()) return;
   const pb::AuditAnswer& answer = message.audit_answer();
   const GroupId group{answer.group()};
@@ -186,7 +206,7 @@ void VerifyTask::report(const std::string& line) {
 
 AdminResult VerifyTask::give_up() const {
   if (replicas_.empty()) return AdminTask::give_up();
-  if (!tree_checked_) {
+  if (!tree_checked_ || audits_.empty()) {
     return {Outcome::kRefused, "Part of the tree has no home that answers; see `roamtree status`."};
   }
   return {Outcome::kRefused,

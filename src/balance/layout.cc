@@ -136,8 +136,7 @@ pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server>
   return directory;
 }
 
-Layout::Layout(pb::Directory& directory, size_t groups_per_server, Filter present)
-    : directory_(directory), groups_per_server_(static_cast<int>(groups_per_server)) {
+FailureDomains failure_domains(const pb::Directory& directory) {
   // A machine is in one zone, whatever its later servers say.
   std::map<std::string_view, std::string_view> zone_of;
   for (const pb::Directory::Server& listed : directory.servers()) {
@@ -151,13 +150,24 @@ Layout::Layout(pb::Directory& directory, size_t groups_per_server, Filter presen
   }
   zones.erase("");
 
-  std::map<std::pair<std::string_view, std::string_view>, int> domains;
+  std::map<std::pair<std::string_view, std::string_view>, int> numbers;
+  FailureDomains domains;
   for (const pb::Directory::Server& listed : directory.servers()) {
     const std::string_view zone = zones.size() >= kReplicas ? zone_of[listed.machine()] : "";
     const std::string_view machine = zone.empty() ? std::string_view(listed.machine()) : "";
+    domains[server_id(listed.address())] =
+        numbers.emplace(std::pair(zone, machine), numbers.size()).first->second;
+  }
+  return domains;
+}
+
+Layout::Layout(pb::Directory& directory, size_t groups_per_server, Filter present)
+    : directory_(directory), groups_per_server_(static_cast<int>(groups_per_server)) {
+  const FailureDomains domains = failure_domains(directory);
+  for (const pb::Directory::Server& listed : directory.servers()) {
     const PeerId id = server_id(listed.address());
     Server& server = servers_[id];
-    server.domain = domains.emplace(std::pair(zone, machine), domains.size()).first->second;
+    server.domain = domains.at(id);
     server.draining = listed.draining();
     server.usable = !listed.draining() && present(id);
     if (server.usable) usable_.push_back(id);

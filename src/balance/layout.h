@@ -33,6 +33,11 @@ bool is_well_formed(const pb::Directory& directory);
 // How many machines have a server that is not draining.
 int count_machines(const pb::Directory& directory);
 
+// Numbers each server's failure domain: its zone if at least three zones have a server that is not
+// draining, and otherwise its machine.
+using FailureDomains = absl::flat_hash_map<PeerId, int>;
+FailureDomains failure_domains(const pb::Directory& directory);
+
 // The directory of a new cluster, whose servers must span kReplicas machines.
 pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server> servers,
                             size_t groups_per_server);
@@ -72,8 +77,7 @@ class Layout {
 
  private:
   struct Server {
-    // The server's failure domain: its zone if there are at least three zones, and otherwise its
-    // machine.
+    // As in FailureDomains.
     int domain = 0;
     bool draining = false;
     bool usable = false;

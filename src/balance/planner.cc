@@ -66,8 +66,10 @@ class Planner::Transfers {
       const ClusterView::Group* led = cluster_view.led(GroupId{group.id()});
       if (led == nullptr || group.leaving().empty()) continue;
       for (const PeerId member : members_of(group)) {
-        const bool votes = std::ranges::count(led->report.voters(), raw(member)) != 0;
-        if (!votes && cluster_view.is_present(member)) begin(group, member);
+        // A newcomer may have its copy long before it can be given a vote.
+        const bool has_copy = std::ranges::count(led->report.voters(), raw(member)) != 0 ||
+                              std::ranges::count(led->report.in_step(), raw(member)) != 0;
+        if (!has_copy && cluster_view.is_present(member)) begin(group, member);
       }
     }
   }

@@ -39,6 +39,9 @@ inline constexpr FeatureLevel kBoundedRetryRecords{1};
 // set back.
 inline constexpr FeatureLevel kResettableTime{1};
 
+// Every server knows of generations, and passes them on (raft/generations.h).
+inline constexpr FeatureLevel kGenerations{1};
+
 // A write changes its leaf in place, and a group's digest covers only the last version of each run
 // of such changes.
 inline constexpr FeatureLevel kChangesInPlace{2};
@@ -66,5 +69,15 @@ inline constexpr FeatureLevel kTopDropsBoundaries{3};
 
 // A continuation says how old its call is. With TLS, an older server would close the connection.
 inline constexpr FeatureLevel kCallAges{3};
+
+// Every replica that recovers claims its address first (raft/recovery.h).
+inline constexpr FeatureLevel kClaims{3};
+
+// Two servers of one failure domain may share a vote (raft/membership.h).
+inline constexpr FeatureLevel kSharedVotes{3};
+
+// Homes say which keys they hold, and a rescue names the copy that it means to revive. With TLS, an
+// older server would refuse either request.
+inline constexpr FeatureLevel kCheckedRescue{3};
 
 }  // namespace roamtree

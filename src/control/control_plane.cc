@@ -57,6 +57,9 @@ void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
     case pb::ControlMessage::kRescue:
       *answer(from).mutable_rescue_answer() = take_rescue_step(message.rescue(), host_);
       return;
+    case pb::ControlMessage::kOwnershipQuery:
+      *answer(from).mutable_rescue_answer() = tell_ownership(message.ownership_query(), host_);
+      return;
     case pb::ControlMessage::kStatusQuery:
       *answer(from).mutable_server_status() = status(message.status_query());
       return;

@@ -104,12 +104,11 @@ void GracefulShutdown::receive(PeerId from, const pb::Spared& spared) {
 // one that asked first may.
 bool GracefulShutdown::can_spare(const replica::Replica& replica, PeerId leaver) const {
   const replica::Status status = replica.status();
-  const size_t remaining = std::ranges::count_if(status.members, [&](const auto& member) {
-    return member.up_to_date && status.membership.is_voter(member.id) &&
-           std::pair(leaving_since(member.id), member.id) >
-               std::pair(leaving_since(leaver), leaver);
+  return status.membership.is_quorum([&](PeerId voter) {
+    const auto member = std::ranges::find(status.members, voter, &raft::MemberStatus::id);
+    return member != status.members.end() && member->up_to_date &&
+           std::pair(leaving_since(voter), voter) > std::pair(leaving_since(leaver), leaver);
   });
-  return remaining >= status.membership.quorum();
 }
 
 // Followers never speak to each other, so silence counts only from when this server first asked.

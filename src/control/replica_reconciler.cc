@@ -39,13 +39,17 @@ void ReplicaReconciler::tick(bool directory_is_current) {
   if (version_ != directory_.get().version()) create_replicas();
   // Until a store has been opened, it may be another group's or another cluster's.
   if (directory_is_current && host_.has_started()) destroy_replicas();
+  const auto are_apart = [&](PeerId one, PeerId other) {
+    return !domains_.contains(one) || !domains_.contains(other) ||
+           domains_.at(one) != domains_.at(other);
+  };
   for (auto& [group, assignment] : assignments_) {
     replica::Replica* replica = host_.find(group);
     if (replica == nullptr || !replica->takes_proposals()) {
       assignment.caught_up_since = kNever;
       continue;
     }
-    if (directory_is_current) replica->reconfigure(assignment.members);
+    if (directory_is_current) replica->reconfigure(assignment.members, are_apart);
     if (hand_over_if_slow(*replica, assignment)) continue;
     if (assignment.members.front() != self_) return_leadership(*replica, assignment);
   }
@@ -75,6 +79,7 @@ pb::AuditAnswer ReplicaReconciler::audit(const pb::AuditQuery& query) {
 
 void ReplicaReconciler::create_replicas() {
   version_ = directory_.get().version();
+  domains_ = balance::failure_domains(directory_.get());
   std::map<GroupId, Assignment> before = std::exchange(assignments_, {});
   for (const pb::Directory::Group& group : directory_.get().groups()) {
     if (!balance::names(group, self_)) continue;

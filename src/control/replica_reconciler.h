@@ -9,6 +9,7 @@
 #include <map>
 #include <vector>
 
+#include "balance/layout.h"
 #include "control/graceful_shutdown.h"
 #include "control/settings.h"
 #include "control/slow_server_detector.h"
@@ -57,6 +58,7 @@ class ReplicaReconciler {
   const PeerId self_;
   // The version of the directory that `assignments_` was drawn from.
   uint64_t version_ = 0;
+  balance::FailureDomains domains_;
   std::map<GroupId, Assignment> assignments_;
 };
 

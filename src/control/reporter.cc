@@ -47,6 +47,7 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   for (const PeerId member : status.waiting_for) report.add_waiting_for(raw(member));
   report.set_refilling(!status.established);
   report.set_superseded(status.superseded);
+  report.set_may_lack_commits(status.may_lack_commits);
   report.set_last_term(raw(status.last.term));
   report.set_last_index(raw(status.last.index));
   if (group.rescue().era() != 0) *report.mutable_rescue() = group.rescue();

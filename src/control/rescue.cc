@@ -12,21 +12,25 @@ namespace {
 std::string command_for(const pb::Rescue& step) {
   pb::Command command;
   *command.mutable_rescue() = step;
+  if (step.has_revive()) command.mutable_rescue()->mutable_revive()->clear_last_term();
   return serialize(command);
 }
 
 void revive(const pb::Rescue& step, replica::Replica& replica) {
   if (replica.group() == kTopGroup && !balance::is_well_formed(step.revive().directory())) return;
+  // The group has had a leader since the rescue chose this copy, which may no longer be the best.
+  const uint64_t chosen_at = step.revive().last_term();
+  if (chosen_at != 0 && raw(replica.last_term()) > chosen_at) return;
   if (!replica.revive(Era{step.era()}, command_for(step))) return;
   spdlog::warn("The operator has revived group {} from this copy alone; writes may be lost.",
                step.group());
 }
 
-pb::RescueAnswer rescue_answer_of(const group::Group& group) {
+pb::RescueAnswer rescue_answer_of(const group::Group& group, bool with_claims) {
   pb::RescueAnswer answer;
   answer.set_group(raw(group.id()));
   *answer.mutable_state() = group.rescue();
-  if (group.id() == kTopGroup || !group.rescue().frozen()) return answer;
+  if (group.id() == kTopGroup || !with_claims) return answer;
   for (const auto& [low, owned] : group.owned_branches().all()) {
     pb::RescueAnswer::Claim& claim = *answer.add_claims();
     claim.set_low(low);
@@ -54,7 +58,16 @@ pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host) {
   const group::Group& group = home::group_of(*replica);
   if (!replica->can_serve() || !group.has_begun()) return {};
   if (!step.has_revive() && group.awaits(step)) replica->propose(command_for(step));
-  return rescue_answer_of(group);
+  return rescue_answer_of(group, /*with_claims=*/group.rescue().frozen());
+}
+
+pb::RescueAnswer tell_ownership(const pb::OwnershipQuery& query, const replica::Host& host) {
+  const replica::Replica* replica = host.find(GroupId{query.group()});
+  if (replica == nullptr || !replica->can_serve() || !home::group_of(*replica).has_begun())
+    return {};
+  pb::RescueAnswer answer = rescue_answer_of(home::group_of(*replica), /*with_claims=*/true);
+  answer.set_nonce(query.nonce());
+  return answer;
 }
 
 }  // namespace roamtree::control

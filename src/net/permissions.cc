@@ -31,7 +31,7 @@ constexpr Permission kPermissions[] = {
 
     {kReadOnly, "ControlMessage", "directory_query"},
     {kOperator, "ControlMessage", "init_request drain_request status_query audit_query rescue"},
-    {kOperator, "ControlMessage", "salvage_request"},
+    {kOperator, "ControlMessage", "salvage_request ownership_query"},
     {kServer, "ControlMessage", "salvage_answer"},
     {kOperator, "ControlMessage", "reset_time"},
     {kServer, "ControlMessage",
@@ -75,7 +75,8 @@ constexpr Permission kPermissions[] = {
     {kOperator, "ActivityQuery", "seconds keys_per_second"},
     {kOperator, "AuditQuery", "group nonce"},
     {kOperator, "Rescue", "group era revive freeze settle"},
-    {kOperator, "Rescue.Revive", "directory"},
+    {kOperator, "Rescue.Revive", "directory last_term"},
+    {kOperator, "OwnershipQuery", "group nonce"},
     {kOperator, "Directory", "cluster version servers groups last_group feature_level"},
     {kOperator, "Directory.Server", "address machine zone draining feature_level"},
     {kOperator, "Directory.Group", "id members leaving founded era"},

@@ -70,6 +70,7 @@ class Transport {
   std::optional<Instant> other_cluster_heard_at() const { return other_cluster_heard_at_; }
   // From now on, packets from servers whose programs do not know this level are rejected.
   void require_feature_level(FeatureLevel level) { least_level_ = std::max(least_level_, level); }
+  FeatureLevel required_feature_level() const { return least_level_; }
   // From now on, every packet says that this server is about to stop.
   void set_leaving() { leaving_ = true; }
 

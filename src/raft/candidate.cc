@@ -78,10 +78,8 @@ void Candidate::begin_vote() {
 }
 
 bool Candidate::has_quorum(const Ballot& ballot) const {
-  const Membership& membership = state_.log.membership();
-  const size_t votes =
-      std::ranges::count_if(ballot.granted, [&](PeerId peer) { return membership.is_voter(peer); });
-  return votes >= membership.quorum();
+  return state_.log.membership().is_quorum(
+      [&](PeerId voter) { return std::ranges::count(ballot.granted, voter) > 0; });
 }
 
 void Candidate::canvass(const Ballot& ballot, bool pre_vote) {

@@ -242,6 +242,7 @@ class Chaos {
     for (PeerId id : directory_) {
       if (id == leaving_) continue;
       raft.add_learner(id);
+      if (raw(id) % 2 == raw(leaving_) % 2) raft.replace(leaving_, id, leader.clock(group_.now()));
       raft.promote(id, leader.clock(group_.now()));
     }
     raft.remove(leaving_);

@@ -124,6 +124,43 @@ TEST_F(Demotion, WaitsWhileAnotherVotersDiskIsHung) {
   EXPECT_TRUE(group.commit("on A and C"));
 }
 
+TEST_F(Demotion, SparesAMemberThatOnlyTheLeaderCannotHear) {
+  group.separate(A, C);
+  group.run_for(10s);
+  ASSERT_TRUE(group.commit("precious"));
+  group[A].crash();
+  expect_write_survives();
+}
+
+TEST_F(Demotion, FollowsWhenSuchAMemberDies) {
+  group.separate(A, C);
+  group.run_for(10s);
+  group[C].crash();
+  group.run_for(1s);
+  EXPECT_THAT(raft(A).membership().learners, ElementsAre(C));
+}
+
+// The group is idle, so nothing shows that the disk is hung until the restart.
+TEST_F(Demotion, IsNotNeededForARestartBesideAHungDisk) {
+  const Saved yesterday = group[B].disk;
+  ASSERT_TRUE(group.commit("precious"));
+  group.run_for(1s);
+  group[C].sync_time = 1h;
+  for (const Saved& disk : {Saved(group[B].disk), yesterday, Saved{}}) {
+    restart_slowly(B, disk);
+    ASSERT_TRUE(catches_up(B));
+  }
+  expect_write_survives();
+}
+
+// Some disk must remember the new generation, or a power cut would let a twin back in.
+TEST_F(Demotion, AnswersFromMemoryAloneAreNotEnough) {
+  group[A].sync_time = group[C].sync_time = 1h;
+  group.restart_with(B, group[B].disk);
+  group.run_for(10s);
+  EXPECT_THAT(raft(B).waiting_for(), ElementsAre(A, C));
+}
+
 TEST_F(Demotion, ALeadersOwnPauseDemotesNobody) {
   const Index before = raft(A).last_index();
   for (PeerId id : {A, B, C}) group[id].paused = true;

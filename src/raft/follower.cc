@@ -1,6 +1,7 @@
 #include "raft/follower.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probes.h"
 #include "raft/entries.h"
@@ -28,6 +29,7 @@ void Follower::receive(PeerId from, const pb::RaftMessage::Append& append) {
   }
   if (append.stamp() >= stamp_) {
     stamp_ = append.stamp();
+    check_on(PeerId{append.suspect()});
     // One reply answers all of a turn's appends. The rejection that points furthest back says the
     // most: a leader that heard only of the later ones would make the same guess again, for ever.
     if (retry_from && retry_from_) retry_from = std::min(*retry_from, *retry_from_);
@@ -37,6 +39,23 @@ void Follower::receive(PeerId from, const pb::RaftMessage::Append& append) {
   // Normally the reply leaves when the disk is done. But the lease must not wait for a slow disk.
   const bool at_once = append.reply_at_once() || retry_from.has_value() || matched_ <= log.synced();
   reply_by_ = std::min(reply_by_, state_.now + (at_once ? 0s : state_.settings.heartbeat / 4));
+}
+
+void Follower::check_on(PeerId suspect) {
+  if (std::exchange(suspect_, suspect) != suspect) unanswered_pings_ = 0;
+  if (suspect_ == kNobody || suspect_ == state_.self || state_.now < ping_at_) return;
+  ping_at_ = state_.next_heartbeat();
+  unanswered_pings_++;
+  state_.send(suspect_).mutable_ping();
+}
+
+void Follower::heard_from(PeerId peer) {
+  if (peer == suspect_) unanswered_pings_ = 0;
+}
+
+// Silence is counted in pings, so that a pause of this replica's is not held against the suspect.
+bool Follower::defends_suspect() const {
+  return (unanswered_pings_ - 1) * state_.settings.heartbeat <= state_.settings.demote_after / 4;
 }
 
 void Follower::reply(bool recovering) {
@@ -49,6 +68,7 @@ void Follower::reply(bool recovering) {
   message.set_stamp(stamp_);
   message.set_incarnation(state_.incarnation);
   message.set_recovering(recovering);
+  if (defends_suspect()) message.set_defends(raw(suspect_));
   if (retry_from_) *message.mutable_retry_from() = to_proto(*retry_from_);
 
   retry_from_.reset();

@@ -15,6 +15,8 @@ class Follower {
   explicit Follower(State& state);
 
   void receive(PeerId from, const pb::RaftMessage::Append& append);
+  // The peer has answered a ping.
+  void heard_from(PeerId peer);
   // Sends one reply, if there is news for the leader.
   void reply(bool recovering);
   Instant reply_by() const { return reply_by_; }
@@ -29,6 +31,9 @@ class Follower {
   void time_out_at(Instant deadline) { election_timer_.restart(deadline); }
 
  private:
+  void check_on(PeerId suspect);
+  bool defends_suspect() const;
+
   State& state_;
   const Duration election_timeout_;
   ElectionTimer election_timer_;
@@ -44,6 +49,11 @@ class Follower {
   Instant reply_by_ = kNever;
   Index acknowledged_{};
   bool said_recovering_ = false;
+
+  // The voter that the leader does not hear. If this replica does, the leader may be at fault.
+  PeerId suspect_ = kNobody;
+  int64_t unanswered_pings_ = 0;
+  Instant ping_at_{};
 };
 
 }  // namespace roamtree::raft

@@ -62,6 +62,12 @@ void Generations::trim(size_t most, const std::vector<PeerId>& spared) {
   }
 }
 
+void Generations::forget_earliest(size_t most, PeerId spared) {
+  const Generation floor = floor_;
+  trim(most, {spared});
+  floor_ = floor;
+}
+
 pb::Generations to_proto(const Generations& generations) {
   pb::Generations message;
   for (const auto& [peer, generation] : generations.latest_) {

@@ -1,6 +1,7 @@
 #include "raft/leader.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probes.h"
 #include "base/serialize.h"
@@ -49,11 +50,12 @@ Leader::Verdict Leader::poll() {
     if (transfer_->lease_given_up) return Verdict::kCampaign;
     transfer_.reset();
   }
-  if (log.membership().in_transit() != kNobody && may_change_membership()) finish_transit();
+  if (log.membership().is_changing() && may_change_membership()) finish_transit();
 
   const bool heartbeat = state_.now >= heartbeat_at_;
   if (heartbeat) {
     promote_demoted_learner();
+    choose_suspect();
     demote_silent_voter();
   }
   send_appends(heartbeat);
@@ -110,7 +112,7 @@ void Leader::send_appends(bool heartbeat) {
   hedge_.update();
   tracker_.choose_spares(/*any=*/!hedge_.is_on() && membership_is_settled());
   ask_to_confirm_reads();
-  for (Progress& other : tracker_.all()) other.send(stamp_, heartbeat);
+  for (Progress& other : tracker_.all()) other.send(stamp_, heartbeat, suspect_);
 }
 
 void Leader::ask_to_confirm_reads() {
@@ -176,7 +178,7 @@ bool Leader::may_change_membership() const {
 bool Leader::has_left() const { return !Candidate::is_eligible(state_); }
 
 bool Leader::membership_is_settled() const {
-  return may_change_membership() && state_.log.membership().in_transit() == kNobody;
+  return may_change_membership() && !state_.log.membership().is_changing();
 }
 
 bool Leader::add_learner(PeerId peer) {
@@ -207,6 +209,19 @@ bool Leader::promote(PeerId learner) {
   return true;
 }
 
+bool Leader::replace(PeerId voter, PeerId learner) {
+  Membership membership = state_.log.membership();
+  if (!membership_is_settled() || std::erase(membership.learners, learner) == 0) return false;
+  if (!membership.is_voter(voter) || membership.voters.size() <= kFewestVoters) return false;
+  if (!status_of(*tracker_.find(learner), state_.now).up_to_date) return false;
+  RT_REACHED("raft: a voter began to share its vote with its successor");
+  std::erase(membership.demoted, learner);
+  membership.outgoing = voter;
+  membership.incoming = membership.joining = learner;
+  change_membership(membership);
+  return true;
+}
+
 bool Leader::remove(PeerId member) {
   Membership membership = state_.log.membership();
   if (!membership_is_settled() || !membership.contains(member)) return false;
@@ -225,12 +240,33 @@ void Leader::promote_demoted_learner() {
   }
 }
 
+void Leader::choose_suspect() {
+  const Membership& membership = state_.log.membership();
+  const PeerId before = std::exchange(suspect_, kNobody);
+  Duration longest = state_.settings.demote_after / 2;
+  for (const PeerId voter : membership.voters) {
+    const Progress* other = tracker_.find(voter);
+    if (other == nullptr || other->silence() <= longest) continue;
+    longest = other->silence();
+    if (membership.voters.size() > kFewestVoters) suspect_ = voter;
+  }
+  // Whoever acknowledges the trial entry must have been told of the suspect.
+  if (suspect_ != before) trial_entry_.reset();
+}
+
 void Leader::demote_silent_voter() {
   Log& log = state_.log;
-  const auto silent = std::ranges::find_if(tracker_.all(), [&](const Progress& other) {
-    return other.is_silent() && log.membership().is_voter(other.id());
-  });
-  if (silent == tracker_.all().end() || log.membership().voters.size() <= kFewestVoters) {
+  const Progress* silent = tracker_.find(suspect_);
+  if (silent == nullptr || silent->silence() <= state_.settings.demote_after) {
+    trial_entry_.reset();
+    return;
+  }
+  const auto defends = [&](const Progress& other) {
+    return other.defends() == suspect_ && other.id() != suspect_ &&
+           log.membership().is_voter(other.id()) && tracker_.is_active(other.id());
+  };
+  if (RT_REACHED_IF("raft: a silent voter was defended by another",
+                    std::ranges::any_of(tracker_.all(), defends))) {
     trial_entry_.reset();
     return;
   }
@@ -259,6 +295,13 @@ bool Leader::begin_removal(PeerId voter, Membership membership) {
 
 void Leader::finish_transit() {
   Membership membership = state_.log.membership();
+  if (membership.shares_a_vote()) {
+    // Whoever makes up a quorum now still does without the outgoing voter.
+    std::erase(membership.voters, membership.outgoing);
+    membership.leaving = membership.outgoing;
+    return change_membership(membership);
+  }
+  if (membership.joining == kNobody) membership.outgoing = membership.incoming = kNobody;
   if (membership.joining != kNobody) membership.voters.push_back(membership.joining);
   if (membership.is_demoted(membership.leaving)) membership.learners.push_back(membership.leaving);
   membership.joining = membership.leaving = kNobody;

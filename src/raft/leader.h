@@ -4,7 +4,8 @@
 // The caller decides who the members are. The leader makes two changes by itself: it demotes a
 // silent voter to a learner, and promotes it again as soon as it is back. Meanwhile every
 // commit is on the disks of the voters that remain, so one that restarts need not wait for the
-// silent member (journal/demotion.md).
+// silent member (journal/demotion.md). A demotion makes the leader indispensable, so it must not be
+// the one at fault: a member that another voter can hear keeps its vote.
 #pragma once
 
 #include <optional>
@@ -47,6 +48,7 @@ class Leader {
 
   bool add_learner(PeerId peer);
   bool promote(PeerId learner);
+  bool replace(PeerId voter, PeerId learner);
   bool remove(PeerId member);
   bool membership_is_settled() const;
   std::vector<MemberStatus> members(Instant now) const;
@@ -71,6 +73,7 @@ class Leader {
   bool has_left() const;
   bool is_promotable(const Progress& learner) const;
   void promote_demoted_learner();
+  void choose_suspect();
   void demote_silent_voter();
   bool begin_removal(PeerId voter, Membership membership);
   void finish_transit();
@@ -93,6 +96,8 @@ class Leader {
   // CheckQuorum: the leader steps down when no quorum has answered for an election timeout.
   ElectionTimer check_quorum_timer_;
   std::optional<Transfer> transfer_;
+  // A voter that has been silent for half as long as a demotion takes. The others ping it.
+  PeerId suspect_ = kNobody;
   // An entry appended since a voter fell silent. Its commit shows that the other voters can do
   // without the silent one.
   std::optional<Index> trial_entry_;

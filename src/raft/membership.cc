@@ -21,6 +21,12 @@ bool Membership::is_in_every_quorum(PeerId peer) const {
   return is_voter(peer) && voters.size() == kFewestVoters && in_transit() == kNobody;
 }
 
+bool Membership::is_quorum(absl::FunctionRef<bool(PeerId)> agrees) const {
+  size_t votes = std::ranges::count_if(voters, agrees);
+  if (shares_a_vote() && (agrees(outgoing) || agrees(incoming))) votes--;
+  return votes >= quorum();
+}
+
 bool Membership::contains(PeerId peer) const {
   return is_voter(peer) || is_learner(peer) || (peer != kNobody && peer == in_transit());
 }
@@ -39,6 +45,8 @@ pb::Membership to_proto(const Membership& membership) {
   message.set_joining(raw(membership.joining));
   message.set_leaving(raw(membership.leaving));
   for (PeerId peer : membership.demoted) message.add_demoted(raw(peer));
+  message.set_outgoing(raw(membership.outgoing));
+  message.set_incoming(raw(membership.incoming));
   // The founding entry has none, and must be the same bytes from a program of any level.
   if (!membership.generations.empty()) {
     *message.mutable_generations() = to_proto(membership.generations);
@@ -68,6 +76,16 @@ std::optional<Membership> from_proto(const pb::Membership& message) {
     if (peer == kNobody || !has_no_vote || membership.is_demoted(peer)) return std::nullopt;
     membership.demoted.push_back(peer);
   }
+
+  membership.outgoing = PeerId{message.outgoing()};
+  membership.incoming = PeerId{message.incoming()};
+  if (membership.outgoing == kNobody && membership.incoming == kNobody) return membership;
+  const bool is_pair =
+      membership.outgoing != membership.incoming && membership.voters.size() > kFewestVoters &&
+      (membership.is_voter(membership.outgoing) || membership.outgoing == membership.leaving) &&
+      (membership.is_voter(membership.incoming) || membership.incoming == membership.joining) &&
+      membership.contains(membership.outgoing) && membership.contains(membership.incoming);
+  if (!is_pair) return std::nullopt;
   return membership;
 }
 

@@ -3,7 +3,15 @@
 // The voters change by one server at a time, and that server spends one committed entry in transit:
 // not a voter, but somebody whom a recovering replica must ask. So whoever could be counting on a
 // forgotten vote is named by the memberships on both sides of a change (journal/old-disks.md).
+//
+// Two voters on one machine, or in one zone, could be a quorum by themselves, or take one down with
+// them. So when a replica moves within such a failure domain, the two servers *share* one vote,
+// which counts only if both cast it. This is the paper's joint consensus, for a change of one
+// server. The incoming server joins, both are voters for one committed entry, and the outgoing one
+// leaves.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <vector>
@@ -38,6 +46,9 @@ struct Membership {
   // start had to ask, cannot learn of its promotion without learning which processes are
   // superseded.
   Generations generations;
+  // The servers that share a vote, from when the one is joining until the other has left.
+  PeerId outgoing = kNobody;
+  PeerId incoming = kNobody;
 
   bool is_voter(PeerId peer) const;
   bool is_learner(PeerId peer) const;
@@ -48,7 +59,14 @@ struct Membership {
   // Whoever is joining or leaving, or kNobody.
   PeerId in_transit() const { return joining != kNobody ? joining : leaving; }
   std::vector<PeerId> everybody() const;
-  size_t quorum() const { return voters.size() / 2 + 1; }
+  // Whether both `outgoing` and `incoming` are voters.
+  bool shares_a_vote() const { return outgoing != kNobody && in_transit() == kNobody; }
+  // Whether the leader has a further entry to append, to finish a change.
+  bool is_changing() const { return in_transit() != kNobody || shares_a_vote(); }
+  // How many votes decide.
+  size_t quorum() const { return (voters.size() - (shares_a_vote() ? 1 : 0)) / 2 + 1; }
+  // Whether the voters for which `agrees` holds have that many.
+  bool is_quorum(absl::FunctionRef<bool(PeerId)> agrees) const;
 
   bool operator==(const Membership&) const = default;
 };

@@ -32,6 +32,7 @@ void Progress::receive(const pb::RaftMessage::AppendReply& reply, Instant stamp)
   incarnation_ = reply.incarnation();
   heard_at_ = state_->now;
   unanswered_heartbeats_ = 0;
+  defends_ = PeerId{reply.defends()};
   if (!reply.recovering()) acked_at_ = std::max(acked_at_, echoed);
 
   match_ = std::max(match_, synced);
@@ -91,7 +92,7 @@ bool Progress::entries_may_wait() const {
          log.bytes_between(next_ - 1, log.last_index()) < state_->settings.spare_batch_bytes;
 }
 
-void Progress::send(Instant stamp, bool heartbeat) {
+void Progress::send(Instant stamp, bool heartbeat, PeerId suspect) {
   const Log& log = state_->log;
   const Settings& settings = state_->settings;
   if (heartbeat) {
@@ -113,16 +114,13 @@ void Progress::send(Instant stamp, bool heartbeat) {
   pack(log, previous, through, *append.mutable_entries());
   append.set_stamp(stamp.time_since_epoch().count());
   append.set_reply_at_once(std::exchange(wants_reply_, false));
+  append.set_suspect(raw(suspect));
   sent_at_ = state_->now;
   probe_due_ = false;
 }
 
 bool Progress::is_live(Instant now) const {
   return now < heard_at_ + state_->settings.election_max;
-}
-
-bool Progress::is_silent() const {
-  return unanswered_heartbeats_ * state_->settings.heartbeat > state_->settings.demote_after;
 }
 
 }  // namespace roamtree::raft

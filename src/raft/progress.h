@@ -35,14 +35,16 @@ class Progress {
   void ask_for_reply() { probe_due_ = wants_reply_ = true; }
   bool has_entries_to_send() const;
   // Sends the entries that fit the window; failing that, a heartbeat if one is owed.
-  void send(Instant stamp, bool heartbeat);
+  void send(Instant stamp, bool heartbeat, PeerId suspect);
 
   PeerId id() const { return id_; }
   Index match() const { return match_; }
   bool is_live(Instant now) const;
-  // Whether the member has been silent for long enough to be demoted. The time is counted in
-  // heartbeats, so that a pause of the leader's own is not held against the member.
-  bool is_silent() const;
+  // For how long the member has been silent. The time is counted in heartbeats, so that a pause of
+  // the leader's own is not held against the member.
+  Duration silence() const { return unanswered_heartbeats_ * state_->settings.heartbeat; }
+  // The voter that this member can hear, though the leader cannot; or kNobody.
+  PeerId defends() const { return defends_; }
   bool is_recovering() const { return recovering_; }
   // The match index that counts towards a quorum: zero while the member is recovering.
   Index counted_match() const { return recovering_ ? Index{0} : match_; }
@@ -73,6 +75,7 @@ class Progress {
   Instant acked_at_ = Instant::min();
   Instant heard_at_ = Instant::min();
   int64_t unanswered_heartbeats_ = 0;
+  PeerId defends_ = kNobody;
   Instant sent_at_ = Instant::min();
   // The end of the log at the last heartbeat.
   Index due_through_{};

@@ -25,11 +25,12 @@ Raft::Raft(Start start, const Settings& settings, Random& random, Instant now)
       hint_(std::move(start.hint)),
       role_(std::in_place_type<Follower>, state_),
       deadline_(now) {
-  state_.lost_log_end = start.lost_log_end;
+  if (!state_.is_established()) state_.lost_log_end = start.lost_log_end;
   if ((start.trust_disk || planted(Bug::kVoteWithOldDisk)) && state_.is_established()) {
     // The replica has fenced nobody off, so it keeps the generation of the process that last ran on
     // this disk. A salvaged disk, which begins an era, has had no such process.
     if (generation() == kNoGeneration || state_.is_superseded()) state_.begin_generation();
+    state_.claim_address();
     finish_recovery(Follower(state_));
   } else {
     state_.begin_generation();
@@ -122,14 +123,20 @@ void Raft::receive(PeerId from, const pb::RaftMessage& message, Instant now) {
     case pb::RaftMessage::kAnswer:
       if (!recovering()) return;
       observe_term(term);
-      return recovering()->recovery.receive(from, Generation{message.generation()},
-                                            message.answer());
+      return recovering()->recovery.receive(from, message);
     case pb::RaftMessage::kCopyRequest:
       return on_copy_request(from, message.copy_request());
     case pb::RaftMessage::kCopy:
       if (!recovering()) return;
       observe_term(term);
       return on_copy(message.copy());
+    case pb::RaftMessage::kPing:
+      state_.send(from).mutable_pong();
+      return;
+    case pb::RaftMessage::kPong:
+      if (auto* follower = std::get_if<Follower>(&role_)) follower->heard_from(from);
+      if (Recovering* role = recovering()) role->follower->heard_from(from);
+      return;
     case pb::RaftMessage::BODY_NOT_SET:
       return;
   }
@@ -145,12 +152,17 @@ bool Raft::admit(PeerId from, const pb::RaftMessage& message) {
   }
   state_.learn(from, generation);
   recover_if_superseded();
+  if (message.has_claims()) {
+    const std::optional<Generations> claims = from_proto(message.claims());
+    if (!claims || claims->has_floor()) return false;
+    state_.learn_claims(*claims);
+  }
   if (!state_.is_superseded(from, generation)) return true;
 
   RT_REACHED("raft: ignored a superseded process");
   // Either reply carries the generations, and so tells the sender.
   if (message.has_question()) {
-    owe_answer(from, message.question().nonce());
+    owe_answer(from, message.question());
   } else if (message.body_case() != pb::RaftMessage::BODY_NOT_SET) {
     state_.send(from);
   }
@@ -236,18 +248,28 @@ void Raft::send_owed_vote() {
 
 void Raft::on_question(PeerId from, const pb::RaftMessage::Question& question) {
   if (leading()) leading()->receive(from, question);
-  owe_answer(from, question.nonce());
+  owe_answer(from, question);
 }
 
-void Raft::owe_answer(PeerId to, uint64_t nonce) {
-  if (owed_answers_.size() < kMaxOwedAnswers) owed_answers_.insert({to, nonce});
+void Raft::owe_answer(PeerId to, const pb::RaftMessage::Question& question) {
+  if (owed_answers_.size() >= kMaxOwedAnswers) return;
+  owed_answers_.insert({to, question.nonce(), question.takes_unsynced()});
 }
 
-// The asker counts on its predecessors being ignored from now on, also after a power cut here.
+// The asker counts on its predecessors being ignored from now on, also after a power cut here. But
+// a hung disk must hold it up for no longer than a dead server would.
 void Raft::send_owed_answers() {
-  if (owed_answers_.empty() || !state_.vote_is_durable()) return;
+  const bool is_durable = state_.vote_is_durable();
+  if (is_durable) answers_held_since_.reset();
+  if (owed_answers_.empty()) return;
+  if (!is_durable) {
+    if (!answers_held_since_) answers_held_since_ = state_.now;
+    if (state_.now - *answers_held_since_ < state_.settings.demote_after) return;
+  }
   if (!recovering() || recovering()->recovery.may_answer()) {
-    for (const auto& [asker, nonce] : owed_answers_) send_answer(asker, nonce);
+    for (const OwedAnswer& owed : owed_answers_) {
+      if (is_durable || owed.takes_unsynced) send_answer(owed.asker, owed.nonce);
+    }
   }
   owed_answers_.clear();
 }
@@ -260,8 +282,10 @@ void Raft::send_answer(PeerId to, uint64_t nonce) {
   *answer.mutable_membership() = to_proto(membership());
   answer.set_leads(state_.now < lease_end());
   answer.set_in_every_quorum(!recovering() && membership().is_in_every_quorum(state_.self));
+  answer.set_unsynced(!state_.vote_is_durable());
   if (const Recovering* role = recovering()) {
     answer.set_recovering(true);
+    if (state_.lost_log_end) *answer.mutable_lost_end() = to_proto(*state_.lost_log_end);
     for (PeerId peer : role->recovery.referrals()) answer.add_referrals(raw(peer));
   }
 }
@@ -445,6 +469,11 @@ bool Raft::promote(PeerId learner, Instant now) {
   return leading() && leading()->promote(learner);
 }
 
+bool Raft::replace(PeerId voter, PeerId learner, Instant now) {
+  advance_to(now);
+  return leading() && leading()->replace(voter, learner);
+}
+
 bool Raft::remove(PeerId member) {
   wake();
   return leading() && leading()->remove(member);
@@ -465,6 +494,7 @@ bool Raft::revive(Era later, std::string command, Instant now) {
   owed_vote_.reset();
   state_.enter_term(Term{first_of(later)});
   state_.begin_generation();
+  state_.claim_address();
   state_.set_established(true);
   const pb::Membership alone = to_proto(Membership{.voters = {state_.self}});
   state_.log.append({term(), EntryKind::kCommand, std::move(command)});

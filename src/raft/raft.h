@@ -40,7 +40,8 @@ struct Start {
   // How far the log of a damaged replica had got, if this one is taking its place. Should another
   // voter have lost its log too, entries up to here may be committed and held by nobody. This
   // replica then waits until somebody has got as far, rather than let the group forget them.
-  LogPosition lost_log_end;
+  // Without this, an empty replica may have lost anything.
+  std::optional<LogPosition> lost_log_end;
 };
 
 enum class Role { kRecovering, kFollower, kCandidate, kLeader };
@@ -59,6 +60,8 @@ class Raft {
   // Reports that this write, and all before it, are durable.
   void synced(WriteId id, Instant now);
   void set_hint(Hint hint);
+  // The feature level that every server in the cluster knows. The default is the newest.
+  void set_cluster_level(FeatureLevel level) { state_.cluster_level = level; }
   // When to call `poll`: in the past if there is something to do. This only reads a member.
   Instant deadline() const { return deadline_; }
   // Runs the timers and hands over all that is owed: at most one append for each follower.
@@ -92,6 +95,10 @@ class Raft {
   bool add_learner(PeerId peer);
   // Refused unless the learner is up to date, or was demoted and would not enlarge the quorum.
   bool promote(PeerId learner, Instant now);
+  // Gives a voter's vote to a learner of the same failure domain (raft/membership.h). Refused
+  // unless the learner is up to date, and there are at least three voters. The leader does the
+  // rest.
+  bool replace(PeerId voter, PeerId learner, Instant now);
   // Refused if no live quorum would be left, or only one voter. A leader that removes itself steps
   // down afterwards. To transfer first saves an election timeout.
   bool remove(PeerId member);
@@ -157,6 +164,10 @@ class Raft {
   const Membership& membership() const { return state_.log.membership(); }
   // The servers that must answer before this replica can recover. Empty if it only has to catch up.
   std::vector<PeerId> waiting_for() const;
+  // Whether the replica cannot recover, because committed entries may be on no member's disk.
+  bool may_lack_commits() const {
+    return recovering() && recovering()->recovery.may_lack_commits();
+  }
   // Whether `trust_disk` would count for this replica: see HardState::established.
   bool is_established() const { return state_.is_established(); }
   Generation generation() const { return state_.generation(); }
@@ -179,6 +190,7 @@ class Raft {
   struct OwedAnswer {
     PeerId asker;
     uint64_t nonce;
+    bool takes_unsynced;
     auto operator<=>(const OwedAnswer&) const = default;
   };
 
@@ -203,7 +215,7 @@ class Raft {
   bool knows_of_removal(PeerId candidate, const pb::RaftMessage::VoteRequest& request) const;
   void on_vote_reply(PeerId from, Term term, const pb::RaftMessage::VoteReply& reply);
   void on_question(PeerId from, const pb::RaftMessage::Question& question);
-  void owe_answer(PeerId to, uint64_t nonce);
+  void owe_answer(PeerId to, const pb::RaftMessage::Question& question);
   void send_owed_answers();
   void send_answer(PeerId to, uint64_t nonce);
   void on_copy_request(PeerId from, const pb::RaftMessage::CopyRequest& request);
@@ -224,6 +236,8 @@ class Raft {
   std::optional<OwedVote> owed_vote_;
   // Answers to questions, which are sent once the askers' generations are on the disk.
   std::set<OwedAnswer> owed_answers_;
+  // Since when answers have been waiting for the disk.
+  std::optional<Instant> answers_held_since_;
   Instant deadline_;
 };
 

@@ -24,9 +24,8 @@ Recovery::Recovery(State& state, const Hint& hint)
       repeat_at_(state.now + (stands_by_ ? state.settings.superseded_pause : 0s)),
       copy_again_at_(state.now) {}
 
-void Recovery::receive(PeerId from, Generation generation, const pb::RaftMessage::Answer& answer) {
-  if (stands_by_ && answer.recovering()) return;
-  survey_.receive(from, generation, answer);
+void Recovery::receive(PeerId from, const pb::RaftMessage& answer) {
+  survey_.receive(from, answer);
 }
 
 void Recovery::poll(bool hears_leader) {
@@ -34,7 +33,7 @@ void Recovery::poll(bool hears_leader) {
   if (stands_by_) return stand_by();
   if (state_.is_superseded()) return;
   if (hint_.may_found && survey_.all_agree_to_found(hint_.members)) found_group();
-  while (!survey_concluded_ && has_heard_enough()) conclude_survey();
+  while (!survey_concluded_ && has_heard_enough(survey_) && !is_in_doubt()) conclude_survey();
   if (has_caught_up()) return state_.set_established(true);
 
   if (state_.now >= repeat_at_) {
@@ -42,8 +41,12 @@ void Recovery::poll(bool hears_leader) {
     if (survey_concluded_) begin_survey();
     survey_.repeat();
   }
-  if (!survey_concluded_) survey_.ask(hint_.members);
+  // The questions carry the claim, which must reach all who answer.
+  if (!survey_concluded_ && state_.may_tell_claims()) survey_.ask(hint_.members);
 
+  // The leader that was to send the log may have died, and later surveys then wait for it. Copying
+  // is safe from anybody whose log is better, and the target stays what it was.
+  if (target_ && !hears_leader && survey_.best().from != state_.self) choose_source();
   if (hears_leader) {
     copy_nonce_.reset();
   } else if (source_ != kNobody && state_.now >= copy_again_at_ && state_.log.last() < *target_) {
@@ -59,12 +62,35 @@ void Recovery::stand_by() {
 }
 
 bool Recovery::must_start_over() const {
-  return stands_by_ ? has_heard_enough() : state_.is_superseded();
+  if (!stands_by_) return state_.is_superseded();
+  return has_heard_enough(survey_.without_recovering_members()) ||
+         (has_heard_enough(survey_) && later_process_is_harmless());
 }
 
-bool Recovery::has_heard_enough() const {
-  if (has_no_trusted_membership() && !survey_.found_leader()) return false;
-  return !survey_.best().is_empty() && survey_.missing(referrals()).empty();
+// Whether the process that has superseded this one can hold nothing that others might need.
+bool Recovery::later_process_is_harmless() const {
+  // Older programs drop generations, so a live process may well draw one below a dead one's.
+  if (state_.cluster_level < kGenerations) return true;
+  // To count, it would have claimed the address at every voter. Of two, one would still know.
+  const Membership membership = survey_.best().membership;
+  return state_.cluster_level >= kClaims && membership.is_voter(state_.self) &&
+         membership.voters.size() > kFewestVoters &&
+         state_.claims().of(state_.self) <= state_.generation();
+}
+
+bool Recovery::has_heard_enough(const Survey& survey) const {
+  if (has_no_trusted_membership() && !survey.found_leader()) return false;
+  return !survey.best().is_empty() && survey.missing(referrals()).empty();
+}
+
+// Founders are all empty, and nothing can be committed before the first election.
+bool Recovery::is_in_doubt() const {
+  const bool is_founding = hint_.may_found && state_.term() <= kFoundingTerm;
+  return !is_founding && survey_.may_lack_commits();
+}
+
+bool Recovery::may_lack_commits() const {
+  return !stands_by_ && !survey_concluded_ && has_heard_enough(survey_) && is_in_doubt();
 }
 
 void Recovery::begin_survey() {
@@ -74,24 +100,27 @@ void Recovery::begin_survey() {
 }
 
 void Recovery::conclude_survey() {
+  // Every answer has raised this replica's term to its sender's. An earlier process may have voted
+  // in that term, so the vote is spent. After the first survey, that shares a sync with the claim.
+  if (!target_ && state_.voted_for() == kNobody) state_.vote_for(state_.self);
   if (!has_fenced_predecessors_) {
     has_fenced_predecessors_ = true;
+    state_.claim_address();
     begin_survey();
     return;
   }
   survey_concluded_ = true;
-  const Survey::Answer best = survey_.best();
-  // Every answer has raised this replica's term to its sender's. An earlier process may have voted
-  // in that term, so the vote is spent.
-  if (!target_ && state_.voted_for() == kNobody) state_.vote_for(state_.self);
   // An earlier process that is still running may have held or backed a lease until it was fenced.
   if (!target_) state_.promise_until(state_.now + state_.settings.lease);
-  const LogPosition wanted =
-      survey_.others_hold_all_entries() ? best.last : std::max(best.last, state_.lost_log_end);
+  const LogPosition wanted = survey_.best().last;
   target_ = std::min(wanted, target_.value_or(wanted));
+  choose_source();
+}
 
-  // A replica that is not a member waits until it is added, and a leader that answered is about to
-  // send its log anyway.
+// A replica that is not a member waits until it is added, and a leader that answered is about to
+// send its log anyway.
+void Recovery::choose_source() {
+  const Survey::Answer best = survey_.best();
   const bool should_copy =
       best.from != state_.self && best.membership.contains(state_.self) && !survey_.found_leader();
   source_ = should_copy ? best.from : kNobody;
@@ -139,7 +168,7 @@ bool Recovery::has_caught_up() const {
 
 std::vector<PeerId> Recovery::waiting_for() const {
   if (target_ && state_.now < survey_began_ + state_.settings.lease) return {};
-  return survey_.missing(referrals());
+  return (stands_by_ ? survey_.without_recovering_members() : survey_).missing(referrals());
 }
 
 std::vector<PeerId> Recovery::referrals() const {

@@ -15,7 +15,8 @@
 // 2. The first round of questions, or *survey* (survey.h), fences off the earlier processes at this
 //    address, which may still be running. A member answers only once it has the asker's generation
 //    on its disk (Raft::send_owed_answers). A leader also forgets all that the earlier processes
-//    acknowledged (progress.h). After this round, nothing more can be committed on their word.
+//    acknowledged (progress.h). After this round, nothing more can be committed on their word. One
+//    member whose disk has stalled may answer from memory (Survey::has_answered).
 //
 // 3. The second round finds a *target*: the end of the most up-to-date log among the answers, which
 //    holds every entry that the earlier processes helped to commit. The first round's answers would
@@ -44,8 +45,20 @@
 //
 // The log of a replica that is not established may name members that left long ago, or none. Such a
 // replica also asks the servers in its Hint, and its own answers *refer* askers to those servers.
-// If all the hinted servers are empty and agree on the list, they may found the group. A replica
-// that replaces a damaged one remembers how far the lost log reached (Start::lost_log_end).
+// If all the hinted servers are empty and agree on the list, they may found the group.
+//
+// ---- A group never goes back in silence (Survey::may_lack_commits) ----
+//
+// Two voters that are not established may have committed an entry which no other has. No survey
+// ends then, and the group stops until one of those disks is back, or the operator rescues it. The
+// exception is a replica that replaces a damaged one: it knows how far the lost log reached
+// (Start::lost_log_end), and has lost nothing if the best log reaches as far. A lone voter, which a
+// rescue leaves, is a quorum by itself, so after a restart it stops likewise.
+//
+// Some old disks can be recognised. Between its two surveys a replica *claims* its address, on its
+// own disk and then on those of the members that it asks. A disk that knows only an earlier claim
+// has missed a process that may have counted, and is not established. Generations would not do for
+// this: a server that starts without its volume takes one too, and the volume is then not old.
 //
 // ---- A superseded process ----
 //
@@ -53,7 +66,8 @@
 // It first *stands by*: it answers nobody, and leaves the address to the later process, until the
 // members that it needs have answered and none of them is recovering. A recovering member may have
 // lost its disk, and be waiting for the only other copy of an entry, which the later process holds.
-// The replica then starts again from step 1.
+// The replica then starts again from step 1. It need not wait for recovering members if the later
+// process never claimed the address.
 //
 // ---- Invariants ----
 //
@@ -95,7 +109,7 @@ class Recovery {
   // change.
   Recovery(State& state, const Hint& hint);
 
-  void receive(PeerId from, Generation generation, const pb::RaftMessage::Answer& answer);
+  void receive(PeerId from, const pb::RaftMessage& answer);
   // Returns whether the log may have changed.
   bool receive(const pb::RaftMessage::Copy& copy);
   void poll(bool hears_leader);
@@ -105,6 +119,8 @@ class Recovery {
   bool stands_by() const { return stands_by_; }
   // Whether the replica must take a new generation, and recover from the beginning.
   bool must_start_over() const;
+  // Whether all have answered, and committed entries may be on none of their disks.
+  bool may_lack_commits() const;
   // The servers that have yet to answer the present survey.
   std::vector<PeerId> waiting_for() const;
   // The servers that others should ask instead of relying on this replica's answer.
@@ -116,11 +132,14 @@ class Recovery {
   bool has_no_trusted_membership() const {
     return !state_.is_established() && hint_.members.empty();
   }
-  bool has_heard_enough() const;
+  bool has_heard_enough(const Survey& survey) const;
+  bool is_in_doubt() const;
+  bool later_process_is_harmless() const;
   bool has_caught_up() const;
   void stand_by();
   void begin_survey();
   void conclude_survey();
+  void choose_source();
   void found_group();
   void request_copy(LogPosition from);
 

@@ -81,12 +81,15 @@ TEST_F(OldDisk, ARecoveringReplicaCountsTowardsNoQuorumAndNoLease) {
 
 TEST_F(OldDisk, ABestLogThatWasNeverSyncedIsNotWaitedForForever) {
   bool answers_arrive = false;
+  std::optional<uint64_t> first_survey;
   group.filter = [&](PeerId, PeerId, const pb::RaftMessage& message) {
-    return message.has_answer() ? answers_arrive : !message.has_append() && !message.has_copy();
+    if (!message.has_answer()) return !message.has_append() && !message.has_copy();
+    if (!first_survey) first_survey = message.answer().nonce();
+    return answers_arrive || message.answer().nonce() == first_survey;
   };
-  // A answers only once B's generation is on its disk, so that disk hangs afterwards.
+  // A answers only once B's generation and claim are on its disk, so that disk hangs afterwards.
   group.restart_with(B, group[B].disk);
-  group.run_for(10ms);
+  group.run_for(20ms);
   group[A].sync_time = 1h;
   raft(A).propose("only in A's memory");
   answers_arrive = true;
@@ -141,10 +144,16 @@ TEST_F(OldDisk, AnAnswerFromBeforeTheLeaderForgotIsNotEnough) {
   group.restart_with(B, yesterday);
   group.run_for(10ms);
 
-  // Now C gets the entry, and A commits it on the word of C and of the B that is no more.
+  // Now C gets the entry, and A commits it on the word of C and of the B that is no more. The reply
+  // that would have told A of B's start is lost.
+  group.filter = [](PeerId, PeerId, const pb::RaftMessage& message) {
+    return !message.has_append_reply() || !message.has_generations();
+  };
   group.heal();
   group.isolate(B);
   ASSERT_TRUE(group.run_until([&] { return !history().empty(); }));
+
+  group.filter = nullptr;
 
   // A loses its unsynced copy, and truthfully answers that it has nothing new either.
   group[A].sync_time = 1ms;
@@ -371,7 +380,7 @@ TEST(Founding, TakesTheCallersWordAndEveryFounder) {
 
   group[C].crash();
   group.restart_with(A, Saved{});
-  group[A].set_hint({{A, B, C}, /*may_found=*/true});
+  for (PeerId id : {A, B, C}) group[id].set_hint({{A, B, C}, /*may_found=*/true});
   EXPECT_FALSE(group.await_leader(3s));
   EXPECT_THAT(group.raft(A).waiting_for(), ElementsAre(C));
 
@@ -396,11 +405,16 @@ TEST(Founding, NeedsAgreementOnTheFounders) {
 
 TEST_F(OldDisk, EmptyOnesNeverFoundAGroupThatOneMemberRemembers) {
   write_on_a_and_b_only();
+  const Saved disk_of_a = group[A].disk;
   group.heal();
   for (PeerId id : {A, C}) {
     group[id].set_hint({{A, B, C}, /*may_found=*/true});
     group.restart_with(id, Saved{});
   }
+  // Nobody can tell that the write was not on A and C alone.
+  EXPECT_FALSE(group.await_leader());
+  for (PeerId id : {A, C}) EXPECT_EQ(raft(id).last_index(), Index{0});
+  group.restart_with(A, disk_of_a);
   expect_write_survives();
 }
 

@@ -6,6 +6,12 @@
 #include "base/probes.h"
 
 namespace roamtree::raft {
+namespace {
+
+// The generations are repeated this often, in case the message that told of a change was lost.
+constexpr int kHeartbeatsPerTelling = 16;
+
+}  // namespace
 
 State::State(PeerId id, Saved saved, const Settings& chosen, Random& chance, Instant start)
     : self(id),
@@ -43,6 +49,7 @@ void State::vote_for(PeerId candidate) {
 void State::set_established(bool established) {
   if (established == is_established()) return;
   hard_state_.established = established;
+  lost_log_end.reset();
   hard_state_write_ = next_write();
 }
 
@@ -70,6 +77,32 @@ void State::learn_from_log() {
 
 void State::save_generations() {
   hard_state_.generations.trim(kMaxGenerations);
+  hard_state_write_ = next_write();
+  tell_at_.clear();
+}
+
+void State::claim_address() {
+  if (hard_state_.claims.raise(self, generation_)) save_claims();
+  if (is_established()) claim_write_ = hard_state_write_;
+}
+
+void State::learn_claims(const Generations& others) {
+  // A disk that an older program wrote last has no claim, and nothing can be said of its age.
+  const Generation own = claims().of(self);
+  if (own != kNoGeneration && own < others.of(self)) {
+    RT_REACHED("raft: a later claim showed that a disk is old");
+    set_established(false);
+    lost_log_end.reset();
+  }
+  // Claims that this table has no room for are no news.
+  Generations merged = claims();
+  if (!merged.merge(others)) return;
+  merged.forget_earliest(kMaxMembers, self);
+  if (std::exchange(hard_state_.claims, merged) != merged) save_claims();
+}
+
+void State::save_claims() {
+  tell_at_.clear();
   hard_state_write_ = next_write();
 }
 
@@ -109,13 +142,21 @@ void State::snapshot_ended(PeerId peer) {
   }
 }
 
-// Appends and their replies are nearly all of the traffic. They need the table only while the
+// Appends and their replies are nearly all of the traffic. Each needs the table only while the
 // voters change: a learner's start asks just a majority, who must tell the leader that promotes it.
+// Otherwise a few carry it, so that a superseded process hears of that while its group has a
+// leader, and not at the next election, when the others may be waiting for it.
 void State::attach_generations() {
   const bool voters_change = log.membership().in_transit() != kNobody;
   for (auto& [to, message] : effects_.messages) {
-    if (!voters_change && (message.has_append() || message.has_append_reply())) continue;
+    if (!voters_change && (message.has_append() || message.has_append_reply())) {
+      if (tell_at_.size() > kMaxMembers) tell_at_.clear();
+      Instant& tell_at = tell_at_[to];
+      if (now < tell_at) continue;
+      tell_at = now + kHeartbeatsPerTelling * settings.heartbeat;
+    }
     *message.mutable_generations() = to_proto(generations());
+    if (may_tell_claims()) *message.mutable_claims() = to_proto(claims());
   }
 }
 

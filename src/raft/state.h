@@ -1,9 +1,12 @@
 // What a replica has in every role: its log, its term and vote, and the effects that it owes.
 #pragma once
 
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/features.h"
 #include "base/random.h"
 #include "raft/effects.h"
 #include "raft/log.h"
@@ -27,8 +30,10 @@ class State {
   // A random number that names this log to its leader. It is drawn afresh whenever the log may have
   // lost something that a leader was told it had.
   uint64_t incarnation;
-  // As in Start.
-  LogPosition lost_log_end;
+  // As in Start, until the replica is established.
+  std::optional<LogPosition> lost_log_end;
+  // Every server in the cluster knows this level.
+  FeatureLevel cluster_level = kNewestFeatureLevel;
 
   Term term() const { return hard_state_.term; }
   PeerId voted_for() const { return hard_state_.voted_for; }
@@ -54,6 +59,14 @@ class State {
   bool is_superseded(PeerId peer, Generation generation) const;
   bool is_superseded() const { return is_superseded(self, generation_); }
 
+  const Generations& claims() const { return hard_state_.claims; }
+  // Claims the address for this process. An established replica tells nobody before the claim is
+  // on its disk, or that disk would seem old after a crash.
+  void claim_address();
+  bool may_tell_claims() const { return claim_write_ <= last_synced_; }
+  // If these show that this disk is old, the replica is no longer established.
+  void learn_claims(const Generations& others);
+
   void promise_until(Instant end) { promised_until = std::max(promised_until, end); }
   Duration draw_election_timeout();
   // The next multiple of the heartbeat interval, so that all groups of a server share one wake-up
@@ -78,11 +91,15 @@ class State {
   WriteId next_write() const { return WriteId{raw(last_write_) + 1}; }
   void supersede_earlier_eras();
   void save_generations();
+  void save_claims();
   void attach_generations();
 
   HardState hard_state_;
   Generation generation_;
   WriteId generation_write_{};
+  WriteId claim_write_{};
+  // When each peer is next sent the generations with an append or a reply.
+  std::map<PeerId, Instant> tell_at_;
   LogPosition learnt_from_;
   // The write that holds, or will hold, the present hard state.
   WriteId hard_state_write_{};

@@ -11,6 +11,9 @@ namespace {
 // fill it.
 constexpr size_t kMaxAnswers = 4 * kMaxMembers;
 
+// Beyond the end of any log.
+constexpr LogPosition kAnything{Term{UINT64_MAX}, Index{UINT64_MAX}};
+
 void add_all(const std::vector<PeerId>& more, std::vector<PeerId>& peers) {
   for (PeerId peer : more) {
     if (peer != kNobody && std::ranges::count(peers, peer) == 0) peers.push_back(peer);
@@ -36,19 +39,24 @@ void Survey::ask(const std::vector<PeerId>& hinted) {
     pb::RaftMessage::Question& question = *state_->send(peer).mutable_question();
     question.set_nonce(nonce_);
     question.set_incarnation(state_->incarnation);
+    question.set_takes_unsynced(true);
   }
 }
 
-void Survey::receive(PeerId from, Generation generation, const pb::RaftMessage::Answer& message) {
+void Survey::receive(PeerId from, const pb::RaftMessage& envelope) {
+  const pb::RaftMessage::Answer& message = envelope.answer();
   if (message.nonce() != nonce_ || message.referrals().size() > int{kMaxMembers}) return;
   if (answers_.size() >= kMaxAnswers && !answers_.contains(from)) return;
 
   Answer answer{.from = from,
                 .last = from_proto(message.last()),
-                .generation = generation,
+                .generation = Generation{envelope.generation()},
                 .leads = message.leads(),
-                .in_every_quorum = message.in_every_quorum()};
-  if (answer.last.term > state_->term()) return;
+                .in_every_quorum = message.in_every_quorum(),
+                .recovering = message.recovering(),
+                .unsynced = message.unsynced()};
+  const std::optional<Generations> claims = from_proto(envelope.claims());
+  if (answer.last.term > state_->term() || !claims) return;
   if (answer.is_empty()) {
     answer.last = {};
   } else if (std::optional<Membership> membership = from_proto(message.membership())) {
@@ -57,6 +65,8 @@ void Survey::receive(PeerId from, Generation generation, const pb::RaftMessage::
     return;
   }
   for (uint64_t peer : message.referrals()) answer.referrals.push_back(PeerId{peer});
+  if (message.has_lost_end()) answer.lost_end = from_proto(message.lost_end());
+  answer.claim = claims->of(from);
   answers_[from] = std::move(answer);
 }
 
@@ -66,8 +76,22 @@ void Survey::forget_superseded() {
   });
 }
 
+Survey Survey::without_recovering_members() const {
+  Survey rest = *this;
+  std::erase_if(rest.answers_, [](const auto& pair) { return pair.second.recovering; });
+  return rest;
+}
+
+Survey::Answer Survey::own_answer() const {
+  Answer own{state_->self, state_->log.last(), state_->log.membership()};
+  own.recovering = true;
+  own.lost_end = state_->lost_log_end;
+  if (!state_->is_established()) own.referrals = {state_->self};
+  return own;
+}
+
 Survey::Answer Survey::best() const {
-  Answer best{state_->self, state_->log.last(), state_->log.membership()};
+  Answer best = own_answer();
   for (const auto& [peer, answer] : answers_) {
     if (answer.last > best.last) best = answer;
   }
@@ -78,9 +102,55 @@ bool Survey::found_leader() const {
   return std::ranges::any_of(answers_, [](const auto& pair) { return pair.second.leads; });
 }
 
-bool Survey::others_hold_all_entries() const {
-  const std::vector<PeerId> voters = best().membership.voters;
-  return voters != std::vector{state_->self} && referrals_of(voters).empty();
+// How far the member may have acknowledged entries that its disk is known to have lost.
+LogPosition Survey::forgotten_by(const Answer& answer) const {
+  // The member itself may not have heard yet that its disk is old.
+  const Generation latest = state_->claims().of(answer.from);
+  const bool is_old = answer.recovering && answer.claim != kNoGeneration && answer.claim < latest &&
+                      latest != answer.generation;
+  if (is_old) return kAnything;
+  if (answer.referrals.empty()) return {};
+  const bool is_bounded =
+      answer.lost_end && era_of(raw(answer.lost_end->term)) == era_of(raw(state_->term()));
+  return is_bounded ? *answer.lost_end : kAnything;
+}
+
+// A committed entry was on two disks, and is in the best log unless both have lost it. A leader's
+// word is no exception: its lease rests on its clock, and it soon has no quorum anyway.
+bool Survey::may_lack_commits() const {
+  const Answer best = this->best();
+  const Membership& membership = best.membership;
+  const std::vector<PeerId> deciding = voters_and(membership.in_transit(), membership);
+  std::map<PeerId, LogPosition> by_vote;
+  for (const PeerId peer : deciding) {
+    const auto found = answers_.find(peer);
+    if (peer != state_->self && found == answers_.end()) continue;
+    const Answer answer = peer == state_->self ? own_answer() : found->second;
+    // A lone voter commits on one disk, and if it has restarted nobody can vouch for that one.
+    if (membership.voters == std::vector{peer}) return answer.recovering;
+    LogPosition& forgotten = by_vote[peer == membership.incoming ? membership.outgoing : peer];
+    forgotten = std::max(forgotten, forgotten_by(answer));
+  }
+  const size_t ahead =
+      std::ranges::count_if(by_vote, [&](const auto& pair) { return pair.second > best.last; });
+  return ahead >= kFewestVoters;
+}
+
+// A member whose disk has stalled answers from memory. That is enough if it is the only such
+// member, and another has the asker's generation on its disk: the stalled one can forget it only by
+// restarting, and then learns it again from that other.
+bool Survey::has_answered(PeerId peer) const {
+  const auto found = answers_.find(peer);
+  if (found == answers_.end()) return false;
+  if (!found->second.unsynced) return true;
+  const Membership membership = best().membership;
+  const auto is_unsynced = [](const auto& pair) { return pair.second.unsynced; };
+  const auto will_remember = [&](const auto& pair) {
+    const Answer& other = pair.second;
+    return !other.unsynced && other.referrals.empty() && membership.is_voter(other.from);
+  };
+  return std::ranges::count_if(answers_, is_unsynced) == 1 &&
+         std::ranges::any_of(answers_, will_remember);
 }
 
 // Returns the demoted member, if any, whose answer is not needed. A voter that is in every quorum
@@ -138,17 +208,14 @@ std::vector<PeerId> Survey::referrals_of(const std::vector<PeerId>& peers) const
 }
 
 std::vector<PeerId> Survey::silent_among(std::vector<PeerId> peers) const {
-  std::erase_if(peers,
-                [&](PeerId peer) { return peer == state_->self || answers_.contains(peer); });
+  std::erase_if(peers, [&](PeerId peer) { return peer == state_->self || has_answered(peer); });
   return peers;
 }
 
 std::vector<PeerId> Survey::short_of_majority(const std::vector<PeerId>& peers) const {
   std::vector<PeerId> unhelpful = peers;
-  std::erase_if(unhelpful, [&](PeerId peer) {
-    const auto found = answers_.find(peer);
-    return found != answers_.end() && !found->second.is_empty();
-  });
+  std::erase_if(unhelpful,
+                [&](PeerId peer) { return has_answered(peer) && !answers_.at(peer).is_empty(); });
   if (2 * unhelpful.size() < peers.size()) unhelpful.clear();
   return unhelpful;
 }

@@ -6,9 +6,11 @@
 //    only other copy of an entry, or be a candidate counting on a forgotten vote.
 //  - Anybody else needs a majority, which is enough to be sure that it was never promoted. So a
 //    learner can replace a voter that is gone for good.
+// Their answers are enough only if the best log is sure to hold every committed entry.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "raft/state.h"
@@ -25,6 +27,11 @@ class Survey {
     bool leads = false;
     bool in_every_quorum = false;
     std::vector<PeerId> referrals;
+    bool recovering = false;
+    bool unsynced = false;
+    std::optional<LogPosition> lost_end;
+    // The claim to its address that the sender's disk knew of.
+    Generation claim = kNoGeneration;
 
     bool is_empty() const { return last.index == Index{0}; }
   };
@@ -36,23 +43,27 @@ class Survey {
   void ask(const std::vector<PeerId>& hinted);
   // Lets `ask` ask everybody again, also those who answered: they may know of a newer membership.
   void repeat() { asked_.clear(); }
-  void receive(PeerId from, Generation generation, const pb::RaftMessage::Answer& message);
+  void receive(PeerId from, const pb::RaftMessage& envelope);
   // Drops the answers of superseded processes. The later process at the same address may hold
   // entries that the earlier lacks, and may not have heard of this replica's generation.
   void forget_superseded();
+  Survey without_recovering_members() const;
 
   // The answer with the most up-to-date log, or the replica's own log if none is better.
   Answer best() const;
   bool found_leader() const;
-  // Whether every committed entry is sure to be on some other disk than this replica's: there are
-  // other voters, and none says that it has lost anything.
-  bool others_hold_all_entries() const;
+  // Whether members that are known to have lost entries could have committed one by themselves,
+  // which the best log lacks.
+  bool may_lack_commits() const;
   // The servers that must still answer. `referrals` are the replica's own.
   std::vector<PeerId> missing(const std::vector<PeerId>& referrals) const;
   // Whether all of `founders` are empty, and name the same founders.
   bool all_agree_to_found(const std::vector<PeerId>& founders) const;
 
  private:
+  Answer own_answer() const;
+  LogPosition forgotten_by(const Answer& answer) const;
+  bool has_answered(PeerId peer) const;
   PeerId excused() const;
   std::vector<PeerId> referrals_of(const std::vector<PeerId>& peers) const;
   std::vector<PeerId> silent_among(std::vector<PeerId> peers) const;

@@ -39,7 +39,16 @@ Value ProgressTracker::reached_by_quorum(Value own, Value (Progress::*of)() cons
   const Membership& membership = state_.log.membership();
   std::array<Value, kMaxMembers> values;
   auto end = values.begin();
-  for (PeerId voter : membership.voters) *end++ = voter == state_.self ? own : (find(voter)->*of)();
+  const auto value_of = [&](PeerId voter) {
+    return voter == state_.self ? own : (find(voter)->*of)();
+  };
+  const bool is_shared = membership.shares_a_vote();
+  for (PeerId voter : membership.voters) {
+    if (!is_shared || (voter != membership.outgoing && voter != membership.incoming)) {
+      *end++ = value_of(voter);
+    }
+  }
+  if (is_shared) *end++ = std::min(value_of(membership.outgoing), value_of(membership.incoming));
   const auto last_of_quorum = values.begin() + membership.quorum() - 1;
   std::nth_element(values.begin(), last_of_quorum, end, std::greater{});
   return *last_of_quorum;

@@ -240,13 +240,56 @@ TEST_F(Twin, GainsNothingByTheOperatorsTrust) {
   expect_write_survives(B);
 }
 
-// A server may be rolled back to a program of feature level 0, which knows of no generations.
+// The old machine boots, reaches only C, and is switched off for good.
+class GlimpsedTwin : public Twin {
+ protected:
+  void glimpse() {
+    replace(B);
+    group.route(C, B, Reach::kTwin);
+    while (raft(C).generations().of(B) <= raft(B).generation()) {
+      restart_twin(B);
+      group.run_for(4ms);
+    }
+    group.twin(B).crash();
+    group.run_for(10ms);
+    group.route(C, B, Reach::kReplacement);
+  }
+};
+
+TEST_F(GlimpsedTwin, IsDealtWithWhileTheGroupHasALeader) {
+  glimpse();
+  group.run_for(5s);
+  group[A].crash();
+  EXPECT_TRUE(group.await_leader());
+}
+
+TEST_F(GlimpsedTwin, DoesNotLeaveTwoLiveReplicasWaitingForEachOther) {
+  glimpse();
+  group.restart_with(A, group[A].disk);
+  ASSERT_TRUE(group.run_until([&] { return raft(B).is_superseded(); }));
+  group.restart_with(A, group[A].disk);
+  EXPECT_TRUE(catches_up(A) && catches_up(B));
+}
+
+// Programs of feature level 0 pass no generations on, so a replacement may draw too low a one.
+TEST_F(GlimpsedTwin, IsNotWaitedForBeforeAnUpgradeIsComplete) {
+  raft(B).set_cluster_level(kFirstFeatureLevel);
+  Saved rolled_forward = group[A].disk;
+  Generations& known = rolled_forward.hard_state.generations;
+  known.raise(B, known.draw_next(group.random));
+  group.restart_with(A, rolled_forward);
+  ASSERT_TRUE(group.run_until([&] { return raft(B).is_superseded(); }));
+  EXPECT_TRUE(catches_up(A) && catches_up(B));
+}
+
 // A known limit, with no twin at all. Starts that B has forgotten look like another machine's.
 TEST_F(Twin, IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart) {
-  group.separate(A, C);
+  group.isolate(C);
   ASSERT_TRUE(group.run_until([&] { return raft(B).membership().is_learner(C); }));
   ASSERT_TRUE(group.commit("precious"));
   const Saved yesterday = group[B].disk;
+  group.heal();
+  group.separate(A, C);
   group.separate(A, B);
   for (int start = 0; start < 5; ++start) {
     group.restart_with(B, group[B].disk);
@@ -265,6 +308,7 @@ TEST_F(Twin, IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart) {
   expect_write_survives(B);
 }
 
+// A server may be rolled back to a program of feature level 0, which knows of no generations.
 TEST_F(Twin, AMessageWithNoGenerationIsHeeded) {
   pb::RaftMessage message;
   message.set_term(raw(next(raft(A).term())));

@@ -56,15 +56,18 @@ struct Entry {
   bool operator==(const Entry&) const = default;
 };
 
-// The paper's currentTerm and votedFor, and two facts more.
+// The paper's currentTerm and votedFor, and three facts more.
 struct HardState {
   Term term{};
   PeerId voted_for = kNobody;
-  // False from when a replica is empty or superseded until it has recovered. Its log is then only
-  // some prefix of the group's history, and may name members, even this server, that were removed
-  // long ago.
+  // False from when a replica is empty, or is known to have an old disk, until it has recovered.
+  // Its log is then only some prefix of the group's history, and may name members, even this
+  // server, that were removed long ago.
   bool established = false;
   Generations generations;
+  // The latest generation at each address that is known to have finished its first survey, and so
+  // may have counted. It has no floor: a forgotten claim proves nothing.
+  Generations claims;
 
   bool operator==(const HardState&) const = default;
 };

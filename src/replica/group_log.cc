@@ -70,7 +70,8 @@ store::Status ReplayedLog::add(store::LogPosition position, std::string_view byt
   }
   auto added = entries_of(record);
   auto generations = raft::from_proto(record.generations());
-  if (!parsed || record.format() < kFormat || !added || !generations) {
+  auto claims = raft::from_proto(record.claims());
+  if (!parsed || record.format() < kFormat || !added || !generations || !claims) {
     restart_after({});
     return {store::Status::kDamaged, "A record in the log makes no sense."};
   }
@@ -81,7 +82,10 @@ store::Status ReplayedLog::add(store::LogPosition position, std::string_view byt
   hard_state.term = raft::Term{record.term()};
   hard_state.voted_for = PeerId{record.voted_for()};
   hard_state.established = record.established();
-  if (record.has_generations()) hard_state.generations = std::move(*generations);
+  if (record.has_generations()) {
+    hard_state.generations = std::move(*generations);
+    hard_state.claims = std::move(*claims);
+  }
   checkpointed = raft::Index{record.checkpointed()};
   if (record.reset()) {
     restart_after({});
@@ -168,6 +172,8 @@ std::string ReplayedLog::encode() const {
   pb::LogRecord record;
   record.set_format(kFormat);
   *record.mutable_previous() = raft::to_proto(before_entries);
+  record.set_established(hard_state.established);
+  record.set_checkpointed(raw(checkpointed));
   for (const raft::Entry& entry : entries) add_entry(entry, record);
   for (const std::string& bytes : stranded) record.add_stranded(bytes);
   return serialize(record);
@@ -308,6 +314,7 @@ void GroupLog::append() {
   record_.set_server(raw(owner_.server));
   if (std::exchange(restate_generations_, false)) {
     *record_.mutable_generations() = raft::to_proto(hard_state_.generations);
+    *record_.mutable_claims() = raft::to_proto(hard_state_.claims);
     generations_at_ = log_.end();
   }
   serialize(record_, bytes_);

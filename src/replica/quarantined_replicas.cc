@@ -22,6 +22,7 @@ QuarantinedData QuarantinedData::read(store::Quarantine& quarantine, store::Quar
   data.store->note = {};
   data.end = std::max(log.furthest(), data.checkpoint.raft.last);
   data.runs = log.runs();
+  data.end_is_sure = log.hard_state.established && data.end.index >= log.checkpointed;
   data.entries = log.take_after(data.checkpoint.raft).entries;
   return data;
 }
@@ -78,8 +79,8 @@ void QuarantinedReplicas::read(store::QuarantineId id) {
   const auto found = std::make_shared<Copy>(copies_[id]);
   auto work = [&quarantine = quarantine_, id, cluster = cluster_, found] {
     const QuarantinedData data = QuarantinedData::read(quarantine, id, cluster);
-    *found = {found->serial, /*is_read=*/true, data.end, data.checkpoint.raft.last.index,
-              data.is_foreign};
+    *found = {found->serial,   /*is_read=*/true, data.end, data.checkpoint.raft.last.index,
+              data.is_foreign, data.end_is_sure};
     return data.store->status;
   };
   quarantine_.run(id.group, std::move(work), lifetime_.guard([this, id, found](const auto& status) {
@@ -94,7 +95,7 @@ void QuarantinedReplicas::release_replaced(GroupId group, raft::LogPosition end)
     const auto found = copies_.find(id);
     if (found == copies_.end()) continue;
     const Copy& copy = found->second;
-    const bool is_replaced = !copy.is_foreign && end.index >= copy.committed &&
+    const bool is_replaced = !copy.is_foreign && end >= copy.end && end.index >= copy.end.index &&
                              era_of(raw(end.term)) == era_of(raw(copy.end.term));
     if (is_replaced) RT_REACHED("replica: a damaged replica was deleted once it was replaced");
     remove(id, is_replaced ? Fate::kDelete : Fate::kLeaveToOperator);
@@ -124,10 +125,12 @@ bool QuarantinedReplicas::is_busy(std::optional<GroupId> group) const {
   });
 }
 
-raft::LogPosition QuarantinedReplicas::end_of(GroupId group) const {
-  raft::LogPosition end;
+// A replica that was damaged before it had caught up never counted, and adds nothing to the copy
+// that it was to replace.
+std::optional<raft::LogPosition> QuarantinedReplicas::end_of(GroupId group) const {
+  std::optional<raft::LogPosition> end;
   for (const auto& [id, copy] : copies_) {
-    if (id.group == group) end = std::max(end, copy.end);
+    if (id.group == group && copy.end_is_sure) end = std::max(end.value_or(copy.end), copy.end);
   }
   return end;
 }

@@ -6,7 +6,8 @@
 // quarantined replicas.
 //
 // A quarantined replica is deleted only when the same group, in the same era, has refilled this
-// server's replica. If it is released for any other reason, its files are left for the operator.
+// server's replica at least as far. If it is released for any other reason, its files are left for
+// the operator.
 #pragma once
 
 #include <map>
@@ -39,6 +40,8 @@ struct QuarantinedData {
   std::vector<EntryRun> runs;
   // How far the replica had got. It is beyond `usable_end` if a checkpoint was lost.
   raft::LogPosition end;
+  // The replica had acknowledged nothing beyond `end`.
+  bool end_is_sure = false;
   // The store belongs to another group or cluster.
   bool is_foreign = false;
 };
@@ -54,6 +57,7 @@ class QuarantinedReplicas {
     // The last index in the copy's checkpoint.
     raft::Index committed{};
     bool is_foreign = false;
+    bool end_is_sure = false;
   };
 
   // Lists what is on the disk, which blocks.
@@ -75,8 +79,9 @@ class QuarantinedReplicas {
   const std::map<store::QuarantineId, Copy>& copies() const { return copies_; }
   // Whether any copy, of one group or of all, is still being written or read.
   bool is_busy(std::optional<GroupId> group = std::nullopt) const;
-  // The furthest log position that any of the group's copies had reached.
-  raft::LogPosition end_of(GroupId group) const;
+  // The furthest log position that any of the group's copies had reached. Empty if this server may
+  // have acknowledged more than they show.
+  std::optional<raft::LogPosition> end_of(GroupId group) const;
 
  private:
   store::QuarantineId choose_slot(GroupId group);

@@ -11,7 +11,62 @@ bool contains(std::span<const PeerId> peers, PeerId peer) {
   return std::ranges::find(peers, peer) != peers.end();
 }
 
-bool change_a_learner(std::span<const PeerId> wanted, raft::Raft& raft, Instant now) {
+// The unwanted member of the learner's failure domain that has a vote or may get one back, if any.
+PeerId predecessor_of(PeerId learner, const Goal& goal, const raft::Membership& membership) {
+  for (const auto* members : {&membership.demoted, &membership.voters}) {
+    for (const PeerId member : *members) {
+      if (!contains(goal.voters, member) && !goal.are_apart(member, learner)) return member;
+    }
+  }
+  return kNobody;
+}
+
+// Takes the next step by which `learner` gets the vote of `predecessor`.
+bool succeed(PeerId predecessor, PeerId learner, const Goal& goal, raft::Raft& raft, Instant now,
+             TransferLeadership transfer) {
+  const raft::Membership& membership = raft.membership();
+  const std::vector<raft::MemberStatus> members = raft.members(now);
+  const auto successor = std::ranges::find(members, learner, &raft::MemberStatus::id);
+  if (membership.is_demoted(predecessor)) {
+    return successor->live && !successor->recovering && successor->match > raft::Index{0} &&
+           raft.remove(predecessor);
+  }
+  std::vector<PeerId> others;
+  for (const raft::MemberStatus& member : members) {
+    if (member.up_to_date && member.id != predecessor && membership.is_voter(member.id)) {
+      others.push_back(member.id);
+    }
+  }
+  // Unless the two can share a vote, the other voters must for a moment commit by themselves.
+  const size_t needed = goal.may_share_votes ? 1 : raft::kFewestVoters;
+  if (!successor->up_to_date || others.size() < needed) return false;
+  if (membership.voters.size() <= raft::kFewestVoters) return false;
+  if (predecessor == raft.leader()) {
+    std::ranges::stable_partition(others, [&](PeerId peer) { return contains(goal.voters, peer); });
+    return std::ranges::any_of(others, transfer);
+  }
+  return goal.may_share_votes ? raft.replace(predecessor, learner, now) : raft.remove(predecessor);
+}
+
+bool promote_a_learner(const Goal& goal, raft::Raft& raft, Instant now,
+                       TransferLeadership transfer) {
+  const raft::Membership& membership = raft.membership();
+  // The leader's own successor comes last, or two leaders could hand the group back and forth.
+  for (const bool succeeds_leader : {false, true}) {
+    for (const PeerId learner : goal.voters) {
+      if (!membership.is_learner(learner)) continue;
+      const PeerId predecessor = predecessor_of(learner, goal, membership);
+      if ((predecessor == raft.leader()) != succeeds_leader) continue;
+      if (predecessor == kNobody ? raft.promote(learner, now)
+                                 : succeed(predecessor, learner, goal, raft, now, transfer)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+bool add_or_remove_a_learner(std::span<const PeerId> wanted, raft::Raft& raft) {
   const raft::Membership& membership = raft.membership();
   const bool lacks_voters = membership.voters.size() < wanted.size();
   for (const PeerId learner : membership.learners) {
@@ -22,8 +77,7 @@ bool change_a_learner(std::span<const PeerId> wanted, raft::Raft& raft, Instant 
   for (const PeerId peer : wanted) {
     if (!membership.contains(peer)) return raft.add_learner(peer);
   }
-  return std::ranges::any_of(
-      wanted, [&](PeerId peer) { return membership.is_learner(peer) && raft.promote(peer, now); });
+  return false;
 }
 
 void remove_a_voter(std::span<const PeerId> wanted, raft::Raft& raft, Instant now,
@@ -52,10 +106,11 @@ void remove_a_voter(std::span<const PeerId> wanted, raft::Raft& raft, Instant no
 
 }  // namespace
 
-void take_step_towards(std::span<const PeerId> wanted, raft::Raft& raft, Instant now,
+void take_step_towards(const Goal& goal, raft::Raft& raft, Instant now,
                        TransferLeadership transfer) {
+  const std::span<const PeerId> wanted = goal.voters;
   if (wanted.empty() || !raft.membership_is_settled() || raft.is_transferring()) return;
-  if (change_a_learner(wanted, raft, now)) return;
+  if (add_or_remove_a_learner(wanted, raft) || promote_a_learner(goal, raft, now, transfer)) return;
   if (raft.membership().voters.size() > wanted.size()) remove_a_voter(wanted, raft, now, transfer);
 }
 

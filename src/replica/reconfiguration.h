@@ -2,6 +2,10 @@
 //
 // A new member is a learner before it votes, and votes before any voter is removed, so the group
 // never has fewer copies than it began with or is meant to have.
+//
+// No step gives two servers of one failure domain a vote each, unless both are wanted. So every
+// quorum spans two domains, and the loss of one leaves a quorum. A demoted member counts as a voter
+// here, since any leader may give it its vote back.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -15,8 +19,19 @@ namespace roamtree::replica {
 // Begins a transfer of leadership, or returns false.
 using TransferLeadership = absl::FunctionRef<bool(PeerId successor)>;
 
+// Whether two servers are in different failure domains: machines, or zones if there are three.
+using AreApart = absl::FunctionRef<bool(PeerId, PeerId)>;
+inline bool all_are_apart(PeerId /*one*/, PeerId /*other*/) { return true; }
+
+struct Goal {
+  std::span<const PeerId> voters;
+  AreApart are_apart;
+  // The group's feature level lets two servers share a vote (raft/membership.h).
+  bool may_share_votes = false;
+};
+
 // Does nothing unless `raft` leads and its last change is complete.
-void take_step_towards(std::span<const PeerId> wanted, raft::Raft& raft, Instant now,
+void take_step_towards(const Goal& goal, raft::Raft& raft, Instant now,
                        TransferLeadership transfer);
 
 }  // namespace roamtree::replica

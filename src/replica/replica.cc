@@ -7,7 +7,6 @@
 
 #include "base/bound.h"
 #include "base/probes.h"
-#include "replica/reconfiguration.h"
 
 namespace roamtree::replica {
 namespace {
@@ -58,6 +57,7 @@ Status Replica::status() const {
           .waiting_for = raft_.waiting_for(),
           .established = raft_.is_established(),
           .superseded = raft_.is_superseded(),
+          .may_lack_commits = raft_.may_lack_commits(),
           .stored_bytes = stored_bytes_};
 }
 
@@ -81,9 +81,10 @@ bool Replica::transfer_leadership(PeerId to) {
   return raft_.transfer_leadership(to, context_.clock.now());
 }
 
-void Replica::reconfigure(std::span<const PeerId> wanted) {
+void Replica::reconfigure(std::span<const PeerId> wanted, AreApart are_apart) {
   if (!leads()) return;
-  take_step_towards(wanted, raft_, context_.clock.now(),
+  const Goal goal{wanted, are_apart, machine_->feature_level() >= kSharedVotes};
+  take_step_towards(goal, raft_, context_.clock.now(),
                     [this](PeerId successor) { return transfer_leadership(successor); });
 }
 
@@ -178,6 +179,7 @@ void Replica::announce_lack_of_room(Instant now) {
 
 void Replica::poll(Instant now) {
   if (now < raft_.deadline()) return;
+  raft_.set_cluster_level(context_.transport.required_feature_level());
   raft::Effects effects = raft_.poll(now);
   warn_if_superseded();
   if (effects.write) log_.write(*effects.write, raft_);
@@ -203,6 +205,7 @@ Instant Replica::deadline(Instant now) const {
 
 ReplayedLog Replica::log_after_checkpoint() const {
   ReplayedLog log{.before_entries = raft_.position(checkpointed_)};
+  log.hard_state.established = raft_.is_established();
   for (LogIndex index = checkpointed_ + 1; index <= raft_.last_index(); ++index) {
     log.entries.push_back(raft_.entry(index));
   }

@@ -17,6 +17,7 @@
 #include "replica/context.h"
 #include "replica/group_log.h"
 #include "replica/pager.h"
+#include "replica/reconfiguration.h"
 #include "replica/snapshots.h"
 #include "replica/state_machine.h"
 
@@ -43,6 +44,8 @@ struct Status {
   bool established = false;
   // As Raft::is_superseded.
   bool superseded = false;
+  // As Raft::may_lack_commits.
+  bool may_lack_commits = false;
   // The size of the nodes in the last checkpoint.
   uint64_t stored_bytes = 0;
 };
@@ -56,7 +59,7 @@ class Replica {
     ReplayedLog log;
     raft::Hint hint;
     // As in raft::Start.
-    raft::LogPosition lost_log_end;
+    std::optional<raft::LogPosition> lost_log_end;
     // A rescue has just written the replica's store, so there is no member to recover from.
     bool is_salvaged = false;
   };
@@ -91,6 +94,7 @@ class Replica {
   LogIndex applied_index() const { return applied_; }
   LogIndex commit_index() const { return raft_.commit_index(); }
   LogIndex last_index() const { return raft_.last_position().index; }
+  Term last_term() const { return raft_.last_position().term; }
   uint64_t snapshot_chunks_stored_by(PeerId peer) const {
     return snapshots_.chunks_stored_by(peer);
   }
@@ -116,7 +120,7 @@ class Replica {
   bool transfer_leadership(PeerId to);
   // On a leader, makes the next change of membership towards the `wanted` voters, if one is safe
   // now. Call this repeatedly until they are the voters.
-  void reconfigure(std::span<const PeerId> wanted);
+  void reconfigure(std::span<const PeerId> wanted, AreApart are_apart = all_are_apart);
   // As Raft::revive. The other members discard their replicas when they hear of it.
   bool revive(Era era, std::string command);
 

@@ -189,12 +189,12 @@ bool SnapshotSender::is_needed_for_a_quorum() const {
   const raft::Membership& membership = raft_.membership();
   if (!membership.is_voter(to_)) return false;
   if (!raft_.is_leader()) return raft_.leader() == kNobody;
-  const auto follows_the_log = [&](const raft::MemberStatus& member) {
-    return membership.is_voter(member.id) && member.live && member.match + 1 >= raft_.first_index();
+  const std::vector<raft::MemberStatus> members = raft_.members(context_.clock.now());
+  const auto follows_the_log = [&](PeerId voter) {
+    const auto member = std::ranges::find(members, voter, &raft::MemberStatus::id);
+    return member->live && member->match + 1 >= raft_.first_index();
   };
-  const size_t following =
-      std::ranges::count_if(raft_.members(context_.clock.now()), follows_the_log);
-  return following < membership.quorum();
+  return !membership.is_quorum(follows_the_log);
 }
 
 Instant SnapshotSender::send_chunks(Instant now) {

@@ -91,7 +91,7 @@ bool keeps_a_write_after_two_rescues(Duration between_them) {
 
 TEST(TwoRescuesAtOnce, LoseNothingThatIsWrittenAfterOneIsDone) {
   const std::vector<Duration> gaps = {950ms, 800ms, 600ms};
-  EXPECT_KNOWN_ISSUE("L14", std::ranges::all_of(gaps, keeps_a_write_after_two_rescues));
+  EXPECT_TRUE(std::ranges::all_of(gaps, keeps_a_write_after_two_rescues));
 }
 
 }  // namespace

@@ -143,7 +143,7 @@ TEST(DamagedCopies, TwoDoNotLetTheGroupForgetWhatTheThirdMissed) {
   site.expect_to_last();
 }
 
-// The wiped server cannot know that it is agreeing to a history that is too short.
+// The wiped server must not agree to a history that is too short.
 TEST(DamagedCopies, OneIsNotDeletedForAReplacementThatIsBehindIt) {
   DamagedSite site;
   site.servers[2].kill();
@@ -153,8 +153,11 @@ TEST(DamagedCopies, OneIsNotDeletedForAReplacementThatIsBehindIt) {
   site.rot(site.servers[0], "k100");
   site.servers[1].drive = {};
   site.start_all();
-  ASSERT_EQ(site.cluster.wait_until_healthy(), "");
-  EXPECT_EQ(site.servers[0].drive.orphans.count(kFirstGroup), 1);
+  site.cluster.wait(10s);
+  EXPECT_EQ(site.alice.get("k010").outcome, Outcome::kRefused);
+  EXPECT_EQ(site.servers[0].drive.quarantine.size(), 1);
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  site.expect_to_last();
 }
 
 TEST(DamagedCopies, AGroupWithNoneLeftCostsOnlyItsOwnKeys) {

@@ -97,7 +97,7 @@ bool serves_after_a_death_during_a_refill(Victim victim) {
 
 TEST(EndlessWait, NotForAMemberThatDiedWhileADiskWasRefilled) {
   ASSERT_TRUE(serves_after_a_death_during_a_refill(Victim::kFollower));
-  EXPECT_KNOWN_ISSUE("H12", serves_after_a_death_during_a_refill(Victim::kLeader));
+  EXPECT_TRUE(serves_after_a_death_during_a_refill(Victim::kLeader));
 }
 
 // The groups of the lost server must wait for it. All three members of the key's group are back.

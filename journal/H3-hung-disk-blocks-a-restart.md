@@ -1,0 +1,26 @@
+# H3: with one disk hung, a clean restart of another server stops writes for good
+
+**Status: fixed.** A member whose disk has held up its answers for 2 s answers from memory, and says so. A survey may use one such answer, if another voter has the asker's generation on its disk.
+
+## How it showed
+
+One of three disks hung, and the other two servers served on. One of them was restarted, and no write succeeded again.
+
+## Cause
+
+An answer waits until the asker's generation is synced. The hung member answered heartbeats, so it was never demoted.
+
+## Fix
+
+The sync is there so that a power cut cannot undo the fence against an earlier process. But the hung member can forget only by restarting, and it then asks the other voter, which remembers.
+That leaves one disk remembering the fence, just as a demotion of the hung member would have.
+
+Demoting a member whose disk lags was refused: an idle group cannot tell, and a slow follower followed by the leader's crash would stop the group.
+
+## Cost
+
+Such a restart takes 2 s longer than usual. Answers from memory go only to programs that ask for them.
+
+## Tests
+
+`Demotion.IsNotNeededForARestartBesideAHungDisk` fails on 2d7bd97. `Demotion.AnswersFromMemoryAloneAreNotEnough` holds the limit. @H3@

@@ -1,0 +1,36 @@
+# H4: a superseded server and a recovering one wait for each other, with every server up
+
+**Status: partly fixed.** Both ways in which it showed are gone. News of a later process now spreads at once, and a superseded replica waits for recovering members only if that process may hold something.
+
+## How it showed
+
+A replaced machine booted, reached one follower, and was switched off. At the next election the live server at its address learnt that it was superseded, and waited for the former leader, which was waiting for it.
+A roll-back to 0.2.0, a new disk and a second upgrade gave the same wait with no second machine.
+
+## Cause
+
+Appends and their replies carried no generations, so the follower kept its news until an election. A superseded replica always waited for members that were recovering. And programs of feature level 0 do not pass generations on, so a new disk could draw a lower one than its predecessor.
+
+## Fix
+
+- Appends and replies carry the generations after each change, and once a second.
+- From feature level 3, a process that never [claimed](L8-replaced-machine-and-an-empty-disk.md) its address has never counted. If all have answered, there are three voters, and nobody knows of a later claim, the superseded replica starts over.
+- Below feature level 1 it starts over whether or not the others are recovering. It is still not established, so with a second bad disk [the group stops](L2-two-empty-disks-set-a-group-back.md).
+
+The wait remains where the later process may really hold the only good copy, because the recovering member's disk may be old. There safety and service conflict.
+
+## Cost
+
+About 100 bytes a second between a leader and each follower.
+
+## Tests
+
+The three cases of `GlimpsedTwin` fail on 2d7bd97. `Twin.IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart` shows the wait that remains. @H4@
+
+## Replaced tests
+
+`OldDisk.AnAnswerFromBeforeTheLeaderForgotIsNotEnough` needs a leader that has not heard of a restart, and a follower's reply now tells it. The test loses that reply. The checks are the same.
+
+## Known issue
+
+A server that learns of a later process at its address waits for members that are restarting, and they wait for it, if that process got as far as recovering or the group has only two voters. It takes a second machine or a replaced disk, and a restart within about two seconds of the news. No data is lost; `status` names the server to restart.

@@ -1,0 +1,29 @@
+# L1: one machine acknowledges a write alone, or takes a quorum down with it
+
+**Status: fixed.** When a replica moves within a machine or a zone, the old server and the new one share one vote, which counts only if both cast it. So at every step a quorum spans two failure domains, and the loss of any one leaves a quorum.
+
+## How it showed
+
+With one machine down, a server was drained onto its neighbour. The two were then two of three voters, acknowledged writes alone, and lost them with their machine. And losing that machine while the group had four voters stopped it for good.
+
+## Cause
+
+The newcomer was promoted before the old member was removed, and neither Raft nor the reconfiguration knew of failure domains.
+
+## Fix
+
+`take_step_towards` never promotes a learner beside an unwanted voter of its domain. It calls `Raft::replace`, which is joint consensus for a change of one server, within the existing entries for a member in transit.
+Any leader finishes such a change by itself, and makes no other meanwhile. It begins only with three voters, so a drain waits while another member is demoted. An unwanted member that is itself demoted is removed before its neighbour is promoted,
+so the leader's own promotions need know nothing of domains.
+
+Removing the old voter first was the simpler way. But the group then has two voters for a moment, and the loss of either of the *other* machines stops it. That order is used only below feature level 3.
+
+The planner no longer counts a newcomer that has its copy, and waits for its vote, as a copy under way.
+
+## Cost
+
+`Membership` has two new fields, used from feature level 3. A leader that is being replaced hands over before the change, not after. If the operator renames machines or zones so that two members come to share one, they both vote until the planner has moved one.
+
+## Tests
+
+All four cases of `MoveWithinADomain` fail on 2d7bd97. They lose each domain at each step, with machines and with zones. `SharedVote.*` and `Chaos.*` cover the shared vote itself. @L1@

@@ -1,0 +1,32 @@
+# L2: two servers that start empty set their groups back in silence
+
+**Status: fixed.** A survey no longer ends while two of the group's voters are known to have lost entries. The group stops, and `status` names the two servers.
+One of their disks coming back ends the stop with no loss. Otherwise `roamtree rescue`, with no `--lost`, carries on from the best copy.
+
+## How it showed
+
+One server was down while 50 inserts were confirmed. The other two then started without their volumes. `status` said healthy, a seat was sold twice, and the volumes were overwritten when they returned.
+
+## Cause
+
+A recovering replica counted an empty voter's answer like any other. Recovery is safe for one bad disk at a time, and nothing checked for a second, although an empty replica knows that it is empty.
+
+## Fix
+
+`Survey::may_lack_commits`. A committed entry was on two disks, so the best log holds it unless two voters have lost entries. That covers every way of being not established: an empty disk, a hole in the log,
+a store older than its log, a foreign log, a superseded process. Founding is exempt, but only until the first election, and only for a server whose directory says that the group is not founded.
+A leader's word is no exception, since its lease rests on its clock.
+
+## Cost
+
+A group that used to carry on after two such faults now needs an operator, also when the third copy happens to hold everything, which nobody can tell. A founder that has never caught up counts as one of the two.
+`status --json` has a new field, `may_lack_commits`. No format changes.
+
+## Tests
+
+`GoingBack.TwoServersWithoutTheirVolumesWaitForThem` and `GoingBack.TwoLostDisksNeedARescue` both fail on 2d7bd97, where the group serves. @L2@
+
+## Replaced tests
+
+- `OldDisk.EmptyOnesNeverFoundAGroupThatOneMemberRemembers` required a leader after two disks were wiped, which is this bug. It now requires that there is none, that the empty replicas found nothing, and that the write survives once one disk is back.
+- `Founding.TakesTheCallersWordAndEveryFounder` let one founder's word found a group on two servers that had been told that it exists already. That is this bug with a stale directory. All three now get the word; the checks are the same.

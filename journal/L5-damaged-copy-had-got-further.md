@@ -1,0 +1,32 @@
+# L5: a replaced disk and one flipped bit set a group back, and its only good copy is deleted
+
+**Status: fixed.** Every member now hears how far a damaged copy had got, and the group stops until a rescue has salvaged it. `verify` notices groups that disagree about who holds a range, and `rescue` mends them.
+
+## How it showed
+
+C was away while A and B took writes. B's disk was replaced, and A had one bad leaf. The group went back to C's state, and A deleted the copy that held the writes. The group also claimed ranges that it had given away,
+so `dump` printed a tenth of the rows, `verify` said sound, and `rescue` found nothing to do.
+
+## Cause
+
+Only A knew how far its lost log reached. B caught up with C and stopped saying that it had lost anything, and A then stopped waiting. The copy was compared only with its own checkpoint. Nothing but a rescue ever compared the groups' ranges.
+
+## Fix
+
+- An answer carries `lost_end`, if the damaged replica was established and its log's end is known. Two voters that have lost entries [stop the group](L2-two-empty-disks-set-a-group-back.md), unless the best log reaches as far as one of them had got.
+- A quarantined copy is deleted only if the new log reaches its end. Otherwise it goes to `orphans`.
+- `OwnershipCheck` asks every home which keys it holds. Keys with two owners or none in five rounds in a row fail `verify`. A `rescue` that has no group to revive runs the same check, lists the ranges, and with `--accept-data-loss` freezes and settles.
+
+`status` does not run that check. Groups can now come to disagree only if two of one group's disks were restored from copies that cannot be recognised as old.
+
+## Cost
+
+`verify` asks one more question of each group, from feature level 3. A damaged copy that ended in entries which were never committed may be left in `orphans`, where it used to be deleted.
+
+## Tests
+
+`GoingBack.ADamagedCopyThatHadGotFurtherIsWaitedForAndRescued` and both cases of `OneGroupRestored.IsNoticedByVerifyAndMendedByARescue` fail on 2d7bd97. @L5@
+
+## Replaced tests
+
+`DamagedCopies.OneIsNotDeletedForAReplacementThatIsBehindIt` required the group to become healthy without the writes, and the copy to be in `orphans`. It now requires a refusal, the copy in quarantine, and every row after a rescue.

@@ -1,0 +1,48 @@
+// Asks every group's home which keys it holds, to see that each key has exactly one owner.
+//
+// The homes answer at different moments, so a slice that is moving may seem to have two owners or
+// none. Keys count as disputed only if that is so in several rounds in a row.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "admin/task.h"
+#include "base/key_ranges.h"
+
+namespace roamtree::admin {
+
+class OwnershipCheck {
+ public:
+  explicit OwnershipCheck(const AdminTask::Context& context) : context_(context) {}
+
+  // Begins a round, or repeats its questions. Below the feature level that has them, the check
+  // ends at once and finds nothing.
+  void surveyed(const ClusterStatus& status);
+  void receive(const pb::RescueAnswer& answer);
+
+  bool is_done() const { return is_done_; }
+  // Once done: a line for each of the first few disputed ranges, or "".
+  std::string disputes() const;
+
+ private:
+  void end_round();
+
+  const AdminTask::Context context_;
+  // Zero between rounds.
+  uint64_t nonce_ = 0;
+  std::set<GroupId> asked_;
+  std::map<GroupId, pb::RescueAnswer> answers_;
+  int rounds_ = 0;
+  // The keys that every round so far has found with several owners, and with none.
+  KeyRanges shared_{KeyRange{}};
+  KeyRanges unowned_{KeyRange{}};
+  bool is_done_ = false;
+};
+
+// "from "a" to "b"", or "to the end".
+std::string in_words(const KeyRange& range);
+
+}  // namespace roamtree::admin
