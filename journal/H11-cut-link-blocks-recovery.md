@@ -1,6 +1,6 @@
 # H11: one cut link keeps a restarted replica from ever counting
 
-**Status: open.** No fix has been tried yet.
+**Status: fixed.** A question that has gone unanswered for 300 ms is also sent by way of each member that has answered, and the answer comes back the same way.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ After a power cut to all three servers, with one link down, nothing was served t
 
 ## Cause
 
-A recovering replica needs an answer from every other voter, and asks each only directly (`Survey::ask`).
+A recovering replica needs an answer from every other voter, and asked each only directly.
+
+## Fix
+
+`RaftMessage.Relayed` wraps the whole message, with its nonce, generations and claims, so the answer proves just what a direct one does. Nothing else is accepted that way, since leases and demotions are timed by the silence of direct links.
+
+## Cost
+
+One new message, which older programs ignore.
 
 ## Tests
 
-`EndlessWait.NotForOneCutLinkAfterAPowerCut` and `NotForAReplicaThatRestartedBehindACutLink`, in `tools/sim/endless_wait_test.cc`, are expected to fail.
-
-## Known issue
-
-A server that restarts while its link to another member is cut does not vote in their groups until the link is back, so one more fault or restart stops them. No data is lost. Mend the link.
+`EndlessWait.NotForOneCutLinkAfterAPowerCut` and `NotForAReplicaThatRestartedBehindACutLink` took no write before the fix.

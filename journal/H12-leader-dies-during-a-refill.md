@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-`EndlessWait.NotForAMemberThatDiedWhileADiskWasRefilled` failed for the leader's death before the fix. @H12@
+`EndlessWait.NotForAMemberThatDiedWhileADiskWasRefilled` failed for the leader's death before the fix.

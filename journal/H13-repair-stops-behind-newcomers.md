@@ -1,6 +1,6 @@
 # H13: repair stops for good behind stalled or distant newcomers
 
-**Status: open.** No fix has been tried yet.
+**Status: fixed.** A copy that has stalled no longer counts against its leader's limit, and a newcomer is promoted if it is within about a second of the commit.
 
 ## How it showed
 
@@ -8,12 +8,17 @@ With two new servers whose disks hung, a server that then died was still in its 
 
 ## Cause
 
-Copies to stalled newcomers use up all that their leader may send at once, and replacing a newcomer needs one more (`Transfers::can_send`). A learner that was not demoted is promoted only if it is within a heartbeat or two of the commit (`Leader::is_promotable`).
+Copies to stalled newcomers used up all that their leader may send at once, and replacing a newcomer needs one more. A learner that was not demoted was promoted only within a heartbeat or two of the commit.
+
+## Fix
+
+`Planner::Transfers` leaves out members that must be replaced. A group that is not founded yet is dropped if one of its members is on probation. `MemberStatus::keeps_up` looks back one or two election timeouts, and decides promotions;
+removing a voter still needs a quorum that is up to date. A newcomer that is always more than a second behind is still not promoted.
+
+## Cost
+
+None that was measured.
 
 ## Tests
 
-Both cases of `StuckRepair`, in `tools/sim/stuck_repair_test.cc`, are expected to fail.
-
-## Known issue
-
-A dead server may never be replaced while two new servers have hung disks, or while its replacement is over 120 ms behind a group that takes writes. Its groups serve, but one more fault stops them. Stop the stalled servers, or add a nearer one.
+Both cases of `StuckRepair` failed before the fix.

@@ -1,6 +1,6 @@
 # H19: `drain` counts dead machines, and can then neither finish nor be undone
 
-**Status: open.** No fix has been tried yet.
+**Status: fixed.** A drain is refused if it would take a live machine away and leave fewer than three.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Of four machines, one died and was repaired away. A drain of another was accepte
 
 ## Cause
 
-The planner counts every server in the directory, and a dead one stays listed for an hour.
+The planner counted every server in the directory, and a dead one stays listed for an hour.
+
+## Fix
+
+A server counts as dead once it has been silent for `--repair-after`, or is silent and holds nothing. A dead server can itself still be drained. A machine that dies after a drain was accepted still holds that drain up until another is added.
+
+## Cost
+
+None.
 
 ## Tests
 
-`StuckDrain.IsRefusedIfOnlyTwoLiveMachinesWouldBeLeft`, in `tools/sim/stuck_repair_test.cc`, is expected to fail.
-
-## Known issue
-
-For an hour after a machine has died, `drain` still counts it, and may accept a drain that would leave only two machines. That drain never ends, and no data is lost. Add a machine to let it finish.
+`StuckDrain.IsRefusedIfOnlyTwoLiveMachinesWouldBeLeft` failed before the fix.

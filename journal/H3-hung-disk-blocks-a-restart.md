@@ -23,4 +23,4 @@ Such a restart takes 2 s longer than usual. Answers from memory go only to progr
 
 ## Tests
 
-`Demotion.IsNotNeededForARestartBesideAHungDisk` fails on 2d7bd97. `Demotion.AnswersFromMemoryAloneAreNotEnough` holds the limit. @H3@
+`Demotion.IsNotNeededForARestartBesideAHungDisk` fails on 2d7bd97. `Demotion.AnswersFromMemoryAloneAreNotEnough` holds the limit. On real processes, writes resume after the restart.

@@ -1,6 +1,6 @@
 # L13: servers that a rescue gave up serve their old copies again
 
-**Status: open.** No fix has been tried yet.
+**Status: fixed.** Voters that have all restarted ask the demoted member too. If the group was rescued from it, they learn of the new era, and if it is silent they wait.
 
 ## How it showed
 
@@ -8,12 +8,25 @@ One server went down, and was demoted. The other two were then lost, and the fir
 
 ## Cause
 
-The two are the only voters of their own logs, so they recover from each other without asking the demoted member (`Survey::missing`). A client takes their answers even if it has seen the later era.
+The two were the only voters of their own logs, so they recovered from each other without asking the demoted member.
+
+## Fix
+
+`Survey::missing` does without a demoted member only if some voter has answered that has not restarted, or has recovered since. A rescue requires the lost servers to be stopped, so no such voter is left.
+
+Safety and service conflict here. To the two, a rescue from the third looks just like its death, so they must wait in both cases or in neither.
+
+Not covered: lost servers that were only cut off, or that are started with `--trust-disk`, and a rescue from a newcomer that had never voted, or from a leaver that the lost ones had removed. A client does not compare the eras of its replies.
+
+## Cost
+
+While one member is dead, the other two may restart one after the other, as before. If they restart *together*, they now wait until the dead one is back or the operator says `--trust-disk`, as after a power cut from which one never returns.
 
 ## Tests
 
-Both cases of `LostVoters`, in `tools/sim/after_a_rescue_test.cc`, are expected to fail: one for a client that has seen the rescue, and one for a client that has not.
+Both cases of `LostVoters` sold the seat twice before the fix.
 
-## Known issue
+## Replaced tests
 
-If the two servers that a rescue gave up start again with their disks, and cannot reach the survivor, they may serve old data and confirm writes that are later thrown away. It takes a survivor that was down or cut off before they were lost. Empty their disks before you start them again.
+- `Demotion.BothRecoverFromAPowerCut` required the two to serve without the demoted member, which is this bug. `Demotion.BothWaitForTheDemotedMemberAfterAPowerCut` requires that they wait, say for whom, and keep the write once one disk is trusted.
+- The simulator's operator never helped a wait for a demoted member. It now does if no voter has recovered, and only on a server whose disk it has not changed. Its test tells it of the disk that it sets back.

@@ -20,4 +20,4 @@ One new field in `revive`, which is not logged.
 
 ## Tests
 
-`TwoRescuesAtOnce.LoseNothingThatIsWrittenAfterOneIsDone` lost the write before the fix. @L14@
+`TwoRescuesAtOnce.LoseNothingThatIsWrittenAfterOneIsDone` lost the write before the fix.

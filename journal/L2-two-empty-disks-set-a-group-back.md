@@ -24,7 +24,7 @@ A group that used to carry on after two such faults now needs an operator, also 
 
 ## Tests
 
-`GoingBack.TwoServersWithoutTheirVolumesWaitForThem` and `GoingBack.TwoLostDisksNeedARescue` both fail on 2d7bd97, where the group serves. @L2@
+`GoingBack.TwoServersWithoutTheirVolumesWaitForThem` and `GoingBack.TwoLostDisksNeedARescue` both fail on 2d7bd97, where the group serves. On real processes, the keys are refused, and are all there once the volumes are back.
 
 ## Replaced tests
 

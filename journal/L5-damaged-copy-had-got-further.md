@@ -25,7 +25,7 @@ Only A knew how far its lost log reached. B caught up with C and stopped saying 
 
 ## Tests
 
-`GoingBack.ADamagedCopyThatHadGotFurtherIsWaitedForAndRescued` and both cases of `OneGroupRestored.IsNoticedByVerifyAndMendedByARescue` fail on 2d7bd97. @L5@
+`GoingBack.ADamagedCopyThatHadGotFurtherIsWaitedForAndRescued` and both cases of `OneGroupRestored.IsNoticedByVerifyAndMendedByARescue` fail on 2d7bd97. On real processes, both cases now stop, and a rescue gets the writes and the rows back.
 
 ## Replaced tests
 

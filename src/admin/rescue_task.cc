@@ -234,7 +234,10 @@ class RescueTask final : public AdminTask {
     for (const ClusterStatus::Group& group : status.groups) {
       if (frozen_.contains(group.id) || (!group.founded && group.leader.empty())) continue;
       all_frozen = false;
-      if (const auto survivor = survivors_.find(group.id); survivor != survivors_.end()) {
+      // A revived group may have grown, and have another leader by now.
+      const bool is_revived = group.era == *era_ && !group.leader.empty();
+      if (const auto survivor = survivors_.find(group.id);
+          survivor != survivors_.end() && !is_revived) {
         pb::Rescue::Revive& revive = *step_for(group.id, survivor->second.server).mutable_revive();
         if (FeatureLevel{status.feature_level} >= kCheckedRescue) {
           revive.set_last_term(survivor->second.last_term);

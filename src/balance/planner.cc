@@ -13,16 +13,27 @@
 namespace roamtree::balance {
 namespace {
 
-// Why a server cannot be drained, or "".
-std::string objection_to_drain(const std::string& address, pb::Directory directory) {
+// Why a server cannot be drained, or "". The `dead` servers are listed, but will take no replica.
+std::string objection_to_drain(const std::string& address, pb::Directory directory,
+                               const std::set<PeerId>& dead) {
+  const auto count_live_machines = [&] {
+    std::set<std::string_view> machines;
+    for (const pb::Directory::Server& each : directory.servers()) {
+      if (!each.draining() && !dead.contains(server_id(each.address())))
+        machines.insert(each.machine());
+    }
+    return static_cast<int>(machines.size());
+  };
   auto& servers = *directory.mutable_servers();
   const auto server = std::ranges::find(servers, address, &pb::Directory::Server::address);
   if (server == servers.end()) {
     return fmt::format("{} is not in this cluster; give an address that `roamtree status` lists.",
                        address);
   }
+  // A drain that takes no live machine away, such as that of a dead server, makes nothing worse.
+  const int needed = std::min(count_live_machines(), kReplicas);
   server->set_draining(true);
-  if (count_machines(directory) >= kReplicas) return "";
+  if (count_machines(directory) >= kReplicas && count_live_machines() >= needed) return "";
   return fmt::format("Draining {} would leave fewer than three machines; add a server first.",
                      address);
 }
@@ -34,6 +45,21 @@ std::set<PeerId> holders(const pb::Directory& directory) {
     for (const uint64_t member : group.leaving()) holding.insert(PeerId{member});
   }
   return holding;
+}
+
+// The servers that have been silent for long enough to be replaced, or have been replaced already.
+std::set<PeerId> find_dead(const pb::Directory& directory, const ClusterView& cluster_view,
+                           const Settings& settings) {
+  std::set<PeerId> dead;
+  if (!cluster_view.is_complete()) return dead;
+  const std::set<PeerId> holding = holders(directory);
+  for (const pb::Directory::Server& server : directory.servers()) {
+    const PeerId id = server_id(server.address());
+    if (cluster_view.is_present(id)) continue;
+    if (!holding.contains(id) || cluster_view.silence_of(id) >= settings.repair_after)
+      dead.insert(id);
+  }
+  return dead;
 }
 
 bool can_replace_all(const std::set<PeerId>& lost, pb::Directory& directory,
@@ -59,7 +85,7 @@ void erase_where(Repeated& items, Predicate unwanted) {
 // a few at once.
 class Planner::Transfers {
  public:
-  Transfers(const Settings& settings, const ClusterView& cluster_view,
+  Transfers(const Settings& settings, const ClusterView& cluster_view, const StallDetector& stalls,
             const pb::Directory& directory)
       : settings_(settings), cluster_view_(cluster_view) {
     for (const pb::Directory::Group& group : directory.groups()) {
@@ -69,6 +95,8 @@ class Planner::Transfers {
         // A newcomer may have its copy long before it can be given a vote.
         const bool has_copy = std::ranges::count(led->report.voters(), raw(member)) != 0 ||
                               std::ranges::count(led->report.in_step(), raw(member)) != 0;
+        // A copy that has stalled must not use up the room that its own replacement needs.
+        if (stalls.must_replace(GroupId{group.id()}, member)) continue;
         if (!has_copy && cluster_view.is_present(member)) begin(group, member);
       }
     }
@@ -111,7 +139,8 @@ pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& d
 
 pb::Verdict Planner::drain(const std::string& address, const pb::Directory& directory) {
   pb::Verdict verdict;
-  verdict.set_reason(objection_to_drain(address, directory));
+  verdict.set_reason(
+      objection_to_drain(address, directory, find_dead(directory, cluster_view_, settings_)));
   if (!verdict.reason().empty()) {
     verdict.set_kind(pb::Verdict::REFUSED);
   } else if (find_server(directory, server_id(address))->draining()) {
@@ -146,7 +175,7 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
     Layout layout(next, settings_.groups_per_server, [&](PeerId server) {
       return can_choose ? is_trusted(server) : cluster_view_.is_present(server);
     });
-    Transfers transfers(settings_, cluster_view_, next);
+    Transfers transfers(settings_, cluster_view_, stalls_, next);
     replace_members(next, layout, lost, transfers);
     layout.grow();
     even_out_replicas(next, layout, transfers);
@@ -208,7 +237,8 @@ void Planner::raise_feature_level(pb::Directory& next) const {
 // Each drain is judged again, in turn: two drains that are each safe may not be safe together.
 void Planner::mark_draining(pb::Directory& next) {
   for (const std::string& address : std::exchange(to_drain_, {})) {
-    if (!objection_to_drain(address, next).empty()) continue;
+    if (!objection_to_drain(address, next, find_dead(next, cluster_view_, settings_)).empty())
+      continue;
     std::ranges::find(*next.mutable_servers(), address, &pb::Directory::Server::address)
         ->set_draining(true);
   }
@@ -227,7 +257,10 @@ std::set<PeerId> Planner::find_lost(const pb::Directory& next) const {
 void Planner::forget(pb::Directory& next, const std::set<PeerId>& lost) const {
   // Nothing is sent to a group before it is founded, so one that cannot start can simply go.
   erase_where(*next.mutable_groups(), [&](const pb::Directory::Group& group) {
-    const auto is_lost = [&](uint64_t member) { return lost.contains(PeerId{member}); };
+    // While servers are lost, one on probation may be all that there is to choose.
+    const auto is_lost = [&](uint64_t member) {
+      return lost.empty() ? stalls_.is_on_probation(PeerId{member}) : lost.contains(PeerId{member});
+    };
     return !group.founded() && GroupId{group.id()} > kFirstGroup &&
            std::ranges::any_of(group.members(), is_lost);
   });

@@ -38,11 +38,16 @@ TEST_F(Demotion, EachOfTheOtherTwoRecoversWithAnyDisk) {
   expect_write_survives();
 }
 
-TEST_F(Demotion, BothRecoverFromAPowerCut) {
+// The two may have been given up for lost, and the group rescued from the demoted member.
+TEST_F(Demotion, BothWaitForTheDemotedMemberAfterAPowerCut) {
   group[A].crash();
   ASSERT_TRUE(group.await_leader() && group.commit("precious"));
   await_demotion_of(A);
   for (PeerId id : {B, C}) group.restart_with(id, group[id].disk);
+  EXPECT_FALSE(group.await_leader());
+  EXPECT_THAT(raft(B).waiting_for(), ElementsAre(A));
+  group[B].crash();
+  group.start(B, /*trust_disk=*/true);
   expect_write_survives();
 }
 

@@ -46,6 +46,8 @@ struct Write {
 struct Outgoing {
   PeerId to = kNobody;
   pb::RaftMessage message;
+  // Only until State::take_effects, which wraps the message for this member to pass on.
+  PeerId via = kNobody;
 };
 
 // All that one poll asks of the caller, like etcd's Ready.
@@ -71,6 +73,8 @@ struct MemberStatus {
   bool recovering = false;
   // The member is live and recovered, and holds all that was committed a heartbeat or two ago.
   bool up_to_date = false;
+  // The same, but it may be about a second behind, as a distant member always is under load.
+  bool keeps_up = false;
   // The paper's matchIndex: the member's disk holds the leader's log up to here.
   Index match{};
 };

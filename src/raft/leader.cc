@@ -108,6 +108,10 @@ void Leader::send_appends(bool heartbeat) {
     heartbeat_at_ = state_.next_heartbeat();
     commit_a_heartbeat_earlier_ = commit_at_last_heartbeat_;
     commit_at_last_heartbeat_ = std::max(term_start_, state_.log.commit());
+    if (state_.now >= mark_at_) {
+      mark_at_ = state_.now + state_.settings.election_max;
+      commit_a_mark_earlier_ = std::exchange(commit_at_last_mark_, commit_at_last_heartbeat_);
+    }
   }
   hedge_.update();
   tracker_.choose_spares(/*any=*/!hedge_.is_on() && membership_is_settled());
@@ -196,7 +200,7 @@ bool Leader::is_promotable(const Progress& learner) const {
   const Membership& membership = state_.log.membership();
   const MemberStatus status = status_of(learner, state_.now);
   const bool may_lag = membership.is_demoted(learner.id()) && membership.voters.size() % 2 == 0;
-  return may_lag ? status.live && learner.counted_match() > Index{0} : status.up_to_date;
+  return may_lag ? status.live && learner.counted_match() > Index{0} : status.keeps_up;
 }
 
 bool Leader::promote(PeerId learner) {
@@ -213,7 +217,7 @@ bool Leader::replace(PeerId voter, PeerId learner) {
   Membership membership = state_.log.membership();
   if (!membership_is_settled() || std::erase(membership.learners, learner) == 0) return false;
   if (!membership.is_voter(voter) || membership.voters.size() <= kFewestVoters) return false;
-  if (!status_of(*tracker_.find(learner), state_.now).up_to_date) return false;
+  if (!status_of(*tracker_.find(learner), state_.now).keeps_up) return false;
   RT_REACHED("raft: a voter began to share its vote with its successor");
   std::erase(membership.demoted, learner);
   membership.outgoing = voter;
@@ -326,6 +330,8 @@ MemberStatus Leader::status_of(const Progress& other, Instant now) const {
           .live = live,
           .recovering = other.is_recovering(),
           .up_to_date = live && other.counted_match() >= commit_a_heartbeat_earlier_,
+          .keeps_up = live && other.counted_match() >=
+                                  std::min(commit_a_mark_earlier_, commit_a_heartbeat_earlier_),
           .match = other.match()};
 }
 

@@ -105,6 +105,10 @@ class Leader {
   // Under load nobody holds the very last entry, so "up to date" looks back a little.
   Index commit_at_last_heartbeat_;
   Index commit_a_heartbeat_earlier_;
+  // The same for "keeps up", which is marked once in an election timeout.
+  Instant mark_at_{};
+  Index commit_at_last_mark_ = term_start_;
+  Index commit_a_mark_earlier_ = term_start_;
 };
 
 }  // namespace roamtree::raft

@@ -97,11 +97,15 @@ void Raft::finish_recovery(Follower follower) {
 // ---- Messages ----
 
 void Raft::receive(PeerId from, const pb::RaftMessage& message, Instant now) {
+  advance_to(now);
+  receive_by_way_of(kNobody, from, message);
+}
+
+void Raft::receive_by_way_of(PeerId via, PeerId from, const pb::RaftMessage& message) {
   const Term term{message.term()};
   if (from == kNobody || from == state_.self) return;
   if (!is_credible(message.term()) || is_outdated_by(message)) return;
-  advance_to(now);
-  if (!admit(from, message)) return;
+  if (!admit(via, from, message)) return;
 
   switch (message.body_case()) {
     case pb::RaftMessage::kAppend:
@@ -119,7 +123,7 @@ void Raft::receive(PeerId from, const pb::RaftMessage& message, Instant now) {
       if (Candidate::is_eligible(state_)) become_candidate(Candidate::Reason::kLeaseGivenUp);
       return;
     case pb::RaftMessage::kQuestion:
-      return on_question(from, message.question());
+      return on_question(via, from, message.question());
     case pb::RaftMessage::kAnswer:
       if (!recovering()) return;
       observe_term(term);
@@ -130,6 +134,8 @@ void Raft::receive(PeerId from, const pb::RaftMessage& message, Instant now) {
       if (!recovering()) return;
       observe_term(term);
       return on_copy(message.copy());
+    case pb::RaftMessage::kRelayed:
+      return on_relayed(from, message.relayed());
     case pb::RaftMessage::kPing:
       state_.send(from).mutable_pong();
       return;
@@ -142,7 +148,21 @@ void Raft::receive(PeerId from, const pb::RaftMessage& message, Instant now) {
   }
 }
 
-bool Raft::admit(PeerId from, const pb::RaftMessage& message) {
+// Nothing else is passed on, since leases and demotions are timed by the silence of direct links.
+void Raft::on_relayed(PeerId from, const pb::RaftMessage::Relayed& relayed) {
+  if (const PeerId to{relayed.to()}; to != state_.self) {
+    if (PeerId{relayed.from()} == from && to != kNobody)
+      *state_.send(to).mutable_relayed() = relayed;
+    return;
+  }
+  pb::RaftMessage inner;
+  if (!inner.ParseFromString(relayed.message())) return;
+  if (!inner.has_question() && !inner.has_answer()) return;
+  RT_REACHED("raft: a question or an answer went round a cut link");
+  receive_by_way_of(from, PeerId{relayed.from()}, inner);
+}
+
+bool Raft::admit(PeerId via, PeerId from, const pb::RaftMessage& message) {
   const Generation generation{message.generation()};
   if (!is_credible(generation)) return false;
   if (message.has_generations()) {
@@ -162,7 +182,7 @@ bool Raft::admit(PeerId from, const pb::RaftMessage& message) {
   RT_REACHED("raft: ignored a superseded process");
   // Either reply carries the generations, and so tells the sender.
   if (message.has_question()) {
-    owe_answer(from, message.question());
+    owe_answer(via, from, message.question());
   } else if (message.body_case() != pb::RaftMessage::BODY_NOT_SET) {
     state_.send(from);
   }
@@ -246,14 +266,14 @@ void Raft::send_owed_vote() {
   state_.promise_until(state_.now + 2 * state_.settings.heartbeat);
 }
 
-void Raft::on_question(PeerId from, const pb::RaftMessage::Question& question) {
+void Raft::on_question(PeerId via, PeerId from, const pb::RaftMessage::Question& question) {
   if (leading()) leading()->receive(from, question);
-  owe_answer(from, question);
+  owe_answer(via, from, question);
 }
 
-void Raft::owe_answer(PeerId to, const pb::RaftMessage::Question& question) {
+void Raft::owe_answer(PeerId via, PeerId to, const pb::RaftMessage::Question& question) {
   if (owed_answers_.size() >= kMaxOwedAnswers) return;
-  owed_answers_.insert({to, question.nonce(), question.takes_unsynced()});
+  owed_answers_.insert({to, question.nonce(), question.takes_unsynced(), via});
 }
 
 // The asker counts on its predecessors being ignored from now on, also after a power cut here. But
@@ -268,15 +288,15 @@ void Raft::send_owed_answers() {
   }
   if (!recovering() || recovering()->recovery.may_answer()) {
     for (const OwedAnswer& owed : owed_answers_) {
-      if (is_durable || owed.takes_unsynced) send_answer(owed.asker, owed.nonce);
+      if (is_durable || owed.takes_unsynced) send_answer(owed);
     }
   }
   owed_answers_.clear();
 }
 
-void Raft::send_answer(PeerId to, uint64_t nonce) {
-  pb::RaftMessage::Answer& answer = *state_.send(to).mutable_answer();
-  answer.set_nonce(nonce);
+void Raft::send_answer(const OwedAnswer& owed) {
+  pb::RaftMessage::Answer& answer = *state_.send(owed.asker, owed.via).mutable_answer();
+  answer.set_nonce(owed.nonce);
   // Not just the synced part: a leader may have committed entries that its own disk lacks.
   *answer.mutable_last() = to_proto(state_.log.last());
   *answer.mutable_membership() = to_proto(membership());
@@ -295,7 +315,10 @@ void Raft::on_copy_request(PeerId from, const pb::RaftMessage::CopyRequest& requ
   log.close_last();
   const std::optional<LogPosition> previous = log.last_possible_match(from_proto(request.from()));
   if (!previous) {
-    if (membership().contains(from)) state_.request_snapshot(from);
+    // While there is a leader, this would only displace the snapshot that it has begun to send.
+    const auto* follower = std::get_if<Follower>(&role_);
+    const bool has_leader = follower != nullptr && follower->hears_leader();
+    if (membership().contains(from) && !has_leader) state_.request_snapshot(from);
     return;
   }
   pb::RaftMessage::Copy& copy = *state_.send(from).mutable_copy();

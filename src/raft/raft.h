@@ -93,10 +93,10 @@ class Raft {
 
   // Each is refused unless `membership_is_settled`, and during a transfer.
   bool add_learner(PeerId peer);
-  // Refused unless the learner is up to date, or was demoted and would not enlarge the quorum.
+  // Refused unless the learner keeps up, or was demoted and would not enlarge the quorum.
   bool promote(PeerId learner, Instant now);
   // Gives a voter's vote to a learner of the same failure domain (raft/membership.h). Refused
-  // unless the learner is up to date, and there are at least three voters. The leader does the
+  // unless the learner keeps up, and there are at least three voters. The leader does the
   // rest.
   bool replace(PeerId voter, PeerId learner, Instant now);
   // Refused if no live quorum would be left, or only one voter. A leader that removes itself steps
@@ -191,6 +191,8 @@ class Raft {
     PeerId asker;
     uint64_t nonce;
     bool takes_unsynced;
+    // The member that passed the question on, if any.
+    PeerId via;
     auto operator<=>(const OwedAnswer&) const = default;
   };
 
@@ -208,16 +210,18 @@ class Raft {
   void finish_recovery(Follower follower);
   void recover_if_superseded();
 
+  void receive_by_way_of(PeerId via, PeerId from, const pb::RaftMessage& message);
+  void on_relayed(PeerId from, const pb::RaftMessage::Relayed& relayed);
   // Notes the generations that a message tells of. Returns whether to act on the rest of it.
-  bool admit(PeerId from, const pb::RaftMessage& message);
+  bool admit(PeerId via, PeerId from, const pb::RaftMessage& message);
   void on_append(PeerId from, Term term, const pb::RaftMessage::Append& append);
   void on_vote_request(PeerId from, Term term, const pb::RaftMessage::VoteRequest& request);
   bool knows_of_removal(PeerId candidate, const pb::RaftMessage::VoteRequest& request) const;
   void on_vote_reply(PeerId from, Term term, const pb::RaftMessage::VoteReply& reply);
-  void on_question(PeerId from, const pb::RaftMessage::Question& question);
-  void owe_answer(PeerId to, const pb::RaftMessage::Question& question);
+  void on_question(PeerId via, PeerId from, const pb::RaftMessage::Question& question);
+  void owe_answer(PeerId via, PeerId to, const pb::RaftMessage::Question& question);
   void send_owed_answers();
-  void send_answer(PeerId to, uint64_t nonce);
+  void send_answer(const OwedAnswer& owed);
   void on_copy_request(PeerId from, const pb::RaftMessage::CopyRequest& request);
   void on_copy(const pb::RaftMessage::Copy& copy);
   void send_vote(PeerId to, uint64_t nonce, bool granted);

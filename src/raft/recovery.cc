@@ -40,6 +40,7 @@ void Recovery::poll(bool hears_leader) {
     repeat_at_ = state_.next_heartbeat();
     if (survey_concluded_) begin_survey();
     survey_.repeat();
+    ask_round_cut_links();
   }
   // The questions carry the claim, which must reach all who answer.
   if (!survey_concluded_ && state_.may_tell_claims()) survey_.ask(hint_.members);
@@ -59,6 +60,12 @@ void Recovery::stand_by() {
   repeat_at_ = state_.next_heartbeat();
   survey_.repeat();
   survey_.ask(hint_.members);
+  ask_round_cut_links();
+}
+
+void Recovery::ask_round_cut_links() {
+  if (state_.now < survey_began_ + state_.settings.lease || !state_.may_tell_claims()) return;
+  survey_.ask_indirectly(survey_.missing(referrals()));
 }
 
 bool Recovery::must_start_over() const {

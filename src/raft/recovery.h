@@ -39,7 +39,9 @@
 //
 // So a dead voter would block the recovery of all the others. To prevent that, the leader *demotes*
 // a silent voter to a learner, and promotes it again when it is back (leader.h). Demotion never
-// leaves fewer than two voters, and in a group of two, every commit is on both disks.
+// leaves fewer than two voters, and in a group of two, every commit is on both disks. But if
+// both voters restart together they ask the demoted member too, which a rescue may have revived.
+// A question that goes unanswered is also sent by way of the other members.
 //
 // ---- Empty disks ----
 //
@@ -137,6 +139,7 @@ class Recovery {
   bool later_process_is_harmless() const;
   bool has_caught_up() const;
   void stand_by();
+  void ask_round_cut_links();
   void begin_survey();
   void conclude_survey();
   void choose_source();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probes.h"
+#include "base/serialize.h"
 
 namespace roamtree::raft {
 namespace {
@@ -119,9 +120,10 @@ Instant State::next_heartbeat() const {
   return now - now.time_since_epoch() % settings.heartbeat + settings.heartbeat;
 }
 
-pb::RaftMessage& State::send(PeerId to) {
+pb::RaftMessage& State::send(PeerId to, PeerId via) {
   Outgoing& outgoing = effects_.messages.emplace_back();
   outgoing.to = to;
+  outgoing.via = via;
   outgoing.message.set_term(raw(term()));
   outgoing.message.set_generation(raw(generation_));
   return outgoing.message;
@@ -148,7 +150,7 @@ void State::snapshot_ended(PeerId peer) {
 // leader, and not at the next election, when the others may be waiting for it.
 void State::attach_generations() {
   const bool voters_change = log.membership().in_transit() != kNobody;
-  for (auto& [to, message] : effects_.messages) {
+  for (auto& [to, message, via] : effects_.messages) {
     if (!voters_change && (message.has_append() || message.has_append_reply())) {
       if (tell_at_.size() > kMaxMembers) tell_at_.clear();
       Instant& tell_at = tell_at_[to];
@@ -160,9 +162,21 @@ void State::attach_generations() {
   }
 }
 
+void State::wrap_for_relay(Outgoing& outgoing) const {
+  std::string inner = serialize(outgoing.message);
+  pb::RaftMessage::Relayed& relayed = *outgoing.message.mutable_relayed();
+  relayed.set_from(raw(self));
+  relayed.set_to(raw(outgoing.to));
+  relayed.set_message(std::move(inner));
+  outgoing.to = std::exchange(outgoing.via, kNobody);
+}
+
 Effects State::take_effects() {
   if (!generation_is_durable()) effects_.messages.clear();
   attach_generations();
+  for (Outgoing& outgoing : effects_.messages) {
+    if (outgoing.via != kNobody) wrap_for_relay(outgoing);
+  }
   const bool hard_state_changed = hard_state_write_ > last_write_;
   if (hard_state_changed || log.has_unwritten()) {
     last_write_ = next_write();

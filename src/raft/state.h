@@ -73,8 +73,9 @@ class State {
   // and one packet for each peer.
   Instant next_heartbeat() const;
 
-  // A message of the current term, to be filled in before the next is begun.
-  pb::RaftMessage& send(PeerId to);
+  // A message of the current term, to be filled in before the next is begun. It goes by way of
+  // `via`, if that is somebody.
+  pb::RaftMessage& send(PeerId to, PeerId via = kNobody);
   // Asks the caller to send the peer a snapshot, unless one is on its way or has only just ended.
   void request_snapshot(PeerId peer);
   void snapshot_ended(PeerId peer);
@@ -93,6 +94,7 @@ class State {
   void save_generations();
   void save_claims();
   void attach_generations();
+  void wrap_for_relay(Outgoing& outgoing) const;
 
   HardState hard_state_;
   Generation generation_;

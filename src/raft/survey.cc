@@ -32,15 +32,28 @@ void Survey::ask(const std::vector<PeerId>& hinted) {
   const Membership membership = best().membership;
   std::vector<PeerId> peers = voters_and(membership.in_transit(), membership);
   add_all(referrals_of(peers), peers);
+  add_all(membership.demoted, peers);
   add_all(hinted, peers);
   for (PeerId peer : peers) {
     if (peer == state_->self || std::ranges::count(asked_, peer) > 0) continue;
     asked_.push_back(peer);
-    pb::RaftMessage::Question& question = *state_->send(peer).mutable_question();
-    question.set_nonce(nonce_);
-    question.set_incarnation(state_->incarnation);
-    question.set_takes_unsynced(true);
+    send_question(peer, kNobody);
   }
+}
+
+void Survey::ask_indirectly(const std::vector<PeerId>& silent) {
+  for (const PeerId peer : silent) {
+    for (const auto& [via, answer] : answers_) {
+      if (via != peer && peer != state_->self) send_question(peer, via);
+    }
+  }
+}
+
+void Survey::send_question(PeerId to, PeerId via) {
+  pb::RaftMessage::Question& question = *state_->send(to, via).mutable_question();
+  question.set_nonce(nonce_);
+  question.set_incarnation(state_->incarnation);
+  question.set_takes_unsynced(true);
 }
 
 void Survey::receive(PeerId from, const pb::RaftMessage& envelope) {
@@ -173,6 +186,12 @@ std::vector<PeerId> Survey::missing(const std::vector<PeerId>& referrals) const 
   std::vector<PeerId> silent;
   if (std::ranges::count(deciding, state_->self) > 0) {
     silent = silent_among(deciding);
+    const auto has_recovered = [&](PeerId peer) {
+      return answers_.contains(peer) && !answers_.at(peer).recovering;
+    };
+    if (silent.empty() && std::ranges::none_of(deciding, has_recovered)) {
+      silent = silent_among(membership.demoted);
+    }
   } else {
     // A removal may yet be undone, so it takes a majority both with and without the leaver.
     silent = short_of_majority(membership.voters);

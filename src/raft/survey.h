@@ -4,6 +4,8 @@
 // The best log among the answers and the replica's own names the members that matter:
 //  - A voter, or a member in transit, needs every other such member. Any one of them may hold the
 //    only other copy of an entry, or be a candidate counting on a forgotten vote.
+//    If all of them have restarted, it needs the demoted members too: the voters may have been
+//    given up for lost, and the group rescued from one of those.
 //  - Anybody else needs a majority, which is enough to be sure that it was never promoted. So a
 //    learner can replace a voter that is gone for good.
 // Their answers are enough only if the best log is sure to hold every committed entry.
@@ -41,6 +43,9 @@ class Survey {
   // Sends the question to the servers that have not been asked yet. `hinted` are always asked, but
   // need not answer.
   void ask(const std::vector<PeerId>& hinted);
+  // Asks these by way of each member that has answered, in case the direct link is cut. It is a
+  // member's answer that makes recovery safe, whichever way that comes.
+  void ask_indirectly(const std::vector<PeerId>& silent);
   // Lets `ask` ask everybody again, also those who answered: they may know of a newer membership.
   void repeat() { asked_.clear(); }
   void receive(PeerId from, const pb::RaftMessage& envelope);
@@ -61,6 +66,7 @@ class Survey {
   bool all_agree_to_found(const std::vector<PeerId>& founders) const;
 
  private:
+  void send_question(PeerId to, PeerId via);
   Answer own_answer() const;
   LogPosition forgotten_by(const Answer& answer) const;
   bool has_answered(PeerId peer) const;

@@ -1,5 +1,6 @@
 // A machine is replaced at its address, and the old one, its twin, is still running or starts
 // again.
+#include "base/known_issue.h"
 #include "raft/testing/story.h"
 
 namespace roamtree::raft::testing {
@@ -303,7 +304,7 @@ TEST_F(Twin, IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart) {
   group.heal();
   group.restart_with(A, group[A].disk);
   ASSERT_TRUE(group.run_until([&] { return raft(B).is_superseded(); }));
-  EXPECT_FALSE(group.await_leader(10s));
+  EXPECT_KNOWN_ISSUE("H4", group.await_leader(10s));
   group.restart_with(B, group[B].disk);
   expect_write_survives(B);
 }

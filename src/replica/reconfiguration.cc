@@ -39,7 +39,7 @@ bool succeed(PeerId predecessor, PeerId learner, const Goal& goal, raft::Raft& r
   }
   // Unless the two can share a vote, the other voters must for a moment commit by themselves.
   const size_t needed = goal.may_share_votes ? 1 : raft::kFewestVoters;
-  if (!successor->up_to_date || others.size() < needed) return false;
+  if (!successor->keeps_up || others.size() < needed) return false;
   if (membership.voters.size() <= raft::kFewestVoters) return false;
   if (predecessor == raft.leader()) {
     std::ranges::stable_partition(others, [&](PeerId peer) { return contains(goal.voters, peer); });

@@ -1,5 +1,4 @@
 // What a rescue leaves behind: the servers that it gave up, and another rescue that is under way.
-#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -35,7 +34,7 @@ TEST_F(LostVoters, AreNotBelievedByAClientThatHasSeenTheRescue) {
   cluster.wait(3s);
   const bool is_read_as_free = alice.get("seat").outcome == Outcome::kNo;
   const bool is_sold_twice = alice.insert("seat", "again").ok();
-  EXPECT_KNOWN_ISSUE("L13", !is_read_as_free && !is_sold_twice);
+  EXPECT_TRUE(!is_read_as_free && !is_sold_twice);
 }
 
 TEST_F(LostVoters, DoNotServeIfTheyBootOutOfTheSurvivorsReach) {
@@ -45,7 +44,7 @@ TEST_F(LostVoters, DoNotServeIfTheyBootOutOfTheSurvivorsReach) {
   c.start();
   cluster.wait(5s);
   const bool is_sold_twice = bob.insert("seat", "bob").ok();
-  EXPECT_KNOWN_ISSUE("L13", !is_sold_twice);
+  EXPECT_TRUE(!is_sold_twice);
 }
 
 // The second rescue begins while the first surveys the servers. Once the cluster is healthy again,

@@ -46,7 +46,7 @@ TEST(EndlessWait, NotForOneCutLinkAfterAPowerCut) {
   for (SimulatedServer& server : cluster.servers()) server.cut_power();
   cluster.cut_between(cluster.servers()[1].host(), cluster.servers()[2].host());
   for (SimulatedServer& server : cluster.servers()) server.start();
-  EXPECT_KNOWN_ISSUE("H11", comes_to_take_a_write("seat", alice, cluster));
+  EXPECT_TRUE(comes_to_take_a_write("seat", alice, cluster));
 }
 
 TEST(EndlessWait, NotForAReplicaThatRestartedBehindACutLink) {
@@ -61,7 +61,7 @@ TEST(EndlessWait, NotForAReplicaThatRestartedBehindACutLink) {
   cluster.wait(kLongEnough);
   ASSERT_TRUE(comes_to_take_a_write("seat", alice, cluster));
   followers[1]->cut_power();
-  EXPECT_KNOWN_ISSUE("H11", comes_to_take_a_write("seat", alice, cluster));
+  EXPECT_TRUE(comes_to_take_a_write("seat", alice, cluster));
 }
 
 enum class Victim { kFollower, kLeader };

@@ -15,6 +15,11 @@ constexpr int kLooksBeforeActing = 3;
 // A group that makes a lost server a voter again any later than this gets no help for it.
 constexpr Duration kLatestPromotion = 5s;
 
+bool has_recovered(const replica::Host& host) {
+  return host.has_started() && !host.replicas().empty() &&
+         std::ranges::all_of(host.replicas(), &replica::Replica::is_healthy);
+}
+
 }  // namespace
 
 SimulatedOperator::SimulatedOperator(Cluster& cluster)
@@ -79,6 +84,8 @@ void SimulatedOperator::look_for_hopeless_waits() {
   }
   for (SimulatedServer& server : cluster_.servers()) {
     restart_if_status_says_so(server);
+    if (server.running() && has_recovered(server.process().replicas()))
+      may_be_old_.erase(server.id());
     int& looks = waits_[server.id()];
     looks = waits_for_lost_member(server) ? looks + 1 : 0;
     if (looks < kLooksBeforeActing) continue;
@@ -164,14 +171,30 @@ void SimulatedOperator::reuse_address_of(SimulatedServer& lost) {
   restart(lost);
 }
 
+bool SimulatedOperator::has_recovered_voter(const pb::Directory::Group& group) {
+  replica::Status best;
+  std::vector<PeerId> recovered;
+  for (SimulatedServer& server : cluster_.servers()) {
+    const std::optional<replica::Status> status = server.status_of(GroupId{group.id()});
+    if (!status) continue;
+    if (status->last > best.last) best = *status;
+    if (status->role != raft::Role::kRecovering) recovered.push_back(server.id());
+  }
+  return std::ranges::any_of(recovered, [&](PeerId id) { return best.membership.is_voter(id); });
+}
+
 // Other waits must end unaided: of an empty replica, which has nothing to vouch for, of a group
-// that was never founded, and for a server that the group has demoted or the directory taken out.
+// that was never founded, and for a server that the directory has taken out. So must a wait for one
+// that the group has demoted, unless all the voters have restarted.
 bool SimulatedOperator::waits_for_lost_member(SimulatedServer& server) {
   if (gone_.empty()) return false;
   for (const pb::Directory::Group& group : cluster_.directory().groups()) {
     if (!group.founded()) continue;
     for (const PeerId awaited : server.waiting_for(GroupId{group.id()})) {
-      if (demoted_.contains({GroupId{group.id()}, awaited})) continue;
+      if (demoted_.contains({GroupId{group.id()}, awaited}) &&
+          (may_be_old_.contains(server.id()) || has_recovered_voter(group))) {
+        continue;
+      }
       if (gone_.contains(awaited) && names(group, awaited)) return true;
     }
   }

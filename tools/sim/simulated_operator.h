@@ -2,7 +2,8 @@
 //
 // That is: to start servers, to supply a machine when too few would be left, and to see a drain
 // through. If a server is gone for good, two waits may also need the operator:
-//  - Another restarted before the group had demoted the lost one. It is given --trust-disk.
+//  - Another restarted before the group had demoted the lost one, or both that were left restarted
+//    together. It is given --trust-disk.
 //  - The lost one was one of only two voters. An empty server is started at its address.
 // A server that stays superseded is restarted only as docs/operations.md says: when a process has
 // run at its address on another disk, that process is gone, and `status` advises the restart.
@@ -27,7 +28,10 @@ class SimulatedOperator {
   // The server is down and will never return.
   void write_off(SimulatedServer& server);
   // The server's disk is about to be replaced, damaged or set back, or to get a twin.
-  void note_change_of_disk(const SimulatedServer& server) { had_another_disk_.insert(server.id()); }
+  void note_change_of_disk(const SimulatedServer& server) {
+    had_another_disk_.insert(server.id());
+    may_be_old_.insert(server.id());
+  }
 
   bool is_gone(const SimulatedServer& server) const { return gone_.contains(server.id()); }
   // Null if no drain is under way.
@@ -44,6 +48,7 @@ class SimulatedOperator {
   void restart_if_status_says_so(SimulatedServer& server);
   void review(const pb::Directory::Group& group);
   void reuse_address_of(SimulatedServer& lost);
+  bool has_recovered_voter(const pb::Directory::Group& group);
   bool waits_for_lost_member(SimulatedServer& server);
 
   Cluster& cluster_;
@@ -51,6 +56,8 @@ class SimulatedOperator {
   // Asks for the status, which `admin_` cannot do without giving up a drain.
   std::optional<SimulatedAdmin> inquirer_;
   std::set<PeerId> had_another_disk_;
+  // Those of them that have not caught up since.
+  std::set<PeerId> may_be_old_;
   // When each server went for good.
   std::map<PeerId, Instant> gone_;
   SimulatedServer* draining_ = nullptr;

@@ -55,6 +55,7 @@ TEST(SimulatedOperator, VouchesForNobodyWhoWaitsOnlyUntilALiveMemberIsBack) {
   // By its old disk the lost server still votes, and only the other member knows better.
   down.kill();
   restored.cut_power();
+  simulated_operator.note_change_of_disk(restored);
   restored.drive = backup;
   restored.start();
   cluster.wait(10s);

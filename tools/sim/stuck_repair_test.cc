@@ -1,5 +1,4 @@
 // Repairs and drains that must end, or be refused. The timers are production's.
-#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -31,7 +30,7 @@ bool repairs_beside_two_hung_newcomers(uint64_t seed) {
 
 TEST(StuckRepair, NotBehindTwoNewServersWithHungDisks) {
   const std::vector<uint64_t> seeds = {1, 2, 3, 4, 5, 6};
-  EXPECT_KNOWN_ISSUE("H13", std::ranges::all_of(seeds, repairs_beside_two_hung_newcomers));
+  EXPECT_TRUE(std::ranges::all_of(seeds, repairs_beside_two_hung_newcomers));
 }
 
 TEST(StuckRepair, NotBehindANewcomerThatIsAlwaysALittleBehind) {
@@ -51,7 +50,7 @@ TEST(StuckRepair, NotBehindANewcomerThatIsAlwaysALittleBehind) {
     alice.begin({.kind = check::Kind::kPut, .key = "seat", .value = std::to_string(write)});
     cluster.wait(20ms);
   }
-  EXPECT_KNOWN_ISSUE("H13", !is_in_a_group(dead, cluster));
+  EXPECT_TRUE(!is_in_a_group(dead, cluster));
 }
 
 TEST(StuckDrain, IsRefusedIfOnlyTwoLiveMachinesWouldBeLeft) {
@@ -70,7 +69,7 @@ TEST(StuckDrain, IsRefusedIfOnlyTwoLiveMachinesWouldBeLeft) {
   cluster.wait(10s);
   const bool is_accepted =
       std::ranges::any_of(cluster.directory().servers(), &pb::Directory::Server::draining);
-  EXPECT_KNOWN_ISSUE("H19", !is_accepted);
+  EXPECT_TRUE(!is_accepted);
 }
 
 }  // namespace
