@@ -225,6 +225,19 @@ bool wipe_machine(Nemesis& nemesis) {
   return true;
 }
 
+// It was then a lone voter's, or one that the rescue had given up.
+bool roll_back_to_rescue(Nemesis& nemesis) {
+  SimulatedServer* server = nemesis.claim_casualty();
+  if (server == nullptr) return false;
+  nemesis.crash(*server);
+  server->drive = nemesis.drives_after_rescue[server->id()];
+  server->drive.cut_power(nemesis.random);
+  nemesis.isolate_for(nemesis.draw_length(),
+                      {&server->host(), &nemesis.random.pick(nemesis.cluster.clients()).host()});
+  nemesis.simulated_operator.restart(*server);
+  return true;
+}
+
 // In a way that the server notices, which is not so of an old disk.
 void ruin_disk(Nemesis& nemesis, SimulatedServer& server) {
   spdlog::info("{}'s disk is ruined", server.address());
@@ -259,7 +272,9 @@ bool ruin_two_disks(Nemesis& nemesis) {
 }  // namespace
 
 Faults special_faults() {
-  return {{"machine loses its disks", wipe_machine}, {"two disks ruined", ruin_two_disks}};
+  return {{"machine loses its disks", wipe_machine},
+          {"disk rolled back to the rescue", roll_back_to_rescue},
+          {"two disks ruined", ruin_two_disks}};
 }
 
 Faults disk_faults() {

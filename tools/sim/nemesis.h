@@ -69,6 +69,8 @@ class Nemesis {
   int strandings = 0;
   // The casualty's server may look well, and not have read its damage yet.
   bool damage_is_hidden = false;
+  // Each server's drive as it was just after a rescue, if there has been one.
+  std::map<PeerId, store::Drive> drives_after_rescue;
   // The one server besides the first whose wall clock may go wild on its own.
   SimulatedServer* second_wild_clock = nullptr;
 

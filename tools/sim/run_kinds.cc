@@ -46,6 +46,7 @@ void leave_one_fault(FaultModel& model) {
 std::map<std::string, RunKind> run_kinds() {
   std::map<std::string, RunKind> kinds = {{"passing-faults", {}},
                                           {"shared-machines", {RunKind::kSharedMachines}},
+                                          {"after-a-rescue", {RunKind::kAfterARescue}},
                                           {"two-bad-disks", {RunKind::kTwoBadDisks}}};
   for (const auto& [name, fault] : lasting_faults()) {
     kinds["lasting-" + name] = {RunKind::kLastingFault, fault};
@@ -61,6 +62,11 @@ FaultModel draw_model(uint64_t seed, const RunKind& kind) {
   }
   if (kind.family == RunKind::kSharedMachines) share_machines(model);
   if (kind.family == RunKind::kTwoBadDisks) spare_the_disks(model);
+  if (kind.family == RunKind::kAfterARescue) {
+    // A quarter of all faults, or more.
+    model.faults.insert(model.faults.end(), model.faults.size() / 3 + 1,
+                        "disk rolled back to the rescue");
+  }
   return with_small_bounds(std::move(model));
 }
 

@@ -18,6 +18,9 @@ struct RunKind {
     // Two servers lose their disks together. Each group must then refuse or be right, until a
     // rescue.
     kTwoBadDisks,
+    // Two servers are lost and a rescue is made before the faults, which may bring back a disk of
+    // that time.
+    kAfterARescue,
     // One fault stays, and no operator acts. Every key must be served again.
     kLastingFault,
   };

@@ -100,8 +100,13 @@ class Simulation {
               &S::check_promises, &S::rescue_if_needed, &S::recover,        &S::write_everything,
               &S::verify};
     }
-    return {&S::found_cluster,  &S::suffer,        &S::recover,          &S::read_everything,
-            &S::check_promises, &S::outlast_holds, &S::write_everything, &S::verify};
+    std::vector<Stage> usual = {&S::found_cluster,    &S::suffer,         &S::recover,
+                                &S::read_everything,  &S::check_promises, &S::outlast_holds,
+                                &S::write_everything, &S::verify};
+    if (kind_.family == RunKind::kAfterARescue) {
+      usual.insert(usual.begin() + 1, {&S::lose_two_servers, &S::recover});
+    }
+    return usual;
   }
 
   std::string found_cluster() {
@@ -179,10 +184,35 @@ class Simulation {
     return "";
   }
 
-  std::string rescue_if_needed() {
-    if (recover().empty()) return "";
+  // Nothing has been written yet, so the rescue has nothing to lose.
+  std::string lose_two_servers() {
+    // The founding faults end, and every server hears that the groups are founded.
+    cluster_.wait(model_.longest_fault + 2 * model_.cluster.server.control_plane.gossip_period);
+    if (std::string failure = recover(); !failure.empty()) return failure;
+    Random& random = cluster_.world().random;
+    std::vector<PeerId> lost = balance::members_of(
+        cluster_.listing_of(GroupId{random.pick(cluster_.directory().groups()).id()}));
+    lost.erase(lost.begin() + static_cast<ptrdiff_t>(random.below(lost.size())));
+    std::vector<std::string> addresses;
+    for (const PeerId id : lost) {
+      cluster_.server(id).cut_power();
+      addresses.push_back(cluster_.server(id).address());
+    }
+    cluster_.wait(2 * model_.raft().election_max);
+    std::string failure = rescue(std::move(addresses));
+    for (SimulatedServer& server : cluster_.servers()) {
+      nemesis_.drives_after_rescue[server.id()] = server.drive;
+      if (!server.running()) server.drive = {};
+      simulated_operator_.restart(server);
+    }
+    return failure;
+  }
+
+  std::string rescue_if_needed() { return recover().empty() ? "" : rescue({}); }
+
+  std::string rescue(std::vector<std::string> lost) {
     rescues_++;
-    const admin::AdminResult result = cluster_.rescue({{}, /*accept_data_loss=*/true});
+    const admin::AdminResult result = cluster_.rescue({std::move(lost), /*accept_data_loss=*/true});
     if (result.outcome == Outcome::kDone) return "";
     return fmt::format("The rescue failed: {}\n{}", result.message, cluster_.status().to_text());
   }
