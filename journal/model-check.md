@@ -2,7 +2,7 @@
 
 **Decision.** `tools/model` is a hand-written model of elections, replication, recovery, changes of membership, demotion, the fence against twins, failure domains and a rescue.
 A depth-first search tries every schedule within a budget of faults, on three or four servers, as part of the test suite.
-Twenty-three rules can each be broken on purpose, and a test shows that the model is safe with the rule and fails without it.
+Twenty-four rules can each be broken on purpose, and a test shows that the model is safe with the rule and fails without it.
 It found two ways to lose a committed write with one old disk, both older than the model, and both now closed.
 It checks the rules and not the program, and only within the scopes below.
 
@@ -103,6 +103,7 @@ With the earlier rules it finds each known loss, and a test of `EachRule` keeps 
 | `PromoteBesideNeighbour`, `…ToFourVoters`, `PromoteBesideDemotedNeighbour` | L1 | A committed entry on one machine; four voters that one machine would stop |
 | `CountEmptyDisks` | L2 | Two empty replicas recover from the third, which lacks a write |
 | `TrustLoneVoter` | L4 | An old disk of the lone voter recovers without a message |
+| `RestartWithoutTheDemoted` | L13 | The two voters that a rescue gave up recover from each other |
 | `IgnoreClaims` | L8 | The disk of a replaced machine vouches for an empty one |
 
 It also broke the first draft of the new rules three times, before they were merged:
@@ -112,7 +113,7 @@ It also broke the first draft of the new rules three times, before they were mer
   The same loss remains possible until that member has heard from the leader again: the only witness is then the other lost disk, and the model leaves that moment out.
 - **A leaver as the keeper of a fence** (`LetALeaverKeepTheFence`). An answer from a hung disk counts if another member has the fence on its disk. That must be a voter: the hung one may restart when it no longer has to ask a leaver. The program had this right, and only its description was wrong.
 
-One more known limit is a test that must find it: after a rescue from a demoted member, the two that were given up can elect a leader if they return (L13).
+One more known limit is a test that must find it: after a rescue from a member whose removal the lost servers had already logged, those can elect a leader if they return. It is what is left of L13.
 
 | Safe with the new rules | States | In the test suite |
 |---|---|---|
@@ -124,10 +125,12 @@ One more known limit is a test that must find it: after a rescue from a demoted 
 | A hung disk, a twin, a restart; with three voters, and with two and an election | 84,728; 789,657 | Yes |
 | A follower is swapped, with a write, and its machine loses both disks | 29,912,423 | No |
 | A swap, an election, a lost disk | 7,812,386 | No |
+| A rescue while a demoted member is promoted or replaced | 3,051,896 | No |
+| A hung disk, a twin, a restart, a change and an election | 33,142,268 | No |
 | Two evident losses while a fourth server joins | 10,394,151 | No |
 | Two evident losses: a write, a change and an election | 34,552,828 | No |
 
-Those counts are from a version in which a leader with a lease let a survey end beside two bad disks. That exception was then dropped, here and in the program, which only makes replicas wait longer.
+Most of those counts are from a version in which a leader with a lease let a survey end beside two bad disks. That exception was then dropped, here and in the program, which only makes replicas wait longer.
 
 ```
 build/tools/model/model_test --gtest_also_run_disabled_tests     # prints each counterexample too

@@ -454,6 +454,8 @@ class Steps {
   // What the replica lacks is given up. The other servers may start again, with their disks.
   void rescue() {
     if (now_.budget.rescues == 0 || me_.log.size() == 0) return;
+    const Membership last = now_.committed.membership();
+    if (((last.voters | last.in_transit() | last.demoted) & self_) == 0) return;
     State next = now_;
     next.budget.rescues--;
     for (int server = 0; server < kMaxServers; server++) {

@@ -49,6 +49,7 @@ enum class Flaw {
   kClaimsOnlyInAnswers,
   kTrustLoneVoter,
   kTrustLoneVoterWithJoiner,
+  kRestartWithoutTheDemoted,
   kUseAnyUnsyncedAnswer,
   kLetALeaverKeepTheFence,
 };

@@ -94,11 +94,15 @@ TEST(Rescue, OfAnyMemberAtAnyTime) {
   expect_safe({.budget = {.writes = 1, .lost_disks = 1, .rescues = 1}});
 }
 
-// The two that were given up need not ask the survivor.
-TEST(Rescue, IsKnownToFailIfTheSurvivorWasDemotedAndTheOthersReturn) {
-  const Scope scope{
-      .voters = A | B, .demoted = C, .budget = {.rescues = 1}, .opening = "C is rescued"};
-  EXPECT_THAT(search(scope).counterexample, HasSubstr("could be elected"));
+// The servers that were given up no longer know of the survivor, so they do not ask it.
+TEST(Rescue, IsKnownToFailFromAMemberThatTheLostOnesHadRemoved) {
+  const Scope scope{.budget = {.changes = 1, .rescues = 1}, .opening = "A begins to remove C"};
+  EXPECT_THAT(search(scope).counterexample, HasSubstr("C is rescued"));
+}
+
+TEST(DISABLED_Larger, ARescueWhileADemotedMemberIsPromotedOrReplaced) {
+  expect_safe(
+      {.voters = A | B, .demoted = C, .learners = D, .budget = {.changes = 1, .rescues = 1}});
 }
 
 TEST(DISABLED_Larger, AWriteAChangeAnElectionAndTwoRecoveriesAtOnce) {
@@ -236,6 +240,9 @@ constexpr Rule kRules[] = {
       .opening = "B restarts (\nB is answered by A\nB is answered by A\nA sends its log to B"}},
     {"TrustLoneVoter", Flaw::kTrustLoneVoter, kALoneVoter},
     {"TrustLoneVoterWithJoiner", Flaw::kTrustLoneVoterWithJoiner, kALoneVoter},
+    {"RestartWithoutTheDemoted",
+     Flaw::kRestartWithoutTheDemoted,
+     {.voters = A | B, .demoted = C, .budget = {.rescues = 1}}},
     {"LetALeaverKeepTheFence",
      Flaw::kLetALeaverKeepTheFence,
      {.budget = {.changes = 1, .restarts = 1, .lost_disks = 1, .twins = 1},

@@ -65,6 +65,12 @@ bool has_heard_enough(const State& state, const Process& process, Servers self, 
   if (flaw != Flaw::kIgnoreReferrals && without(referred, heard | survey.excused) != 0)
     return false;
 
+  // The program cannot tell that there has been a rescue. Before one, this only makes it wait.
+  const bool all_restarted = without(deciding, survey.recovering | self) == 0;
+  if (state.was_rescued && (deciding & self) != 0 && all_restarted &&
+      without(best.demoted, heard) != 0 && flaw != Flaw::kRestartWithoutTheDemoted) {
+    return false;
+  }
   if (!fence_is_durable(survey, best, flaw)) return false;
   if (may_lack_commits(process, self, best, flaw)) return false;
   if (count(state.has_lost_disk) > 1 && (state.has_lost_disk & self) != 0) {

@@ -116,7 +116,7 @@ struct Survey {
   // Need not answer even if they are referred to.
   Servers excused = 0;
   bool heard_twin = false;
-  // Those who said that they were recovering, once there may be a lone voter.
+  // Those who said that they were recovering, once there has been a rescue.
   Servers recovering = 0;
   // Those whose disks may not have the asker's generation.
   Servers unsynced = 0;
