@@ -27,6 +27,7 @@ struct RunKind {
 
   Family family = kPassingFaults;
   LastingFault lasting_fault = nullptr;
+  bool with_ship_policy = true;
 };
 
 // By the names that `--kind` takes.
