@@ -36,3 +36,15 @@ No format changed. With an older server the answers are right too, but one copy 
 connected, so entropy that is drawn only at the start does not pass them.
 
 In the original story, none of the twenty pairs now gets a wrong value.
+
+## Attempt to break it
+
+Read: how calls, fetches, sessions and request IDs are named, and the server's choice of link. Two gaps were found, and closed.
+
+- A call that had begun but had no name yet, as while it waits for the directory, counted as having a salt of zero and took a reply to any attempt. So it mistook a copy's reply once in 2¹⁹, not 2³⁵.
+  It now takes none. `PendingCalls.NoReplyIsForACallThatHasYetToBeNamed` failed without that.
+- `RequestId::generate` drew from the kernel alone, so two copies whose kernels repeat themselves made the same ID in the same millisecond. It now mixes in the clock's last digits, as the engine does.
+  `RequestId.DiffersBetweenClonedMachinesWhoseKernelsDrawAlike` failed without that.
+
+The reworded guarantee was compared with the old one. Its chance of one in 2²⁰ is not new: the old code skipped a random stretch of the same length, but only after a second had passed, and the old text did not give the odds.
+So no case became weaker. Identical writes of two copies in one millisecond can still merge at those odds, unless they have request IDs. All these odds assume that the copies' kernels draw differently. If they do not, only the clocks' last digits tell the copies apart.

@@ -102,6 +102,7 @@ struct PendingCall {
     salt = drawn >> (64 - kSaltBits);
     attempt = kAttemptMask + (drawn & kAttemptMask);
   }
+  bool is_named() const { return attempt != 0; }
   uint64_t name() const { return salt << kSerialBits | (serial & kSerialMask); }
   uint64_t on_wire() const { return name() << kAttemptBits | (attempt & kAttemptMask); }
   uint64_t attempt_of(uint64_t on_wire) const {
@@ -128,7 +129,7 @@ class PendingCalls {
   PendingCall* find_on_wire(uint64_t on_wire) {
     const uint64_t name = on_wire >> PendingCall::kAttemptBits;
     PendingCall* pending = slot_of(name).get();
-    return pending != nullptr && pending->name() == name ? pending : nullptr;
+    return pending != nullptr && pending->is_named() && pending->name() == name ? pending : nullptr;
   }
   // For a number that `find_on_wire` does not find: whether it is surely not that of a call which
   // has ended here.

@@ -24,6 +24,19 @@ TEST(PendingCalls, ACallThatLingersIsFoundAndTheEndedOnesAreNot) {
   for (const uint64_t serial : ended) EXPECT_EQ(pending_calls.find(serial), nullptr);
 }
 
+// A copy of this process may have drawn a salt of zero for its call of the same serial number.
+TEST(PendingCalls, NoReplyIsForACallThatHasYetToBeNamed) {
+  PendingCalls pending_calls(100ms);
+  PendingCall& pending = pending_calls.add(nullptr);
+  PendingCall copy;
+  copy.serial = pending.serial;
+  copy.name_by(7);
+  EXPECT_EQ(pending_calls.find_on_wire(copy.on_wire()), nullptr);
+  EXPECT_TRUE(pending_calls.is_foreign(copy.on_wire()));
+  pending.name_by(7);
+  EXPECT_EQ(pending_calls.find_on_wire(copy.on_wire()), &pending);
+}
+
 TEST(PendingCalls, ATimerBeyondTheHorizonIsNotMissed) {
   PendingCalls pending_calls(100ms);
   PendingCall& pending = pending_calls.add(nullptr);

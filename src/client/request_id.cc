@@ -51,7 +51,14 @@ WallTime client::created_at(const RequestId& id) { return from_unix_ms(uuid_time
 RequestId RequestId::generate() {
   RequestId id;
   RT_CHECK(getentropy(id.bytes.data(), id.bytes.size()) == 0);
-  return stamped(id, net::SystemClock().wall());
+  // The kernel of a cloned machine may repeat itself for a while, but its clock's last digits do
+  // not.
+  const net::SystemClock clock;
+  uint64_t ticks = clock.now().time_since_epoch().count();
+  for (size_t i = id.bytes.size() - 1; i > kVariantByte; i--, ticks >>= 8) {
+    id.bytes[i] ^= static_cast<uint8_t>(ticks);
+  }
+  return stamped(id, clock.wall());
 }
 
 std::optional<RequestId> RequestId::parse(std::string_view text) {

@@ -1,6 +1,21 @@
 #include <gtest/gtest.h>
+#include <sys/random.h>
+
+#include <algorithm>
+#include <cstring>
+#include <thread>
 
 #include "roamtree/client.h"
+
+namespace {
+thread_local bool kernel_repeats_itself = false;
+}  // namespace
+
+// Stands in for the C library's.
+extern "C" int getentropy(void* buffer, size_t length) {
+  std::memset(buffer, 0, length);
+  return kernel_repeats_itself || getrandom(buffer, length, 0) >= 0 ? 0 : -1;
+}
 
 namespace roamtree {
 namespace {
@@ -17,6 +32,16 @@ TEST(RequestId, GeneratesDistinctIdsThatParse) {
   const RequestId id = RequestId::generate();
   EXPECT_NE(id.bytes, RequestId::generate().bytes);
   EXPECT_EQ(RequestId::parse(id.to_string()).value().bytes, id.bytes);
+}
+
+TEST(RequestId, DiffersBetweenClonedMachinesWhoseKernelsDrawAlike) {
+  kernel_repeats_itself = true;
+  const RequestId first = RequestId::generate();
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  const RequestId second = RequestId::generate();
+  kernel_repeats_itself = false;
+  // The first six bytes are the date, in which two machines may agree.
+  EXPECT_FALSE(std::equal(first.bytes.begin() + 6, first.bytes.end(), second.bytes.begin() + 6));
 }
 
 TEST(RequestId, RefusesAnythingElse) {
