@@ -141,6 +141,20 @@ def test_a_call_at_a_limit_is_refused_and_a_later_one_succeeds(cluster, limit, r
     assert remedy in run(AT_A_LIMIT, cluster.addresses, limit, when)
 
 
+def test_credentials_that_could_not_be_opened_at_a_limit_are_loaded_later(locked):
+    assert "ulimit -n" in run('''
+        usual = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1, usual[1]))
+        client = roamtree.Client(sys.argv[1], credentials=sys.argv[2], timeout=30)
+        try:
+            client.get("no such seat")
+        except roamtree.Refused as refusal:
+            print(refusal)
+        resource.setrlimit(resource.RLIMIT_NOFILE, usual)
+        client.get("no such seat")
+        ''', ",".join(locked.addresses), locked.certs / "read-only")
+
+
 def test_a_name_that_no_thread_can_look_up_refuses_the_call():
     skip_unless_threads_can_be_limited()
     assert "limit on threads" in run('''

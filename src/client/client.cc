@@ -5,6 +5,7 @@
 #include <sys/random.h>
 
 #include <atomic>
+#include <cerrno>
 #include <deque>
 #include <exception>
 #include <future>
@@ -32,19 +33,37 @@ uint64_t draw_entropy() {
   return drawn ^ std::chrono::steady_clock::now().time_since_epoch().count();
 }
 
+constexpr const char* kNoDescriptor =
+    "This process has no file descriptor left for the client; raise ulimit -n.";
+
+bool is_lack_of_descriptors(const std::string& problem) {
+  const auto names = [&](int error) {
+    return problem.find(std::generic_category().message(error)) != std::string::npos;
+  };
+  return names(EMFILE) || names(ENFILE);
+}
+
 struct Setup {
   explicit Setup(ClientOptions options) : engine{.options = std::move(options)} {
     engine.entropy = draw_entropy;
-    if (engine.options.credentials.empty()) return;
+    load_credentials();
+  }
+
+  // Returns false if that must be tried again, when the process has a descriptor to spare.
+  bool load_credentials() {
+    if (engine.options.credentials.empty() || loop.links.tls != nullptr) return true;
+    if (!engine.input_error.empty()) return true;
     auto loaded = net::TlsContext::load(engine.options.credentials);
     if (auto* problem = std::get_if<std::string>(&loaded)) {
+      if (is_lack_of_descriptors(*problem)) return false;
       engine.input_error = std::move(*problem);
       // Otherwise the client would ask for the directory without TLS.
       engine.options.cluster.clear();
-      return;
+      return true;
     }
     loop.links.tls = std::get<0>(loaded);
     engine.may_write = loop.links.tls->role() >= Role::kReadWrite;
+    return true;
   }
 
   client::EngineSettings engine;
@@ -65,9 +84,7 @@ class Runner {
 
   // Returns null, or else a sentence on what the process is short of.
   const char* start() {
-    if (!loop_.can_run()) {
-      return "This process has no file descriptor left for the client; raise ulimit -n.";
-    }
+    if (!loop_.can_run()) return kNoDescriptor;
     if (!own_thread_) return nullptr;
     try {
       thread_ = std::thread([this] {
@@ -204,10 +221,12 @@ class Runner {
   std::thread thread_;
 };
 
+// Set while this thread is in `run_in_order`.
+thread_local std::deque<std::function<void()>>* waiting = nullptr;
+
 // Runs a task on this thread: at once, or else after the one that is running here. So a callback
 // that begins its call again does not nest.
 void run_in_order(std::function<void()> task) {
-  static thread_local std::deque<std::function<void()>>* waiting = nullptr;
   if (waiting != nullptr) return waiting->push_back(std::move(task));
   std::deque<std::function<void()>> tasks = {std::move(task)};
   waiting = &tasks;
@@ -255,7 +274,13 @@ class Client::Impl {
   template <typename Answer, typename Method, typename... Arguments>
   void post(std::function<void(Answer)> done, Method method, Arguments... arguments) {
     if (Runner* own = runner()) return own->post(std::move(done), method, std::move(arguments)...);
-    run_in_order([done = std::move(done), answer = refusal<Answer>()] { done(answer); });
+    Answer answer = refusal<Answer>();
+    // A callback would repeat a call that was refused, and so for ever.
+    if (waiting != nullptr) {
+      result_of(answer).outcome = Outcome::kBadInput;
+      result_of(answer).message += " Begin the next call later, and not from a callback.";
+    }
+    run_in_order([done = std::move(done), answer = std::move(answer)] { done(answer); });
   }
 
  private:
@@ -265,6 +290,10 @@ class Client::Impl {
     const net::Busy busy;
     Setup setup = setup_;
     if (inherited != nullptr) inherited->pass_on_contacts(setup);
+    if (!setup.load_credentials()) {
+      shortage_ = kNoDescriptor;
+      return nullptr;
+    }
     auto own = std::make_unique<Runner>(std::move(setup));
     const char* shortage = own->start();
     if (shortage == nullptr) return own;

@@ -1,7 +1,9 @@
 // The library's threading, with no cluster: every call is refused, at its deadline or at the end.
 #include "roamtree/client.h"
 
+#include <absl/base/config.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <future>
 #include <stdexcept>
@@ -60,6 +62,28 @@ TEST_P(ClientTest, DestructionEndsACallbackThatRepeatsWhatWasRefused) {
     client.get("key", {}, repeat);
   }
   EXPECT_EQ(calls, 2);
+}
+
+TEST_P(ClientTest, ALackOfDescriptorsEndsACallbackThatRepeatsWhatWasRefused) {
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+  GTEST_SKIP() << "The sanitizers need descriptors to check an object's type.";
+#endif
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{.rlim_cur = 0, .rlim_max = usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  Client client = make_client(5ms);
+  int calls = 0;
+  Outcome last = Outcome::kDone;
+  Client::Callback repeat;
+  repeat = [&](const Result& result) {
+    last = result.outcome;
+    if (++calls < 1000 && last == Outcome::kRefused) client.get("key", {}, repeat);
+  };
+  client.get("key", {}, repeat);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+  EXPECT_EQ(calls, 2);
+  EXPECT_EQ(last, Outcome::kBadInput);
 }
 
 TEST(Client, WithoutAThreadPassesOnAnExceptionFromACallbackAndCarriesOn) {
