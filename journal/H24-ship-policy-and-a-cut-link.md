@@ -30,6 +30,10 @@ One more hop for such calls while the cut lasts, or during an election. No forma
 If only the way from the leader of group 0 to the home is cut, that server still hears the home, and takes any packet as a sign that the home hears it. It would have to wait for the answer to its own probe instead.
 That has not been tried. `CutBehindTheTop.NorDoesACutOfOneWay` is expected to fail for `ship`.
 
+## Attempt to break it
+
+Read only, for a call that is passed in a circle or kept from a new leader. Only the leader of group 0 passes a call on in this way, and the bound on hops ends any circle. Nothing was found besides the cut of one way.
+
 ## Known issue
 
 A client with the `ship` policy can go unserved on the keys of a home that the leader of group 0 hears but cannot reach, for as long as that one-way cut lasts. It is rare, no data is lost, and the default policy is not affected. Mend the link, or use another policy.

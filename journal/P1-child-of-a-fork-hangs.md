@@ -29,3 +29,11 @@ Each turn and each callback costs a few atomic operations.
 The original reproduction, a minute of masters that each fork eight workers with TLS, now has every worker answered.
 
 With host names, all the workers of 309 masters were answered.
+
+## Attempt to break it
+
+Read: the gate's counters, its two limits of time, and each place that is busy or idle. Run: two threads forked 300 children, with TLS and a host name, while a third made calls and a fourth kept making and destroying clients.
+Every child was answered and exited cleanly, and no fork took over 7 ms. The unit tests of `src/client` and `src/net`, `ForkGate` among them, passed under ASan and TSan.
+
+Two things were seen by reading only, and left. The 2 s count from the fork and not from the start of the lookup, so while a name server is dead, every fork can wait that long.
+And a `pthread_atfork` handler that was registered before the library was loaded runs while the gate is closed, so it would hang if it used a client.

@@ -20,3 +20,7 @@ corrected, and a paused process closes none.
 `ShipPolicy.LeavesAPausedHomeWhoseGroupTheRootsHomeIsNotIn` allows 2 s. Without the fix the lookup took 6.4 s.
 
 On seven real servers, the lookup that was refused is now answered.
+
+## Attempt to break it
+
+Run in the simulator, with every policy and timeouts of 15 and 150 ms, on five servers, with the key's home or the root's home paused. In the fourth second at least 90% of reads and of writes succeeded, and every history was right.

@@ -37,3 +37,10 @@ A call that fails at its deadline may cause one version check of a top leaf; cal
 | `ShortTimeout.DoesNotTurnAClientFromAHealthyHome` | It passed. It guards against a fix that blames too soon |
 
 On real processes, with a home paused, a client with a timeout of 150 ms now had 356 of 357 pairs of calls succeed.
+
+## Attempt to break it
+
+Read: every way in which an orphan is made, answered, expired or loses its link. Each leaves its window exactly once.
+
+Run in the simulator, with every policy and timeouts of 15 and 150 ms, on five servers, under steady reads and writes: the home was paused, cut from the client in either direction, or isolated; the root's home was paused; or the client was isolated.
+In the fourth second of each fault but the last, and in the third second after each had healed, at least 90% of reads and of writes succeeded. Every history was right.

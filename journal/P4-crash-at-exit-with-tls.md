@@ -25,3 +25,8 @@ used to run on a freed OpenSSL.
 `test_a_program_exits_while_its_tls_client_connects` exits 100 times, at delays of up to 5 ms, with and without the program's own use of OpenSSL. Both cases failed without the fix.
 
 In the original reproduction, none of 400 C programs now dies.
+
+## Attempt to break it
+
+Read: every call of OpenSSL in a client, and the statics that its thread uses during an exit. Run: 150 C++ programs exited at delays of up to 30 ms, with TLS, a host name and eight calls always in flight.
+None crashed or hung, and under TSan none reported a race. Such a program may print a warning that its connection was closed because it is exiting.

@@ -23,3 +23,7 @@ None, but that a rejection which comes later still no longer saves the write fro
 `WriteInDoubt.ThatOutlivesItsIdEndsLongBeforeItsDeadline`. Without the fix the write had not ended 30 s after it could reach its home again.
 
 The original story, with a cut of eleven minutes and 100,000 later writes, now passes.
+
+## Attempt to break it
+
+Read only. A write that is given up this way is always in doubt, so it ends as *unknown* and never as *refused*, and its ten seconds start again once no attempt is in doubt. Nothing was found.

@@ -24,3 +24,7 @@ A client whose calls fail at their deadlines fetches the whole directory once in
 `Restore.TakesBackARouteThatARunningClientHasLearned` and `Restore.AndItsDirectory`. Without the fix, no call of 100 succeeded in either.
 
 The original story, of one moved range, now passes.
+
+## Attempt to break it
+
+Read only. A client that asks only lagging servers can be led to an older directory or route. That costs hops, since homes check every call, and the next newer one is taken as usual. Nothing was found.

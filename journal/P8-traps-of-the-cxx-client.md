@@ -27,3 +27,9 @@ Each failed without the fix, the second by an abort. In the original reproductio
 
 `ClientTest.DestructionAnswersEveryCallAlsoThoseThatItsCallbacksStart` expected 2,000 refusals: 1,000 for calls in flight, and 1,000 for those that their callbacks began. The second thousand were the bug.
 It now expects exactly 1,000 refusals for the first, and exactly 1,000 of `kBadInput` for the second. So it still shows that every call is answered once.
+
+## Attempt to break it
+
+Read: destruction, exceptions and the sort, with and without `own_thread`. The same spin was found, by running, where [a client has no descriptors](P5-abort-at-a-limit.md), and is fixed there.
+
+The replaced test is as strict as the old one. It counts the same 2,000 answers exactly, and says which outcome each must have. The old one required the refusals that made a callback spin.

@@ -23,3 +23,7 @@ Like its parent, a child now refuses a cluster that was created afresh at the sa
 `test_a_child_knows_the_servers_that_its_parent_knew` kills the one server that the client was given. It failed without the fix.
 
 In the original reproduction, which drains all three first servers, the child is now answered.
+
+## Attempt to break it
+
+Read only, for a fork that comes before the directory is known, in a callback, or in a child that has made no call yet. Nothing was found.

@@ -27,3 +27,7 @@ One small packet each way when a server passes something on to a server that it 
 ## Tests
 
 The same test passed with 50 other seeds of the world, the four that had failed among them.
+
+## Attempt to break it
+
+Read only. A healthy server that is wrongly suspected costs a hop, and the suspicion ends with its next packet. A leader that is heard but cannot be reached is never suspected, which is what is left of [H24](H24-ship-policy-and-a-cut-link.md).
