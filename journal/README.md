@@ -6,7 +6,7 @@ Each file tells of the code as it was then, under [the names that it had then](l
 
 Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches](tree-and-branches.md),
 [mirrors](mirrors.md), [old-disks](old-disks.md) and [one-plan](one-plan.md) are the decisions that shaped the most.
-[Some words](#words) recur throughout.
+[Some words](#words) recur throughout. [The list of bugs](#bugs) says which are fixed.
 
 | The index | |
 |---|---|
@@ -103,7 +103,90 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [outside-check-3](outside-check-3.md) | The fault tests that changed with mirrors, windows and the plan; and a choice that flapped |
 | [mirror-review](mirror-review.md) | A hostile review of mirrors, batches of writes and changes in place |
 | [write-path-review](write-path-review.md) | An attempt to break batches, hints and changes in place; and the held messages that never arrived |
+| [brittle-load-stories](brittle-load-stories.md) | Three stories that fail for some seeds, traced |
 | [bugs-found](bugs-found.md) | What all of those found |
+
+## Bugs
+
+The bugs known at commit 2d7bd97, and those found while they were being fixed. L is lost data or a wrong answer, H an outage, X an attack, P a fault in the user's program, and S speed.
+
+| Bug | What a user saw | Status |
+|---|---|---|
+| [L1](L1-two-voters-in-one-domain.md) | One machine acknowledges a write alone, or takes a quorum down with it | Fixed |
+| [L2](L2-two-empty-disks-set-a-group-back.md) | Two servers that start empty set their groups back in silence | Fixed |
+| [L3](L3-read-error-erases-a-segment.md) | One read error at a start erased a whole segment of the log | Fixed |
+| [L4](L4-old-disk-of-a-lone-voter.md) | One old disk, copied after a rescue, serves alone and overwrites two sound disks | Fixed |
+| [L5](L5-damaged-copy-had-got-further.md) | A replaced disk and one flipped bit set a group back, and its only good copy is deleted | Fixed |
+| [L6](L6-paused-home-reads-stale.md) | A home whose virtual machine was paused with its clock gave a stale read | Fixed |
+| [L7](L7-phpredis-after-a-failed-scan.md) | After a failed SCAN, phpredis ended its scan in silence, and returned other keys' values | Fixed |
+| [L8](L8-replaced-machine-and-an-empty-disk.md) | A replaced machine that boots, and another's lost disk, erase a write that a running server holds | Fixed |
+| [L9](L9-hold-after-a-correction.md) | A hold that was taken after the clocks had been corrected ended early | Fixed |
+| [L10](L10-restart-during-a-jump.md) | A rolling restart during a brief jump of the clocks erased every hold | Fixed |
+| [L11](L11-log-holes-lose-later-writes.md) | One bit in each server's log lost writes that were each sound on two disks | Fixed |
+| [L12](L12-cloned-client-gets-anothers-value.md) | A cloned client got another key's value | Fixed |
+| [L13](L13-lost-servers-serve-after-a-rescue.md) | Servers that a rescue gave up serve their old copies again | Fixed |
+| [L14](L14-overlapping-rescues-lose-writes.md) | Two overlapping rescues lose writes made after the first has finished | Fixed |
+| [L15](L15-absent-store-voids-its-log.md) | One start without the node stores voided their log | Fixed |
+| [L16](L16-refused-start-changes-the-log.md) | A start that was refused for a wrong address had already dropped the log beyond a hole | Fixed |
+| [L17](L17-one-bit-in-the-identity.md) | One bit in the last server's identity file put all its sound data out of reach | Fixed |
+| [L18](L18-rescue-needs-the-checkpoint-record.md) | A rescue gave up a whole group whose leaves were all sound | **Partly fixed** |
+| [L19](L19-two-backups-share-a-draft.md) | `backup` exited 0, and replaced the last good file with a damaged one | Fixed |
+| [L20](L20-input-changes-during-a-load.md) | `load` exited 0 with a cut value, if its file changed meanwhile | Fixed |
+| [L21](L21-empty-flag-swallows-the-next.md) | An empty `--from=` swallowed the next flag, and the answer was wrong | Fixed |
+| [L22](L22-sealed-slice-enters-a-group-that-is-ahead.md) | A group whose time had gone ahead adopted a slice, and erased its holds | Fixed |
+| [L23](L23-right-id-rejected-after-a-pause.md) | After a pause, a right request ID was rejected as bad input | Fixed |
+| [L24](L24-fast-clock-lengthens-holds.md) | With one fast clock and one member down, a hold of 10 s lasted two hours | Fixed |
+| [L25](L25-dump-makes-holds-permanent.md) | `dump` followed by `load` made every hold permanent | Fixed |
+| [L26](L26-views-that-dangle.md) | Code that was correct for 0.2.0 compiled, and read freed memory | Fixed |
+| [audit-took-refusals-for-losses](audit-took-refusals-for-losses.md) | The benchmark's audit reported a refused read as a lost write | Fixed |
+| [brittle-time-stories](brittle-time-stories.md) | Two stories about time failed for some seeds of the stories' world | Fixed |
+| [slow-fail-over-of-an-unknown-home](slow-fail-over-of-an-unknown-home.md) | A fail-over took up to 1.6 s if the caller did not yet know of the home | Fixed |
+| [wrong-clocks-end-holds](wrong-clocks-end-holds.md) | Wrong-clocks: holds end early if most of a group's clocks stay wrong | **Open** |
+| [H1](H1-a-copy-fills-the-disk.md) | A server that was 70% full crash-looped after a short absence, and repair filled sound servers | Fixed |
+| [H2](H2-faulty-leader-demotes-a-sound-member.md) | A faulty leader demotes a sound member, and its group then stops for good | Fixed |
+| [H3](H3-hung-disk-blocks-a-restart.md) | With one disk hung, a clean restart of another server stops writes for good | Fixed |
+| [H4](H4-superseded-and-recovering-wait-for-each-other.md) | A superseded server and a recovering one wait for each other, with every server up | **Partly fixed** |
+| [H5](H5-hung-leader-leads-on.md) | A leader whose disk or checkpoints hung led on, while `status` said healthy and safe to stop | Fixed |
+| [H6](H6-one-edit-takes-all-memory.md) | One logged edit crash-looped all three replicas under the advised memory limit | Fixed |
+| [H7](H7-a-stale-name-misdirects-a-link.md) | A link that was dialled while a name was stale led to the wrong server for good | Fixed |
+| [H8](H8-sessions-fill-and-stop-all-writes.md) | Short-lived clients, or one greedy one, stopped all writes to a group | **Partly fixed** |
+| [H9](H9-writes-fill-every-disk.md) | Writes filled every disk alike, and then nothing could be read or deleted | Fixed |
+| [H10](H10-restart-waits-for-a-dead-server.md) | A process that restarts just after another server died waits for it for good | **Open** |
+| [H11](H11-cut-link-blocks-recovery.md) | One cut link keeps a restarted replica from ever counting | Fixed |
+| [H12](H12-leader-dies-during-a-refill.md) | The leader dies while it refills a disk, and the group stays down | Fixed |
+| [H13](H13-repair-stops-behind-newcomers.md) | Repair stops for good behind stalled or distant newcomers | Fixed |
+| [H14](H14-keys-stay-sealed.md) | A move's keys stayed sealed if large packets were lost, or a link was slow | **Partly fixed** |
+| [H15](H15-start-reads-the-whole-log.md) | A start read the whole log into memory, at three times the budget | Fixed |
+| [H16](H16-scan-starves-behind-ending-holds.md) | A scan never got past a leaf in which holds kept ending | Fixed |
+| [H17](H17-ended-holds-pile-up.md) | Ended holds piled up until the disk was full | Fixed |
+| [H18](H18-long-keys-leave-boundaries-and-branches.md) | With long keys, the top branch and the number of empty branches grew without bound | Fixed |
+| [H19](H19-drain-counts-dead-machines.md) | `drain` counts dead machines, and can then neither finish nor be undone | Fixed |
+| [H20](H20-a-crowd-never-gets-back-in.md) | With TLS, a crowd of honest clients never got back in after a cut or a restart | Fixed |
+| [H21](H21-the-last-server-of-a-zone-gets-every-group.md) | The last server of a zone was given a replica of every group | **Partly fixed** |
+| [H22](H22-status-takes-its-slowness-for-death.md) | From a slow machine, `status` called healthy servers dead | Fixed |
+| [H23](H23-new-clients-need-group-0.md) | After a power cut that loses a member of group 0, a new client gets no key of any group | **Open** |
+| [H24](H24-ship-policy-and-a-cut-link.md) | One cut link between servers leaves a client with the `ship` policy unserved | **Partly fixed** |
+| [X1](X1-a-costly-certificate-stops-a-server.md) | A stranger stopped a server for 8 s with one TLS handshake | Fixed |
+| [X2](X2-skipped-packet-numbers-stop-a-server.md) | A read-only certificate stopped the cluster by skipping packet numbers | Fixed |
+| [X3](X3-key-updates-hang-a-gateway.md) | One connection without the password hung a gateway with TLS key updates | Fixed |
+| [X4](X4-one-host-keeps-new-links-out.md) | One stranger's handshakes kept all new links out of a server, and stalled a gateway | Fixed |
+| [X5](X5-a-nested-field-poisons-the-log.md) | Without TLS, one write of 258 bytes aborted the replicas at every restart | Fixed |
+| [X6](X6-a-stranger-fails-the-health-checks.md) | A stranger made a sound process fail `/healthz` | Fixed |
+| [X7](X7-a-padded-frame-outlasts-a-lease.md) | One padded frame made a turn outlast a lease | Fixed |
+| [X8](X8-backup-readable-by-all.md) | A backup made a private file readable by all | Fixed |
+| [P1](P1-child-of-a-fork-hangs.md) | With TLS or host names, a child that was forked while the client connected hung for ever | Fixed |
+| [P2](P2-short-timeouts-never-leave-a-bad-home.md) | A client with a timeout of 200 ms never left a paused home, or a stale route | Fixed |
+| [P3](P3-retries-fill-a-narrow-link.md) | On a busy or slow link, resends drove answers to nothing, and a backup failed | Fixed |
+| [P4](P4-crash-at-exit-with-tls.md) | A program crashed at exit while its TLS client was connecting | Fixed |
+| [P5](P5-abort-at-a-limit.md) | The library aborted its host when descriptors or threads ran out | Fixed |
+| [P6](P6-write-outlives-its-id.md) | A write that was in doubt for over ten minutes blocked its client's later writes | Fixed |
+| [P7](P7-clients-refused-after-a-restore.md) | After a restore from copies of the disks, running clients were refused for ever | Fixed |
+| [P8](P8-traps-of-the-cxx-client.md) | The destructor spun if a callback retried, a throwing callback aborted, and a large load held other calls past their deadlines | Fixed |
+| [P9](P9-child-forgets-the-servers.md) | A forked child knew only the first addresses | Fixed |
+| [P10](P10-ship-policy-follows-a-paused-home.md) | The `ship` policy was refused for 31 s after a home was paused | Fixed |
+| [P11](P11-down-on-a-copy.md) | `down` on a copy of a directory stopped the original's servers | Fixed |
+| [P12](P12-full-standard-error.md) | The command aborted if its standard error was full or closed | Fixed |
+| [S1](S1-a-surge-is-spread-late.md) | A sudden surge is sometimes spread over servers later than its tests ask | **Open** |
 
 ## Words
 
