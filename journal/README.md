@@ -103,6 +103,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [outside-check-3](outside-check-3.md) | The fault tests that changed with mirrors, windows and the plan; and a choice that flapped |
 | [mirror-review](mirror-review.md) | A hostile review of mirrors, batches of writes and changes in place |
 | [write-path-review](write-path-review.md) | An attempt to break batches, hints and changes in place; and the held messages that never arrived |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | `onsale` before and after the fixes, on real processes |
 | [brittle-load-stories](brittle-load-stories.md) | Three stories that fail for some seeds, traced |
 | [bugs-found](bugs-found.md) | What all of those found |
 

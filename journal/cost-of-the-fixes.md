@@ -1,0 +1,24 @@
+# What the fixes cost on `onsale`
+
+**Lookups take about 1.6 ms longer at the median, and 2.4 ms at p99. The servers spend about 2% more CPU.** Most of that is probably [the confirmation of reads](L6-paused-home-reads-stale.md), which was not measured alone on real processes.
+
+Commits 2d7bd97 and 71ba425 ran alternately, three times each, on a 32-core AMD EPYC virtual machine that did nothing else. It had 12 servers on a core each, no TLS and no injected delay.
+
+```sh
+scripts/measure --keys 2000000 --clients 20 --rate 200000 --seconds 20
+```
+
+| | 2d7bd97 | 71ba425 |
+|---|---|---|
+| Lookup p50, ms | 2.7, 3.2, 3.3 | 4.2, 4.8, 4.8 |
+| Lookup p99, ms | 8.0, 8.5, 8.5 | 10.1, 11.6, 10.9 |
+| Write p50, ms | 5.0, 5.3, 5.4 | 5.7, 6.6, 6.5 |
+| Write p99, ms | 9.4, 10.0, 10.0 | 10.7, 12.4, 12.4 |
+| Seconds of 20 with a p99 over 10 ms | 3, 5, 6 | 14, 20, 20 |
+| Servers' CPU for each operation, µs | 32.9, 33.3, 33.5 | 33.9, 33.6, 33.9 |
+| Clients' CPU for each operation, µs | 28.8, 30.0, 28.6 | 31.2, 29.0, 26.9 |
+| Packets that servers received for each operation | 0.55, 0.54, 0.54 | 0.57, 0.51, 0.51 |
+| Bytes that servers sent for each operation | 289, 292, 318 | 295, 361, 395 |
+| Errors and wrong answers | 0 | 0 |
+
+Neither commit met the limit of 10 ms at this rate on this machine. The virtual cores waited longer for their host in the later commit's runs (12 to 29 s, against 6 to 11), which may account for some of the difference. Capacity was not searched.
