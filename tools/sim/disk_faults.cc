@@ -94,7 +94,8 @@ bool misplace_file(Nemesis& nemesis) {
   SimulatedServer* server = nemesis.claim_casualty();
   if (server == nullptr) return false;
   nemesis.crash(*server);
-  store::Drive donor = nemesis.random.pick(nemesis.cluster.servers()).drive;
+  store::Drive donor =
+      copy_to_another_machine(nemesis.random.pick(nemesis.cluster.servers()).drive);
   donor.cut_power(nemesis.random);
   const auto any_store = [&](store::Drive& drive) -> store::Drive::Store& {
     const auto place = static_cast<ptrdiff_t>(nemesis.random.below(drive.stores.size()));

@@ -121,7 +121,7 @@ store::Drive draw_replacement_drive(Nemesis& nemesis, const SimulatedServer& ser
   if (nemesis.random.chance(0.4)) return {};
   store::Drive drive = nemesis.random.chance(0.5) ? server.drive : nemesis.backup_of(server);
   drive.cut_power(nemesis.random);
-  return drive;
+  return copy_to_another_machine(std::move(drive));
 }
 
 // The old machine gets some of the other hosts to itself, and often a side of a partition too.

@@ -22,6 +22,13 @@ Faults all_faults() {
   return faults;
 }
 
+store::Drive copy_to_another_machine(store::Drive drive) {
+  drive.passing_read_errors = 0;
+  drive.passing_listing_errors = 0;
+  for (auto& [id, file] : drive.log) file.zero_unreadable();
+  return drive;
+}
+
 Nemesis::Nemesis(const FaultModel& drawn, Cluster& victim, Workload& load,
                  SimulatedOperator& keeper)
     : model(drawn),

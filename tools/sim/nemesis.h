@@ -19,6 +19,10 @@
 
 namespace roamtree::sim {
 
+// A drive's files as they arrive on another machine. Errors in reading belong to the device and
+// stay behind, and a block that could not be read is zeros.
+store::Drive copy_to_another_machine(store::Drive drive);
+
 class Nemesis {
  public:
   Nemesis(const FaultModel& drawn, Cluster& victim, Workload& load, SimulatedOperator& keeper);
