@@ -22,3 +22,10 @@ Eight bytes of memory for each MiB of input, and hashing each row twice.
 ## Tests
 
 `test_a_file_that_changes_after_its_check_is_not_believed`, for a load that is cut, a load that is overwritten, and a restore. Without the fix the loads exit 0 and the restore 2. The original reproduction now passes.
+
+## Attempt to break it
+
+A file that was cut short ahead of the first reading looked the same in both, so `load` still stored a cut value and exited 0. Now a file whose size or time changes during the check is refused, with nothing stored.
+`test_a_file_that_is_cut_short_ahead_of_its_check_is_not_believed` failed before.
+
+Input that was cut short before `load` began cannot be told from a last line without a newline, which is allowed. `backup` and `restore` have a checksum for that.

@@ -25,3 +25,10 @@ The format of `dump` has changed for rows that expire. An older `load` refuses s
 ## Replaced tests
 
 `test_holds_end_while_the_cluster_is_down` compared the output of `dump` with a hold's key and value. It now compares that of `scan`, which is the same read, with the same text.
+
+## Attempt to break it
+
+A dump that was cut short inside its last expiry time, as in `expires=17`, loaded with exit 0 as a hold that ended in 1970. A last line with an expiry time must now end in a newline (`RowText.AnExpiryTimeThatMayHaveLostDigitsIsRefused`).
+The largest time is stored as one in the year 10889, and a later line for a key replaces an earlier one's time.
+
+The replaced test is as strict: it checks the same rows by the same read, and the next line checks the hold's time.

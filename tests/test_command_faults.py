@@ -2,8 +2,10 @@
 
 import os
 import shutil
+import signal
 import stat
 import subprocess
+import time
 
 import pytest
 from harness import (BAD_INPUT, DONE, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, UNKNOWN,
@@ -56,6 +58,37 @@ def test_a_file_that_changes_after_its_check_is_not_believed(new_cluster, tmp_pa
     assert rows.startswith(cluster("dump", *PATIENTLY).stdout)
 
 
+def test_a_file_that_is_cut_short_ahead_of_its_check_is_not_believed(cluster, key, tmp_path):
+    file = tmp_path / "rows"
+    file.write_text(f"{key}\t{'v' * 200}\n" * 200_000)
+    cut_at = file.stat().st_size - 100
+
+    def is_caught_in_its_check(job):
+        """Leaves it stopped if so."""
+        while job.poll() is None:
+            job.send_signal(signal.SIGSTOP)
+            wait_until(lambda: job.poll() is not None or process_state(job.pid) == "T")
+            if job.returncode is not None:
+                break
+            with open(f"/proc/{job.pid}/io") as counts:
+                bytes_read = int(counts.readline().split()[1])
+            if bytes_read > 3_000_000:
+                return bytes_read < cut_at - 1_000_000
+            job.send_signal(signal.SIGCONT)
+            time.sleep(0.001)
+        return False
+
+    with subprocess.Popen(command(cluster, "load", file), stderr=subprocess.PIPE, text=True) as job:
+        if not is_caught_in_its_check(job):
+            job.kill()
+            pytest.skip("the check ended before it could be paused")
+        os.truncate(file, cut_at)
+        job.send_signal(signal.SIGCONT)
+        said = job.communicate(timeout=TIMEOUT_S)[1]
+    assert job.returncode == BAD_INPUT and "changed" in said, said
+    cluster("get", key, expect=NO)
+
+
 def test_an_empty_flag_does_not_swallow_the_next(cluster, key):
     cluster("put", key + "a", "")
     cluster("put", key + "b", "--", "--from=")
@@ -78,8 +111,8 @@ def test_a_hold_that_is_dumped_and_loaded_is_still_a_hold(cluster, key, tmp_path
         assert cluster("ttl", key + "held").stdout != "never\n"
         assert cluster("ttl", key + "sold").stdout == "never\n"
         assert dump() == dumped
-    for time in ("", "soon", "-5", "0", "1\t2", "9" * 20):
-        assert_one_sentence(cluster("load", "-", stdin=f"{key}\tv\texpires={time}\n", expect=BAD_INPUT),
+    for when in ("", "soon", "-5", "0", "1\t2", "9" * 20):
+        assert_one_sentence(cluster("load", "-", stdin=f"{key}\tv\texpires={when}\n", expect=BAD_INPUT),
                             "expiry time")
 
 

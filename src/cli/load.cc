@@ -115,6 +115,13 @@ size_t hash_of(const std::vector<Row>& rows) {
   return hash;
 }
 
+// Differs after any write to a file.
+auto size_and_time_of(const std::string& path) {
+  std::error_code ignored;
+  return std::pair(std::filesystem::file_size(path, ignored),
+                   std::filesystem::last_write_time(path, ignored));
+}
+
 // What the first reading of the input found, so that the second stores nothing else.
 struct CheckedInput {
   uint64_t rows = 0;
@@ -188,7 +195,12 @@ uint64_t check_and_store(Client& client, const std::string& path, const RowForma
   // What can be read only once is copied while it is checked.
   const bool spooled = from_stdin || !std::filesystem::is_regular_file(path);
   std::fstream spool = spooled ? open_spool() : std::fstream();
+  const auto before_check = size_and_time_of(path);
   const CheckedInput checked = check_rows(format(input, name, spooled ? &spool : nullptr));
+  // Both readings would agree on a file that was cut short ahead of the first.
+  if (!spooled && size_and_time_of(path) != before_check) {
+    throw bad_input("{} changed while it was checked; give a file that nothing is writing.", name);
+  }
   if (spooled && !spool.flush()) {
     throw bad_input("Cannot keep a copy of the input; set TMPDIR to a folder with more room.");
   }

@@ -34,7 +34,12 @@ std::optional<Row> RowReader::next() {
   if (input_.bad()) refuse("cannot be read; check that it is a readable file");
   if (taken == 0) return std::nullopt;
   if (input_.fail()) refuse("is longer than any row; write one KEY<tab>VALUE on each line");
-  return parse({line_.data(), input_.eof() ? taken : taken - 1});
+  Row row = parse({line_.data(), input_.eof() ? taken : taken - 1});
+  // A time that has lost a digit is long past, so storing it would remove the row.
+  if (input_.eof() && row.expires_at) {
+    refuse("may be cut short in its expiry time; if it is whole, end it with a newline");
+  }
+  return row;
 }
 
 Row RowReader::parse(std::string_view line) const {

@@ -37,6 +37,11 @@ TEST(RowText, TakesWhatPeopleWriteByHand) {
               ElementsAre(Row{"caf\xc3\xa9", ""}, Row{"last", "\xff"}));
 }
 
+TEST(RowText, AnExpiryTimeThatMayHaveLostDigitsIsRefused) {
+  EXPECT_THAT([] { read_rows("seat\tann\texpires=17"); },
+              ThrowsMessage<Failure>(HasSubstr("cut short")));
+}
+
 TEST(RowText, NamesTheBadLineAndItsFault) {
   const std::pair<std::string, const char*> cases[] = {
       {"", "no tab"},
