@@ -27,7 +27,6 @@ answer goes first, and then one from the host that has the most.
 ## Cost
 
 One more thread for each port with TLS. A peer that offers neither X25519 nor P-256 is refused; every release of roamtree offers X25519 unless the system's configuration forbids it.
-Under TLS 1.2 the list of groups also bounds the curve of a client's certificate, so by OpenSSL's rules a gateway's client with a P-384 key needs TLS 1.3.
 Whoever shares a source address with a stranger shares its lot, and a flood from many addresses can still crowd out new links, as [the documents](../docs/security.md#what-is-not-covered) say.
 
 ## Tests
@@ -37,3 +36,18 @@ Whoever shares a source address with a stranger shares its lot, and a flood from
 - `Handshakes.OneHostsFloodDoesNotHoldUpAnotherHost`, `Handshakes.TheHostThatHasTheMostMakesWay` and `FairQueue.*`. They fail with one queue in order of arrival, and with the oldest closed.
 
 Both original reproductions now pass.
+
+## Attempt to break it
+
+Two faults were found by trying, and are fixed. Each has a test in `test_strangers.py` that failed before.
+
+- The fix locked out a gateway's clients whose certificates are on P-384 or P-521, under TLS 1.2, where the list of groups also bounds a certificate's curve. The list is now widened once the key exchange has been chosen
+  (`test_a_certificates_curve_need_not_be_one_of_the_key_exchanges`).
+- With `ulimit -n` under about 2,700, one stranger's idle connections took all of a gateway's descriptors. If clients must prove who they are, a host may now have half of that limit, as at a server
+  (`test_one_host_cannot_take_all_of_a_gateways_descriptors`).
+
+About 40,000 connections a second from one host, idle or with a hello, delayed another's new link to a server or a gateway by at most 1.3 s.
+
+Nine bytes that announce a long hello make OpenSSL set room aside for it. That came to 70 KiB a connection: 141 MiB at a server for the 2,000 handshakes of four hosts, and 127 MiB at a gateway for one host's 1,900. The limits on connections bound it, and it was left.
+
+Guesses of a gateway's password are still not slowed. Three end a connection, and with TLS all new connections share one core, which is no hindrance to guessing a short password.

@@ -30,3 +30,12 @@ probe's address, or over thirty addresses at once.
 - `http_fuzz` sends requests to a real port, in the clear. The library that parses them is built without coverage, so the fuzzer is given the words of HTTP. 20,000 inputs found nothing.
 
 The original reproduction now passes, for the server and for the gateway.
+
+## Attempt to break it
+
+One host could still fail the probes, by connecting 60,000 times a second and sending nothing. Each connection got a thread, which takes longer than that, so the listener's queue stayed full. Of 7 probes, 2 got no answer in 5 s and 3 more took over 2 s.
+
+That is fixed. While over 256 connections wait, a host gets a thread for only 8 of each 1,024 arrivals, and the rest are closed at once. Then 32 probes were all answered within 1.5 s, as at the other ports, though that flood reached only about 40,000 a second.
+A first try, which turned connections away only while the port was full, did not help: connections that are reset at once never fill it.
+
+`test_a_flood_of_http_connections_is_turned_away_without_a_thread_for_each`, in `test_strangers.py`, failed before.

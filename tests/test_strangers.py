@@ -7,6 +7,7 @@ import contextlib
 import ctypes
 import os
 import re
+import resource
 import signal
 import ssl
 import subprocess
@@ -195,6 +196,60 @@ def test_a_gateway_screens_tls_1_2_too(port, certs):
     honest.maximum_version = costly.maximum_version = ssl.TLSVersion.TLSv1_2
     assert port.answers(honest)
     assert not port.answers(costly)
+
+
+@pytest.mark.parametrize("port", ["gateway"], indirect=True)
+def test_a_certificates_curve_need_not_be_one_of_the_key_exchanges(port, certs):
+    holder, authority = certs / "wide", certs / "ours" / "authority"
+    holder.mkdir()
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-384",
+                    "-nodes", "-subj", "/OU=read-only/CN=wide", "-keyout", holder / "key.pem", "-out",
+                    holder / "cert.pem", "-CA", authority / "ca.pem", "-CAkey", authority / "key.pem"],
+                   check=True, capture_output=True)
+    context = tls_context(holder)
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    assert port.answers(context)
+    context.set_ecdh_curve("secp384r1")
+    assert not port.answers(context)
+
+
+def test_a_flood_of_http_connections_is_turned_away_without_a_thread_for_each(cluster, new_gateway):
+    """One that had a thread is shut down in order. One that is closed unread is reset."""
+    def was_reset(connection):
+        try:
+            connection.recv(1)
+        except ConnectionResetError:
+            return True
+        return False
+
+    if int(Path("/proc/sys/net/core/somaxconn").read_text()) < 1024:
+        pytest.skip("a listener's queue is short here")
+    address = f"127.0.0.1:{free_ports(1)}"
+    process = new_gateway(cluster, "--http", address).process
+    with contextlib.ExitStack() as held:
+        process.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(lambda: {process_state(int(thread.name))
+                                for thread in Path(f"/proc/{process.pid}/task").iterdir()} == {"T"})
+            flood = [held.enter_context(connect(address, "127.0.0.9")) for _ in range(700)]
+            for connection in flood:
+                connection.sendall(b"GET /")
+            probe = held.enter_context(connect(address))
+            probe.sendall(b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        finally:
+            process.send_signal(signal.SIGCONT)
+        assert probe.recv(100).startswith(b"HTTP/1.1 ")
+        assert sum(map(was_reset, flood[:600])) > 300
+
+
+def test_one_host_cannot_take_all_of_a_gateways_descriptors(cluster, new_gateway, tmp_path):
+    (tmp_path / "password").write_text("open sesame\n")
+    gateway = new_gateway(cluster, "--password-file", tmp_path / "password")
+    resource.prlimit(gateway.process.pid, resource.RLIMIT_NOFILE, (256, 256))
+    strangers = [gateway.wire(source="127.0.0.9") for _ in range(256)]
+    assert gateway.wire()("AUTH", "open sesame") == "OK"
+    for stranger in strangers:
+        stranger.close()
 
 
 def test_a_gateway_serves_its_clients_before_it_reads_all_that_strangers_sent(cluster, new_gateway,

@@ -216,8 +216,12 @@ void Gateway::accept_waiting() {
 bool Gateway::has_room_for(const std::string& host) const {
   const auto found = connections_by_host_.find(host);
   const size_t from_host = found == connections_by_host_.end() ? 0 : found->second;
-  return connections_.size() < shared_state_.settings.max_connections &&
-         from_host < shared_state_.settings.max_connections_per_host;
+  const Settings& settings = shared_state_.settings;
+  // Where there can be strangers, one host must leave descriptors for the others, as at a server.
+  const bool has_lock = settings.client_certificates || !settings.password.empty();
+  if (has_lock && from_host >= net::descriptor_limit() / 2) return false;
+  return connections_.size() < settings.max_connections &&
+         from_host < settings.max_connections_per_host;
 }
 
 void Gateway::admit(net::Descriptor socket, std::string host) {

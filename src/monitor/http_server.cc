@@ -1,5 +1,6 @@
 #include "monitor/http_server.h"
 
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <pthread.h>
 
@@ -45,6 +46,34 @@ bool is_number_or_localhost(const std::string& host_header) {
   if (!address) address = net::Address::parse(host_header + ":80");
   return address && (address->host == "localhost" || net::Endpoint::from_number(*address));
 }
+
+// Starting a thread takes longer than a stranger needs to connect, so one host could keep the
+// listener's queue full. While that queue is long, this picks out the hosts that keep arriving.
+class FloodGuard {
+ public:
+  // Call it for each connection that is accepted.
+  bool turns_away(const net::Descriptor& listener, const std::string& host) {
+    if (queue_length_of(listener) <= kLongQueue) return false;
+    if (arrivals_++ % kArrivalsInRound == 0) arrivals_by_host_.clear();
+    return ++arrivals_by_host_[host] > kMostOfHostInRound;
+  }
+
+ private:
+  static constexpr size_t kLongQueue = 256;
+  static constexpr size_t kArrivalsInRound = 1024;
+  static constexpr size_t kMostOfHostInRound = 8;
+
+  static size_t queue_length_of(const net::Descriptor& listener) {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(listener.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    // That is what Linux puts here for a listener.
+    return info.tcpi_unacked;
+  }
+
+  size_t arrivals_ = 0;
+  std::map<std::string, size_t> arrivals_by_host_;
+};
 
 int demand_role(int verified, X509_STORE_CTX* check) {
   return verified == 1 && net::role_of(*X509_STORE_CTX_get0_cert(check));
@@ -131,6 +160,7 @@ std::optional<std::string> HttpServer::Core::open(const std::string& address,
 void HttpServer::Core::accept_all(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "http");
   std::list<Worker> workers;
+  FloodGuard guard;
   pollfd watched{.fd = listener_.get(), .events = POLLIN};
   while (poll(&watched, 1, -1), !stop.stop_requested()) {
     net::Endpoint from;
@@ -140,7 +170,7 @@ void HttpServer::Core::accept_all(const std::stop_token& stop) {
       continue;
     }
     const std::string host = from.address().host;
-    if (!make_room(workers, host)) continue;
+    if (guard.turns_away(listener_, host) || !make_room(workers, host)) continue;
     Worker& worker = workers.emplace_back();
     worker.socket = std::move(socket);
     worker.host = host;

@@ -23,6 +23,9 @@ constexpr size_t kMostHandshakeBytes = 32 << 10;
 // The dialler chooses among these. The system's defaults may include groups that cost a hundred
 // times as much. TLS 1.3 requires P-256 of everybody.
 constexpr const char* kKeyExchangeGroups = "X25519:P-256";
+// Under TLS 1.2 that list also bounds the curve of a client's certificate. So it is widened when
+// the certificate comes, by which time the key exchange has been chosen.
+constexpr const char* kCertificateCurves = "X25519:P-256:P-384:P-521";
 // In one piece of input. A key update is short, and costs as much as ten ordinary records. An
 // honest peer sends one in many megabytes.
 constexpr int kMostKeyUpdates = 32;
@@ -230,8 +233,9 @@ bool TlsSession::fails_for_exit() {
 void TlsSession::screen(std::span<char> message) {
   const std::span<char> body = message.subspan(SSL3_HM_HEADER_LENGTH);
   if (message[0] == SSL3_MT_CERTIFICATE) {
-    const int verdict =
-        screen_certificates({body.data(), body.size()}, SSL_version(ssl_.get()) >= TLS1_3_VERSION);
+    const bool is_tls13 = SSL_version(ssl_.get()) >= TLS1_3_VERSION;
+    if (!is_tls13) SSL_set1_groups_list(ssl_.get(), kCertificateCurves);
+    const int verdict = screen_certificates({body.data(), body.size()}, is_tls13);
     if (verdict == X509_V_OK) return;
     SSL_set_verify_result(ssl_.get(), verdict);
     // No callback that can refuse comes early enough. So the message is overwritten in OpenSSL's
