@@ -39,3 +39,8 @@ A server cannot tell a peer's hello from a client's, so peers have only their ho
 The original reproduction could not start its clients within the second that it gives them, on a busy machine. With four seconds for that and nothing else changed but the wait before the fault, it showed the bug before the fix: nothing was served for 60 s.
 After it, all 1,500 clients were served within 10 s of the restart, and so were 1,500 of the older library. After a cut of 4 s, none was served at 10 s and all at 20 s, on a machine with several times
 more work than cores. Each was run once.
+
+## Attempt to break it
+
+Nothing was found, by reading the queue, the choice of which handshake makes way, and the pauses. A server's peers still have no priority over a crowd, as the cost says; no crowd was run again.
+Against a server that failed every handshake, the command dialled six times in 2 s.

@@ -26,3 +26,7 @@ On a slow machine a survey takes as long as it needs, up to the timeout. A serve
 
 `SurveyTest.*`, with a clock that the test moves. Three of the four fail if the process's own time is not counted; the other shows that a lost link still ends the wait at once.
 The original reproduction, with 120 servers and a command that is stopped two thirds of the time, now passes.
+
+## Attempt to break it
+
+Nothing was found, by reading only. A survey that is held up still ends once the process has been free for a second, so a dead server is reported.

@@ -28,3 +28,7 @@ by mistake is closed only if it answers there. While a client's name stays stale
 `StaleName.TheServerThatItLeadsToClosesTheLink` and `StaleName.ADiallerThatKeepsHearingTheWrongServerDialsAgain` failed with the check
 turned off. `StaleName.AnAddressThatIsNotInTheDirectoryMayBeAnAlias` guards aliases. The original case, three real servers with a
 private hosts file, now becomes healthy.
+
+## Attempt to break it
+
+Nothing was found, by reading only: a server with no cluster yet also closes a link that names another, an alias is exempt, and a forged recipient closes only its sender's link.

@@ -21,3 +21,7 @@ A draft is now called `FILE.partial-XXXXXX`.
 ## Tests
 
 `test_a_backup_does_not_share_its_draft_with_one_of_the_same_process_id`. Without the fix the other job's draft is overwritten. The original reproduction now passes.
+
+## Attempt to break it
+
+Nothing was found, by reading. A backup that is killed leaves its draft, and a later one no longer overwrites that, so such drafts must be removed by hand.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `test_an_empty_flag_does_not_swallow_the_next`. Without the fix the scan runs forwards. The original reproduction now passes.
+
+## Attempt to break it
+
+Nothing was found. An empty `--ttl=`, `--limit=`, `--timeout=`, `--policy=`, `--cluster=`, `--tls=` or `--password-file=` is refused, and is not taken for an absent flag. `--if-value=` compares with the empty value, and words after `--` are left alone.

@@ -23,3 +23,7 @@ Programs must write `Row(view)` where they copy a row. The binary interface is u
 ## Tests
 
 `Rows.CodeThatWouldReadFreedMemoryDoesNotCompile` asks the compiler about each of the three forms.
+
+## Attempt to break it
+
+Nothing was found by reading, but that an iterator can still be taken from a temporary, as from any container.

@@ -14,7 +14,7 @@ phpredis 5.3 reads only the first byte of an error in reply to a scan, and retur
 ## Fix
 
 No error reply makes phpredis throw here, but a reply that is cut short does. So `Pipeline::take_replies` sends the start of a page, with the error's text as a cursor that lacks its last bytes, and the connection ends.
-Earlier replies are still delivered, and waiting commands are not run.
+Earlier replies are still delivered, and commands that have not begun are not run.
 
 That is done only where the client might be phpredis: the command is in capitals, over RESP2, with a cursor of 64 bits and options in pairs. ioredis spells it in small letters, and so keeps getting the error.
 That matters, since it would send the scan again after each reconnection.
@@ -33,3 +33,9 @@ redis-py and `redis-cli` cannot be told from phpredis. They report a lost connec
 ## Replaced tests
 
 The test of a cursor at another gateway, in `test_gateway_commands.py`, required an error reply to `SCAN` in capitals, which is the cause of this bug. It now requires that error for `scan`, and the reply that is cut short, with the same text, for `SCAN`.
+
+## Attempt to break it
+
+Nothing was found, by reading: errors at planning, before `AUTH`, at a stop and behind a refused command are all cut short. A command that follows the scan in a pipeline may have begun, and then runs with no reply, as with any lost connection.
+
+The replaced test was wrong, since it required the reply that causes this bug. The new one is as strict: it requires the same text in both spellings.

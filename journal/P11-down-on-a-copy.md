@@ -21,3 +21,7 @@ Two more fields in `roster.json`. An older roster is believed until a server is 
 ## Tests
 
 `test_a_copy_of_a_directory_does_not_own_the_originals_servers`. Without the fix `up` exits 0. The original reproduction now passes.
+
+## Attempt to break it
+
+Nothing was found by reading, but that a copy which is put at the original's own path is taken for it, as the fix says.

@@ -21,3 +21,8 @@ None.
 ## Tests
 
 `test_the_exit_code_does_not_depend_on_standard_error`, full and closed. Without the fix both abort. The original reproduction now passes.
+
+## Attempt to break it
+
+Eleven commands, some of which fail, had the same exit code with standard error full as without. If it is a pipe that nobody reads, a command that writes there dies of SIGPIPE, as is usual.
+By reading, the benchmark and the checker still print there with `fmt::print`.

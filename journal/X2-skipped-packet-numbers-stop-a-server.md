@@ -28,3 +28,10 @@ One reading of the clock between packets that arrive together, and a copy of at 
 `DuplicateFilter.SkippingNumbersCostsLittleMoreThanCounting` compares CPU times, and
 `EitherWay.OneClientsPacketsWaitForTheNextTurnOnceItsTimeIsUp` counts costly packets in a turn, with TLS and without. Both
 failed without the fix. The original attack on three real servers now passes.
+
+## Attempt to break it
+
+Nothing was found. By reading: what is kept of a read is delivered before the socket is read again, and is freed with its last packet.
+
+By running: about 51,000 packets of random permitted fields with extreme numbers, from each of the three clients' roles, to three servers with TLS. No server stopped, `verify` passed, and other keys were unchanged.
+An operator's drains, rescues and resets of time were left out.

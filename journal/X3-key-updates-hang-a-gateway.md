@@ -33,3 +33,8 @@ Both are in `test_strangers.py`.
 - `test_a_gateway_serves_its_clients_before_it_reads_all_that_strangers_sent`. Without the fix, 102,400 commands of strangers ran before a client's one.
 
 The original reproduction, with 800,000 key updates, now passes. The bound on unread alerts has no test.
+
+## Attempt to break it
+
+Nothing was found. By running: a client that sends 1,500 reads in the same write as the end of its handshake, and then closes its half by TCP, by TLS or by both, got all 3 MB of replies, under TLS 1.2 and 1.3.
+A gateway and a server with 520 handshakes under way between them stopped at once, and exited 0. The bound on unread alerts was only read.

@@ -28,3 +28,7 @@ A write that is logged outside a batch, such as a load, is copied once more.
 `test_unknown_fields.py` sends that write to real servers, and fails without the fix.
 `Command.ParsesWhateverWasWithinTheLimitOfDepthInItsPacket` shows that the usual parser refuses such an entry and the new one reads it.
 The original attack now passes.
+
+## Attempt to break it
+
+Nothing was found, by reading: a batch and a lone write are both built from known fields, and a command's extra depth is far under the doubled limit. The random packets of [X2](X2-skipped-packet-numbers-stop-a-server.md) included writes, but no unknown fields.

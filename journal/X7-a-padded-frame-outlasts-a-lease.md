@@ -26,3 +26,8 @@ None that was measured. No protocol changes for the library.
 
 `Permissions.AFieldThatIsRepeatedWithoutEndIsForbidden` failed without the fix.
 `Permissions.AsManyWritesAsAClientEverPutsInAPacketAreNotTooManyFields` guards the other side. The original attack on a real server now passes.
+
+## Attempt to break it
+
+Nothing was found. Sixteen kinds of large packet went to each of three servers: packed and padded numbers, which count as one field, a repeated key, a `oneof` that keeps changing, and tens of thousands of reads, scans and writes.
+The costliest took 93 ms of the event loop's CPU, on a busy machine.

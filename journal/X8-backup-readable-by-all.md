@@ -21,3 +21,7 @@ A job that copies backups under another user needs a `chmod` first.
 ## Tests
 
 `test_only_its_owner_may_read_a_backup`. Without the fix the mode is 644. The original reproduction now passes.
+
+## Attempt to break it
+
+Nothing was found, by reading: the draft has mode 600 from its creation, and a pipe or a device keeps its own mode.

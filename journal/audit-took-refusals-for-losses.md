@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `Audit.AsksAgainWhenAFinalReadIsRefused` and `Audit.GivesUpAtTheDeadlineWithTheTrueReason`. They call a function that was private before, so they were not run against the old code.
+
+## Attempt to break it
+
+Nothing was found, by reading: a key that is never read still fails the run, and a wrong answer elsewhere is still reported first.
