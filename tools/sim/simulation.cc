@@ -9,7 +9,7 @@
 
 #include "base/probes.h"
 #include "check/history_file.h"
-#include "sim/failure_domains.h"
+#include "sim/failure_domain_check.h"
 #include "sim/nemesis.h"
 #include "sim/small_bounds.h"
 
@@ -62,10 +62,7 @@ class Simulation {
                                                        : spdlog::level::debug);
     }
     spdlog::info("{}", model_.describe());
-    cluster_.watch_turns([this](SimulatedServer& server) {
-      if (kind_.family != RunKind::kSharedMachines) return;
-      if (narrow_quorum_.empty()) narrow_quorum_ = find_quorum_in_one_domain(server, cluster_);
-    });
+    cluster_.watch_turns([this](SimulatedServer& server) { domains_.look_at(server); });
     std::string failure;
     for (const Stage stage : stages()) {
       if (failure.empty()) failure = (this->*stage)();
@@ -73,7 +70,7 @@ class Simulation {
     if (!failure.empty() && kind_.family == RunKind::kLastingFault) {
       failure += "\n" + cluster_.status().to_text();
     }
-    failure = narrow_quorum_ + failure;
+    failure = domains_.finding() + failure;
     // A wrong answer is the graver finding, and often the cause of the rest.
     if (!failure.empty() && !checked_) {
       for (Call& call : cluster_.history().calls) call.final = false;
@@ -368,8 +365,7 @@ class Simulation {
   Nemesis nemesis_;
   bool checked_ = false;
   uint64_t rescues_ = 0;
-  // The first time that one machine or zone was a quorum.
-  std::string narrow_quorum_;
+  FailureDomainCheck domains_{cluster_};
 };
 
 }  // namespace
