@@ -21,3 +21,7 @@ One new message, which older programs ignore.
 ## Tests
 
 `EndlessWait.NotForOneCutLinkAfterAPowerCut` and `NotForAReplicaThatRestartedBehindACutLink` took no write before the fix.
+
+## Attempt to break it
+
+By reading only, and nothing was found. A relayed answer passes the same checks of nonce, generation and era as a direct one, and the [model](model-check.md) already lets any process answer any other at any time.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `EndlessWait.NotForAMemberThatDiedWhileADiskWasRefilled` failed for the leader's death before the fix.
+
+## Attempt to break it
+
+Read for a dead leader's answer that stays in an open survey, and for a copy that lowers the target. Neither is possible for long: the survey ends or begins again, and the target comes only from a complete one. The [model](model-check.md) already lets a replica that has its target copy from anybody with a better log.

@@ -22,3 +22,7 @@ None that was measured.
 ## Tests
 
 Both cases of `StuckRepair` failed before the fix.
+
+## Attempt to break it
+
+By reading only, and nothing was found. A newcomer that lags by a second is promoted sooner, but a commit still needs a quorum that has the entry.

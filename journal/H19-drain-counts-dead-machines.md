@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `StuckDrain.IsRefusedIfOnlyTwoLiveMachinesWouldBeLeft` failed before the fix.
+
+## Attempt to break it
+
+By reading only, and nothing was found. Until the planner has had time to hear from all, it counts nobody as dead, so a drain that is asked for just after it was elected is judged as before.

@@ -27,3 +27,11 @@ A member behind a cut link to its leader stays a voter, and has no recent entrie
 ## Replaced tests
 
 `Twin.IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart` got its demotion by cutting one link, which is this bug. It now cuts the member off from both others. The checks are the same.
+
+## Attempt to break it
+
+- `AFailingLeader` cuts a leader from one follower in either direction or both, for five lengths of time, and then kills it. Nine of its 15 cases stopped a group before the fix, and none does now.
+- The simulator's runs with a lasting cut, or a lasting loss of large packets, passed 100 seeds each.
+- Reading found that a recovering follower ignored the answers to its pings. That was mended before the fix was merged.
+
+The replaced test was reviewed. Only its way of getting a demotion has changed.

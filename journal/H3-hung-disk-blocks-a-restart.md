@@ -24,3 +24,8 @@ Such a restart takes 2 s longer than usual. Answers from memory go only to progr
 ## Tests
 
 `Demotion.IsNotNeededForARestartBesideAHungDisk` fails on 2d7bd97. `Demotion.AnswersFromMemoryAloneAreNotEnough` holds the limit. On real processes, writes resume after the restart.
+
+## Attempt to break it
+
+- The [model](model-check.md) includes answers from memory, a twin, and a restart that forgets the fence. It loses a write if any such answer counts, or if a leaver may be the member that remembers. With the program's rule it found nothing in 33 million states.
+- `BesideAHungDisk` cuts the power to one or both of the other servers, with or without an empty disk. All four cases stopped before the fix, and serve now.

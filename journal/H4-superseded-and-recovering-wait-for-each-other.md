@@ -31,6 +31,12 @@ The three cases of `GlimpsedTwin` fail on 2d7bd97. `Twin.IsImaginedFromStartsTha
 
 `OldDisk.AnAnswerFromBeforeTheLeaderForgotIsNotEnough` needs a leader that has not heard of a restart, and a follower's reply now tells it. The test loses that reply. The checks are the same.
 
+## Attempt to break it
+
+By reading only. If a superseded replica wrongly takes the later process for harmless, it is still not established, so with a second bad disk the group stops and loses nothing. The price is that two replicas which are superseded at once, both with sound disks, need a rescue. The model does not cover starting over.
+
+The replaced test was reviewed. It loses one more reply to reach the same state, and its checks are the same.
+
 ## Known issue
 
 A server that learns of a later process at its address waits for members that are restarting, and they wait for it, if that process got as far as recovering or the group has only two voters. It takes a second machine or a replaced disk, and a restart within about two seconds of the news. No data is lost; `status` names the server to restart.

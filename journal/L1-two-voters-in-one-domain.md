@@ -27,3 +27,10 @@ The planner no longer counts a newcomer that has its copy, and waits for its vot
 ## Tests
 
 All four cases of `MoveWithinADomain` fail on 2d7bd97. They lose each domain at each step, with machines and with zones. `SharedVote.*` and `Chaos.*` cover the shared vote itself. On real processes, the machine no longer acknowledges alone.
+
+## Attempt to break it
+
+- The [model](model-check.md) finds both halves of this bug under the old rule. With the shared vote it found nothing in 30 million states, in which both disks of the machine go back to any age at any step.
+- The simulator now checks after each turn that no machine or zone is a quorum. Before the fix, 2 of 30 `shared-machines` seeds failed that check. After it, 260 of 260 passed.
+- `SwapWithinAMachine` gives the machine old or empty disks at each step of a drain under writes, at feature levels 2 and 3. Nothing was lost. It passes before the fix too, so it guards only the new steps.
+- Reading the reconfiguration for a wanted list that changes in mid-swap, a demoted neighbour and a stale directory found nothing.

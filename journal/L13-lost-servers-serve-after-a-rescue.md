@@ -30,3 +30,9 @@ Both cases of `LostVoters` sold the seat twice before the fix.
 
 - `Demotion.BothRecoverFromAPowerCut` required the two to serve without the demoted member, which is this bug. `Demotion.BothWaitForTheDemotedMemberAfterAPowerCut` requires that they wait, say for whom, and keep the write once one disk is trusted.
 - The simulator's operator never helped a wait for a demoted member. It now does if no voter has recovered, and only on a server whose disk it has not changed. Its test tells it of the disk that it sets back.
+
+## Attempt to break it
+
+The [model](model-check.md) finds this bug under the old rule, and nothing under the new one for a rescue from any voter or demoted member. It found the case of a leaver that is named above, and `Rescue.IsKnownToFailFromAMemberThatTheLostOnesHadRemoved` keeps it.
+
+Both replaced tests were reviewed. The first required this bug. The simulator's operator helps in just the new wait, and never vouches there for a disk that was changed.

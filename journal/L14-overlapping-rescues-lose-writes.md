@@ -21,3 +21,9 @@ One new field in `revive`, which is not logged.
 ## Tests
 
 `TwoRescuesAtOnce.LoseNothingThatIsWrittenAfterOneIsDone` lost the write before the fix.
+
+## Attempt to break it
+
+Read for a second rescue that cannot see the first one's survivor, and for a disk that returns during a rescue. Neither loses a write. The check of the last term covers `revive` only, so a request to salvage that is already on its way is not refused.
+
+Runs that begin with a rescue found an older fault in 2 of 40 seeds: a revived group had handed its lead on before the rescue heard from it, and the rescue never finished. That was mended with this fix, and 260 seeds passed.

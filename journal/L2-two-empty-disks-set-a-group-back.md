@@ -30,3 +30,11 @@ A group that used to carry on after two such faults now needs an operator, also 
 
 - `OldDisk.EmptyOnesNeverFoundAGroupThatOneMemberRemembers` required a leader after two disks were wiped, which is this bug. It now requires that there is none, that the empty replicas found nothing, and that the write survives once one disk is back.
 - `Founding.TakesTheCallersWordAndEveryFounder` let one founder's word found a group on two servers that had been told that it exists already. That is this bug with a stale directory. All three now get the word; the checks are the same.
+
+## Attempt to break it
+
+- The [model](model-check.md) finds this bug under the old rule, and nothing under the new one with two empty or damaged disks, a change and an election.
+- `two-bad-disks` in the simulator failed 4 of 30 seeds before the fix, two of them with wrong answers. After it, 260 seeds gave no wrong answer. In one, seed 214, a rescue said that it was done but never revived three groups that had elected a leader before the directory called them founded.
+- By reading, a group can still be founded again if the only directory left is from before its founding, and no survivor has seen its first election.
+
+Both replaced tests were reviewed. The old ones required this bug, and the new ones check as much.

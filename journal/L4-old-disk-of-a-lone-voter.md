@@ -22,3 +22,9 @@ Between a rescue and the promotion of a second voter, an honest restart of the s
 ## Tests
 
 `GoingBack.ADiskFromWhenItsServerWasTheOnlyVoterAnswersNothing` and `GoingBack.TheOnlyVoterNeedsTheOperatorsWordAfterARestart` both fail on 2d7bd97. On real processes, the restored disk answers nothing and no key is lost.
+
+## Attempt to break it
+
+- The [model](model-check.md) broke the first draft, which took a voter for lone only if nobody was joining. That was mended before the fix was merged, and the model then found nothing.
+- `GrowthAfterARescue` restores or empties the survivor's disk at each of seven steps of the growth, under writes. All seven restored cases gave wrong answers before the fix, and none does now.
+- `after-a-rescue` in the simulator gave wrong answers in 4 of 40 seeds before the fix. After it, 260 of 260 passed.

@@ -30,3 +30,11 @@ Only A knew how far its lost log reached. B caught up with C and stopped saying 
 ## Replaced tests
 
 `DamagedCopies.OneIsNotDeletedForAReplacementThatIsBehindIt` required the group to become healthy without the writes, and the copy to be in `orphans`. It now requires a refusal, the copy in quarantine, and every row after a rescue.
+
+## Attempt to break it
+
+- The [model](model-check.md) includes damaged replicas that know how far they had got, beside an empty or a damaged one, and found nothing.
+- So does `two-bad-disks` in the simulator, which ends with a rescue, a write of every key and `verify`. [L2](L2-two-empty-disks-set-a-group-back.md#attempt-to-break-it) has its results.
+- By reading, the bound can be too low if a replacement that had caught up is itself damaged, with its end unknown, before the first copy has been released. That was not reproduced.
+
+The replaced test was reviewed. The old one required this bug, and the new one is stricter. It no longer reaches the path by which a copy goes to `orphans` because the new log is behind it in the same era.

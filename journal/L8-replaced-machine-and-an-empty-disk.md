@@ -28,3 +28,10 @@ Both cases of `ReplacedMachine.AndAnEmptyDiskDoNotOutvoteTheOnlyCopy` fail on 2d
 ## Replaced tests
 
 `OldDisk.ABestLogThatWasNeverSyncedIsNotWaitedForForever` hung A's disk after B's first question, so that A could still answer. A now has to store the claim too, so the disk hangs after that. The checks are the same.
+
+## Attempt to break it
+
+- The [model](model-check.md) broke the first draft, in which claims travelled only in answers. That was mended before the fix was merged. The loss remains while a member that was demoted during the replacement has not heard from a leader since.
+- By reading, the table of claims keeps the 16 highest, and the lowest are those of the members that have run longest. So after 16 other servers have passed through a group, such a member's old disk may not be recognised. That was not reproduced.
+
+The replaced test was reviewed. It still has the replica conclude a survey on an unsynced log, and asserts so.
