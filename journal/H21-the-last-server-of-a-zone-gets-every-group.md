@@ -29,6 +29,12 @@ under-replicated, and does not name this reason.
 `UnevenZones.TheLastServerOfAZoneIsNotGivenEveryGroupOfTheLostOnes` failed without the fix. The original case, with 60 real servers, now passes.
 `UnevenZones.TheLastServerOfAZoneIsNotGivenEveryGroupOfTheDrainedOnes` is expected to fail.
 
+## Attempt to break it
+
+**The fix had brought a new bug, which is fixed.** The servers of a small zone are over the limit from the start. When one died, a new server in its place stopped at the limit, and the other groups stayed at two replicas for good.
+Now the limit does not hold while a zone has lost servers, and at least as many that are up. So a server takes at most about one lost server's replicas beyond it.
+`PlannerTest.ANewServerTakesThePlaceOfTheOnlyOneOfItsZone` failed before that.
+
 ## Known issue
 
 If one of three zones is drained down to a few servers, or is founded with only a few, those servers are given a replica of every

@@ -183,7 +183,17 @@ std::vector<PeerId> Layout::emptiest_first() const {
 
 bool Layout::is_full(PeerId server) const {
   const int all = kReplicas * directory_.groups_size();
-  return replicas_on(server) * std::ssize(usable_) >= kMostMeans * int64_t{all};
+  if (replicas_on(server) * std::ssize(usable_) < kMostMeans * int64_t{all}) return false;
+  // The servers of a small zone are far above the mean by the operator's choice. Each may still
+  // stand in for one that is lost, or a new server could not take the place of a dead one.
+  int usable = 0;
+  int lost = 0;
+  for (const auto& [id, other] : servers_) {
+    if (other.domain != servers_.at(server).domain) continue;
+    usable += other.usable ? 1 : 0;
+    lost += !other.usable && other.replicas > 0 ? 1 : 0;
+  }
+  return lost == 0 || lost > usable;
 }
 
 bool Layout::is_misplaced(const pb::Directory::Group& group, PeerId member) const {

@@ -300,6 +300,18 @@ TEST_F(UnevenZones, TheLastServerOfAZoneIsNotGivenEveryGroupOfTheDrainedOnes) {
   EXPECT_KNOWN_ISSUE("H21", last_holds_a_fair_share());
 }
 
+// That server has had every group since the cluster was founded.
+TEST_F(PlannerTest, ANewServerTakesThePlaceOfTheOnlyOneOfItsZone) {
+  auto servers = make_servers(14, 1, 2);
+  servers[0].set_zone("small");
+  servers[13].set_zone("small");
+  start({servers.begin(), servers.end() - 1});
+  const PeerId dead = server_id(servers[0].address());
+  stop(dead);
+  run(servers[13]);
+  run_until([&] { return !holds_anything(dead); });
+}
+
 TEST_F(PlannerTest, GivesNewServersTheirShare) {
   const auto servers = make_servers(14);
   start({servers.begin(), servers.begin() + 9});
