@@ -14,8 +14,8 @@ The sweep paused for its cost times a member's price, up to 40, whatever the bac
 
 Once a row is a second overdue, the highest price halves every second, down to one. A server's homes share one budget, and the one that is furthest behind is now the first to be due.
 
-If the oldest row is 10 s overdue and the last sweep left work undone, each leaf that is swept lets in half a leaf's bytes of new holds and loads. The count is in bytes, so small holds, of which one
-erasure takes many, are hardly slowed. A sweep that is cut short because its nodes are not in memory slows nothing, and that case was not tested.
+If the oldest row is 10 s overdue, a home sweeps at least once a second, and each leaf that is swept lets in half a leaf's bytes of new holds and loads. The count is in bytes, so small holds, of which one
+erasure takes many, are hardly slowed. A hold's key counts four times, for its fences and its parent.
 
 ## Cost
 
@@ -24,3 +24,13 @@ A backlog that is over six seconds old takes up to half of a busy server's time,
 ## Tests
 
 Without the fix, `Backlog.IsSweptFasterAsItAges` had 2,270 rows after 20 s, of which 200 were live, and in `Backlog.SlowsNewHoldsIfTheSweepCannotKeepUp` the index grew by 1,090 rows in its last 10 s. The original story now passes.
+
+## Attempt to break it
+
+Three ways were found in which a backlog still grew or stayed. Each is fixed, with a story that failed first. The first and the last show only while the rows stay in few groups.
+
+- A hold with a key of 1,024 bytes has a leaf to itself, but was charged a quarter of one, so more were let in than were swept (`UnmovedBacklog.SlowsThoseWithLongKeysToo`).
+- A sweep that stopped at a node which was not in memory switched the limit off (`ColdBacklog.SlowsNewHoldsToo`).
+- All of a server's homes with long backlogs were due together, and the first took every sweep (`UnmovedBacklog.OfOneGroupDoesNotKeepAnothersFromBeingSwept`).
+
+A load is still charged only its packed bytes. By reading, an endless stream of loads of holds with very long keys is slowed too little.

@@ -66,30 +66,31 @@ Instant Expirer::turn(Instant now) {
   return is_in_log() ? kNever : now + settings_.interval;
 }
 
-// The cursor is empty unless the last sweep left work undone. So the overdue rows of a sealed
-// branch, which no sweep may touch, slow nothing.
-bool Expirer::admits_holds() const {
-  return allowance_bytes_ > 0 || cursor_.empty() || backlog_age() < kLongBacklog;
-}
+bool Expirer::admits_holds() const { return allowance_bytes_ > 0 || backlog_age() < kLongBacklog; }
 
 void Expirer::note_holds(size_t bytes) {
-  if (cursor_.empty() || backlog_age() < kLongBacklog) return;
+  if (backlog_age() < kLongBacklog) return;
   allowance_bytes_ -= static_cast<int64_t>(bytes);
 }
 
+// The rows of a sealed branch, which no sweep may touch, do not count.
 Duration Expirer::backlog_age() const {
   const uint64_t earliest = leadership_.group().earliest_expiry_ms();
   if (!tree::has_expired(earliest, time_ms())) return 0s;
   return std::chrono::milliseconds(std::min<uint64_t>(time_ms() - earliest, kLongBacklog / 1ms));
 }
 
-// Of a server's homes, the one that is furthest behind is the first to be due.
+// Of a server's homes, the one that is furthest behind is the first to be due. Those with a long
+// backlog are all due together, and one could take the whole budget. So none of them waits for more
+// than the longest pause after its own last sweep.
 Instant Expirer::next_sweep_at() const {
-  const double halvings = 1.0 * backlog_age() / kPriceHalfLife - 1;
+  const Duration age = backlog_age();
+  const double halvings = 1.0 * age / kPriceHalfLife - 1;
   if (halvings <= 0) return budget_.next_sweep_at;
   const double price = std::max(1.0, kHighestPrice / std::exp2(halvings));
-  return std::min(budget_.next_sweep_at,
-                  budget_.swept_at + duration_cast<Duration>(budget_.cost * price));
+  return std::min({budget_.next_sweep_at,
+                   budget_.swept_at + duration_cast<Duration>(budget_.cost * price),
+                   age < kLongBacklog ? kNever : rest_until_ + kLongestPause});
 }
 
 Duration Expirer::pause_per_leaf(float highest_price) const {
@@ -128,7 +129,7 @@ void Expirer::sweep(std::vector<KeyRange>& leaves, Instant now) {
   budget_.cost = std::min(found * pause_per_leaf(/*highest_price=*/1), kLongestPause);
   allowance_bytes_ =
       std::min<int64_t>(allowance_bytes_, 0) + found * leadership_.group().node_bytes() / 2;
-  if (cursor_.empty()) rest_until_ = now + settings_.interval;
+  rest_until_ = cursor_.empty() ? now + settings_.interval : now;
 }
 
 void Expirer::erase(const std::vector<KeyRange>& leaves) {

@@ -12,6 +12,8 @@ namespace {
 // While the members' clocks leave the time in doubt, a hold counts from the later time. It is
 // refused if it might then last more than this much too long.
 constexpr uint64_t kMostHoldExcessMs = 60'000;
+// A long key may have a leaf to itself. It is then stored in two fences and a parent as well.
+constexpr size_t kCopiesOfAKey = 4;
 
 // Whether the write's retry record needs no more room than any other caller's would, so that a
 // refusal is an outage and not the caller's own doing. The request ID table's room is shared, but a
@@ -146,7 +148,8 @@ void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_
   }
   counters_.writes++;
   if (may_hold(continuation)) {
-    expirer_.note_holds(continuation.key().size() + continuation.write().value().size());
+    expirer_.note_holds(kCopiesOfAKey * continuation.key().size() +
+                        continuation.write().value().size());
   }
   if (continuation.write().has_leaf()) contention_.logged(continuation);
   if (walk::is_load(continuation)) spreader_.logged(continuation);

@@ -4,6 +4,7 @@
 
 #include "base/serialize.h"
 #include "flow/signal.h"
+#include "home/group_state_machine.h"
 #include "sim/testing.h"
 #include "walk/policy.h"
 
@@ -43,6 +44,8 @@ TEST(EndingHolds, DoNotStarveAScanOnASlowNetwork) {
 // tell each other that they are saturated, and that erasing a leaf costs this much.
 class Backlog : public testing::Test {
  protected:
+  explicit Backlog(ClusterSettings settings = {}) : cluster(std::move(settings)) {}
+
   void begin(Duration cost_of_a_leaf) {
     found_on_a_quick_network(cluster);
     signal.costs[flow::Work::kErase] = cost_of_a_leaf;
@@ -66,8 +69,10 @@ class Backlog : public testing::Test {
       if (open >= 20) continue;
       open++;
       client.host().post([this] {
-        client.engine().put(fmt::format("{:016x}", random.next()), std::string(kValueBytes, 'v'),
-                            {.ttl = 1s}, [this](const Result& result) {
+        std::string key = fmt::format("{:016x}", random.next());
+        key.resize(key_bytes, 'k');
+        client.engine().put(std::move(key), std::string(value_bytes, 'v'), {.ttl = 1s},
+                            [this](const Result& result) {
                               taken += result.ok();
                               open--;
                             });
@@ -76,8 +81,18 @@ class Backlog : public testing::Test {
     return cluster.status().keys;
   }
 
-  static constexpr size_t kValueBytes = 2100;
-  Cluster cluster{{.servers = 3}};
+  // Even with no price the sweep clears only 50 leaves a second.
+  void expect_new_holds_to_be_slowed() {
+    begin(20ms);
+    const uint64_t rows = offer_holds_for(13s);
+    const int taken_before = taken;
+    EXPECT_LE(offer_holds_for(10s), rows + 100);
+    EXPECT_GT(taken, taken_before + 100);
+  }
+
+  size_t key_bytes = 16;
+  size_t value_bytes = 2100;
+  Cluster cluster;
   SimulatedClient& client = cluster.add_client();
   flow::Signal signal{.busy = 1};
   Random random{1};
@@ -92,13 +107,71 @@ TEST_F(Backlog, IsSweptFasterAsItAges) {
   EXPECT_GT(taken, 3900);
 }
 
-// Even with no price the sweep clears only 50 a second.
-TEST_F(Backlog, SlowsNewHoldsIfTheSweepCannotKeepUp) {
+TEST_F(Backlog, SlowsNewHoldsIfTheSweepCannotKeepUp) { expect_new_holds_to_be_slowed(); }
+
+// The planner would otherwise spread the rows over all groups.
+class UnmovedBacklog : public Backlog {
+ protected:
+  UnmovedBacklog() : Backlog(unmoved()) {}
+
+  static ClusterSettings unmoved() {
+    ClusterSettings settings;
+    settings.server.control_plane.placement.slack_pages = 1 << 20;
+    return settings;
+  }
+};
+
+// Such a hold is only a quarter of a leaf's bytes, but has a leaf to itself.
+TEST_F(UnmovedBacklog, SlowsThoseWithLongKeysToo) {
+  key_bytes = kMaxKeyBytes;
+  value_bytes = 1;
+  expect_new_holds_to_be_slowed();
+}
+
+// Sweeps stop short at inner nodes that are not in memory.
+class ColdBacklog : public Backlog {
+ protected:
+  ColdBacklog() : Backlog(cold()) {}
+
+  static ClusterSettings cold() {
+    ClusterSettings settings;
+    settings.server.replica.cache_bytes = 0;
+    settings.server.replica.checkpoint_bytes = 64 << 10;
+    return settings;
+  }
+};
+
+TEST_F(ColdBacklog, SlowsNewHoldsToo) {
+  key_bytes = 200;
+  expect_new_holds_to_be_slowed();
+}
+
+// The two share their server's budget, and the longer backlog takes 24 s to clear.
+TEST_F(UnmovedBacklog, OfOneGroupDoesNotKeepAnothersFromBeingSwept) {
   begin(20ms);
-  const uint64_t rows = offer_holds_for(13s);
-  const int taken_before = taken;
-  EXPECT_LE(offer_holds_for(10s), rows + 100);
-  EXPECT_GT(taken, taken_before + 100);
+  const GroupId first = cluster.owner_of("a");
+  SimulatedServer& home = cluster.leader_of(first);
+  GroupId second = first;
+  for (const GroupId group : cluster.data_groups()) {
+    if (&cluster.leader_of(group) == &home) second = group;
+  }
+  ASSERT_NE(second, first);
+  ASSERT_TRUE(client.put("b filler", std::string(value_bytes, 'v')).ok());
+  ASSERT_EQ(cluster.move({"b", "c"}, second), "");
+
+  const WallTime end = cluster.right_time() + 3s;
+  std::vector<Row> rows;
+  for (int row = 0; row < 1300; row++) {
+    rows.push_back(
+        {fmt::format("{}{:04}", row < 1200 ? 'a' : 'b', row), std::string(value_bytes, 'v'), end});
+  }
+  ASSERT_TRUE(client.load(rows).ok());
+  const auto rows_of = [&](GroupId group) {
+    return home::group_of(*home.process().replicas().find(group)).rows();
+  };
+  cluster.wait(end - cluster.right_time() + 18s);
+  ASSERT_GT(rows_of(first), 0);
+  EXPECT_EQ(rows_of(second), 1);
 }
 
 }  // namespace
