@@ -1,7 +1,7 @@
 # L10: a rolling restart during a brief jump of the clocks erased every hold
 
-**Status: fixed.** After a start, a server's clock counts for nothing until it has been compared with those of the servers that were running. If it differs, the server takes their time,
-and treats its own as a jump that is being ignored. Only a start of all servers together still believes the clocks.
+**Status: partly fixed.** After a start, a server's clock counts for nothing until it has been compared with those of the servers that were running. If it differs, the server takes their time,
+and treats its own as a jump that is being ignored. Servers that start together, with no running one in reach, still believe their clocks, and so may those that start behind.
 
 ## How it showed
 
@@ -17,7 +17,8 @@ Packets carry the standing of the sender's clock ([`guarded_clock.h`](../src/con
 
 - A *starting* clock is left out of every group's time. So two servers that restart together cannot second each other, and a home cannot log their word.
 - A clock is *confirmed* once it has agreed with the others'. Only those are witnesses, so one wrong clock is not copied by the servers that start after it.
-- An earlier time ends no hold, so it is taken from the median of the witnesses, be that one. A later time is taken only if every server that shares a group with this one tells it.
+  It is compared again about every second, and is no longer confirmed once it has fallen behind the others.
+- An earlier time ends no hold, so it is taken from the median of the witnesses, be that one after half a second. A later time is taken only if every server that shares a group with this one tells it.
 - A witness must have echoed a stamp of this process, and the difference must be proved by that round trip. So no delay or pause makes a right clock seem wrong.
 
 With no witness, a server believes its clock once it has heard all its groups' members, or two seconds after it heard the first.
@@ -34,3 +35,23 @@ Without the fix, `DoubtfulTime.ARollingRestartDuringAJumpEndsNoHold` and `NorDoT
 `ServersThatStartDoNotTakeTheTimeOfOneWrongClock` passes either way, and guards against the fix's own danger. The original story now passes.
 
 Clocks that are wrong when all servers start are [still believed](wrong-clocks-end-holds.md).
+
+## Attempt to break it
+
+**The fix had brought a new bug, which is fixed.** A clock stayed confirmed for ever unless it jumped, and a starting server took an earlier time from the first witness that it heard. So one clock that had fallen behind
+by small steps, or in a pause of its machine, was copied at an ordinary restart. With two of three clocks slow, no hold ended. A confirmed clock is now checked again, and a starting server waits half a second for a second witness.
+`DoubtfulTime.NorThatOfOneWhichHasFallenBehindWithNoJump` and `NorThatOfASlowOneWhichIsHeardFirst` failed before that.
+
+**Two cases still end a hold early.** Each has a story that is expected to fail, and promise 7 had been worded as if they did not.
+
+- Two members start ahead together, and the third is silent for two seconds (`KnownIssueTwoThatStartAhead…`). They cannot tell that from a start of all servers with the third gone for good. The fix that is left is to wait for the third, or for the operator.
+- Two members start behind (`KnownIssueTwoThatStartBehind…`). A later time is taken only from two or more witnesses, and only if all the other members answer. So by reading, a rolling restart during a jump back does the same if a member is down.
+  The fix that is left is for such a server to keep its own time, but to tell of the witness's as a jump that it ignores, so that holds count from that or are refused. It was not tried.
+
+By reading only: a stall of the starting server does not use up its wait, since the echoes are there when it wakes. An older server always counts as confirmed, so during an upgrade one slow clock can still be copied by two servers that start together.
+That delays or refuses holds, and ends none.
+
+## Known issue
+
+If two of a group's three servers start with clocks that are ahead while the third is out of reach, its holds end early by the error. If two start with clocks up to ten minutes behind, the holds taken before those clocks are corrected
+end early. This is unlikely if a time daemon sets the clock before the server starts, so correct a clock before you start its server.

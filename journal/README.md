@@ -122,7 +122,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [L7](L7-phpredis-after-a-failed-scan.md) | After a failed SCAN, phpredis ended its scan in silence, and returned other keys' values | Fixed |
 | [L8](L8-replaced-machine-and-an-empty-disk.md) | A replaced machine that boots, and another's lost disk, erase a write that a running server holds | Fixed |
 | [L9](L9-hold-after-a-correction.md) | A hold that was taken after the clocks had been corrected ended early | Fixed |
-| [L10](L10-restart-during-a-jump.md) | A rolling restart during a brief jump of the clocks erased every hold | Fixed |
+| [L10](L10-restart-during-a-jump.md) | A rolling restart during a brief jump of the clocks erased every hold | Partly fixed |
 | [L11](L11-log-holes-lose-later-writes.md) | One bit in each server's log lost writes that were each sound on two disks | Fixed |
 | [L12](L12-cloned-client-gets-anothers-value.md) | A cloned client got another key's value | Fixed |
 | [L13](L13-lost-servers-serve-after-a-rescue.md) | Servers that a rescue gave up serve their old copies again | Fixed |
@@ -139,6 +139,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [L24](L24-fast-clock-lengthens-holds.md) | With one fast clock and one member down, a hold of 10 s lasted two hours | Fixed |
 | [L25](L25-dump-makes-holds-permanent.md) | `dump` followed by `load` made every hold permanent | Fixed |
 | [L26](L26-views-that-dangle.md) | Code that was correct for 0.2.0 compiled, and read freed memory | Fixed |
+| [L27](L27-a-step-back-excuses-any-jump.md) | After the clocks were stepped back by seconds, a brief jump of two hours erased every hold | Fixed |
 | [audit-took-refusals-for-losses](audit-took-refusals-for-losses.md) | The benchmark's audit reported a refused read as a lost write | Fixed |
 | [brittle-time-stories](brittle-time-stories.md) | Two stories about time failed for some seeds of the stories' world | Fixed |
 | [slow-fail-over-of-an-unknown-home](slow-fail-over-of-an-unknown-home.md) | A fail-over took up to 1.6 s if the caller did not yet know of the home | Fixed |

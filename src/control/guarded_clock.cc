@@ -22,6 +22,11 @@ constexpr milliseconds kCheckInterval = 100ms;
 constexpr Duration kLongestReading = 10ms;
 // A starting server that has heard from one other waits this long for the rest.
 constexpr Duration kLongestSettling = 2s;
+// It waits this long for a second witness before it takes the time of one, which may be the only
+// wrong clock. That is short, since the first witness may itself be about to restart.
+constexpr Duration kWaitForSecondWitness = 500ms;
+// A confirmed clock is compared with the others again this often.
+constexpr Duration kRecheckInterval = 1s;
 // No packet that was sent before a jump arrives later than this after it.
 constexpr Duration kRecentJump = 5s;
 
@@ -39,11 +44,23 @@ bool agrees_with(const std::vector<WallTime>& others, WallTime own) {
   return std::ranges::any_of(others, is_close) && is_close(median_of(others, own));
 }
 
+// A clock can fall behind with no jump: by small steps, or in a pause of its whole machine. No
+// delay of a packet can make it seem so.
+bool has_fallen_behind(const std::vector<GuardedClock::Witness>& witnesses, WallTime own) {
+  std::vector<WallTime> earliest;
+  for (const GuardedClock::Witness& witness : witnesses) {
+    if (witness.is_confirmed) earliest.push_back(witness.earliest);
+  }
+  return earliest.size() >= 2 && own + kLargestStep < median_of(earliest, own);
+}
+
 // One group may have logged a wrong time, so only a clock that is behind them all counts as slow.
+// That excuses no jump which goes further beyond the logged time than the clock was behind it.
 bool catches_up_with(const std::vector<WallTime>& groups, WallTime from, WallTime to) {
   if (groups.empty()) return false;
   const WallTime earliest = std::ranges::min(groups);
-  return from + kLargestStep < earliest && earliest < to + kLargestStep;
+  return from + kLargestStep < earliest && earliest < to + kLargestStep &&
+         to - earliest < earliest - from;
 }
 
 }  // namespace
@@ -95,8 +112,10 @@ milliseconds GuardedClock::ignored_jump() const {
 void GuardedClock::follow_jump() { follow(read_both()); }
 
 void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
-  if (standing_ == ClockStanding::kConfirmed && !jumped_at_) return;
-  if (standing_ != ClockStanding::kStarting && now() < compare_at_) return;
+  if (timeout_ == 0s) return;
+  const bool is_quiet = standing_ == ClockStanding::kConfirmed && !jumped_at_;
+  const Instant due = compare_at_ + (is_quiet ? kRecheckInterval : Duration{});
+  if (standing_ != ClockStanding::kStarting && now() < due) return;
   compare_at_ = now() + kCheckInterval;
   const TimeSources sources = ask();
   if (standing_ == ClockStanding::kStarting) settle(sources);
@@ -110,6 +129,9 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   }
   if (standing_ == ClockStanding::kUnconfirmed && agrees_with(sources.servers, wall())) {
     standing_ = ClockStanding::kConfirmed;
+  }
+  if (standing_ == ClockStanding::kConfirmed && has_fallen_behind(sources.witnesses, wall())) {
+    standing_ = ClockStanding::kUnconfirmed;
   }
 }
 
@@ -125,6 +147,8 @@ void GuardedClock::settle(const TimeSources& sources) {
   }
   const WallTime own = wall();
   if (own > median_of(latest, own) + kLargestStep) {
+    const Duration waited = now() - (settle_by_ - kLongestSettling);
+    if (earliest.size() < 2 && !sources.has_heard_all && waited < kWaitForSecondWitness) return;
     take_time(median_of(earliest, own));
   } else if (sources.has_heard_all && earliest.size() >= 2 &&
              earliest.size() == sources.witnesses.size() &&

@@ -84,6 +84,13 @@ TEST_F(GuardedClockTest, FollowsAJumpFromBehindEveryGroupsTime) {
   EXPECT_EQ(error_after(1s), 24h);
 }
 
+TEST_F(GuardedClockTest, BeingALittleBehindEveryGroupExcusesNoLargeJump) {
+  system.error = 2h;
+  EXPECT_EQ(error_after(1s), 0ms);
+  show({.groups = {system.right_time() + 3s}});
+  EXPECT_EQ(error_after(1s), 0ms);
+}
+
 TEST_F(GuardedClockTest, APauseBetweenReadingItsTwoClocksIsNoJump) {
   system.pause_after_next_reading = 5s;
   EXPECT_EQ(error_after(1min), 0ms);

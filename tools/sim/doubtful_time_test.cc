@@ -42,6 +42,18 @@ class DoubtfulTime : public testing::Test {
     const WallTime end = alice.get("brief").expires_at.value();
     EXPECT_LT(std::chrono::abs(end - cluster.right_time() - 2s), 300ms);
   }
+  // By steps that are too small to be taken for a jump. The groups' logged times are older still.
+  void let_fall_behind(SimulatedServer& server) {
+    for (int step = 1; step <= 10; step++) {
+      cluster.set_wall_error(server.host(), step * -900ms);
+      cluster.wait(2s);
+    }
+  }
+  void expect_a_hold_to_end_on_time() {
+    expect_a_hold_to_last_its_time();
+    cluster.wait(2300ms);
+    EXPECT_EQ(alice.insert("brief", "bob", {.timeout = 1s}).outcome, Outcome::kDone);
+  }
 
   Cluster cluster{{.servers = 3, .server = {.clock_jump_wait = kJumpWait}}};
   SimulatedClient& alice = cluster.add_client();
@@ -95,6 +107,20 @@ TEST_F(DoubtfulTime, OneClockThatJumpsAheadChangesNothing) {
   }
 }
 
+// The steps leave each clock behind the logged time of all its groups, like one that booted slow.
+TEST_F(DoubtfulTime, ABriefJumpEndsNoHoldThoughTheClocksWereJustSteppedBack) {
+  ASSERT_TRUE(hold(1h).ok());
+  for (int step = 1; step <= 20; step++) {
+    set_clocks(step * -900ms);
+    cluster.wait(100ms);
+  }
+  set_clocks(2h);
+  cluster.wait(3s);
+  set_clocks(0s);
+  cluster.wait(1s);
+  EXPECT_EQ(alice.get("seat").value, "alice");
+}
+
 TEST_F(DoubtfulTime, ARollingRestartDuringAJumpEndsNoHold) {
   ASSERT_TRUE(hold(1h).ok());
   set_clocks(2h);
@@ -143,6 +169,28 @@ TEST_F(DoubtfulTime, ServersThatStartDoNotTakeTheTimeOfOneWrongClock) {
   }
 }
 
+TEST_F(DoubtfulTime, NorThatOfOneWhichHasFallenBehindWithNoJump) {
+  let_fall_behind(cluster.servers()[0]);
+  restart(cluster.servers()[1]);
+  restart(cluster.servers()[2]);
+  cluster.wait(3s);
+  expect_a_hold_to_end_on_time();
+}
+
+// With only one other to go by, the slow one cannot tell that it is the wrong one.
+TEST_F(DoubtfulTime, NorThatOfASlowOneWhichIsHeardFirst) {
+  SimulatedServer& starts = cluster.servers()[1];
+  SimulatedServer& right = cluster.servers()[2];
+  starts.kill();
+  let_fall_behind(cluster.servers()[0]);
+  cluster.cut_between(starts.host(), right.host());
+  starts.start();
+  cluster.wait(100ms);
+  cluster.heal();
+  cluster.wait(3s);
+  expect_a_hold_to_end_on_time();
+}
+
 TEST_F(DoubtfulTime, AFastClockMakesNoHoldLastLongWhileAnotherMemberIsDown) {
   SimulatedServer& fast = follower(0);
   follower(1).kill();
@@ -164,6 +212,39 @@ TEST_F(DoubtfulTime, KnownIssueALastingJumpOfMostClocksEndsHoldsEarly) {
   const Result found = alice.get("seat");
   ASSERT_NE(found.outcome, Outcome::kRefused);
   EXPECT_KNOWN_ISSUE("wrong-clocks", found.value == "alice");
+}
+
+// The two cannot tell this from a start of all servers with the third gone for good.
+TEST_F(DoubtfulTime, KnownIssueTwoThatStartAheadOutOfTheThirdsReachEndHoldsEarly) {
+  ASSERT_TRUE(hold(1h).ok());
+  cluster.servers()[0].host().pause();
+  for (const size_t number : {1, 2}) {
+    cluster.set_wall_error(cluster.servers()[number].host(), 2h);
+    restart(cluster.servers()[number]);
+  }
+  cluster.wait(3s);
+  cluster.servers()[0].host().resume();
+  cluster.wait(3s);
+  const Result found = alice.get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("L10", found.value == "alice");
+}
+
+// They do not take a later time from the third alone, and so date a hold in the past.
+TEST_F(DoubtfulTime, KnownIssueTwoThatStartBehindTakeAHoldThatEndsEarly) {
+  cluster.wait(40s);
+  for (const size_t number : {1, 2}) {
+    cluster.set_wall_error(cluster.servers()[number].host(), -30s);
+    restart(cluster.servers()[number]);
+  }
+  cluster.wait(3s);
+  const bool is_held = hold(20s).ok();
+  set_clocks(0s);
+  ASSERT_EQ(cluster.reset_time(), "");
+  cluster.wait(1s);
+  const Result found = alice.get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("L10", !is_held || found.value == "alice");
 }
 
 // Two of the target's servers lose power during a move, and start with their clocks a day ahead.
