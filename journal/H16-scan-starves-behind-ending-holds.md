@@ -24,3 +24,7 @@ A new field in continuations, sent from feature level 3, so an older client can 
 In `EndingHolds.DoNotStarveAScanOnASlowNetwork` the scan was refused without the fix. The original script is now answered.
 
 Before reads were confirmed by a majority, that story failed under all six policies without this fix, and passed under all six with it. Confirming reads then had the policy `fetch` refused in it, for [another cause](L6-paused-home-reads-stale.md), which is fixed too.
+
+## Attempt to break it
+
+By reading only, and nothing was found. A forwarded or delayed attempt understates its age, which only makes it wait longer. A leaf that an old call fetched cannot answer a newer one unchecked. The field is not sent below level 3.

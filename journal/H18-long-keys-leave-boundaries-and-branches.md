@@ -32,3 +32,8 @@ A route still rewrites all the top leaves that it covers, in one entry.
 `Top.ForgetsBoundariesBetweenLongKeys` had 121 rows and 227 nodes without the fix, and has under 20 and 40.
 `WalkerTest.PlacesThatMayBeInDifferentTopLeavesAreRefreshedAtOnce` tests the new method, so it cannot run without the fix. The
 original queue on real servers now passes. The original unit test stays at feature level 0, where it still fails; raised to level 3 it passes.
+
+## Attempt to break it
+
+Nothing was found by 40,000 random routes, late ones among them, with keys of 4 to 1,024 bytes and nodes of 128 to 8,192 bytes. After each, every key had its right owner, every leaf had a row at its low fence, and a replica that kept losing nodes had the same bytes.
+By reading, nothing is dropped below level 3, and a dropped row holds no owner or epoch that the row before it lacks.

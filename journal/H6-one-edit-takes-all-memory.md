@@ -45,3 +45,9 @@ The simulator shrinks both bounds. Both original cases, on real servers, now pas
 
 Seed 4031290 of the simulator took 15.4 s of CPU before and 12.1 s after, in a release build on a busy machine. Its schedule differs
 between the two, so that shows no more than that it is still costly.
+
+## Attempt to break it
+
+Every use of a node across `release_replaced` was read, in `tree/edit.cc` and in its callers, and none outlives its node. Valgrind found nothing in the tree's tests, nor in 20 of the group's that include `BoundedEdit.*`. AddressSanitizer was not run for this.
+By reading, the work that is counted does not depend on what is in memory, each bound that changes a result is off below level 3, and a load that stops early records where it stopped, so that its retry gets the same answer.
+An erasure that stops early is counted by the sweep as if it had erased all its leaves, which [the limit on new holds](H17-ended-holds-pile-up.md) has a margin of one half for.

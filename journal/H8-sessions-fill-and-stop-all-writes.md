@@ -52,6 +52,13 @@ was in doubt could not take a request ID, and so ended as unknown.
 - `Outage.OfAGroupWithNoRoomForAnotherSession` made puts from new clients until one was refused, which is this bug. It now makes
   loads, which are still refused, and asserts the same of `status`.
 
+## Attempt to break it
+
+By reading only, no way was found to run a write twice. It takes a request ID only when every attempt under its session has been refused, which is the rule by which a call ends as *refused*. A late reply to an earlier attempt, or a repeated one, cannot switch it again.
+Below level 3 the room is as it was, and the new flag is in the reply alone.
+
+Both replaced tests are as strict as before. The first has a range of the same width and a lower ceiling. The second asserts the same outage, with the only kind of write that still meets it.
+
 ## Known issue
 
 If over about a hundred new clients a second write to one group, or a dozen with the longest keys, its room for new sessions fills. Ordinary

@@ -22,3 +22,7 @@ A new field in the log, used from feature level 3. The source's time is the one 
 ## Tests
 
 `SealedSlice.IsNotAdoptedByAGroupThatHasGoneAhead` lost its hold without the fix. It runs with jumps followed at once, so that the fix for [L10](L10-restart-during-a-jump.md) cannot hide the bug. The original story now passes.
+
+## Attempt to break it
+
+By reading only, and nothing was found. The limit is written only once the target's group is at level 3, and an entry without it applies as before. A refusal is logged and is final for that move's number, so a repeated offer cannot be adopted after the source has taken the keys back.

@@ -22,3 +22,7 @@ Such a write waits for the next heartbeat's answer.
 ## Tests
 
 `RightId.IsNotBadInputAtAHomeThatWakesFromAPause` had 20 of its 20 writes rejected without the fix. The original story now passes.
+
+## Attempt to break it
+
+By reading only, and nothing was found. The cases were a home whose own clock is fast, members whose clocks are still starting, and barred dates. Each ends in a wait or in the same rejection as before.

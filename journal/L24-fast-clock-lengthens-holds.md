@@ -22,3 +22,7 @@ Within the minute a hold still lasts longer by the difference. Holds that exist 
 ## Tests
 
 `DoubtfulTime.AFastClockMakesNoHoldLastLongWhileAnotherMemberIsDown` had both its holds confirmed without the fix, one while the jump was ignored and one after it was followed. The original story now passes.
+
+## Attempt to break it
+
+By reading only, and nothing was found. The bound holds whichever of the two clocks is the home's, and whether the jump is ignored or followed. The refusal comes before the log, so it is never given for an attempt that took effect.

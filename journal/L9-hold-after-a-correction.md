@@ -43,3 +43,11 @@ A hold that is taken *before* most clocks are corrected is [another matter](wron
 `WrongTime.ABriefJumpIsHarmlessThoughTheHomeDiesInIt` and `test_a_brief_jump_is_harmless` required a hold to be confirmed, and not lengthened, while most clocks were a day ahead. The servers see exactly the same
 when the clocks have been put right by a day, so that required this bug. Both now require that the hold is refused, that a write with a caller's ID is served meanwhile, and that a hold
 lasts just its time once the clocks are back. Every other check is unchanged, the jump back included.
+
+## Attempt to break it
+
+By reading only. No way was found to end a hold early if most clocks were corrected a heartbeat or more before it, or all in one instant. A window is left when they are corrected at different times: the home learns of another member's jump only from that member's next packet,
+up to 60 ms later. A hold that is taken in between is dated like one taken just before the jump, which is [the open case](wrong-clocks-end-holds.md).
+
+Both replaced tests required the bug. The new ones keep every other check, and add that the refused hold left nothing behind and that holds last their time again afterwards.
+The promise "a brief jump is harmless" became "ends no hold", with new holds refused or lengthened by at most a minute meanwhile. That is the trade that safety needs, and no more.
