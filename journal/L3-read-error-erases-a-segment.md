@@ -1,7 +1,7 @@
 # L3: one read error at a start erased a whole segment of the log
 
 **Status: fixed.** An error in reading is no longer taken for an empty file or folder. A block is tried three times. A few blocks that stay
-unreadable are holes, and their file is never reused. More than that stops the start, with nothing changed.
+unreadable in a second pass are holes, and their file is never reused. More than that stops the start, with nothing changed.
 
 ## How it showed
 
@@ -29,3 +29,12 @@ A server with a badly worn disk now stops where it used to erase and carry on. I
 `Log.APassingReadError…`, `Log.ADiskThatCannotBeRead…`, `Log.AnUnreadableSector…`, `Directory.DoesNotTakeWhatItCannotReadForEmpty` and two `BadStart` stories. They use read errors
 that the simulated disk did not have before, which are now also among the random faults. `test_a_passing_read_error_on_every_server` uses real processes, and without the fix its write had not come back after 100 s.
 Both original reproductions pass.
+
+## Attempt to break it
+
+**Broken, and mended.** The three tries of a block follow each other at once. So four errors in a row made a sound block a hole, and with that on every server all groups stopped until a rescue.
+A file with unreadable blocks is now scanned again after all the others, and they count as holes only if two passes in a row find the same ones. Otherwise the start ends with code 5 and
+changes nothing. A real bad sector is therefore read twice as often. `Log.AnOutageOfAnyLengthCostsNothing` tries 1 to 60 errors in a row, and failed without the second pass.
+
+By reading: `may_go_on_unread` covers a lost batch in the last file, in a new one and in a recycled one, and a block that heals cannot claim a position that is used again.
+The copy that the server advises for a badly worn file has zeros for the bad blocks. If they held the last batches, the log then looks old and not damaged, like any restored disk.

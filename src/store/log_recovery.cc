@@ -61,10 +61,16 @@ class Recovery {
   Status scan_files() {
     const auto [listed, files] = files_.list();
     if (!listed.ok()) return listed;
+    std::vector<LogScan> scans;
     for (const FileId file : files) {
       Result<LogScan> scan = scan_log_file(files_, file);
       if (!scan.ok()) return scan.status;
-      add(std::move(scan.value));
+      scans.push_back(std::move(scan.value));
+    }
+    // Only now, so that an outage that has hidden all of a small file is met in another.
+    for (LogScan& scan : scans) {
+      if (Status status = confirm_unreadable(files_, scan); !status.ok()) return status;
+      add(std::move(scan));
     }
     std::ranges::stable_sort(scans_, {}, start_of);
     return {};

@@ -76,6 +76,17 @@ Result<LogScan> scan_log_file(LogFiles& files, FileId file) {
   return scan;
 }
 
+Status confirm_unreadable(LogFiles& files, LogScan& scan) {
+  for (int pass = 1; !scan.unreadable.empty(); ++pass) {
+    if (pass == kReadAttempts) return unreadable_log(scan.segment.file);
+    Result<LogScan> again = scan_log_file(files, scan.segment.file);
+    if (!again.ok()) return again.status;
+    if (again.value.unreadable == scan.unreadable) break;
+    scan = std::move(again.value);
+  }
+  return {};
+}
+
 Result<std::string> read_log_file(LogFiles& files, FileId file, uint64_t offset, size_t size) {
   for (int attempt = 1;; ++attempt) {
     Result<std::string> bytes = files.read(file, offset, size);

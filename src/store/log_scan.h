@@ -39,6 +39,10 @@ struct LogScan {
 // sectors would explain, since a disk that fails as a whole may soon be back with every byte.
 Result<LogScan> scan_log_file(LogFiles& files, FileId file);
 
+// An outage that begins or ends during a scan looks like a few bad sectors, but not twice alike. So
+// this scans the file again until no block is unreadable, or the same ones as in the pass before.
+Status confirm_unreadable(LogFiles& files, LogScan& scan);
+
 // Like LogFiles::read, with several attempts.
 Result<std::string> read_log_file(LogFiles& files, FileId file, uint64_t offset, size_t size);
 

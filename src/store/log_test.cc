@@ -300,6 +300,21 @@ TEST(Log, APassingReadErrorCostsNothing) {
   }
 }
 
+// The disk comes back in the middle of a scan, so that a few blocks seem to be bad sectors.
+TEST(Log, AnOutageOfAnyLengthCostsNothing) {
+  for (uint64_t errors = 1; errors <= 60; ++errors) {
+    SCOPED_TRACE(errors);
+    Machine machine;
+    std::vector<std::string> expected;
+    for (int i = 0; i < 10; ++i) machine.commit(expected.emplace_back(std::to_string(i)));
+    machine.drive.passing_read_errors = errors;
+    Status status = machine.restart();
+    while (status.code == Status::kFatal) status = machine.restart();
+    ASSERT_TRUE(status.ok());
+    ASSERT_EQ(machine.replayed, expected);
+  }
+}
+
 TEST(Log, ADiskThatCannotBeReadStopsTheStartAndIsLeftAlone) {
   Machine machine;
   std::vector<std::string> expected;
