@@ -1,7 +1,7 @@
 # L11: one bit in each server's log lost writes that were each sound on two disks
 
 **Status: fixed.** The entries beyond a gap are kept in the quarantine. If no disk has a whole log, the group stops, and `rescue` joins the entries of all copies.
-It names the entries that it lacks only if some entry is on no disk.
+If some entry is on no disk, it names the entries that it lacks, also beforehand.
 
 ## How it showed
 
@@ -24,3 +24,16 @@ Each server dropped a group's records after its own hole, and the group carried 
 
 `BadStart.AHoleInEveryLogLosesNothing` and `BadStart.EntriesThatAreOnNoDiskAreNamedAndThoseBeyondThemAreKept`.
 Both failed when the stranded entries were not set aside. The original reproduction passes.
+
+## Attempt to break it
+
+**Broken twice, and mended.**
+
+- If the best copy was a deposed leader's, and ended in a write that was never committed, no copy continued it. The rescue kept that write, and gave up confirmed ones that were sound on two disks.
+  Now such a copy goes back to where the logs part, and takes the later leader's entries, as a follower would. Where a donor holds two branches, it gives the later leader's.
+  `BadStart.HolesLoseNothingBesideTheLogOfADeposedLeader` failed without this.
+- A trial run named no missing entries if any replica still had its store, which is the usual case after a hole. It now follows the runs that the copies list, and says which entries it may lack.
+  It does not foresee the going back, so it may warn of a loss that the rescue then avoids. `BadStart.EntriesThatAreOnNoDiskAreNamedBeforeARescueActs` failed without this.
+
+By reading: a copy only ever moves to a later end. So if leaders have replaced each other's uncommitted entries twice over, as in figure 8 of the Raft paper, a rescue may still stop short, and says so.
+A story in which entries alone were to push a store out of a full quarantine lost nothing, since the store's copy carried the same entries. Older programs ignore the new fields, and are sent none of the new requests.

@@ -28,3 +28,11 @@ It failed when the entries were not set aside. The original reproduction passes.
 ## Replaced tests
 
 `Salvage.ALostServerKeepsItsCopyOfAGroupThatHasMovedAway` erases the survivor's store, and expected the survivor to keep nothing, which is this bug. It now expects exactly one orphan there: that group's entries, with no store.
+
+## Attempt to break it
+
+**Broken, and mended.** A check on real processes lost confirmed writes when two servers started once without their stores, and the third was a deposed leader with an uncommitted tail.
+The rescue could not join the others' entries to that tail. [The fix](L11-log-holes-lose-later-writes.md#attempt-to-break-it) is in the rescue, and
+`BadStart.WithoutTheNodeStoresLosesNothingBesideTheLogOfADeposedLeader` failed without it.
+
+The replaced test was wrong, since it required the entries to be erased. The new one is as strict: it allows one orphan, of that group, with no nodes.

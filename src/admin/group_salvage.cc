@@ -4,11 +4,52 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
+#include <utility>
 
 #include "base/serialize.h"
 #include "routing/routes.h"
 
 namespace roamtree::admin {
+namespace {
+
+using LogEnd = ClusterStatus::LogEnd;
+
+LogEnd end_at(const pb::SalvagedPosition& position) { return {position.term(), position.index()}; }
+
+// Whether the run holds the entry that follows `position`.
+bool continues(const pb::SalvagedRun& run, LogEnd position) {
+  if (position.index < run.before().index() || position.index >= run.last().index()) return false;
+  return position.term ==
+         (position.index == run.before().index() ? run.before() : run.last()).term();
+}
+
+// A copy first lists its checkpoint and the entries that it applies, and then what its log holds.
+auto end_of_applied_runs(const pb::SalvageAnswer& answer) {
+  const auto last = std::ranges::find_if(answer.runs(), [&](const pb::SalvagedRun& run) {
+    return end_at(run.last()) == LogEnd{answer.last_term(), answer.last_index()};
+  });
+  return last == answer.runs().end() ? answer.runs().begin() : std::next(last);
+}
+
+auto logged_runs(const pb::SalvageAnswer& answer) {
+  return std::ranges::subrange(end_of_applied_runs(answer), answer.runs().end());
+}
+
+// Whether the copy applies entries after `position`, and so could give them up.
+bool has_applied(const pb::SalvageAnswer& answer, LogEnd position) {
+  return std::any_of(answer.runs().begin(), end_of_applied_runs(answer),
+                     [&](const pb::SalvagedRun& run) { return continues(run, position); });
+}
+
+// A later leader may also have replaced some of the entries that are held.
+std::string entries_between(LogEnd held, LogEnd wanted) {
+  if (held.index >= wanted.index) return fmt::format("some entries up to {}", wanted.index);
+  return fmt::format("entries {} to {}{}", held.index + 1, wanted.index,
+                     held.term < wanted.term ? ", and perhaps in some before those" : "");
+}
+
+}  // namespace
 
 void GroupSalvage::surveyed(const ClusterStatus::Group& group) {
   is_done_ = is_done_ || group.era >= era_;
@@ -85,31 +126,53 @@ void GroupSalvage::take_next_step() {
   if (!is_trial_) return;
   is_done_ = true;
   if (listed_.best_copy.empty() || group_ == kTopGroup) return;
-  source_ = "from damaged copies, and an older sound one on " + listed_.best_copy;
+  source_ = "from damaged copies, and an older sound one on " + listed_.best_copy +
+            foresee_missing_entries();
   lost_.clear();
 }
 
 // Where several copies continue the base, the one that had got furthest is the likeliest to hold
-// what was committed.
+// what was committed. If none does, the base may end in entries that a later leader replaced. It
+// then goes back to where the two logs part. Either way it ends further on, so this cannot cycle.
 bool GroupSalvage::ask_for_later_entries(const Copy& base) {
   if (!base.answer->takes_entries()) return false;
-  const uint64_t term = base.answer->last_term();
-  const uint64_t index = base.answer->last_index();
-  const auto continues = [&](const pb::SalvagedRun& run) {
-    if (index < run.before().index() || index >= run.last().index()) return false;
-    return term == (index == run.before().index() ? run.before() : run.last()).term();
-  };
-  const Copy* donor = nullptr;
-  for (const Copy& copy : copies_) {
-    if (std::ranges::none_of(copy.answer->runs(), continues)) continue;
-    if (donor == nullptr || copy.listed.end > donor->listed.end) donor = &copy;
+  const LogEnd end = base.usable_end();
+  for (const bool goes_back : {false, true}) {
+    const Copy* donor = nullptr;
+    LogEnd after;
+    for (const Copy& copy : copies_) {
+      if (donor != nullptr && copy.listed.end <= donor->listed.end) continue;
+      for (const pb::SalvagedRun& run : logged_runs(*copy.answer)) {
+        const LogEnd from = goes_back ? end_at(run.before()) : end;
+        if (end_at(run.last()) <= end || !continues(run, from)) continue;
+        if (goes_back && !has_applied(*base.answer, from)) continue;
+        donor = &copy;
+        after = from;
+      }
+    }
+    if (donor == nullptr) continue;
+    pb::SalvagedPosition& asked =
+        *request_to(donor->listed.server, donor->listed.slot).mutable_read_entries();
+    asked.set_term(after.term);
+    asked.set_index(after.index);
+    return true;
   }
-  if (donor == nullptr) return false;
-  pb::SalvagedPosition& after =
-      *request_to(donor->listed.server, donor->listed.slot).mutable_read_entries();
-  after.set_term(term);
-  after.set_index(index);
-  return true;
+  return false;
+}
+
+// A trial run cannot join entries to a sound copy, so it follows the runs that the others list.
+std::string GroupSalvage::foresee_missing_entries() const {
+  LogEnd end = listed_.best_end;
+  for (const Copy* copy : ranking()) end = std::max(end, copy->usable_end());
+  for (LogEnd before; std::exchange(before, end) != end;) {
+    for (const Copy& copy : copies_) {
+      for (const pb::SalvagedRun& run : copy.answer->runs()) {
+        if (continues(run, end)) end = end_at(run.last());
+      }
+    }
+  }
+  const LogEnd wanted = listed_.quarantined_end();
+  return end < wanted ? ", which MAY LACK THE WRITES in " + entries_between(end, wanted) : "";
 }
 
 void GroupSalvage::begin_again() {
@@ -125,8 +188,7 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
   const Copy& base = *ranked.front();
   source_ = fmt::format("on {}, from a damaged copy", base.listed.server);
   if (const ClusterStatus::LogEnd end = listed_.quarantined_end(); base.usable_end() < end) {
-    source_ += fmt::format(" that LACKS THE WRITES in entries {} to {}",
-                           base.answer->last_index() + 1, end.index);
+    source_ += " that LACKS THE WRITES in " + entries_between(base.usable_end(), end);
   }
   lost_ = routing::to_ranges(base.answer->lost());
   if (not_current_.empty()) {

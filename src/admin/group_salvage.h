@@ -2,7 +2,8 @@
 //
 //   1. Withdraw. Any sound replica is behind those copies, and is quarantined to be used like them.
 //   2. Examine. Each server repairs its copy in memory, applies the entries in its log, and says
-//      which keys it has lost. The copy that has got furthest is the base.
+//      which keys it has lost. The copy that has got furthest is the base. It takes the entries of
+//      other copies that carry its log further.
 //   3. Fill. Rows that the base has lost are carried over from the best copy that has them.
 //   4. Install. The base becomes the group's only replica, revived and frozen in the new era.
 //
@@ -51,6 +52,8 @@ class GroupSalvage {
   std::vector<const Copy*> ranking() const;
   // Returns false if no copy has entries that continue those of `base`.
   bool ask_for_later_entries(const Copy& base);
+  // The end of a phrase for `source`, or "" if the copies have every entry between them.
+  std::string foresee_missing_entries() const;
   void begin_again();
   void complete(const std::vector<const Copy*>& ranked);
   pb::SalvageRequest& request_to(const std::string& server, uint32_t slot = 0) const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <span>
 
 #include "control/salvaged_group.h"
 #include "routing/routes.h"
@@ -13,6 +14,8 @@ namespace {
 
 // This is far below the limit on a packet, yet a whole group takes few enough round trips.
 constexpr size_t kRowBytesPerAnswer = 256 << 10;
+
+using Entries = std::span<const raft::Entry>;
 
 // The commands in `entries`, which follow `index`. Nothing if this program cannot apply one of
 // them.
@@ -46,10 +49,10 @@ void set_position(raft::LogPosition position, pb::SalvagedPosition& into) {
   into.set_index(raw(position.index));
 }
 
-void list_by_term(const replica::EntryRun& run, pb::SalvageAnswer& answer) {
-  raft::LogPosition at = run.before;
+void list_by_term(raft::LogPosition before, Entries entries, pb::SalvageAnswer& answer) {
+  raft::LogPosition at = before;
   pb::SalvagedRun* listed = nullptr;
-  for (const raft::Entry& entry : run.entries) {
+  for (const raft::Entry& entry : entries) {
     if (listed == nullptr || entry.term != at.term) {
       listed = answer.add_runs();
       set_position(at, *listed->mutable_before());
@@ -59,14 +62,28 @@ void list_by_term(const replica::EntryRun& run, pb::SalvageAnswer& answer) {
   }
 }
 
-// Some of the entries that follow `position`, encoded. Empty if the run holds none.
-std::string entries_after(raft::LogPosition position, const replica::EntryRun& run) {
-  if (position.index < run.before.index || position.index >= run.last().index) return "";
-  size_t next = position.index - run.before.index;
-  if (position.term != (next == 0 ? run.before.term : run.entries[next - 1].term)) return "";
+// Those of `entries`, which follow `before`, that come after `position`. Nothing if they do not
+// pass through it.
+std::optional<Entries> tail_after(raft::LogPosition position, raft::LogPosition before,
+                                  Entries entries) {
+  if (position.index < before.index || position.index > before.index + entries.size()) return {};
+  const size_t count = position.index - before.index;
+  if (position.term != (count == 0 ? before.term : entries[count - 1].term)) return {};
+  return entries.subspan(count);
+}
+
+// Some of the entries that follow `position`, encoded. Empty if no run holds any. If several do,
+// they are those of the latest leader.
+std::string entries_after(raft::LogPosition position, const std::vector<replica::EntryRun>& runs) {
+  Entries best;
+  for (const replica::EntryRun& run : runs) {
+    const Entries tail = tail_after(position, run.before, run.entries).value_or(Entries{});
+    if (!tail.empty() && (best.empty() || tail[0].term > best[0].term)) best = tail;
+  }
+  if (best.empty()) return "";
   replica::ReplayedLog log{.before_entries = position};
-  for (size_t bytes = 0; next < run.entries.size() && bytes < kRowBytesPerAnswer; ++next) {
-    bytes += log.entries.emplace_back(run.entries[next]).data.size() + sizeof(raft::Entry);
+  for (size_t next = 0, bytes = 0; next < best.size() && bytes < kRowBytesPerAnswer; ++next) {
+    bytes += log.entries.emplace_back(best[next]).data.size() + sizeof(raft::Entry);
   }
   return log.encode();
 }
@@ -85,13 +102,12 @@ class SalvageService::Salvage {
     pb::SalvageAnswer answer;
     if (group_ && request.has_add_entries()) add_entries(request.add_entries());
     answer.set_takes_entries(true);
-    for (const replica::EntryRun& run : remains_.runs) {
-      list_by_term(run, answer);
-      if (!request.has_read_entries() || !answer.entries().empty()) continue;
-      answer.set_entries(entries_after(position_of(request.read_entries()), run));
+    if (request.has_read_entries()) {
+      answer.set_entries(entries_after(position_of(request.read_entries()), remains_.runs));
     }
     if (group_ && request.has_fill() && !group_->fill(request.fill())) group_.reset();
     if (group_ && request.has_read()) read({request.read().low(), request.read().high()}, answer);
+    list_entries(answer);
     if (!group_) return answer;
     answer.set_last_term(raw(end_.term));
     answer.set_last_index(raw(end_.index));
@@ -127,11 +143,28 @@ class SalvageService::Salvage {
     replay();
   }
 
+  // An empty run marks the checkpoint. The entries that the copy applies come next, then its log.
+  void list_entries(pb::SalvageAnswer& answer) const {
+    if (group_) {
+      pb::SalvagedRun& first = *answer.add_runs();
+      set_position(remains_.checkpoint.raft.last, *first.mutable_before());
+      *first.mutable_last() = first.before();
+      list_by_term(remains_.checkpoint.raft.last, remains_.entries, answer);
+    }
+    for (const replica::EntryRun& run : remains_.runs) {
+      list_by_term(run.before, run.entries, answer);
+    }
+  }
+
   // Two logs that hold an entry of the same index and term agree up to there. So what follows it in
-  // another copy continues this one.
+  // another copy continues this one. As in Raft, a later leader's entries replace those that an
+  // earlier one had put in their place.
   void add_entries(std::string_view bytes) {
     replica::ReplayedLog log = replica::ReplayedLog::decode(bytes);
-    if (log.before_entries != end_ || log.entries.empty()) return;
+    const std::optional<Entries> replaced =
+        tail_after(log.before_entries, remains_.checkpoint.raft.last, remains_.entries);
+    if (!replaced || log.last() <= end_) return;
+    remains_.entries.resize(remains_.entries.size() - replaced->size());
     std::ranges::move(log.entries, std::back_inserter(remains_.entries));
     replay();
   }

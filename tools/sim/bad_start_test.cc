@@ -30,6 +30,23 @@ class BadStart : public testing::Test, public DamagedSite {
     ASSERT_GT(found, 0);
   }
 
+  // Returns a server whose log ends in a write that was never committed, and that the others have
+  // replaced by a confirmed one. Every server is down again afterwards.
+  SimulatedServer& depose_a_leader() {
+    start_all();
+    EXPECT_EQ(cluster.wait_until_healthy(), "");
+    SimulatedClient& bob = cluster.add_client();
+    EXPECT_TRUE(bob.put("late00", "<0>").ok());
+    SimulatedServer& deposed = cluster.home_of("late00");
+    cluster.isolate({&deposed.host(), &bob.host()});
+    EXPECT_EQ(bob.put("late00", "never committed").outcome, Outcome::kUnknown);
+    put("later", "confirmed");
+    cluster.wait(1s);
+    kill_all();
+    cluster.heal();
+    return deposed;
+  }
+
   std::vector<std::string> last_words;
 };
 
@@ -72,9 +89,27 @@ TEST_F(BadStart, AHoleInEveryLogLosesNothing) {
   kill_all();
   start_all();
   EXPECT_FALSE(alice.get("late29").ok());
+  EXPECT_THAT(rescue(false).message, testing::Not(testing::HasSubstr("LACK")));
   const admin::AdminResult result = rescue();
   EXPECT_THAT(result.message, testing::Not(testing::HasSubstr("LACKS")));
   expect_every_row();
+}
+
+TEST_F(BadStart, HolesLoseNothingBesideTheLogOfADeposedLeader) {
+  const SimulatedServer& deposed = depose_a_leader();
+  int row = 3;
+  for (SimulatedServer& server : servers) {
+    if (&server != &deposed) rot_log_at(server, fmt::format("<{}>", std::exchange(row, 12)));
+  }
+  start_all();
+  EXPECT_THAT(rescue().message, testing::Not(testing::HasSubstr("LACKS")));
+  expect_every_row();
+}
+
+TEST_F(BadStart, EntriesThatAreOnNoDiskAreNamedBeforeARescueActs) {
+  for (SimulatedServer& server : servers) rot_log_at(server, "<12>");
+  start_all();
+  EXPECT_THAT(rescue(false).message, testing::HasSubstr("LACK THE WRITES"));
 }
 
 TEST_F(BadStart, EntriesThatAreOnNoDiskAreNamedAndThoseBeyondThemAreKept) {
@@ -97,6 +132,21 @@ TEST_F(BadStart, WithoutTheNodeStoresLosesNothingOnceTheyAreBack) {
   for (size_t i = 0; i < servers.size(); i++) servers[i].drive.stores = stores[i];
   start_all();
   rescue();
+  expect_every_row();
+}
+
+TEST_F(BadStart, WithoutTheNodeStoresLosesNothingBesideTheLogOfADeposedLeader) {
+  const SimulatedServer& deposed = depose_a_leader();
+  std::map<SimulatedServer*, std::map<GroupId, store::Drive::Store>> stores;
+  for (SimulatedServer& server : servers) {
+    if (&server != &deposed) stores[&server] = std::exchange(server.drive.stores, {});
+  }
+  start_all();
+  cluster.wait(4s);
+  kill_all();
+  for (auto& [server, own] : stores) server->drive.stores = std::move(own);
+  start_all();
+  EXPECT_THAT(rescue().message, testing::Not(testing::HasSubstr("LACKS")));
   expect_every_row();
 }
 
