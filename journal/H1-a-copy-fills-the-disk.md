@@ -29,3 +29,8 @@ A server's groups catch up one after another, with up to 300 ms between two. A g
 
 `SnapshotRoomTest.*`, on a simulated disk that now has a capacity, and `Directory.ACopyThatRunsOutOfRoomIsOnlyAbandoned`, on real files.
 All four failed with the admission of copies, and their abandoning, taken out. Both original reproductions pass.
+
+## Attempt to break it
+
+By reading; nothing was found. A stalled copy gives up its turn, a claim ends with its receiver, and an error after the draft has taken the store's name is still fatal.
+Both 72a7bf6 and 2d7bd97 look for forbidden fields only in the packets of clients and operators, so they accept the offer's new fields from a server, also over TLS.

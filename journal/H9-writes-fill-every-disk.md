@@ -30,3 +30,11 @@ A tenth of each disk, and 1 GiB at most, holds no data. The loop calls `statvfs`
 
 `FullDisks.*`, a new random fault of the simulator, and `test_writes_are_refused_before_the_disks_are_full`, on small file systems.
 With the refusal taken out, a server stopped for a full disk in `FullDisks.RefuseGrowthAndServeTheRest`. The original reproduction passes.
+
+## Attempt to break it
+
+By reading, 72a7bf6 and 2d7bd97 drop the new message unread, also over TLS. `statvfs` runs on the loop's thread. On a network file system that hangs it would stop the loop, and the server would be taken for dead; that was not run.
+One full disk among three still stops its server, at every start, until room is made. The other two then refuse growth as soon as either is down to its reserve, so it does not spread.
+
+On a machine that was busy with builds, `test_writes_are_refused_before_the_disks_are_full` passed 4 times of 4, and `test_a_full_disk` 12 of 12. Both mount file systems of their own.
+Every other test on real files now needs over 1 GiB free where it keeps them, or its servers refuse to grow.

@@ -36,4 +36,4 @@ Both failed when the stranded entries were not set aside. The original reproduct
   It does not foresee the going back, so it may warn of a loss that the rescue then avoids. `BadStart.EntriesThatAreOnNoDiskAreNamedBeforeARescueActs` failed without this.
 
 By reading: a copy only ever moves to a later end. So if leaders have replaced each other's uncommitted entries twice over, as in figure 8 of the Raft paper, a rescue may still stop short, and says so.
-A story in which entries alone were to push a store out of a full quarantine lost nothing, since the store's copy carried the same entries. Older programs ignore the new fields, and are sent none of the new requests.
+Older programs ignore the new fields, and are sent none of the new requests.

@@ -21,3 +21,8 @@ The identity is read twice.
 ## Tests
 
 `BadStart.UnderTheWrongAddressChangesNothing` compares the log's bytes, and `test_a_refused_start_leaves_the_log_alone` does so for a real process; it fails without the fix. The original reproduction passes.
+
+## Attempt to break it
+
+By reading; nothing was found. The check comes before the host lists or replays anything, and a start that is refused later, for a wrong `--join`, has recovered its log under the right address.
+If both copies of the identity are damaged, a wrong address cannot be noticed, and the records beyond a hole are dropped as another server's.

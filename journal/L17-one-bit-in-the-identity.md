@@ -27,3 +27,11 @@ The second fails without the fix. The original reproduction passes.
 ## Replaced tests
 
 `Directory.TellsADamagedIdentityFromANewerOne` now removes the spare first, since one damaged copy is no longer damage. It tries the same bytes, and expects the same of each.
+
+## Attempt to break it
+
+By reading; no loss was found. The spare can be old, after a crash between the two writes, or after going back to an older program, until the next save. If the first copy is damaged just then, the server starts from an old
+directory, as after any long absence, and deletes no replica until it knows that its directory is current. Renewing the spare at every start was rejected: a misplaced `identity` would then overwrite the only right copy.
+To empty a data directory, remove the spare too, or it brings the old identity back.
+
+The replaced test is as strict: it tries the same bytes, on what is then the only copy.

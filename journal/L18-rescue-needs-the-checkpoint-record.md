@@ -26,6 +26,10 @@ None, except further passes over such a store when it is set aside or salvaged.
 `DamagedFileTest.LosingBothMetaPagesCostsNothing`. `DamagedFileTest.ABadBitInTheRecordCostsNoCheckpoint` is expected to fail.
 The first failed without the search for the list of free pages. The original reproduction passes for the lost meta pages; its damaged record was not run again.
 
+## Attempt to break it
+
+By reading; nothing was found. The guesses are bounded, every page number is checked against the file, and a guess that finds an earlier or a later commit whole finds a checkpoint that the replica really made.
+
 ## Known issue
 
 If a group's last copy is damaged in the record of its checkpoint, or in both its first 8 KiB and a node, `rescue` goes back one checkpoint or gives up the group's keys, although most leaves are sound.

@@ -5,7 +5,8 @@ import pathlib
 import re
 
 from harness import BAD_INPUT, DONE, PATIENTLY, free_ports, roamtree, wait_until
-from test_disk_faults import flip_bit, live_log_blocks
+from known_issues import known_issue, promise
+from test_disk_faults import PAGE, flip_bit, live_log_blocks
 
 
 def test_a_passing_read_error_on_every_server(new_fleet):
@@ -40,21 +41,43 @@ def test_a_refused_start_leaves_the_log_alone(new_fleet):
     assert log() == before
 
 
+def load_six_megabytes(fleet):
+    fleet("load", "-", *PATIENTLY, stdin="".join(f"k{n}\t{'v' * 3000}\n" for n in range(2000)))
+
+
+def peak_mib_of_a_start(fleet, server):
+    server.start()
+    fleet.await_status(lambda status: all(each["up"] for each in status["servers"]))
+    status = pathlib.Path(f"/proc/{server.process.pid}/status").read_text()
+    server.kill()
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) / 1024
+
+
 def test_a_start_does_not_hold_the_log_in_memory(new_fleet):
     fleet = new_fleet()
     server = fleet.servers[0]
     for _ in range(3):
-        fleet("load", "-", *PATIENTLY, stdin="".join(f"k{n}\t{'v' * 3000}\n" for n in range(2000)))
+        load_six_megabytes(fleet)
     server.kill()
     # Recovery cannot tell these copies from released segments until it has read them.
     fullest = max(server.disk.glob("log/*.segment"), key=lambda file: file.read_bytes().count(b"vvvv"))
     for number in range((400 << 20) // (fullest.read_bytes().count(b"vvvv") * 4)):
         os.link(fullest, fullest.with_name(f"{1000 + number}.segment"))
-    server.start()
-    fleet.await_status(lambda status: all(each["up"] for each in status["servers"]))
-    status = pathlib.Path(f"/proc/{server.process.pid}/status").read_text()
+    assert peak_mib_of_a_start(fleet, server) < 300
+
+
+# How much of the log is live depends on when the checkpoints came.
+@known_issue("H15", always=False)
+def test_a_start_does_not_hold_a_damaged_log_in_memory(new_fleet):
+    fleet = new_fleet(3, {"--memory-mib": 192})
+    server = fleet.servers[0]
+    for _ in range(16):
+        load_six_megabytes(fleet)
     server.kill()
-    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) < 300 << 10
+    blocks = live_log_blocks(server)
+    flip_bit(blocks[0].file, blocks[0].offset + 100)
+    peak_mib = peak_mib_of_a_start(fleet, server)
+    promise(peak_mib < 256, f"{peak_mib:.0f} MiB, for a log of {len(blocks) * PAGE >> 20} MiB")
 
 
 def test_a_rescue_from_a_last_copy_with_a_damaged_identity(new_fleet):
