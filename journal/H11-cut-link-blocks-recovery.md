@@ -20,7 +20,7 @@ One new message, which older programs ignore.
 
 ## Tests
 
-`EndlessWait.NotForOneCutLinkAfterAPowerCut` and `NotForAReplicaThatRestartedBehindACutLink` took no write before the fix.
+`EndlessWait.NotForOneCutLinkAfterAPowerCut` and `NotForAReplicaThatRestartedBehindACutLink` took no write before the fix. The original stories pass.
 
 ## Attempt to break it
 

@@ -20,7 +20,7 @@ None.
 
 ## Tests
 
-`EndlessWait.NotForAMemberThatDiedWhileADiskWasRefilled` failed for the leader's death before the fix.
+`EndlessWait.NotForAMemberThatDiedWhileADiskWasRefilled` failed for the leader's death before the fix. The original story passes.
 
 ## Attempt to break it
 

@@ -21,7 +21,7 @@ None that was measured.
 
 ## Tests
 
-Both cases of `StuckRepair` failed before the fix.
+Both cases of `StuckRepair` failed before the fix. The original stories pass.
 
 ## Attempt to break it
 

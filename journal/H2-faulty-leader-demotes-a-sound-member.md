@@ -22,7 +22,7 @@ A member behind a cut link to its leader stays a voter, and has no recent entrie
 
 ## Tests
 
-`Demotion.SparesAMemberThatOnlyTheLeaderCannotHear` fails on 2d7bd97. `Demotion.FollowsWhenSuchAMemberDies` holds the other side.
+`Demotion.SparesAMemberThatOnlyTheLeaderCannotHear` fails on 2d7bd97. `Demotion.FollowsWhenSuchAMemberDies` holds the other side. The three original stories pass.
 
 ## Replaced tests
 

@@ -25,7 +25,7 @@ About 100 bytes a second between a leader and each follower.
 
 ## Tests
 
-The three cases of `GlimpsedTwin` fail on 2d7bd97. `Twin.IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart` shows the wait that remains. On real processes, neither case stops a group any more.
+The three cases of `GlimpsedTwin` fail on 2d7bd97. `Twin.IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart` is expected to fail for the wait that remains. On real processes, neither case stops a group any more.
 
 ## Replaced tests
 

@@ -26,7 +26,7 @@ The planner no longer counts a newcomer that has its copy, and waits for its vot
 
 ## Tests
 
-All four cases of `MoveWithinADomain` fail on 2d7bd97. They lose each domain at each step, with machines and with zones. `SharedVote.*` and `Chaos.*` cover the shared vote itself. On real processes, the machine no longer acknowledges alone.
+All four cases of `MoveWithinADomain` fail on 2d7bd97. They lose each domain at each step, with machines and with zones. `SharedVote.*` and `Chaos.*` cover the shared vote itself. The original stories pass. On real processes, the machine no longer acknowledges alone.
 
 ## Attempt to break it
 

@@ -1,6 +1,6 @@
 # L13: servers that a rescue gave up serve their old copies again
 
-**Status: fixed.** Voters that have all restarted ask the demoted member too. If the group was rescued from it, they learn of the new era, and if it is silent they wait.
+**Status: fixed.** Voters that have all restarted ask every server that a rescue could have chosen: the demoted member, and any newcomer or leaver that the directory names. If the group was rescued from one, they learn of the new era, and if one is silent they wait.
 
 ## How it showed
 
@@ -12,19 +12,20 @@ The two were the only voters of their own logs, so they recovered from each othe
 
 ## Fix
 
-`Survey::missing` does without a demoted member only if some voter has answered that has not restarted, or has recovered since. A rescue requires the lost servers to be stopped, so no such voter is left.
+`Survey::missing` does without those servers only if some voter has answered that has not restarted, or has recovered since. A rescue requires the lost servers to be stopped, so no such voter is left.
 
 Safety and service conflict here. To the two, a rescue from the third looks just like its death, so they must wait in both cases or in neither.
 
-Not covered: lost servers that were only cut off, or that are started with `--trust-disk`, and a rescue from a newcomer that had never voted, or from a leaver that the lost ones had removed. A client does not compare the eras of its replies.
+Lost servers that were only cut off, or that are started with `--trust-disk`, still serve. Either makes the operator's word untrue, and they cannot know it. A client could refuse their replies once it has seen the later era; that has not been tried.
 
 ## Cost
 
-While one member is dead, the other two may restart one after the other, as before. If they restart *together*, they now wait until the dead one is back or the operator says `--trust-disk`, as after a power cut from which one never returns.
+While one member is dead, the other two may restart one after the other, as before. If they restart *together*, they now wait until the dead one is back or the operator says `--trust-disk`, as after a power cut from which one never returns. After a power cut to all, a dead newcomer or leaver is waited for likewise.
 
 ## Tests
 
-Both cases of `LostVoters` sold the seat twice before the fix.
+Both cases of `LostVoters` sold the seat twice before the fix. `OldDisk.VotersThatHaveAllRestartedAskEveryServerThatTheHintNames` holds the leaver's case.
+Of the two original stories, one passes. The other gets no wrong answer, but then expects the survivor to serve after a restart, for which it [now needs `--trust-disk`](L4-old-disk-of-a-lone-voter.md).
 
 ## Replaced tests
 

@@ -20,7 +20,7 @@ One new field in `revive`, which is not logged.
 
 ## Tests
 
-`TwoRescuesAtOnce.LoseNothingThatIsWrittenAfterOneIsDone` lost the write before the fix.
+`TwoRescuesAtOnce.LoseNothingThatIsWrittenAfterOneIsDone` lost the write before the fix. The original story passes.
 
 ## Attempt to break it
 

@@ -15,7 +15,8 @@ A recovering replica counted an empty voter's answer like any other. Recovery is
 
 `Survey::may_lack_commits`. A committed entry was on two disks, so the best log holds it unless two voters have lost entries. That covers every way of being not established: an empty disk, a hole in the log,
 a store older than its log, a foreign log, a superseded process. Founding is exempt, but only until the first election, and only for a server whose directory says that the group is not founded.
-A leader's word is no exception, since its lease rests on its clock.
+A leader's word is no exception, since its lease rests on its clock. Where a leader's word does count, in sparing an empty replica the other hinted servers, a quorum must now have confirmed it since the question.
+Servers with older programs do not keep this rule, so it holds once the upgrade is complete.
 
 ## Cost
 
@@ -24,7 +25,7 @@ A group that used to carry on after two such faults now needs an operator, also 
 
 ## Tests
 
-`GoingBack.TwoServersWithoutTheirVolumesWaitForThem` and `GoingBack.TwoLostDisksNeedARescue` both fail on 2d7bd97, where the group serves. On real processes, the keys are refused, and are all there once the volumes are back.
+`GoingBack.TwoServersWithoutTheirVolumesWaitForThem` and `GoingBack.TwoLostDisksNeedARescue` both fail on 2d7bd97, where the group serves. `GoingBack.ARescueRevivesAGroupThatLostTwoDisks…` holds a case that the random runs found in the first version of the fix. On real processes, the keys are refused, and are all there once the volumes are back.
 
 ## Replaced tests
 

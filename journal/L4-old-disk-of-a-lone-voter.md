@@ -21,7 +21,7 @@ Between a rescue and the promotion of a second voter, an honest restart of the s
 
 ## Tests
 
-`GoingBack.ADiskFromWhenItsServerWasTheOnlyVoterAnswersNothing` and `GoingBack.TheOnlyVoterNeedsTheOperatorsWordAfterARestart` both fail on 2d7bd97. On real processes, the restored disk answers nothing and no key is lost.
+`GoingBack.ADiskFromWhenItsServerWasTheOnlyVoterAnswersNothing` and `GoingBack.TheOnlyVoterNeedsTheOperatorsWordAfterARestart` both fail on 2d7bd97. The original stories pass. On real processes, the restored disk answers nothing and no key is lost.
 
 ## Attempt to break it
 

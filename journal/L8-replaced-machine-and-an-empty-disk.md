@@ -23,7 +23,7 @@ Each start takes one more sync on the members that it asks. A log record that st
 
 ## Tests
 
-Both cases of `ReplacedMachine.AndAnEmptyDiskDoNotOutvoteTheOnlyCopy` fail on 2d7bd97. In the second, C is demoted during the replacement; the model showed that claims in answers alone would miss it.
+Both cases of `ReplacedMachine.AndAnEmptyDiskDoNotOutvoteTheOnlyCopy` fail on 2d7bd97. In the second, C is demoted during the replacement; the model showed that claims in answers alone would miss it. The original story passes.
 
 ## Replaced tests
 

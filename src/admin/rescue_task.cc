@@ -232,7 +232,9 @@ class RescueTask final : public AdminTask {
   void freeze(const ClusterStatus& status) {
     bool all_frozen = true;
     for (const ClusterStatus::Group& group : status.groups) {
-      if (frozen_.contains(group.id) || (!group.founded && group.leader.empty())) continue;
+      const bool is_chosen = survivors_.contains(group.id) || salvages_.contains(group.id);
+      const bool has_begun = group.founded || !group.leader.empty() || is_chosen;
+      if (frozen_.contains(group.id) || !has_begun) continue;
       all_frozen = false;
       // A revived group may have grown, and have another leader by now.
       const bool is_revived = group.era == *era_ && !group.leader.empty();

@@ -208,6 +208,16 @@ TEST_F(Demotion, AnOldDiskThatShowsTwoVotersIsNotTrustedAboutThem) {
   expect_write_survives();
 }
 
+// A leader that was paused with its clock has a lease, and may have been replaced long ago.
+TEST_F(Demotion, AnEmptyReplicaDoesNotTakeALeaseForProofOfLeadership) {
+  group[C].crash();
+  await_demotion_of(C);
+  group[B].set_hint({{A, B, C, D}});
+  group.restart_with(B, Saved{});
+  group.run_for(3s);
+  EXPECT_THAT(raft(B).waiting_for(), ElementsAre(D));
+}
+
 // The voter that answers may be a twin, which woke long after the group had moved on.
 TEST_F(Demotion, AnEmptyReplicaDoesWithoutTheDemotedMemberAndNobodyElse) {
   group[C].crash();

@@ -62,9 +62,9 @@ void Generations::trim(size_t most, const std::vector<PeerId>& spared) {
   }
 }
 
-void Generations::forget_earliest(size_t most, PeerId spared) {
+void Generations::forget_earliest(size_t most, const std::vector<PeerId>& spared) {
   const Generation floor = floor_;
-  trim(most, {spared});
+  trim(most, spared);
   floor_ = floor;
 }
 

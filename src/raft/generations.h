@@ -57,7 +57,7 @@ class Generations {
   // whose generations stay as they are.
   void trim(size_t most, const std::vector<PeerId>& spared = {});
   // The same, but leaves the floor where it is, so that `of` falls. For HardState::claims.
-  void forget_earliest(size_t most, PeerId spared);
+  void forget_earliest(size_t most, const std::vector<PeerId>& spared);
   bool has_floor() const { return floor_ != kNoGeneration; }
 
   bool operator==(const Generations&) const = default;

@@ -31,6 +31,14 @@ void Leader::receive(PeerId from, const pb::RaftMessage::AppendReply& reply) {
 void Leader::receive(PeerId from, const pb::RaftMessage::Question& question) {
   if (Progress* other = tracker_.find(from))
     other->observe_incarnation(question.incarnation(), stamp_);
+  if (questions_.contains(question.nonce())) return;
+  if (questions_.size() >= 4 * kMaxMembers) questions_.clear();
+  questions_[question.nonce()] = take_read_ticket();
+}
+
+bool Leader::has_led_since(uint64_t question) const {
+  const auto found = questions_.find(question);
+  return found != questions_.end() && found->second <= confirmed_reads();
 }
 
 Leader::Verdict Leader::poll() {

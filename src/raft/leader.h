@@ -8,6 +8,7 @@
 // the one at fault: a member that another voter can hear keeps its vote.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -43,6 +44,9 @@ class Leader {
   bool may_serve_reads(Instant now, Index applied) const;
   ReadTicket take_read_ticket() { return read_index_.take_ticket(stamp_); }
   ReadTicket confirmed_reads() const { return acked_at_; }
+  // Whether a quorum has followed this leader since the question was first asked. A lease would not
+  // show that on a machine that was paused with its clock. The asker repeats its question.
+  bool has_led_since(uint64_t question) const;
   bool transfer_to(PeerId successor);
   bool is_transferring() const { return transfer_.has_value(); }
 
@@ -96,6 +100,8 @@ class Leader {
   // CheckQuorum: the leader steps down when no quorum has answered for an election timeout.
   ElectionTimer check_quorum_timer_;
   std::optional<Transfer> transfer_;
+  // A read ticket for each recent question, by its nonce.
+  std::map<uint64_t, ReadTicket> questions_;
   // A voter that has been silent for half as long as a demotion takes. The others ping it.
   PeerId suspect_ = kNobody;
   // An entry appended since a voter fell silent. Its commit shows that the other voters can do

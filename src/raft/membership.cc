@@ -81,7 +81,8 @@ std::optional<Membership> from_proto(const pb::Membership& message) {
   membership.incoming = PeerId{message.incoming()};
   if (membership.outgoing == kNobody && membership.incoming == kNobody) return membership;
   const bool is_pair =
-      membership.outgoing != membership.incoming && membership.voters.size() > kFewestVoters &&
+      membership.outgoing != membership.incoming &&
+      membership.voters.size() > kFewestVoters + (membership.shares_a_vote() ? 1 : 0) &&
       (membership.is_voter(membership.outgoing) || membership.outgoing == membership.leaving) &&
       (membership.is_voter(membership.incoming) || membership.incoming == membership.joining) &&
       membership.contains(membership.outgoing) && membership.contains(membership.incoming);

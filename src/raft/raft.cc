@@ -300,7 +300,7 @@ void Raft::send_answer(const OwedAnswer& owed) {
   // Not just the synced part: a leader may have committed entries that its own disk lacks.
   *answer.mutable_last() = to_proto(state_.log.last());
   *answer.mutable_membership() = to_proto(membership());
-  answer.set_leads(state_.now < lease_end());
+  answer.set_leads(state_.now < lease_end() && leading()->has_led_since(owed.nonce));
   answer.set_in_every_quorum(!recovering() && membership().is_in_every_quorum(state_.self));
   answer.set_unsynced(!state_.vote_is_durable());
   if (const Recovering* role = recovering()) {

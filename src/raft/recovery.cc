@@ -65,7 +65,7 @@ void Recovery::stand_by() {
 
 void Recovery::ask_round_cut_links() {
   if (state_.now < survey_began_ + state_.settings.lease || !state_.may_tell_claims()) return;
-  survey_.ask_indirectly(survey_.missing(referrals()));
+  survey_.ask_indirectly(survey_.missing(hint_.members));
 }
 
 bool Recovery::must_start_over() const {
@@ -87,7 +87,7 @@ bool Recovery::later_process_is_harmless() const {
 
 bool Recovery::has_heard_enough(const Survey& survey) const {
   if (has_no_trusted_membership() && !survey.found_leader()) return false;
-  return !survey.best().is_empty() && survey.missing(referrals()).empty();
+  return !survey.best().is_empty() && survey.missing(hint_.members).empty();
 }
 
 // Founders are all empty, and nothing can be committed before the first election.
@@ -175,7 +175,7 @@ bool Recovery::has_caught_up() const {
 
 std::vector<PeerId> Recovery::waiting_for() const {
   if (target_ && state_.now < survey_began_ + state_.settings.lease) return {};
-  return (stands_by_ ? survey_.without_recovering_members() : survey_).missing(referrals());
+  return (stands_by_ ? survey_.without_recovering_members() : survey_).missing(hint_.members);
 }
 
 std::vector<PeerId> Recovery::referrals() const {

@@ -40,7 +40,7 @@
 // So a dead voter would block the recovery of all the others. To prevent that, the leader *demotes*
 // a silent voter to a learner, and promotes it again when it is back (leader.h). Demotion never
 // leaves fewer than two voters, and in a group of two, every commit is on both disks. But if
-// both voters restart together they ask the demoted member too, which a rescue may have revived.
+// both voters restart together they ask all hinted servers, of which a rescue may have revived one.
 // A question that goes unanswered is also sent by way of the other members.
 //
 // ---- Empty disks ----

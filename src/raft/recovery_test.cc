@@ -372,6 +372,18 @@ TEST_F(OldDisk, ALeaderThatIsNoLongerAskedTakesNoMoreWrites) {
   EXPECT_FALSE(write.has_value());
 }
 
+// The three may have been given up for lost, and the group rescued from the leaver.
+TEST_F(OldDisk, VotersThatHaveAllRestartedAskEveryServerThatTheHintNames) {
+  ASSERT_TRUE(add_learner(D) && promote(D) && remove(C));
+  group.run_for(100ms);
+  group.isolate(C);
+  for (PeerId id : {A, B, D}) group.restart_with(id, group[id].disk);
+  EXPECT_FALSE(group.await_leader());
+  EXPECT_THAT(raft(A).waiting_for(), ElementsAre(C));
+  group.heal();
+  EXPECT_TRUE(group.await_leader());
+}
+
 TEST(Founding, TakesTheCallersWordAndEveryFounder) {
   Group group;
   for (PeerId id : {A, B, C}) group[id].set_hint({{A, B, C}});

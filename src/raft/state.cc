@@ -98,7 +98,9 @@ void State::learn_claims(const Generations& others) {
   // Claims that this table has no room for are no news.
   Generations merged = claims();
   if (!merged.merge(others)) return;
-  merged.forget_earliest(kMaxMembers, self);
+  std::vector<PeerId> spared = log.membership().everybody();
+  spared.push_back(self);
+  merged.forget_earliest(kMaxMembers, spared);
   if (std::exchange(hard_state_.claims, merged) != merged) save_claims();
 }
 

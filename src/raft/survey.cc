@@ -178,7 +178,8 @@ PeerId Survey::excused() const {
   return kNobody;
 }
 
-std::vector<PeerId> Survey::missing(const std::vector<PeerId>& referrals) const {
+std::vector<PeerId> Survey::missing(const std::vector<PeerId>& hinted) const {
+  const std::vector<PeerId> referrals = state_->is_established() ? std::vector<PeerId>{} : hinted;
   const Membership membership = best().membership;
   if (membership.voters.empty()) return silent_among(referrals);
 
@@ -191,6 +192,7 @@ std::vector<PeerId> Survey::missing(const std::vector<PeerId>& referrals) const 
     };
     if (silent.empty() && std::ranges::none_of(deciding, has_recovered)) {
       silent = silent_among(membership.demoted);
+      add_all(silent_among(hinted), silent);
     }
   } else {
     // A removal may yet be undone, so it takes a majority both with and without the leaver.

@@ -4,7 +4,7 @@
 // The best log among the answers and the replica's own names the members that matter:
 //  - A voter, or a member in transit, needs every other such member. Any one of them may hold the
 //    only other copy of an entry, or be a candidate counting on a forgotten vote.
-//    If all of them have restarted, it needs the demoted members too: the voters may have been
+//    If all of them have restarted, it needs the hinted servers too: the voters may have been
 //    given up for lost, and the group rescued from one of those.
 //  - Anybody else needs a majority, which is enough to be sure that it was never promoted. So a
 //    learner can replace a voter that is gone for good.
@@ -41,7 +41,7 @@ class Survey {
   explicit Survey(State& state) : state_(&state), nonce_(state.random.next()) {}
 
   // Sends the question to the servers that have not been asked yet. `hinted` are always asked, but
-  // need not answer.
+  // seldom need answer.
   void ask(const std::vector<PeerId>& hinted);
   // Asks these by way of each member that has answered, in case the direct link is cut. It is a
   // member's answer that makes recovery safe, whichever way that comes.
@@ -60,8 +60,8 @@ class Survey {
   // Whether members that are known to have lost entries could have committed one by themselves,
   // which the best log lacks.
   bool may_lack_commits() const;
-  // The servers that must still answer. `referrals` are the replica's own.
-  std::vector<PeerId> missing(const std::vector<PeerId>& referrals) const;
+  // The servers that must still answer. `hinted` is Hint::members.
+  std::vector<PeerId> missing(const std::vector<PeerId>& hinted) const;
   // Whether all of `founders` are empty, and name the same founders.
   bool all_agree_to_found(const std::vector<PeerId>& founders) const;
 

@@ -342,6 +342,7 @@ TEST(Generations, OfMembersAreKeptHoweverManyOthersComeAndGo) {
   for (PeerId id : {A, B, C}) {
     EXPECT_NE(group.raft(id).role(), Role::kRecovering);
     EXPECT_LE(to_proto(group[id].disk.hard_state.generations).peers_size(), 6);
+    EXPECT_EQ(group[id].disk.hard_state.claims.of(B), group.raft(B).generation());
   }
   EXPECT_EQ(group.safety_checker.elections(), 1);
 }

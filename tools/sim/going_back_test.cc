@@ -1,5 +1,6 @@
 // A group never goes back in silence. If acknowledged writes may be on none of its members' disks,
 // it stops, `status` says why, and only a disk that returns or the operator ends that.
+#include "base/known_issue.h"
 #include "sim/damage_story.h"
 
 namespace roamtree::sim {
@@ -150,6 +151,65 @@ TEST_F(GoingBack, ADamagedCopyThatHadGotFurtherIsWaitedForAndRescued) {
   EXPECT_FALSE(a.drive.quarantine.empty());
   ASSERT_EQ(cluster.rescue({{}, /*accept_data_loss=*/true}).outcome, Outcome::kDone);
   expect_every_row();
+}
+
+TEST_F(GoingBack, ARescueRevivesAGroupThatLostTwoDisksBeforeItCountedAsFounded) {
+  const uint32_t last_founded = cluster.directory().last_group();
+  Trap& reports = cluster.intercept([&](const Message& message) {
+    return message.control().has_report() &&
+           std::ranges::any_of(message.control().report().groups(),
+                               [&](const auto& led) { return led.group() > last_founded; });
+  });
+  cluster.add_server();
+  std::optional<pb::Directory::Group> young;
+  ASSERT_TRUE(cluster.wait_until([&] {
+    for (const pb::Directory::Group& group : cluster.directory().groups()) {
+      const auto serves = [&](SimulatedServer& one) { return one.serves(GroupId{group.id()}); };
+      if (!group.founded() && std::ranges::any_of(servers, serves)) young = group;
+    }
+    return young.has_value();
+  }));
+  for (const int member : {0, 1}) {
+    SimulatedServer& server = cluster.server(PeerId{young->members(member)});
+    server.kill();
+    server.drive.stores.erase(GroupId{young->id()});
+    server.start();
+  }
+  reports.disarm();
+  cluster.wait(5s);
+  ASSERT_EQ(cluster.rescue({{}, /*accept_data_loss=*/true}).outcome, Outcome::kDone);
+  EXPECT_EQ(cluster.wait_until_healthy(), "");
+}
+
+// Nothing here proves that those entries were never committed.
+TEST_F(GoingBack, ADamagedCopyThatIsLongerThanItsReplacementIsLeftToTheOperator) {
+  fill(50);
+  SimulatedServer& leader = cluster.leader_of(kFirstGroup);
+  cluster.isolate({&leader.host(), &alice.host()});
+  for (int write = 0; write < 20; write++, cluster.wait(5ms)) {
+    alice.begin({.kind = check::Kind::kPut, .key = fmt::format("k{:03}", write), .value = "old"});
+  }
+  cluster.wait(15s);
+  leader.kill();
+  DamagedSite::rot(leader, "k000");
+  cluster.heal();
+  leader.start();
+  cluster.wait(5s);
+  EXPECT_EQ(leader.drive.orphans.count(kFirstGroup), 1);
+  expect_every_row();
+}
+
+// No fix is known, or possible with three copies: journal/two-bad-disks-that-look-current.md.
+TEST_F(GoingBack, AnOldCopyThatLooksCurrentAndAnEmptyDiskLoseAWrite) {
+  fill(1);
+  const store::Drive backup = b.drive;
+  sell_without(c);
+  kill_all();
+  a.drive = {};
+  b.drive = backup;
+  start_all();
+  cluster.wait(5s);
+  EXPECT_KNOWN_ISSUE("two-bad-disks-that-look-current", !bob.insert("seat", "bob").ok());
 }
 
 // Nothing shows that all of a group's disks are old, but after a move the groups disagree. The
