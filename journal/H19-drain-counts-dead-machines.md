@@ -12,7 +12,7 @@ The planner counted every server in the directory, and a dead one stays listed f
 
 ## Fix
 
-A server counts as dead once it has been silent for `--repair-after`, or is silent and holds nothing. A dead server can itself still be drained. A machine that dies after a drain was accepted still holds that drain up until another is added.
+A server counts as dead once it has been silent for `--repair-after`, or is silent and holds nothing. A planner that has just taken over first hears from every server that is up. A dead server can itself still be drained. A machine that dies after a drain was accepted still holds that drain up until another is added.
 
 ## Cost
 

@@ -15,9 +15,9 @@ Appends and their replies carried no generations, so the follower kept its news 
 
 - Appends and replies carry the generations after each change, and once a second.
 - From feature level 3, a process that never [claimed](L8-replaced-machine-and-an-empty-disk.md) its address has never counted. If all have answered, there are three voters, and nobody knows of a later claim, the superseded replica starts over.
-- Below feature level 1 it starts over whether or not the others are recovering. It is still not established, so with a second bad disk [the group stops](L2-two-empty-disks-set-a-group-back.md).
+- Below feature level 1 it starts over at once. It also stays established there: review showed that a roll-back can supersede two sound replicas at once, which would otherwise [stop the group](L2-two-empty-disks-set-a-group-back.md). Two machines at one address were never covered at that level.
 
-The wait remains where the later process may really hold the only good copy, because the recovering member's disk may be old. There safety and service conflict.
+Two replicas that are superseded at the same time also wait for each other. And the wait remains where the later process may really hold the only good copy, because the recovering member's disk may be old. There safety and service conflict.
 
 ## Cost
 
@@ -25,7 +25,7 @@ About 100 bytes a second between a leader and each follower.
 
 ## Tests
 
-The three cases of `GlimpsedTwin` fail on 2d7bd97. `Twin.IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart` is expected to fail for the wait that remains. On real processes, neither case stops a group any more.
+`GlimpsedTwin.DoesNotLeaveTwoLiveReplicasWaitingForEachOther` and `IsNotWaitedForBeforeAnUpgradeIsComplete` fail on 2d7bd97. `Twin.IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart` is expected to fail for the wait that remains. On real processes, neither case stops a group any more.
 
 ## Replaced tests
 

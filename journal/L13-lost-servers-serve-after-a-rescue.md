@@ -1,6 +1,6 @@
 # L13: servers that a rescue gave up serve their old copies again
 
-**Status: fixed.** Voters that have all restarted ask every server that a rescue could have chosen: the demoted member, and any newcomer or leaver that the directory names. If the group was rescued from one, they learn of the new era, and if one is silent they wait.
+**Status: partly fixed.** Voters that have all restarted ask every server that a rescue could have chosen: the demoted member, and any newcomer or leaver that the directory names. If the group was rescued from one, they learn of the new era, and if one is silent they wait.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The two were the only voters of their own logs, so they recovered from each othe
 
 Safety and service conflict here. To the two, a rescue from the third looks just like its death, so they must wait in both cases or in neither.
 
-Lost servers that were only cut off, or that are started with `--trust-disk`, still serve. Either makes the operator's word untrue, and they cannot know it. A client could refuse their replies once it has seen the later era; that has not been tried.
+Lost servers still serve if they were only cut off, or are started with `--trust-disk`, or reach the survivor's address when its disk is from before the rescue, or is empty and has taken their directory. In each case they cannot know. A client could refuse their replies once it has seen the later era; that has not been tried.
 
 ## Cost
 
@@ -24,7 +24,7 @@ While one member is dead, the other two may restart one after the other, as befo
 
 ## Tests
 
-Both cases of `LostVoters` sold the seat twice before the fix. `OldDisk.VotersThatHaveAllRestartedAskEveryServerThatTheHintNames` holds the leaver's case.
+Both cases of `LostVoters` sold the seat twice before the fix. `OldDisk.VotersThatHaveAllRestartedAskEveryServerThatTheHintNames` holds the leaver's case, which the first version of the fix missed, and `LostVoters.AreNotBelievedThoughTheyTrustTheirDisks` is expected to fail.
 Of the two original stories, one passes. The other gets no wrong answer, but then expects the survivor to serve after a restart, for which it [now needs `--trust-disk`](L4-old-disk-of-a-lone-voter.md).
 
 ## Replaced tests
@@ -34,6 +34,10 @@ Of the two original stories, one passes. The other gets no wrong answer, but the
 
 ## Attempt to break it
 
-The [model](model-check.md) finds this bug under the old rule, and nothing under the new one for a rescue from any voter or demoted member. It found the case of a leaver that is named above, and `Rescue.IsKnownToFailFromAMemberThatTheLostOnesHadRemoved` keeps it.
+The [model](model-check.md) finds this bug under the old rule, and nothing under the new one for a rescue from any voter or demoted member. It found the case of a leaver that is named above, and `Rescue.IsKnownToFailFromAMemberThatTheLostOnesHadRemoved` keeps it: the model does not have the later rule on hinted servers.
 
 Both replaced tests were reviewed. The first required this bug. The simulator's operator helps in just the new wait, and never vouches there for a disk that was changed.
+
+## Known issue
+
+Servers that a rescue gave up serve their old data again if they were only cut off, or are started with `--trust-disk`, or find the survivor on an empty or older disk while the servers added since are out of reach; clients believe them. Each takes a second mistake or fault. Stop them before the rescue, and empty their disks before they start again.

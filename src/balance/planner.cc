@@ -145,7 +145,8 @@ pb::Verdict Planner::drain(const std::string& address, const pb::Directory& dire
     verdict.set_kind(pb::Verdict::REFUSED);
   } else if (find_server(directory, server_id(address))->draining()) {
     verdict.set_kind(pb::Verdict::DONE);
-  } else {
+  } else if (cluster_view_.is_complete()) {
+    // Before that, nobody is known to be dead. The request is repeated.
     to_drain_.insert(address);
   }
   return verdict;

@@ -51,6 +51,17 @@ TEST_F(Demotion, BothWaitForTheDemotedMemberAfterAPowerCut) {
   expect_write_survives();
 }
 
+TEST_F(Demotion, ADemotedMemberThatIsEmptyRefersBothToItsOwnGroup) {
+  group[C].crash();
+  await_demotion_of(C);
+  for (PeerId id : {A, B}) group[id].crash();
+  group[C].set_hint({{C, D, E}});
+  group.restart_with(C, Saved{});
+  for (PeerId id : {A, B}) group.start(id);
+  EXPECT_FALSE(group.await_leader());
+  EXPECT_THAT(raft(A).waiting_for(), ElementsAre(D, E));
+}
+
 TEST_F(Demotion, NeverLeavesFewerThanTwoVoters) {
   group[C].crash();
   await_demotion_of(C);

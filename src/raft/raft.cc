@@ -77,7 +77,7 @@ void Raft::recover_if_superseded() {
   RT_REACHED("raft: a replica learnt that it was superseded");
   owed_vote_.reset();
   become_follower();
-  state_.set_established(false);
+  state_.note_later_process();
   begin_recovery();
 }
 

@@ -18,7 +18,8 @@ constexpr Term kFoundingTerm{1};
 Recovery::Recovery(State& state, const Hint& hint)
     : state_(state),
       hint_(hint),
-      stands_by_(state.is_superseded()),
+      // Older programs drop generations, so a live process may well draw one below a dead one's.
+      stands_by_(state.is_superseded() && state.cluster_level >= kGenerations),
       survey_(state),
       survey_began_(state.now),
       repeat_at_(state.now + (stands_by_ ? state.settings.superseded_pause : 0s)),
@@ -76,8 +77,6 @@ bool Recovery::must_start_over() const {
 
 // Whether the process that has superseded this one can hold nothing that others might need.
 bool Recovery::later_process_is_harmless() const {
-  // Older programs drop generations, so a live process may well draw one below a dead one's.
-  if (state_.cluster_level < kGenerations) return true;
   // To count, it would have claimed the address at every voter. Of two, one would still know.
   const Membership membership = survey_.best().membership;
   return state_.cluster_level >= kClaims && membership.is_voter(state_.self) &&

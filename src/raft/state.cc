@@ -54,6 +54,14 @@ void State::set_established(bool established) {
   hard_state_write_ = next_write();
 }
 
+// Programs of the first level drop the tables, so after a roll-back a dead process can seem the
+// later one at two addresses at once. That must not stop a group whose disks are all sound.
+void State::note_later_process() {
+  if (cluster_level < kGenerations) return;
+  set_established(false);
+  lost_log_end.reset();
+}
+
 void State::supersede_earlier_eras() { learn(Generations::at_start_of(era_of(raw(term())))); }
 
 void State::begin_generation() {
@@ -92,8 +100,7 @@ void State::learn_claims(const Generations& others) {
   const Generation own = claims().of(self);
   if (own != kNoGeneration && own < others.of(self)) {
     RT_REACHED("raft: a later claim showed that a disk is old");
-    set_established(false);
-    lost_log_end.reset();
+    note_later_process();
   }
   // Claims that this table has no room for are no news.
   Generations merged = claims();

@@ -41,6 +41,8 @@ class State {
   void vote_for(PeerId candidate);
   bool is_established() const { return hard_state_.established; }
   void set_established(bool established);
+  // A later process has run at this address, so the disk is old and the replica not established.
+  void note_later_process();
   // Whether the vote, and with it the rest of the hard state, is on the disk.
   bool vote_is_durable() const { return hard_state_write_ <= last_synced_; }
 

@@ -31,9 +31,9 @@ std::vector<PeerId> voters_and(PeerId other, const Membership& membership) {
 void Survey::ask(const std::vector<PeerId>& hinted) {
   const Membership membership = best().membership;
   std::vector<PeerId> peers = voters_and(membership.in_transit(), membership);
-  add_all(referrals_of(peers), peers);
   add_all(membership.demoted, peers);
   add_all(hinted, peers);
+  add_all(referrals_of(peers), peers);
   for (PeerId peer : peers) {
     if (peer == state_->self || std::ranges::count(asked_, peer) > 0) continue;
     asked_.push_back(peer);
@@ -191,8 +191,11 @@ std::vector<PeerId> Survey::missing(const std::vector<PeerId>& hinted) const {
       return answers_.contains(peer) && !answers_.at(peer).recovering;
     };
     if (silent.empty() && std::ranges::none_of(deciding, has_recovered)) {
-      silent = silent_among(membership.demoted);
-      add_all(silent_among(hinted), silent);
+      std::vector<PeerId> others = membership.demoted;
+      add_all(hinted, others);
+      // One that has lost its disk cannot tell of a rescue, but those that it refers to can.
+      add_all(referrals_of(others), others);
+      silent = silent_among(others);
     }
   } else {
     // A removal may yet be undone, so it takes a majority both with and without the leaver.

@@ -279,8 +279,21 @@ TEST_F(GlimpsedTwin, IsNotWaitedForBeforeAnUpgradeIsComplete) {
   Generations& known = rolled_forward.hard_state.generations;
   known.raise(B, known.draw_next(group.random));
   group.restart_with(A, rolled_forward);
-  ASSERT_TRUE(group.run_until([&] { return raft(B).is_superseded(); }));
+  ASSERT_TRUE(group.run_until([&] { return is_recovering(B); }));
   EXPECT_TRUE(catches_up(A) && catches_up(B));
+}
+
+TEST_F(GlimpsedTwin, IsNoReasonToDoubtTwoDisksBeforeAnUpgradeIsComplete) {
+  Saved rolled_forward = group[C].disk;
+  HardState& known = rolled_forward.hard_state;
+  for (PeerId id : {A, B}) {
+    raft(id).set_cluster_level(kFirstFeatureLevel);
+    known.generations.raise(id, known.generations.draw_next(group.random));
+    known.claims.raise(id, known.generations.of(id));
+  }
+  group.restart_with(C, rolled_forward);
+  group.run_for(1s);
+  EXPECT_TRUE(catches_up(A) && catches_up(B) && catches_up(C));
 }
 
 // A known limit, with no twin at all. Starts that B has forgotten look like another machine's.

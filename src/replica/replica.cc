@@ -31,6 +31,7 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
       pager_(context.cache, *store_, origin.checkpoint.node_totals, error_handler()),
       snapshots_(context, group, *store_, raft_, error_handler()),
       applied_(origin.checkpoint.raft.last.index) {
+  raft_.set_cluster_level(context_.transport.required_feature_level());
   note_checkpoint(applied_, origin.checkpoint.stored_bytes, origin.checkpoint.cluster != 0);
   machine_ = context_.make_machine(*this, origin.checkpoint.machine);
 }

@@ -1,4 +1,5 @@
 // What a rescue leaves behind: the servers that it gave up, and another rescue that is under way.
+#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -35,6 +36,14 @@ TEST_F(LostVoters, AreNotBelievedByAClientThatHasSeenTheRescue) {
   const bool is_read_as_free = alice.get("seat").outcome == Outcome::kNo;
   const bool is_sold_twice = alice.insert("seat", "again").ok();
   EXPECT_TRUE(!is_read_as_free && !is_sold_twice);
+}
+
+TEST_F(LostVoters, AreNotBelievedThoughTheyTrustTheirDisks) {
+  survivor.kill();
+  b.start_trusting_disk();
+  c.start_trusting_disk();
+  cluster.wait(3s);
+  EXPECT_KNOWN_ISSUE("L13", !alice.insert("seat", "again").ok());
 }
 
 TEST_F(LostVoters, DoNotServeIfTheyBootOutOfTheSurvivorsReach) {
