@@ -25,3 +25,6 @@ One new message, which older programs ignore.
 ## Attempt to break it
 
 By reading only, and nothing was found. A relayed answer passes the same checks of nonce, generation and era as a direct one, and the [model](model-check.md) already lets any process answer any other at any time.
+
+In a second review, relays were read for replayed, nested and circling messages, and for superseded senders. A relayed message passes the same checks as a direct one. Any server can forge one, but [a server is trusted wholly](../docs/security.md) anyway.
+In [600 runs](H2-faulty-leader-demotes-a-sound-member.md) with a lasting cut, and with messages repeated and up to 2 s late, the group served again after every restart of one server or of all three.

@@ -25,3 +25,5 @@ None.
 ## Attempt to break it
 
 Read for a dead leader's answer that stays in an open survey, and for a copy that lowers the target. Neither is possible for long: the survey ends or begins again, and the target comes only from a complete one. The [model](model-check.md) already lets a replica that has its target copy from anybody with a better log.
+
+A second review read the choice of a source for a dead leader's answer that stays in a survey, for a source that changes during a copy, and for a copy from a log that is worse. Nothing was found.

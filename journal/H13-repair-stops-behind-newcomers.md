@@ -26,3 +26,5 @@ Both cases of `StuckRepair` failed before the fix. The original stories pass.
 ## Attempt to break it
 
 By reading only, and nothing was found. A newcomer that lags by a second is promoted sooner, but a commit still needs a quorum that has the entry.
+
+A second review read the promotion of a newcomer that lags, and the dropping of a group that is not founded, for a lost quorum, lost keys, or a plan that never settles. Nothing was found.

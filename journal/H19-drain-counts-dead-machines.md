@@ -24,4 +24,4 @@ None.
 
 ## Attempt to break it
 
-By reading only, and nothing was found. Until the planner has had time to hear from all, it counts nobody as dead, so a drain that is asked for just after it was elected is judged as before.
+Two reviews read the fix, and saw one gap: a planner that had just taken over knew of no dead server, and accepted the drain. `LateRequest.ToDrainDoesNotCountADeadMachineAfterAnElection` failed for that reason, and passes now that the planner waits.

@@ -35,3 +35,6 @@ A member behind a cut link to its leader stays a voter, and has no recent entrie
 - Reading found that a recovering follower ignored the answers to its pings. That was mended before the fix was merged.
 
 The replaced test was reviewed. Only its way of getting a demotion has changed.
+
+In a second review, the defence was read for a way to keep a dead voter: a stale reply, a defender that restarts or pauses, a suspect that is superseded, mute or deaf, and older programs on either side. None was found.
+Run on the Raft layer: in 600 runs one link was cut for good, in one direction or both, servers restarted, and then one end of the link died. Each time the other two served, and had demoted it a few seconds later.

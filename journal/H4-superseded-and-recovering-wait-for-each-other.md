@@ -37,6 +37,9 @@ By reading only. If a superseded replica wrongly takes the later process for har
 
 The replaced test was reviewed. It loses one more reply to reach the same state, and its checks are the same.
 
+A second review showed, with a story on the Raft layer, that an upgrade after a roll-back could supersede two sound replicas at once, and leave their group needing a rescue. That is mended as above.
+By reading, it can still happen if the cluster's level rises before the last server to be upgraded has opened the replica that remembers the later generations.
+
 ## Known issue
 
 A server that learns of a later process at its address waits for members that are restarting, and they wait for it, if that process got as far as recovering or the group has only two voters. It takes a second machine or a replaced disk, and a restart within about two seconds of the news. No data is lost; `status` names the server to restart.

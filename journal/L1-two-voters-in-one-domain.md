@@ -34,3 +34,10 @@ All four cases of `MoveWithinADomain` fail on 2d7bd97. They lose each domain at 
 - The simulator now checks after each turn that no machine or zone is a quorum. Before the fix, 2 of 30 `shared-machines` seeds failed that check. After it, 260 of 260 passed.
 - `SwapWithinAMachine` gives the machine old or empty disks at each step of a drain under writes, at feature levels 2 and 3. Nothing was lost. It passes before the fix too, so it guards only the new steps.
 - Reading the reconfiguration for a wanted list that changes in mid-swap, a demoted neighbour and a stale directory found nothing.
+
+In a second review, every count of a quorum was read against each entry of a swap: commits, votes, the lease, confirmed reads, surveys, a clean stop and the pacing of snapshots. So were snapshots, a change of leader, and the feature level. None lets one domain decide.
+Three places count four voters and know nothing of the shared vote, for the round trip that it lasts. `status` and the check for room on the disks then ask too much, and a hold may be dated by the clock of the pair's machine if that is ahead, which can only lengthen it.
+
+Run on the Raft layer: 3,000 swaps under writes, on a network that lost, repeated and delayed messages. At a random instant, half of them within the swap, one domain died, or returned with empty disks, alone or after a power cut to all.
+All were safe, and ended with a leader. In the simulator, two of three machines were lost at each of five steps of a move, and the group was rescued from the third. All 15 cases kept their writes, and passed `verify` once the lost were back.
+The reading also found [H25](H25-no-leader-after-two-failures-during-a-promotion.md), which is older than this fix.

@@ -38,6 +38,9 @@ The [model](model-check.md) finds this bug under the old rule, and nothing under
 
 Both replaced tests were reviewed. The first required this bug. The simulator's operator helps in just the new wait, and never vouches there for a disk that was changed.
 
+A second review found that the demoted member's answer counted even if it had lost its disk since the rescue, and a story confirmed that. Its referrals must now answer too.
+That is no help if the empty survivor has its directory from the lost servers, and the servers that were added are out of reach. The seat is then sold twice, as `LostSurvivor.DoesNotHelpTheLostServersToServeTheirOldCopies` is expected to show.
+
 ## Known issue
 
 Servers that a rescue gave up serve their old data again if they were only cut off, or are started with `--trust-disk`, or find the survivor on an empty or older disk while the servers added since are out of reach; clients believe them. Each takes a second mistake or fault. Stop them before the rescue, and empty their disks before they start again.

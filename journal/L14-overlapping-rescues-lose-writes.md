@@ -27,3 +27,6 @@ One new field in `revive`, which is not logged.
 Read for a second rescue that cannot see the first one's survivor, and for a disk that returns during a rescue. Neither loses a write. The check of the last term covers `revive` only, so a request to salvage that is already on its way is not refused.
 
 Runs that begin with a rescue found an older fault in 2 of 40 seeds: a revived group had handed its lead on before the rescue heard from it, and the rescue never finished. That was mended with this fix, and 260 seeds passed.
+
+A second review read two rescues with one era and with two, a group that recovers during a salvage, and requests that arrive late. No loss was found. Only `revive` names a term: a late request of a salvage is refused by a home or in a later era, and otherwise relies on the rescue's last survey.
+No test held the check of the term by itself. `LateRequest.ToReviveIsRefusedByAGroupThatHasHadALeaderSince` now does, and loses a write on 2d7bd97.
