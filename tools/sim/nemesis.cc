@@ -188,6 +188,14 @@ bool Nemesis::claim_casualty(SimulatedServer& server) {
       if (simulated_operator.is_gone(other) && names(group, other.id())) return false;
     }
   }
+  // A bad sector that did no harm at one start may cost entries at the next, and be a second fault.
+  for (SimulatedServer& other : cluster.servers()) {
+    for (auto& [id, file] : other.drive.log) {
+      if (file.unreadable.empty() || &other == &server) continue;
+      if (!has_recovered(other)) return false;
+      file.unreadable.clear();
+    }
+  }
   spdlog::info("{} is the casualty", server.address());
   casualty_ = &server;
   simulated_operator.note_change_of_disk(server);
