@@ -9,6 +9,7 @@
 #include "base/work.h"
 #include "client/request_id.h"
 #include "net/fork_gate.h"
+#include "walk/distance.h"
 
 namespace roamtree::client {
 namespace {
@@ -341,6 +342,14 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
                       now,
                       continuation.has_write(),
                       continuation.relay_to() != 0};
+  // An attempt that timed out sooner would be repeated, at a server that is not the home.
+  if (const Duration far = walk::time_between_servers(transport_, server); far > 0ns) {
+    pending->attempt_timeout += far;
+    const Instant due = std::min(now + pending->attempt_timeout, pending->deadline);
+    continuation.set_timeout_ms(
+        std::chrono::ceil<std::chrono::milliseconds>(std::max(due - now, Duration{})).count());
+    pending_calls_.set_timer(*pending, due);
+  }
   if (*demand != 1 && transport_.has_stated_signal(pending->sent_to->link)) {
     continuation.set_demand(*demand);
   }

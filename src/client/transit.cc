@@ -2,14 +2,19 @@
 
 #include <algorithm>
 
+#include "walk/distance.h"
+
 namespace roamtree::client {
 
 bool Transit::note_reply(PeerId server, Instant asked_at, bool is_result_of_read, Instant now) {
   Replies& replies = replies_[server];
   replies.asked_at = std::max(replies.asked_at, asked_at);
-  // A home keeps a read for half of an attempt's timeout at most.
+  // Unless it waits for distant servers, a home keeps a read for half of an attempt's timeout.
   const Duration excess = now - asked_at - attempt_timeout_ * 3 / 4;
-  if (!is_result_of_read || excess < 0ns || excess < transport_.round_trip_to(server)) return false;
+  if (!is_result_of_read || excess < 0ns ||
+      excess < transport_.round_trip_to(server) + walk::time_between_servers(transport_, server)) {
+    return false;
+  }
   replies.late_at = now;
   return true;
 }

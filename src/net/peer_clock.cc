@@ -22,6 +22,11 @@ void PeerClock::add_stamp(pb::Packet& packet, const Clock& local) {
 }
 
 void PeerClock::read_stamps(const pb::Packet& packet, Instant now, const Clock& local) {
+  // A packet to a client has no stamp, and tells only how far the server is from its peers.
+  if (packet.wall_ms() == 0) {
+    distance_ = {.its_nearest = packet.nearest_ms() * 1ms};
+    return;
+  }
   heard_at_ = now;
   wall_when_heard_ = from_unix_ms(packet.wall_ms());
   doubts_.ignored_jump =

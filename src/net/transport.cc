@@ -26,6 +26,9 @@ constexpr Duration kRedialPause = 50ms;
 // How long a link is still used once the wrong server has answered on it. That server passes a
 // client's calls on, so the client is served while its name stays stale.
 constexpr Duration kMisdirectedLife = 2s;
+// Clients are told of a round trip between servers that is this long, since their reads wait for
+// it.
+constexpr Duration kNotableDistance = 20ms;
 // The buffer that a peer may keep between turns, so that ordinary messages cost no allocation.
 constexpr size_t kKeptBytes = 16 << 10;
 // Answers are dropped once the transport holds this many times max_pending_bytes.
@@ -281,7 +284,10 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
     if (peer.is_advertised && state.heard != peer.id) packet.set_recipient(raw(peer.id));
     peer.clock.add_echo(packet, now);
   }
-  if (!address_.empty() && peer.address.empty()) packet.set_pace_us(wanted_gap_ / 1us);
+  if (!address_.empty() && peer.address.empty()) {
+    packet.set_pace_us(wanted_gap_ / 1us);
+    if (nearest_ >= kNotableDistance) packet.set_nearest_ms(nearest_ / 1ms);
+  }
   roamtree::serialize(packet, outgoing_);
 }
 
@@ -334,7 +340,7 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   if (!address_.empty() && !peer.address.empty()) network_.favour(from);
   peer.packet_at = now;
   peer.unanswered_since = kNever;
-  if (packet.wall_ms() != 0 && !peer.address.empty()) {
+  if ((packet.wall_ms() != 0 || address_.empty()) && !peer.address.empty()) {
     peer.clock.read_stamps(packet, *peer.packet_at, clock_);
   }
   if (packet.has_signal()) {

@@ -4,6 +4,7 @@
 
 #include "base/bound.h"
 #include "base/probes.h"
+#include "walk/distance.h"
 
 namespace roamtree::walk {
 namespace {
@@ -47,7 +48,13 @@ void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
     why = "the home is short of packets, so this goes through a relay";
   }
   if (continuation.path().empty() && !note_departure(continuation, server)) return;
-  if (!continuation.has_fetch() && !continuation.has_check()) counters_.ships++;
+  if (!continuation.has_fetch() && !continuation.has_check()) {
+    counters_.ships++;
+  } else if (caller_ != nullptr) {
+    // The engine does the same for the calls that it ships.
+    const Duration far = time_between_servers(transport_, server);
+    continuation.set_timeout_ms(continuation.timeout_ms() + far / 1ms);
+  }
   trace(continuation, transport_.self(), pb::Step::SHIP, kRootLevel, why);
   transport_.post(server, Urgency::kBatched, continuation);
   continuation.Clear();

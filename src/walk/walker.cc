@@ -2,6 +2,7 @@
 
 #include "base/probes.h"
 #include "base/work.h"
+#include "walk/distance.h"
 
 namespace roamtree::walk {
 namespace {
@@ -210,7 +211,10 @@ uint64_t Walker::await(Fetch fetch, uint32_t callers_timeout_ms, pb::Continuatio
   request.set_call(call);
   walk(request);
   // The home must first hear from a majority, which may be as far from it as it is from here.
-  if (Fetch* sent = fetches_.find(call)) sent->deadline += transport_.round_trip_to(sent->server);
+  if (Fetch* sent = fetches_.find(call)) {
+    sent->deadline += transport_.round_trip_to(sent->server);
+    if (caller_ != nullptr) sent->deadline += time_between_servers(transport_, sent->server);
+  }
   return call;
 }
 

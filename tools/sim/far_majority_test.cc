@@ -1,6 +1,8 @@
 // A read waits for a round trip from its home to a majority, however long that is.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
 #include "sim/testing.h"
 #include "walk/policy.h"
 
@@ -24,6 +26,97 @@ TEST(FarMajority, ConfirmsReadsUnderEveryPolicy) {
       EXPECT_EQ(scan->rows.size(), 1) << scan->message;
     }
   }
+}
+
+// The seats' home is not the server that leads group 0, so the policy `ship` has a hop more.
+class FarServers : public testing::Test {
+ protected:
+  // The network is slow from the start, since one that slows down counts as congested for a while.
+  void begin() {
+    found(cluster);
+    ASSERT_TRUE(cluster.add_client().put("seat", "taken").ok());
+    cluster.wait(3s);
+    if (&cluster.home_of("seat") != &cluster.leader_of(kTopGroup)) return;
+    for (const GroupId group : cluster.data_groups()) {
+      if (&cluster.leader_of(group) == &cluster.leader_of(kTopGroup)) continue;
+      ASSERT_EQ(cluster.move({"seat", "t"}, group), "");
+      return;
+    }
+  }
+
+  void set_round_trip_between_all(Duration round_trip) {
+    cluster.world().fabric.conditions().least_delay = round_trip / 2;
+    cluster.world().fabric.conditions().most_delay = round_trip / 2;
+  }
+
+  // Each client begins a call at every interval, for 5 s. Returns how many calls failed.
+  int failures_of(check::Kind kind, const std::vector<SimulatedClient*>& clients,
+                  Duration interval) {
+    for (SimulatedClient* client : clients) EXPECT_TRUE(client->get("seat").ok());
+    int open = 0;
+    int failures = 0;
+    const auto done = [&](const check::Call& call) {
+      open--;
+      if (!call.result.ok()) failures++;
+    };
+    for (const Instant end = cluster.now() + 5s; cluster.now() < end; cluster.wait(interval)) {
+      for (SimulatedClient* client : clients) {
+        check::Call call{.kind = kind, .key = "seat"};
+        if (kind == check::Kind::kPut) call.key = call.value = fmt::format("seat{}", writes++);
+        open++;
+        client->begin(std::move(call), done, 3s);
+      }
+    }
+    EXPECT_TRUE(cluster.wait_until([&] { return open == 0; }));
+    return failures;
+  }
+
+  void expect_every_policy_to_keep_up() {
+    for (const Policy policy : walk::kPolicies) {
+      EXPECT_EQ(failures_of(check::Kind::kGet, {&cluster.add_client(policy)}, 25ms), 0)
+          << static_cast<int>(policy);
+    }
+  }
+
+  Cluster cluster{{.servers = 3}};
+  int writes = 0;
+};
+
+TEST_F(FarServers, KeepUpWithAClientThatIsAsFarAway) {
+  set_round_trip_between_all(120ms);
+  ASSERT_NO_FATAL_FAILURE(begin());
+  expect_every_policy_to_keep_up();
+}
+
+TEST_F(FarServers, KeepUpWhenAllAreFurtherStill) {
+  set_round_trip_between_all(200ms);
+  ASSERT_NO_FATAL_FAILURE(begin());
+  expect_every_policy_to_keep_up();
+}
+
+TEST_F(FarServers, KeepUpWithAClientThatIsNearThem) {
+  for (SimulatedServer& from : cluster.servers()) {
+    for (SimulatedServer& to : cluster.servers()) {
+      cluster.world().fabric.set_lag(from.host(), to.host(), 100ms);
+    }
+  }
+  ASSERT_NO_FATAL_FAILURE(begin());
+  expect_every_policy_to_keep_up();
+}
+
+// A write under this policy names its leaf's version, which lasts for less than a round trip here.
+TEST_F(FarServers, TakeTheWritesOfClientsThatFetchOneLeaf) {
+  set_round_trip_between_all(120ms);
+  ASSERT_NO_FATAL_FAILURE(begin());
+  const auto failures_under = [&](Policy policy) {
+    std::vector<SimulatedClient*> clients(8);
+    for (SimulatedClient*& client : clients) client = &cluster.add_client(policy);
+    return failures_of(check::Kind::kPut, clients, 250ms);
+  };
+  ASSERT_EQ(failures_under(Policy::kRoute), 0);
+  const int failures = failures_under(Policy::kFetch);
+  EXPECT_EQ(cluster.check_history(), "");
+  EXPECT_KNOWN_ISSUE("H26", failures == 0);
 }
 
 }  // namespace
