@@ -3,6 +3,7 @@
 // reader's request reaches the old home before any word of that does.
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -104,6 +105,34 @@ TEST_F(FrozenHome, AHolderThatWasFrozenAsksAgain) {
   ASSERT_TRUE(writer.put("seat", "bob").ok());
   holder.host().resume();
   EXPECT_EQ(holder.get("seat").value, "bob");
+}
+
+// The pause is too short for an election, and nobody has put the wall clock right yet. What the
+// home knows of the other members' clocks is then as far behind as its own.
+TEST_F(FrozenHome, DatesAHoldByTheRightTime) {
+  constexpr auto kPause = 250ms;
+  constexpr auto kTimeToLive = 5s;
+  Host& home = cluster.home_of("seat").host();
+  ASSERT_TRUE(writer.put("other", "v").ok());
+  home.freeze();
+  Trap& from_others = cluster.intercept([&](const Message& message) {
+    return message.to == home.address() && message.from != writer.host().address();
+  });
+  cluster.wait(kPause - 10ms);
+  const WallTime start = cluster.right_time();
+  const auto& hold =
+      writer.begin({.kind = check::Kind::kPut, .key = "seat", .value = "bob", .ttl = kTimeToLive});
+  cluster.wait(10ms);
+  cluster.set_wall_error(home, -kPause);
+  home.resume();
+  cluster.wait(1ms);
+  from_others.release();
+  ASSERT_TRUE(cluster.wait_for(hold) && hold->ok());
+  const std::optional<WallTime> end = writer.get("seat").expires_at;
+  cluster.set_wall_error(home, 0s);
+  ASSERT_TRUE(end);
+  EXPECT_GE(*end, start + kTimeToLive - kPause - 20ms);
+  EXPECT_KNOWN_ISSUE("L6", *end >= start + kTimeToLive - 20ms);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -90,6 +91,22 @@ TEST_F(HungLeader, HandsOverBeforeWritesHaveToWaitForThem) {
   write_for(35s, 1, 10);
   expect_another_home();
   expect_status_to_warn();
+  mend();
+}
+
+// Only the leader reads, so the others seem quick. But an election has to wait for their disks.
+TEST_F(HungLeader, KeepsItsGroupIfAllDisksTakeSecondsAndNothingIsWritten) {
+  const GroupId group = cluster.owner_of(key_of(0));
+  for (SimulatedServer& server : cluster.servers()) {
+    server.set_disk_behaviour({.min_latency = 2s, .max_latency = 4s});
+  }
+  Duration leaderless{};
+  for (const Instant end = cluster.now() + 20s; cluster.now() < end; cluster.wait(200ms)) {
+    alice.begin({.kind = check::Kind::kGet, .key = key_of(0)});
+    const auto serves = [&](SimulatedServer& server) { return server.serves(group); };
+    if (std::ranges::none_of(cluster.servers(), serves)) leaderless += 200ms;
+  }
+  EXPECT_KNOWN_ISSUE("H5", leaderless < 1s);
   mend();
 }
 

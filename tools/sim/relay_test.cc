@@ -1,6 +1,10 @@
 // What becomes of a crowd's reads when its relay or their home hangs.
 #include <gtest/gtest.h>
 
+#include <map>
+#include <ranges>
+#include <set>
+
 #include "routing/relays.h"
 #include "sim/testing.h"
 
@@ -55,6 +59,67 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
     return slowest;
   }
 
+  // The client or the relay whose copy is to answer this read.
+  PeerId holder_for(const check::Call& read) {
+    if (!GetParam()) return relay->id();
+    return std::ranges::find(cluster.clients(), read.client, &SimulatedClient::number)
+        ->engine()
+        .id();
+  }
+
+  double mirrored_reads() {
+    if (!GetParam()) return total_of("mirrored_reads", cluster);
+    double reads = 0;
+    for (SimulatedClient& client : cluster.clients()) {
+      reads += client.engine().counters().mirrored_reads;
+    }
+    return reads;
+  }
+
+  // Every read is answered from its holder's copy, and while it waits the relay brings the home a
+  // check of that copy. No reader sends anything to another server.
+  void expect_reads_to_be_checked_through_the_relay(Duration length) {
+    std::map<PeerId, std::set<Instant>> checked_at;
+    size_t checks_sent = 0;
+    size_t past_the_relay = 0;
+    Trap& observer = cluster.intercept([&](const Message& message) {
+      const pb::Continuation& sent = message.continuation();
+      const bool is_from_relay = server_id(message.from) == relay->id();
+      if (is_from_relay && sent.has_check() && sent.relayed() == GetParam()) {
+        checks_sent++;
+        checked_at[sent.path().empty() ? relay->id() : PeerId{sent.path(0)}].insert(cluster.now());
+      }
+      const bool is_from_reader = message.from.starts_with("client") &&
+                                  message.from != cluster.clients()[0].host().address();
+      if (is_from_reader && message.packet.continuations_size() > 0 &&
+          server_id(message.to) != relay->id()) {
+        past_the_relay++;
+      }
+      return false;
+    });
+    const size_t earlier_calls = cluster.history().calls.size();
+    const double mirrored_before = mirrored_reads();
+    read_for(length);
+    observer.disarm();
+
+    size_t reads = 0;
+    size_t unchecked = 0;
+    for (const check::Call& call : cluster.history().calls | std::views::drop(earlier_calls)) {
+      if (call.kind != check::Kind::kGet) continue;
+      reads++;
+      const std::set<Instant>& checks = checked_at[holder_for(call)];
+      if (checks.lower_bound(call.start) == checks.upper_bound(call.end)) unchecked++;
+    }
+    EXPECT_GT(reads, 400);
+    EXPECT_EQ(mirrored_reads() - mirrored_before, reads);
+    EXPECT_EQ(unchecked, 0);
+    // A relay has one check of its own on its way at a time, and each takes two round trips.
+    if (GetParam()) {
+      EXPECT_GT(checks_sent, 50);
+    }
+    EXPECT_EQ(past_the_relay, 0);
+  }
+
   void expect_reads_to_outlast_a_pause_of(SimulatedServer& server, Duration longest) {
     // All the others seem short of packets, until every client has come to the one relay.
     const auto claim = [&](Duration overhead) {
@@ -65,24 +130,8 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
     claim(20ms);
     read_for(1000ms);
     claim(0ms);
-    cluster.intercept([&](const Message& message) {
-      const pb::Continuation& sent = message.continuation();
-      const bool is_from_relay = server_id(message.from) == relay->id();
-      if (is_from_relay && sent.has_check() && sent.relayed() == GetParam()) checks_++;
-      const bool is_from_reader = message.from.starts_with("client") &&
-                                  message.from != cluster.clients()[0].host().address();
-      if (is_from_reader && message.packet.continuations_size() > 0 &&
-          server_id(message.to) != relay->id()) {
-        past_the_relay_++;
-      }
-      return false;
-    });
     read_for(500ms);
-    past_the_relay_ = 0;
-    read_for(500ms);
-    // A check takes two round trips, since the home asks a majority.
-    EXPECT_GT(checks_, 50);
-    EXPECT_EQ(past_the_relay_, 0);
+    expect_reads_to_be_checked_through_the_relay(500ms);
     server.host().pause();
     EXPECT_LT(read_for(1500ms), longest);
     EXPECT_LT(read_for(200ms), 100ms);
@@ -96,10 +145,6 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
 
  private:
   size_t steps_ = 0;
-  // That the relay has sent, of the kind that the parameter asks for.
-  size_t checks_ = 0;
-  // What the readers have sent to any other server.
-  size_t past_the_relay_ = 0;
 };
 
 TEST_P(RelayedCrowd, LeavesARelayThatHangs) { expect_reads_to_outlast_a_pause_of(*relay, 500ms); }

@@ -48,6 +48,19 @@ TEST_F(StuckMove, AnotherMemberFinishesItForAHomeThatLosesLargePackets) {
   expect_all_to_be_well(cluster);
 }
 
+// The offers that its followers pass on hold up their replies, so it soon loses its majority.
+TEST_F(StuckMove, AnotherMemberAdoptsItForATargetsHomeThatLosesLargePackets) {
+  Host& faulty = cluster.leader_of(target).host();
+  cluster.world().fabric.limit_packets(faulty, 1400);
+  ASSERT_TRUE(cluster.begin_move({"seat", "seau"}, target));
+  cluster.wait(12s);
+  EXPECT_EQ(cluster.owner_of("seat050"), target);
+  const Result result = cluster.add_client().put("seat050", "taken");
+  EXPECT_TRUE(result.ok()) << result.message;
+  cluster.world().fabric.lift_packet_limit(faulty);
+  expect_all_to_be_well(cluster);
+}
+
 TEST_F(StuckMove, TheSourceChangesItsLeaderSeldomWhileNoOfferGetsThrough) {
   const uint64_t first_term = term_of(source);
   Trap& offers = cluster.intercept(is_offer);

@@ -103,12 +103,13 @@ TEST(Choice, AMirrorThatLosesOnEveryReadIsGivenUpForGood) {
   ASSERT_GT(mirrored_share(benchmark.run(run), 2), 0.95 * kReadsWhileWriting);
   run.rate = 200;
   run.seconds = 8;
-  for (int part = 0; part < 7; part++) benchmark.run(run);
+  for (int part = 0; part < 7; part++) EXPECT_EQ(benchmark.run(run).tally.wrong_answers, 0);
   for (int part = 0; part < 3; part++) {
     const Report quiet = benchmark.run(run);
     for (size_t second = 0; second < run.seconds; second++) {
       EXPECT_LT(mirrored_share(quiet, second), 0.05) << to_text(quiet);
     }
+    EXPECT_EQ(quiet.tally.wrong_answers, 0);
   }
 }
 
