@@ -1,6 +1,6 @@
 # H5: a leader whose disk or checkpoints hung led on, while `status` said healthy and safe to stop
 
-**Status: fixed.** A server that has been waiting for its disk for 3 s hands its groups to any member that is four times quicker. Checkpoints that do not end count as such a wait.
+**Status: partly fixed.** A hung leader is replaced, but a group whose disks all take seconds still changes its leader in vain. A server that has been waiting for its disk for 3 s hands its groups to any member that is four times quicker. Checkpoints that do not end count as such a wait.
 `status` does not count that server's replicas, and says why.
 
 ## How it showed
@@ -30,3 +30,13 @@ One new field in a status. A leader whose disk is more than a heartbeat or two b
 
 `HungLeader.*` has three stories: a hung disk among slow ones, and hung checkpoints with and without writes that wait for them. Without the fix all three failed, on who leads and on `status`.
 The original story of a hung disk among slow ones now passes in all three of its cases, and so does the script that hangs the checkpoints of a real process.
+
+## Attempt to break it
+
+All three disks were made equally slow, at up to 0.5, 2, 4 and 8 s a step, for two minutes. With writes, the leader never changed. With lookups alone and no cache, only the leader waits, so it hands over, and each election waits for the disks.
+The group had no leader for 2, 18, 65 and 99% of the time, and on 2d7bd97 for 11, 40, 64 and 91%. So this is older than the fix. A cure needs a successor that has shown its disk to be quick.
+`HungLeader.KeepsItsGroupIfAllDisksTakeSeconds…` is expected to fail. No test was replaced.
+
+## Known issue
+
+If all of a group's disks take seconds for each step, and the group is only read, its leader hands over to a member that merely seems quick, and the group then has no leader for much of the time. Nothing is lost. Mend the disks, or give the servers enough memory that reads need no disk.

@@ -1,6 +1,6 @@
 # L6: a home whose virtual machine was paused with its clock gave a stale read
 
-**Status: fixed.** No answer rests on the lease any more. A home answers a read only once a majority has said, after the read arrived, that it still leads.
+**Status: partly fixed.** The stale read is fixed, but such a pause can still shorten a hold (see the end). No answer to a client rests on the lease any more. A home answers a read only once a majority has said, after the read arrived, that it still leads.
 That costs every read a round trip between servers. No fix is cheaper, since such a machine has no clock that could tell it of the pause.
 
 ## How it showed
@@ -19,6 +19,9 @@ One round is under way at a time, for all the reads that are waiting. It goes to
 
 The first version refused a read after half of its attempt's time, like any other wait, and so served none at a round trip over 100 ms. A read now waits for as long as the lease is live,
 and a fetch is allowed one round trip more (`FarMajority.*`).
+
+Under a steady load, distant servers still refused most reads. A read now outlasted a client's attempt of 200 ms, so the client left the home, and took the late answers for a queue on its link.
+A server whose peers are 20 ms away or more now says so to its clients, and they [allow three such round trips](../src/walk/distance.h) more for each request (`FarServers.*`).
 
 The other users of the lease were read through:
 
@@ -43,6 +46,7 @@ Simulated `onsale` on the `quarter` fleet, whose round trip is 2 ms, for 4 s wit
 There were no errors. At 400,000, seed 1 now has one second whose p99 is over the limit of 50 ms. [A surge is spread later](S1-a-surge-is-spread-late.md) as well.
 
 - **Availability.** A home that is cut off stops answering at once, and not 270 ms later. A client waits four round trips longer before it leaves a silent relay.
+- **Distant servers.** A client waits three of their round trips longer, 810 ms at most, before it leaves one that hangs. An older client does not allow for them.
 - **Protocol.** An append has a new flag, which asks for a reply that does not wait for the disk. An older follower ignores it, and confirms up to 15 ms later. No feature level is needed. A home that runs an older program still trusts its lease.
 
 ## Tests
@@ -54,5 +58,22 @@ There were no errors. At 400,000, seed 1 now has one second whose p99 is over th
 ## Replaced tests
 
 - `StaleReadStory.OnlyAWriteThatHasBeenAppliedIsSent`, `ALoadThatBeginsInAnotherLeafIsSent` and `AMirrorThatIsMadeOverALoggedSealEndsWithIt` kept an entry uncommitted by holding back all replication, and expected reads to be answered meanwhile. That is the bug. They now hang the disks, and also check that the entry is logged and uncommitted throughout.
-- `RelayedCrowd.*` counted over 50 checks in 500 ms, to show that the relay was in use before the fault. A check now takes two round trips in place of one, and 43 to 50 were counted. The count now begins 500 ms earlier, so it asks for half the rate. The schedule, the fault and the limits after it are unchanged.
+- `RelayedCrowd.*` counted over 50 checks in 500 ms, to show that the relay was in use before the fault. A relay's own check now takes two round trips in place of one, and 44 to 51 are counted. In the same 500 ms the story now shows
+  that each of the 444 reads was answered from its holder's copy, and that the relay brought the home a check of that copy while the read waited. Where the clients hold the copies it still asks for 50 too. The schedule, the fault and the limits are the original ones.
 - For two tests of `Plan`, see [S1](S1-a-surge-is-spread-late.md).
+
+## Attempt to break it
+
+- **Stale reads: none found.** A home was frozen during a transfer, at steps of a change of members, at the promotion of a demoted member, until repair had replaced it, while its keys moved away,
+  and while a follower that could reach only it restarted, with its disk or without. Lookups under three policies and two conditional writes then reached it first. All 140 histories were right. On 2d7bd97, 43 of 56 were wrong.
+- **By reading.** Stamps rise within a term whatever the clock does, and a follower forgets them with the term. No write gets a result, or a *no*, without the log. A stale report, or answer to a stopping server or a rescue, is no worse than a delayed one.
+  An empty replica that hears "I lead" does not wait for the servers that its directory names. That could matter only with a replaced machine that had been one of two voters, and a second lost disk, which [is not promised](../docs/guarantees.md#a-machine-that-was-replaced-at-its-address). It was not run.
+- **Distant servers: confirmed and fixed,** as told above. At a round trip of 120 ms, 131 of 200 reads under one policy failed, and none on 2d7bd97. Now none does under any policy, from 80 to 240 ms, with the client near or far.
+  If the network slows down suddenly, the servers count as congested for a while, and a client that makes 40 reads a second still has many refused. Real processes were not run again.
+- **Holds: confirmed, not fixed.** After a pause of 250 ms that left the wall clock behind, a hold was dated 240 ms early, and one that had ended 180 ms before was read. What the home knows of the others' clocks stopped too.
+  A cure needs a round trip to both of them before every hold. `FrozenHome.DatesAHoldByTheRightTime` is expected to fail.
+- **Replaced tests.** The three of `StaleReadStory` are as strict: in each, one entry was seen to stay uncommitted while the mirror was made. `RelayedCrowd.*` had been given twice the time for its count, and is now as told above. It fails for 2 world seeds of 20, on its unchanged rule that no reader goes past the relay.
+
+## Known issue
+
+If a home's machine is paused with its clocks for about half a second or less, and its wall clock is not put right as it resumes, a hold taken in the next few milliseconds can end early by the length of the pause, and one that has just ended can still be read. It is rare. Give holds a second more than they need, or have the hypervisor set the clock on resuming.

@@ -118,7 +118,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [L3](L3-read-error-erases-a-segment.md) | One read error at a start erased a whole segment of the log | Fixed |
 | [L4](L4-old-disk-of-a-lone-voter.md) | One old disk, copied after a rescue, serves alone and overwrites two sound disks | Fixed |
 | [L5](L5-damaged-copy-had-got-further.md) | A replaced disk and one flipped bit set a group back, and its only good copy is deleted | Fixed |
-| [L6](L6-paused-home-reads-stale.md) | A home whose virtual machine was paused with its clock gave a stale read | Fixed |
+| [L6](L6-paused-home-reads-stale.md) | A home whose virtual machine was paused with its clock gave a stale read | **Partly fixed** |
 | [L7](L7-phpredis-after-a-failed-scan.md) | After a failed SCAN, phpredis ended its scan in silence, and returned other keys' values | Fixed |
 | [L8](L8-replaced-machine-and-an-empty-disk.md) | A replaced machine that boots, and another's lost disk, erase a write that a running server holds | Fixed |
 | [L9](L9-hold-after-a-correction.md) | A hold that was taken after the clocks had been corrected ended early | Fixed |
@@ -148,7 +148,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H2](H2-faulty-leader-demotes-a-sound-member.md) | A faulty leader demotes a sound member, and its group then stops for good | Fixed |
 | [H3](H3-hung-disk-blocks-a-restart.md) | With one disk hung, a clean restart of another server stops writes for good | Fixed |
 | [H4](H4-superseded-and-recovering-wait-for-each-other.md) | A superseded server and a recovering one wait for each other, with every server up | **Partly fixed** |
-| [H5](H5-hung-leader-leads-on.md) | A leader whose disk or checkpoints hung led on, while `status` said healthy and safe to stop | Fixed |
+| [H5](H5-hung-leader-leads-on.md) | A leader whose disk or checkpoints hung led on, while `status` said healthy and safe to stop | **Partly fixed** |
 | [H6](H6-one-edit-takes-all-memory.md) | One logged edit crash-looped all three replicas under the advised memory limit | Fixed |
 | [H7](H7-a-stale-name-misdirects-a-link.md) | A link that was dialled while a name was stale led to the wrong server for good | Fixed |
 | [H8](H8-sessions-fill-and-stop-all-writes.md) | Short-lived clients, or one greedy one, stopped all writes to a group | **Partly fixed** |
@@ -168,6 +168,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H22](H22-status-takes-its-slowness-for-death.md) | From a slow machine, `status` called healthy servers dead | Fixed |
 | [H23](H23-new-clients-need-group-0.md) | After a power cut that loses a member of group 0, a new client gets no key of any group | **Open** |
 | [H24](H24-ship-policy-and-a-cut-link.md) | One cut link between servers leaves a client with the `ship` policy unserved | **Partly fixed** |
+| [H26](H26-fetched-writes-starve.md) | Writes under the `fetch` policy fail when clients share a leaf across a slow network | **Open** |
 | [X1](X1-a-costly-certificate-stops-a-server.md) | A stranger stopped a server for 8 s with one TLS handshake | Fixed |
 | [X2](X2-skipped-packet-numbers-stop-a-server.md) | A read-only certificate stopped the cluster by skipping packet numbers | Fixed |
 | [X3](X3-key-updates-hang-a-gateway.md) | One connection without the password hung a gateway with TLS key updates | Fixed |
