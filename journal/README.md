@@ -103,6 +103,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [outside-check-3](outside-check-3.md) | The fault tests that changed with mirrors, windows and the plan; and a choice that flapped |
 | [mirror-review](mirror-review.md) | A hostile review of mirrors, batches of writes and changes in place |
 | [write-path-review](write-path-review.md) | An attempt to break batches, hints and changes in place; and the held messages that never arrived |
+| [promises](promises.md) | Every promise, and what a check on real processes found after the fixes |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | `onsale` before and after the fixes, on real processes |
 | [brittle-load-stories](brittle-load-stories.md) | Three stories that fail for some seeds, traced |
 | [bugs-found](bugs-found.md) | What all of those found |
@@ -122,10 +123,10 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [L7](L7-phpredis-after-a-failed-scan.md) | After a failed SCAN, phpredis ended its scan in silence, and returned other keys' values | Fixed |
 | [L8](L8-replaced-machine-and-an-empty-disk.md) | A replaced machine that boots, and another's lost disk, erase a write that a running server holds | Fixed |
 | [L9](L9-hold-after-a-correction.md) | A hold that was taken after the clocks had been corrected ended early | Fixed |
-| [L10](L10-restart-during-a-jump.md) | A rolling restart during a brief jump of the clocks erased every hold | Partly fixed |
+| [L10](L10-restart-during-a-jump.md) | A rolling restart during a brief jump of the clocks erased every hold | **Partly fixed** |
 | [L11](L11-log-holes-lose-later-writes.md) | One bit in each server's log lost writes that were each sound on two disks | Fixed |
 | [L12](L12-cloned-client-gets-anothers-value.md) | A cloned client got another key's value | Fixed |
-| [L13](L13-lost-servers-serve-after-a-rescue.md) | Servers that a rescue gave up serve their old copies again | Fixed |
+| [L13](L13-lost-servers-serve-after-a-rescue.md) | Servers that a rescue gave up serve their old copies again | **Partly fixed** |
 | [L14](L14-overlapping-rescues-lose-writes.md) | Two overlapping rescues lose writes made after the first has finished | Fixed |
 | [L15](L15-absent-store-voids-its-log.md) | One start without the node stores voided their log | Fixed |
 | [L16](L16-refused-start-changes-the-log.md) | A start that was refused for a wrong address had already dropped the log beyond a hole | Fixed |
@@ -143,6 +144,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [audit-took-refusals-for-losses](audit-took-refusals-for-losses.md) | The benchmark's audit reported a refused read as a lost write | Fixed |
 | [brittle-time-stories](brittle-time-stories.md) | Two stories about time failed for some seeds of the stories' world | Fixed |
 | [slow-fail-over-of-an-unknown-home](slow-fail-over-of-an-unknown-home.md) | A fail-over took up to 1.6 s if the caller did not yet know of the home | Fixed |
+| [two-bad-disks-that-look-current](two-bad-disks-that-look-current.md) | Two bad disks, of which one looks current, lose a write in silence | **Cannot be fixed** |
 | [wrong-clocks-end-holds](wrong-clocks-end-holds.md) | Wrong-clocks: holds end early if most of a group's clocks stay wrong | **Open** |
 | [H1](H1-a-copy-fills-the-disk.md) | A server that was 70% full crash-looped after a short absence, and repair filled sound servers | Fixed |
 | [H2](H2-faulty-leader-demotes-a-sound-member.md) | A faulty leader demotes a sound member, and its group then stops for good | Fixed |
@@ -158,7 +160,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H12](H12-leader-dies-during-a-refill.md) | The leader dies while it refills a disk, and the group stays down | Fixed |
 | [H13](H13-repair-stops-behind-newcomers.md) | Repair stops for good behind stalled or distant newcomers | Fixed |
 | [H14](H14-keys-stay-sealed.md) | A move's keys stayed sealed if large packets were lost, or a link was slow | **Partly fixed** |
-| [H15](H15-start-reads-the-whole-log.md) | A start read the whole log into memory, at three times the budget | Fixed |
+| [H15](H15-start-reads-the-whole-log.md) | A start read the whole log into memory, at three times the budget | **Partly fixed** |
 | [H16](H16-scan-starves-behind-ending-holds.md) | A scan never got past a leaf in which holds kept ending | Fixed |
 | [H17](H17-ended-holds-pile-up.md) | Ended holds piled up until the disk was full | Fixed |
 | [H18](H18-long-keys-leave-boundaries-and-branches.md) | With long keys, the top branch and the number of empty branches grew without bound | Fixed |
@@ -168,6 +170,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H22](H22-status-takes-its-slowness-for-death.md) | From a slow machine, `status` called healthy servers dead | Fixed |
 | [H23](H23-new-clients-need-group-0.md) | After a power cut that loses a member of group 0, a new client gets no key of any group | **Open** |
 | [H24](H24-ship-policy-and-a-cut-link.md) | One cut link between servers leaves a client with the `ship` policy unserved | **Partly fixed** |
+| [H25](H25-no-leader-after-two-failures-during-a-promotion.md) | Two leaders fail during a promotion, and three live servers elect nobody | **Open** |
 | [H26](H26-fetched-writes-starve.md) | Writes under the `fetch` policy fail when clients share a leaf across a slow network | **Open** |
 | [X1](X1-a-costly-certificate-stops-a-server.md) | A stranger stopped a server for 8 s with one TLS handshake | Fixed |
 | [X2](X2-skipped-packet-numbers-stop-a-server.md) | A read-only certificate stopped the cluster by skipping packet numbers | Fixed |
