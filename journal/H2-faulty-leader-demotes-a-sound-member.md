@@ -31,7 +31,7 @@ A member behind a cut link to its leader stays a voter, and has no recent entrie
 ## Attempt to break it
 
 - `AFailingLeader` cuts a leader from one follower in either direction or both, for five lengths of time, and then kills it. Nine of its 15 cases stopped a group before the fix, and none does now.
-- The simulator's runs with a lasting cut, or a lasting loss of large packets, passed 100 seeds each.
+- The simulator's runs with a lasting cut, or a lasting loss of large packets, passed 100 seeds each. Of 300 more with lost large packets, three failed because the faulty server [led on](H27-a-home-that-loses-large-packets-leads-on.md).
 - Reading found that a recovering follower ignored the answers to its pings. That was mended before the fix was merged.
 
 The replaced test was reviewed. Only its way of getting a demotion has changed.

@@ -34,7 +34,7 @@ Of the two original stories, one passes. The other gets no wrong answer, but the
 
 ## Attempt to break it
 
-The [model](model-check.md) finds this bug under the old rule, and nothing under the new one for a rescue from any voter or demoted member. It found the case of a leaver that is named above, and `Rescue.IsKnownToFailFromAMemberThatTheLostOnesHadRemoved` keeps it: the model does not have the later rule on hinted servers.
+The [model](model-check.md) finds this bug under the old rule, and nothing under the new one for a rescue from any voter or demoted member. It broke the first version with a rescue from a leaver. With the rule on hinted servers, `Rescue.FromAMemberThatIsBeingRemoved` finds nothing.
 
 Both replaced tests were reviewed. The first required this bug. The simulator's operator helps in just the new wait, and never vouches there for a disk that was changed.
 

@@ -36,7 +36,7 @@ A group that used to carry on after two such faults now needs an operator, also 
 ## Attempt to break it
 
 - The [model](model-check.md) finds this bug under the old rule, and nothing under the new one with two empty or damaged disks, a change and an election.
-- `two-bad-disks` in the simulator failed 4 of 30 seeds before the fix, two of them with wrong answers. After it, 260 seeds gave no wrong answer. In one, seed 214, a rescue said that it was done but never revived three groups that had elected a leader before the directory called them founded.
+- `two-bad-disks` in the simulator failed 4 of 30 seeds before the fix, two of them with wrong answers. After it, 260 seeds gave no wrong answer. In one, seed 214, a rescue said that it was done but never revived three groups that had elected a leader before the directory called them founded. That was mended, and 130 seeds and that one then passed.
 - By reading, a group can still be founded again if the only directory left is from before its founding, and no survivor has seen its first election.
 
 Both replaced tests were reviewed. The old ones required this bug, and the new ones check as much.

@@ -37,7 +37,7 @@ Only A knew how far its lost log reached. B caught up with C and stopped saying 
 - So does `two-bad-disks` in the simulator, which ends with a rescue, a write of every key and `verify`. [L2](L2-two-empty-disks-set-a-group-back.md#attempt-to-break-it) has its results.
 - By reading, the bound can be too low if a replacement that had caught up is itself damaged, with its end unknown, before the first copy has been released. That was not reproduced.
 
-The replaced test was reviewed. The old one required this bug, and the new one is stricter. It no longer reaches the path by which a copy goes to `orphans` because the new log is behind it in the same era.
+The replaced test was reviewed. The old one required this bug, and the new one is stricter. It no longer reaches the path by which a copy goes to `orphans` because the new log is behind it, so `GoingBack.ADamagedCopyThatIsLongerThanItsReplacementIsLeftToTheOperator` was added.
 
 In a second review, the check of ownership was read for false alarms during a move, for stale answers, and for a rescue that settles sound groups. None was found. It raised no alarm after 15 simulated rescues in the middle of a replica's move.
 Below feature level 3, `verify` leaves the check out and does not say so. A `rescue` whose check runs out of time says that there is nothing to rescue. Both were seen by reading, and left.

@@ -32,6 +32,6 @@ Both cases of `ReplacedMachine.AndAnEmptyDiskDoNotOutvoteTheOnlyCopy` fail on 2d
 ## Attempt to break it
 
 - The [model](model-check.md) broke the first draft, in which claims travelled only in answers. That was mended before the fix was merged. The loss remains while a member that was demoted during the replacement has not heard from a leader since.
-- By reading, the table of claims keeps the 16 highest, and the lowest are those of the members that have run longest. So after 16 other servers have passed through a group, such a member's old disk may not be recognised. That was not reproduced.
+- By reading, the table of claims keeps the 16 highest, and the lowest are those of the members that have run longest. So after 16 other servers have passed through a group, such a member's old disk may not be recognised. That was not reproduced. The table now spares the members.
 
 The replaced test was reviewed. It still has the replica conclude a survey on an unsynced log, and asserts so.

@@ -113,7 +113,7 @@ It also broke the first draft of the new rules three times, before they were mer
   The same loss remains possible until that member has heard from the leader again: the only witness is then the other lost disk, and the model leaves that moment out.
 - **A leaver as the keeper of a fence** (`LetALeaverKeepTheFence`). An answer from a hung disk counts if another member has the fence on its disk. That must be a voter: the hung one may restart when it no longer has to ask a leaver. The program had this right, and only its description was wrong.
 
-One more known limit is a test that must find it: after a rescue from a member whose removal the lost servers had already logged, those can elect a leader if they return. It is what is left of L13.
+It found one gap in the first fix of L13 as well. After a rescue from a member whose removal the lost servers had already logged, those could elect a leader. Voters that have all restarted now ask everybody whom the directory names.
 
 | Safe with the new rules | States | In the test suite |
 |---|---|---|

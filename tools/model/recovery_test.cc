@@ -94,10 +94,9 @@ TEST(Rescue, OfAnyMemberAtAnyTime) {
   expect_safe({.budget = {.writes = 1, .lost_disks = 1, .rescues = 1}});
 }
 
-// The servers that were given up no longer know of the survivor, so they do not ask it.
-TEST(Rescue, IsKnownToFailFromAMemberThatTheLostOnesHadRemoved) {
-  const Scope scope{.budget = {.changes = 1, .rescues = 1}, .opening = "A begins to remove C"};
-  EXPECT_THAT(search(scope).counterexample, HasSubstr("C is rescued"));
+// The logs of the servers that were given up may no longer name the survivor. The directory does.
+TEST(Rescue, FromAMemberThatIsBeingRemoved) {
+  expect_safe({.budget = {.changes = 1, .rescues = 1}, .opening = "A begins to remove C"});
 }
 
 TEST(DISABLED_Larger, ARescueWhileADemotedMemberIsPromotedOrReplaced) {

@@ -68,7 +68,7 @@ bool has_heard_enough(const State& state, const Process& process, Servers self, 
   // The program cannot tell that there has been a rescue. Before one, this only makes it wait.
   const bool all_restarted = without(deciding, survey.recovering | self) == 0;
   if (state.was_rescued && (deciding & self) != 0 && all_restarted &&
-      without(best.demoted, heard) != 0 && flaw != Flaw::kRestartWithoutTheDemoted) {
+      without(best.demoted | state.named, heard) != 0 && flaw != Flaw::kRestartWithoutTheDemoted) {
     return false;
   }
   if (!fence_is_durable(survey, best, flaw)) return false;
