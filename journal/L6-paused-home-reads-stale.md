@@ -69,7 +69,7 @@ There were no errors. At 400,000, seed 1 now has one second whose p99 is over th
 - **By reading.** Stamps rise within a term whatever the clock does, and a follower forgets them with the term. No write gets a result, or a *no*, without the log. A stale report, or answer to a stopping server or a rescue, is no worse than a delayed one.
   An empty replica that hears "I lead" does not wait for the servers that its directory names. That could matter only with a replaced machine that had been one of two voters, and a second lost disk, which [is not promised](../docs/guarantees.md#a-machine-that-was-replaced-at-its-address). It was not run.
 - **Distant servers: confirmed and fixed,** as told above. At a round trip of 120 ms, 131 of 200 reads under one policy failed, and none on 2d7bd97. Now none does under any policy, from 80 to 240 ms, with the client near or far.
-  If the network slows down suddenly, the servers count as congested for a while, and a client that makes 40 reads a second still has many refused. Real processes were not run again.
+  If the network slows down suddenly, the servers count as congested for a while, and a client that makes 40 reads a second still has many refused. On real processes at 120 ms, 429 of 706 reads under the `ship` policy had been refused. Now none of 1,403 was, nor any under another policy.
 - **Holds: confirmed, not fixed.** After a pause of 250 ms that left the wall clock behind, a hold was dated 240 ms early, and one that had ended 180 ms before was read. What the home knows of the others' clocks stopped too.
   A cure needs a round trip to both of them before every hold. `FrozenHome.DatesAHoldByTheRightTime` is expected to fail.
 - **Replaced tests.** The three of `StaleReadStory` are as strict: in each, one entry was seen to stay uncommitted while the mirror was made. `RelayedCrowd.*` had been given twice the time for its count, and is now as told above. It fails for 2 world seeds of 20, on its unchanged rule that no reader goes past the relay.
