@@ -37,6 +37,11 @@ connected, so entropy that is drawn only at the start does not pass them.
 
 In the original story, none of the twenty pairs now gets a wrong value.
 
+## Replaced tests
+
+`test_a_client_cannot_take_anothers_mail` showed that a client with another's certificate name *can* take its mail, as a control, by opening a newer link. Mail now takes the link on which an ID last spoke, so that control failed, and the real case
+would have passed whatever the server did. The thief now speaks while each of 50 writes of the victim commits. With the victim's name it must get a reply, and with another name none.
+
 ## Attempt to break it
 
 Read: how calls, fetches, sessions and request IDs are named, and the server's choice of link. Two gaps were found, and closed.

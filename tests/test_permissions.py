@@ -1,10 +1,11 @@
 """Each forbidden thing is tried on real servers, beside a control that has the right to do it."""
 
 import re
+import select
 import time
 
 import pytest
-from harness import POLICIES, wait_until
+from harness import POLICIES, TIMEOUT_S, wait_until
 from hostile import ROLES, HungUp, Link, Locked, field, frame, protoc, server_id, tls_context
 
 YEAR_MS = 365 * 24 * 3600 * 1000
@@ -136,13 +137,27 @@ def test_a_client_cannot_have_a_reply_sent_to_another(locked, key, what):
 
 
 @pytest.mark.parametrize("same_holder", [False, True])
-def test_a_client_cannot_take_anothers_mail(locked, same_holder):
+def test_a_client_cannot_take_anothers_mail(locked, key, same_holder):
     victim = locked.link(locked.issue("read-write", "ann"))
     thief = locked.link(locked.issue("read-write", "ann" if same_holder else "bob"),
                         sender=victim.sender)
-    victim.send("control { directory_query {} }")
-    # An ID's mail takes its newest link.
-    (thief if same_holder else victim).await_words("directory_answer")
+    links = {link.socket: link for link in (victim, thief)}
+
+    def next_to_get_a_reply():
+        while True:
+            ready = [each for each in links if each.pending()] or select.select(links, [], [], TIMEOUT_S)[0]
+            if "replies" in links[ready[0]].receive():
+                return links[ready[0]]
+
+    # An ID's mail takes the link on which it last spoke, so the thief speaks while a write commits.
+    session, interruption = time.time_ns(), thief.encode("")
+    stolen = 0
+    for sequence in range(1, 51):
+        put = write(key, "ann", session, sequence=sequence)
+        victim.send(f"continuations {{ call: {sequence} timeout_ms: 60000 {put} }}")
+        thief.write(interruption)
+        stolen += next_to_get_a_reply() is thief
+    assert (stolen > 0) == same_holder
 
 
 @pytest.mark.parametrize("role", ROLES)
