@@ -34,3 +34,6 @@ Three ways were found in which a backlog still grew or stayed. Each is fixed, wi
 - All of a server's homes with long backlogs were due together, and the first took every sweep (`UnmovedBacklog.OfOneGroupDoesNotKeepAnothersFromBeingSwept`).
 
 A load is still charged only its packed bytes. By reading, an endless stream of loads of holds with very long keys is slowed too little.
+
+These three changes were reviewed by reading only, for a way to refuse holds for good, and none was found. Sealed branches do not count towards a backlog's age, each sweep that finds a leaf adds to the allowance, and the limit ends with the backlog.
+A home that takes over rows which are over 10 s overdue, as after an outage, now takes no hold until its first sweep.

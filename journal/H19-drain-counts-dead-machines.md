@@ -25,3 +25,5 @@ None.
 ## Attempt to break it
 
 Two reviews read the fix, and saw one gap: a planner that had just taken over knew of no dead server, and accepted the drain. `LateRequest.ToDrainDoesNotCountADeadMachineAfterAnElection` failed for that reason, and passes now that the planner waits.
+
+That wait was reviewed by reading only. It ends by time alone, so a dead server cannot prolong it.

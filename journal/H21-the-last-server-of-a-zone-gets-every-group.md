@@ -1,8 +1,8 @@
 # H21: the last server of a zone was given a replica of every group
 
 **Status: partly fixed.** The planner no longer replaces a lost, stalled or misplaced member by a server that holds three times the mean number of
-replicas. Those groups stay at two, as for a lost zone. Draining a zone down to one server, and founding a cluster with such a
-zone, still give that server every group.
+replicas. Those groups stay at two, as for a lost zone. Draining a zone down to one server, founding a cluster with such a
+zone, and losing its servers one at a time, still give that server every group.
 
 ## How it showed
 
@@ -35,8 +35,11 @@ under-replicated, and does not name this reason.
 Now the limit does not hold while a zone has lost servers, and at least as many that are up. So a server takes at most about one lost server's replicas beyond it.
 `PlannerTest.ANewServerTakesThePlaceOfTheOnlyOneOfItsZone` failed before that.
 
+**That mending brought part of the bug back.** It was found by reading, and a test confirmed it. If a zone's servers die one at a time, each repaired before the next, the zone never has more lost than up. The limit then never holds, and the last server
+gets every group. `UnevenZones.TheLastServerOfAZoneIsNotGivenEveryGroupOfThoseLostInTurn` is expected to fail. A fix that is left is to let a server pass the limit only as far as the lost one had.
+
 ## Known issue
 
-If one of three zones is drained down to a few servers, or is founded with only a few, those servers are given a replica of every
-group, whatever their memory and disk. That takes an operator's action on a large cluster. Keep zones of about equal size, and add a
+If one of three zones is drained down to a few servers, loses the others one at a time, or is founded with only a few, those servers are given a replica of every
+group, whatever their memory and disk. That takes a large cluster, and an operator's action or neglect. Keep zones of about equal size, replace dead servers, and add a
 zone's new servers before draining its old ones.

@@ -40,6 +40,9 @@ The replaced test was reviewed. It loses one more reply to reach the same state,
 A second review showed, with a story on the Raft layer, that an upgrade after a roll-back could supersede two sound replicas at once, and leave their group needing a rescue. That is mended as above.
 By reading, it can still happen if the cluster's level rises before the last server to be upgraded has opened the replica that remembers the later generations.
 
+The mending for level 0 was reviewed by reading only. A replica is given the level when it is made, and the level is that of its server's directory. So the check for an old disk is off only on a server whose directory is of level 0,
+which includes a disk from before such an upgrade. At that level two live processes at one address no longer pause before they supersede each other.
+
 ## Known issue
 
 A server that learns of a later process at its address waits for members that are restarting, and they wait for it, if that process got as far as recovering or the group has only two voters. It takes a second machine or a replaced disk, and a restart within about two seconds of the news. No data is lost; `status` names the server to restart.

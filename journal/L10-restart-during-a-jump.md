@@ -51,6 +51,9 @@ by small steps, or in a pause of its machine, was copied at an ordinary restart.
 By reading only: a stall of the starting server does not use up its wait, since the echoes are there when it wakes. An older server always counts as confirmed, so during an upgrade one slow clock can still be copied by two servers that start together.
 That delays or refuses holds, and ends none.
 
+The mending was reviewed in turn, by reading only. A delayed packet cannot make a right clock seem to have fallen behind, and one clock that is ahead cannot either, since it takes two confirmed witnesses.
+The half second of waiting widens the first case above: with the third member out of reach, a server forgets its only witness if that one restarts within the wait, and both then believe their clocks.
+
 ## Known issue
 
 If two of a group's three servers start with clocks that are ahead while the third is out of reach, its holds end early by the error. If two start with clocks up to ten minutes behind, the holds taken before those clocks are corrected

@@ -37,3 +37,7 @@ Both failed when the stranded entries were not set aside. The original reproduct
 
 By reading: a copy only ever moves to a later end. So if leaders have replaced each other's uncommitted entries twice over, as in figure 8 of the Raft paper, a rescue may still stop short, and says so.
 Older programs ignore the new fields, and are sent none of the new requests.
+
+The going back was reviewed in turn, by reading only, and no wrong splice was found. Entries are joined only after one of the same index and term, never below the checkpoint, and only if the copy then ends later.
+So the result is always the start of some leader's log, also if a request comes late or twice, and an earlier era's entries cannot replace a later one's.
+The case of figure 8 is real: a leader dies with one entry of its own, its predecessor is elected again and commits more, and both other logs then get a hole before those entries. The rescue keeps the dead leader's branch, and names the writes that it lacks, though they are on the disks.

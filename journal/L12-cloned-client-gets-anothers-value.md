@@ -53,3 +53,7 @@ Read: how calls, fetches, sessions and request IDs are named, and the server's c
 
 The reworded guarantee was compared with the old one. Its chance of one in 2²⁰ is not new: the old code skipped a random stretch of the same length, but only after a second had passed, and the old text did not give the odds.
 So no case became weaker. Identical writes of two copies in one millisecond can still merge at those odds, unless they have request IDs. All these odds assume that the copies' kernels draw differently. If they do not, only the clocks' last digits tell the copies apart.
+
+Both were reviewed in turn, by reading only. A named call's attempt is never zero, and the clock's digits leave an ID's time and variant alone. Nothing was found.
+
+The replaced test of stolen mail was read, and passed five runs of five. The old one assumed the former rule for choosing a link. The new one is as strict: its two cases differ only in the thief's name, the control shows that the theft can work, and one stolen reply in 50 fails it.

@@ -41,6 +41,8 @@ Both replaced tests were reviewed. The first required this bug. The simulator's 
 A second review found that the demoted member's answer counted even if it had lost its disk since the rescue, and a story confirmed that. Its referrals must now answer too.
 That is no help if the empty survivor has its directory from the lost servers, and the servers that were added are out of reach. The seat is then sold twice, as `LostSurvivor.DoesNotHelpTheLostServersToServeTheirOldCopies` is expected to show.
 
+That mending was reviewed by reading only. It only adds servers that must answer, and each of them is asked, so it can cost time but no answer.
+
 ## Known issue
 
 Servers that a rescue gave up serve their old data again if they were only cut off, or are started with `--trust-disk`, or find the survivor on an empty or older disk while the servers added since are out of reach; clients believe them. Each takes a second mistake or fault. Stop them before the rescue, and empty their disks before they start again.

@@ -30,7 +30,7 @@ A group that used to carry on after two such faults now needs an operator, also 
 ## Replaced tests
 
 - `OldDisk.EmptyOnesNeverFoundAGroupThatOneMemberRemembers` required a leader after two disks were wiped, which is this bug. It now requires that there is none, that the empty replicas found nothing, and that the write survives once one disk is back.
-- The random runs allow one bad disk at a time, but in seed 2848 an unreadable sector, harmless at one start, made a log count as damaged at the next, while another disk was being refilled. The group rightly stopped. Such sectors now become readable again before another disk goes bad.
+- The random runs allow one bad disk at a time, but in seed 2848 an unreadable sector, harmless at one start, made a log count as damaged at the next, while another disk was being refilled. The group stopped, as it must with two such disks. Such sectors now become readable again before another disk goes bad.
 - `Founding.TakesTheCallersWordAndEveryFounder` let one founder's word found a group on two servers that had been told that it exists already. That is this bug with a stale directory. All three now get the word; the checks are the same.
 
 ## Attempt to break it
@@ -40,3 +40,9 @@ A group that used to carry on after two such faults now needs an operator, also 
 - By reading, a group can still be founded again if the only directory left is from before its founding, and no survivor has seen its first election.
 
 Both replaced tests were reviewed. The old ones required this bug, and the new ones check as much.
+
+The change for seed 2848 was reviewed later, by reading the code and that seed's trace. It hides no lost data: a simulated sector heals when it is written, so one that held no entry at one start holds none at the next.
+For the same reason the second start's verdict was a false alarm, and the stop could have been avoided. So the change does hide a lesser bug from the random runs, which [now has a test of its own](L3-read-error-erases-a-segment.md#known-issue).
+
+The later mendings were also read. A leader says that it leads only after a quorum has echoed a stamp from after the question, and a survey repeats its question, so that costs a heartbeat.
+The stricter check of a shared vote refuses no membership that a leader makes. A rescue now freezes every group that it has chosen a copy for.

@@ -29,3 +29,5 @@ A file that was cut short ahead of the first reading looked the same in both, so
 `test_a_file_that_is_cut_short_ahead_of_its_check_is_not_believed` failed before.
 
 Input that was cut short before `load` began cannot be told from a last line without a newline, which is allowed. `backup` and `restore` have a checksum for that.
+
+That check was reviewed by reading only. A change after it is caught by the hashes, and input that is copied first is not subject to it. Nothing was found.

@@ -32,3 +32,5 @@ A dump that was cut short inside its last expiry time, as in `expires=17`, loade
 The largest time is stored as one in the year 10889, and a later line for a key replaces an earlier one's time.
 
 The replaced test is as strict: it checks the same rows by the same read, and the next line checks the hold's time.
+
+The rule on the last line was reviewed by reading only. A dump that is cut before its last line's second tab still loads that hold as a permanent row, since it looks like any last line without a newline. Use `backup` where a file may be cut short.

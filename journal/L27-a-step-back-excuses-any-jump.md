@@ -1,6 +1,7 @@
 # L27: after the clocks were stepped back by seconds, a brief jump of two hours erased every hold
 
-**Status: fixed.** A server whose clock is behind its groups' logged time follows a jump ahead at once only if that logged time is nearer to the new time than to the old.
+**Status: partly fixed.** A server whose clock is behind its groups' logged time follows a jump ahead at once only if that logged time is nearer to the new time than to the old.
+So clocks that are far behind still follow a large jump.
 
 ## How it showed
 
@@ -23,4 +24,14 @@ The correction of a slow start is followed at once only if the error was over tw
 ## Tests
 
 Without the fix, `DoubtfulTime.ABriefJumpEndsNoHoldThoughTheClocksWereJustSteppedBack` lost its hold, and `GuardedClockTest.BeingALittleBehindEveryGroupExcusesNoLargeJump` followed the jump.
-The case on real processes was not run again, and nobody else has tried to break this fix.
+The case on real processes was not run again.
+
+## Attempt to break it
+
+By reading: the bound holds, and cannot be used twice in a row, since a clock that has followed is no longer behind. But it is only as small as the clocks' error.
+If all servers start three hours slow, a jump to two hours ahead is followed at once, and erases every hold of an hour though it lasts 3 s. After a start with no clock at all, a jump of years is followed.
+A story confirmed the first case, and is expected to fail: `DoubtfulTime.KnownIssueABriefJumpAfterASlowStartEndsHoldsEarly`. The servers see the same as after a true correction. The fix that is left is the one above, with its cost.
+
+## Known issue
+
+If most clocks are behind, as after a start of all servers with no clock, a jump ahead passes for their correction unless it overshoots by more than they were behind. However brief it is, holds then end early by the overshoot, and their seats can be sold again. It takes two faults of the clocks in a row; set the clocks before the servers start.

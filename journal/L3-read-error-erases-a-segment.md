@@ -1,6 +1,6 @@
 # L3: one read error at a start erased a whole segment of the log
 
-**Status: fixed.** An error in reading is no longer taken for an empty file or folder. A block is tried three times. A few blocks that stay
+**Status: partly fixed.** No data is lost, but a bad sector can raise a false alarm. An error in reading is no longer taken for an empty file or folder. A block is tried three times. A few blocks that stay
 unreadable in a second pass are holes, and their file is never reused. More than that stops the start, with nothing changed.
 
 ## How it showed
@@ -38,3 +38,15 @@ changes nothing. A real bad sector is therefore read twice as often. `Log.AnOuta
 
 By reading: `may_go_on_unread` covers a lost batch in the last file, in a new one and in a recycled one, and a block that heals cannot claim a position that is used again.
 The copy that the server advises for a badly worn file has zeros for the bad blocks. If they held the last batches, the log then looks old and not damaged, like any restored disk.
+
+The second pass was reviewed by reading only. An outage that lasts through both passes stops the start, unless every file of the log is a single block.
+
+**A false alarm remains.** It was found by reading the trace of seed 2848, and a test confirmed it. A start that finds a bad sector beyond the log's end goes on writing in that file. If the server stops when the log has just reached the sector,
+the next start takes it for a lost batch, though every record is there, and none of the server's replicas is established. `Log.AnUnreadableSectorBeyondTheEndIsNoDamageOnceTheLogHasGrownUpToIt` is expected to fail.
+The fix that is left is to end the file at the log's end when such a sector is found. It was not tried.
+
+The simulator's change for seed 952 was reviewed by reading, and is right. A pending read error was copied with a drive to a machine that nothing restarts, where the server stopped as it should. The same errors still strike the device itself.
+
+## Known issue
+
+A server that starts with an unreadable sector in the unused part of its log can call the log damaged at a later start, though nothing is lost. It then catches up from its peers, but if a second of a group's disks is empty or damaged just then, the group stops until `rescue`. This is rare; replace a disk that has bad sectors.

@@ -74,6 +74,11 @@ There were no errors. At 400,000, seed 1 now has one second whose p99 is over th
   A cure needs a round trip to both of them before every hold. `FrozenHome.DatesAHoldByTheRightTime` is expected to fail.
 - **Replaced tests.** The three of `StaleReadStory` are as strict: in each, one entry was seen to stay uncommitted while the mirror was made. `RelayedCrowd.*` had been given twice the time for its count, and is now as told above. It fails for 2 world seeds of 20, on its unchanged rule that no reader goes past the relay.
 
+The allowance for distant servers was reviewed by reading only. It changes timeouts alone, is bounded, and never passes a call's deadline. It rests on the distance to the *nearest* peer of the server that is asked first.
+So a client gets none if that server has a near peer while the group's majority is far, as when a group has lost its near member. Reads may then time out as they did before. That was not run.
+
+The tightened `RelayedCrowd.*` was read too. It has its first time limits again. It counts checks only where clients hold the copies, but in both cases requires a check during every read, which the original did not.
+
 ## Known issue
 
 If a home's machine is paused with its clocks for about half a second or less, and its wall clock is not put right as it resumes, a hold taken in the next few milliseconds can end early by the length of the pause, and one that has just ended can still be read. It is rare. Give holds a second more than they need, or have the hypervisor set the clock on resuming.

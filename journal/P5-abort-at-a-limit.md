@@ -34,3 +34,5 @@ Run with TLS, with addresses and with host names, and with 0 to 3 descriptors to
   `ClientTest.ALackOfDescriptorsEndsACallbackThatRepeatsWhatWasRefused` failed without that.
 
 With descriptors enough for the client but not for looking up a name, the refusal says only that no server answered. A later call succeeds.
+
+Both mendings were reviewed by reading only. No runner is made before the credentials have been read or refused, so a shortage cannot lead to a link without TLS. A callback that repeats its call whatever the outcome still spins.

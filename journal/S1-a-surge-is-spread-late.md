@@ -36,6 +36,8 @@ It runs seeds until one needs a later move or a fifth home, which is expected. O
   That is still less strict than one seed that must pass, which would notice a smaller decline.
 - Reading the owners at one instant is right, and no limit changed with it. Over 80 seeds the greatest load was 0.89.
 
+The tightening was reviewed by reading only. It adds checks and removes none. Its messages name the share of seeds that is usual, and the checks ask for far less: about one in three, and one in twelve.
+
 ## Known issue
 
 When a range suddenly gets more traffic than one server can take, spreading it often takes longer than intended, and in simulated runs the slowest 1% of calls then took up to 275 ms. No call failed and no answer was wrong; allow for it in timeouts.

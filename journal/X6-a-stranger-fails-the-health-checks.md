@@ -39,3 +39,5 @@ That is fixed. While over 256 connections wait, a host gets a thread for only 8 
 A first try, which turned connections away only while the port was full, did not help: connections that are reset at once never fill it.
 
 `test_a_flood_of_http_connections_is_turned_away_without_a_thread_for_each`, in `test_strangers.py`, failed before.
+
+That guard was reviewed by reading only. Its table is bounded by a round, and it does nothing while the queue is short. It slows no flood that comes from 128 addresses or more.

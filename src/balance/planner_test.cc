@@ -300,6 +300,16 @@ TEST_F(UnevenZones, TheLastServerOfAZoneIsNotGivenEveryGroupOfTheDrainedOnes) {
   EXPECT_KNOWN_ISSUE("H21", last_holds_a_fair_share());
 }
 
+// The zone never has more servers lost than up, so the limit never holds.
+TEST_F(UnevenZones, TheLastServerOfAZoneIsNotGivenEveryGroupOfThoseLostInTurn) {
+  for (const PeerId server : others) {
+    stop(server);
+    run_for(2min);
+  }
+  ASSERT_GT(copies, 0);
+  EXPECT_KNOWN_ISSUE("H21", last_holds_a_fair_share());
+}
+
 // That server has had every group since the cluster was founded.
 TEST_F(PlannerTest, ANewServerTakesThePlaceOfTheOnlyOneOfItsZone) {
   auto servers = make_servers(14, 1, 2);

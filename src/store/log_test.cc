@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/known_issue.h"
 #include "base/probes.h"
 #include "store/bytes.h"
 #include "store/file.h"
@@ -66,11 +67,11 @@ struct Machine {
     throw std::out_of_range("no such block");
   }
 
-  void spoil_sector_at(LogPosition position) {
+  void spoil_sector_at(LogPosition position, size_t blocks_later = 0) {
     const char* block = block_at(position);
     for (auto& [id, file] : drive.log) {
       for (size_t at = 0; at < file.durable.size(); at += kBlockBytes) {
-        if (&file.durable[at] == block) file.unreadable.insert(at);
+        if (&file.durable[at] == block) file.unreadable.insert(at + blocks_later * kBlockBytes);
       }
     }
   }
@@ -339,6 +340,18 @@ TEST(Log, AnUnreadableSectorBeyondTheEndIsNoDamage) {
   machine.drive.log[FileId{0}].unreadable.insert(7 * kBlockBytes);
   EXPECT_TRUE(machine.restart().ok());
   EXPECT_THAT(machine.replayed, ElementsAre("kept", "kept too", "last"));
+}
+
+// The start between has seen that the sector is bad and holds nothing, but goes on in its file.
+TEST(Log, AnUnreadableSectorBeyondTheEndIsNoDamageOnceTheLogHasGrownUpToIt) {
+  Machine machine;
+  machine.commit("first");
+  machine.spoil_sector_at(machine.commit("second"), /*blocks_later=*/2);
+  ASSERT_TRUE(machine.restart().ok());
+  machine.commit("third");
+  const Status status = machine.restart();
+  ASSERT_THAT(machine.replayed, ElementsAre("first", "second", "third"));
+  EXPECT_KNOWN_ISSUE("L3", status.ok());
 }
 
 // Also where it is the last batch, or the first of a recycled file, and also if it heals.

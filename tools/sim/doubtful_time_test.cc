@@ -214,6 +214,23 @@ TEST_F(DoubtfulTime, KnownIssueALastingJumpOfMostClocksEndsHoldsEarly) {
   EXPECT_KNOWN_ISSUE("wrong-clocks", found.value == "alice");
 }
 
+// The jump passes for the correction of a slow start, since it overshoots by less than the error.
+TEST_F(DoubtfulTime, KnownIssueABriefJumpAfterASlowStartEndsHoldsEarly) {
+  ASSERT_TRUE(hold(1h).ok());
+  for (SimulatedServer& server : cluster.servers()) server.kill();
+  set_clocks(-3h);
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  cluster.wait(3s);
+  ASSERT_EQ(alice.get("seat").value, "alice");
+  set_clocks(2h);
+  cluster.wait(3s);
+  set_clocks(0s);
+  cluster.wait(1s);
+  const Result found = alice.get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("L27", found.value == "alice");
+}
+
 // The two cannot tell this from a start of all servers with the third gone for good.
 TEST_F(DoubtfulTime, KnownIssueTwoThatStartAheadOutOfTheThirdsReachEndHoldsEarly) {
   ASSERT_TRUE(hold(1h).ok());
