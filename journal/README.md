@@ -116,7 +116,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 |---|---|---|
 | [L1](L1-two-voters-in-one-domain.md) | One machine acknowledges a write alone, or takes a quorum down with it | Fixed |
 | [L2](L2-two-empty-disks-set-a-group-back.md) | Two servers that start empty set their groups back in silence | Fixed |
-| [L3](L3-read-error-erases-a-segment.md) | One read error at a start erased a whole segment of the log | Fixed |
+| [L3](L3-read-error-erases-a-segment.md) | One read error at a start erased a whole segment of the log | **Partly fixed** |
 | [L4](L4-old-disk-of-a-lone-voter.md) | One old disk, copied after a rescue, serves alone and overwrites two sound disks | Fixed |
 | [L5](L5-damaged-copy-had-got-further.md) | A replaced disk and one flipped bit set a group back, and its only good copy is deleted | Fixed |
 | [L6](L6-paused-home-reads-stale.md) | A home whose virtual machine was paused with its clock gave a stale read | **Partly fixed** |
@@ -140,7 +140,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [L24](L24-fast-clock-lengthens-holds.md) | With one fast clock and one member down, a hold of 10 s lasted two hours | Fixed |
 | [L25](L25-dump-makes-holds-permanent.md) | `dump` followed by `load` made every hold permanent | Fixed |
 | [L26](L26-views-that-dangle.md) | Code that was correct for 0.2.0 compiled, and read freed memory | Fixed |
-| [L27](L27-a-step-back-excuses-any-jump.md) | After the clocks were stepped back by seconds, a brief jump of two hours erased every hold | Fixed |
+| [L27](L27-a-step-back-excuses-any-jump.md) | After the clocks were stepped back by seconds, a brief jump of two hours erased every hold | **Partly fixed** |
 | [audit-took-refusals-for-losses](audit-took-refusals-for-losses.md) | The benchmark's audit reported a refused read as a lost write | Fixed |
 | [brittle-time-stories](brittle-time-stories.md) | Two stories about time failed for some seeds of the stories' world | Fixed |
 | [slow-fail-over-of-an-unknown-home](slow-fail-over-of-an-unknown-home.md) | A fail-over took up to 1.6 s if the caller did not yet know of the home | Fixed |
@@ -172,6 +172,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H24](H24-ship-policy-and-a-cut-link.md) | One cut link between servers leaves a client with the `ship` policy unserved | **Partly fixed** |
 | [H25](H25-no-leader-after-two-failures-during-a-promotion.md) | Two leaders fail during a promotion, and three live servers elect nobody | **Open** |
 | [H26](H26-fetched-writes-starve.md) | Writes under the `fetch` policy fail when clients share a leaf across a slow network | **Open** |
+| [H27](H27-a-home-that-loses-large-packets-leads-on.md) | A home that loses large packets leads on, and its keys stay unserved | **Open** |
 | [X1](X1-a-costly-certificate-stops-a-server.md) | A stranger stopped a server for 8 s with one TLS handshake | Fixed |
 | [X2](X2-skipped-packet-numbers-stop-a-server.md) | A read-only certificate stopped the cluster by skipping packet numbers | Fixed |
 | [X3](X3-key-updates-hang-a-gateway.md) | One connection without the password hung a gateway with TLS key updates | Fixed |

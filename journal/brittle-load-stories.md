@@ -1,6 +1,6 @@
 # Three stories about load that fail for some seeds
 
-**They are unchanged, and each is traced.** None gives a wrong answer or an error. Each asserts how well load is placed, which the system decides from samples or by chance.
+**Each is traced, and the system was not changed for them.** None gives a wrong answer or an error. Each asserts how well load is placed, which the system decides from samples or by chance.
 They pass for the seed that CI uses, but a change of timing can turn any of them. Better placement is speed, and was not attempted.
 
 `ROAMTREE_STORY_SEED=N` adds N to the seed of every story's world. These are seeds 1 to 20, before reads were confirmed by a majority.
@@ -12,3 +12,7 @@ They pass for the seed that CI uses, but a change of timing can turn any of them
 | `RelayedCrowd.LeavesARelayThatHangs` | 2 | Both fail before the fault, where the story checks that every client is at its relay. In one, a client's spell of relaying, drawn from 2 to 6 s, ended after 2.01 s. In the other, a client took a silence of the relay for a stall, and left. Not having seen it hang, that client later drifted back, and one read took 209 ms against a limit of 100 |
 
 See also [S1](S1-a-surge-is-spread-late.md), which is expected to fail.
+
+Since then the first has become `PlanOfAHotRange`, which S1 describes, and the third proves its set-up in another way ([L6](L6-paused-home-reads-stale.md)). That one still fails for 2 seeds of 20.
+
+`test_a_rolling_restart_fails_no_operation[5]` once had one failed call, on a machine that was far short of cores. **Its cause is not known.** It is unchanged, and did not fail in nine runs at 4d1d684, with a load of up to about 50 on 32 cores.
