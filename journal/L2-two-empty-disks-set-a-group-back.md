@@ -20,12 +20,12 @@ Servers with older programs do not keep this rule, so it holds once the upgrade 
 
 ## Cost
 
-A group that used to carry on after two such faults now needs an operator, also when the third copy happens to hold everything, which nobody can tell. A founder that has never caught up counts as one of the two.
+A group that used to carry on after two such faults now needs an operator, also when the third copy happens to hold everything, which nobody can tell. A founder that has never caught up counts as one of the two. In seed 1480 that stopped a new group after one lost disk, so the planner now drops a group that is not founded, and so holds nothing, after 30 s with all its members up and no leader. In a cluster whose group 0 has been rescued, it takes a rescue.
 `status --json` has a new field, `may_lack_commits`. No format changes.
 
 ## Tests
 
-`GoingBack.TwoServersWithoutTheirVolumesWaitForThem` and `GoingBack.TwoLostDisksNeedARescue` both fail on 2d7bd97, where the group serves. `GoingBack.ARescueRevivesAGroupThatLostTwoDisks…` holds a case that the random runs found in the first version of the fix. On real processes, the keys are refused, and are all there once the volumes are back.
+`GoingBack.TwoServersWithoutTheirVolumesWaitForThem` and `GoingBack.TwoLostDisksNeedARescue` both fail on 2d7bd97, where the group serves. `NewGroup.*` holds two cases that the random runs found in the first version of the fix. On real processes, the keys are refused, and are all there once the volumes are back.
 
 ## Replaced tests
 

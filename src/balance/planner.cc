@@ -166,6 +166,7 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
   if (cluster_view_.is_complete()) {
     raise_feature_level(next);
     const std::set<PeerId> lost = find_lost(next);
+    drop_groups_that_cannot_start(next);
     forget(next, lost);
     change_suspect_leaders(next);
     const auto is_trusted = [&](PeerId server) {
@@ -253,6 +254,26 @@ std::set<PeerId> Planner::find_lost(const pb::Directory& next) const {
   const Duration timeout = settings_.repair_after * (outage ? settings_.outage_multiplier : 1);
   std::erase_if(lost, [&](PeerId server) { return cluster_view_.silence_of(server) < timeout; });
   return lost;
+}
+
+// A founder that has yet to catch up looks like a lost disk, so one real loss stops a new group
+// (raft/recovery.h). It holds nothing, and another can take its place. But a rescue may have set
+// the directory back to before a group was founded, so after one this is left to the operator.
+void Planner::drop_groups_that_cannot_start(pb::Directory& next) {
+  const std::map<GroupId, Instant> before = std::exchange(leaderless_since_, {});
+  if (era_of(next.version()) != Era{0}) return;
+  const Instant now = cluster_view_.now();
+  const auto is_present = [&](uint64_t member) { return cluster_view_.is_present(PeerId{member}); };
+  for (const pb::Directory::Group& group : next.groups()) {
+    const GroupId id{group.id()};
+    if (group.founded() || id <= kFirstGroup || cluster_view_.led(id) != nullptr) continue;
+    if (!std::ranges::all_of(group.members(), is_present)) continue;
+    leaderless_since_[id] = before.contains(id) ? before.at(id) : now;
+  }
+  erase_where(*next.mutable_groups(), [&](const pb::Directory::Group& group) {
+    const auto since = leaderless_since_.find(GroupId{group.id()});
+    return since != leaderless_since_.end() && now - since->second >= settings_.repair_after;
+  });
 }
 
 void Planner::forget(pb::Directory& next, const std::set<PeerId>& lost) const {

@@ -6,6 +6,7 @@
 // membership into line.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -44,6 +45,7 @@ class Planner {
   void raise_feature_level(pb::Directory& next) const;
   void mark_draining(pb::Directory& next);
   std::set<PeerId> find_lost(const pb::Directory& next) const;
+  void drop_groups_that_cannot_start(pb::Directory& next);
   void forget(pb::Directory& next, const std::set<PeerId>& lost) const;
   void change_suspect_leaders(pb::Directory& next) const;
   void replace_members(pb::Directory& next, Layout& layout, const std::set<PeerId>& lost,
@@ -56,6 +58,8 @@ class Planner {
   DataBalancer data_balancer_;
   Offers offers_{cluster_view_};
   std::set<std::string> to_drain_;
+  // Since when each group that is not founded has had all its members up, and no leader.
+  std::map<GroupId, Instant> leaderless_since_;
   // The last directory version, and set of present servers, for which no move would even out the
   // replicas. It is cached because, where zones are unequal, finding that out means trying every
   // server with every group.

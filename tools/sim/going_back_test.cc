@@ -153,7 +153,10 @@ TEST_F(GoingBack, ADamagedCopyThatHadGotFurtherIsWaitedForAndRescued) {
   expect_every_row();
 }
 
-TEST_F(GoingBack, ARescueRevivesAGroupThatLostTwoDisksBeforeItCountedAsFounded) {
+// The parameter says whether the operator rescues the group, or leaves it to the planner.
+class NewGroup : public GoingBack, public testing::WithParamInterface<bool> {};
+
+TEST_P(NewGroup, ThatStopsBeforeItCountsAsFoundedIsRevivedOrDropped) {
   const uint32_t last_founded = cluster.directory().last_group();
   Trap& reports = cluster.intercept([&](const Message& message) {
     return message.control().has_report() &&
@@ -177,9 +180,13 @@ TEST_F(GoingBack, ARescueRevivesAGroupThatLostTwoDisksBeforeItCountedAsFounded) 
   }
   reports.disarm();
   cluster.wait(5s);
-  ASSERT_EQ(cluster.rescue({{}, /*accept_data_loss=*/true}).outcome, Outcome::kDone);
+  if (GetParam()) {
+    ASSERT_EQ(cluster.rescue({{}, /*accept_data_loss=*/true}).outcome, Outcome::kDone);
+  }
   EXPECT_EQ(cluster.wait_until_healthy(), "");
 }
+
+INSTANTIATE_TEST_SUITE_P(Rescued, NewGroup, testing::Bool());
 
 // Nothing here proves that those entries were never committed.
 TEST_F(GoingBack, ADamagedCopyThatIsLongerThanItsReplacementIsLeftToTheOperator) {
