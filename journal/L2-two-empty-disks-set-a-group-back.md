@@ -46,3 +46,6 @@ For the same reason the second start's verdict was a false alarm, and the stop c
 
 The later mendings were also read. A leader says that it leads only after a quorum has echoed a stamp from after the question, and a survey repeats its question, so that costs a heartbeat.
 The stricter check of a shared vote refuses no membership that a leader makes. A rescue now freezes every group that it has chosen a copy for.
+
+The fix for seed 1480 was reviewed by reading only. It changes the system and not the random runs, and its story keeps the earlier case. It can lose no rows, since neither the data's balancer nor the offers name a group that is not founded.
+A rescue that is combining such a group's copies at the moment when the planner drops it may wait in vain, and have to be run again. That was not run.
