@@ -1,6 +1,6 @@
 # L11: one bit in each server's log lost writes that were each sound on two disks
 
-**Status: fixed.** The entries beyond a gap are kept in the quarantine. If no disk has a whole log, the group stops, and `rescue` joins the entries of all copies.
+**Status: partly fixed.** The entries beyond a gap are kept in the quarantine. If no disk has a whole log, the group stops, and `rescue` joins the entries of all copies.
 If some entry is on no disk, it names the entries that it lacks, also beforehand.
 
 ## How it showed
@@ -41,3 +41,8 @@ Older programs ignore the new fields, and are sent none of the new requests.
 The going back was reviewed in turn, by reading only, and no wrong splice was found. Entries are joined only after one of the same index and term, never below the checkpoint, and only if the copy then ends later.
 So the result is always the start of some leader's log, also if a request comes late or twice, and an earlier era's entries cannot replace a later one's.
 The case of figure 8 is real: a leader dies with one entry of its own, its predecessor is elected again and commits more, and both other logs then get a hole before those entries. The rescue keeps the dead leader's branch, and names the writes that it lacks, though they are on the disks.
+
+## Known issue
+
+If leaders have twice replaced each other's uncommitted entries, and two logs then get a hole before those entries, `rescue` may keep the wrong branch, and give up writes that are still on the disks.
+This is very unlikely, and was found by reading. The command names the entries that it lacks; copy the data directories before you accept that loss.

@@ -124,7 +124,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [L8](L8-replaced-machine-and-an-empty-disk.md) | A replaced machine that boots, and another's lost disk, erase a write that a running server holds | Fixed |
 | [L9](L9-hold-after-a-correction.md) | A hold that was taken after the clocks had been corrected ended early | Fixed |
 | [L10](L10-restart-during-a-jump.md) | A rolling restart during a brief jump of the clocks erased every hold | **Partly fixed** |
-| [L11](L11-log-holes-lose-later-writes.md) | One bit in each server's log lost writes that were each sound on two disks | Fixed |
+| [L11](L11-log-holes-lose-later-writes.md) | One bit in each server's log lost writes that were each sound on two disks | **Partly fixed** |
 | [L12](L12-cloned-client-gets-anothers-value.md) | A cloned client got another key's value | Fixed |
 | [L13](L13-lost-servers-serve-after-a-rescue.md) | Servers that a rescue gave up serve their old copies again | **Partly fixed** |
 | [L14](L14-overlapping-rescues-lose-writes.md) | Two overlapping rescues lose writes made after the first has finished | Fixed |
@@ -173,6 +173,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H25](H25-no-leader-after-two-failures-during-a-promotion.md) | Two leaders fail during a promotion, and three live servers elect nobody | **Open** |
 | [H26](H26-fetched-writes-starve.md) | Writes under the `fetch` policy fail when clients share a leaf across a slow network | **Open** |
 | [H27](H27-a-home-that-loses-large-packets-leads-on.md) | A home that loses large packets leads on, and its keys stay unserved | **Open** |
+| [H28](H28-a-copy-waits-beside-a-hung-disk.md) | With one disk hung, a group waits for a copy that is held to the rate limit | **Open** |
 | [X1](X1-a-costly-certificate-stops-a-server.md) | A stranger stopped a server for 8 s with one TLS handshake | Fixed |
 | [X2](X2-skipped-packet-numbers-stop-a-server.md) | A read-only certificate stopped the cluster by skipping packet numbers | Fixed |
 | [X3](X3-key-updates-hang-a-gateway.md) | One connection without the password hung a gateway with TLS key updates | Fixed |
