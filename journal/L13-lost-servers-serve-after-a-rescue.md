@@ -27,6 +27,8 @@ While one member is dead, the other two may restart one after the other, as befo
 Both cases of `LostVoters` sold the seat twice before the fix. `OldDisk.VotersThatHaveAllRestartedAskEveryServerThatTheHintNames` holds the leaver's case, which the first version of the fix missed, and `LostVoters.AreNotBelievedThoughTheyTrustTheirDisks` is expected to fail.
 Of the two original stories, one passes. The other gets no wrong answer, but then expects the survivor to serve after a restart, for which it [now needs `--trust-disk`](L4-old-disk-of-a-lone-voter.md).
 
+One of the two original reproductions still fails, with no wrong answer: it expects the only voter to serve again after a restart, which [L4](L4-old-disk-of-a-lone-voter.md) forbids. `LostVoters` replaces it.
+
 ## Replaced tests
 
 - `Demotion.BothRecoverFromAPowerCut` required the two to serve without the demoted member, which is this bug. `Demotion.BothWaitForTheDemotedMemberAfterAPowerCut` requires that they wait, say for whom, and keep the write once one disk is trusted.

@@ -73,6 +73,7 @@ class Simulation {
     failure = domains_.finding() + failure;
     // A wrong answer is the graver finding, and often the cause of the rest.
     if (!failure.empty() && !checked_) {
+      look_behind_a_stop();
       for (Call& call : cluster_.history().calls) call.final = false;
       failure = cluster_.check_history() + failure;
     }
@@ -104,6 +105,16 @@ class Simulation {
       usual.insert(usual.begin() + 1, {&S::lose_two_servers, &S::recover});
     }
     return usual;
+  }
+
+  // A group that may lack commits refuses every read, which would hide that it has really lost
+  // some. The run has failed already, so this only lets the checker say more.
+  void look_behind_a_stop() {
+    if (kind_.family == RunKind::kLastingFault || kind_.family == RunKind::kTwoBadDisks) return;
+    if (!workload_.idle() || cluster_.clients().empty()) return;
+    const admin::ClusterStatus status = cluster_.status();
+    if (std::ranges::none_of(status.groups, &admin::ClusterStatus::Group::may_lack_commits)) return;
+    if (rescue({}).empty()) read_what_is_served();
   }
 
   std::string found_cluster() {
