@@ -1,4 +1,5 @@
 // A start that meets errors, or is refused, or finds files missing, must erase nothing.
+#include "base/known_issue.h"
 #include "sim/damage_story.h"
 #include "store/log_block.h"
 
@@ -104,6 +105,48 @@ TEST_F(BadStart, HolesLoseNothingBesideTheLogOfADeposedLeader) {
   start_all();
   EXPECT_THAT(rescue().message, testing::Not(testing::HasSubstr("LACKS")));
   expect_every_row();
+}
+
+// Figure 8 of the Raft paper. A second leader dies with one entry of its own, and the first is then
+// elected again and commits the entries that it had.
+TEST_F(BadStart, HolesLoseNothingBesideTheLogOfALeaderThatCameBetween) {
+  start_all();
+  ASSERT_EQ(cluster.wait_until_healthy(), "");
+  SimulatedClient& bob = cluster.add_client();
+  ASSERT_TRUE(bob.put("late00", "<0>").ok());
+  const GroupId group = cluster.owner_of("late00");
+  SimulatedServer& first = cluster.leader_of(group);
+  cluster.wait(1s);
+  Trap& appends = cluster.intercept([&](const Message& message) {
+    return message.replication().group() == raw(group) && message.replication().raft().has_append();
+  });
+  cluster.isolate({&first.host(), &bob.host()});
+  bob.begin({.kind = check::Kind::kPut, .key = "late00", .value = "<0>"});
+  SimulatedServer* second = nullptr;
+  ASSERT_TRUE(cluster.wait_until([&] {
+    for (SimulatedServer& server : servers) {
+      if (&server != &first && server.status_of(group)->role == raft::Role::kLeader)
+        second = &server;
+    }
+    return second != nullptr;
+  }));
+  cluster.wait(20ms);
+  second->kill();
+  appends.disarm();
+  cluster.world().fabric.reset_links(first.host());
+  cluster.heal();
+  ASSERT_EQ(&cluster.leader_of(group), &first);
+  put("later", "confirmed");
+  kill_all();
+
+  int row = 3;
+  for (SimulatedServer& server : servers) {
+    if (&server != second) rot_log_at(server, fmt::format("<{}>", std::exchange(row, 12)));
+  }
+  start_all();
+  ASSERT_EQ(rescue().outcome, Outcome::kDone);
+  ASSERT_EQ(bob.get("late29").value, "<29>");
+  EXPECT_KNOWN_ISSUE("L11", bob.get("later").value == "confirmed");
 }
 
 TEST_F(BadStart, EntriesThatAreOnNoDiskAreNamedBeforeARescueActs) {
