@@ -91,8 +91,6 @@ bool Recovery::has_heard_enough(const Survey& survey) const {
 
 // Founders are all empty, and nothing can be committed before the first election.
 bool Recovery::is_in_doubt() const {
-  // Logs that were never synced would stop their groups here, before any answer was wrong.
-  if (planted(Bug::kSkipSync)) return false;
   const bool is_founding = hint_.may_found && state_.term() <= kFoundingTerm;
   return !is_founding && survey_.may_lack_commits();
 }
