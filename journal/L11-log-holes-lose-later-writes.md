@@ -45,4 +45,4 @@ The case of figure 8 is real: a leader dies with one entry of its own, its prede
 ## Known issue
 
 If leaders have twice replaced each other's uncommitted entries, and two logs then get a hole before those entries, `rescue` may keep the wrong branch, and give up writes that are still on the disks.
-This is very unlikely, and was found by reading. The command names the entries that it lacks; copy the data directories before you accept that loss.
+This is very unlikely. The command names the entries that it lacks; copy the data directories before you accept that loss.

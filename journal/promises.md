@@ -257,3 +257,10 @@ No one sentence says these, but each list of exceptions in the documents means n
 | K9 | Of the policies: "All six keep every promise, also when clients mix them." (`docs/policies.md`) | `ship` needs group 0's leader | held | **broken**: 1 |
 | K10 | A mirror, "in a client or a relay, answers a read only once the home has confirmed it, after that read arrived." (`docs/guarantees.md`) | | held | **broken**: 1 |
 | K11 | The fourteen defects under "Fixed" in `CHANGELOG.md` stay fixed, among them "A server that came back with an old disk could lose a committed write" | | not checked | - |
+
+## Since this check
+
+These were added by the authors of the fixes, and the check has not been repeated. Findings 1, 2, 4 and 6 have fixes, each with a story or a unit test: see [L11](L11-log-holes-lose-later-writes.md), [L27](L27-a-step-back-excuses-any-jump.md),
+[L6](L6-paused-home-reads-stale.md) and [L3](L3-read-error-erases-a-segment.md), which also say what is left of each. Finding 5 is [H26](H26-fetched-writes-starve.md), and is open.
+
+Of the 86 original reproductions, 81 pass at 4d1d684. Three show bugs that are still open: L18, H10 and H14. One of L13 and one of H18 ask for what a right fix does not give, as their pages explain.
