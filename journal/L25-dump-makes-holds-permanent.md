@@ -13,10 +13,11 @@ The text form had no place for an expiry time.
 ## Fix
 
 A row that expires has a third field, `expires=` and milliseconds since 1970. `load` stores that time as `restore` does. `scan` prints two fields, as before.
+`load` refuses input whose last line has no newline, since that line may have lost its expiry time or the end of its value.
 
 ## Cost
 
-The format of `dump` has changed for rows that expire. An older `load` refuses such a line, and stores nothing. A script that wants two fields should use `scan`.
+The format of `dump` has changed for rows that expire. An older `load` refuses such a line, and stores nothing. A script that wants two fields should use `scan`. A file that is written by hand must end in a newline.
 
 ## Tests
 
@@ -26,11 +27,12 @@ The format of `dump` has changed for rows that expire. An older `load` refuses s
 
 `test_holds_end_while_the_cluster_is_down` compared the output of `dump` with a hold's key and value. It now compares that of `scan`, which is the same read, with the same text.
 
+`RowText.TakesWhatPeopleWriteByHand` had a last line with no newline, which cannot be told from one that was cut. It now has one.
+
 ## Attempt to break it
 
-A dump that was cut short inside its last expiry time, as in `expires=17`, loaded with exit 0 as a hold that ended in 1970. A last line with an expiry time must now end in a newline (`RowText.AnExpiryTimeThatMayHaveLostDigitsIsRefused`).
+A dump that was cut short inside its last expiry time, as in `expires=17`, loaded with exit 0 as a hold that ended in 1970. One that was cut earlier in that line loaded the hold as a permanent row, or with half of its value.
+Hence the rule on the last line. `RowText.ALineThatIsCutShortAnywhereIsRefused` failed without it.
 The largest time is stored as one in the year 10889, and a later line for a key replaces an earlier one's time.
 
 The replaced test is as strict: it checks the same rows by the same read, and the next line checks the hold's time.
-
-The rule on the last line was reviewed by reading only. A dump that is cut before its last line's second tab still loads that hold as a permanent row, since it looks like any last line without a newline. Use `backup` where a file may be cut short.

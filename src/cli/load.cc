@@ -196,11 +196,19 @@ uint64_t check_and_store(Client& client, const std::string& path, const RowForma
   const bool spooled = from_stdin || !std::filesystem::is_regular_file(path);
   std::fstream spool = spooled ? open_spool() : std::fstream();
   const auto before_check = size_and_time_of(path);
-  const CheckedInput checked = check_rows(format(input, name, spooled ? &spool : nullptr));
-  // Both readings would agree on a file that was cut short ahead of the first.
-  if (!spooled && size_and_time_of(path) != before_check) {
+  const auto require_unchanged = [&] {
+    if (spooled || size_and_time_of(path) == before_check) return;
     throw bad_input("{} changed while it was checked; give a file that nothing is writing.", name);
+  };
+  CheckedInput checked;
+  try {
+    checked = check_rows(format(input, name, spooled ? &spool : nullptr));
+  } catch (const Failure&) {
+    require_unchanged();
+    throw;
   }
+  // Both readings would agree on a file that was cut short ahead of the first.
+  require_unchanged();
   if (spooled && !spool.flush()) {
     throw bad_input("Cannot keep a copy of the input; set TMPDIR to a folder with more room.");
   }

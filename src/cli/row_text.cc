@@ -34,12 +34,9 @@ std::optional<Row> RowReader::next() {
   if (input_.bad()) refuse("cannot be read; check that it is a readable file");
   if (taken == 0) return std::nullopt;
   if (input_.fail()) refuse("is longer than any row; write one KEY<tab>VALUE on each line");
-  Row row = parse({line_.data(), input_.eof() ? taken : taken - 1});
-  // A time that has lost a digit is long past, so storing it would remove the row.
-  if (input_.eof() && row.expires_at) {
-    refuse("may be cut short in its expiry time; if it is whole, end it with a newline");
-  }
-  return row;
+  // It may have lost the end of its value, or its expiry time.
+  if (input_.eof()) refuse("may be cut short; if it is whole, end it with a newline");
+  return parse({line_.data(), taken - 1});
 }
 
 Row RowReader::parse(std::string_view line) const {

@@ -22,7 +22,8 @@ class RowReader {
   // `name` is what messages call the input.
   RowReader(std::istream& input, std::string name);
 
-  // Empty at the end. Throws a Failure that names the line, if it is not a row of an allowed size.
+  // Empty at the end. Throws a Failure that names the line, if it is not a whole row of an
+  // allowed size.
   std::optional<Row> next();
 
  private:

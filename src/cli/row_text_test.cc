@@ -33,13 +33,17 @@ TEST(RowText, EveryByteAndTheLargestRowSurvive) {
 }
 
 TEST(RowText, TakesWhatPeopleWriteByHand) {
-  EXPECT_THAT(read_rows("caf\xc3\xa9\t\nlast\t\\xFF"),
+  EXPECT_THAT(read_rows("caf\xc3\xa9\t\nlast\t\\xFF\n"),
               ElementsAre(Row{"caf\xc3\xa9", ""}, Row{"last", "\xff"}));
 }
 
-TEST(RowText, AnExpiryTimeThatMayHaveLostDigitsIsRefused) {
-  EXPECT_THAT([] { read_rows("seat\tann\texpires=17"); },
-              ThrowsMessage<Failure>(HasSubstr("cut short")));
+TEST(RowText, ALineThatIsCutShortAnywhereIsRefused) {
+  const std::string line = "seat\tanne\texpires=1800000000000\n";
+  for (size_t length = 1; length < line.size(); length++) {
+    EXPECT_THAT([&] { read_rows(line + line.substr(0, length)); },
+                ThrowsMessage<Failure>(HasSubstr("cut short")))
+        << length;
+  }
 }
 
 TEST(RowText, NamesTheBadLineAndItsFault) {
