@@ -40,4 +40,5 @@ Only A knew how far its lost log reached. B caught up with C and stopped saying 
 The replaced test was reviewed. The old one required this bug, and the new one is stricter. It no longer reaches the path by which a copy goes to `orphans` because the new log is behind it, so `GoingBack.ADamagedCopyThatIsLongerThanItsReplacementIsLeftToTheOperator` was added.
 
 In a second review, the check of ownership was read for false alarms during a move, for stale answers, and for a rescue that settles sound groups. None was found. It raised no alarm after 15 simulated rescues in the middle of a replica's move.
-Below feature level 3, `verify` leaves the check out and does not say so. A `rescue` whose check runs out of time says that there is nothing to rescue. Both were seen by reading, and left.
+It did find that `verify` left the check out in silence below feature level 3, and that a `rescue` whose check ran out of time said that there was nothing to rescue. Both now say what happened.
+`test_verify_says_what_it_cannot_ask_of_older_servers` and `GoingBack.ACheckOfOwnershipThatGetsNoAnswerIsNotTakenForAllWell` failed before.

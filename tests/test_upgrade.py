@@ -154,6 +154,10 @@ def test_an_upgrade_with_a_roll_back(fleet, bench, is_rebuilt):
     assert HOUR_S / 2 < float(fleet("ttl", "a-long-hold", *PATIENTLY).stdout) < HOUR_S
 
 
+def test_verify_says_what_it_cannot_ask_of_older_servers(fleet):
+    assert "keys with two owners are not looked for" in fleet("verify", *PATIENTLY).stdout
+
+
 @pytest.mark.skipif(not PREVIOUS.exists(), reason=f"{PREVIOUS} is missing")
 @pytest.mark.parametrize("old, level", [(OLD, 0), (PREVIOUS, 2)], ids=["from-level-0", "from-level-2"])
 def test_an_upgrade_with_tls(new_fleet, tmp_path, monkeypatch, old, level):

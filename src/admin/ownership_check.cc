@@ -31,7 +31,7 @@ void OwnershipCheck::surveyed(const ClusterStatus& status) {
   if (is_done_) return;
   if (FeatureLevel{status.feature_level} < kCheckedRescue) {
     shared_ = unowned_ = {};
-    is_done_ = true;
+    is_done_ = was_skipped_ = true;
     return;
   }
   if (nonce_ == 0) nonce_ = context_.random.nonzero();

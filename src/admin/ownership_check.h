@@ -14,6 +14,9 @@
 
 namespace roamtree::admin {
 
+inline constexpr const char* kOwnershipUnknown =
+    "Not every group said which keys it holds; see `roamtree status`, and run this again.";
+
 class OwnershipCheck {
  public:
   explicit OwnershipCheck(const AdminTask::Context& context) : context_(context) {}
@@ -24,6 +27,7 @@ class OwnershipCheck {
   void receive(const pb::RescueAnswer& answer);
 
   bool is_done() const { return is_done_; }
+  bool was_skipped() const { return was_skipped_; }
   // Once done: a line for each of the first few disputed ranges, or "".
   std::string disputes() const;
 
@@ -40,6 +44,7 @@ class OwnershipCheck {
   KeyRanges shared_{KeyRange{}};
   KeyRanges unowned_{KeyRange{}};
   bool is_done_ = false;
+  bool was_skipped_ = false;
 };
 
 // "from "a" to "b"", or "to the end".

@@ -88,7 +88,7 @@ class RescueTask final : public AdminTask {
   }
 
   AdminResult give_up() const override {
-    if (ownership_ && !ownership_->is_done()) return {Outcome::kBadInput, kNothingToRescue};
+    if (ownership_ && !ownership_->is_done()) return {Outcome::kRefused, kOwnershipUnknown};
     if (!era_ || (revives_any() && !request_.accept_data_loss)) return AdminTask::give_up();
     return {Outcome::kUnknown,
             "The rescue is not finished, and no keys can move until it is. See `roamtree status` "

@@ -141,6 +141,9 @@ void VerifyTask::finish_if_done() {
     message += fmt::format(" Replicas that are still being copied, and were left out: {}.",
                            incomplete_replicas_);
   }
+  if (ownership_.was_skipped()) {
+    message += " Until every server is upgraded, keys with two owners are not looked for.";
+  }
   finish(Outcome::kDone, std::move(message));
 }
 
@@ -206,9 +209,10 @@ void VerifyTask::report(const std::string& line) {
 
 AdminResult VerifyTask::give_up() const {
   if (replicas_.empty()) return AdminTask::give_up();
-  if (!tree_checked_ || audits_.empty()) {
+  if (!tree_checked_) {
     return {Outcome::kRefused, "Part of the tree has no home that answers; see `roamtree status`."};
   }
+  if (audits_.empty()) return {Outcome::kRefused, kOwnershipUnknown};
   return {Outcome::kRefused,
           fmt::format("The tree is sound, but the replicas of group {} could not be compared; see "
                       "`roamtree status`.",

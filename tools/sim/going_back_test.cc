@@ -255,5 +255,13 @@ TEST_P(OneGroupRestored, IsNoticedByVerifyAndMendedByARescue) {
 
 INSTANTIATE_TEST_SUITE_P(Source, OneGroupRestored, testing::Bool());
 
+TEST_F(GoingBack, ACheckOfOwnershipThatGetsNoAnswerIsNotTakenForAllWell) {
+  cluster.intercept([](const Message& message) { return message.control().has_ownership_query(); });
+  const admin::AdminResult rescued = cluster.rescue({});
+  EXPECT_EQ(rescued.outcome, Outcome::kRefused);
+  EXPECT_THAT(rescued.message, HasSubstr("which keys it holds"));
+  EXPECT_THAT(cluster.verify(), HasSubstr("which keys it holds"));
+}
+
 }  // namespace
 }  // namespace roamtree::sim
