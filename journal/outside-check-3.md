@@ -114,7 +114,7 @@ The rest were taken up later:
 | All operations could be labelled as relayed | The test of the metrics asks that some were shipped |
 | No test sends a foreign packet with a query and a write | `TransportTest.KeepsOnlyTheDirectoryQueryOfAnotherClustersPacket` |
 | A stranger holds up the HTTP port, and no fuzzer reaches its parser | That is X6, in [the list of bugs](README.md#bugs) |
-| "Another cluster now answers" should name the address | **Open.** It is only the wording of an error |
+| "Another cluster now answers" should name the address | It does, and `test_it_says_so_when_its_cluster_was_created_afresh` checks that |
 
 Somebody else then read those additions. Each only adds to the tests, and answers its finding, but for the first: 56 s is not the 2 s of the original story, and was chosen after 32 s had failed.
 So only the unit test says *when* a mirror is given up. The new story shows that it stays so, and now also looks for wrong answers. No bug was planted against any of them.

@@ -40,6 +40,8 @@ def test_it_says_so_when_its_cluster_was_created_afresh(new_cluster, new_gateway
 
     for command in (("SET", "seat", "bob"), ("GET", "seat"), ("PING",)):
         wait_until(lambda: "created afresh" in gateway.wire()(*command))
+    refusal = gateway.wire()("PING")
+    assert any(f"answers at {address} " in refusal for address in cluster.addresses.split(",")), refusal
     assert cluster("scan").stdout == ""
 
 

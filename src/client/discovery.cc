@@ -167,9 +167,9 @@ bool Discovery::finds_other_cluster() const {
 std::string Discovery::failure_message() const {
   if (finds_other_cluster()) {
     return fmt::format(
-        "Another cluster now answers in place of cluster {:016x}, whose data it does not have; if "
-        "it was created afresh on purpose, restart this program.",
-        transport_.cluster());
+        "Another cluster now answers at {} in place of cluster {:016x}, whose data it does not "
+        "have; restart this program only if its cluster was created afresh on purpose.",
+        transport_.other_cluster_address(), transport_.cluster());
   }
   if (heard_uninitialised_) {
     return directory_.known() ? "Only servers that are in no cluster answer; see `roamtree status`."

@@ -309,7 +309,10 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   incoming_from_ = from;
   pb::Packet& packet = incoming_.packet();
   const bool foreign = cluster_ != 0 && packet.cluster() != 0 && packet.cluster() != cluster_;
-  if (parsed && foreign) other_cluster_heard_at_ = now;
+  if (const auto link = links_.find(from); parsed && foreign && link != links_.end()) {
+    other_cluster_heard_at_ = now;
+    other_cluster_address_ = address_of(link->second.dialled);
+  }
   if (!parsed || packet.sender() == 0 || (foreign && !keep_only_greetings(incoming_))) {
     reject(from, parsed && foreign ? "another cluster's traffic" : "a malformed packet");
     return nullptr;

@@ -68,6 +68,8 @@ class Transport {
   void set_cluster(uint64_t cluster) { cluster_ = cluster; }
   uint64_t cluster() const { return cluster_; }
   std::optional<Instant> other_cluster_heard_at() const { return other_cluster_heard_at_; }
+  // The address that was dialled to reach it.
+  const std::string& other_cluster_address() const { return other_cluster_address_; }
   // From now on, packets from servers whose programs do not know this level are rejected.
   void require_feature_level(FeatureLevel level) { least_level_ = std::max(least_level_, level); }
   FeatureLevel required_feature_level() const { return least_level_; }
@@ -230,6 +232,7 @@ class Transport {
   const std::string address_;
   uint64_t cluster_ = 0;
   std::optional<Instant> other_cluster_heard_at_;
+  std::string other_cluster_address_;
   FeatureLevel least_level_ = kFirstFeatureLevel;
   bool leaving_ = false;
   Duration wanted_gap_{};
