@@ -25,4 +25,4 @@ None.
 ## Attempt to break it
 
 Eleven commands, some of which fail, had the same exit code with standard error full as without. If it is a pipe that nobody reads, a command that writes there dies of SIGPIPE, as is usual.
-By reading, the benchmark and the checker still print there with `fmt::print`.
+The benchmark and the checker still aborted. They no longer do, and `test_nor_does_that_of_the_other_programs` failed for both before.

@@ -18,6 +18,7 @@ ROOT = Path(__file__).resolve().parent.parent
 BUILD = Path(os.environ.get("ROAMTREE_BUILD", ROOT / "build"))
 ROAMTREE = BUILD / "bin" / "roamtree"
 BENCH = BUILD / "bin" / "roamtree-bench"
+CHECK = BUILD / "bin" / "roamtree-check"
 
 DONE, NO, BAD_INPUT, REFUSED, UNKNOWN, DISK_FAILED = range(6)
 POLICIES = ["adaptive", "fetch", "ship", "route", "static", "repeat"]
@@ -75,7 +76,7 @@ def save_history(calls, path):
 
 
 def assert_promises_kept(history_path):
-    subprocess.run([BUILD / "bin" / "roamtree-check", history_path], check=True)
+    subprocess.run([CHECK, history_path], check=True)
 
 
 # A port stays free until its server starts, so tests that run side by side claim it by a name.

@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import pytest
-from harness import (BAD_INPUT, DONE, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, UNKNOWN,
+from harness import (BAD_INPUT, BENCH, CHECK, DONE, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, UNKNOWN,
                      assert_one_sentence, lines, process_state, roamtree, wait_until)
 
 HOUR_S = 3600
@@ -122,6 +122,13 @@ def test_the_exit_code_does_not_depend_on_standard_error(cluster, key, tmp_path,
                                          *command(cluster, *words)], cwd=tmp_path).returncode
     assert run("get", key + "absent") == NO
     assert run("backup", tmp_path / "backup") == DONE
+
+
+@pytest.mark.parametrize("program", [[CHECK, "/no/such/file"], [BENCH, "report", "/no/such/file"]],
+                         ids=["check", "bench"])
+def test_nor_does_that_of_the_other_programs(program):
+    with open("/dev/full", "w") as full:
+        assert subprocess.run(program, stderr=full).returncode == BAD_INPUT
 
 
 def test_a_copy_of_a_directory_does_not_own_the_originals_servers(new_cluster, tmp_path):

@@ -10,6 +10,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <iostream>
 
 namespace roamtree::bench {
 namespace {
@@ -63,7 +64,7 @@ void pin_to(int cpu) {
       send_all(socket, tally.data(), size);
     }
   } catch (const std::exception& error) {
-    fmt::print(stderr, "Client {}: {}\n", client, error.what());
+    std::cerr << fmt::format("Client {}: {}\n", client, error.what());
   }
   _exit(1);
 }

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdio>
+#include <iostream>
 
 #include "bench/commands.h"
 #include "bench/target.h"
@@ -216,7 +217,7 @@ int main(int argc, char** argv) {
   try {
     return roamtree::bench::dispatch(argc, argv);
   } catch (const roamtree::bench::Failure& failure) {
-    fmt::print(stderr, "{}\n", failure.what());
+    std::cerr << fmt::format("{}\n", failure.what());
     return failure.exit_code;
   }
 }

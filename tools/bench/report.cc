@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <iostream>
 #include <span>
 
 #include "bench/commands.h"
@@ -114,10 +115,13 @@ void write_plot(const std::filesystem::path& path, const std::vector<Chart>& cha
     throw Failure(Outcome::kBadInput,
                   fmt::format("Cannot write {}. Choose another --plots.", path.string()));
   }
-  if (draw(charts, path)) return fmt::print(stderr, "wrote {}\n", path.string());
+  if (draw(charts, path)) {
+    std::cerr << fmt::format("wrote {}\n", path.string());
+    return;
+  }
   // The table is the result, and a machine that only measures may have no gnuplot.
   std::filesystem::remove(path, ignored);
-  fmt::print(stderr, "Could not draw {}; check that gnuplot is installed.\n", path.string());
+  std::cerr << fmt::format("Could not draw {}; check that gnuplot is installed.\n", path.string());
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <future>
+#include <iostream>
 #include <thread>
 
 #include "bench/client_processes.h"
@@ -137,7 +138,7 @@ class Conductor {
 
   void search(Duration skip) {
     const auto show = [&](const SearchStep& step) {
-      fmt::print(stderr, "{}\n", describe(step));
+      std::cerr << fmt::format("{}\n", describe(step));
       next_start_ = now() + (step.why_not.empty() ? kLeadTime : kRestAfterOverload);
     };
     Search found = find_capacity({.workload = settings_.workload,

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <fstream>
+#include <iostream>
 
 #include "check/checker.h"
 #include "check/history_file.h"
@@ -18,12 +19,12 @@ ExitCode check_files(const std::vector<std::string>& paths, const CheckSettings&
   for (const std::string& path : paths) {
     std::ifstream in(path);
     if (const auto problem = in ? read_history(in, history) : "it cannot be opened") {
-      fmt::print(stderr, "{}: {}. See docs/formats/history.md.\n", path, *problem);
+      std::cerr << fmt::format("{}: {}. See docs/formats/history.md.\n", path, *problem);
       return kBadInput;
     }
   }
   if (history.calls.empty()) {
-    fmt::print(stderr, "The history holds no calls, so it shows nothing. Record it again.\n");
+    std::cerr << "The history holds no calls, so it shows nothing. Record it again.\n";
     return kBadInput;
   }
   const Verdict verdict = check_history(history, settings);
