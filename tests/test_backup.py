@@ -5,7 +5,8 @@ import time
 
 import pytest
 from harness import (BAD_INPUT, NO, TIMEOUT_S, REFUSED, ROAMTREE, assert_one_sentence, lines,
-                     roamtree, wait_until)
+                     request_id, roamtree, wait_until)
+from known_issues import known_issue, promise
 from load import CALLERS_KEYS, bench, under_load
 
 HOUR_S = 3600
@@ -33,6 +34,22 @@ def test_a_backup_moves_rows_and_expiry_times_to_another_cluster(new_cluster, tm
     assert new("ttl", "row 00000").stdout == "never\n"
     most_left = ends_by - time.time()
     assert most_left - TIMEOUT_S < float(new("ttl", "long").stdout) < most_left + 0.01
+
+
+@known_issue("request-id-in-a-restored-cluster")
+def test_a_retry_does_not_run_again_in_a_restored_cluster(new_cluster, tmp_path):
+    old = new_cluster()
+    old("put", "seat", "ann")
+    release = ("delete", "seat", "--request-id", request_id())
+    old(*release)
+    old("insert", "seat", "bob")
+    old("backup", tmp_path / "backup")
+
+    new = new_cluster()
+    new("restore", tmp_path / "backup")
+    assert new("get", "seat").stdout == "bob\n"
+    new(*release, expect=None)
+    promise(new("get", "seat", expect=None).stdout == "bob\n")
 
 
 def test_a_backup_under_load_can_be_piped_and_misses_no_key_that_stayed(new_fleet, new_cluster):
