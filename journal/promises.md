@@ -14,6 +14,14 @@ Clients of the C++ library, Python, the gateway and the command record every cal
 The rig can fail: a run that rolled every disk back failed, and so did each of 14 falsified answers.
 The two sets ran side by side, which at times kept the machine over 80% busy. That cannot make an answer wrong, but it makes the limits on time harder to meet.
 
+## The check repeated at 80df110
+
+Somebody else who wrote no fix made the fixed set again, unchanged: 13 runs, 20,540,012 calls and 633 faults. No write was lost, and no hold ended early. 69 promises held.
+
+- **G1, G25 and G27 to G30 were broken** in one run. Three clocks were 60 s ahead for 2.8 s, and holds that were taken then were seen up to 58 s late. That came from the first fix of [L9](L9-hold-after-a-correction.md).
+- I3 was broken by the three waits of finding 7 below.
+- The cases of findings 1, 2 and 6 were run once each, and did not show. That is weak evidence for two of them: it was not confirmed that the rescue met a tail which was never committed, and at most three reads failed in a row.
+
 ## What was broken
 
 ### Lost data and wrong answers
