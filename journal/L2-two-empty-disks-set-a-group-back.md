@@ -33,6 +33,7 @@ A group that used to carry on after two such faults now needs an operator, also 
 - The random runs allow one bad disk at a time, but in seed 2848 an unreadable sector, harmless at one start, made a log count as damaged at the next, while another disk was being refilled. The group stopped, as it must with two such disks. Such sectors now become readable again before another disk goes bad.
 - The planted bug `skip-sync` was missed in 2,000 runs: its groups now stop instead of answering wrongly, and a cluster that stays down does not count as a catch. That rule is unchanged.
   A run that has already failed with such a stop now rescues the groups and reads every key, so the checker sees the acknowledged writes that are gone. It then shows in 11 runs of 96. No run that passes is affected.
+  The history is checked before that rescue too, and what shows only after it counts as a catch for no other planted bug.
 - `Founding.TakesTheCallersWordAndEveryFounder` let one founder's word found a group on two servers that had been told that it exists already. That is this bug with a stale directory. All three now get the word; the checks are the same.
 
 ## Attempt to break it

@@ -53,6 +53,7 @@ std::map<std::string, RunKind> run_kinds() {
   std::map<std::string, RunKind> kinds = {{"passing-faults", {}},
                                           {"shared-machines", {RunKind::kSharedMachines}},
                                           {"after-a-rescue", {RunKind::kAfterARescue}},
+                                          {"lost-servers-return", {RunKind::kLostServersReturn}},
                                           {"two-bad-disks", {RunKind::kTwoBadDisks}}};
   for (const auto& [name, fault] : lasting_faults()) {
     kinds["lasting-" + name] = {RunKind::kLastingFault, fault};
@@ -70,7 +71,7 @@ FaultModel draw_model(uint64_t seed, const RunKind& kind) {
     return model;
   }
   if (kind.family == RunKind::kSharedMachines) share_machines(model);
-  if (kind.family == RunKind::kTwoBadDisks) spare_the_disks(model);
+  if (kind.may_need_a_rescue()) spare_the_disks(model);
   if (kind.family == RunKind::kAfterARescue) {
     // A quarter of all faults, or more.
     model.faults.insert(model.faults.end(), model.faults.size() / 3 + 1,

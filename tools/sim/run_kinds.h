@@ -21,6 +21,9 @@ struct RunKind {
     // Two servers are lost and a rescue is made before the faults, which may bring back a disk of
     // that time.
     kAfterARescue,
+    // The two servers that a rescue gave up start again with their disks, out of the survivor's
+    // reach. Each group must refuse or be right.
+    kLostServersReturn,
     // One fault stays, and no operator acts. Every key must be served again.
     kLastingFault,
   };
@@ -28,6 +31,9 @@ struct RunKind {
   Family family = kPassingFaults;
   LastingFault lasting_fault = nullptr;
   bool with_ship_policy = true;
+
+  // Whether a group may rightly stop until the operator rescues it.
+  bool may_need_a_rescue() const { return family == kTwoBadDisks || family == kLostServersReturn; }
 };
 
 // By the names that `--kind` takes.

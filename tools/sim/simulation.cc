@@ -73,9 +73,9 @@ class Simulation {
     failure = domains_.finding() + failure;
     // A wrong answer is the graver finding, and often the cause of the rest.
     if (!failure.empty() && !checked_) {
-      look_behind_a_stop();
       for (Call& call : cluster_.history().calls) call.final = false;
-      failure = cluster_.check_history() + failure;
+      const std::string wrong = cluster_.check_history();
+      failure = (wrong.empty() ? look_behind_a_stop(failure) : wrong) + failure;
     }
     if (!options_.history_file.empty()) {
       std::ofstream file(options_.history_file);
@@ -93,9 +93,11 @@ class Simulation {
       return {&S::found_cluster,   &S::recover,        &S::suffer_lasting_fault,
               &S::read_everything, &S::check_promises, &S::write_everything};
     }
-    if (kind_.family == RunKind::kTwoBadDisks) {
-      return {&S::found_cluster,  &S::recover,          &S::lose_two_disks, &S::read_what_is_served,
-              &S::check_promises, &S::rescue_if_needed, &S::recover,        &S::write_everything,
+    if (kind_.may_need_a_rescue()) {
+      const Stage trial =
+          kind_.family == RunKind::kTwoBadDisks ? &S::lose_two_disks : &S::bring_back_lost_servers;
+      return {&S::found_cluster,  &S::recover,          trial,       &S::read_what_is_served,
+              &S::check_promises, &S::rescue_if_needed, &S::recover, &S::write_everything,
               &S::verify};
     }
     std::vector<Stage> usual = {&S::found_cluster,    &S::suffer,         &S::recover,
@@ -108,13 +110,21 @@ class Simulation {
   }
 
   // A group that may lack commits refuses every read, which would hide that it has really lost
-  // some. The run has failed already, so this only lets the checker say more.
-  void look_behind_a_stop() {
-    if (kind_.family == RunKind::kLastingFault || kind_.family == RunKind::kTwoBadDisks) return;
-    if (!workload_.idle() || cluster_.clients().empty()) return;
-    const admin::ClusterStatus status = cluster_.status();
-    if (std::ranges::none_of(status.groups, &admin::ClusterStatus::Group::may_lack_commits)) return;
-    if (rescue({}).empty()) read_what_is_served();
+  // some. The run has failed already, so this only lets the checker say more. What it says is
+  // marked, since the rescue was allowed to lose writes and no client was given that answer before.
+  std::string look_behind_a_stop(const std::string& failure) {
+    if (kind_.family == RunKind::kLastingFault || kind_.may_need_a_rescue()) return "";
+    if (!workload_.idle() || cluster_.clients().empty()) return "";
+    if (std::ranges::none_of(cluster_.status().groups,
+                             &admin::ClusterStatus::Group::may_lack_commits)) {
+      return "";
+    }
+    // If the rescue crashes, this is all that is left of the run.
+    fmt::print(stderr, "The run has failed, and its stopped groups are now rescued: {}\n", failure);
+    if (!rescue({}).empty()) return "";
+    read_what_is_served();
+    const std::string wrong = cluster_.check_history();
+    return wrong.empty() ? "" : "behind a stop, " + wrong;
   }
 
   std::string found_cluster() {
@@ -192,28 +202,65 @@ class Simulation {
     return "";
   }
 
-  // Nothing has been written yet, so the rescue has nothing to lose.
-  std::string lose_two_servers() {
-    // The founding faults end, and every server hears that the groups are founded.
+  // The founding faults end, and every server hears that the groups are founded.
+  std::string settle() {
     cluster_.wait(model_.longest_fault + 2 * model_.cluster.server.control_plane.gossip_period);
-    if (std::string failure = recover(); !failure.empty()) return failure;
+    return recover();
+  }
+
+  // The members of any one group, with any of them last.
+  std::vector<SimulatedServer*> draw_members() {
     Random& random = cluster_.world().random;
-    std::vector<PeerId> lost = balance::members_of(
-        cluster_.listing_of(GroupId{random.pick(cluster_.directory().groups()).id()}));
-    lost.erase(lost.begin() + static_cast<ptrdiff_t>(random.below(lost.size())));
-    std::vector<std::string> addresses;
-    for (const PeerId id : lost) {
-      cluster_.server(id).cut_power();
-      addresses.push_back(cluster_.server(id).address());
+    std::vector<SimulatedServer*> members;
+    for (const PeerId id : balance::members_of(random.pick(cluster_.directory().groups()))) {
+      members.push_back(&cluster_.server(id));
     }
+    std::swap(members[random.below(members.size())], members.back());
+    return members;
+  }
+
+  // Nothing has been written yet, so the rescue has nothing to lose.
+  std::string give_up(SimulatedServer& one, SimulatedServer& other) {
+    nemesis_.crash(one);
+    nemesis_.crash(other);
+    cluster_.heal();
     cluster_.wait(2 * model_.raft().election_max);
-    std::string failure = rescue(std::move(addresses));
+    return rescue({one.address(), other.address()});
+  }
+
+  std::string lose_two_servers() {
+    if (std::string failure = settle(); !failure.empty()) return failure;
+    const std::vector<SimulatedServer*> members = draw_members();
+    std::string failure = give_up(*members[0], *members[1]);
     for (SimulatedServer& server : cluster_.servers()) {
       nemesis_.drives_after_rescue[server.id()] = server.drive;
       if (!server.running()) server.drive = {};
       simulated_operator_.restart(server);
     }
     return failure;
+  }
+
+  std::string bring_back_lost_servers() {
+    if (std::string failure = settle(); !failure.empty()) return failure;
+    const std::vector<SimulatedServer*> members = draw_members();
+    Random& random = cluster_.world().random;
+    const raft::Settings& raft = model_.raft();
+    if (random.chance(0.5)) {
+      // The survivor is demoted, or about to be.
+      cluster_.isolate({&members[2]->host()});
+      cluster_.wait(raft.demote_after + random.between(0s, 3 * raft.election_max));
+    }
+    if (std::string failure = give_up(*members[0], *members[1]); !failure.empty()) return failure;
+    in_first_half([&] {
+      nemesis_.isolate_for(
+          4 * raft.election_max + nemesis_.draw_length(),
+          {&members[0]->host(), &members[1]->host(), &random.pick(cluster_.clients()).host()});
+      simulated_operator_.restart(*members[0]);
+      simulated_operator_.restart(*members[1]);
+    });
+    suffer();
+    cluster_.wait(kTimeToServeAgain);
+    return "";
   }
 
   std::string rescue_if_needed() { return recover().empty() ? "" : rescue({}); }
