@@ -1,15 +1,17 @@
 # L6: a home whose virtual machine was paused with its clock gave a stale read
 
-**Status: partly fixed.** The stale read is fixed, but such a pause can still shorten a hold (see the end). No answer to a client rests on the lease any more. A home answers a read only once a majority has said, after the read arrived, that it still leads.
-That costs every read a round trip between servers. No fix is cheaper, since such a machine has no clock that could tell it of the pause.
+**Status: fixed.** No answer to a client rests on the lease any more. A home answers a read only once a majority has said, after the read arrived, that it still leads.
+A hold is dated and judged only by what the members said of their clocks in that round. It costs every read, and every write of a hold, a round trip between servers. No fix is cheaper, since such a machine has no clock that could tell it of the pause.
 
 ## How it showed
 
 A home was paused with its clocks. Another was elected, and confirmed a write. A read that began after that reached the first home before any word of the election did, and got the old value.
 
+After a pause of 250 ms, too short for an election, that left the wall clock behind, a hold was dated 248 ms early. One that had ended during the pause was still read, and still stood in the way of an insert.
+
 ## Cause
 
-The home compared its clock with the end of its lease. By that clock no time had passed.
+The home compared its clock with the end of its lease. By that clock no time had passed. What it knew of the other members' clocks had stood still as well.
 
 ## Fix
 
@@ -22,6 +24,10 @@ and a fetch is allowed one round trip more (`FarMajority.*`).
 
 Under a steady load, distant servers still refused most reads. A read now outlasted a client's attempt of 200 ms, so the client left the home, and took the late answers for a queue on its link.
 A server whose peers are 20 ms away or more now says so to its clients, and they [allow three such round trips](../src/walk/distance.h) more for each request (`FarServers.*`).
+
+**Holds.** A write that has a time to live, or whose key may be a hold, waits for the same round as a read. The answer carries a member's clock, read after the call began.
+If that clock is up to 20 ms ahead of the home's, it is believed. If it is further ahead, either it is wrong or the home has been paused, and the call waits for the third member to decide
+([`member_clocks.h`](../src/home/member_clocks.h)). A read of a group that has no holds never waits for that. With the third member down, a hold is dated by the later of the two clocks, and ends by the earlier, as before.
 
 The other users of the lease were read through:
 
@@ -45,6 +51,7 @@ Simulated `onsale` on the `quarter` fleet, whose round trip is 2 ms, for 4 s wit
 
 There were no errors. At 400,000, seed 1 now has one second whose p99 is over the limit of 50 ms. [A surge is spread later](S1-a-surge-is-spread-late.md) as well.
 
+- **Holds.** Taking, extending, confirming or releasing a hold takes two round trips between servers in place of one. While one follower's clock is over 20 ms ahead of the other two, those calls, and the reads of a group with holds, take one more, to the furthest member. If the other follower dies then, they wait for a second.
 - **Availability.** A home that is cut off stops answering at once, and not 270 ms later. A client waits four round trips longer before it leaves a silent relay.
 - **Distant servers.** A client waits three of their round trips longer, 810 ms at most, before it leaves one that hangs. An older client does not allow for them.
 - **Protocol.** An append has a new flag, which asks for a reply that does not wait for the disk. An older follower ignores it, and confirms up to 15 ms later. No feature level is needed. A home that runs an older program still trusts its lease.
@@ -52,6 +59,7 @@ There were no errors. At 400,000, seed 1 now has one second whose p99 is over th
 ## Tests
 
 - `FrozenHome.*`: with the confirmation switched off, a lookup, a scan, a mirror's check, a fetch and a read behind an earlier reply all failed. The first is the original reproduction's schedule, and that passes too. The sixth, of a frozen client, passes either way.
+- `BrieflyFrozenHome.*`: without the wait for the members' clocks, holds were dated 248, 58 and 13 ms early, and an ended one was read and refused an insert, whichever member answered first. The first replaces the expected failure `FrozenHome.DatesAHoldByTheRightTime`, with no allowance where that had 20 ms.
 - `Confirmation.*` in `raft_test`, and reads in a third of the runs of `Chaos`.
 - The simulator has a new fault, a pause in which the clocks stop. With the confirmation off, 1 seed of 400 broke linearizability. That is too few to list `--plant trust-lease` among the bugs that CI must catch.
 
@@ -70,15 +78,10 @@ There were no errors. At 400,000, seed 1 now has one second whose p99 is over th
   An empty replica that hears "I lead" does not wait for the servers that its directory names. That could matter only with a replaced machine that had been one of two voters, and a second lost disk, which [is not promised](../docs/guarantees.md#a-machine-that-was-replaced-at-its-address). It was not run.
 - **Distant servers: confirmed and fixed,** as told above. At a round trip of 120 ms, 131 of 200 reads under one policy failed, and none on 2d7bd97. Now none does under any policy, from 80 to 240 ms, with the client near or far.
   If the network slows down suddenly, the servers count as congested for a while, and a client that makes 40 reads a second still has many refused. On real processes at 120 ms, 429 of 706 reads under the `ship` policy had been refused. Now none of 1,403 was, nor any under another policy.
-- **Holds: confirmed, not fixed.** After a pause of 250 ms that left the wall clock behind, a hold was dated 240 ms early, and one that had ended 180 ms before was read. What the home knows of the others' clocks stopped too.
-  A cure needs a round trip to both of them before every hold. `FrozenHome.DatesAHoldByTheRightTime` is expected to fail.
+- **Holds: confirmed and fixed,** as told above.
 - **Replaced tests.** The three of `StaleReadStory` are as strict: in each, one entry was seen to stay uncommitted while the mirror was made. `RelayedCrowd.*` had been given twice the time for its count, and is now as told above. It fails for 2 world seeds of 20, on its unchanged rule that no reader goes past the relay.
 
 The allowance for distant servers was reviewed by reading only. It changes timeouts alone, is bounded, and never passes a call's deadline. It rests on the distance to the *nearest* peer of the server that is asked first.
 So a client gets none if that server has a near peer while the group's majority is far, as when a group has lost its near member. Reads may then time out as they did before. That was not run.
 
 The tightened `RelayedCrowd.*` was read too. It has its first time limits again. It counts checks only where clients hold the copies, but in both cases requires a check during every read, which the original did not.
-
-## Known issue
-
-If a home's machine is paused with its clocks for about half a second or less, and its wall clock is not put right as it resumes, a hold taken in the next few milliseconds can end early by the length of the pause, and one that has just ended can still be read. It is rare. Give holds a second more than they need, or have the hypervisor set the clock on resuming.

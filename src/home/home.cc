@@ -10,9 +10,10 @@
 namespace roamtree::home {
 namespace {
 
-flow::Work work_of(const pb::Continuation& read) {
-  if (read.has_check()) return flow::Work::kCheck;
-  return read.has_fetch() ? flow::Work::kLeaf : flow::Work::kRead;
+flow::Work work_of(const pb::Continuation& continuation) {
+  if (continuation.has_write()) return flow::Work::kWrite;
+  if (continuation.has_check()) return flow::Work::kCheck;
+  return continuation.has_fetch() ? flow::Work::kLeaf : flow::Work::kRead;
 }
 
 }  // namespace
@@ -36,6 +37,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       order_follower_(settings, leadership_, mover_, server.meter, server.planner_advice),
       spreader_(settings, leadership_, mover_, server.planner_advice),
       unconfirmed_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
+      disputed_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       waiting_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       held_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       writer_(leadership_, responder_, expirer_, spreader_, waiting_, outages_, clock_,
@@ -58,15 +60,30 @@ bool Home::needs_confirmation(const pb::Continuation& continuation) const {
       (planted(Bug::kVouchWithoutLease) && continuation.has_check())) {
     return false;
   }
-  return id() != kTopGroup && !continuation.has_write();
+  return id() != kTopGroup && (!continuation.has_write() || writer_.depends_on_time(continuation));
 }
 
-Instant Home::serve_confirmed_reads() {
-  return unconfirmed_.run_confirmed(leadership_.confirmed_reads(), [this](pb::Continuation& read) {
-    const flow::Timing timing(transport_.meter(), work_of(read),
-                              std::max(read.check().items_size(), 1));
-    serve(read);
-  });
+Instant Home::serve_confirmed() {
+  if (unconfirmed_.size() == 0 && disputed_.size() == 0) return kNever;
+  leadership_.reread_clocks();
+  const Instant wake =
+      unconfirmed_.run_confirmed(leadership_.confirmed_reads(), [this](pb::Continuation& each) {
+        if (leadership_.clocks().are_disputed() && (each.has_write() || writer_.may_have_holds())) {
+          RT_REACHED("time: a call waited for every member's clock");
+          disputed_.add(each, leadership_.ask_all_voters());
+        } else {
+          serve_timed(each);
+        }
+      });
+  return std::min(wake,
+                  disputed_.run_confirmed(leadership_.confirmed_by_all(),
+                                          [this](pb::Continuation& each) { serve_timed(each); }));
+}
+
+void Home::serve_timed(pb::Continuation& continuation) {
+  const flow::Timing timing(transport_.meter(), work_of(continuation),
+                            std::max(continuation.check().items_size(), 1));
+  serve(continuation);
 }
 
 void Home::serve(pb::Continuation& continuation) {
@@ -176,7 +193,7 @@ Instant Home::turn() {
   Instant wake = maintenance_.turn(now);
   if (leadership_.group().id() != kTopGroup) wake = std::min(wake, order_follower_.turn(now));
   wake = std::min(wake, mover_.turn(now));
-  wake = std::min(wake, serve_confirmed_reads());
+  wake = std::min(wake, serve_confirmed());
   wake = std::min(wake, release_held(now));
   wake = std::min(wake, retry_waiting());
   return std::min(wake, expirer_.turn(now));
@@ -205,6 +222,7 @@ std::vector<pb::Continuation> Home::step_down() {
   writer_.step_down();
   std::vector<pb::Continuation> waiting = waiting_.take_all();
   std::ranges::move(held_.take_all(), std::back_inserter(waiting));
+  std::ranges::move(disputed_.take_all(), std::back_inserter(waiting));
   std::ranges::move(unconfirmed_.take_all(), std::back_inserter(waiting));
   return waiting;
 }

@@ -2,7 +2,8 @@
 //
 // A write gets its result from the log. Anything else is a read, and first waits until a majority
 // has confirmed, after it arrived, that this is still the home (raft/read_index.h). So no answer
-// rests on a clock.
+// rests on a clock. A write that takes a hold, or may meet one, waits in the same way, since the
+// members' answers also tell the time (home/member_clocks.h).
 //
 // Then, while the leader's lease is live and the group owns the key, the home gives a continuation
 // to the Reader, the Writer or the MirrorService. One that cannot go on yet waits here for a while,
@@ -84,7 +85,8 @@ class Home {
   bool needs_confirmation(const pb::Continuation& continuation) const;
   // Goes on with a continuation that has been confirmed, or needs no confirmation.
   void serve(pb::Continuation& continuation);
-  Instant serve_confirmed_reads();
+  Instant serve_confirmed();
+  void serve_timed(pb::Continuation& continuation);
   // Returns false if the continuation must wait.
   bool run(pb::Continuation& continuation);
   bool reject_if_transport_full(const pb::Continuation& read);
@@ -106,8 +108,10 @@ class Home {
   Receiver receiver_;
   OrderFollower order_follower_;
   LoadSpreader spreader_;
-  // Reads that wait for a majority, in the order of their arrival.
+  // Continuations that wait for a majority, in the order of their arrival.
   WaitQueue unconfirmed_;
+  // Those that then wait for the other members too, because the time is disputed.
+  WaitQueue disputed_;
   // Continuations that are retried at every turn.
   WaitQueue waiting_;
   // Continuations that wait for a move. There may be thousands, so they are retried only when the

@@ -20,6 +20,7 @@ class Leadership {
       : replica_(replica),
         group_(group),
         term_(replica.term()),
+        first_index_(replica.last_index()),
         most_time_ahead_(most_time_ahead),
         clocks_(clock, transport, replica) {}
 
@@ -35,6 +36,11 @@ class Leadership {
   raft::ReadTicket confirmed_reads() const {
     return is_held() ? replica_.confirmed_reads() : raft::ReadTicket::min();
   }
+  // A ticket that `confirmed_by_all` reaches once every member whose clock counts has answered too.
+  raft::ReadTicket ask_all_voters() { return replica_.ask_all_voters(); }
+  raft::ReadTicket confirmed_by_all() const {
+    return std::min(confirmed_reads(), clocks_.answered_by_all());
+  }
 
   // False while the leadership is being transferred.
   bool takes_proposals() const { return replica_.takes_proposals(); }
@@ -48,6 +54,7 @@ class Leadership {
   std::optional<replica::LogIndex> propose(const group::LoggedWrite& write);
   // Whether a command that was proposed in this term has been applied. Valid while `is_held`.
   bool has_applied(replica::LogIndex index) const { return replica_.applied_index() >= index; }
+  bool has_applied_earlier_terms() const { return has_applied(first_index_); }
 
   const group::Group& group() const { return group_; }
   // The group's nodes. Asking for one that is not in memory starts to load it.
@@ -56,6 +63,7 @@ class Leadership {
 
   const MemberClocks& clocks() const { return clocks_; }
   void refresh_clocks(Instant now) { clocks_.refresh(now); }
+  void reread_clocks() { clocks_.reread(); }
   // The group's time as a command that is logged now will find it.
   uint64_t time_ms() const { return std::max(group_.time().now_ms(), clocks_.earliest_ms()); }
   // How far the group's time is ahead of its members' clocks. Zero unless that is more than
@@ -71,6 +79,8 @@ class Leadership {
   replica::Replica& replica_;
   const group::Group& group_;
   const replica::Term term_;
+  // The entry that began this term, or one soon after it.
+  const replica::LogIndex first_index_;
   const Duration most_time_ahead_;
   MemberClocks clocks_;
 

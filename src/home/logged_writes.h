@@ -36,6 +36,8 @@ class LoggedWrites {
   // Whether an earlier attempt at the same request is among them. Requests are known by a hash, so
   // once in a very long while this is true of another write, which then waits for nothing.
   bool has_attempt_at(const pb::Continuation& write);
+  bool has_holds() const { return !holds_.empty(); }
+  bool has_hold_on(const std::string& key) const { return has_holds() && holds_.contains(key); }
   // Whether one of them gives the key a time to live that may have run out already.
   bool has_outlasted_a_hold(const std::string& key, const Clock& clock) const;
 

@@ -18,6 +18,8 @@ constexpr Duration kUsualSilence = 100ms;
 constexpr uint64_t kMostStalenessMs = 5000;
 // A hold that must be dated by the others' clocks alone is given this much more.
 constexpr uint64_t kUsualStalenessMs = 20;
+// A clock that is no further ahead than this is simply believed, since right ones differ a little.
+constexpr uint64_t kMostUndisputedLeadMs = 20;
 
 std::chrono::milliseconds jump_ahead(const ClockDoubts& doubts) {
   return std::max(doubts.ignored_jump, 0ms);
@@ -29,17 +31,35 @@ MemberClocks::Reading MemberClocks::read() const {
   Reading reading{.stale_at = clock_.now() + kRefreshInterval};
   const auto times = read_clocks(Err::kEarly);
   if (times.size() >= majority()) reading.earliest_ms = times[times.size() - majority()];
+  const uint64_t own_ms = to_unix_ms(clock_.wall());
+  const uint64_t believed_ms = std::max(own_ms, reading.earliest_ms);
+  const uint64_t furthest_ms = times.empty() ? 0 : times.back();
+  std::chrono::milliseconds largest_jump = jump_ahead(clock_.doubts());
   for (const PeerId member : replica_.members()) {
     if (transport_.silence_of(member) >= kReadingLife) continue;
     reading.lead = std::max(reading.lead, transport_.clock_lead_over(member));
+    largest_jump = std::max(largest_jump, jump_ahead(transport_.clock_doubts_of(member)));
   }
+  if (furthest_ms <= believed_ms + kMostUndisputedLeadMs && furthest_ms > own_ms) {
+    reading.undisputed_ms = furthest_ms;
+  }
+  reading.is_disputed = furthest_ms > believed_ms + kMostUndisputedLeadMs || largest_jump > 0ms;
   return reading;
+}
+
+raft::ReadTicket MemberClocks::answered_by_all() const {
+  raft::ReadTicket by_all = raft::ReadTicket::max();
+  for (const PeerId member : replica_.members()) {
+    if (transport_.silence_of(member) >= kReadingLife) continue;
+    by_all = std::min(by_all, replica_.answered_by(member).value_or(by_all));
+  }
+  return by_all;
 }
 
 uint64_t MemberClocks::latest_ms(Duration tolerance) const {
   const std::chrono::milliseconds lead = reading().lead;
   const WallTime own = clock_.wall() - (lead.count() > tolerance / 1ms ? lead : 0ms);
-  return to_unix_ms(std::max(own, from_unix_ms(earliest_ms())));
+  return std::max({to_unix_ms(own), earliest_ms(), reading().undisputed_ms});
 }
 
 uint64_t MemberClocks::median_of(Err side) const {
@@ -78,7 +98,11 @@ absl::InlinedVector<uint64_t, 4> MemberClocks::read_clocks(Err side) const {
     const ClockDoubts doubts = transport_.clock_doubts_of(member);
     // A lone member may never hear another clock.
     if (doubts.standing == ClockStanding::kStarting && replica_.members().size() > 1) continue;
-    if (side == Err::kAfterJumps) *time += jump_ahead(doubts);
+    if (side == Err::kAfterJumps) {
+      // The word of a member that answers nothing may be from before a pause.
+      if (member != transport_.self() && !replica_.answered_by(member)) continue;
+      *time += jump_ahead(doubts);
+    }
     const double margin = replica_.drift_margin();
     const auto doubt =
         std::chrono::round<std::chrono::milliseconds>(silence * margin / (1 - margin));

@@ -52,6 +52,25 @@ bool may_grow_the_data(const pb::Continuation& continuation, const tree::Node* l
 
 }  // namespace
 
+bool Writer::may_have_holds() const {
+  return leadership_.group().earliest_expiry_ms() != tree::kNoExpiry || logged_.has_holds() ||
+         !leadership_.has_applied_earlier_terms();
+}
+
+bool Writer::depends_on_time(const pb::Continuation& write) const {
+  if (write.write().ttl_ms() != 0) return true;
+  if (!may_have_holds()) return false;
+  if (!leadership_.has_applied_earlier_terms() || logged_.has_hold_on(write.key())) return true;
+  const Position at = walk::position_of(write);
+  const group::OwnedBranch* owned = leadership_.group().owned_branches().find(at);
+  if (owned == nullptr) return false;
+  const tree::Node* leaf = tree::descend(leadership_.nodes(), owned->branch, at);
+  if (leaf == nullptr) return true;
+  if (leaf->summary().earliest_expiry == tree::kNoExpiry) return false;
+  const std::optional<tree::Row> row = leaf->find(write.key());
+  return row && row->expiry != tree::kNoExpiry;
+}
+
 bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
   if (!may_log(continuation, owned)) return false;
   const uint64_t ttl_from_ms =

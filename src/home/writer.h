@@ -89,6 +89,10 @@ class Writer {
         counters_(counters),
         max_logged_bytes_(max_logged_bytes) {}
 
+  // Whether the write takes a hold, or may meet one, so that its outcome depends on the time.
+  bool depends_on_time(const pb::Continuation& write) const;
+  // Whether the group has any hold, or may have one once its log has been applied.
+  bool may_have_holds() const;
   // The home must be able to serve, and the branch must not be sealed. Returns false if the write
   // must wait.
   bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);

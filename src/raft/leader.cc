@@ -136,6 +136,19 @@ void Leader::ask_to_confirm_reads() {
   }
 }
 
+ReadTicket Leader::ask_all_voters() {
+  for (Progress& other : tracker_.all()) {
+    if (state_.log.membership().is_voter(other.id())) other.ask_for_reply();
+  }
+  return take_read_ticket();
+}
+
+std::optional<ReadTicket> Leader::answered_by(PeerId member) const {
+  const Progress* other = tracker_.find(member);
+  if (other == nullptr || other->silence() >= 2 * state_.settings.election_max) return std::nullopt;
+  return other->echoed();
+}
+
 // ---- The lease ----
 
 void Leader::renew_lease() {

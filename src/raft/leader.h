@@ -44,6 +44,8 @@ class Leader {
   bool may_serve_reads(Instant now, Index applied) const;
   ReadTicket take_read_ticket() { return read_index_.take_ticket(stamp_); }
   ReadTicket confirmed_reads() const { return acked_at_; }
+  ReadTicket ask_all_voters();
+  std::optional<ReadTicket> answered_by(PeerId member) const;
   // Whether a quorum has followed this leader since the question was first asked. A lease would not
   // show that on a machine that was paused with its clock. The asker repeats its question.
   bool has_led_since(uint64_t question) const;

@@ -33,6 +33,7 @@ void Progress::receive(const pb::RaftMessage::AppendReply& reply, Instant stamp)
   heard_at_ = state_->now;
   unanswered_heartbeats_ = 0;
   defends_ = PeerId{reply.defends()};
+  echoed_ = std::max(echoed_, echoed);
   if (!reply.recovering()) acked_at_ = std::max(acked_at_, echoed);
 
   match_ = std::max(match_, synced);

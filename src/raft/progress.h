@@ -51,6 +51,8 @@ class Progress {
   // The stamp of the latest append that the member acknowledged. It will not vote for a lease's
   // length after this instant.
   Instant acked_at() const { return acked_at_; }
+  // The same, but the reply of a recovering member counts too.
+  Instant echoed() const { return echoed_; }
 
  private:
   void forget(Instant stamp);
@@ -73,6 +75,7 @@ class Progress {
   Instant rewound_at_;
 
   Instant acked_at_ = Instant::min();
+  Instant echoed_ = Instant::min();
   Instant heard_at_ = Instant::min();
   int64_t unanswered_heartbeats_ = 0;
   PeerId defends_ = kNobody;

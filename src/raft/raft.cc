@@ -475,6 +475,15 @@ ReadTicket Raft::confirmed_reads() const {
   return leading() ? leading()->confirmed_reads() : ReadTicket::min();
 }
 
+ReadTicket Raft::ask_all_voters() {
+  wake();
+  return leading() ? leading()->ask_all_voters() : ReadTicket::max();
+}
+
+std::optional<ReadTicket> Raft::answered_by(PeerId member) const {
+  return leading() ? leading()->answered_by(member) : std::nullopt;
+}
+
 bool Raft::transfer_leadership(PeerId to, Instant now) {
   advance_to(now);
   return leading() && leading()->transfer_to(to);

@@ -85,6 +85,11 @@ class Raft {
   // has reached its ticket (raft/read_index.h).
   ReadTicket take_read_ticket();
   ReadTicket confirmed_reads() const;
+  // Takes a ticket that every voter is asked to answer at once.
+  ReadTicket ask_all_voters();
+  // The latest ticket that another member has answered. Empty if it has left the heartbeats of two
+  // election timeouts unanswered, or if this replica does not lead.
+  std::optional<ReadTicket> answered_by(PeerId member) const;
   // Gives up the lease at once, so whatever the caller has promised under it must have ended.
   // Refused unless `to` is a live, recovered voter. If the transfer times out, this replica goes on
   // leading, perhaps in a new term.

@@ -84,6 +84,10 @@ class Replica {
   // As in Raft. A read is served only once it is confirmed, whatever the lease says.
   raft::ReadTicket take_read_ticket() { return raft_.take_read_ticket(); }
   raft::ReadTicket confirmed_reads() const { return raft_.confirmed_reads(); }
+  raft::ReadTicket ask_all_voters() { return raft_.ask_all_voters(); }
+  std::optional<raft::ReadTicket> answered_by(PeerId member) const {
+    return raft_.answered_by(member);
+  }
   double drift_margin() const { return context_.settings.raft.drift_margin; }
   Term term() const { return raft_.term(); }
   // kNobody if none is known.

@@ -86,6 +86,17 @@ TEST_F(DoubtfulTime, SoDoesOneWhoseHomeSawNoJump) {
   EXPECT_EQ(alice.get("seat").value, "alice");
 }
 
+TEST_F(DoubtfulTime, SoDoesOneTakenBeforeTheHomeHasHeardOfTheSecondJump) {
+  Host& home = cluster.home_of("seat").host();
+  Host& second = follower(1).host();
+  cluster.set_wall_error(follower(0).host(), 50s);
+  cluster.wait(1s);
+  cluster.world().fabric.set_lag(second, home, 40ms);
+  cluster.set_wall_error(second, 50s);
+  ASSERT_TRUE(hold(10s).ok());
+  EXPECT_GE(alice.get("seat").expires_at.value(), cluster.right_time() + 59s);
+}
+
 TEST_F(DoubtfulTime, AfterALargeCorrectionHoldsAreRefusedUntilTheOperatorConfirmsIt) {
   cluster.skip_ahead(1h);
   cluster.wait(1s);

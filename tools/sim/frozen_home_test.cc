@@ -3,7 +3,6 @@
 // reader's request reaches the old home before any word of that does.
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -108,31 +107,68 @@ TEST_F(FrozenHome, AHolderThatWasFrozenAsksAgain) {
 }
 
 // The pause is too short for an election, and nobody has put the wall clock right yet. What the
-// home knows of the other members' clocks is then as far behind as its own.
-TEST_F(FrozenHome, DatesAHoldByTheRightTime) {
-  constexpr auto kPause = 250ms;
-  constexpr auto kTimeToLive = 5s;
-  Host& home = cluster.home_of("seat").host();
-  ASSERT_TRUE(writer.put("other", "v").ok());
-  home.freeze();
-  Trap& from_others = cluster.intercept([&](const Message& message) {
-    return message.to == home.address() && message.from != writer.host().address();
-  });
-  cluster.wait(kPause - 10ms);
-  const WallTime start = cluster.right_time();
-  const auto& hold =
-      writer.begin({.kind = check::Kind::kPut, .key = "seat", .value = "bob", .ttl = kTimeToLive});
-  cluster.wait(10ms);
-  cluster.set_wall_error(home, -kPause);
-  home.resume();
-  cluster.wait(1ms);
-  from_others.release();
-  ASSERT_TRUE(cluster.wait_for(hold) && hold->ok());
-  const std::optional<WallTime> end = writer.get("seat").expires_at;
-  cluster.set_wall_error(home, 0s);
-  ASSERT_TRUE(end);
-  EXPECT_GE(*end, start + kTimeToLive - kPause - 20ms);
-  EXPECT_KNOWN_ISSUE("L6", *end >= start + kTimeToLive - 20ms);
+// home knows of the other members' clocks is then as far behind as its own. The call reaches it
+// first, then the packets of one member, and those of the other 30 ms later.
+class BrieflyFrozenHome : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    found(cluster);
+    ASSERT_TRUE(alice.put("other", "v").ok());
+  }
+
+  Result call_after(Duration pause, const check::Call& call) {
+    Host& home = cluster.home_of("seat").host();
+    std::vector<Trap*> from_members;
+    for (SimulatedServer& server : cluster.servers()) {
+      if (&server.host() == &home) continue;
+      from_members.push_back(&cluster.intercept([&](const Message& message) {
+        return message.to == home.address() && message.from == server.host().address();
+      }));
+    }
+    if (GetParam()) std::ranges::reverse(from_members);
+    home.freeze();
+    cluster.wait(pause - 2ms);
+    start = cluster.right_time();
+    const std::optional<Result>& result = alice.begin(call);
+    cluster.wait(2ms);
+    cluster.set_wall_error(home, -pause);
+    home.resume();
+    for (Trap* trap : from_members) {
+      cluster.wait(trap == from_members.front() ? 1ms : 30ms);
+      trap->release();
+    }
+    EXPECT_TRUE(cluster.wait_for(result));
+    cluster.set_wall_error(home, 0s);
+    return result.value_or(Result{});
+  }
+
+  Cluster cluster{{.servers = 3}};
+  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+  WallTime start;
+};
+
+INSTANTIATE_TEST_SUITE_P(WhicheverMemberAnswersFirst, BrieflyFrozenHome, testing::Bool());
+
+TEST_P(BrieflyFrozenHome, DatesAHoldByTheRightTime) {
+  for (const Duration pause : {250ms, 60ms, 15ms}) {
+    const check::Call hold{.kind = check::Kind::kPut, .key = "seat", .value = "bob", .ttl = 5s};
+    ASSERT_TRUE(call_after(pause, hold).ok());
+    const WallTime end = alice.get("seat").expires_at.value();
+    EXPECT_GE((end - start) / 1ms, 5000) << pause / 1ms;
+    EXPECT_LE((end - start) / 1ms, 5100) << pause / 1ms;
+    cluster.wait(1s);
+  }
+}
+
+TEST_P(BrieflyFrozenHome, ShowsNoHoldThatEndedInThePause) {
+  ASSERT_TRUE(alice.put("seat", "alice", {.ttl = 50ms}).ok());
+  EXPECT_EQ(call_after(250ms, kLookUp).outcome, Outcome::kNo);
+}
+
+TEST_P(BrieflyFrozenHome, LetsNoWriteFindAHoldThatEndedInThePause) {
+  ASSERT_TRUE(alice.put("seat", "alice", {.ttl = 50ms}).ok());
+  const check::Call insert{.kind = check::Kind::kInsert, .key = "seat", .value = "bob"};
+  EXPECT_EQ(call_after(250ms, insert).outcome, Outcome::kDone);
 }
 
 }  // namespace
