@@ -1,6 +1,6 @@
 # L18: a rescue gave up a whole group whose leaves were all sound
 
-**Status: partly fixed.** A store that has lost its first 8 KiB is now salvaged whole. One whose checkpoint's record is damaged still goes back to the checkpoint before.
+**Status: fixed.** A store holds the record of its checkpoint twice, so no one bad page costs it. A store that has lost its first 8 KiB is salvaged whole, and if it has lost nodes as well, all the others are kept.
 
 ## How it showed
 
@@ -12,25 +12,20 @@ Without a meta page nothing said which pages were in use. Without the record not
 
 ## Fix
 
-LMDB's list of free pages names the commit that wrote it, so the newest list can be found by reading every page. What it does not list is the last checkpoint. A guess is
-used only if its nodes add up to its record's digest, so old nodes are never mixed in. A store that has lost both meta pages and a node as well is therefore still given up.
+- From feature level 3 each checkpoint writes a spare record ([record_pieces.h](../src/store/record_pieces.h)). Its pieces have pages of their own and say what they are, so they are found even if the page with the keys of both copies is lost.
+  A start and a scrub check both, so that the spare is sound when it is needed.
+- LMDB's list of free pages names the commit that wrote it, so the newest list can be found by reading every page. What it does not list is the last checkpoint. A guess is confirmed if its nodes add up to its record's digest.
+  This is also done if only the newer meta page is lost, which used to cost a checkpoint.
+- If a node is lost too, nothing can confirm it. The newest guess that holds no two versions of a node is then used. Its rows are kept, and the command names all of them as `STALE` unless a better copy is as far on.
 
-The record would have to be stored twice. Older programs take any further key in a store for damage, so that needs a new format, under a feature level. It has not been tried.
+If both copies of the record are damaged, that copy still goes back to the checkpoint before, and the command says so. The group's state is then on that disk no longer.
 
 ## Cost
 
-None, except further passes over such a store when it is set aside or salvaged.
+Each checkpoint writes its record twice: a page or two more, or some megabytes for a group with many sessions. An older program would take the spare for damage, which is why it waits for the feature level.
+A store has its spare from its first checkpoint at that level. A store without its meta pages takes further passes when it is set aside or salvaged.
 
 ## Tests
 
-`DamagedFileTest.LosingBothMetaPagesCostsNothing`. `DamagedFileTest.ABadBitInTheRecordCostsNoCheckpoint` is expected to fail.
-The first failed without the search for the list of free pages. The original reproduction passes for the lost meta pages; its damaged record was not run again.
-
-## Attempt to break it
-
-By reading; nothing was found. The guesses are bounded, every page number is checked against the file, and a guess that finds an earlier or a later commit whole finds a checkpoint that the replica really made.
-
-## Known issue
-
-If a group's last copy is damaged in the record of its checkpoint, or in both its first 8 KiB and a node, `rescue` goes back one checkpoint or gives up the group's keys, although most leaves are sound.
-That takes two lost copies and damage to one particular page of the third. The command names the loss before it acts; restore those keys from a backup.
+`DamagedFileTest.LosingBothMetaPagesCostsNothing`, `DamagedFileTest.LosingBothMetaPagesAndANodeCostsThatNode` and `SpareRecordTest.*`.
+The first failed without the search for the list of free pages, and the second without the use of an unconfirmed guess. Two of the last failed with no spare written. The original reproduction passes, with both of its faults.

@@ -76,6 +76,9 @@ inline constexpr FeatureLevel kClaims{3};
 // Two servers of one failure domain may share a vote (raft/membership.h).
 inline constexpr FeatureLevel kSharedVotes{3};
 
+// A node store holds its checkpoint's record twice. An older program would take that for damage.
+inline constexpr FeatureLevel kSpareRecords{3};
+
 // Homes say which keys they hold, and a rescue names the copy that it means to revive. With TLS, an
 // older server would refuse either request.
 inline constexpr FeatureLevel kCheckedRescue{3};

@@ -70,6 +70,8 @@ class Directory final : public Disk {
     stores_.destroy(group, std::move(done));
   }
 
+  void keep_spare_records() override { stores_.keep_spare_records(); }
+
   Quarantine& quarantine() override { return quarantine_; }
 
   Space space() override { return space_at(path_ / kNodesFolder); }

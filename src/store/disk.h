@@ -83,6 +83,9 @@ class Disk {
   // once, and finds it empty.
   virtual void destroy_store(GroupId group, Done<Status> done) = 0;
 
+  // From now on each store is written with a spare copy of its checkpoint's record.
+  virtual void keep_spare_records() = 0;
+
   virtual Quarantine& quarantine() = 0;
 
   // May be called at any time, since a local file system answers from memory.

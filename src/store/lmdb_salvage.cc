@@ -50,14 +50,18 @@ class Snapshot {
     read_free_list();
   }
 
+  bool has_meta_page() const { return meta_.magic == kMagic; }
+
   // The free list dates a commit too, and one bad byte cannot spoil both.
   uint64_t commit_number() const {
     return knows_free_pages_ ? last_freeing_commit_ : meta_.transaction;
   }
 
-  void visit_entries(Visit visit) {
+  // Returns whether the tree is damaged.
+  bool visit_entries(Visit visit) {
+    met_damage_ = false;
     walk(meta_.main.root, kMaxDepth, visit);
-    if (!knows_free_pages_) return;
+    if (!knows_free_pages_) return met_damage_;
     for (const PageNumber page : free_) seen_[page] = true;
     // Leaves first, since they know their values' keys.
     for (const Kind kind : {Kind::kLeaf, Kind::kOverflow}) {
@@ -66,6 +70,7 @@ class Snapshot {
         if (!seen_[number]) visit_if(kind, number, visit);
       }
     }
+    return met_damage_;
   }
 
  private:
@@ -114,6 +119,7 @@ class Snapshot {
   void visit_cell(const Cell& cell, uint64_t value_offset, Visit visit) {
     if (cell.header.flags != kBigValue) return visit({cell.key, value_offset, cell.header.size});
     const auto first = tree::load<PageNumber>(cell.value.data());
+    met_damage_ |= first >= seen_.size();
     if (first >= seen_.size()) return;
     seen_[first] = true;
     visit({cell.key, first * page_bytes_ + sizeof(PageHeader), cell.header.size});
@@ -194,14 +200,24 @@ std::vector<uint64_t> guess_free_lists(const File& file) {
   return roots;
 }
 
+bool lacks_meta_page_of_last_commit(const File& file) {
+  const Snapshot first(file, 0);
+  const Snapshot second(file, 1);
+  if (first.has_meta_page() == second.has_meta_page()) return false;
+  const uint64_t named = (first.has_meta_page() ? first : second).commit_number();
+  return std::ranges::any_of(guess_free_lists(file), [&](uint64_t root) {
+    return Snapshot(file, Tree{.root = root}).commit_number() > named;
+  });
+}
+
 void salvage_by_free_list(const File& file, uint64_t root, Visit visit) {
   Snapshot(file, Tree{.root = root}).visit_entries(visit);
 }
 
-void salvage(const File& file, Commit commit, Visit visit) {
+bool salvage(const File& file, Commit commit, Visit visit) {
   std::array<Snapshot, kMetaPages> both{Snapshot(file, 0), Snapshot(file, 1)};
   const bool second_is_last = both[1].commit_number() > both[0].commit_number();
-  both[second_is_last == (commit == Commit::kLast) ? 1 : 0].visit_entries(visit);
+  return both[second_is_last == (commit == Commit::kLast) ? 1 : 0].visit_entries(visit);
 }
 
 }  // namespace roamtree::store::lmdb

@@ -26,10 +26,14 @@ struct FoundEntry {
 // A file holds the last commit whole, and the one before unless another was begun.
 enum class Commit { kLast, kBeforeLast };
 
-// Entries that the tree leads to are visited first.
-void salvage(const File& file, Commit commit, absl::FunctionRef<void(const FoundEntry&)> visit);
+// Entries that the tree leads to are visited first. Returns whether any page of the tree itself is
+// damaged.
+bool salvage(const File& file, Commit commit, absl::FunctionRef<void(const FoundEntry&)> visit);
 
-// For a file whose meta pages are both lost: the pages that may be the root of the list of free
+// Whether a meta page is lost, and the file shows a later commit than the other one names.
+bool lacks_meta_page_of_last_commit(const File& file);
+
+// For a file that has lost that meta page: the pages that may be the root of the list of free
 // pages, the newest first. Whatever that list does not name belongs to its commit.
 std::vector<uint64_t> guess_free_lists(const File& file);
 // A wrong guess mixes the entries of several commits, so the caller must check the whole.

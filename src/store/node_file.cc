@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <map>
 
 #include <fmt/format.h>
 
@@ -11,35 +10,35 @@
 #include "store/bytes.h"
 #include "store/node_file_copy.h"
 #include "store/node_keys.h"
+#include "store/record_pieces.h"
 
 namespace roamtree::store {
 namespace {
 
-// The checkpoint's record is kept in pieces of one page. In one piece it would need a run of free
-// pages at every commit, and LMDB grows the file when it finds none.
-constexpr size_t kPieceBytes = tree::kDefaultNodeLimitBytes;
 // A page each: a megabyte for each store.
 constexpr size_t kMaxKeptBuffers = 256;
 
 // Above this node's key, or above all the pieces' if there is no node, and below the next node's.
 std::string key_after(NodeId id) { return node_key(id) + "\xff"; }
 
-size_t pieces_in(std::string_view record) {
-  return (record.size() + kPieceBytes - 1) / kPieceBytes;
+std::vector<std::string> keys_of(const RecordPieces& pieces) {
+  std::vector<std::string> keys;
+  for (const auto& [key, piece] : pieces) keys.push_back(key);
+  return keys;
 }
 
 // The edits hold views of `changes` and `record`.
-lmdb::Edits edits_for(const Changes& changes, std::string_view record, size_t old_pieces) {
+lmdb::Edits edits_for(const Changes& changes, const RecordPieces& record,
+                      const std::vector<std::string>& old_record_keys) {
   lmdb::Edits edits;
   for (const auto& [id, node] : changes.written) {
     edits.puts.emplace_back(node_key(id), node->bytes());
   }
   for (const NodeId id : changes.freed) edits.erasures.push_back(node_key(id));
-  uint32_t index = 0;
-  for (; index < pieces_in(record); ++index) {
-    edits.puts.emplace_back(piece_key(index), record.substr(index * kPieceBytes, kPieceBytes));
+  for (const auto& [key, piece] : record) edits.puts.emplace_back(key, piece);
+  for (const std::string& key : old_record_keys) {
+    if (!record.contains(key)) edits.erasures.push_back(key);
   }
-  for (; index < old_pieces; ++index) edits.erasures.push_back(piece_key(index));
   return edits;
 }
 
@@ -52,7 +51,7 @@ Result<Checkpoint> NodeFile::open() {
   if (Status status = file.sync(); !status.ok()) return fail(status);
 
   Checkpoint found;
-  std::map<std::string, std::string> pieces;
+  RecordPieces pieces;
   const std::string_view flaw =
       lmdb::audit(file, [&](std::string_view key, std::string_view value) {
         if (const NodeId id = node_of(key); id != kNoNode) {
@@ -70,7 +69,7 @@ Result<Checkpoint> NodeFile::open() {
   if (error != 0) return fail(lmdb_status(error, "open", path_));
   find_pages(fingerprints_);
   unused_bytes_ = lmdb_.unused_bytes();
-  record_pieces_ = pieces.size();
+  record_keys_ = keys_of(pieces);
   return checkpoint_ = recorded.value;
 }
 
@@ -123,7 +122,7 @@ tree::NodeRef NodeFile::read_at_once(NodeId id) {
   return tree::Node::parse(bytes);
 }
 
-Result<Checkpoint> NodeFile::commit(const Changes& changes) {
+Result<Checkpoint> NodeFile::commit(const Changes& changes, bool with_spare_record) {
   for (const auto& held : copies_) {
     if (const std::shared_ptr<Copy> copy = held.lock()) copy->preserve(changes);
   }
@@ -133,7 +132,7 @@ Result<Checkpoint> NodeFile::commit(const Changes& changes) {
     if (!failure_.ok()) return failure_;
     staged_ = std::move(staged);
   }
-  if (Status status = write(changes); !status.ok()) return fail(status);
+  if (Status status = write(changes, with_spare_record); !status.ok()) return fail(status);
   if (changes.written.size() > kMaxKeptBuffers) free_buffers();
   find_pages(staged_->changed);
   unused_bytes_ = lmdb_.unused_bytes();
@@ -167,12 +166,13 @@ NodeFile::Staged NodeFile::stage(const Changes& changes) const {
   return staged;
 }
 
-Status NodeFile::write(const Changes& changes) {
-  const std::string record = encode_checkpoint(staged_->checkpoint);
-  const size_t old_pieces = std::exchange(record_pieces_, pieces_in(record));
-  const lmdb::Edits edits = edits_for(changes, record, old_pieces);
+Status NodeFile::write(const Changes& changes, bool with_spare_record) {
+  const RecordPieces record =
+      split_record(encode_checkpoint(staged_->checkpoint), with_spare_record);
+  const std::vector<std::string> old_keys = std::exchange(record_keys_, keys_of(record));
+  const lmdb::Edits edits = edits_for(changes, record, old_keys);
   // The guard is enough for reads. A write that believed a bad page could hang, or spoil the heap.
-  const std::string_view flaw = old_pieces == 0 ? "" : lmdb::audit_ahead_of(edits, lmdb_.file());
+  const std::string_view flaw = old_keys.empty() ? "" : lmdb::audit_ahead_of(edits, lmdb_.file());
   return flaw.empty() ? lmdb_status(make(edits), "write", path_) : damaged(flaw);
 }
 

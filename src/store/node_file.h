@@ -47,7 +47,7 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   tree::NodeRef read_at_once(NodeId id);
   // As in NodeStore. Only between commits, on the thread that makes them.
   Result<ScrubStep> scrub(size_t bytes);
-  Result<Checkpoint> commit(const Changes& changes);
+  Result<Checkpoint> commit(const Changes& changes, bool with_spare_record = false);
   // Only between commits, on the thread that makes them.
   Result<std::shared_ptr<Copy>> begin_copy();
   // As in NodeStore. Never blocks.
@@ -71,7 +71,7 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   static NodeId first_node_after(NodeId id, Transaction& transaction, std::string& bytes);
 
   Staged stage(const Changes& changes) const;
-  Status write(const Changes& changes);
+  Status write(const Changes& changes, bool with_spare_record);
   int make(const lmdb::Edits& edits);
   int grow_map();
   void free_buffers();
@@ -92,8 +92,8 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   //
   // The nodes that the scrub's present pass has yet to read, in descending order.
   std::vector<NodeId> unscrubbed_;
-  // How many pieces the checkpoint's record is stored in. Zero until a new file's first commit.
-  size_t record_pieces_ = 0;
+  // The keys of the pieces of the checkpoint's record. Empty until a new file's first commit.
+  std::vector<std::string> record_keys_;
   // The copies that are being read out.
   std::vector<std::weak_ptr<Copy>> copies_;
 

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <functional>
-#include <map>
 
 #include "store/node_file.h"
 #include "store/node_keys.h"
+#include "store/record_pieces.h"
 
 namespace roamtree::store {
 
@@ -17,7 +17,7 @@ std::vector<std::string> NodeFile::next_keys_to_scrub(size_t bytes) {
   if (unscrubbed_.empty()) {
     for (const auto& [id, fingerprint] : fingerprints_) unscrubbed_.push_back(id);
     std::ranges::sort(unscrubbed_, std::greater());
-    for (uint32_t index = 0; index < record_pieces_; ++index) keys.push_back(piece_key(index));
+    keys = record_keys_;
   }
   for (size_t taken = 0; taken < bytes && !unscrubbed_.empty(); unscrubbed_.pop_back()) {
     const auto found = fingerprints_.find(unscrubbed_.back());
@@ -38,7 +38,7 @@ Result<ScrubStep> NodeFile::scrub(size_t bytes) {
 
   const bool begins_pass = unscrubbed_.empty();
   const std::vector<std::string> keys = next_keys_to_scrub(bytes);
-  std::map<std::string, std::string> pieces;
+  RecordPieces pieces;
   size_t sound_nodes = 0;
   const auto check = [&](std::string_view key, std::string_view value) {
     if (const NodeId id = node_of(key); id == kNoNode) {

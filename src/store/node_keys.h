@@ -2,7 +2,6 @@
 // that LMDB orders them as numbers.
 #pragma once
 
-#include <map>
 #include <string>
 #include <string_view>
 
@@ -28,17 +27,6 @@ inline std::string piece_key(uint32_t index) {
 inline NodeId node_of(std::string_view key) {
   if (key.size() != sizeof(NodeId)) return kNoNode;
   return NodeId{__builtin_bswap64(tree::load<uint64_t>(key.data()))};
-}
-
-// Joins the pieces of the checkpoint's record. The result is empty if a piece is missing.
-inline std::string join_record(const std::map<std::string, std::string>& pieces) {
-  std::string record;
-  uint32_t index = 0;
-  for (const auto& [key, piece] : pieces) {
-    if (key != piece_key(index++)) return {};
-    record += piece;
-  }
-  return record;
 }
 
 }  // namespace roamtree::store

@@ -40,6 +40,9 @@ class DamagedStore {
   // Each of these two is empty if it is damaged too.
   std::string note;
   std::optional<Checkpoint> checkpoint;
+  // The nodes do not add up to the checkpoint, and the reason may not only be that some are lost.
+  // So any of them could be an older version, which a write that the disk dropped has left there.
+  bool may_hold_old_nodes = false;
 };
 
 class Quarantine {

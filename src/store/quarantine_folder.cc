@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <map>
 
 #include <absl/container/btree_map.h>
 #include <fmt/format.h>
@@ -13,6 +12,7 @@
 #include "store/lmdb_salvage.h"
 #include "store/node_file.h"
 #include "store/node_keys.h"
+#include "store/record_pieces.h"
 
 namespace roamtree::store {
 namespace {
@@ -32,15 +32,13 @@ class DamagedFile final : public DamagedStore {
     status = opened.status;
     if (!opened.ok()) return;
     file_ = std::move(opened.value);
+    if (lmdb::lacks_meta_page_of_last_commit(file_)) index_best_guess();
+    if (checkpoint) return;
     // Without its record, nothing says what a checkpoint's nodes are for.
     for (const lmdb::Commit commit : {lmdb::Commit::kLast, lmdb::Commit::kBeforeLast}) {
-      if (index([&](Visit visit) { lmdb::salvage(file_, commit, visit); })) return;
+      if (index_commit(commit)) return;
     }
-    for (const uint64_t root : lmdb::guess_free_lists(file_)) {
-      const auto search = [&](Visit visit) { lmdb::salvage_by_free_list(file_, root, visit); };
-      if (index(search) && nodes_add_up()) return;
-      checkpoint.reset();
-    }
+    index_best_guess();
   }
 
   std::vector<NodeId> ids() const override {
@@ -62,35 +60,90 @@ class DamagedFile final : public DamagedStore {
     uint64_t size;
   };
 
-  // Of two places for one node, the first is the one that LMDB's tree leads to.
-  bool index(absl::FunctionRef<void(Visit)> search) {
-    places_.clear();
-    std::map<std::string, std::string> pieces;
-    search([&](const lmdb::FoundEntry& entry) {
-      const Place place{entry.offset, entry.size};
-      if (entry.key.size() == piece_key(0).size()) {
-        pieces.try_emplace(std::string(entry.key), bytes_at(place));
-      } else if (const NodeId id = id_of_node_at(place); id != kNoNode) {
-        places_.emplace(id, place);
-      }
+  // What a search of the file has met.
+  struct Findings {
+    RecordPieces pieces;
+    // A sound node lay under another's key, or there were two versions of one.
+    bool has_rivals = false;
+    bool has_unreadable_nodes = false;
+  };
+  // Which of two versions of a node counts.
+  enum class Prefer { kLaterVersion, kFirstFound };
+
+  // A write that the disk dropped leaves a page as it was, and so may bring back a node that is
+  // sound, and old. That is suspected unless the damage that shows explains why nodes are missing.
+  bool index_commit(lmdb::Commit commit) {
+    bool tree_is_damaged = false;
+    const Findings found = index(Prefer::kLaterVersion, [&](Visit visit) {
+      tree_is_damaged = lmdb::salvage(file_, commit, visit);
     });
-    Result<Checkpoint> recorded = decode_checkpoint(join_record(pieces), "");
-    if (recorded.ok()) checkpoint = std::move(recorded.value);
-    return recorded.ok();
+    if (!checkpoint) return false;
+    const bool loss_is_explained = places_.size() < checkpoint->node_count && !found.has_rivals &&
+                                   (tree_is_damaged || found.has_unreadable_nodes);
+    may_hold_old_nodes = !loss_is_explained && !nodes_add_up();
+    return true;
+  }
+
+  // Only the digest can confirm a guess, and it cannot if a node is lost too. The newest guess that
+  // does not contradict itself is then used, with a warning.
+  void index_best_guess() {
+    const auto index_by = [&](uint64_t root) {
+      return index(Prefer::kFirstFound,
+                   [&](Visit visit) { lmdb::salvage_by_free_list(file_, root, visit); });
+    };
+    std::optional<uint64_t> plausible;
+    for (const uint64_t root : lmdb::guess_free_lists(file_)) {
+      const Findings found = index_by(root);
+      if (nodes_add_up()) return;
+      if (!plausible && checkpoint && !found.has_rivals) plausible = root;
+    }
+    checkpoint.reset();
+    if (plausible) index_by(*plausible);
+    may_hold_old_nodes = plausible.has_value();
+  }
+
+  Findings index(Prefer prefer, absl::FunctionRef<void(Visit)> search) {
+    places_.clear();
+    checkpoint.reset();
+    Findings found;
+    search([&](const lmdb::FoundEntry& entry) { add(entry, prefer, found); });
+    for (const auto join : {join_first_copy, join_spare_copy}) {
+      Result<Checkpoint> recorded = decode_checkpoint(join(found.pieces), "");
+      if (recorded.ok() && !checkpoint) checkpoint = std::move(recorded.value);
+    }
+    return found;
+  }
+
+  // Nodes and spare pieces are known by their contents, since keys have no checksum.
+  void add(const lmdb::FoundEntry& entry, Prefer prefer, Findings& found) {
+    const Place place{entry.offset, entry.size};
+    if (const tree::NodeRef node = read(place)) {
+      const auto [known, is_new] = places_.emplace(node->id(), place);
+      const tree::NodeRef rival = is_new ? node : read(known->second);
+      found.has_rivals |= !entry.key.empty() && node_of(entry.key) != node->id();
+      if (rival && rival->version() == node->version()) return;
+      found.has_rivals = true;
+      if (!rival || (prefer == Prefer::kLaterVersion && rival->version() < node->version())) {
+        known->second = place;
+      }
+    } else if (std::string piece = bytes_at({entry.offset, kPieceBytes});
+               const std::optional<std::string> key = key_of_spare_piece(piece)) {
+      found.pieces.try_emplace(*key, std::move(piece));
+    } else if (entry.key.size() == piece_key(0).size()) {
+      if (entry.key < piece_key(kFirstSpareIndex))
+        found.pieces.try_emplace(std::string(entry.key), bytes_at(place));
+    } else {
+      found.has_unreadable_nodes = true;
+    }
   }
 
   bool nodes_add_up() const {
+    if (!checkpoint) return false;
     Checkpoint found;
     for (const auto& [id, place] : places_) {
       if (const tree::NodeRef node = read(place)) Fingerprint::of(id, node->bytes()).add_to(found);
     }
-    return checkpoint && same_nodes(found, *checkpoint);
-  }
-
-  // A node is identified by its contents and not by its key, since only the node has a checksum.
-  NodeId id_of_node_at(Place place) const {
-    const tree::NodeRef node = read(place);
-    return node ? node->id() : kNoNode;
+    return same_nodes(found, *checkpoint);
   }
 
   tree::NodeRef read(Place place) const { return tree::Node::parse_prefix(bytes_at(place)); }
@@ -216,7 +269,7 @@ Status QuarantineFolder::write_store(GroupId group, std::span<const NodeId> ids,
     }
   }
   changes.blob = std::move(blob);
-  if (status.ok()) status = draft->commit(changes).status;
+  if (status.ok()) status = draft->commit(changes, stores_.keeps_spare_records()).status;
   return status.ok() ? rename_file(draft_path, path) : status;
 }
 

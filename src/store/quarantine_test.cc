@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
-#include "base/known_issue.h"
 #include "store/file.h"
 #include "store/test_disks.h"
 
@@ -105,7 +104,7 @@ TEST_F(DamagedFileTest, WhatIsReadOfAStoreCanBeWrittenAsAnother) {
   EXPECT_EQ(rig.open(store).value, last);
 }
 
-// Unless the page held the checkpoint's record, or said where that is.
+// Unless the page held the only copy of the checkpoint's record.
 TEST_F(DamagedFileTest, ALostPageCostsOnlyTheNodesThatLieInIt) {
   set_aside();
   size_t fallbacks = 0;
@@ -127,7 +126,7 @@ TEST_F(DamagedFileTest, ALostPageCostsOnlyTheNodesThatLieInIt) {
     EXPECT_LE(count_lost(*damaged),
               std::max<size_t>(std::ranges::count_if(nodes, lies_in_page), 1));
   }
-  EXPECT_EQ(fallbacks, 2);
+  EXPECT_EQ(fallbacks, 1);
 }
 
 TEST_F(DamagedFileTest, LosingBothMetaPagesCostsNothing) {
@@ -148,13 +147,97 @@ TEST_F(DamagedFileTest, LosingBothMetaPagesCostsNothing) {
   }
 }
 
-TEST_F(DamagedFileTest, ABadBitInTheRecordCostsNoCheckpoint) {
+TEST_F(DamagedFileTest, LosingBothMetaPagesAndANodeCostsThatNode) {
   set_aside();
   std::string bytes = good;
-  ASSERT_NE(good.find(last.blob), std::string::npos);
-  bytes[good.find(last.blob)] ^= 1;
-  overwrite(quarantined, bytes);
-  EXPECT_KNOWN_ISSUE("L18", quarantine().open(kId)->checkpoint == last);
+  bytes[good.find(nodes[NodeId{31}]->bytes()) + 100] ^= 1;
+  overwrite(quarantined, bytes.replace(0, 2 * kPageBytes, 2 * kPageBytes, 0));
+  const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
+  EXPECT_TRUE(damaged->checkpoint == last);
+  EXPECT_EQ(count_lost(*damaged), 1);
+  // Nothing is left that could confirm the guess.
+  EXPECT_TRUE(damaged->may_hold_old_nodes);
+}
+
+// Each page in turn is as it was at some earlier time, as if the disk had dropped a write to it.
+TEST_F(DamagedFileTest, AnOldPageNeverPassesAnOldNodeOffAsSound) {
+  rig.disk->keep_spare_records();
+  std::vector<std::string> earlier;
+  for (uint64_t version = 5; version < 11; ++version) {
+    earlier.push_back(contents_of(file));
+    Changes changes{.blob = "blob " + std::to_string(version)};
+    for (uint64_t id = 1; id <= 24; ++id) {
+      nodes[NodeId{id}] = make_node(id, version, id % 8 == 0 ? 150 : 3000);
+      changes.written.emplace_back(NodeId{id}, nodes[NodeId{id}]);
+    }
+    last = rig.checkpoint(*store, changes).value;
+  }
+  good = contents_of(file);
+  set_aside();
+  int warnings = 0;
+  for (const std::string& old : earlier) {
+    for (size_t at = 2 * kPageBytes; at < old.size(); at += kPageBytes) {
+      if (good.compare(at, kPageBytes, old, at, kPageBytes) == 0) continue;
+      SCOPED_TRACE(at / kPageBytes);
+      overwrite(quarantined, std::string(good).replace(at, kPageBytes, old, at, kPageBytes));
+      const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
+      warnings += damaged->may_hold_old_nodes;
+      if (damaged->may_hold_old_nodes) continue;
+      ASSERT_TRUE(damaged->checkpoint == last);
+      count_lost(*damaged);
+    }
+  }
+  EXPECT_GT(warnings, 0);
+}
+
+class SpareRecordTest : public DamagedFileTest {
+ protected:
+  // The record has several pieces.
+  SpareRecordTest() {
+    rig.disk->keep_spare_records();
+    last = rig.checkpoint(*store, {.blob = "blob 5" + std::string(10'000, 'b')}).value;
+    good = contents_of(file);
+  }
+};
+
+TEST_F(SpareRecordTest, ABadBitInTheRecordCostsNoCheckpoint) {
+  set_aside();
+  int copies = 0;
+  for (size_t at = 0; (at = good.find("blob 5", at + 1)) != std::string::npos; ++copies) {
+    std::string bytes = good;
+    bytes[at] ^= 1;
+    overwrite(quarantined, bytes);
+    EXPECT_TRUE(quarantine().open(kId)->checkpoint == last);
+  }
+  EXPECT_EQ(copies, 2);
+}
+
+TEST_F(SpareRecordTest, NoLostPageCostsTheCheckpoint) {
+  set_aside();
+  for (size_t at = 0; at < good.size(); at += kPageBytes) {
+    SCOPED_TRACE(at / kPageBytes);
+    overwrite(quarantined, std::string(good).replace(at, kPageBytes, kPageBytes, '\0'));
+    const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
+    ASSERT_TRUE(damaged->checkpoint == last);
+    EXPECT_FALSE(damaged->may_hold_old_nodes);
+    EXPECT_LT(count_lost(*damaged), 20);
+  }
+}
+
+TEST_F(SpareRecordTest, DamageToEitherCopyIsFoundByAScrubAndByAStart) {
+  ASSERT_EQ(rig.open(store).value, last);
+  for (size_t at = 0; (at = good.find("blob 5", at + 1)) != std::string::npos;) {
+    store.reset();
+    rig.destroy();
+    std::ofstream(file) << good;
+    ASSERT_TRUE(rig.open(store).ok());
+    ASSERT_TRUE(scrub_one_pass().ok());
+    std::string bytes = good;
+    bytes[at] ^= 1;
+    overwrite(file, bytes);
+    EXPECT_EQ(scrub_one_pass().code, Status::kDamaged);
+    EXPECT_EQ(rig.open(store).status.code, Status::kDamaged);
+  }
 }
 
 TEST_F(DamagedFileTest, ABadByteInLmdbsOwnStructureNeverGivesAnOldNode) {

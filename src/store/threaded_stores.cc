@@ -31,7 +31,8 @@ Path path_of(const Path& directory, uint32_t group, std::string_view suffix) {
 class ThreadedStores::Slot {
  public:
   Slot(const ThreadedStores& stores, GroupId group)
-      : settings_(stores.settings_),
+      : stores_(stores),
+        settings_(stores.settings_),
         path_(path_of(stores.directory_, raw(group), kStoreSuffix)),
         draft_path_(path_of(stores.directory_, raw(group), kDraftSuffix)) {}
 
@@ -69,7 +70,8 @@ class ThreadedStores::Slot {
   }
 
   Result<Checkpoint> install(NodeFile& draft, std::string blob) {
-    Result<Checkpoint> checkpoint = draft.commit({.blob = std::move(blob)});
+    Result<Checkpoint> checkpoint =
+        draft.commit({.blob = std::move(blob)}, stores_.keeps_spare_records());
     if (!checkpoint.ok()) return checkpoint;
     checkpoint.status = rename_file(draft_path_, path_);
     // Nobody knows which file has the name now, so this is more than a copy without room.
@@ -79,6 +81,10 @@ class ThreadedStores::Slot {
   }
 
   // If this fails, the next draft or the next start tries again.
+  Result<Checkpoint> commit(const Changes& changes) {
+    return file()->commit(changes, stores_.keeps_spare_records());
+  }
+
   void discard_draft() const { remove_file(draft_path_); }
 
  private:
@@ -87,6 +93,7 @@ class ThreadedStores::Slot {
     file_.swap(next);
   }
 
+  const ThreadedStores& stores_;
   const DirectorySettings settings_;
   const Path path_;
   const Path draft_path_;
@@ -268,7 +275,7 @@ class ThreadedStores::Store final : public NodeStore {
   }
 
   void checkpoint(Changes changes, Done<Result<Checkpoint>> done) override {
-    write(make_task([slot = slot_, all = std::move(changes)] { return slot->file()->commit(all); },
+    write(make_task([slot = slot_, all = std::move(changes)] { return slot->commit(all); },
                     std::move(done)));
   }
 

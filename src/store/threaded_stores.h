@@ -5,6 +5,7 @@
 // NodeFile, since closing one is slow.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -27,6 +28,9 @@ class ThreadedStores {
   Result<std::vector<GroupId>> list() const;
   std::unique_ptr<NodeStore> open(GroupId group, Done<Result<Checkpoint>> done);
   void destroy(GroupId group, Done<Status> done);
+  void keep_spare_records() { keeps_spare_records_ = true; }
+  // Any thread may ask.
+  bool keeps_spare_records() const { return keeps_spare_records_; }
 
   // For the quarantine, which takes stores away and puts others in their place.
   Path path_of_store(GroupId group) const;
@@ -42,6 +46,7 @@ class ThreadedStores {
   const Path directory_;
   const CompletionQueue& completion_queue_;
   const DirectorySettings settings_;
+  std::atomic<bool> keeps_spare_records_ = false;
   Workers readers_;
   Workers writers_;
 };

@@ -65,6 +65,7 @@ class SimulatedDisk final : public Disk {
   Result<std::vector<GroupId>> list_stores() override;
   std::unique_ptr<NodeStore> open_store(GroupId group, Done<Result<Checkpoint>> done) override;
   void destroy_store(GroupId group, Done<Status> done) override;
+  void keep_spare_records() override {}
   Quarantine& quarantine() override { return *quarantine_; }
   Space space() override;
 

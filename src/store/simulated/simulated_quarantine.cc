@@ -11,6 +11,11 @@ class RottenStore final : public DamagedStore {
     note = kept.note;
     if (kept.store.rotten) nodes_.erase(*kept.store.rotten);
     if (kept.store.rotten != kNoNode) checkpoint = kept.store.checkpoint;
+    Checkpoint found;
+    for (const auto& [id, node] : kept.store.nodes)
+      Fingerprint::of(id, node->bytes()).add_to(found);
+    may_hold_old_nodes =
+        checkpoint && found.node_count >= checkpoint->node_count && !same_nodes(found, *checkpoint);
   }
 
   std::vector<NodeId> ids() const override {
