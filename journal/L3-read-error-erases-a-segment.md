@@ -1,6 +1,6 @@
 # L3: one read error at a start erased a whole segment of the log
 
-**Status: partly fixed.** No data is lost, but a bad sector can raise a false alarm. An error in reading is no longer taken for an empty file or folder. A block is tried three times. A few blocks that stay
+**Status: fixed.** An error in reading is no longer taken for an empty file or folder. A block is tried three times. A few blocks that stay
 unreadable in a second pass are holes, and their file is never reused. More than that stops the start, with nothing changed.
 
 ## How it showed
@@ -17,7 +17,7 @@ a file that could not be looked for as absent, and a quarantined replica's entri
 
 - After an error, [the scan](../src/store/log_scan.h) reads block by block. It stops the server with code 5 if over 16 blocks of a file, or all of them, are unreadable.
 - An unreadable block where the log would go on may be a whole batch, so it counts as damage. The log carries on beyond every position that the block could claim if it healed.
-- Such a file goes to `orphans` when the log no longer needs it.
+- Such a file is not written to again, and goes to `orphans` when the log no longer needs it.
 - An error in listing `log`, `nodes` or `quarantine`, or in opening a quarantined replica or reading its entries, stops the server with code 5. The identity is read three times.
 
 ## Cost
@@ -41,12 +41,9 @@ The copy that the server advises for a badly worn file has zeros for the bad blo
 
 The second pass was reviewed by reading only. An outage that lasts through both passes stops the start, unless every file of the log is a single block.
 
-**A false alarm remains.** It was found by reading the trace of seed 2848, and a test confirmed it. A start that finds a bad sector beyond the log's end goes on writing in that file. If the server stops when the log has just reached the sector,
-the next start takes it for a lost batch, though every record is there, and none of the server's replicas is established. `Log.AnUnreadableSectorBeyondTheEndIsNoDamageOnceTheLogHasGrownUpToIt` is expected to fail.
-The fix that is left is to end the file at the log's end when such a sector is found. It was not tried.
+**A false alarm, since mended.** It was found by reading the trace of seed 2848. A start that found a bad sector beyond the log's end went on writing in that file. If the server stopped when the log had just reached the sector,
+the next start took it for a lost batch. The log now moves to another file at once. `Log.AnUnreadableSectorBeyondTheEndIsNoDamageOnceTheLogHasGrownUpToIt` failed without this.
+
+A sector that is first found bad exactly where the next batch would lie still counts as damage, once. It has to: a disk on which that sector holds a confirmed batch reads the same in every other byte.
 
 The simulator's change for seed 952 was reviewed by reading, and is right. A pending read error was copied with a drive to a machine that nothing restarts, where the server stopped as it should. The same errors still strike the device itself.
-
-## Known issue
-
-A server that starts with an unreadable sector in the unused part of its log can call the log damaged at a later start, though nothing is lost. It then catches up from its peers, but if a second of a group's disks is empty or damaged just then, the group stops until `rescue`. This is rare; replace a disk that has bad sectors.

@@ -5,7 +5,6 @@ import pathlib
 import re
 
 from harness import BAD_INPUT, DONE, PATIENTLY, free_ports, roamtree, wait_until
-from known_issues import known_issue, promise
 from test_disk_faults import PAGE, flip_bit, live_log_blocks
 
 
@@ -66,8 +65,6 @@ def test_a_start_does_not_hold_the_log_in_memory(new_fleet):
     assert peak_mib_of_a_start(fleet, server) < 300
 
 
-# How much of the log is live depends on when the checkpoints came.
-@known_issue("H15", always=False)
 def test_a_start_does_not_hold_a_damaged_log_in_memory(new_fleet):
     fleet = new_fleet(3, {"--memory-mib": 192})
     server = fleet.servers[0]
@@ -77,7 +74,7 @@ def test_a_start_does_not_hold_a_damaged_log_in_memory(new_fleet):
     blocks = live_log_blocks(server)
     flip_bit(blocks[0].file, blocks[0].offset + 100)
     peak_mib = peak_mib_of_a_start(fleet, server)
-    promise(peak_mib < 256, f"{peak_mib:.0f} MiB, for a log of {len(blocks) * PAGE >> 20} MiB")
+    assert peak_mib < 256, f"{peak_mib:.0f} MiB, for a log of {len(blocks) * PAGE >> 20} MiB"
 
 
 def test_a_rescue_from_a_last_copy_with_a_damaged_identity(new_fleet):

@@ -62,6 +62,38 @@ raft::LogPosition EntryRun::last() const {
   return {entries.back().term, before.index + entries.size()};
 }
 
+void RecordsBeyondHole::add(std::string_view bytes, const LogOwner& own) {
+  pb::LogRecord record;
+  if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
+  if (PeerId{record.server()} != own.server) return;
+  if (own.cluster != 0 && record.cluster() != own.cluster) return;
+  in_store_ = record.checkpointed();
+  records_.push_back(std::move(record));
+  for (; !records_.empty(); records_.pop_front()) {
+    pb::LogRecord& oldest = records_.front();
+    if (oldest.previous().index() + oldest.terms_size() > in_store_) return;
+    if (oldest.format() > kUpgradeFormat) return;
+    if (dropped_ && dropped_->reset()) oldest.set_reset(true);
+    if (dropped_ && dropped_->has_generations() && !oldest.has_generations()) {
+      oldest.mutable_generations()->Swap(dropped_->mutable_generations());
+      oldest.mutable_claims()->Swap(dropped_->mutable_claims());
+    }
+    oldest.clear_previous();
+    oldest.clear_terms();
+    oldest.clear_kinds();
+    oldest.clear_sizes();
+    oldest.clear_data();
+    dropped_ = std::move(oldest);
+  }
+}
+
+std::optional<pb::LogRecord> RecordsBeyondHole::take() {
+  if (dropped_ || records_.empty()) return std::exchange(dropped_, std::nullopt);
+  pb::LogRecord oldest = std::move(records_.front());
+  records_.pop_front();
+  return oldest;
+}
+
 store::Status ReplayedLog::add(store::LogPosition position, std::string_view bytes) {
   pb::LogRecord record;
   const bool parsed = record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
@@ -108,38 +140,33 @@ store::Status ReplayedLog::add(store::LogPosition position, std::string_view byt
 
 // Entries that follow one with the same index and term are a sound Raft log, whatever was lost in
 // between. Any others would only displace the entries from before the hole.
-void ReplayedLog::add_from_beyond_hole(const std::vector<std::string>& records, store::Log& log,
-                                       GroupId group, PeerId self) {
-  std::vector<pb::LogRecord> own;
-  for (const std::string& bytes : records) {
-    pb::LogRecord record;
-    if (record.ParseFromString(bytes) && PeerId{record.server()} == self &&
-        (owner.cluster == 0 || record.cluster() == owner.cluster)) {
-      own.push_back(std::move(record));
-    }
-  }
+void ReplayedLog::add_from_beyond_hole(RecordsBeyondHole records, store::Log& log, GroupId group) {
   const auto append = [&](const pb::LogRecord& record) {
     const std::string bytes = serialize(record);
     add(log.append(group, bytes), bytes);
   };
-  const uint64_t in_store = own.empty() ? 0 : own.back().checkpointed();
-  pb::LogRecord distrust;
-  for (const pb::LogRecord& record : own) {
-    if (record.reset()) distrust.clear_stranded();
-    if (record.previous().index() > in_store && !holds(raft::from_proto(record.previous()))) {
-      distrust.add_stranded(serialize(record));
+  // Later starts will not see the hole, so the batch that skips it must also say that this replica
+  // is no longer established. This record names no owner, which leaves a foreign log foreign.
+  const auto distrust = [&] {
+    pb::LogRecord record;
+    record.set_format(kFormat);
+    record.set_term(raw(hard_state.term));
+    record.set_voted_for(raw(hard_state.voted_for));
+    record.set_checkpointed(raw(checkpointed));
+    return record;
+  };
+  while (const std::optional<pb::LogRecord> record = records.take()) {
+    if (record->previous().index() > records.in_store() &&
+        !holds(raft::from_proto(record->previous()))) {
+      pb::LogRecord carrier = distrust();
+      carrier.add_stranded(serialize(*record));
+      append(carrier);
       continue;
     }
     RT_REACHED("replica: a record was kept from beyond a hole in the log");
-    append(record);
+    append(*record);
   }
-  // Later starts will not see the hole, so the batch that skips it must also say that this replica
-  // is no longer established. The record names no owner, which leaves a foreign log foreign.
-  distrust.set_format(kFormat);
-  distrust.set_term(raw(hard_state.term));
-  distrust.set_voted_for(raw(hard_state.voted_for));
-  distrust.set_checkpointed(raw(checkpointed));
-  append(distrust);
+  append(distrust());
 }
 
 raft::LogPosition ReplayedLog::last() const {

@@ -46,17 +46,34 @@ struct EntryRun {
   std::vector<raft::Entry> entries;
 };
 
+// One group's records from beyond a hole that damage left in the shared log. As in a replay,
+// entries are dropped once a later record says that the node store holds them. So this takes no
+// more memory than the server did when it ran, however long the log.
+class RecordsBeyondHole {
+ public:
+  // Ignores a record that `own` did not write. Its cluster may be zero, for any.
+  void add(std::string_view bytes, const LogOwner& own);
+  // Removes the oldest record.
+  std::optional<pb::LogRecord> take();
+  // The index of the node store's checkpoint, by the last record.
+  uint64_t in_store() const { return in_store_; }
+
+ private:
+  // Stands for all the records that were dropped: what they said, without their entries.
+  std::optional<pb::LogRecord> dropped_;
+  std::deque<pb::LogRecord> records_;
+  uint64_t in_store_ = 0;
+};
+
 // What a replay of the shared log has said about one group so far.
 struct ReplayedLog {
   // Replays one record. Returns kFatal for a newer format. A malformed record gives kDamaged, and
   // discards the entries before it.
   store::Status add(store::LogPosition position, std::string_view bytes);
-  // `records` are the group's records from beyond a hole that damage left in the shared log. Those
-  // that leave no gap after the group's checkpoint are replayed, and appended to the log again.
-  // One more record follows, even if none was kept, and says that the replica is not established.
-  // It carries the other records, as `stranded`.
-  void add_from_beyond_hole(const std::vector<std::string>& records, store::Log& log, GroupId group,
-                            PeerId self);
+  // Those of the records that leave no gap after the group's checkpoint are replayed, and appended
+  // to the log again. The others are appended as `stranded`. One more record follows, even if there
+  // was none, and says that the replica is not established.
+  void add_from_beyond_hole(RecordsBeyondHole records, store::Log& log, GroupId group);
   // Forgets everything if another cluster wrote this log. If another server of this cluster wrote
   // it, its entries are usable but its votes are not, so the log is treated as an old disk's.
   // Returns true in either case.

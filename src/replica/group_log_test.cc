@@ -42,6 +42,32 @@ class ReplayTest : public ::testing::Test {
   uint64_t records = 0;
 };
 
+// Each record has one entry, and says that the store holds all but the last three.
+TEST(RecordsBeyondHole, KeepOnlyTheEntriesThatTheStoreLacksAndAllElseThatWasSaid) {
+  RecordsBeyondHole records;
+  for (uint64_t index = 10; index <= 100; ++index) {
+    pb::LogRecord record;
+    record.set_format(1);
+    record.set_server(7);
+    record.set_reset(index == 20);
+    if (index == 30) record.mutable_generations();
+    record.set_checkpointed(index - 3);
+    record.mutable_previous()->set_index(index - 1);
+    record.add_terms(1);
+    record.add_kinds(0);
+    record.add_sizes(1);
+    record.set_data("x");
+    records.add(record.SerializeAsString(), {.server = PeerId{7}});
+  }
+  const pb::LogRecord summary = records.take().value();
+  EXPECT_TRUE(summary.reset());
+  EXPECT_TRUE(summary.has_generations());
+  EXPECT_EQ(summary.data(), "");
+  std::vector<uint64_t> kept;
+  while (const auto record = records.take()) kept.push_back(record->previous().index() + 1);
+  EXPECT_THAT(kept, ElementsAre(98, 99, 100));
+}
+
 TEST_F(ReplayTest, LaterEntriesReplaceAConflictingSuffix) {
   add(0, 0, {1, 1});
   add(2, 1, {2, 2, 2});

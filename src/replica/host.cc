@@ -47,15 +47,17 @@ void Host::replay_log() {
     if (found != slots_.end()) return note(found->second.origin.log.add(at, record));
     vanished_[group].add(at, record);
   };
-  note(context_.log.recover(replay, [&](store::Log::RecordsByGroup beyond_hole) {
-    for (auto& [group, slot] : slots_) {
-      slot.origin.log.add_from_beyond_hole(beyond_hole[group], context_.log, group,
-                                           context_.transport.self());
-    }
-    for (const auto& [group, records] : beyond_hole) {
-      if (slots_.contains(group)) continue;
-      vanished_[group].add_from_beyond_hole(records, context_.log, group,
-                                            context_.transport.self());
+  std::map<GroupId, RecordsBeyondHole> beyond_hole;
+  const auto log_of = [&](GroupId group) -> ReplayedLog& {
+    return slots_.contains(group) ? slots_.at(group).origin.log : vanished_[group];
+  };
+  const auto gather = [&](GroupId group, std::string_view record) {
+    beyond_hole[group].add(record, {log_of(group).owner.cluster, context_.transport.self()});
+  };
+  note(context_.log.recover(replay, gather, [&] {
+    for (const auto& [group, slot] : slots_) beyond_hole.try_emplace(group);
+    for (auto& [group, records] : beyond_hole) {
+      log_of(group).add_from_beyond_hole(std::move(records), context_.log, group);
     }
   }));
   if (damage.ok()) return;
@@ -274,6 +276,7 @@ void Host::release_quarantined() {
 Instant Host::flush() {
   if (!failure_.ok()) return kNever;
   const Instant now = context_.clock.now();
+  if (context_.transport.required_feature_level() >= kSpareRecords) disk_.keep_spare_records();
   context_.room.measure(context_.cache.dirty_bytes(), now);
   for (Replica* replica : open_) replica->flush(now);
   // A server that does not know its cluster cannot tell which stores have vanished.

@@ -14,16 +14,23 @@ constexpr std::string_view kSuffix = ".segment";
 // Zeros are written and synced this much at a time, so that a commit never queues behind more.
 constexpr size_t kReserveStepBytes = 256 << 10;
 
+// A larger batch is copied and written in parts, each with its own sync.
+constexpr size_t kMostAlignedBytes = 8 << 20;
+
 // O_DIRECT takes only aligned memory.
 struct alignas(kBlockBytes) AlignedBlock {
   char bytes[kBlockBytes];
 };
 
 Status write_aligned(const File& file, uint64_t offset, std::string_view bytes) {
-  const auto blocks = std::make_unique_for_overwrite<AlignedBlock[]>(bytes.size() / kBlockBytes);
+  const size_t step = std::min(bytes.size(), kMostAlignedBytes);
+  const auto blocks = std::make_unique_for_overwrite<AlignedBlock[]>(step / kBlockBytes);
   char* aligned = reinterpret_cast<char*>(blocks.get());
-  std::ranges::copy(bytes, aligned);
-  return file.write(offset, {aligned, bytes.size()});
+  Status status;
+  for (size_t at = 0; at < bytes.size() && status.ok(); at += step) {
+    status = file.write(offset + at, {aligned, bytes.copy(aligned, step, at)});
+  }
+  return status;
 }
 
 }  // namespace

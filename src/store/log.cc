@@ -16,8 +16,9 @@ Log::Log(Disk& disk, const LogSettings& settings, Synced synced)
       synced_(std::move(synced)),
       segments_(files_, settings, [this](const Status& status) { fail(status); }) {}
 
-Status Log::recover(const Replay& replay, const Salvage& salvage) {
-  Result<RecoveredLog> found = recover_log(files_, replay);
+Status Log::recover(const Replay& replay, const Visit& beyond_hole,
+                    const std::function<void()>& salvage) {
+  Result<RecoveredLog> found = recover_log(files_, replay, beyond_hole);
   if (!found.ok()) {
     failed_ = true;
     return found.status;
@@ -29,9 +30,10 @@ Status Log::recover(const Replay& replay, const Salvage& salvage) {
   if (!found.value.damaged) return {};
 
   RT_REACHED("store: the log has a hole");
-  if (salvage) salvage(std::move(found.value.beyond_hole));
+  if (salvage) salvage();
   // Even if it is empty, this batch carries the log past the hole.
   write_batch();
+  gathering_.shrink_to_fit();
   return {Status::kDamaged, "The log is damaged, and some of its records are lost."};
 }
 

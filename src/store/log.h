@@ -9,11 +9,9 @@
 
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/ids.h"
 #include "store/disk.h"
@@ -29,8 +27,7 @@ enum class LogPosition : uint64_t {};
 class Log {
  public:
   using Replay = std::function<void(GroupId, LogPosition, std::string_view record)>;
-  using RecordsByGroup = std::map<GroupId, std::vector<std::string>>;
-  using Salvage = std::function<void(RecordsByGroup beyond_hole)>;
+  using Visit = std::function<void(GroupId, std::string_view record)>;
   // Called when `durable` has advanced, or once with kFatal, after which it never advances again.
   using Synced = std::function<void(const Status&)>;
 
@@ -43,10 +40,11 @@ class Log {
   // replayed, and the log is ready for use as if it were an old copy. After kFatal the log cannot
   // be used.
   //
-  // Whole batches beyond the hole are no longer part of the log. `salvage` is given their records,
-  // in order, and appends those that it wants to keep. These go out as one batch, and until that is
-  // durable, every start finds the same hole and the same records beyond it.
-  Status recover(const Replay& replay, const Salvage& salvage = nullptr);
+  // Whole batches beyond the hole are no longer part of the log. `beyond_hole` is shown their
+  // records, in order. Then `salvage` appends those that are to be kept. These go out as one batch,
+  // and until that is durable, every start finds the same hole and the same records beyond it.
+  Status recover(const Replay& replay, const Visit& beyond_hole = nullptr,
+                 const std::function<void()>& salvage = nullptr);
 
   // Copies the record into the gathering batch.
   LogPosition append(GroupId group, std::string_view record);

@@ -36,7 +36,7 @@ class Recovery {
  public:
   explicit Recovery(LogFiles& files) : files_(files) {}
 
-  Result<RecoveredLog> run(const Log::Replay& replay) {
+  Result<RecoveredLog> run(const Log::Replay& replay, const Log::Visit& beyond_hole) {
     if (Status status = scan_files(); !status.ok()) return status;
     log_.end = log_.released;
     while (const std::optional<Batch> batch = next_batch()) {
@@ -47,7 +47,7 @@ class Recovery {
       log_.last_checksum = batch->last_checksum;
     }
     log_.damaged = newest_batch_ > log_.end || may_go_on_unread();
-    if (log_.damaged) skip_to_last_block();
+    if (log_.damaged) skip_to_last_block(beyond_hole);
     if (!failure_.ok()) return failure_;
     for (const auto* scans : {&blank_, &scans_}) {
       for (const LogScan& scan : *scans) {
@@ -154,19 +154,16 @@ class Recovery {
     return batch_at(log_.end, oldest ? std::nullopt : std::optional(log_.last_checksum));
   }
 
-  // Moves the end past every intact block, and collects the records of the whole batches on the
+  // Moves the end past every intact block, and visits the records of the whole batches on the
   // way. It also passes every position that an unreadable block could claim, were it to heal.
-  void skip_to_last_block() {
+  void skip_to_last_block(const Log::Visit& visit) {
     const uint64_t hole = log_.end;
     for (const LogScan& scan : scans_) {
       for (const auto& [position, block] : scan.blocks) {
         log_.end = std::max(log_.end, position + kBlockBytes);
         if (position <= hole || find(position) != &block) continue;
         const std::optional<Batch> batch = batch_at(position, std::nullopt);
-        if (!batch) continue;
-        for_each_record(batch->payload, [&](GroupId group, std::string_view record) {
-          log_.beyond_hole[group].emplace_back(record);
-        });
+        if (batch && visit) for_each_record(batch->payload, visit);
       }
     }
     for (const auto* scans : {&blank_, &scans_}) {
@@ -240,8 +237,9 @@ class Recovery {
 
 }  // namespace
 
-Result<RecoveredLog> recover_log(LogFiles& files, const Log::Replay& replay) {
-  return Recovery(files).run(replay);
+Result<RecoveredLog> recover_log(LogFiles& files, const Log::Replay& replay,
+                                 const Log::Visit& beyond_hole) {
+  return Recovery(files).run(replay, beyond_hole);
 }
 
 }  // namespace roamtree::store

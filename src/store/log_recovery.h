@@ -29,12 +29,12 @@ struct RecoveredLog {
   uint64_t last_checksum = 0;
   // Whether durable batches were lost.
   bool damaged = false;
-  Log::RecordsByGroup beyond_hole;
   std::vector<Segment> live;
   std::vector<Segment> free;
 };
 
 // Fails only with kFatal.
-Result<RecoveredLog> recover_log(LogFiles& files, const Log::Replay& replay);
+Result<RecoveredLog> recover_log(LogFiles& files, const Log::Replay& replay,
+                                 const Log::Visit& beyond_hole);
 
 }  // namespace roamtree::store

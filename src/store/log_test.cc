@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <set>
 
-#include "base/known_issue.h"
 #include "base/probes.h"
 #include "store/bytes.h"
 #include "store/file.h"
@@ -42,10 +41,12 @@ struct Machine {
       EXPECT_EQ(group, kGroup);
       replayed.emplace_back(record);
     };
-    return log->recover(replay, [this](Log::RecordsByGroup beyond_hole) {
-      for (const std::string& record : beyond_hole[kGroup]) {
-        if (record.starts_with("keep")) log->append(kGroup, replayed.emplace_back(record));
-      }
+    std::vector<std::string> kept;
+    const auto beyond_hole = [&](GroupId group, std::string_view record) {
+      if (group == kGroup && record.starts_with("keep")) kept.emplace_back(record);
+    };
+    return log->recover(replay, beyond_hole, [&] {
+      for (const std::string& record : kept) log->append(kGroup, replayed.emplace_back(record));
     });
   }
 
@@ -342,7 +343,7 @@ TEST(Log, AnUnreadableSectorBeyondTheEndIsNoDamage) {
   EXPECT_THAT(machine.replayed, ElementsAre("kept", "kept too", "last"));
 }
 
-// The start between has seen that the sector is bad and holds nothing, but goes on in its file.
+// The start between has seen that the sector is bad and holds nothing.
 TEST(Log, AnUnreadableSectorBeyondTheEndIsNoDamageOnceTheLogHasGrownUpToIt) {
   Machine machine;
   machine.commit("first");
@@ -351,7 +352,7 @@ TEST(Log, AnUnreadableSectorBeyondTheEndIsNoDamageOnceTheLogHasGrownUpToIt) {
   machine.commit("third");
   const Status status = machine.restart();
   ASSERT_THAT(machine.replayed, ElementsAre("first", "second", "third"));
-  EXPECT_KNOWN_ISSUE("L3", status.ok());
+  EXPECT_TRUE(status.ok());
 }
 
 // Also where it is the last batch, or the first of a recycled file, and also if it heals.

@@ -31,7 +31,8 @@ void Segments::adopt(const std::vector<Segment>& live, const std::vector<Segment
 
 Segments::Place Segments::place(uint64_t position, uint64_t bytes) {
   const auto tail_reaches = [&](uint64_t end) {
-    return !live_.empty() && end - live_.back().start <= live_.back().file_bytes;
+    return !live_.empty() && !live_.back().has_unreadable_blocks &&
+           end - live_.back().start <= live_.back().file_bytes;
   };
   if (!tail_reaches(position) || (spare_ && !tail_reaches(position + bytes))) {
     live_.push_back(spare_ ? *std::exchange(spare_, std::nullopt) : new_segment());

@@ -29,7 +29,8 @@ struct Segment {
   // The position in the log of the file's first byte.
   uint64_t start = 0;
   uint64_t file_bytes = 0;
-  // Such a file is never reused or deleted, since nobody knows what it holds.
+  // Such a file is never reused or deleted, since nobody knows what it holds. Nor is it written to:
+  // once the log had grown up to the bad block, a start would take that for a lost batch.
   bool has_unreadable_blocks = false;
 };
 
