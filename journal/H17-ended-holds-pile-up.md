@@ -15,7 +15,7 @@ The sweep paused for its cost times a member's price, up to 40, whatever the bac
 Once a row is a second overdue, the highest price halves every second, down to one. A server's homes share one budget, and the one that is furthest behind is now the first to be due.
 
 If the oldest row is 10 s overdue, a home sweeps at least once a second, and each leaf that is swept lets in half a leaf's bytes of new holds and loads. The count is in bytes, so small holds, of which one
-erasure takes many, are hardly slowed. A hold's key counts four times, for its fences and its parent.
+erasure takes many, are hardly slowed. A hold's key counts four times, for its fences and its parent, and so do all of a load's packed rows.
 
 ## Cost
 
@@ -27,13 +27,12 @@ Without the fix, `Backlog.IsSweptFasterAsItAges` had 2,270 rows after 20 s, of w
 
 ## Attempt to break it
 
-Three ways were found in which a backlog still grew or stayed. Each is fixed, with a story that failed first. The first and the last show only while the rows stay in few groups.
+Four ways were found in which a backlog still grew or stayed. Each is fixed, with a story that failed first. The first and the last show only while the rows stay in few groups.
 
 - A hold with a key of 1,024 bytes has a leaf to itself, but was charged a quarter of one, so more were let in than were swept (`UnmovedBacklog.SlowsThoseWithLongKeysToo`).
 - A sweep that stopped at a node which was not in memory switched the limit off (`ColdBacklog.SlowsNewHoldsToo`).
 - All of a server's homes with long backlogs were due together, and the first took every sweep (`UnmovedBacklog.OfOneGroupDoesNotKeepAnothersFromBeingSwept`).
+- A load was charged only its packed bytes, so loads of holds with long keys added 424 rows to the index in their last 10 s (`UnmovedBacklog.SlowsLoadsOfLongKeysToo`).
 
-A load is still charged only its packed bytes. By reading, an endless stream of loads of holds with very long keys is slowed too little.
-
-These three changes were reviewed by reading only, for a way to refuse holds for good, and none was found. Sealed branches do not count towards a backlog's age, each sweep that finds a leaf adds to the allowance, and the limit ends with the backlog.
+The first three changes were reviewed by reading only, for a way to refuse holds for good, and none was found. Sealed branches do not count towards a backlog's age, each sweep that finds a leaf adds to the allowance, and the limit ends with the backlog.
 A home that takes over rows which are over 10 s overdue, as after an outage, now takes no hold until its first sweep.

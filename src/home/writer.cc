@@ -24,21 +24,25 @@ bool needs_only_usual_room(const pb::Continuation& continuation, const group::Gr
                                       group.sessions().bytes_needed({}, write.key);
 }
 
-// A copy without the fields that this program does not know, which nothing has checked. An older
-// replica might fail to parse them, and a newer one might act on them. A batch leaves them out too.
+// A copy without its leaf's version, and without the fields that this program does not know, which
+// nothing has checked. An older replica might fail to parse those, and a newer one might act on
+// them. A batch leaves them out too.
 pb::Write known_fields_of(const pb::Write& write) {
   pb::Command command = group::to_command(group::LoggedWrite::of("", write), 0);
-  pb::Write& known = *command.mutable_write()->mutable_write();
-  if (write.has_leaf()) {
-    known.mutable_leaf()->set_id(write.leaf().id());
-    known.mutable_leaf()->set_version(write.leaf().version());
-  }
-  return std::move(known);
+  command.mutable_write()->mutable_write()->clear_leaf();
+  return std::move(*command.mutable_write()->mutable_write());
 }
 
 // A load's rows may have expiry times.
 bool may_hold(const pb::Continuation& continuation) {
   return continuation.write().ttl_ms() != 0 || walk::is_load(continuation);
+}
+
+// A load's value is its packed rows, and any part of those may be keys.
+size_t most_stored_bytes(const pb::Continuation& continuation) {
+  const size_t copies_of_value = walk::is_load(continuation) ? kCopiesOfAKey : 1;
+  return kCopiesOfAKey * continuation.key().size() +
+         copies_of_value * continuation.write().value().size();
 }
 
 // A delete cannot, and nor can a put that replaces a value by one that is no longer.
@@ -88,15 +92,17 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
     RT_REACHED("expiry: a write waited for the group's time to reach its row's");
     return false;
   }
-  if (leaf != nullptr) {
-    if (is_sure_to_conflict(continuation, *leaf)) {
+  if (leaf != nullptr && may_conflict(continuation)) {
+    if (!walk::is_version(continuation.write().leaf(), *leaf)) {
       group::ApplyResult apply_result{.status = pb::Reply::LEAF_CHANGED};
       answer(continuation, apply_result);
       return true;
     }
-    if (continuation.write().has_leaf() && contention_.follows_own_write(continuation)) {
+    if (contention_.follows_own_write(continuation)) {
       RT_REACHED("home: a versioned write followed its caller's own");
       continuation.mutable_write()->clear_leaf();
+    } else if (contention_.has_logged_write(*leaf)) {
+      return false;
     }
   }
   if (!leadership_.replica().voters_without_room().empty() &&
@@ -139,14 +145,10 @@ bool Writer::is_dated_after_a_stale_time(const pb::Continuation& continuation) c
          date_ms <= expirer_.latest_write_ms() + kMostFutureMs;
 }
 
-// A versioned write that is sure to conflict is not worth logging. A conflict is not a result, so
-// the caller will try again, and will meet any retry record then.
-bool Writer::is_sure_to_conflict(const pb::Continuation& continuation,
-                                 const tree::Node& leaf) const {
+// A write that may have taken effect already is logged, so that it meets its retry record.
+bool Writer::may_conflict(const pb::Continuation& continuation) const {
   const pb::Write& write = continuation.write();
-  if (!write.has_leaf() || walk::is_version(write.leaf(), leaf) || write.has_caller_id()) {
-    return false;
-  }
+  if (!write.has_leaf() || write.has_caller_id()) return false;
   pb::WriteResult recorded;
   return !leadership_.group().sessions().find(group::LoggedWrite::of(continuation.key(), write),
                                               recorded);
@@ -157,8 +159,7 @@ void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_
   note_work(Work::kProposal);
   auto write = group::LoggedWrite::of(continuation.key(), continuation.write(), ttl_from_ms);
   if (leaf != nullptr) write.leaf_hint = leaf->id();
-  const bool joins_batch = write.fits_in_batch() && command_.write().conflicts().empty() &&
-                           leadership_.group().level() >= kWriteBatches;
+  const bool joins_batch = write.fits_in_batch() && leadership_.group().level() >= kWriteBatches;
   const std::optional<replica::LogIndex> index =
       joins_batch ? leadership_.propose(write) : propose_alone(continuation, ttl_from_ms);
   if (!index) {
@@ -166,10 +167,7 @@ void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_
     return responder_.reject(continuation, pb::Reply::OVERLOADED);
   }
   counters_.writes++;
-  if (may_hold(continuation)) {
-    expirer_.note_holds(kCopiesOfAKey * continuation.key().size() +
-                        continuation.write().value().size());
-  }
+  if (may_hold(continuation)) expirer_.note_holds(most_stored_bytes(continuation));
   if (continuation.write().has_leaf()) contention_.logged(continuation);
   if (walk::is_load(continuation)) spreader_.logged(continuation);
   logged_.add(*index, continuation, now, ttl_from_ms);
@@ -181,15 +179,10 @@ std::optional<replica::LogIndex> Writer::propose_alone(const pb::Continuation& c
   logged.set_key(continuation.key());
   logged.set_ttl_from_ms(ttl_from_ms);
   *logged.mutable_write() = known_fields_of(continuation.write());
-  const std::optional<replica::LogIndex> index = leadership_.propose(command_);
-  if (index) logged.clear_conflicts();
-  return index;
+  return leadership_.propose(command_);
 }
 
 void Writer::applied(replica::LogIndex index, group::ApplyResult& apply_result) {
-  if (apply_result.status == pb::Reply::LEAF_CHANGED) {
-    command_.mutable_write()->add_conflicts(raw(index));
-  }
   logged_.take(index, [&](LoggedWrites::Entry& logged) { finish(logged, apply_result); });
 }
 

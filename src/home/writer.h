@@ -29,7 +29,9 @@ namespace roamtree::home {
 // Keeps up the progress of many versioned writes to one leaf.
 //
 // A versioned write names the version of the leaf that its caller read, and conflicts if the leaf
-// has changed. Of all the writes made on one version, only the first in the log finds it unchanged.
+// has changed. The home alone judges that, and logs no version: a salvage could not tell from the
+// log which writes had conflicted (control/salvaged_group.h). So of all the writes made on one
+// version the first is logged, and the others wait to see whether it changes the leaf.
 // Left at that, each commit would have one winner, and each loser would be sent a copy of the leaf.
 // So all of one caller's writes on one version count as a single change to its copy, and a caller
 // is sent each new version once.
@@ -42,6 +44,7 @@ class Contention {
     const auto first = firsts_.find(NodeId{write.write().leaf().id()});
     return first != firsts_.end() && first->second == on_version(write);
   }
+  bool has_logged_write(const tree::Node& leaf) const { return firsts_.contains(leaf.id()); }
   void logged(const pb::Continuation& write) {
     firsts_.try_emplace(NodeId{write.write().leaf().id()}, on_version(write));
   }
@@ -105,7 +108,7 @@ class Writer {
  private:
   bool may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool is_dated_after_a_stale_time(const pb::Continuation& continuation) const;
-  bool is_sure_to_conflict(const pb::Continuation& continuation, const tree::Node& leaf) const;
+  bool may_conflict(const pb::Continuation& continuation) const;
   // `leaf` covers the key, and is null if it is not in memory.
   void log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,
            Instant now);
@@ -127,8 +130,7 @@ class Writer {
 
   LoggedWrites logged_;
   Contention contention_;
-  // For writes that are logged alone. The indexes of entries that met a conflict gather in it, and
-  // the next write is then logged alone, to carry them.
+  // For writes that are logged alone.
   pb::Command command_;
 };
 

@@ -128,6 +128,27 @@ TEST_F(UnmovedBacklog, SlowsThoseWithLongKeysToo) {
   expect_new_holds_to_be_slowed();
 }
 
+TEST_F(UnmovedBacklog, SlowsLoadsOfLongKeysToo) {
+  begin(20ms);
+  const auto offer_loads_for = [&](Duration length) {
+    for (const Instant end = cluster.now() + length; cluster.now() < end; cluster.wait(200ms)) {
+      std::vector<Row> rows;
+      for (int row = 0; row < 40; row++) {
+        std::string key = fmt::format("{:016x}", random.next());
+        key.resize(kMaxKeyBytes, 'k');
+        rows.push_back({key, "v", cluster.right_time() + 1s});
+      }
+      std::ranges::sort(rows, {}, &Row::key);
+      taken += client.load(rows).ok();
+    }
+    return cluster.status().keys;
+  };
+  const uint64_t rows = offer_loads_for(20s);
+  const int taken_before = taken;
+  EXPECT_LE(offer_loads_for(10s), rows + 100);
+  EXPECT_GT(taken, taken_before);
+}
+
 // Sweeps stop short at inner nodes that are not in memory.
 class ColdBacklog : public Backlog {
  protected:
