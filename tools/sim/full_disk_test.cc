@@ -1,4 +1,5 @@
 // A full disk must not spread (replica/disk_room.h).
+#include "base/known_issue.h"
 #include "sim/damage_story.h"
 
 namespace roamtree::sim {
@@ -41,6 +42,26 @@ TEST_F(FullDisks, RefuseGrowthAndServeTheRest) {
   for (int row = 0; row < written; row++) EXPECT_TRUE(alice.erase(fmt::format("m{:03}", row)).ok());
   cluster.wait(3s);
   put("new", "value");
+  expect_every_row();
+}
+
+// The reserve is free space, which nothing keeps another program from taking.
+TEST_F(FullDisks, ThatAnotherProgramHasFilledStillServeReads) {
+  int exits = 0;
+  for (SimulatedServer& server : servers) {
+    server.on_exit = [&](const std::string& /*words*/) { exits++; };
+    server.set_disk_behaviour({.capacity_bytes = 1});
+  }
+  alice.put("k001", "new");
+  cluster.wait(3s);
+  EXPECT_KNOWN_ISSUE("disks-filled-by-another-program", exits == 0 && alice.get("k002").ok());
+
+  for (SimulatedServer& server : servers) {
+    server.set_disk_behaviour({});
+    if (server.running()) server.kill();
+  }
+  start_all();
+  put("k001", "new");
   expect_every_row();
 }
 
