@@ -1,7 +1,7 @@
 # L11: one bit in each server's log lost writes that were each sound on two disks
 
-**Status: partly fixed.** The entries beyond a gap are kept in the quarantine. If no disk has a whole log, the group stops, and `rescue` joins the entries of all copies.
-If some entry is on no disk, it names the entries that it lacks, also beforehand.
+**Status: fixed.** The entries beyond a gap are kept in the quarantine. If no disk has a whole log, the group stops, and `rescue` puts together the log that ends in the latest entry,
+from the entries of all copies. If some entry is on no disk, it names the entries that it lacks, also beforehand.
 
 ## How it showed
 
@@ -14,35 +14,20 @@ Each server dropped a group's records after its own hole, and the group carried 
 ## Fix
 
 - The batch that skips a hole carries those records as `stranded`, so no crash loses them. Before the replica opens, they go to the quarantine, as a copy with no store. The replica keeps its own store, and catches up as before.
-- In a rescue each copy lists its runs of entries. The best copy takes from any other what follows an entry of the same index and term, until no copy continues it.
+- In a rescue each copy lists its checkpoint and its runs of entries. The command follows them backwards from the latest entry to the latest checkpoint ([log_history.h](../src/admin/log_history.h)).
+  A copy then gives up what it has applied off that path, and takes the rest from the others, as a follower would. The request to install a copy names the entry at which it must end.
+- If there is a gap on every disk, the path before it holds no entry of a later term than the first one beyond it, since none of those can have been committed.
+
+Two earlier versions went forwards from the best copy, and both were broken in review. The first kept a deposed leader's last write, which nothing continued. The second went back only to take a later term's entries.
+So it failed in the case of figure 8 of the Raft paper: a leader dies with one entry of its own, and its predecessor is elected again and commits entries of an earlier term in its place.
 
 ## Cost
 
-`LogRecord` and the salvage's messages have new fields. An older program ignores stranded records, and is not asked for entries. A rescue replays a copy once more for each 256 KiB that it takes from others.
+`LogRecord` and the salvage's messages have new fields. An older program ignores stranded records, and is not asked for entries. A rescue replays a copy once more for each term and each 256 KiB that it takes from others.
+A trial run cannot join entries to a sound replica, so it may warn of a loss that the rescue then avoids.
 
 ## Tests
 
-`BadStart.AHoleInEveryLogLosesNothing` and `BadStart.EntriesThatAreOnNoDiskAreNamedAndThoseBeyondThemAreKept`.
-Both failed when the stranded entries were not set aside. The original reproduction passes.
-
-## Attempt to break it
-
-**Broken twice, and mended.**
-
-- If the best copy was a deposed leader's, and ended in a write that was never committed, no copy continued it. The rescue kept that write, and gave up confirmed ones that were sound on two disks.
-  Now such a copy goes back to where the logs part, and takes the later leader's entries, as a follower would. Where a donor holds two branches, it gives the later leader's.
-  `BadStart.HolesLoseNothingBesideTheLogOfADeposedLeader` failed without this.
-- A trial run named no missing entries if any replica still had its store, which is the usual case after a hole. It now follows the runs that the copies list, and says which entries it may lack.
-  It does not foresee the going back, so it may warn of a loss that the rescue then avoids. `BadStart.EntriesThatAreOnNoDiskAreNamedBeforeARescueActs` failed without this.
-
-By reading: a copy only ever moves to a later end. So if leaders have replaced each other's uncommitted entries twice over, as in figure 8 of the Raft paper, a rescue may still stop short, and says so.
-Older programs ignore the new fields, and are sent none of the new requests.
-
-The going back was reviewed in turn, by reading only, and no wrong splice was found. Entries are joined only after one of the same index and term, never below the checkpoint, and only if the copy then ends later.
-So the result is always the start of some leader's log, also if a request comes late or twice, and an earlier era's entries cannot replace a later one's.
-The case of figure 8 is real: a leader dies with one entry of its own, its predecessor is elected again and commits more, and both other logs then get a hole before those entries. The rescue keeps the dead leader's branch, and names the writes that it lacks, though they are on the disks.
-
-## Known issue
-
-If leaders have twice replaced each other's uncommitted entries, and two logs then get a hole before those entries, `rescue` may keep the wrong branch, and give up writes that are still on the disks.
-This is very unlikely. The command names the entries that it lacks; copy the data directories before you accept that loss.
+`BadStart.AHoleInEveryLogLosesNothing` and `BadStart.EntriesThatAreOnNoDiskAreNamedAndThoseBeyondThemAreKept` failed when the stranded entries were not set aside.
+`BadStart.HolesLoseNothingBesideTheLogOfADeposedLeader` and `BadStart.EntriesThatAreOnNoDiskAreNamedBeforeARescueActs` failed with the first version, and
+`BadStart.HolesLoseNothingBesideTheLogOfALeaderThatCameBetween` with the second. `LogPath.*` tests the choice alone, also on random trees of logs. The original reproduction passes.

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <functional>
-#include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "base/serialize.h"
@@ -17,11 +17,15 @@ using LogEnd = ClusterStatus::LogEnd;
 
 LogEnd end_at(const pb::SalvagedPosition& position) { return {position.term(), position.index()}; }
 
-// Whether the run holds the entry that follows `position`.
-bool continues(const pb::SalvagedRun& run, LogEnd position) {
-  if (position.index < run.before().index() || position.index >= run.last().index()) return false;
-  return position.term ==
-         (position.index == run.before().index() ? run.before() : run.last()).term();
+void set_position(LogEnd position, pb::SalvagedPosition& into) {
+  into.set_term(position.term);
+  into.set_index(position.index);
+}
+
+std::vector<LogRun> to_runs(auto begin, auto end) {
+  std::vector<LogRun> runs;
+  for (; begin != end; ++begin) runs.push_back({end_at(begin->before()), end_at(begin->last())});
+  return runs;
 }
 
 // A copy first lists its checkpoint and the entries that it applies, and then what its log holds.
@@ -32,14 +36,19 @@ auto end_of_applied_runs(const pb::SalvageAnswer& answer) {
   return last == answer.runs().end() ? answer.runs().begin() : std::next(last);
 }
 
-auto logged_runs(const pb::SalvageAnswer& answer) {
-  return std::ranges::subrange(end_of_applied_runs(answer), answer.runs().end());
+std::vector<LogRun> applied_runs(const pb::SalvageAnswer& answer) {
+  return to_runs(answer.runs().begin(), end_of_applied_runs(answer));
 }
 
-// Whether the copy applies entries after `position`, and so could give them up.
-bool has_applied(const pb::SalvageAnswer& answer, LogEnd position) {
-  return std::any_of(answer.runs().begin(), end_of_applied_runs(answer),
-                     [&](const pb::SalvagedRun& run) { return continues(run, position); });
+std::vector<LogRun> logged_runs(const pb::SalvageAnswer& answer) {
+  return to_runs(end_of_applied_runs(answer), answer.runs().end());
+}
+
+// Empty if the copy's server is an older program, or if nothing can be made of the copy.
+std::optional<LogEnd> checkpoint_of(const pb::SalvageAnswer& answer) {
+  if (answer.runs().empty()) return std::nullopt;
+  const LogEnd first = end_at(answer.runs(0).before());
+  return first == end_at(answer.runs(0).last()) ? std::optional(first) : std::nullopt;
 }
 
 // A later leader may also have replaced some of the entries that are held.
@@ -71,7 +80,7 @@ void GroupSalvage::surveyed(const ClusterStatus::Group& group) {
     }
   }
   for (const Copy& copy : copies_) {
-    if (!copy.answer) request_to(copy.listed.server, copy.listed.slot).mutable_examine();
+    if (!copy.answer) request_to(copy).mutable_examine();
   }
   take_next_step();
 }
@@ -82,13 +91,11 @@ bool GroupSalvage::receive(PeerId from, const pb::SalvageAnswer& answer) {
   });
   if (is_done_ || answer.busy() || copy == copies_.end()) return answer.busy();
   if (answer.has_rows() || !answer.entries().empty()) {
-    const std::vector<const Copy*> ranked = ranking();
-    if (ranked.empty()) return false;
-    pb::SalvageRequest& request = request_to(ranked[0]->listed.server, ranked[0]->listed.slot);
-    if (answer.has_rows()) {
-      *request.mutable_fill() = answer.rows();
-    } else {
-      request.set_add_entries(answer.entries());
+    if (!have_all_answered()) return false;
+    if (const auto next = next_entries()) {
+      if (!answer.has_rows()) request_to(*next->first).set_add_entries(answer.entries());
+    } else if (const auto ranked = ranking(); answer.has_rows() && !ranked.empty()) {
+      *request_to(*ranked.front()).mutable_fill() = answer.rows();
     }
     return false;
   }
@@ -99,14 +106,35 @@ bool GroupSalvage::receive(PeerId from, const pb::SalvageAnswer& answer) {
   return true;
 }
 
+bool GroupSalvage::have_all_answered() const {
+  return std::ranges::all_of(copies_, [](const Copy& copy) { return copy.answer.has_value(); });
+}
+
+// The choice rests on checkpoints and logs alone, so it stays the same as the copies take entries.
+std::optional<LogPath> GroupSalvage::choose_path() const {
+  std::vector<LogRun> runs;
+  std::vector<LogEnd> checkpoints;
+  for (const Copy& copy : copies_) {
+    std::ranges::copy(logged_runs(*copy.answer), std::back_inserter(runs));
+    if (const auto checkpoint = checkpoint_of(*copy.answer)) checkpoints.push_back(*checkpoint);
+  }
+  if (checkpoints.empty()) return std::nullopt;
+  return LogPath::choose(runs, checkpoints);
+}
+
 std::vector<const GroupSalvage::Copy*> GroupSalvage::ranking() const {
+  const std::optional<LogPath> path = choose_path();
   std::vector<const Copy*> ranked;
   for (const Copy& copy : copies_) {
-    if (!copy.answer) return {};
     if (copy.answer->last_index() != 0) ranked.push_back(&copy);
   }
   if (ranked.empty()) return {};
-  std::ranges::stable_sort(ranked, std::greater(), &Copy::usable_end);
+  std::ranges::stable_sort(ranked, std::greater(), [&](const Copy* copy) {
+    // A copy that takes entries and ends beyond the path is on a branch that was never committed.
+    const bool is_astray =
+        path && copy->answer->takes_entries() && copy->usable_end() > path->end();
+    return std::tuple(!is_astray, copy->usable_end(), !copy->answer->may_hold_old_nodes());
+  });
   // An earlier rescue has given up what the copies from before it hold.
   const Era era = era_of(ranked[0]->answer->last_term());
   std::erase_if(ranked, [&](const Copy* copy) { return era_of(copy->answer->last_term()) < era; });
@@ -114,12 +142,10 @@ std::vector<const GroupSalvage::Copy*> GroupSalvage::ranking() const {
 }
 
 void GroupSalvage::take_next_step() {
-  if (std::ranges::any_of(copies_, [](const Copy& copy) { return !copy.answer; })) return;
-  const std::vector<const Copy*> ranked = ranking();
-  if (ranked.empty()) {
+  if (!have_all_answered()) return;
+  if (const auto next = next_entries()) return ask_for_entries(*next->first, next->second);
+  if (const std::vector<const Copy*> ranked = ranking(); ranked.empty()) {
     begin_again();
-  } else if (ask_for_later_entries(*ranked.front())) {
-    return;
   } else {
     complete(ranked);
   }
@@ -131,33 +157,34 @@ void GroupSalvage::take_next_step() {
   lost_.clear();
 }
 
-// Where several copies continue the base, the one that had got furthest is the likeliest to hold
-// what was committed. If none does, the base may end in entries that a later leader replaced. It
-// then goes back to where the two logs part. Either way it ends further on, so this cannot cycle.
-bool GroupSalvage::ask_for_later_entries(const Copy& base) {
-  if (!base.answer->takes_entries()) return false;
-  const LogEnd end = base.usable_end();
-  for (const bool goes_back : {false, true}) {
-    const Copy* donor = nullptr;
-    LogEnd after;
-    for (const Copy& copy : copies_) {
-      if (donor != nullptr && copy.listed.end <= donor->listed.end) continue;
-      for (const pb::SalvagedRun& run : logged_runs(*copy.answer)) {
-        const LogEnd from = goes_back ? end_at(run.before()) : end;
-        if (end_at(run.last()) <= end || !continues(run, from)) continue;
-        if (goes_back && !has_applied(*base.answer, from)) continue;
-        donor = &copy;
-        after = from;
-      }
-    }
-    if (donor == nullptr) continue;
-    pb::SalvagedPosition& asked =
-        *request_to(donor->listed.server, donor->listed.slot).mutable_read_entries();
-    asked.set_term(after.term);
-    asked.set_index(after.index);
-    return true;
+// One copy at the end is enough if it lacks no rows. Otherwise the others may have them up to date.
+std::optional<std::pair<const GroupSalvage::Copy*, LogRun>> GroupSalvage::next_entries() const {
+  const std::optional<LogPath> path = choose_path();
+  if (!path) return std::nullopt;
+  std::optional<std::pair<const Copy*, LogRun>> best;
+  for (const Copy& copy : copies_) {
+    const std::optional<LogEnd> checkpoint = checkpoint_of(*copy.answer);
+    if (!checkpoint || !path->passes(*checkpoint)) continue;
+    const std::optional<LogRun> next = path->next_for(applied_runs(*copy.answer));
+    if (!next && copy.answer->lost().empty() && !copy.answer->may_hold_old_nodes()) return {};
+    if (next && (!best || next->before > best->second.before)) best = {&copy, *next};
   }
-  return false;
+  return best;
+}
+
+void GroupSalvage::ask_for_entries(const Copy& receiver, const LogRun& wanted) {
+  if (wanted.before == wanted.last) {
+    return set_position(wanted.last, *request_to(receiver).mutable_drop_entries_after());
+  }
+  const auto has_them = [&](const LogRun& run) {
+    return run.passes(wanted.before) && run.holds(wanted.last);
+  };
+  for (const Copy& donor : copies_) {
+    if (std::ranges::none_of(logged_runs(*donor.answer), has_them)) continue;
+    pb::SalvagedRun& asked = *request_to(donor).mutable_read_entries();
+    set_position(wanted.before, *asked.mutable_before());
+    return set_position(wanted.last, *asked.mutable_last());
+  }
 }
 
 // A trial run cannot join entries to a sound copy, so it follows the runs that the others list.
@@ -166,8 +193,8 @@ std::string GroupSalvage::foresee_missing_entries() const {
   for (const Copy* copy : ranking()) end = std::max(end, copy->usable_end());
   for (LogEnd before; std::exchange(before, end) != end;) {
     for (const Copy& copy : copies_) {
-      for (const pb::SalvagedRun& run : copy.answer->runs()) {
-        if (continues(run, end)) end = end_at(run.last());
+      for (const LogRun& run : logged_runs(*copy.answer)) {
+        if (run.passes(end)) end = run.last;
       }
     }
   }
@@ -194,21 +221,29 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
   if (not_current_.empty()) {
     not_current_ = lost_;
     for (const Copy* donor : ranked) {
-      if (donor->usable_end() < base.usable_end()) break;
+      if (donor->usable_end() != base.usable_end() || donor->answer->may_hold_old_nodes()) break;
       not_current_ = difference_of(not_current_, routing::to_ranges(donor->answer->sound()));
+    }
+    if (base.answer->may_hold_old_nodes()) {
+      not_current_ = union_of(lost_, routing::to_ranges(base.answer->sound()));
     }
   }
   for (const Copy* donor : ranked) {
     const KeyRanges offered = intersection_of(lost_, routing::to_ranges(donor->answer->sound()));
     if (!offered.empty() && !is_trial_) {
-      *request_to(donor->listed.server, donor->listed.slot).mutable_read() =
-          routing::to_routes({offered.front()})[0];
+      *request_to(*donor).mutable_read() = routing::to_routes({offered.front()})[0];
       return;
     }
     lost_ = difference_of(lost_, offered);
   }
   if (is_trial_) return;
-  *install_on(base.listed.server, base.listed.slot).mutable_lost() = base.answer->lost();
+  pb::SalvageRequest::Install& install = install_on(base.listed.server, base.listed.slot);
+  *install.mutable_lost() = base.answer->lost();
+  if (base.answer->takes_entries()) set_position(base.usable_end(), *install.mutable_last());
+}
+
+pb::SalvageRequest& GroupSalvage::request_to(const Copy& copy) const {
+  return request_to(copy.listed.server, copy.listed.slot);
 }
 
 pb::SalvageRequest& GroupSalvage::request_to(const std::string& server, uint32_t slot) const {

@@ -2,8 +2,9 @@
 //
 //   1. Withdraw. Any sound replica is behind those copies, and is quarantined to be used like them.
 //   2. Examine. Each server repairs its copy in memory, applies the entries in its log, and says
-//      which keys it has lost. The copy that has got furthest is the base. It takes the entries of
-//      other copies that carry its log further.
+//      which keys it has lost and which entries it holds. The best log that can be put together
+//      from those is chosen (admin/log_history.h), and the copies take what they lack of it from
+//      each other. One that reaches its end is the base.
 //   3. Fill. Rows that the base has lost are carried over from the best copy that has them.
 //   4. Install. The base becomes the group's only replica, revived and frozen in the new era.
 //
@@ -15,6 +16,7 @@
 #include <optional>
 #include <string>
 
+#include "admin/log_history.h"
 #include "admin/task.h"
 #include "base/key_ranges.h"
 
@@ -36,7 +38,8 @@ class GroupSalvage {
   const std::string& source() const { return source_; }
   // The keys that the group holds and that no copy has.
   const KeyRanges& lost() const { return lost_; }
-  // The keys that came from a copy that was behind. They may lack their latest writes.
+  // The keys that came from a copy that was behind, or may hold old nodes. They may lack their
+  // latest writes.
   KeyRanges stale() const { return difference_of(not_current_, lost_); }
 
  private:
@@ -48,15 +51,20 @@ class GroupSalvage {
   };
 
   void take_next_step();
-  // The copies that are worth using, the best first. Empty until every copy has answered.
+  bool have_all_answered() const;
+  // Empty if no copy can take entries.
+  std::optional<LogPath> choose_path() const;
+  // The copies that are worth using, the best first.
   std::vector<const Copy*> ranking() const;
-  // Returns false if no copy has entries that continue those of `base`.
-  bool ask_for_later_entries(const Copy& base);
+  // A copy that must still be brought to the end of the chosen path, and its next entries.
+  std::optional<std::pair<const Copy*, LogRun>> next_entries() const;
+  void ask_for_entries(const Copy& receiver, const LogRun& wanted);
   // The end of a phrase for `source`, or "" if the copies have every entry between them.
   std::string foresee_missing_entries() const;
   void begin_again();
   void complete(const std::vector<const Copy*>& ranked);
   pb::SalvageRequest& request_to(const std::string& server, uint32_t slot = 0) const;
+  pb::SalvageRequest& request_to(const Copy& copy) const;
   pb::SalvageRequest::Install& install_on(const std::string& server, uint32_t slot = 0) const;
 
   const AdminTask::Context context_;
@@ -68,7 +76,7 @@ class GroupSalvage {
   bool is_done_ = false;
   std::string source_;
   KeyRanges lost_;
-  // The keys that none of the furthest copies had, before any was filled.
+  // The keys that no copy was sure to have up to date, before any was filled.
   KeyRanges not_current_;
 };
 

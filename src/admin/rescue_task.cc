@@ -19,6 +19,7 @@
 #include "admin/group_salvage.h"
 #include "admin/ownership_check.h"
 #include "admin/task.h"
+#include "balance/layout.h"
 #include "balance/settlement.h"
 #include "base/features.h"
 #include "routing/routes.h"
@@ -204,7 +205,8 @@ class RescueTask final : public AdminTask {
         lines += fmt::format("    It would lose the keys {}.\n", in_words(range));
       }
       for (const KeyRange& range : salvage.stale()) {
-        lines += fmt::format("    The keys {} would come from an older copy.\n", in_words(range));
+        lines += fmt::format("    The keys {} would come from a copy that may be out of date.\n",
+                             in_words(range));
       }
     }
     return lines;
@@ -219,8 +221,8 @@ class RescueTask final : public AdminTask {
                              in_words(range));
       }
       for (const KeyRange& range : salvage.stale()) {
-        lines +=
-            fmt::format("\nSTALE: the keys {} came from a copy that was behind.", in_words(range));
+        lines += fmt::format("\nSTALE: the keys {} came from a copy that may be out of date.",
+                             in_words(range));
       }
     }
     for (const KeyRange& range : unclaimed_) {
@@ -244,7 +246,9 @@ class RescueTask final : public AdminTask {
         if (FeatureLevel{status.feature_level} >= kCheckedRescue) {
           revive.set_last_term(survivor->second.last_term);
         }
-        if (group.id == kTopGroup) *revive.mutable_directory() = context_.survey.directory();
+        if (group.id == kTopGroup) {
+          *revive.mutable_directory() = balance::directory_for_rescue(context_.survey.directory());
+        }
       } else if (!group.leader.empty()) {
         step_for(group.id, group.leader).mutable_freeze();
       }

@@ -85,6 +85,13 @@ bool is_well_formed(const pb::Directory& directory) {
          find_group(directory, kTopGroup) != nullptr && previous <= directory.last_group();
 }
 
+pb::Directory directory_for_rescue(pb::Directory newest_known) {
+  // Enough for a few hundred new servers, and a thousandth of all the IDs.
+  constexpr uint32_t kSkippedGroups = 1000;
+  newest_known.set_last_group(newest_known.last_group() + kSkippedGroups);
+  return newest_known;
+}
+
 int count_machines(const pb::Directory& directory) {
   std::set<std::string_view> machines;
   for (const pb::Directory::Server& server : directory.servers()) {

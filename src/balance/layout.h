@@ -42,6 +42,10 @@ FailureDomains failure_domains(const pb::Directory& directory);
 pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server> servers,
                             size_t groups_per_server);
 
+// What a rescue revives group 0 with. The lost servers may have founded groups that no other has
+// heard of, and must not take new groups for those if they return, so some IDs are skipped.
+pb::Directory directory_for_rescue(pb::Directory newest_known);
+
 class Layout {
  public:
   using Filter = absl::FunctionRef<bool(PeerId)>;

@@ -39,4 +39,9 @@ KeyRanges difference_of(const KeyRanges& set, const KeyRanges& removed) {
   return intersection_of(set, rest);
 }
 
+KeyRanges union_of(const KeyRanges& a, const KeyRanges& b) {
+  const KeyRanges all = {KeyRange{}};
+  return difference_of(all, difference_of(difference_of(all, a), b));
+}
+
 }  // namespace roamtree

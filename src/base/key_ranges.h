@@ -14,6 +14,7 @@ using KeyRanges = std::vector<KeyRange>;
 void append(KeyRanges& set, KeyRange range);
 bool contains_key(const KeyRanges& set, std::string_view key);
 KeyRanges intersection_of(const KeyRanges& a, const KeyRanges& b);
+KeyRanges union_of(const KeyRanges& a, const KeyRanges& b);
 KeyRanges difference_of(const KeyRanges& set, const KeyRanges& removed);
 
 }  // namespace roamtree

@@ -6,6 +6,7 @@
 #include <functional>
 #include <span>
 
+#include "balance/layout.h"
 #include "control/salvaged_group.h"
 #include "routing/routes.h"
 
@@ -72,13 +73,15 @@ std::optional<Entries> tail_after(raft::LogPosition position, raft::LogPosition 
   return entries.subspan(count);
 }
 
-// Some of the entries that follow `position`, encoded. Empty if no run holds any. If several do,
-// they are those of the latest leader.
-std::string entries_after(raft::LogPosition position, const std::vector<replica::EntryRun>& runs) {
+// The first of the entries that are wanted, encoded. Empty unless one run holds them all.
+std::string first_entries_of(const pb::SalvagedRun& wanted,
+                             const std::vector<replica::EntryRun>& runs) {
+  const raft::LogPosition position = position_of(wanted.before());
   Entries best;
   for (const replica::EntryRun& run : runs) {
     const Entries tail = tail_after(position, run.before, run.entries).value_or(Entries{});
-    if (!tail.empty() && (best.empty() || tail[0].term > best[0].term)) best = tail;
+    const std::optional<Entries> rest = tail_after(position_of(wanted.last()), position, tail);
+    if (rest && rest->size() < tail.size()) best = tail.first(tail.size() - rest->size());
   }
   if (best.empty()) return "";
   replica::ReplayedLog log{.before_entries = position};
@@ -91,7 +94,7 @@ std::string entries_after(raft::LogPosition position, const std::vector<replica:
 }  // namespace
 
 // The salvage of one quarantined copy, or of no copy for a group that begins again empty. Every
-// method blocks, except the constructor and `lacks_just`.
+// method blocks, except the constructor and `is_ready_for`.
 class SalvageService::Salvage {
  public:
   Salvage(store::Quarantine& quarantine, store::QuarantineId id, uint64_t cluster)
@@ -101,14 +104,18 @@ class SalvageService::Salvage {
     if (remains_.store == nullptr) examine();
     pb::SalvageAnswer answer;
     if (group_ && request.has_add_entries()) add_entries(request.add_entries());
+    if (group_ && request.has_drop_entries_after()) {
+      replace_entries({.before_entries = position_of(request.drop_entries_after())});
+    }
     answer.set_takes_entries(true);
     if (request.has_read_entries()) {
-      answer.set_entries(entries_after(position_of(request.read_entries()), remains_.runs));
+      answer.set_entries(first_entries_of(request.read_entries(), remains_.runs));
     }
     if (group_ && request.has_fill() && !group_->fill(request.fill())) group_.reset();
     if (group_ && request.has_read()) read({request.read().low(), request.read().high()}, answer);
     list_entries(answer);
     if (!group_) return answer;
+    answer.set_may_hold_old_nodes(remains_.store->may_hold_old_nodes);
     answer.set_last_term(raw(end_.term));
     answer.set_last_index(raw(end_.index));
     *answer.mutable_sound() = routing::to_routes(group_->sound());
@@ -116,7 +123,10 @@ class SalvageService::Salvage {
     return answer;
   }
 
-  bool lacks_just(const KeyRanges& lost) const { return group_ && group_->lost() == lost; }
+  bool is_ready_for(const pb::SalvageRequest::Install& install) const {
+    return group_ && group_->lost() == routing::to_ranges(install.lost()) &&
+           (!install.has_last() || position_of(install.last()) == end_);
+  }
 
   // The checkpoint is already of the new era, and names one voter. So whatever crashes, no replica
   // of the old era accepts the checkpoint as its own history, and the new replica accepts none of
@@ -156,14 +166,19 @@ class SalvageService::Salvage {
     }
   }
 
-  // Two logs that hold an entry of the same index and term agree up to there. So what follows it in
-  // another copy continues this one. As in Raft, a later leader's entries replace those that an
-  // earlier one had put in their place.
+  // The command has chosen these entries (admin/log_history.h). A request may come twice.
   void add_entries(std::string_view bytes) {
     replica::ReplayedLog log = replica::ReplayedLog::decode(bytes);
+    if (tail_after(log.last(), remains_.checkpoint.raft.last, remains_.entries)) return;
+    replace_entries(std::move(log));
+  }
+
+  // Two logs that hold an entry of the same index and term agree up to there. So what follows it in
+  // another copy continues this one.
+  void replace_entries(replica::ReplayedLog log) {
     const std::optional<Entries> replaced =
         tail_after(log.before_entries, remains_.checkpoint.raft.last, remains_.entries);
-    if (!replaced || log.last() <= end_) return;
+    if (!replaced || log.last() == end_) return;
     remains_.entries.resize(remains_.entries.size() - replaced->size());
     std::ranges::move(log.entries, std::back_inserter(remains_.entries));
     replay();
@@ -228,8 +243,7 @@ void SalvageService::work_on_copy(PeerId from, const pb::SalvageRequest& request
   Job& job = jobs_[serial];
   if (job.is_busy) return answer(from, request).set_busy(true);
   if (!job.salvage) job.salvage = std::make_shared<Salvage>(quarantine_, id, transport_.cluster());
-  if (request.has_install() &&
-      job.salvage->lacks_just(routing::to_ranges(request.install().lost()))) {
+  if (request.has_install() && job.salvage->is_ready_for(request.install())) {
     return install(request, job.salvage);
   }
 
@@ -256,7 +270,9 @@ void SalvageService::install(const pb::SalvageRequest& request, std::shared_ptr<
   step.mutable_rescue()->set_group(raw(group));
   step.mutable_rescue()->set_era(request.era());
   pb::Rescue::Revive& revive = *step.mutable_rescue()->mutable_revive();
-  if (group == kTopGroup) *revive.mutable_directory() = directory_.get();
+  if (group == kTopGroup) {
+    *revive.mutable_directory() = balance::directory_for_rescue(directory_.get());
+  }
 
   spdlog::warn("The operator is reviving group {} from {}; writes may be lost.", raw(group),
                request.install().blank() ? "nothing" : "a damaged copy");

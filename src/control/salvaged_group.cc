@@ -6,20 +6,22 @@
 #include <functional>
 
 #include "base/serialize.h"
+#include "group/request_id_table.h"
 #include "tree/rows.h"
 #include "tree/salvage.h"
 
 namespace roamtree::control {
 namespace {
 
-// A leaf that no inner node reaches could hold rows or be part of the request ID table, whose keys
-// look alike. The two cases can be told apart only if either the rows' branches or the table has
-// lost no inner node. The table is last in `branches`.
+// A leaf that no inner node reaches could hold rows or be part of the request ID table, which is
+// last in `branches`. If both have lost inner nodes, only the leaf's contents tell.
 void adopt_unreached_leaves(const store::DamagedStore& store,
                             std::span<tree::DamagedBranch> branches) {
-  const bool rows_lack_leaves = std::ranges::any_of(branches.first(branches.size() - 1),
-                                                    &tree::DamagedBranch::has_hidden_leaves);
-  if (rows_lack_leaves == branches.back().has_hidden_leaves()) return;
+  const std::span<tree::DamagedBranch> rows = branches.first(branches.size() - 1);
+  tree::DamagedBranch& table = branches.back();
+  const bool rows_lack_leaves = std::ranges::any_of(rows, &tree::DamagedBranch::has_hidden_leaves);
+  const bool table_lacks_leaves = table.has_hidden_leaves();
+  if (!rows_lack_leaves && !table_lacks_leaves) return;
   absl::flat_hash_set<NodeId> reached;
   for (const tree::DamagedBranch& branch : branches) {
     reached.insert(branch.reached().begin(), branch.reached().end());
@@ -27,12 +29,16 @@ void adopt_unreached_leaves(const store::DamagedStore& store,
   for (const NodeId id : store.ids()) {
     const tree::NodeRef node = reached.contains(id) ? tree::NodeRef() : store.read(id);
     if (!node || !node->is_leaf()) continue;
-    for (tree::DamagedBranch& branch : branches) branch.adopt(*node);
+    if (table_lacks_leaves && group::request_id_table::could_be_leaf(*node)) {
+      table.adopt(*node);
+    } else {
+      for (tree::DamagedBranch& branch : rows) branch.adopt(*node);
+    }
   }
 }
 
-// A write may be conditional on the version of its leaf, which a repaired group cannot judge. So
-// the leader names the writes that failed in the next write that it logs.
+// An older program logs writes that are conditional on the version of their leaf, which a repaired
+// group cannot judge. It names those that failed in the next write that it logs.
 absl::flat_hash_set<uint64_t> conflicts_among(const SalvagedGroup::Commands& commands) {
   absl::flat_hash_set<uint64_t> conflicts;
   for (const auto& [index, command] : commands) {

@@ -3,6 +3,7 @@
 #include "base/serialize.h"
 #include "base/uuid.h"
 #include "group/fingerprint.h"
+#include "tree/rows.h"
 
 namespace roamtree::group::request_id_table {
 namespace {
@@ -56,6 +57,18 @@ bool read_result(std::string_view row_value, const LoggedWrite& write, pb::Write
   if (!row_value.starts_with(fingerprint_bytes(write))) return false;
   row_value.remove_prefix(kFingerprintBytes);
   return result.ParseFromArray(row_value.data(), static_cast<int>(row_value.size()));
+}
+
+bool could_be_leaf(const tree::Node& leaf) {
+  std::string packed;
+  tree::RowWriter(packed).add_leaf(leaf, leaf.low(), leaf.high(), tree::Direction::kForwards);
+  for (tree::RowReader rows(packed); const std::optional<tree::Row> row = rows.next();) {
+    if (row->expiry == tree::kNoExpiry || row->value.size() < kFingerprintBytes) return false;
+    if (row->key.size() < kCallerIdBytes) return false;
+    const std::string_view caller_id = row->key.substr(row->key.size() - kCallerIdBytes);
+    if (row->key != row_key(written_key(row->key), caller_id)) return false;
+  }
+  return true;
 }
 
 bool erase(tree::Edit& edit, tree::Branch& request_id_table, const KeyRange& keys) {

@@ -27,6 +27,10 @@ std::string row_value(const LoggedWrite& write, const pb::WriteResult& result);
 // False if the row records some other request than this one.
 bool read_result(std::string_view row_value, const LoggedWrite& write, pb::WriteResult& result);
 
+// Whether every row of the leaf has this format. For a salvage, which may have nothing else to go
+// by.
+bool could_be_leaf(const tree::Node& leaf);
+
 // Erases the rows for a range of keys. False if a node is missing.
 [[nodiscard]] bool erase(tree::Edit& edit, tree::Branch& request_id_table, const KeyRange& keys);
 

@@ -1,5 +1,4 @@
 // A start that meets errors, or is refused, or finds files missing, must erase nothing.
-#include "base/known_issue.h"
 #include "sim/damage_story.h"
 #include "store/log_block.h"
 
@@ -144,9 +143,9 @@ TEST_F(BadStart, HolesLoseNothingBesideTheLogOfALeaderThatCameBetween) {
     if (&server != second) rot_log_at(server, fmt::format("<{}>", std::exchange(row, 12)));
   }
   start_all();
-  ASSERT_EQ(rescue().outcome, Outcome::kDone);
-  ASSERT_EQ(bob.get("late29").value, "<29>");
-  EXPECT_KNOWN_ISSUE("L11", bob.get("later").value == "confirmed");
+  EXPECT_THAT(rescue().message, testing::Not(testing::HasSubstr("LACKS")));
+  EXPECT_EQ(bob.get("later").value, "confirmed");
+  expect_every_row();
 }
 
 TEST_F(BadStart, EntriesThatAreOnNoDiskAreNamedBeforeARescueActs) {

@@ -57,6 +57,9 @@ KeyRange damage_all_but_a_laggard(DamagedSite& site, size_t laggard) {
   site.servers[laggard].kill();
   site.put("k100", "missed");
   site.cluster.wait(2s);
+  // A log drops an entry once a later record says that it is in a checkpoint.
+  site.put("k190", "old");
+  site.cluster.wait(2s);
   KeyRange leaf;
   for (const size_t step : {1, 2}) site.servers[(laggard + step) % 3].kill();
   for (const size_t step : {1, 2}) leaf = site.rot(site.servers[(laggard + step) % 3], "k100");
@@ -154,6 +157,135 @@ TEST(Salvage, ALostServerKeepsItsCopyOfAGroupThatHasMovedAway) {
   const auto& [group, kept] = *site.servers[0].drive.orphans.begin();
   EXPECT_EQ(group, kFirstGroup);
   EXPECT_THAT(kept.store.nodes, IsEmpty());
+}
+
+// The survivor was down while the cluster grew, so the directory that it revives lacks the group.
+TEST(Salvage, ALostServerKeepsItsCopyOfAGroupThatTheSurvivorNeverKnew) {
+  DamagedSite site;
+  Cluster& cluster = site.cluster;
+  const uint32_t last_known = cluster.directory().last_group();
+  site.servers[0].kill();
+  for (int count = 0; count < 2; count++) cluster.add_server();
+  cluster.wait(2min);
+  const GroupId unknown = cluster.data_groups().back();
+  ASSERT_GT(raw(unknown), last_known);
+  ASSERT_EQ(cluster.move({"k100", "k110"}, unknown), "");
+  SimulatedServer& holder = cluster.leader_of(unknown);
+  for (SimulatedServer& server : site.servers) {
+    if (server.running()) server.kill();
+  }
+  site.start_the_last();
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  // Enough for new groups to be made.
+  for (int count = 0; count < 4; count++) cluster.add_server();
+  cluster.wait(10s);
+
+  holder.start();
+  cluster.wait(30s);
+  EXPECT_EQ(holder.drive.orphans.count(unknown), 1);
+}
+
+// The laggard lacks only entries that the others still have in their logs.
+TEST(Salvage, BringsACopyThatIsBehindUpToDateBeforeTakingItsRows) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  ASSERT_EQ(site.cluster.wait_until_healthy(), "");
+  site.servers[2].kill();
+  ASSERT_TRUE(site.alice.erase("k100").ok());
+  site.rows.erase("k100");
+  site.cluster.wait(1s);
+  for (const size_t server : {0, 1}) site.servers[server].kill();
+  for (const size_t server : {0, 1}) site.rot(site.servers[server], "k100");
+  site.start_all();
+  EXPECT_THAT(site.rescue().message, testing::Not(HasSubstr("STALE")));
+  site.expect_every_row();
+}
+
+// Puts back the version of a leaf from before a write, as a disk does that drops a write.
+void make_a_leaf_old(DamagedSite& site) {
+  const store::Drive::Store before = site.servers[0].drive.stores[kFirstGroup];
+  site.put("k100", "new");
+  site.cluster.wait(2s);
+  site.kill_all();
+  store::Drive::Store& store = site.servers[0].drive.stores[kFirstGroup];
+  for (const auto& [id, node] : before.nodes) {
+    if (node->is_leaf() && node->find("k100")) store.nodes[id] = node;
+  }
+  // The store is found damaged, though every node in it is sound.
+  store.rotten = NodeId{1};
+}
+
+TEST(Salvage, NamesTheKeysOfACopyThatMayHoldAnOldLeaf) {
+  DamagedSite site;
+  make_a_leaf_old(site);
+  site.start_the_last();
+  EXPECT_THAT(site.rescue().message, HasSubstr("STALE"));
+}
+
+TEST(Salvage, PrefersACopyWithALostLeafToOneWithAnOldLeaf) {
+  DamagedSite site;
+  make_a_leaf_old(site);
+  for (const size_t server : {1, 2}) site.rot(site.servers[server], server == 1 ? "k010" : "k190");
+  site.start_all();
+  EXPECT_THAT(site.rescue().message, testing::Not(HasSubstr("STALE")));
+  site.expect_every_row();
+}
+
+TEST(Salvage, InnerNodesOfRowsAndOfRetryRecordsCostNothingTogether) {
+  DamagedSite site;
+  std::vector<WriteOptions> options(20);
+  for (size_t row = 0; row < options.size(); row++) {
+    options[row].request_id = site.cluster.new_request_id();
+    ASSERT_TRUE(site.alice.insert(fmt::format("k{:03}x", row), "won", options[row]).ok());
+    site.rows[fmt::format("k{:03}x", row)] = "won";
+  }
+  site.cluster.wait(2s);
+  site.kill_all();
+  absl::erase_if(site.servers[0].drive.stores[kFirstGroup].nodes,
+                 [](const auto& each) { return !each.second->is_leaf(); });
+  site.servers[0].drive.stores[kFirstGroup].rotten = NodeId{1};
+  site.start_the_last();
+  EXPECT_THAT(site.rescue().message, testing::Not(HasSubstr("LOST")));
+  for (size_t row = 0; row < options.size(); row++) {
+    EXPECT_TRUE(site.alice.insert(fmt::format("k{:03}x", row), "won", options[row]).ok());
+  }
+  site.expect_to_last();
+}
+
+// Three writes reach the home before any is committed. The first changes the leaf that the second
+// has fetched, and the second and the third want the same key. Nothing is logged after them.
+TEST(Salvage, AFetchedWriteThatLostDoesNotWinAfterwards) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  Cluster& cluster = site.cluster;
+  SimulatedClient& bob = cluster.add_client(Policy::kFetch);
+  SimulatedClient& carol = cluster.add_client(Policy::kShip);
+  for (SimulatedClient* client : {&site.alice, &carol, &bob}) {
+    ASSERT_TRUE(client->put("k190", "old").ok());
+  }
+  Trap& insert = cluster.intercept(
+      [](const Message& message) { return message.continuation().write().has_leaf(); });
+  bob.begin({.kind = check::Kind::kInsert, .key = "k010a", .value = "bob"});
+  ASSERT_TRUE(cluster.wait_for(insert));
+  Trap& appends = cluster.intercept(
+      [](const Message& message) { return message.replication().raft().has_append(); });
+  site.alice.begin({.kind = check::Kind::kPut, .key = "k010", .value = "new"});
+  cluster.wait(20ms);
+  insert.release();
+  cluster.wait(20ms);
+  cluster.isolate({&bob.host()});
+  carol.begin({.kind = check::Kind::kInsert, .key = "k010a", .value = "carol"});
+  cluster.wait(20ms);
+  appends.release();
+  cluster.wait(10s);
+  const Result winner = carol.get("k010a");
+  ASSERT_TRUE(winner.value);
+
+  site.kill_all();
+  site.rot(site.servers[0], "k100");
+  site.start_the_last();
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  EXPECT_EQ(carol.get("k010a").value, winner.value);
 }
 
 }  // namespace
