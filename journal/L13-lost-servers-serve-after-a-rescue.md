@@ -1,33 +1,68 @@
 # L13: servers that a rescue gave up serve their old copies again
 
-**Status: partly fixed.** Voters that have all restarted ask every server that a rescue could have chosen: the demoted member, and any newcomer or leaver that the directory names. If the group was rescued from one, they learn of the new era, and if one is silent they wait.
+**Status: partly fixed.** What is left cannot be fixed, and the proof is below. Voters that have all restarted first ask every server that a rescue could have chosen.
+And every packet from a server tells of the latest rescue, after which its receiver neither serves nor believes a copy from before it. The old copies answer only while no such packet has reached them or their client.
 
 ## How it showed
 
 One server went down, and was demoted. The other two were then lost, and the first was rescued and sold a seat. When the two booted with their disks while the survivor was down or out of reach, they said that the seat was free and sold it again.
+They did the same if they had only been cut off, or were started with `--trust-disk`, even to the client that had bought the seat. And a sound group could move keys to such a copy, which was later discarded with them.
 
 ## Cause
 
-The two were the only voters of their own logs, so they recovered from each other without asking the demoted member.
+The two were a majority of their own group, so they recovered or carried on without the third. Only a Raft message from the revived group could tell them of the rescue, and clients did not look at eras at all.
 
 ## Fix
 
-`Survey::missing` does without those servers only if some voter has answered that has not restarted, or has recovered since. A rescue requires the lost servers to be stopped, so no such voter is left.
+**At a start.** `Survey::missing` does without the demoted member, and any newcomer or leaver that the directory names, only if some voter has answered that has not restarted, or has recovered since.
+To the two, a rescue from the third looks just like its death, so they must wait in both cases or in neither.
 
-Safety and service conflict here. To the two, a rescue from the third looks just like its death, so they must wait in both cases or in neither.
+**Afterwards,** from feature level 3. [`home/eras.h`](../src/home/eras.h) has the rules:
 
-Lost servers still serve if they were only cut off, or are started with `--trust-disk`, or reach the survivor's address when its disk is from before the rescue, or is empty and has taken their directory. In each case they cannot know. A client could refuse their replies once it has seen the later era; that has not been tried.
+| Who knows the era | What follows |
+|---|---|
+| The home's server, from any other server's packet, or from its own disk | The home refuses everybody, and takes no keys. `status` names the outage `given_up` |
+| The client, or a server on the way | The request states it, and the home refuses that request before it logs anything |
+| The client, only by the time of the reply | It drops the result, and tries again |
+
+A mirror, at a client or a relay, keeps the era of the check that confirmed it. The gateway is one client, so what any of its connections has met protects all. A forked child inherits the era.
+
+One number serves for the whole cluster, wherever a key has moved since, because a rescue freezes every group in its era before it settles any. The era is announced only then, so a rescue that is cut short stops no sound group.
+A group that is founded later has the era from its branches' epochs, or while it has none, from the directory.
+
+A client's word stops only its own request. It has no proof that a server could check, so if it counted for more, a read-only client could stop the cluster.
+
+## What cannot be fixed
+
+Call the lost servers, and all that has only exchanged packets with them, their *side*. Suppose that no packet from a process that knows of the rescue has reached that side. Compare two runs:
+
+1. The third member is dead or cut off, and nobody rescues anything.
+2. The third member is cut off at the same moment, and is rescued.
+
+Each process on that side has the same disk and gets the same packets in both, so it does the same. In the first it must serve: two of three are up, which is the failure that the system exists to survive. So it serves in the second.
+To refuse in both, a group would need all three members for every write. A lease from outside the group is no way out, since a cluster may have only these three servers, and the third can grant nothing in either run.
+
+The same holds if the survivor is on that side with an empty or older disk. It is then in the very state in which it would be had it lost its disk without a rescue, and one lost disk must be survived too.
+And `--trust-disk` is by definition the operator's word that there was no rescue, in a case where the servers would otherwise wait.
 
 ## Cost
 
-While one member is dead, the other two may restart one after the other, as before. If they restart *together*, they now wait until the dead one is back or the operator says `--trust-disk`, as after a power cut from which one never returns. After a power cut to all, a dead newcomer or leaver is waited for likewise.
+While one member is dead, the other two may restart one after the other, as before. If they restart *together*, they wait until the dead one is back or the operator says `--trust-disk`. After a power cut to all, a dead newcomer or leaver is waited for likewise.
+
+Once a cluster has been rescued, each packet, continuation and result is about seven bytes longer. The directory and the identity each have a new field.
+If all servers are restored from copies that are older than a rescue, clients that have seen it are refused until they are restarted, and say so. If only some groups are, they need another rescue.
 
 ## Tests
 
-Both cases of `LostVoters` sold the seat twice before the fix. `OldDisk.VotersThatHaveAllRestartedAskEveryServerThatTheHintNames` holds the leaver's case, which the first version of the fix missed, and `LostVoters.AreNotBelievedThoughTheyTrustTheirDisks` is expected to fail.
-Of the two original stories, one passes. The other gets no wrong answer, but then expects the survivor to serve after a restart, for which it [now needs `--trust-disk`](L4-old-disk-of-a-lone-voter.md).
+Both first cases of `LostVoters` sold the seat twice before the rule at a start. `OldDisk.VotersThatHaveAllRestartedAskEveryServerThatTheHintNames` holds the leaver's case.
 
-One of the two original reproductions still fails, with no wrong answer: it expects the only voter to serve again after a restart, which [L4](L4-old-disk-of-a-lone-voter.md) forbids. `LostVoters` replaces it.
+These failed before eras were stated: `LostVoters.AreNotBelievedThoughTheyTrustTheirDisks`, both `GivenUp` stories under all six policies, `GivenUpServers.AreNotBelievedInAReplyThatWasOvertakenByTheNews` and
+`GivenUpServers.StopForEverybodyOnceAnyServerHasToldThem`. `GivenUpGroup.TakesNoKeysFromASoundOne` lost its key with the rule on moves taken out.
+`RelayTest.AMirrorAnswersOnlyTheReadsThatWouldBelieveItsHome`, `ClientThatMakesUpARescue` and `GroupsFoundedAfterARescue` hold the rules to their limits.
+
+The case that cannot be fixed is expected to fail in its two forms: `GivenUpServers.ServeWhileNoNewsOfTheRescueHasReachedThemOrTheirClient`, and `LostSurvivor.DoesNotHelpTheLostServersToServeTheirOldCopies`.
+
+One of the two original reproductions passes. The other gets no wrong answer, but expects the only voter to serve again after a restart, which [L4](L4-old-disk-of-a-lone-voter.md) forbids. `LostVoters` replaces it.
 
 ## Replaced tests
 
@@ -36,15 +71,13 @@ One of the two original reproductions still fails, with no wrong answer: it expe
 
 ## Attempt to break it
 
-The [model](model-check.md) finds this bug under the old rule, and nothing under the new one for a rescue from any voter or demoted member. It broke the first version with a rescue from a leaver. With the rule on hinted servers, `Rescue.FromAMemberThatIsBeingRemoved` finds nothing.
+The [model](model-check.md) finds this bug under the old rule at a start, and nothing under the new one for a rescue from any voter or demoted member. It broke the first version with a rescue from a leaver. With the rule on hinted servers, `Rescue.FromAMemberThatIsBeingRemoved` finds nothing.
 
 Both replaced tests were reviewed. The first required this bug. The simulator's operator helps in just the new wait, and never vouches there for a disk that was changed.
 
 A second review found that the demoted member's answer counted even if it had lost its disk since the rescue, and a story confirmed that. Its referrals must now answer too.
-That is no help if the empty survivor has its directory from the lost servers, and the servers that were added are out of reach. The seat is then sold twice, as `LostSurvivor.DoesNotHelpTheLostServersToServeTheirOldCopies` is expected to show.
-
-That mending was reviewed by reading only. It only adds servers that must answer, and each of them is asked, so it can cost time but no answer.
+That only adds servers that must answer, and each of them is asked, so it can cost time but no answer.
 
 ## Known issue
 
-Servers that a rescue gave up serve their old data again if they were only cut off, or are started with `--trust-disk`, or find the survivor on an empty or older disk while the servers added since are out of reach; clients believe them. Each takes a second mistake or fault. Stop them before the rescue, and empty their disks before they start again.
+Servers that a rescue gave up can still serve their old data, and sell a seat twice, while neither they nor their client has heard from any server that knows of the rescue. That takes servers that were only cut off, or were started with `--trust-disk`, or find the survivor on an empty or older disk, and no fix is possible. Stop them before the rescue, and empty their disks before they start again.

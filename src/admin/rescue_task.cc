@@ -101,7 +101,8 @@ class RescueTask final : public AdminTask {
     // The new era is also no less than the time in seconds, since the lost servers may have seen a
     // rescue that no other server has.
     const uint64_t seconds = to_unix_ms(context_.clock.wall()) / 1000;
-    const auto era = static_cast<Era>(std::max<uint64_t>(seconds, raw(status.era) + 1));
+    const Era latest = std::max(status.era, context_.transport.era());
+    const auto era = static_cast<Era>(std::max<uint64_t>(seconds, raw(latest) + 1));
     std::string problem = check_servers(status);
     if (problem.empty()) problem = choose_survivors(status, era);
     if (!problem.empty()) {

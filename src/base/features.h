@@ -83,4 +83,8 @@ inline constexpr FeatureLevel kSpareRecords{3};
 // older server would refuse either request.
 inline constexpr FeatureLevel kCheckedRescue{3};
 
+// Packets, continuations and results state their eras (home/eras.h). An older server states none,
+// so its results would all be refused.
+inline constexpr FeatureLevel kStatedEras{3};
+
 }  // namespace roamtree

@@ -53,6 +53,7 @@ Engine::Engine(EngineSettings settings, Network& network, const Clock& clock, Ra
       walker_(walker_settings(settings_), clock, random, transport_, directory_, this, nullptr),
       sessions_(random, discovery_) {
   transport_.set_cluster(settings_.cluster_id);
+  transport_.note_era(settings_.era);
 }
 
 Engine::~Engine() = default;
@@ -114,6 +115,7 @@ void Engine::abandon_calls() {
 
 void Engine::pass_on_contacts(EngineSettings& successor) const {
   successor.cluster_id = transport_.cluster();
+  successor.era = transport_.era();
   std::vector<std::string>& addresses = successor.options.cluster;
   const auto add = [&](const std::string& address) {
     if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
@@ -144,6 +146,8 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   if (packet->leaving()) directory_.suspect(PeerId{packet->sender()});
   heard_at_ = working.began();
   if (packet->has_signal()) walker_.relays().note_signal(PeerId{packet->sender()}, heard_at_);
+  const bool is_of_earlier_era = Era{packet->era()} < transport_.era();
+  if (is_of_earlier_era) earlier_era_heard_at_ = heard_at_;
   hearing_ = PeerId{packet->sender()};
   const bool is_intact = transport_.for_each_reply([&](pb::Reply& reply) {
     if (reply.has_outage()) outages_.add(reply.outage(), heard_at_);
@@ -152,10 +156,14 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   hearing_ = kNobody;
   if (!is_intact) return link_closed(from, true);
   for (pb::ControlMessage& message : *packet->mutable_control()) {
-    if (!message.has_directory_answer()) continue;
     const bool was_known = directory_.known();
+    // A server that was given up must not lead the client back to its own directory.
+    if (!message.has_directory_answer() || (was_known && is_of_earlier_era)) continue;
     discovery_.receive(*message.mutable_directory_answer());
-    if (!was_known && directory_.known()) starting_ = pending_calls_.serials();
+    if (was_known || !directory_.known()) continue;
+    // Until now the client did not know that the packet was from its own cluster.
+    transport_.note_era(Era{packet->era()});
+    starting_ = pending_calls_.serials();
   }
 }
 
@@ -419,6 +427,8 @@ void Engine::deliver(pb::Reply& reply) {
     // An earlier attempt has timed out.
     note_reply(to, is_latest ? to.at : to.at - settings_.attempt_timeout, reply);
   }
+  // The home may be a sound one that answered before the rescue, so a write stays in doubt.
+  if (is_from_earlier_era(reply)) reply.set_status(pb::Reply::IN_DOUBT);
   switch (reply.status()) {
     case pb::Reply::DONE:
     case pb::Reply::NO:
@@ -443,6 +453,12 @@ void Engine::deliver(pb::Reply& reply) {
     default:
       return rejected(*pending, reply);
   }
+}
+
+// Any server may refuse, and states no era when it does.
+bool Engine::is_from_earlier_era(const pb::Reply& reply) const {
+  return Era{reply.era()} < transport_.era() && reply.status() != pb::Reply::UNAVAILABLE &&
+         reply.status() != pb::Reply::OVERLOADED && reply.status() != pb::Reply::MALFORMED;
 }
 
 // No retry can settle an attempt in doubt whose ID is too old. Only that attempt's own reply can.
@@ -649,6 +665,11 @@ void Engine::fail(PendingCall& pending, Outcome outcome, std::string message) {
     message += ' ' + outage;
   }
   if (discovery_.finds_other_cluster()) message += ' ' + discovery_.failure_message();
+  if (earlier_era_heard_at_ > pending.began_at()) {
+    message +=
+        " Some servers have data from before a rescue; if all were restored to that on purpose, "
+        "restart this program.";
+  }
   finish(pending, outcome, std::move(message));
 }
 

@@ -85,6 +85,8 @@ struct EngineSettings {
   std::string input_error;
   // If not zero, no other cluster will do.
   uint64_t cluster_id = 0;
+  // Nor will an earlier era of it (home/eras.h).
+  Era era{};
   // How long a first attempt may go unanswered. Far above the p99 of a busy cluster, and short
   // enough that a retry finds a new home within a second of the old one's loss.
   Duration attempt_timeout = 200ms;
@@ -155,6 +157,7 @@ class Engine final : public Process, private walk::Caller {
 
   // Ending attempts and calls.
   void note_reply(const PendingCall::Destination& to, Instant asked_at, const pb::Reply& reply);
+  bool is_from_earlier_era(const pb::Reply& reply) const;
   void answered(PendingCall& pending, pb::Reply& reply);
   void rejected(PendingCall& pending, const pb::Reply& reply);
   bool has_outlived_its_id(PendingCall& pending, const pb::Reply& too_old);
@@ -209,6 +212,8 @@ class Engine final : public Process, private walk::Caller {
   bool has_copy_ = false;
   uint64_t retries_ = 0;
   Instant heard_at_{};
+  // When a server last showed that it knew nothing of the client's era.
+  Instant earlier_era_heard_at_{};
   // The sender of the packet that is being delivered, if one is.
   PeerId hearing_ = kNobody;
   size_t large_bytes_this_turn_ = 0;

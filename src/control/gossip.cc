@@ -38,6 +38,7 @@ Gossip::Gossip(const ControlSettings& settings, const Clock& clock, Random& rand
   }
   if (const auto stored = identity_.load()) {
     use(*stored);
+    transport_.note_era(identity_.era());
     check_join_until_ = clock.now() + settings.join_timeout;
   }
 }
@@ -88,6 +89,11 @@ void Gossip::tick(bool directory_is_current) {
     for (size_t sent = 0; sent < kGreetingsPerTick.clamp(join_.size()); sent++) {
       greet(join_[next_join_++ % join_.size()]);
     }
+  }
+  // A save that is under way may be of a newer directory than the one in use.
+  if (directory_.known() && transport_.era() > identity_.era() && !identity_.is_saving()) {
+    identity_.set_era(transport_.era());
+    identity_.save(directory_.get());
   }
   if (directory_.known() && now >= gossip_at_) {
     gossip_at_ = now + settings_.gossip_period;

@@ -60,6 +60,7 @@ std::optional<pb::Directory> Identity::load() {
   } else if (identity && identity->has_directory()) {
     claimed_ = true;
     format_ = identity->format();
+    era_ = Era{identity->era()};
     return std::move(*identity->mutable_directory());
   } else if (identity) {
     founders_ = {identity->founders().begin(), identity->founders().end()};
@@ -73,6 +74,7 @@ std::optional<pb::Directory> Identity::load() {
 void Identity::save(const pb::Directory& directory, std::function<void()> saved) {
   pb::Identity identity;
   *identity.mutable_directory() = directory;
+  identity.set_era(raw(era_));
   claimed_ = true;
   format_ = std::max(format_, format_for(FeatureLevel{directory.feature_level()}));
   write(std::move(identity), std::move(saved));

@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 
+#include "base/era.h"
 #include "base/features.h"
 #include "proto/cluster.pb.h"
 #include "store/disk.h"
@@ -30,6 +31,9 @@ class Identity {
   bool is_claimed() const { return claimed_; }
   // One write runs at a time. A save that is still waiting is dropped for a later one.
   void save(const pb::Directory& directory, std::function<void()> saved = nullptr);
+  // The latest era that the server knows to be established (home/eras.h). Each save includes it.
+  Era era() const { return era_; }
+  void set_era(Era era) { era_ = era; }
 
   // The founders' addresses that are on the disk (control/founding.h). They mean nothing once the
   // disk is claimed.
@@ -55,6 +59,7 @@ class Identity {
   const std::string address_;
   // Rises with the cluster's feature level, so that older programs refuse the disk.
   uint32_t format_ = format_for(kFirstFeatureLevel);
+  Era era_{};
   bool claimed_ = false;
   std::set<std::string> founders_;
   bool writing_ = false;

@@ -3,6 +3,18 @@
 #include "home/group_state_machine.h"
 
 namespace roamtree::control {
+namespace {
+
+// A rescue freezes every group that was founded before it froze group 0. So each group has either
+// taken part in the latest rescue, or has its era here.
+void note_founding_eras(pb::Directory& directory, uint32_t era) {
+  if (directory.feature_level() < raw(kStatedEras)) return;
+  for (pb::Directory::Group& group : *directory.mutable_groups()) {
+    if (group.founded() && !group.has_founding_era()) group.set_founding_era(era);
+  }
+}
+
+}  // namespace
 
 PlannerRunner::PlannerRunner(const ControlSettings& settings, const Clock& clock, Random& random,
                              replica::Host& host, const routing::Directory& directory,
@@ -32,7 +44,10 @@ void PlannerRunner::tick() {
   // A new cluster's first directory comes from its founding.
   if (logged.version() == 0) return propose(*top, directory_.get());
   plan_at_ = now + settings_.placement.period_for(logged.servers_size());
-  if (const auto next = planner_->plan(logged, now)) propose(*top, *next);
+  std::optional<pb::Directory> next = planner_->plan(logged, now);
+  if (!next) return;
+  note_founding_eras(*next, home::group_of(*top).rescue().era());
+  propose(*top, *next);
 }
 
 pb::ControlMessage PlannerRunner::hear(const pb::Report& report) {

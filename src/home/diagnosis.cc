@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "home/eras.h"
 #include "home/group_state_machine.h"
 
 namespace roamtree::home {
@@ -17,7 +18,7 @@ bool has_room_for_smallest_records(const group::Group& group) {
 
 std::optional<Obstacle> diagnose_whole_group(const replica::Replica& replica,
                                              replica::LogIndex applied_before,
-                                             WallTime cluster_time, Instant now) {
+                                             WallTime cluster_time, Era era, Instant now) {
   const group::Group& group = group_of(replica);
   const bool serves = replica.can_serve(now);
   if (replica.leads() && replica.applied_index() == applied_before) {
@@ -26,6 +27,7 @@ std::optional<Obstacle> diagnose_whole_group(const replica::Replica& replica,
   }
   if (replica.leads() ? !serves : replica.leader() == kNobody) return {{pb::Outage::NO_LEADER}};
   if (group.rescue().revived()) return {{pb::Outage::RESCUE_UNFINISHED}};
+  if (holds_keys_from_before(era, group)) return {{pb::Outage::GIVEN_UP}};
   if (group.time().now_ms() >= to_unix_ms(cluster_time) + group.retention_ms()) {
     return {{.cause = pb::Outage::TIME_AHEAD, .reads = false}};
   }
@@ -61,13 +63,13 @@ GroupId target_of_move(const group::Group& group, const KeyRange& range) {
 }  // namespace
 
 std::vector<Obstacle> diagnose(const replica::Replica& replica, replica::LogIndex applied_before,
-                               WallTime cluster_time, Instant now) {
+                               WallTime cluster_time, Era era, Instant now) {
   const GroupStateMachine& machine = GroupStateMachine::of(replica);
   const group::OwnedBranches& owned_branches = machine.group().owned_branches();
   std::vector<Obstacle> obstacles;
   // Without group 0, keys are served by the routes that everybody holds already.
   if (replica.group() == kTopGroup || owned_branches.all().empty()) return obstacles;
-  if (auto obstacle = diagnose_whole_group(replica, applied_before, cluster_time, now)) {
+  if (auto obstacle = diagnose_whole_group(replica, applied_before, cluster_time, era, now)) {
     obstacles.push_back(std::move(*obstacle));
   }
   const bool stops_all_writes = !obstacles.empty();
@@ -154,6 +156,11 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
     case pb::Outage::RESCUE_UNFINISHED:
       return say("a rescue has revived the group and has not finished",
                  "Unless `roamtree rescue` is still running, run it again.");
+    case pb::Outage::GIVEN_UP:
+      return say("the copies on {0} and {1} are from before a rescue, which gave them up",
+                 "Let them reach the servers that have the group now, or stop them. If those are "
+                 "gone for good, stop {1} and run `roamtree rescue`.",
+                 followers_of(replica, transport));
     default:
       return say("they time out at the group's leader, {0}, which cannot tell why",
                  "See whether {0} is overloaded, and read its log. Restarting it lets another "

@@ -28,9 +28,9 @@ struct Obstacle {
 
 // The obstacles at this instant, most of which will be gone in a moment: at most one for the whole
 // group, and one for each sealed or barred range. `applied_before` is from the previous call, and
-// `cluster_time` is the time by which callers date their request IDs.
+// `cluster_time` is the time by which callers date their request IDs. `era` is the server's.
 std::vector<Obstacle> diagnose(const replica::Replica& replica, replica::LogIndex applied_before,
-                               WallTime cluster_time, Instant now);
+                               WallTime cluster_time, Era era, Instant now);
 
 // Fills in the outage's reason and remedy.
 void advise(const Obstacle& obstacle, const replica::Replica& replica,

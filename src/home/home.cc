@@ -6,6 +6,7 @@
 
 #include "base/probes.h"
 #include "base/work.h"
+#include "home/eras.h"
 
 namespace roamtree::home {
 namespace {
@@ -103,6 +104,7 @@ bool Home::run(pb::Continuation& continuation) {
       leadership_.group().owned_branches().find(walk::position_of(continuation));
   // What the top branch says is only a hint, so its home needs no lease.
   if (leadership_.group().id() == kTopGroup) {
+    if (reject_if_given_up(continuation)) return true;
     if (!continuation.fetch().top()) return reader_.route(continuation, *owned);
     return reject_if_transport_full(continuation) || reader_.fetch(continuation, *owned);
   }
@@ -110,6 +112,7 @@ bool Home::run(pb::Continuation& continuation) {
   const bool has_lease =
       leadership_.can_serve(now) || (planted(Bug::kVouchWithoutLease) && continuation.has_check());
   if (!has_lease || leadership_.group().rescue().revived()) return false;
+  if (reject_if_given_up(continuation)) return true;
   // A check is about many ranges, and never waits for one of them.
   if (continuation.has_check()) {
     if (!reject_if_transport_full(continuation)) mirror_service_.check(continuation, now);
@@ -139,6 +142,15 @@ bool Home::run(pb::Continuation& continuation) {
       break;
   }
   return reader_.look_up(continuation, *owned, now);
+}
+
+// Refuses the continuation, and returns true, if it or this server knows of a rescue that this copy
+// of the group has had no part in.
+bool Home::reject_if_given_up(const pb::Continuation& continuation) {
+  const Era least = walk::least_era_for(continuation, transport_.era());
+  if (!holds_keys_from_before(least, leadership_.group())) return false;
+  responder_.reject(continuation, pb::Reply::UNAVAILABLE);
+  return true;
 }
 
 // Refuses the read, and returns true, if this turn's answers have filled the transport.

@@ -89,6 +89,7 @@ class Home {
   void serve_timed(pb::Continuation& continuation);
   // Returns false if the continuation must wait.
   bool run(pb::Continuation& continuation);
+  bool reject_if_given_up(const pb::Continuation& continuation);
   bool reject_if_transport_full(const pb::Continuation& read);
   void back_up(pb::Continuation& continuation, Instant now);
   Instant release_held(Instant now);

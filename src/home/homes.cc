@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "balance/layout.h"
 #include "base/probes.h"
+#include "home/eras.h"
 
 namespace roamtree::home {
 namespace {
@@ -46,15 +48,31 @@ Homes::Homes(const Settings& settings, const walk::WalkerSettings& walker_settin
 
 void Homes::receive(PeerId from, pb::MoveMessage& message) {
   move_channel_.received(message);
-  if (Home* home = find(GroupId{message.to_group()})) return home->receive(from, message);
-  move_channel_.forward(message);
+  Home* home = find(GroupId{message.to_group()});
+  if (home == nullptr) return move_channel_.forward(message);
+  if (!is_of_earlier_era(message)) home->receive(from, message);
+}
+
+// Whether a rescue has given up either the copy that this message is for, or the slice in it. Keys
+// that moved to such a copy would be discarded with it.
+bool Homes::is_of_earlier_era(const pb::MoveMessage& message) const {
+  const Era era = transport_.era();
+  if (era == Era{}) return false;
+  if (message.has_offer() && era_of(message.offer().epoch()) < era) return true;
+  const group::Group& group = group_of(*replicas_.find(GroupId{message.to_group()}));
+  if (era_of_group(group) >= era) return false;
+  const pb::Directory::Group* listed = balance::find_group(directory_.get(), group.id());
+  return listed == nullptr || Era{listed->founding_era()} < era ||
+         holds_keys_from_before(era, group);
 }
 
 Instant Homes::turn() {
   for (pb::MoveMessage& message : move_channel_.take_local()) receive(transport_.self(), message);
   taken_ = false;
   absl::InlinedVector<Home*, 16> homes;
+  const bool states_eras = directory_.get().feature_level() >= raw(kStatedEras);
   for (replica::Replica* replica : replicas_.replicas()) {
+    if (states_eras) transport_.note_era(established_era(group_of(*replica)));
     if (Home* home = update_home(*replica)) homes.push_back(home);
   }
   const Instant now = clock_.now();

@@ -36,6 +36,7 @@ class Homes final : private walk::LocalHomes {
   PeerId leader_of(GroupId group) override;
   void explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) override;
   bool awaits_leader(GroupId group) const;
+  bool is_of_earlier_era(const pb::MoveMessage& message) const;
   // Opens or closes the replica's home, if it has begun or ceased to lead. Null unless it leads.
   Home* update_home(replica::Replica& replica);
   Home* find(GroupId group);

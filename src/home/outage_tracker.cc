@@ -36,7 +36,8 @@ void OutageTracker::check(Instant now) {
     const Examined& before = earlier[replica->group()];
     Examined& examined = examined_[replica->group()];
     examined.applied = replica->applied_index();
-    for (Obstacle& obstacle : diagnose(*replica, before.applied, cluster_time, now)) {
+    for (Obstacle& obstacle :
+         diagnose(*replica, before.applied, cluster_time, transport_.era(), now)) {
       const auto same = std::ranges::find_if(before.episodes, [&](const Episode& episode) {
         return episode.obstacle.range == obstacle.range;
       });

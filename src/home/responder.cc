@@ -1,11 +1,13 @@
 #include "home/responder.h"
 
+#include "home/eras.h"
 #include "home/move/move_channel.h"
 
 namespace roamtree::home {
 
 pb::Reply& Responder::answer(const Leadership& leadership, const pb::Continuation& continuation) {
   pb::Reply& reply = walker_.answer(continuation);
+  reply.set_era(raw(era_of_group(leadership.group())));
   // A write counts as served only if it has a result, which the Writer knows.
   if (!continuation.has_write()) outages_.note_served(continuation);
   reply.set_congested(signal_.is_congested_by(continuation.has_write()));

@@ -27,6 +27,8 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "Packet", "cluster sender number continuations control calls signal"},
     {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us leaving"},
     {kServer, "Packet", "replies replication moves feature_level recipient"},
+    // A client that could state an era could stop every group.
+    {kServer, "Packet", "era"},
     {kServer, "Packet", "ignored_jump_ms clock_standing"},
 
     {kReadOnly, "ControlMessage", "directory_query"},
@@ -41,7 +43,7 @@ constexpr Permission kPermissions[] = {
 
     {kReadOnly, "Continuation", "call key before group epoch policy timeout_ms trace"},
     {kReadOnly, "Continuation", "relay_to relayed demand scan fetch check old_check"},
-    {kReadOnly, "Continuation", "age_ms"},
+    {kReadOnly, "Continuation", "age_ms era"},
     {kReadWrite, "Continuation", "write"},
     {kOperator, "Continuation", "inspect"},
     // With a path of its own making, a client could have its replies sent to another.
@@ -79,7 +81,7 @@ constexpr Permission kPermissions[] = {
     {kOperator, "OwnershipQuery", "group nonce"},
     {kOperator, "Directory", "cluster version servers groups last_group feature_level"},
     {kOperator, "Directory.Server", "address machine zone draining feature_level"},
-    {kOperator, "Directory.Group", "id members leaving founded era"},
+    {kOperator, "Directory.Group", "id members leaving founded era founding_era"},
     {kOperator, "SalvageRequest", "group slot era withdraw examine read fill install"},
     {kOperator, "SalvageRequest", "read_entries add_entries drop_entries_after"},
     {kOperator, "SalvagedRun", "before last"},

@@ -276,6 +276,7 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
   packet.set_cluster(cluster_);
   packet.set_sender(raw(self_));
   packet.set_leaving(leaving_);
+  if (!address_.empty()) packet.set_era(raw(era_));
   if (!address_.empty() && !peer.address.empty()) {
     const Instant now = clock_.now();
     PeerClock::add_stamp(packet, clock_);
@@ -326,6 +327,7 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
     reject(from, "a packet by way of another server's address");
     return nullptr;
   }
+  if (cluster_ != 0 && packet.cluster() == cluster_) note_era(Era{packet.era()});
   if (is_restricted) {
     if (!state.restricted) state.restricted = *principal;
     state.aliases.apply(*principal, packet);

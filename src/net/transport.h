@@ -27,6 +27,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/era.h"
 #include "base/features.h"
 #include "base/ids.h"
 #include "base/network.h"
@@ -73,6 +74,10 @@ class Transport {
   // From now on, packets from servers whose programs do not know this level are rejected.
   void require_feature_level(FeatureLevel level) { least_level_ = std::max(least_level_, level); }
   FeatureLevel required_feature_level() const { return least_level_; }
+  // The latest era that this process knows to be established (home/eras.h). It learns from the
+  // packets of its cluster's servers, and a server states it in its own.
+  Era era() const { return era_; }
+  void note_era(Era era) { era_ = std::max(era_, era); }
   // From now on, every packet says that this server is about to stop.
   void set_leaving() { leaving_ = true; }
 
@@ -234,6 +239,7 @@ class Transport {
   std::optional<Instant> other_cluster_heard_at_;
   std::string other_cluster_address_;
   FeatureLevel least_level_ = kFirstFeatureLevel;
+  Era era_{};
   bool leaving_ = false;
   Duration wanted_gap_{};
   Duration nearest_{};

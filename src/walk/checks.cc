@@ -165,7 +165,9 @@ void Checks::settle(uint64_t number, const pb::Reply& answer, Instant now) {
     Duration& round_trip = found->second->round_trip;
     round_trip += (now - check.sent_at - round_trip) / kRoundTripsAveraged;
   }
-  for (const pb::Update& update : answer.updates()) ranges_.take_update(update, number);
+  for (const pb::Update& update : answer.updates()) {
+    ranges_.take_update(update, number, Era{answer.era()});
+  }
   for (const Place& place : check.places) {
     const Range* range = ranges_.find(place.position());
     if (range == nullptr || range->group != check.group || range->confirmed_by >= number) continue;

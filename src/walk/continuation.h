@@ -3,6 +3,7 @@
 // travels.
 #pragma once
 
+#include "base/era.h"
 #include "base/ids.h"
 #include "base/keys.h"
 #include "proto/walk.pb.h"
@@ -27,6 +28,11 @@ inline Position position_of(const pb::Continuation& continuation) {
 
 inline Policy policy_of(const pb::Continuation& continuation) {
   return static_cast<Policy>(continuation.policy());
+}
+
+// The earliest era whose homes may serve the continuation, for a process that knows of `known`.
+inline Era least_era_for(const pb::Continuation& continuation, Era known) {
+  return std::max(Era{continuation.era()}, known);
 }
 
 inline bool is_in_top(const pb::Continuation& continuation) {

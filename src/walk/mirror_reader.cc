@@ -123,6 +123,7 @@ const tree::Node* MirrorReader::confirmed_leaf(const Checks::Read& read) {
   const Position at = position_of(read.continuation);
   Range* range = ranges_.find(at);
   if (range == nullptr || !read.may_use(*range)) return nullptr;
+  if (range->era < least_era_for(read.continuation, transport_.era())) return nullptr;
   const Mirror::Leaf* leaf = range->mirror.leaf_at(at);
   if (leaf == nullptr) return nullptr;
   const bool is_overdue = leaf->node->summary().has_expired_rows(range->overdue_ms);
@@ -132,6 +133,7 @@ const tree::Node* MirrorReader::confirmed_leaf(const Checks::Read& read) {
 
 bool MirrorReader::fill_in(Checks::Read& read, const tree::Node* leaf, pb::Reply& reply) {
   pb::Continuation& continuation = read.continuation;
+  reply.set_era(raw(least_era_for(continuation, transport_.era())));
   if (is_lookup(continuation)) {
     look_up(*leaf, continuation.key(), reply);
     return true;

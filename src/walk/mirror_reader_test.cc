@@ -137,6 +137,27 @@ class RelayTest : public ::testing::Test, protected LocalHomes {
   PeerId leader_of(GroupId /*group*/) override { return kHome; }
 };
 
+TEST_F(RelayTest, AMirrorAnswersOnlyTheReadsThatWouldBelieveItsHome) {
+  give_copy(leaf);
+  pb::Continuation informed = lookup("e");
+  informed.set_era(7);
+  const pb::Continuation check = check_for({lookup("d"), informed});
+  // One client's word must not stop the reads of another.
+  EXPECT_EQ(check.era(), 0);
+  answer(check);
+  const Continuations shipped = turn();
+  ASSERT_THAT(shipped, SizeIs(1));
+  EXPECT_EQ(shipped[0].era(), 7);
+  EXPECT_THAT(answers(), ElementsAre("d"));
+
+  pb::Reply confirmation = answer_to(check_for({informed}), feed);
+  confirmation.set_era(7);
+  receive(confirmation);
+  turn();
+  ASSERT_THAT(network.replies, SizeIs(1));
+  EXPECT_EQ(network.replies[0].era(), 7);
+}
+
 TEST_F(RelayTest, TheReadsOfARangeShareOneItemOfOneCheck) {
   give_copy(leaf);
   give_copy(routing::leaf_of({"m", "t"}, {"p", "q"}));

@@ -85,7 +85,7 @@ Range* Ranges::take_offer(const pb::Offer& offer) {
   return range;
 }
 
-Range* Ranges::take_update(const pb::Update& update, uint64_t check) {
+Range* Ranges::take_update(const pb::Update& update, uint64_t check, Era era) {
   Range* range = find_or_add(update.offer());
   if (range == nullptr) return nullptr;
   set_prices(*range, update.offer().prices());
@@ -95,6 +95,7 @@ Range* Ranges::take_update(const pb::Update& update, uint64_t check) {
   if (check > range->confirmed_by || update.offer().feed() != mirror.feed()) {
     range->confirmed_by = check;
     range->overdue_ms = update.overdue_ms();
+    range->era = era;
   }
 
   bytes_ -= mirror.bytes();

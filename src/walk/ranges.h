@@ -15,6 +15,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "base/era.h"
 #include "base/ids.h"
 #include "flow/meter.h"
 #include "walk/environment.h"
@@ -72,9 +73,10 @@ struct Range {
   // that cannot say so, and so reads no longer keep it from being forgotten.
   bool is_in_doubt = false;
 
-  // The latest check that has confirmed the mirror, and the time that came with it (pb::Update).
+  // The latest check that has confirmed the mirror, and the time and era that came with it.
   uint64_t confirmed_by = 0;
   uint64_t overdue_ms = 0;
+  Era era{};
   // For checks.h: the open check that lists the range, its place there, and the leaves it asks for.
   uint64_t listed_in = 0;
   size_t listed_at = 0;
@@ -101,7 +103,7 @@ class Ranges {
   // Each returns the range, or null if the message names no keys.
   Range* take_offer(const pb::Offer& offer);
   // The update came in answer to the check with this number.
-  Range* take_update(const pb::Update& update, uint64_t check);
+  Range* take_update(const pb::Update& update, uint64_t check, Era era = {});
 
   void give_up(Range& range, const Mirror::Leaf& leaf, bool with_the_rest);
   void forget(Position at);

@@ -56,8 +56,13 @@ void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
     continuation.set_timeout_ms(continuation.timeout_ms() + far / 1ms);
   }
   trace(continuation, transport_.self(), pb::Step::SHIP, kRootLevel, why);
-  transport_.post(server, Urgency::kBatched, continuation);
+  post(server, continuation);
   continuation.Clear();
+}
+
+void Shipper::post(PeerId server, pb::Continuation& continuation) {
+  continuation.set_era(raw(least_era_for(continuation, transport_.era())));
+  transport_.post(server, Urgency::kBatched, continuation);
 }
 
 PeerId Shipper::relay_for(const pb::Continuation& continuation, PeerId home) {
@@ -83,7 +88,7 @@ bool Shipper::relay(pb::Continuation& continuation) {
   if (!can_relay_to(home)) return false;
   if (refuses_for_backlog(continuation, home)) return true;
   counters_.relayed++;
-  transport_.post(home, Urgency::kBatched, continuation);
+  post(home, continuation);
   return true;
 }
 

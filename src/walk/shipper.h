@@ -47,6 +47,7 @@ class Shipper {
   routing::Relays& relays() { return relays_; }
 
  private:
+  void post(PeerId server, pb::Continuation& continuation);
   PeerId next_server(const pb::Continuation& continuation);
   PeerId relay_for(const pb::Continuation& continuation, PeerId home);
   bool must_go_direct(const pb::Continuation& continuation) const;

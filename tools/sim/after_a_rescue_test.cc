@@ -1,5 +1,4 @@
 // What a rescue leaves behind: the servers that it gave up, and another rescue that is under way.
-#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -43,7 +42,7 @@ TEST_F(LostVoters, AreNotBelievedThoughTheyTrustTheirDisks) {
   b.start_trusting_disk();
   c.start_trusting_disk();
   cluster.wait(3s);
-  EXPECT_KNOWN_ISSUE("L13", !alice.insert("seat", "again").ok());
+  EXPECT_FALSE(alice.insert("seat", "again").ok());
 }
 
 TEST_F(LostVoters, DoNotServeIfTheyBootOutOfTheSurvivorsReach) {

@@ -5,7 +5,8 @@
 namespace roamtree::sim {
 namespace {
 
-// Among the three first servers, nothing is left that tells of the rescue.
+// Among the three first servers, nothing is left that tells of the rescue. No fix is possible:
+// journal/L13-lost-servers-serve-after-a-rescue.md.
 TEST(LostSurvivor, DoesNotHelpTheLostServersToServeTheirOldCopies) {
   Cluster cluster({.servers = 3});
   found(cluster);
