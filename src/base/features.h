@@ -87,4 +87,8 @@ inline constexpr FeatureLevel kCheckedRescue{3};
 // so its results would all be refused.
 inline constexpr FeatureLevel kStatedEras{3};
 
+// Servers say which of their groups holds a key (client/locator.h). With TLS, an older server would
+// close the connection.
+inline constexpr FeatureLevel kRouteQueries{3};
+
 }  // namespace roamtree

@@ -22,6 +22,9 @@ constexpr int kMostDoublings = 2;
 constexpr int kLoadTimeoutFactor = 5;
 // A call fetches its route again after any unanswered attempt, and once in this many refusals.
 constexpr int kRefusalsPerRouteCheck = 6;
+// Under the ship policy every call passes through the leader of group 0, which may be gone, or cut
+// off from the home. So once calls fail, they go straight to their homes for this long.
+constexpr Duration kTopSkipLength = 5s;
 // A cluster that is merely busy is never silent for this long.
 constexpr Duration kLongestBusySilence = 1s;
 // As long as the default timeout, so that only a more patient write is ended early.
@@ -156,6 +159,7 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   hearing_ = kNobody;
   if (!is_intact) return link_closed(from, true);
   for (pb::ControlMessage& message : *packet->mutable_control()) {
+    for (const pb::Route& route : message.route_answer().routes()) walker_.routes().learn(route);
     const bool was_known = directory_.known();
     // A server that was given up must not lead the client back to its own directory.
     if (!message.has_directory_answer() || (was_known && is_of_earlier_era)) continue;
@@ -205,6 +209,7 @@ Instant Engine::turn() {
   if (!starting_.empty()) wake = now;
   wake = std::min(wake, pings_.turn());
   wake = std::min(wake, discovery_.turn());
+  wake = std::min(wake, locator_.turn());
   if (windows_.has_room_for_queued()) wake = now;
   report_.send_if_due(transport_, now);
   working.reset();
@@ -312,12 +317,31 @@ void Engine::attempt(PendingCall& pending) {
   }
   pending_calls_.set_timer(pending, now + attempt_timeout);
   // Only the key's home corrects a route, and a wrong route may never lead there.
+  const bool ships = settings_.options.policy == Policy::kShip;
   const bool doubts_route =
-      pending.timeouts > 0 || (pending.refusals + 1) % kRefusalsPerRouteCheck == 0;
-  if (doubts_route && !pending.overloaded && settings_.options.policy != Policy::kShip) {
-    walker_.doubt_route_at(walk::position_of(continuation_));
-  }
+      pending.timeouts > (ships ? 1 : 0) || (pending.refusals + 1) % kRefusalsPerRouteCheck == 0;
+  if (doubts_route && !pending.overloaded) doubt_route_of(pending);
+  if (now < skips_top_until_) skip_top();
   walker_.walk(continuation_);
+}
+
+// The call must have described itself in `continuation_`.
+void Engine::doubt_route_of(const PendingCall& pending) {
+  const Position at = walk::position_of(continuation_);
+  if (settings_.options.policy != Policy::kShip) return walker_.doubt_route_at(at);
+  // A refusal from beyond the top branch shows that the way through it is open.
+  const bool has_crossed_top = pending.refusals > 0 && pending.timeouts == 0 && !pending.lacks_top;
+  const Instant now = clock_.now();
+  if (!has_crossed_top) skips_top_until_ = now + kTopSkipLength;
+  if (now < skips_top_until_) locator_.want(at);
+}
+
+void Engine::skip_top() {
+  const std::optional<routing::Owner> owner =
+      walker_.routes().find(walk::position_of(continuation_));
+  if (!owner) return;
+  continuation_.set_group(raw(owner->group));
+  continuation_.set_epoch(owner->epoch);
 }
 
 bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
@@ -499,6 +523,7 @@ void Engine::rejected(PendingCall& pending, const pb::Reply& reply) {
   if (which != pending.attempt) return;
 
   pending.overloaded = reply.status() == pb::Reply::OVERLOADED;
+  pending.lacks_top = reply.lacks_top();
   if (reply.status() == pb::Reply::LEAF_CHANGED && clock_.now() < pending.deadline) {
     return attempt(pending);
   }
@@ -607,10 +632,9 @@ void Engine::doubt_hints(const PendingCall& pending) {
   const bool is_delayed = pending.sent_to && pending.sent_to->is_delayed;
   if (pending.overloaded || pending.queued || is_delayed || !directory_.known()) return;
   discovery_.doubt();
-  if (settings_.options.policy == Policy::kShip) return;
   continuation_.Clear();
   pending.call->describe(continuation_);
-  walker_.doubt_route_at(walk::position_of(continuation_));
+  doubt_route_of(pending);
 }
 
 void Engine::orphan_attempt(PendingCall& pending, bool has_failed) {

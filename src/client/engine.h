@@ -32,6 +32,7 @@
 #include "base/random.h"
 #include "client/call.h"
 #include "client/discovery.h"
+#include "client/locator.h"
 #include "client/outages.h"
 #include "client/pending_calls.h"
 #include "client/pings.h"
@@ -146,12 +147,15 @@ class Engine final : public Process, private walk::Caller {
   void launch(PendingCall& pending);
   void begin_request(PendingCall& pending);
   void attempt(PendingCall& pending);
+  void doubt_route_of(const PendingCall& pending);
+  void skip_top();
   void take_home_time(PendingCall& pending, const pb::Reply& reply);
 
   // As walk::Caller.
   bool may_ship(pb::Continuation& continuation, PeerId server) override;
   void deliver(pb::Reply& reply) override;
   bool is_retry(uint64_t call) override;
+  void find_route_elsewhere(Position at) override { locator_.want(at); }
   void note_fetch_reply(Instant sent_at, const pb::Reply& reply) override;
   bool may_be_in_transit(PeerId server, Instant sent_at) override;
 
@@ -191,6 +195,7 @@ class Engine final : public Process, private walk::Caller {
   routing::Directory directory_;
   Discovery discovery_;
   Pings pings_{discovery_, settings_.input_error};
+  Locator locator_{clock_, random_, transport_, directory_};
   walk::Walker walker_;
   Windows windows_{settings_.windows};
   Transit transit_{settings_.attempt_timeout, transport_, directory_};
@@ -212,6 +217,8 @@ class Engine final : public Process, private walk::Caller {
   bool has_copy_ = false;
   uint64_t retries_ = 0;
   Instant heard_at_{};
+  // Until then, even the ship policy goes by the routes that the client knows.
+  Instant skips_top_until_{};
   // When a server last showed that it knew nothing of the client's era.
   Instant earlier_era_heard_at_{};
   // The sender of the packet that is being delivered, if one is.

@@ -68,6 +68,8 @@ struct PendingCall {
   int refusals = 0;
   CallReport::Kind kind = CallReport::Kind::kOther;
   bool overloaded = false;
+  // The latest refusal came before the continuation had crossed the top branch.
+  bool lacks_top = false;
   bool backing_off = false;
   // The latest attempt waits for a place in its window.
   bool queued = false;

@@ -1,6 +1,9 @@
 #include "control/control_plane.h"
 
+#include <ranges>
+
 #include "control/rescue.h"
+#include "home/group_state_machine.h"
 
 namespace roamtree::control {
 
@@ -31,6 +34,8 @@ void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
       return gossip_.receive(from, message.directory_query());
     case pb::ControlMessage::kDirectoryAnswer:
       return gossip_.receive(from, message.directory_answer());
+    case pb::ControlMessage::kRouteQuery:
+      return receive(from, message.route_query());
     case pb::ControlMessage::kRollCall:
       return founding_.receive(from, message.roll_call());
     case pb::ControlMessage::kRollAnswer:
@@ -84,6 +89,23 @@ void ControlPlane::receive(PeerId from, const pb::Report& report) {
     heard.mutable_planner_advice()->set_reporter(raw(reporter));
     answer(from) = std::move(heard);
   }
+}
+
+// Any replica answers, since a route is only a hint. A place gets its newest route here.
+void ControlPlane::receive(PeerId from, const pb::RouteQuery& query) {
+  pb::RouteAnswer known;
+  for (const auto& place : query.places() | std::views::take(routing::kMaxPlacesPerRouteQuery)) {
+    pb::Route newest;
+    for (const replica::Replica* replica : host_.replicas()) {
+      if (replica->group() == kTopGroup) continue;
+      const group::OwnedBranch* owned =
+          home::group_of(*replica).owned_branches().find(Position{place.key(), place.before()});
+      if (owned == nullptr || owned->epoch <= newest.epoch()) continue;
+      newest = routing::make_route(owned->branch.range, {replica->group(), owned->epoch});
+    }
+    if (newest.epoch() != 0) *known.add_routes() = std::move(newest);
+  }
+  if (!known.routes().empty()) *answer(from).mutable_route_answer() = std::move(known);
 }
 
 Instant ControlPlane::turn() {

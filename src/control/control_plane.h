@@ -46,6 +46,7 @@ class ControlPlane {
 
  private:
   void receive(PeerId from, const pb::Report& report);
+  void receive(PeerId from, const pb::RouteQuery& query);
   void tick(Instant due);
   pb::ServerStatus status(const pb::StatusQuery& query) const;
   pb::ControlMessage& answer(PeerId asker) { return *transport_.to(asker).add_control(); }

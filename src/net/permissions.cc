@@ -31,10 +31,10 @@ constexpr Permission kPermissions[] = {
     {kServer, "Packet", "era"},
     {kServer, "Packet", "ignored_jump_ms clock_standing"},
 
-    {kReadOnly, "ControlMessage", "directory_query"},
+    {kReadOnly, "ControlMessage", "directory_query route_query"},
     {kOperator, "ControlMessage", "init_request drain_request status_query audit_query rescue"},
     {kOperator, "ControlMessage", "salvage_request ownership_query"},
-    {kServer, "ControlMessage", "salvage_answer"},
+    {kServer, "ControlMessage", "salvage_answer route_answer"},
     {kOperator, "ControlMessage", "reset_time"},
     {kServer, "ControlMessage",
      "hello directory_answer roll_call roll_answer report planner_advice"},
@@ -64,6 +64,8 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "Step", "process level group node move why"},
     {kReadOnly, "Step.Move", "COPY FETCH CHECK SHIP HOME"},
     {kReadOnly, "DirectoryQuery", "known_version"},
+    {kReadOnly, "RouteQuery", "places"},
+    {kReadOnly, "RouteQuery.Place", "key before"},
     // A client's signal affects only how the packets to that client are batched.
     {kReadOnly, "Signal", "busy overhead queue_us late_us network_us disk_us congested"},
     {kReadOnly, "Signal", "cost_ns per_s stamp_us echo_us"},

@@ -18,6 +18,9 @@
 
 namespace roamtree::routing {
 
+// Bounds the work of answering a pb::RouteQuery. Any further places are ignored.
+inline constexpr int kMaxPlacesPerRouteQuery = 16;
+
 struct Owner {
   GroupId group;
   // Rises each time a key changes hands.

@@ -20,6 +20,8 @@ class Caller {
   virtual void deliver(pb::Reply& reply) = 0;
   // Whether an earlier attempt of the same call has failed.
   virtual bool is_retry(uint64_t /*call*/) { return false; }
+  // The top branch is out of reach, and a call needs the route for this position.
+  virtual void find_route_elsewhere(Position /*at*/) {}
   // These two let a fetch wait for as long as its answer may be queued on a narrow link.
   virtual void note_fetch_reply(Instant /*sent_at*/, const pb::Reply& /*reply*/) {}
   virtual bool may_be_in_transit(PeerId /*server*/, Instant /*sent_at*/) { return false; }

@@ -157,6 +157,7 @@ pb::Reply& Shipper::answer(const pb::Continuation& continuation) {
 void Shipper::refuse(const pb::Continuation& continuation, pb::Reply::Status status) {
   pb::Reply& reply = answer(continuation);
   reply.set_status(status);
+  reply.set_lacks_top(status == pb::Reply::UNAVAILABLE && is_in_top(continuation));
   if (local_homes_ != nullptr) local_homes_->explain_refusal(continuation, reply);
 }
 

@@ -15,6 +15,8 @@ constexpr Duration kSweepInterval = 20ms;
 // A corrected route often has stale neighbours, so about one correction in this many has the
 // route's top leaf fetched again.
 constexpr double kCorrectionsPerRefresh = 8;
+// One failed fetch of the top branch may be the fault of the server that was asked.
+constexpr int kTopFailuresExcused = 1;
 
 constexpr TreeLevel kTopLeaves{.top = true, .level = 0};
 
@@ -140,9 +142,12 @@ void Walker::serve_top_node(pb::Continuation& continuation) {
   fetch(below_lowest_copy(tree_level, at), continuation, "");
 }
 
-void Walker::give_copy(const pb::Continuation& continuation, const tree::Node& node) {
+void Walker::give_copy(const pb::Continuation& continuation, const tree::Node& node,
+                       bool is_unchecked) {
   if (transport_.is_full()) return refuse(continuation, pb::Reply::OVERLOADED);
-  walk::give_copy(continuation.fetch(), node, answer(continuation));
+  pb::Reply& reply = answer(continuation);
+  reply.set_lacks_top(is_unchecked);
+  walk::give_copy(continuation.fetch(), node, reply);
 }
 
 // Returns the highest node of which there is no copy, on the way down to the level `from`.
@@ -281,6 +286,7 @@ void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
     checks_.fail(fetch.check, status);
     return run_checked_reads();
   }
+  if (status != pb::Reply::OVERLOADED) note_top_fetch(fetch, /*has_failed=*/true);
   for (pb::Continuation& continuation : fetch.waiting) {
     // While group 0 is away, an old copy of the top branch is better than none.
     const TreeLevel tree_level{.top = true, .level = continuation.fetch().level()};
@@ -288,13 +294,23 @@ void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
                            ? cache_.find_highest(tree_level, position_of(continuation))
                            : nullptr;
     if (copy != nullptr) {
-      give_copy(continuation, *copy->node);
+      give_copy(continuation, *copy->node, /*is_unchecked=*/true);
     } else if (caller_ != nullptr && status == pb::Reply::OVERLOADED) {
       // Nothing slows a client's fetches down, but a shipped call waits its turn in a window.
       shipper_.ship(continuation, "the server is too busy to send a copy");
     } else {
       refuse(continuation, status);
     }
+  }
+}
+
+void Walker::note_top_fetch(const Fetch& fetch, bool has_failed) {
+  if (caller_ == nullptr || !fetch.wanted.tree_level.top) return;
+  top_failures_ = has_failed ? std::min(top_failures_, kTopFailuresExcused) + 1 : 0;
+  if (top_failures_ <= kTopFailuresExcused) return;
+  if (fetch.doubts_route) caller_->find_route_elsewhere({fetch.key, fetch.before});
+  for (const pb::Continuation& waiting : fetch.waiting) {
+    if (!routes_.find(position_of(waiting))) caller_->find_route_elsewhere(position_of(waiting));
   }
 }
 
@@ -320,6 +336,7 @@ void Walker::receive(pb::Reply& reply) {
       checks_.settle(fetch->check, reply, clock_.now());
       return run_checked_reads();
     }
+    note_top_fetch(*fetch, /*has_failed=*/reply.lacks_top());
     const tree::NodeRef current = reply.node().empty() ? fetch->held : node;
     return fetched(std::move(*fetch), current);
   }

@@ -9,7 +9,8 @@
 // 1. Start. A client's engine hands the continuation to `walk`.
 // 2. Cross the top branch (`cross_top`). The walker looks the key up in its routes, which it learns
 //    from copies of the top branch. If it has no route, the continuation waits while the missing
-//    nodes are fetched from any server (fetches.h).
+//    nodes are fetched from any server (fetches.h). If that keeps failing, a client asks the groups
+//    themselves (client/locator.h).
 // 3. Fetch or ship (`enter_branch`). A read of a range that is worth mirroring stays
 //    here, and is answered once the home has brought the mirror up to date (checks.h). Everything
 //    else is shipped towards the home (shipper.h), through a relay if the home is short of packets.
@@ -113,7 +114,8 @@ class Walker {
   void enter_branch(pb::Continuation& continuation);
   void serve_top_node(pb::Continuation& continuation);
   bool fetch_path(pb::Continuation& continuation);
-  void give_copy(const pb::Continuation& continuation, const tree::Node& node);
+  void give_copy(const pb::Continuation& continuation, const tree::Node& node,
+                 bool is_unchecked = false);
 
   // Fetching one node (fetches.h).
   void refresh(const WantedNode& wanted, Position at);
@@ -123,6 +125,7 @@ class Walker {
   void fetched(Fetch fetch, const tree::NodeRef& node);
   void resume(pb::Continuation& continuation, const tree::Node& node);
   void fetch_failed(Fetch fetch, pb::Reply::Status status);
+  void note_top_fetch(const Fetch& fetch, bool has_failed);
   bool is_delayed(const Fetch& fetch) const;
 
   // Reading from mirrors (checks.h).
@@ -164,6 +167,8 @@ class Walker {
                               caller_,
                               counters_};
   Instant next_sweep_{};
+  // How many fetches of the top branch in a row have failed, or brought an unchecked copy.
+  int top_failures_ = 0;
   // Both are reused, so that a turn allocates little.
   pb::Continuation check_;
   Shipper::Replies delivering_;

@@ -1,5 +1,4 @@
 // A client that reaches every server should be served whichever one link between servers is cut.
-#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -38,7 +37,7 @@ TEST(CutBehindTheTop, LeavesNoPolicyUnserved) {
 // A link that only loses packets never closes, and the leader of group 0 goes on hearing the home.
 TEST(CutBehindTheTop, NorDoesACutOfOneWay) {
   EXPECT_TRUE(is_served_beside_a_cut_link(Policy::kRoute, /*both_ways=*/false));
-  EXPECT_KNOWN_ISSUE("H24", is_served_beside_a_cut_link(Policy::kShip, /*both_ways=*/false));
+  EXPECT_TRUE(is_served_beside_a_cut_link(Policy::kShip, /*both_ways=*/false));
 }
 
 }  // namespace

@@ -122,7 +122,7 @@ TEST(EndlessWait, NotForKeysOfOtherGroupsWhenAPowerCutLosesAMemberOfGroupZero) {
   }
   // A client that knows the route is served.
   ASSERT_TRUE(comes_to_take_a_write("seat", alice, cluster));
-  EXPECT_KNOWN_ISSUE("H23", comes_to_take_a_write("seat", cluster.add_client(), cluster));
+  EXPECT_TRUE(comes_to_take_a_write("seat", cluster.add_client(), cluster));
 }
 
 }  // namespace
