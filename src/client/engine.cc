@@ -22,6 +22,9 @@ constexpr int kMostDoublings = 2;
 constexpr int kLoadTimeoutFactor = 5;
 // A call fetches its route again after any unanswered attempt, and once in this many refusals.
 constexpr int kRefusalsPerRouteCheck = 6;
+// Of the writes that have fetched one version of a leaf only one wins, and nothing gives a loser
+// its turn. So after this many conflicts a write names no version.
+constexpr int kMostConflicts = 3;
 // Under the ship policy every call passes through the leader of group 0, which may be gone, or cut
 // off from the home. So once calls fail, they go straight to their homes for this long.
 constexpr Duration kTopSkipLength = 5s;
@@ -291,7 +294,8 @@ void Engine::attempt(PendingCall& pending) {
                   "These credentials are read-only; use some with the role read-write.");
   }
   continuation_.set_call(pending.on_wire());
-  continuation_.set_policy(raw(settings_.options.policy));
+  continuation_.set_policy(
+      raw(pending.conflicts < kMostConflicts ? settings_.options.policy : Policy::kRoute));
   const Instant now = clock_.now();
   const auto destination = [&] {
     const std::optional<routing::Owner> owner =
@@ -525,6 +529,7 @@ void Engine::rejected(PendingCall& pending, const pb::Reply& reply) {
   pending.overloaded = reply.status() == pb::Reply::OVERLOADED;
   pending.lacks_top = reply.lacks_top();
   if (reply.status() == pb::Reply::LEAF_CHANGED && clock_.now() < pending.deadline) {
+    pending.conflicts++;
     return attempt(pending);
   }
   // A request ID is recorded on the group's disk, where there is far more room.

@@ -66,6 +66,8 @@ struct PendingCall {
   // How many attempts of the present request have gone unanswered, and how many have been refused.
   int timeouts = 0;
   int refusals = 0;
+  // How often another write has changed the leaf that this one had fetched.
+  int conflicts = 0;
   CallReport::Kind kind = CallReport::Kind::kOther;
   bool overloaded = false;
   // The latest refusal came before the continuation had crossed the top branch.

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
 #include "sim/testing.h"
 #include "walk/policy.h"
 
@@ -116,7 +115,7 @@ TEST_F(FarServers, TakeTheWritesOfClientsThatFetchOneLeaf) {
   ASSERT_EQ(failures_under(Policy::kRoute), 0);
   const int failures = failures_under(Policy::kFetch);
   EXPECT_EQ(cluster.check_history(), "");
-  EXPECT_KNOWN_ISSUE("H26", failures == 0);
+  EXPECT_EQ(failures, 0);
 }
 
 }  // namespace
