@@ -91,4 +91,7 @@ inline constexpr FeatureLevel kStatedEras{3};
 // close the connection.
 inline constexpr FeatureLevel kRouteQueries{3};
 
+// A load may carry a request ID. An older server would call it malformed.
+inline constexpr FeatureLevel kLoadsWithRequestIds{3};
+
 }  // namespace roamtree

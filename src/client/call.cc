@@ -106,7 +106,9 @@ class WriteCall final : public ResultCall {
     return options_.make_request_id && !options_.request_id;
   }
   void set_request_id(const RequestId& id) override { result_.request_id = id; }
-  bool switch_to_request_id() override { return options_.make_request_id = true; }
+  bool switch_to_request_id(FeatureLevel /*level*/) override {
+    return options_.make_request_id = true;
+  }
 
  private:
   static bool is_shorter(const std::string& a, const std::string& b) { return a.size() < b.size(); }
@@ -212,8 +214,17 @@ class LoadCall final : public ResultCall {
   bool is_empty() const override { return rows_.empty(); }
   bool is_bulk() const override { return true; }
 
+  bool wants_request_id() const override { return wants_request_id_; }
+  void set_request_id(const RequestId& id) override { request_id_ = id; }
+  bool switch_to_request_id(FeatureLevel level) override {
+    return wants_request_id_ = level >= kLoadsWithRequestIds;
+  }
+
   void describe(pb::Continuation& continuation) const override {
     continuation.set_key(rows_[stored_].key);
+    if (wants_request_id_) {
+      continuation.mutable_write()->set_caller_id(request_id_.bytes.data(), sizeof request_id_);
+    }
     continuation.mutable_write()->set_kind(pb::Write::LOAD);
     tree::RowWriter writer(*continuation.mutable_write()->mutable_value());
     for (size_t row = stored_, end = chunk_end(); row < end; row++) {
@@ -247,6 +258,9 @@ class LoadCall final : public ResultCall {
   std::vector<Row> rows_;
   const size_t chunk_bytes_;
   size_t stored_ = 0;
+  bool wants_request_id_ = false;
+  // That of the present chunk.
+  RequestId request_id_;
 };
 
 class ExplainCall final : public LookupCall {

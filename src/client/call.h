@@ -41,8 +41,9 @@ class Call {
   // True for a write whose caller has asked the engine to make its RequestId.
   virtual bool wants_request_id() const { return false; }
   virtual void set_request_id(const RequestId& /*id*/) {}
-  // Makes `wants_request_id` true from now on. Returns false if the call can only use a session.
-  virtual bool switch_to_request_id() { return false; }
+  // Makes `wants_request_id` true from now on. Returns false if the call can only use a session in
+  // a cluster of this level.
+  virtual bool switch_to_request_id(FeatureLevel /*level*/) { return false; }
   // True if the call should wait out an overload rather than be refused.
   virtual bool is_bulk() const { return false; }
   // Writes the present request into an empty continuation.

@@ -534,7 +534,7 @@ void Engine::rejected(PendingCall& pending, const pb::Reply& reply) {
   }
   // A request ID is recorded on the group's disk, where there is far more room.
   if (reply.no_room_for_session() && pending.write.uses_session && pending.may_be_redated() &&
-      pending.call->switch_to_request_id()) {
+      pending.call->switch_to_request_id(FeatureLevel{directory_.get().feature_level()})) {
     sessions_.close(pending.write);
   }
   // The group refused the date of the ID, because the group's time is not the cluster's, or because

@@ -41,12 +41,9 @@ bool is_well_formed_load(std::string_view first_key, std::string_view packed) {
 bool is_well_formed_write(std::string_view key, const pb::Write& write) {
   if (!is_key(key) || !pb::Write::Kind_IsValid(write.kind())) return false;
   if (write.ttl_ms() > static_cast<uint64_t>(kMaxTtl.count())) return false;
-  if (write.kind() == pb::Write::LOAD) {
-    return write.has_session_id() && is_well_formed_load(key, write.value());
-  }
-  const bool has_id = write.has_session_id() || write.caller_id().size() == sizeof(RequestId);
-  return has_id && write.value().size() <= kMaxValueBytes &&
-         write.if_value().size() <= kMaxValueBytes;
+  if (!write.has_session_id() && write.caller_id().size() != sizeof(RequestId)) return false;
+  if (write.kind() == pb::Write::LOAD) return is_well_formed_load(key, write.value());
+  return write.value().size() <= kMaxValueBytes && write.if_value().size() <= kMaxValueBytes;
 }
 
 bool is_well_formed_scan(Position from, std::string_view bound) {

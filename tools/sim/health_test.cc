@@ -234,11 +234,13 @@ TEST(Outage, OfAGroupWithNoRoomForRetryRecordsEndsWhenTheyAreDropped) {
 
 // A session of the empty key would still fit, so the group's state alone does not show this.
 TEST(Outage, OfAGroupWithNoRoomForAnotherSession) {
-  Cluster cluster({.server = {.home = {.session_bytes = 64 << 10}}});
+  ClusterSettings settings{.server = {.home = {.session_bytes = 64 << 10}}};
+  settings.server.control_plane.feature_level = FeatureLevel{raw(kLoadsWithRequestIds) - 1};
+  Cluster cluster(settings);
   found(cluster);
   SimulatedClient& alice = cluster.add_client();
   const std::string key(100, 'k');
-  // Any other write would take a request ID instead.
+  // Any other write would take a request ID instead, and so would a load at a later level.
   Result last = alice.load({{key, ""}});
   for (int sessions = 0; last.ok() && sessions < 2000; sessions++) {
     alice.restart();

@@ -1,5 +1,4 @@
 // What a client's sessions cost the servers, and what becomes of a client that is copied.
-#include "base/known_issue.h"
 #include "home/group_state_machine.h"
 #include "sim/story.h"
 
@@ -76,10 +75,29 @@ TEST(ShortLivedClients, AreAllServedAndSoIsOneThatStays) {
     }
   }
   EXPECT_LT(state_of(cluster.owner_of("seat"), cluster).sessions().size(), 120);
-  // A load can only use its session.
   EXPECT_TRUE(stays.load({{"seat", "bob"}}).ok());
   visitor.restart();
-  EXPECT_KNOWN_ISSUE("H8", visitor.load({{"seat" + std::string(1000, 'y'), ""}}).ok());
+  EXPECT_TRUE(visitor.load({{"seat" + std::string(1000, 'y'), ""}}).ok());
+
+  // Such a load takes a request ID for each chunk. The retry of one must not undo a later write.
+  visitor.settings.load_chunk_bytes = 1;
+  visitor.restart();
+  const std::string first(1000, 'a');
+  const std::string second(1000, 'b');
+  Trap& lost = cluster.intercept([&](const Message& message) {
+    return message.to == visitor.host().address() && message.reply().status() == pb::Reply::DONE &&
+           message.reply().has_value();
+  });
+  std::optional<Result> loaded;
+  visitor.engine().load({{first, "old"}, {second, "old"}}, {},
+                        [&](Result result) { loaded = result; });
+  ASSERT_TRUE(cluster.wait_for(lost));
+  ASSERT_TRUE(stays.put(first, "new").ok());
+  lost.disarm();
+  ASSERT_TRUE(cluster.wait_for(loaded));
+  EXPECT_TRUE(loaded->ok());
+  EXPECT_EQ(stays.get(first).value, "new");
+  EXPECT_EQ(stays.get(second).value, "old");
 }
 
 // Two clients that begin with the same random numbers are two copies of one.
