@@ -6,8 +6,10 @@ target_link_options(shim PRIVATE -fno-sanitize=all)
 
 add_executable(forking_client forking_client.cc)
 target_link_libraries(forking_client roamtree_client)
+add_executable(early_fork_handler early_fork_handler.cc)
+target_link_libraries(early_fork_handler roamtree_client)
 # The script that runs the tests names only the shim.
-add_dependencies(shim forking_client)
+add_dependencies(shim forking_client early_fork_handler)
 
 enable_language(C)
 add_executable(c_client c_client.c)

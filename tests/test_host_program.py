@@ -56,6 +56,12 @@ FORKING_MASTERS = '''
 '''
 
 
+@pytest.mark.parametrize("mode", ["prepare", "parent", "child", "other_thread"])
+def test_a_fork_handler_that_is_older_than_the_library_uses_a_client(cluster, mode):
+    subprocess.run([BUILD / "tests" / "early_fork_handler", cluster.servers[0]["address"], mode],
+                   check=True, timeout=2 * TIMEOUT_S)
+
+
 def test_workers_are_forked_while_a_tls_client_connects(locked):
     run(FORKING_MASTERS, ",".join(locked.addresses), locked.certs / "read-only", 15)
 

@@ -13,7 +13,7 @@
 #include <mutex>
 #include <span>
 
-#include "client/forks.h"
+#include "net/fork_gate.h"
 #include "result.h"
 
 namespace roamtree::c {
@@ -46,10 +46,10 @@ struct roamtree_queue {
 
  private:
   struct OfProcess {
-    const uint64_t forks = roamtree::client::count_forks();
+    const uint64_t forks = roamtree::net::count_forks();
     const std::shared_ptr<roamtree::c::Queue> queue = std::make_shared<roamtree::c::Queue>();
 
-    bool is_inherited() const { return forks != roamtree::client::count_forks(); }
+    bool is_inherited() const { return forks != roamtree::net::count_forks(); }
   };
 
   std::atomic<OfProcess*> current_ = new OfProcess;

@@ -15,14 +15,13 @@
 
 #include "base/check.h"
 #include "client/engine.h"
-#include "client/forks.h"
 #include "net/event_loop.h"
 #include "net/fork_gate.h"
 
 namespace roamtree {
 
-using client::count_forks;
 using client::Engine;
+using net::count_forks;
 
 namespace {
 
@@ -101,6 +100,7 @@ class Runner {
   // Ends all calls, and destroys a runner that has started.
   static void close(Runner* runner) {
     RT_CHECK(!runner->is_in_callback());
+    const net::ForkSuspension suspension;
     if (runner->own_thread_) {
       runner->loop_.stop();
       runner->thread_.join();
@@ -138,6 +138,7 @@ class Runner {
   Answer await(Method method, Arguments... arguments) {
     // A callback that blocked would wait for itself.
     RT_CHECK(!is_in_callback());
+    const net::ForkSuspension suspension;
     // Shared, since the caller may be gone before set_value has returned.
     const auto promise = std::make_shared<std::promise<Answer>>();
     std::future<Answer> future = promise->get_future();
@@ -285,8 +286,6 @@ class Client::Impl {
 
  private:
   std::unique_ptr<Runner> start_runner(const Runner* inherited) {
-    // The first count registers a handler, which waits for a fork that is under way.
-    count_forks();
     const net::Busy busy;
     Setup setup = setup_;
     if (inherited != nullptr) inherited->pass_on_contacts(setup);

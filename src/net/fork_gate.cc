@@ -1,6 +1,7 @@
 #include "net/fork_gate.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <chrono>
@@ -16,50 +17,82 @@ namespace {
 constexpr Duration kLongestWaitForLookups = 2s;
 // A turn takes milliseconds.
 constexpr Duration kLongestWaitForTurns = 10s;
+// A fork that takes longer has a handler that waits, perhaps for a thread that is kept out.
+constexpr Duration kLongestFork = 2s;
 constexpr Duration kPollInterval = 50us;
+
+Duration steady_time() { return std::chrono::steady_clock::now().time_since_epoch(); }
+
+// Forks keep threads out only until then.
+constinit std::atomic<Duration> forks_yield_at = Duration{};
 
 // A readers-writer lock that prefers writers. It is made of bare counters, so that a child can
 // reset it, and so that it needs neither a constructor nor a destructor.
 struct Gate {
   void enter() {
-    for (inside++; closers > 0; inside++) {
+    for (inside++; is_closed(); inside++) {
       inside--;
-      while (closers > 0) std::this_thread::sleep_for(kPollInterval);
+      while (is_closed()) std::this_thread::sleep_for(kPollInterval);
     }
+  }
+
+  bool is_closed() const {
+    return closers > 0 || (forkers > 0 && steady_time() < forks_yield_at.load());
   }
 
   void close(Duration patience) {
     closers++;
-    const auto give_up_at = std::chrono::steady_clock::now() + patience;
-    while (inside > 0 && std::chrono::steady_clock::now() < give_up_at) {
-      std::this_thread::sleep_for(kPollInterval);
-    }
+    const Duration give_up_at = steady_time() + patience;
+    while (inside > 0 && steady_time() < give_up_at) std::this_thread::sleep_for(kPollInterval);
+  }
+
+  // Hands a closed gate over to a fork.
+  void leave_to_fork() {
+    forkers++;
+    closers--;
   }
 
   std::atomic<int> inside = 0;
   std::atomic<int> closers = 0;
+  std::atomic<int> forkers = 0;
 };
 
 constinit Gate turns;
 constinit Gate lookups;
 // How many Busy this thread has. It may have some even while it forks, if a signal handler does so.
 constinit thread_local int depth = 0;
+// While this thread is in the middle of a fork: the parent's process ID.
+constinit thread_local pid_t forking_from = 0;
+constinit std::atomic<uint64_t> forks = 0;
 
 void before_fork() {
   if (depth > 0) turns.inside--;
   lookups.close(kLongestWaitForLookups);
   turns.close(kLongestWaitForTurns);
+  forks_yield_at = steady_time() + kLongestFork;
+  lookups.leave_to_fork();
+  turns.leave_to_fork();
+  forking_from = getpid();
 }
 
 void after_fork_in_parent() {
-  turns.closers--;
-  lookups.closers--;
+  forking_from = 0;
+  turns.forkers--;
+  lookups.forkers--;
   if (depth > 0) turns.enter();
 }
 
 void after_fork_in_child() {
+  if (std::exchange(forking_from, 0) == 0) return;
+  forks++;
   turns.inside = depth > 0 ? 1 : 0;
-  turns.closers = lookups.inside = lookups.closers = 0;
+  turns.closers = turns.forkers = lookups.inside = lookups.closers = lookups.forkers = 0;
+}
+
+// An older handler may bring a child here before the library's own has run, and ends the fork then.
+bool is_forking() {
+  if (forking_from != 0 && forking_from != getpid()) after_fork_in_child();
+  return forking_from != 0;
 }
 
 // When the library is loaded, since a fork could interrupt anything later.
@@ -68,6 +101,19 @@ void after_fork_in_child() {
 }
 
 }  // namespace
+
+uint64_t count_forks() {
+  is_forking();
+  return forks.load(std::memory_order_relaxed);
+}
+
+ForkSuspension::ForkSuspension() : was_forking_(is_forking()) {
+  if (was_forking_) after_fork_in_parent();
+}
+
+ForkSuspension::~ForkSuspension() {
+  if (was_forking_) before_fork();
+}
 
 Busy::Busy() {
   if (depth == 0) turns.enter();

@@ -7,11 +7,33 @@
 //
 // A thread must not be busy while it blocks or runs its user's code, or it could be waiting for the
 // very thread that forks. A fork waits for only so long, in case one is stuck nonetheless.
+//
+// A program's fork handlers that are older than the library's run while the others are kept
+// waiting. If one uses the library, the fork is suspended meanwhile. If one waits for another
+// thread that does, that thread goes on after a while.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
+#include <cstdint>
+
 namespace roamtree::net {
+
+// A number that is higher in a child than in its parent. It tells an object whether it was made in
+// this process or inherited, without a system call.
+uint64_t count_forks();
+
+// If this thread is in the middle of a fork, lets the other threads run for as long as this lasts.
+class ForkSuspension {
+ public:
+  ForkSuspension();
+  ~ForkSuspension();
+  ForkSuspension(const ForkSuspension&) = delete;
+  ForkSuspension& operator=(const ForkSuspension&) = delete;
+
+ private:
+  const bool was_forking_;
+};
 
 // These may nest.
 class Busy {
@@ -20,6 +42,9 @@ class Busy {
   ~Busy();
   Busy(const Busy&) = delete;
   Busy& operator=(const Busy&) = delete;
+
+ private:
+  const ForkSuspension suspension_;
 };
 
 // Suspends this thread's Busy, if it has any.
