@@ -41,12 +41,6 @@ void leave_one_fault(FaultModel& model) {
   server.home.request_id_table_bytes = usual.home.request_id_table_bytes;
 }
 
-void replace_ship_policy(FaultModel& model) {
-  for (client::EngineSettings& client : model.clients) {
-    if (client.options.policy == Policy::kShip) client.options.policy = Policy::kRoute;
-  }
-}
-
 }  // namespace
 
 std::map<std::string, RunKind> run_kinds() {
@@ -58,8 +52,6 @@ std::map<std::string, RunKind> run_kinds() {
   for (const auto& [name, fault] : lasting_faults()) {
     kinds["lasting-" + name] = {RunKind::kLastingFault, fault};
   }
-  // A known issue, with a test of its own: journal/H24-ship-policy-and-a-cut-link.md.
-  kinds.at("lasting-one-way-cut").with_ship_policy = false;
   return kinds;
 }
 
@@ -67,7 +59,6 @@ FaultModel draw_model(uint64_t seed, const RunKind& kind) {
   FaultModel model = FaultModel::draw(seed);
   if (kind.family == RunKind::kLastingFault) {
     leave_one_fault(model);
-    if (!kind.with_ship_policy) replace_ship_policy(model);
     return model;
   }
   if (kind.family == RunKind::kSharedMachines) share_machines(model);

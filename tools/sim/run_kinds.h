@@ -30,7 +30,6 @@ struct RunKind {
 
   Family family = kPassingFaults;
   LastingFault lasting_fault = nullptr;
-  bool with_ship_policy = true;
 
   // Whether a group may rightly stop until the operator rescues it.
   bool may_need_a_rescue() const { return family == kTwoBadDisks || family == kLostServersReturn; }
