@@ -13,7 +13,7 @@ By reading: its heartbeats are small and get through, so it keeps its lead, and 
 
 ## Tests
 
-`AHomeThatLosesLargePackets.GivesWayToAMemberThatCanAnswer` is expected to fail. It shows the simplest case, a large write by a client with the `ship` policy. With `route` the same write succeeded within seconds. That kind of run is left out of `scripts/test` while this is open.
+`AHomeThatLosesLargePackets.GivesWayThoughItIsOnlyRead` is expected to fail. A large write succeeds within seconds, since [the `ship` policy goes around group 0](H24-ship-policy-and-a-cut-link.md). That kind of run is left out of `scripts/test` while this is open.
 
 ## Known issue
 

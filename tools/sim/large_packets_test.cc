@@ -17,7 +17,28 @@ TEST(AHomeThatLosesLargePackets, GivesWayToAMemberThatCanAnswer) {
     is_served = alice.put("seat", std::string(4000, 'v')).ok();
     cluster.wait(1s);
   }
-  EXPECT_KNOWN_ISSUE("H27", is_served);
+  EXPECT_TRUE(is_served);
+}
+
+// Nothing large is logged, so the home seems to keep up with its group.
+TEST(AHomeThatLosesLargePackets, GivesWayThoughItIsOnlyRead) {
+  int failures = 0;
+  for (const size_t servers : {3, 6}) {
+    for (const Policy policy : {Policy::kShip, Policy::kRoute}) {
+      Cluster cluster({.servers = servers});
+      found(cluster);
+      SimulatedClient& alice = cluster.add_client(policy);
+      ASSERT_TRUE(alice.put("seat", std::string(4000, 'v')).ok());
+      cluster.wait(5s);
+      cluster.world().fabric.limit_packets(cluster.home_of("seat").host(), 1400);
+      cluster.wait(10s);
+      for (int read = 0; read < 20; read++, cluster.wait(3s)) {
+        const auto done = [&](const check::Call& call) { failures += call.result.ok() ? 0 : 1; };
+        alice.begin({.kind = check::Kind::kGet, .key = "seat"}, done, 1s);
+      }
+    }
+  }
+  EXPECT_KNOWN_ISSUE("H27", failures == 0);
 }
 
 }  // namespace
