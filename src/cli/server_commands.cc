@@ -210,7 +210,7 @@ void add_gateway(CLI::App& app, ClusterFlags& cluster) {
   add_parsed(command, "--http", "HOST:PORT", settings->http, parse_address_or_off,
              "Serves metrics and health checks, with --tls if that is given (default: off)");
   add_parsed(command, "--overlap", "WHICH", settings->overlap, parse_overlap_flag,
-             "Which pipelined commands run together: none, reads or all (default: reads)");
+             "Which pipelined commands run together: none, reads or all (default: none)");
   command.add_flag("--long-cursors", settings->cursors.are_long,
                    "SCAN's cursors are good at any gateway, but too wide for many clients");
   // It asks for the default, and is kept, unlisted, so that older command lines still work.

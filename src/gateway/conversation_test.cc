@@ -11,6 +11,7 @@ namespace roamtree::gateway {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::MatchesRegex;
 using testing::StartsWith;
@@ -37,6 +38,11 @@ class ConversationTest : public testing::Test {
     conversation.advance();
   }
 
+  void let_reads_overlap() {
+    send("RT.OVERLAP reads\n");
+    RT_CHECK(replies() == "+OK\r\n");
+  }
+
   std::string replies() {
     std::string output(conversation.output());
     conversation.consume_output(output.size());
@@ -56,6 +62,7 @@ class ConversationTest : public testing::Test {
 };
 
 TEST_F(ConversationTest, WhileOthersHaveSpentTheBudgetOfRowsOnlyOneKeyIsReadAtATime) {
+  let_reads_overlap();
   shared_state.rows.used = shared_state.rows.limit;
   send("GET a\nGET b\nMGET c d\n");
   EXPECT_THAT(running(), ElementsAre("a"));
@@ -84,12 +91,25 @@ TEST_F(ConversationTest, APageThatIsCostlyToMatchEndsEarlyAndTheNextGoesOnFromTh
 }
 
 TEST_F(ConversationTest, AScanThatMayComeFromPhpredisFailsByEndingTheConnection) {
+  let_reads_overlap();
   send("GET a\nSCAN 0 MATCH b*\nGET c\nSET d 1\n");
   answer("c", {.value = "C"});
   answer("b", {.outcome = Outcome::kRefused, .message = "Down."});
   answer("a", {.value = "A"});
   EXPECT_EQ(replies(), "$1\r\nA\r\n*2\r\n$17\r\n-REFUSED Down.\r\n");
   EXPECT_THAT(running(), IsEmpty());
+  EXPECT_TRUE(conversation.is_over());
+}
+
+// Its reply would be lost with the connection, and some clients would then send it again.
+TEST_F(ConversationTest, NoWriteStartsBehindAScanThatMayEndTheConnection) {
+  send("RT.OVERLAP all\nSCAN 0 MATCH b*\nSET c 1\nSCAN 7\nSET d 1\n");
+  EXPECT_THAT(running(), ElementsAre("b"));
+  answer("b");
+  EXPECT_THAT(running(), ElementsAre("c"));
+  answer("c");
+  EXPECT_THAT(running(), IsEmpty());
+  EXPECT_THAT(replies(), HasSubstr("invalid cursor"));
   EXPECT_TRUE(conversation.is_over());
 }
 
@@ -103,7 +123,15 @@ TEST_F(ConversationTest, OtherClientsAreToldWhyTheirScanFailed) {
   EXPECT_FALSE(conversation.is_over());
 }
 
+TEST_F(ConversationTest, ByDefaultAPipelinesReadsAreMadeInOrderAsInRedis) {
+  send("GET ready\nGET data\n");
+  EXPECT_THAT(running(), ElementsAre("ready"));
+  answer("ready");
+  EXPECT_THAT(running(), ElementsAre("data"));
+}
+
 TEST_F(ConversationTest, ReadsOverlapButAWriteRunsAlone) {
+  let_reads_overlap();
   send("GET a\nGET b\nSET c 1\nSET d 2\nGET e\nECHO x\n");
   EXPECT_THAT(running(), ElementsAre("a", "b"));
   answer("b", {.value = "B"});
@@ -119,6 +147,7 @@ TEST_F(ConversationTest, ReadsOverlapButAWriteRunsAlone) {
 }
 
 TEST_F(ConversationTest, TwoReadsOfOneKeyDoNotOverlapSoTheSecondIsNeverOlder) {
+  let_reads_overlap();
   send("MGET a b\nGET b\n");
   answer("b");
   EXPECT_THAT(running(), ElementsAre("a"));
@@ -171,6 +200,7 @@ TEST_F(ConversationTest, ADelThatGotPartOfTheWayIsNotCalledRefused) {
 }
 
 TEST_F(ConversationTest, HelloChangesOnlyTheRepliesToLaterCommands) {
+  let_reads_overlap();
   send("GET a\nHELLO 3\nGET b\n");
   answer("b", {.outcome = Outcome::kNo});
   answer("a", {.outcome = Outcome::kNo});
@@ -198,6 +228,7 @@ TEST_F(ConversationTest, AClientThatDoesNotReadIsNoLongerListenedTo) {
 }
 
 TEST_F(ConversationTest, ASlowClusterStopsTheInputAndBoundsTheRowsInFlight) {
+  let_reads_overlap();
   for (int sent = 0; conversation.wants_input(); sent++) {
     ASSERT_LT(sent, 2000);
     send("RT.RANGE " + std::to_string(sent) + "a " + std::to_string(sent) + "b 512\n");

@@ -68,6 +68,7 @@ bool Pipeline::is_full() const { return entries_.size() >= kMaxJobs || bytes_ >=
 void Pipeline::start_ready(const StartCall& start) {
   for (; started_ < entries_.size() && may_start(entries_[started_]); started_++) {
     Entry& entry = entries_[started_];
+    may_close_ += entry.job.fails_by_closing;
     if (entry.job.calls.empty()) continue;
     running_++;
     one_runs_alone_ = entry.job.runs_alone;
@@ -84,6 +85,7 @@ void Pipeline::start_ready(const StartCall& start) {
 bool Pipeline::may_start(const Entry& entry) const {
   if (rows_ + entry.rows > kMaxRows) return false;
   if (budget_.is_spent() && entry.rows > (running_ == 0 ? 1 : 0)) return false;
+  if (may_close_ > 0 && entry.job.is_write()) return false;
   if (running_ == 0) return true;
   if (one_runs_alone_ || entry.job.runs_alone) return false;
   return std::ranges::none_of(entry.ranges, [&](const KeyRange& range) { return is_busy(range); });
@@ -146,6 +148,7 @@ void Pipeline::take_replies(std::string& output) {
     output += entry.job.reply;
     bytes_ -= entry.bytes;
     rows_ -= entry.rows;
+    may_close_ -= entry.job.fails_by_closing;
     entries_.pop_front();
     first_job_++;
   }

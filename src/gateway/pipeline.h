@@ -4,7 +4,8 @@
 // - Jobs start in order, and replies leave in order.
 // - Two running jobs never touch the same key, and no job overlaps one that runs alone.
 // - No job starts after a write has ended in "unknown", since that write might yet come after it.
-// - No reply follows the error of a job that fails by closing.
+// - No reply follows the error of a job that fails by closing. So no write starts behind such a job
+//   until its reply has left, or a client that sends unanswered commands again would write twice.
 // - While the gateway's budget of rows is spent, a job starts only if it is for one key and nothing
 //   else of this connection's is running. So no connection can stop the simple commands of another.
 #pragma once
@@ -85,6 +86,8 @@ class Pipeline {
 
   size_t running_ = 0;
   bool one_runs_alone_ = false;
+  // The started entries that fail by closing.
+  size_t may_close_ = 0;
   // The key ranges of the running jobs, which are disjoint, as a map from low end to high end.
   absl::btree_map<std::string, std::string> busy_;
   bool in_doubt_ = false;

@@ -13,6 +13,7 @@ namespace roamtree::gateway {
 
 // Which of a connection's commands may run at the same time. Two that share a key never do.
 enum class Overlap {
+  // A pipeline's commands take effect in the order that they were sent in, as in Redis.
   kNone,
   // Reads that follow one another. Writes take effect in the order that they were sent in.
   kReads,
@@ -37,7 +38,7 @@ struct Settings {
   std::string http;
 
   // The default for new connections, each of which may choose for itself.
-  Overlap overlap = Overlap::kReads;
+  Overlap overlap = Overlap::kNone;
   CursorSettings cursors;
 
   size_t max_connections = 10'000;
