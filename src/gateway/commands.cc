@@ -128,6 +128,10 @@ const Command* find_command(std::string_view name) {
   return found == kCommands.end() ? nullptr : found;
 }
 
+bool may_log_in(const Words& words) {
+  return is_word(words.front(), "auth") || (is_word(words.front(), "hello") && words.size() > 2);
+}
+
 Job plan_next_command(Arguments& arguments, Context& context) {
   const int words = static_cast<int>(arguments.left());
   const std::string name = arguments.take();

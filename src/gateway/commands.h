@@ -75,6 +75,9 @@ std::span<const Command> all_commands();
 // Ignores case. Returns null if there is no such command.
 const Command* find_command(std::string_view name);
 
+// Whether planning these words might compare a password.
+bool may_log_in(const Words& words);
+
 // Returns the job that the words ask for. If the words are at fault, the job is an error reply.
 Job plan(Words words, Context& context);
 // Like `plan`, for a command that is nested in another. Throws a Rejection instead of returning an

@@ -1,5 +1,8 @@
 #include "gateway/conversation.h"
 
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
 #include "gateway/commands.h"
 
 namespace roamtree::gateway {
@@ -26,6 +29,14 @@ size_t bytes_of(const Words& words) {
   size_t bytes = 0;
   for (const std::string& word : words) bytes += word.size() + sizeof(Call);
   return bytes;
+}
+
+WrongGuess hash_of(const Words& words) {
+  std::string encoded;
+  for (const std::string& word : words) encoded += reply::bulk(word);
+  WrongGuess hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(encoded.data()), encoded.size(), hash.data());
+  return hash;
 }
 
 }  // namespace
@@ -55,6 +66,9 @@ void Conversation::consume_output(size_t bytes) {
 void Conversation::wind_down(std::string_view reason) {
   context_.closing = true;
   pipeline_.refuse_waiting(reason);
+  if (std::exchange(login_, std::nullopt) && !pipeline_.is_broken_off()) {
+    pipeline_.add({.reply = reply::error(fmt::format("REFUSED Not run, because {}.", reason))}, 0);
+  }
 }
 
 void Conversation::abandon() {
@@ -64,6 +78,12 @@ void Conversation::abandon() {
   const RequestReader reader = std::exchange(reader_, {});
   const std::string output = std::exchange(output_, {});
   consumed_ = 0;
+}
+
+std::optional<WrongGuess> Conversation::log_in() {
+  const WrongGuess hash = hash_of(login_.value());
+  add(*std::exchange(login_, std::nullopt));
+  return context_.authenticated ? std::nullopt : std::optional(hash);
 }
 
 void Conversation::advance() {
@@ -83,14 +103,27 @@ void Conversation::read_commands() {
     starved_ = !words;
     if (starved_) break;
     context_.shared_state.counters.commands++;
-    const size_t bytes = bytes_of(*words);
-    pipeline_.add(plan(std::move(*words), context_), bytes);
+    if (!context_.authenticated && may_log_in(*words)) {
+      login_ = std::move(words);
+    } else {
+      add(std::move(*words));
+    }
   }
   if (is_closing()) return;
   if (!reader_.fault().empty()) {
     pipeline_.add({.reply = reply::error("ERR Protocol error: " + reader_.fault())}, 0);
   }
   context_.closing = !reader_.fault().empty() || (starved_ && input_ended_);
+}
+
+void Conversation::add(Words words) {
+  const size_t bytes = bytes_of(words);
+  pipeline_.add(plan(std::move(words), context_), bytes);
+}
+
+size_t Conversation::buffered_bytes() const {
+  return reader_.bytes() + (login_ ? bytes_of(*login_) : 0) + pipeline_.bytes() +
+         output_.capacity();
 }
 
 bool Conversation::is_backed_up() const {

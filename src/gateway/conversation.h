@@ -6,10 +6,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "gateway/commands.h"
+#include "gateway/login_queue.h"
 #include "gateway/pipeline.h"
 #include "gateway/resp.h"
 
@@ -32,6 +34,8 @@ class Conversation {
   void wind_down(std::string_view reason);
   // The client has gone. Frees everything but the calls in flight.
   void abandon();
+  // Runs the command that `waits_to_log_in`. Empty if that had the right password.
+  std::optional<WrongGuess> log_in();
   void make_read_only() { context_.read_only = true; }
 
   // Reads commands, starts those that may run, and moves replies to the output.
@@ -44,18 +48,21 @@ class Conversation {
   // Whether all the output that there will ever be has been consumed.
   bool is_over() const;
   bool is_authenticated() const { return context_.authenticated; }
+  // Whether a stranger has sent a password. If so, no more is read until `log_in` is called.
+  bool waits_to_log_in() const { return login_ && !is_closing(); }
   bool has_calls_in_flight() const { return pipeline_.has_calls_in_flight(); }
   // If so, `advance` must be called again when the budget of rows has room.
   bool waits_for_budget() const { return pipeline_.waits_for_budget(); }
   // The memory that its commands and replies take.
-  size_t buffered_bytes() const { return reader_.bytes() + pipeline_.bytes() + output_.capacity(); }
+  size_t buffered_bytes() const;
 
  private:
   bool is_closing() const {
     return context_.closing || pipeline_.is_in_doubt() || pipeline_.is_broken_off();
   }
-  bool is_reading() const { return !is_closing() && !pipeline_.is_full(); }
+  bool is_reading() const { return !is_closing() && !login_ && !pipeline_.is_full(); }
   void read_commands();
+  void add(Words words);
 
   Context context_;
   const StartCall start_;
@@ -63,6 +70,7 @@ class Conversation {
   // The reader holds no whole command.
   bool starved_ = true;
   bool input_ended_ = false;
+  std::optional<Words> login_;
   Pipeline pipeline_{context_.shared_state.rows};
   std::string output_;
   size_t consumed_ = 0;

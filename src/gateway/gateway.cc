@@ -1,5 +1,6 @@
 #include "gateway/gateway.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -22,6 +23,8 @@ constexpr size_t kReadBytes = 64 << 10;
 // A stranger can have many connections, so each is read less, and all share a part of the turn.
 constexpr size_t kStrangerReadBytes = 4 << 10;
 constexpr Duration kStrangersTimePerTurn = 5ms;
+// Strangers may have one part in this many of the memory for buffers.
+constexpr size_t kStrangersShare = 8;
 constexpr int kMostAcceptsPerTurn = 64;
 // The timeouts that a sweep enforces are a second or more.
 constexpr Duration kSweepInterval = 500ms;
@@ -109,7 +112,9 @@ bool Connection::is_stranger() const {
 
 bool Connection::is_overdue(Instant now) const {
   if (!stream_) return false;
-  if (is_stranger() && now - opened_at_ > client_timeout_) return true;
+  // A client keeps its place behind guessers for as long as it cares to wait.
+  const bool is_kept_waiting = conversation_.waits_to_log_in() && !stream_->has_hung_up();
+  if (is_stranger() && !is_kept_waiting && now - opened_at_ > client_timeout_) return true;
   if (!waiting_since_) return false;
   return now - *waiting_since_ > (stream_->has_output_ended() ? kLinger : client_timeout_);
 }
@@ -178,10 +183,12 @@ void Gateway::take_snapshot() {
 
 void Gateway::wait() {
   std::unique_lock lock(mutex_);
-  const bool sleeps = completions_.empty() && due_.empty() && strangers_.empty() && !may_accept_;
+  const bool sleeps =
+      completions_.empty() && due_.empty() && due_strangers_.empty() && !may_accept_;
   asleep_ = sleeps;
   lock.unlock();
-  for (const epoll_event& event : poller_.wait(sleeps ? sweep_at_ - clock_.now() : 0ns)) {
+  const Instant wake_at = std::min(sweep_at_, logins_.next_due());
+  for (const epoll_event& event : poller_.wait(sleeps ? wake_at - clock_.now() : 0ns)) {
     const uint64_t tag = event.data.u64;
     may_accept_ |= tag == kListenerTag;
     if (const auto found = connections_.find(tag); found != connections_.end()) {
@@ -202,7 +209,7 @@ void Gateway::accept_waiting() {
     may_accept_ = socket || errno == ECONNABORTED;
     if (!socket) return;
     std::string host = from.address().host;
-    if (has_room_for(host) && net::can_be_spared(socket, net::Use::kClient)) {
+    if (has_room_for(host) && make_room(socket, host)) {
       admit(std::move(socket), std::move(host));
       continue;
     }
@@ -220,8 +227,24 @@ bool Gateway::has_room_for(const std::string& host) const {
   // Where there can be strangers, one host must leave descriptors for the others, as at a server.
   const bool has_lock = settings.client_certificates || !settings.password.empty();
   if (has_lock && from_host >= net::descriptor_limit() / 2) return false;
-  return connections_.size() < settings.max_connections &&
-         from_host < settings.max_connections_per_host;
+  return from_host < settings.max_connections_per_host;
+}
+
+// Returns whether there is room for one more connection in all, perhaps in a stranger's place.
+bool Gateway::make_room(net::Descriptor& socket, const std::string& host) {
+  const auto fits = [&] {
+    return connections_.size() < shared_state_.settings.max_connections &&
+           net::can_be_spared(socket, net::Use::kClient);
+  };
+  if (fits()) return true;
+  if (!strangers_.outweigh(host)) return false;
+  const uint64_t stranger = strangers_.first_to_go();
+  drop(stranger);
+  serve(stranger, clock_.now());
+  // The lowest free descriptor may now be the stranger's.
+  net::Descriptor copy(fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
+  if (copy && copy.get() < socket.get()) socket = std::move(copy);
+  return fits();
 }
 
 void Gateway::admit(net::Descriptor socket, std::string host) {
@@ -235,6 +258,7 @@ void Gateway::admit(net::Descriptor socket, std::string host) {
       tls_ ? Stream(std::move(socket), *tls_, *handshakes_, host, id) : Stream(std::move(socket));
   connections_[id] = std::make_unique<Connection>(std::move(stream), std::move(host), shared_state_,
                                                   id, start_call, clock_.now());
+  count(id, *connections_[id], clock_.now());
   shared_state_.counters.connected = connections_.size();
 }
 
@@ -294,22 +318,34 @@ void Gateway::serve_due() {
     if (found == connections_.end() || !found->second->is_stranger()) {
       serve(id, now);
     } else if (!std::exchange(found->second->waits_as_stranger, true)) {
-      strangers_.push({found->second->host(), id}, net::FairQueue::Stage::kContinues);
+      due_strangers_.push({found->second->host(), id}, net::FairQueue::Stage::kContinues);
     }
   }
   serve_strangers(now);
+  check_passwords(now);
+}
+
+void Gateway::check_passwords(Instant now) {
+  logins_.run(now, [this](uint64_t id) {
+    Connection& connection = *connections_.at(id);
+    connection.waits_for_login = false;
+    due_.push_back(id);
+    const std::optional<WrongGuess> wrong = connection.conversation().log_in();
+    if (!wrong) strangers_.erase(connection.host(), id);
+    return wrong;
+  });
 }
 
 void Gateway::serve_strangers(Instant now) {
-  for (Duration spent{}; !strangers_.empty() && spent < kStrangersTimePerTurn;) {
-    const auto [host, id] = strangers_.pop();
+  for (Duration spent{}; !due_strangers_.empty() && spent < kStrangersTimePerTurn;) {
+    const auto [host, id] = due_strangers_.pop();
     const auto found = connections_.find(id);
     if (found == connections_.end()) continue;
     found->second->waits_as_stranger = false;
     const Instant began = clock_.now();
     serve(id, now);
     const Duration took = clock_.now() - began;
-    strangers_.charge(host, took);
+    due_strangers_.charge(host, took);
     spent += took;
   }
 }
@@ -322,8 +358,10 @@ void Gateway::serve(uint64_t id, Instant now) {
   if (connection.conversation().waits_for_budget() && !std::exchange(connection.is_queued, true)) {
     queued_.push_back(id);
   }
-  count_buffers(connection);
-  while (buffered_bytes_ > shared_state_.settings.max_buffered_bytes) drop_fullest();
+  count(id, connection, now);
+  const size_t most_bytes = shared_state_.settings.max_buffered_bytes;
+  while (strangers_.buffered_bytes() > most_bytes / kStrangersShare) drop(strangers_.first_to_go());
+  while (buffered_bytes_ > most_bytes) drop_fullest();
   if (!connection.is_finished()) return;
   if (connection.is_queued) std::erase(queued_, id);
   if (--connections_by_host_[connection.host()] == 0) connections_by_host_.erase(connection.host());
@@ -331,9 +369,29 @@ void Gateway::serve(uint64_t id, Instant now) {
   shared_state_.counters.connected = connections_.size();
 }
 
-void Gateway::count_buffers(Connection& connection) {
+// Brings the sums and queues up to date. Call it whenever the connection may have changed.
+void Gateway::count(uint64_t id, Connection& connection, Instant now) {
   buffered_bytes_ -= std::exchange(connection.counted_bytes, connection.buffered_bytes());
   buffered_bytes_ += connection.counted_bytes;
+  if (connection.is_stranger()) {
+    strangers_.note(connection.host(), id, connection.counted_bytes);
+  } else {
+    strangers_.erase(connection.host(), id);
+  }
+  const bool waits = connection.conversation().waits_to_log_in();
+  if (waits == std::exchange(connection.waits_for_login, waits)) return;
+  if (waits) {
+    logins_.push(connection.host(), id, now);
+  } else {
+    logins_.erase(connection.host(), id);
+  }
+}
+
+void Gateway::drop(uint64_t id) {
+  Connection& connection = *connections_.at(id);
+  connection.drop();
+  count(id, connection, clock_.now());
+  due_.push_back(id);
 }
 
 void Gateway::drop_fullest() {
@@ -345,9 +403,7 @@ void Gateway::drop_fullest() {
         "clients read their replies sooner, or raise --max-buffer-mib.",
         fullest->host(), fullest->counted_bytes);
   }
-  fullest->drop();
-  count_buffers(*fullest);
-  due_.push_back(id);
+  drop(id);
 }
 
 void Gateway::drop_overdue() {
@@ -355,9 +411,7 @@ void Gateway::drop_overdue() {
   sweep_at_ = now + kSweepInterval;
   may_accept_ = static_cast<bool>(listener_);
   for (const auto& [id, connection] : connections_) {
-    if (!connection->is_overdue(now)) continue;
-    connection->drop();
-    due_.push_back(id);
+    if (connection->is_overdue(now)) drop(id);
   }
 }
 
@@ -367,6 +421,7 @@ void Gateway::wind_down() {
   abandon_at_ = clock_.now() + call_timeout_ + kLastWords;
   for (const auto& [id, connection] : connections_) {
     connection->conversation().wind_down("the gateway is stopping");
+    count(id, *connection, clock_.now());
     due_.push_back(id);
   }
 }

@@ -10,6 +10,8 @@
 //
 // A stranger is a client that has not yet proved who it is. TLS handshakes are computed on a third
 // thread, and all else that strangers need gets a small part of each turn, shared between hosts.
+// Their passwords wait in a LoginQueue (login_queue.h), and they make way when room runs short
+// (strangers.h).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,6 +26,8 @@
 #include <vector>
 
 #include "gateway/conversation.h"
+#include "gateway/login_queue.h"
+#include "gateway/strangers.h"
 #include "gateway/stream.h"
 #include "net/fair_queue.h"
 #include "net/poller.h"
@@ -55,11 +59,12 @@ class Connection {
   const std::string& host() const { return host_; }
   size_t buffered_bytes() const { return stream_ ? conversation_.buffered_bytes() : 0; }
 
-  // Kept by the Gateway: the bytes that it last counted for this connection, whether the
-  // connection is queued for the budget of rows, and whether it is queued among the strangers.
+  // Kept by the Gateway: the bytes that it last counted for this connection, and whether it is
+  // queued for the budget of rows, for strangers' time, and for the check of its password.
   size_t counted_bytes = 0;
   bool is_queued = false;
   bool waits_as_stranger = false;
+  bool waits_for_login = false;
 
  private:
   void read(std::span<char> buffer);
@@ -110,14 +115,17 @@ class Gateway {
   void wait();
   void accept_waiting();
   bool has_room_for(const std::string& host) const;
+  bool make_room(net::Descriptor& socket, const std::string& host);
   void admit(net::Descriptor socket, std::string host);
   void start(uint64_t connection, Ticket ticket, Call call);
   void hand_back(Completion completion);
   void take_completions();
   void serve_due();
+  void check_passwords(Instant now);
   void serve_strangers(Instant now);
   void serve(uint64_t id, Instant now);
-  void count_buffers(Connection& connection);
+  void count(uint64_t id, Connection& connection, Instant now);
+  void drop(uint64_t id);
   void drop_fullest();
   void drop_overdue();
   void wind_down();
@@ -139,7 +147,9 @@ class Gateway {
   absl::flat_hash_map<std::string, size_t> connections_by_host_;
   // The connections that have something to do. One may be listed twice.
   std::vector<uint64_t> due_;
-  net::FairQueue strangers_;
+  net::FairQueue due_strangers_;
+  Strangers strangers_;
+  LoginQueue logins_;
   // The connections that wait for the budget of rows, in the order in which they are to have it.
   std::deque<uint64_t> queued_;
   size_t buffered_bytes_ = 0;

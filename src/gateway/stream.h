@@ -44,6 +44,7 @@ class Stream {
   void end_output();
 
   bool may_read() const { return step_ ? step_->is_done() : may_read_; }
+  bool has_hung_up() const { return hung_up_; }
   bool has_input_ended() const { return input_ended_; }
   bool has_output_ended() const { return output_ended_; }
   bool is_broken() const { return broken_; }

@@ -106,7 +106,9 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
   });
   std::string output;
   while (!conversation.is_over()) {
-    if (conversation.wants_input() && (calls.empty() || random.chance(0.8))) {
+    if (conversation.waits_to_log_in()) {
+      conversation.log_in();
+    } else if (conversation.wants_input() && (calls.empty() || random.chance(0.8))) {
       if (stream.empty()) conversation.end_input();
       conversation.receive(stream.substr(0, piece_bytes));
       stream.remove_prefix(std::min(piece_bytes, stream.size()));
