@@ -60,6 +60,14 @@ int clock_gettime(clockid_t clock, timespec* time) noexcept {
   return result;
 }
 
+// OpenSSL reads the clock with this.
+time_t time(time_t* copy) noexcept {
+  static const auto real = REAL(time);
+  const time_t now = real(nullptr) + dials->wall_error_s;
+  if (copy != nullptr) *copy = now;
+  return now;
+}
+
 ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {
   static const auto real = REAL(pwrite);
   if ((fcntl(file, F_GETFL) & O_DSYNC) != 0) {

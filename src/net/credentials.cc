@@ -10,11 +10,27 @@
 #include <system_error>
 
 #include "net/certificate_screen.h"
+#include "net/certificate_time.h"
+#include "net/system_clock.h"
 
 namespace roamtree::net {
 namespace {
 
 using ChainCheck = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)>;
+
+constinit CertificateTime certificate_time;
+
+int verify_peer(X509_STORE_CTX* check, void* /*argument*/) {
+  if (const std::optional<WallTime> former = certificate_time.before_jump(SystemClock())) {
+    std::time_t time = std::chrono::system_clock::to_time_t(*former);
+    const X509* holder = X509_STORE_CTX_get0_cert(check);
+    if (X509_cmp_time(X509_get0_notBefore(holder), &time) < 0 &&
+        X509_cmp_time(X509_get0_notAfter(holder), &time) > 0) {
+      X509_STORE_CTX_set_time(check, 0, time);
+    }
+  }
+  return X509_verify_cert(check) == 1 ? 1 : 0;
+}
 
 // Builds the chain from the context's own certificate up to an authority, and verifies it.
 ChainCheck check_chain(SSL_CTX& context) {
@@ -87,6 +103,8 @@ std::optional<std::string> load_credentials(SSL_CTX& context, const std::filesys
     return refuse(kKeyFile, "it is the key of another certificate");
   }
   if (const auto fault = check_own_certificate(context)) return refuse(kCertificateFile, *fault);
+  certificate_time.believe(SystemClock());
+  SSL_CTX_set_cert_verify_callback(&context, verify_peer, nullptr);
   return std::nullopt;
 }
 

@@ -26,8 +26,8 @@ inline constexpr const char* kCredentialsVariable = "ROAMTREE_CREDENTIALS";
 std::optional<Role> role_of(const X509& certificate);
 
 // Makes `context` show the folder's certificate, and trust its authorities and no others. Whether
-// the other side must show one too is left to the caller. Empty on success; otherwise a sentence
-// that says what is wrong and what to do.
+// the other side must show one too is left to the caller; certificate_time.h says how its dates are
+// judged. Empty on success; otherwise a sentence that says what is wrong and what to do.
 [[nodiscard]] std::optional<std::string> load_credentials(SSL_CTX& context,
                                                           const std::filesystem::path& folder);
 

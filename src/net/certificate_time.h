@@ -1,0 +1,35 @@
+// The time by which a peer's certificates are judged.
+//
+// A brief jump of the wall clock must be harmless (control/guarded_clock.h), but one that left the
+// certificates' dates would keep a process from making any link. So for ten minutes from when a
+// handshake first meets a jump, a certificate is also good if it is good by the clock's former
+// course. That admits only certificates which this process would have admitted without the jump.
+//
+// Clients and gateways need this as servers do, so it asks no other process. Safe to share between
+// threads, and takes no lock, which a fork might leave held.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "base/clock.h"
+
+namespace roamtree::net {
+
+class CertificateTime {
+ public:
+  // Takes the clock's present course for the right one. Call it when the process's own certificate
+  // has been found good.
+  void believe(const Clock& clock);
+  // What the wall clock would say had it not jumped. Empty if it has not, or long enough ago.
+  std::optional<WallTime> before_jump(const Clock& clock);
+
+ private:
+  // The wall clock minus the monotonic clock. Zero until a course has been believed.
+  std::atomic<std::chrono::milliseconds> course_{};
+  // The course that the latest jump led to, and when that was first seen.
+  std::atomic<std::chrono::milliseconds> jumped_to_{};
+  std::atomic<Instant> jumped_at_{};
+};
+
+}  // namespace roamtree::net
