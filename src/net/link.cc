@@ -49,6 +49,7 @@ void Link::attach_dialled(Descriptor socket, const TlsContext* tls) {
   if (tls == nullptr) return;
   tls_ = std::make_unique<TlsSession>(*tls, TlsSession::Side::kDialler);
   transmit_encrypted();
+  broken_ |= !tls_->fault().empty();
 }
 
 void Link::attach_accepted(Descriptor socket, const TlsContext* tls) {

@@ -248,6 +248,7 @@ void TcpNetwork::connect(LinkId link, const std::optional<Endpoint>& endpoint) {
   if (settings_.spares_descriptors && !can_be_spared(socket, Use::kUpkeep)) socket = {};
   if (socket && poller_.watch(socket, static_cast<uint64_t>(link))) {
     find(link)->link.attach_dialled(std::move(socket), settings_.tls.get());
+    if (find(link)->link.is_broken()) failed_.push_back(link);
   } else {
     failed_.push_back(link);
   }

@@ -101,7 +101,7 @@ void release_tls_of_thread() {
 TlsContext::TlsContext()
     : context_(SSL_CTX_new(TLS_method()), free_unless_exiting<SSL_CTX, SSL_CTX_free>) {
   SSL_CTX* context = context_.get();
-  RT_CHECK(context != nullptr);
+  if (context == nullptr) return;
   watch_for_exit();
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
@@ -118,6 +118,11 @@ std::variant<std::shared_ptr<const TlsContext>, std::string> TlsContext::load(
   const Busy busy;
   if (is_exiting) return fmt::format("The credentials cannot be loaded, because {}.", kExiting);
   const std::shared_ptr<TlsContext> loaded(new TlsContext);
+  // The method is made here, so that no connection can fail for want of it.
+  if (loaded->context_ == nullptr || TlsSession::method() == nullptr) {
+    return fmt::format("TLS cannot be set up ({}); check this machine's memory and its OpenSSL.",
+                       take_openssl_error());
+  }
   if (auto problem = load_credentials(*loaded->context_, credentials)) return *problem;
   loaded->role_ = role_of(*SSL_CTX_get0_certificate(loaded->context_.get())).value();
   loaded->ends_at_ = end_of_credentials(*loaded->context_);
@@ -130,6 +135,7 @@ std::variant<std::shared_ptr<const TlsContext>, std::string> TlsContext::load(
 const BIO_METHOD* TlsSession::method() {
   static const BIO_METHOD* const made = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "roamtree");
+    if (method == nullptr) return method;
     BIO_meth_set_read_ex(method, [](BIO* bio, char* into, size_t most, size_t* taken) {
       std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
       *taken = input.copy(into, most);
@@ -155,12 +161,16 @@ const BIO_METHOD* TlsSession::method() {
 TlsSession::TlsSession(SSL_CTX& context, Side side)
     : ssl_(is_exiting ? nullptr : SSL_new(&context), free_unless_exiting<SSL, SSL_free>) {
   if (ssl_ == nullptr && fails_for_exit()) return;
-  BIO* bio = BIO_new(method());
-  RT_CHECK(ssl_ != nullptr && bio != nullptr);
+  const bool has_groups = ssl_ && SSL_set1_groups_list(ssl_.get(), kKeyExchangeGroups) == 1;
+  BIO* bio = has_groups ? BIO_new(method()) : nullptr;
+  if (bio == nullptr) {
+    fault_ = fmt::format("TLS could not be set up here ({}); check this machine's memory",
+                         take_openssl_error());
+    return;
+  }
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
-  RT_CHECK(SSL_set1_groups_list(ssl_.get(), kKeyExchangeGroups) == 1);
   SSL_set_max_cert_list(ssl_.get(), kMostCertificateBytes);
 #ifdef SSL_OP_NO_RX_CERTIFICATE_COMPRESSION
   // Compressed certificates could not be screened.

@@ -54,7 +54,7 @@ class TlsSession {
   // The most that a record holds.
   static constexpr size_t kRecordBytes = 16 << 10;
 
-  // A dialler has output at once.
+  // A dialler has output at once. A session that cannot be set up has a fault instead.
   TlsSession(const TlsContext& context, Side side) : TlsSession(*context.context_, side) {}
   TlsSession(SSL_CTX& context, Side side);
   TlsSession(const TlsSession&) = delete;
@@ -83,6 +83,7 @@ class TlsSession {
   bool has_heard_goodbye() const { return heard_goodbye_; }
 
  private:
+  friend class TlsContext;
   static const BIO_METHOD* method();
   bool fails_for_exit();
   void screen(std::span<char> message);
