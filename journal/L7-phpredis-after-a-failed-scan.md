@@ -36,6 +36,6 @@ The test of a cursor at another gateway, in `test_gateway_commands.py`, required
 
 ## Attempt to break it
 
-Nothing was found, by reading: errors at planning, before `AUTH`, at a stop and behind a refused command are all cut short. A command that follows the scan in a pipeline may have begun, and then runs with no reply, as with any lost connection.
+Nothing was found, by reading: errors at planning, before `AUTH`, at a stop and behind a refused command are all cut short. A write that followed the scan in a pipeline could have begun, and then ran with no reply. [It now waits](write-behind-a-failed-scan.md).
 
 The replaced test was wrong, since it required the reply that causes this bug. The new one is as strict: it requires the same text in both spellings.

@@ -50,6 +50,6 @@ About 40,000 connections a second from one host, idle or with a hello, delayed a
 
 Nine bytes that announce a long hello make OpenSSL set room aside for it. That came to 70 KiB a connection: 141 MiB at a server for the 2,000 handshakes of four hosts, and 127 MiB at a gateway for one host's 1,900. The limits on connections bound it, and it was left.
 
-Guesses of a gateway's password are still not slowed. Three end a connection, and with TLS all new connections share one core, which is no hindrance to guessing a short password.
+Guesses of a gateway's password were still not slowed. [They are now](guesses-of-the-password.md).
 
-Both mendings were reviewed by reading only. The wider list of curves cannot buy a costly key exchange, since the gateway refuses to renegotiate. Two addresses can still take all of a gateway's descriptors between them, if `ulimit -n` is low.
+Both mendings were reviewed by reading only. The wider list of curves cannot buy a costly key exchange, since the gateway refuses to renegotiate. Two addresses could still take all of a gateway's descriptors between them, if `ulimit -n` was low. [That is fixed too](strangers-crowd-out-a-gateways-clients.md).

@@ -37,7 +37,10 @@ struct Settings {
   // Where the metrics and health checks are served, with `tls` if there is one. Empty for nowhere.
   std::string http;
 
-  // The default for new connections, each of which may choose for itself.
+  // The default for new connections, each of which may choose for itself. In one run, kReads made
+  // a connection's pipelined GETs ten times as fast, and kAll its SETs forty times. Both are off,
+  // since they give up an order that users of Redis rely on. Choose them where a pipeline's
+  // commands are unrelated. See journal/pipelined-reads-out-of-order.md.
   Overlap overlap = Overlap::kNone;
   CursorSettings cursors;
 

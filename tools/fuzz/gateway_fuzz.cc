@@ -44,6 +44,8 @@ constexpr auto kWords = std::to_array<const char*>({"0",
 std::string make_word(FuzzedDataProvider& input, bool is_name) {
   if (input.ConsumeIntegralInRange(0, 3) == 3) return input.ConsumeRandomLengthString();
   if (!is_name) return input.PickValueInArray(kWords);
+  // In capitals, a scan fails by ending the connection.
+  if (input.ConsumeIntegralInRange(0, 15) == 15) return "SCAN";
   const std::span<const Command> commands = all_commands();
   return std::string(commands[input.ConsumeIntegralInRange<size_t>(0, commands.size() - 1)].name);
 }
@@ -88,6 +90,15 @@ void skip_reply(std::string_view& output) {
   }
 }
 
+// Whether the output ends here, with a page whose cursor is an error that lacks its last byte.
+bool is_failed_scan(std::string_view output) {
+  constexpr std::string_view kStart = "*2\r\n$";
+  const size_t end = output.find("\r\n-", kStart.size());
+  if (!output.starts_with(kStart) || end == output.npos) return false;
+  return output.substr(kStart.size(), end - kStart.size()) ==
+         std::to_string(output.substr(end + 2).size() + 1);
+}
+
 Result make_result(const Call& call, Random& random) {
   Result result{.outcome = static_cast<Outcome>(random.below(random.chance(0.1) ? 5 : 2))};
   if (random.chance(0.5)) result.value = call.key;
@@ -97,7 +108,6 @@ Result make_result(const Call& call, Random& random) {
 
 void converse(std::string_view stream, size_t piece_bytes, Settings settings, Random random) {
   const bool may_call = settings.password.empty() || stream.find(kPassword) != stream.npos;
-  const bool may_break_off = stream.find("SCAN") != stream.npos;
   SharedState shared_state(std::move(settings), random);
   std::vector<std::pair<Ticket, Call>> calls;
   Conversation conversation(shared_state, 1, [&](Ticket ticket, Call call) {
@@ -122,10 +132,14 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
     conversation.consume_output(conversation.output().size());
   }
 
-  // A scan in capitals may fail by breaking off its reply.
-  if (may_break_off) return;
   size_t replies = 0;
-  for (std::string_view rest = output; !rest.empty(); replies++) skip_reply(rest);
+  for (std::string_view rest = output; !rest.empty(); replies++) {
+    if (is_failed_scan(rest)) {
+      RT_CHECK(replies < shared_state.counters.commands);
+      return;
+    }
+    skip_reply(rest);
+  }
   const bool had_fault = output.find("-ERR Protocol error") != output.npos;
   RT_CHECK(replies == shared_state.counters.commands ||
            (had_fault && replies == shared_state.counters.commands + 1));
