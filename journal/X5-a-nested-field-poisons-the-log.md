@@ -16,8 +16,8 @@ Protocol Buffers keep unknown fields and allow 100 levels. A write lies one leve
 `known_fields_of` in `home/writer.cc`, which also protects older replicas, and `Group::parse`, which a salvage uses too.
 
 By reading, slices, routes, outcomes of moves, directories and a rescue's steps lie no deeper in a command than in their packets, and the
-keys and rows of slices, routes and loads are checked against the tree's limits before they are logged. Servers are trusted
-with the rest of a slice, such as its size.
+keys and rows of slices, routes and loads are checked against the tree's limits before they are logged. A slice's size
+[is now checked too](a-slice-too-large-to-replicate.md).
 
 ## Cost
 

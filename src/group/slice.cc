@@ -1,10 +1,15 @@
 #include "group/slice.h"
 
+#include "base/network.h"
 #include "group/request_id_table.h"
 #include "tree/rows.h"
 
 namespace roamtree::group {
 namespace {
+
+// The entry that adopts a slice must fit in a packet, with what an append adds to it, or it could
+// never be replicated. A source seals no more than about 6 MiB.
+constexpr size_t kMaxSliceBytes = kMaxPacketBytes - (64 << 10);
 
 bool pack_rows(tree::NodeSource& nodes, NodeId id, const KeyRange& range, tree::RowWriter& rows) {
   const tree::Node* node = nodes.get(id);
@@ -67,7 +72,8 @@ std::optional<pb::Slice> pack_retry_records(const Group& group, tree::NodeSource
 }
 
 bool is_well_formed(const pb::Slice& slice) {
-  return is_movable({slice.low(), slice.high()}) && tree::count_sorted_rows(slice.rows()) &&
+  return slice.ByteSizeLong() <= kMaxSliceBytes && is_movable({slice.low(), slice.high()}) &&
+         tree::count_sorted_rows(slice.rows()) &&
          tree::count_sorted_rows(slice.request_id_table_rows());
 }
 
