@@ -140,6 +140,45 @@ TEST(EventLoop, CostlyClientsGetATurnEachAndACheapOneGoesAheadOfThem) {
   EXPECT_THAT(take_turn(), ElementsAre("cheap", "costly"));
 }
 
+TEST(EventLoop, ACostlyClientGainsNothingByHavingManyLinks) {
+  const TestAuthority authority;
+  const auto settings_of = [&](Role role) {
+    LoopSettings settings = long_timeouts();
+    settings.links.tls = authority.context(role);
+    return settings;
+  };
+  Laggard server(settings_of(Role::kServer));
+  ASSERT_EQ(server.network.listen("127.0.0.1:0"), std::nullopt);
+  Recorder hoarder(settings_of(Role::kReadOnly));
+  Recorder honest(settings_of(Role::kReadWrite));
+  hoarder.is_done = honest.is_done = server.is_done = [] { return false; };
+  const auto take_turns_until = [&](const auto& is_enough) {
+    while (!is_enough()) {
+      for (Recorder* process : std::initializer_list<Recorder*>{&hoarder, &honest, &server}) {
+        process->loop.run_until(*process, Instant{});
+      }
+    }
+  };
+  const auto dial = [&](Recorder& client) {
+    const LinkId link = client.network.dial(server.network.address().to_string());
+    client.network.send(link, "hello");
+    return link;
+  };
+  const LinkId cheap = dial(honest);
+  std::vector<LinkId> costly(40);
+  for (LinkId& link : costly) link = dial(hoarder);
+  take_turns_until([&] { return server.packets.size() == costly.size() + 1; });
+
+  server.packets.clear();
+  for (const LinkId link : costly) hoarder.network.send(link, "costly");
+  take_turns_until([&] { return server.packets.size() >= 3; });
+  for (int call = 1; call <= 3; call++) {
+    honest.network.send(cheap, "cheap");
+    take_turns_until([&] { return std::ranges::count(server.packets, "cheap") == call; });
+  }
+  EXPECT_LT(std::ranges::count(server.packets, "costly"), costly.size() / 2);
+}
+
 TEST_P(EitherWay, OneClientsPacketsWaitForTheNextTurnOnceItsTimeIsUp) {
   Laggard server(settings);
   ASSERT_EQ(server.network.listen("127.0.0.1:0"), std::nullopt);

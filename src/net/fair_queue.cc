@@ -46,6 +46,19 @@ FairQueue::Item FairQueue::pop() {
   return item;
 }
 
+std::vector<uint64_t> FairQueue::take_all() {
+  std::vector<uint64_t> ids;
+  for (const auto& [rank, entry] : std::exchange(waiting_, {})) {
+    Host& host = entry->second;
+    for (std::deque<uint64_t>* items : {&host.continuing, &host.beginning}) {
+      ids.insert(ids.end(), items->begin(), items->end());
+      items->clear();
+    }
+    host.rank.reset();
+  }
+  return ids;
+}
+
 void FairQueue::charge(const std::string& host, Duration time) {
   Hosts::value_type& entry = entry_for(host);
   entry.second.time_served += time;

@@ -1,4 +1,4 @@
-// A queue of work for strangers, which shares time equally between their hosts (start-time fair
+// A queue of work for callers, which shares time equally between their hosts (start-time fair
 // queueing). However much one host asks for, another's work waits only for a few of its items.
 //
 // An item either begins something, such as a handshake, or continues it. Those that continue go
@@ -15,6 +15,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/clock.h"
 
@@ -34,6 +35,8 @@ class FairQueue {
   bool empty() const { return waiting_.empty(); }
   // The queue must not be empty. Follow it with `charge`.
   Item pop();
+  // Empties the queue, and returns the items' IDs. No host is taken to have been served.
+  std::vector<uint64_t> take_all();
   // Notes how long an item of this host took.
   void charge(const std::string& host, Duration time);
 

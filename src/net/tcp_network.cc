@@ -103,7 +103,10 @@ void TcpNetwork::close(LinkId link) {
 }
 
 void TcpNetwork::favour(LinkId link) {
-  if (Slot* slot = find(link)) favours_any_ = slot->favoured = true;
+  Slot* slot = find(link);
+  if (slot == nullptr || std::exchange(slot->favoured, true)) return;
+  favours_any_ = true;
+  slot->owner += " server";
 }
 
 const Principal* TcpNetwork::principal_of(LinkId link) const {
@@ -149,7 +152,11 @@ size_t TcpNetwork::read_fairly(Process& process) {
   }
   size_t packets = 0;
   Duration spent{};
-  for (const LinkId link : reading_) {
+  const auto note_waiting = [&](const Slot& slot) {
+    if (!std::exchange(contended_, true)) least_time_served_ = slot.time_served;
+    least_time_served_ = std::min(least_time_served_, slot.time_served);
+  };
+  const auto serve = [&](LinkId link) {
     // The slot outlives the turn, even if the process closes its link.
     Slot* slot = find(link);
     if (slot == nullptr || !slot->is_from_client()) {
@@ -161,14 +168,27 @@ size_t TcpNetwork::read_fairly(Process& process) {
       spent += took;
       // A link that was interrupted goes behind those that have waited meanwhile.
       const bool was_interrupted = slot->readable && slot->link.has_rest();
-      if (was_interrupted && !std::exchange(contended_, true))
-        least_time_served_ = slot->time_served;
-      if (was_contended || was_interrupted) slot->time_served += took;
+      if (was_interrupted) note_waiting(*slot);
+      if (!was_contended && !was_interrupted) return;
+      slot->time_served += took;
+      owners_.charge(slot->owner, took);
     } else {
-      if (!std::exchange(contended_, true)) least_time_served_ = slot->time_served;
+      note_waiting(*slot);
       readable_.push_back(link);
     }
+  };
+  for (const LinkId link : reading_) {
+    const Slot* slot = was_contended ? find(link) : nullptr;
+    if (slot != nullptr && slot->is_from_client()) {
+      owners_.push({slot->owner, static_cast<uint64_t>(link)}, FairQueue::Stage::kContinues);
+    } else {
+      serve(link);
+    }
   }
+  while (!owners_.empty() && spent < settings_.client_time_per_turn) {
+    serve(LinkId{owners_.pop().id});
+  }
+  for (const uint64_t link : owners_.take_all()) serve(LinkId{link});
   behind_ |= contended_;
   reading_.clear();
   return packets;
@@ -303,6 +323,7 @@ void TcpNetwork::admit(Descriptor socket, const Address& from) {
   const LinkId link = add_link(from.to_string());
   Slot& slot = *find(link);
   slot.share = std::move(share);
+  slot.owner = from.host;
   if (worker_) slot.link.use_worker(*worker_, from.host, static_cast<uint64_t>(link));
   // If the socket cannot be watched, the link is left for its handshake to time out.
   if (!poller_.watch(socket, static_cast<uint64_t>(link))) return;
@@ -361,6 +382,9 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
   if (!was_connected) mark_writable(link, *slot);
   if (!was_connected && slot->link.is_connected()) {
     slot->share.end_handshake();
+    if (const Principal* holder = principal_of(link)) {
+      slot->owner += fmt::format(" {} {}", name_of(holder->role), holder->name);
+    }
     backoff_.note_success(slot->link.peer());
   } else if (!slot->share && !was_established && is_established(slot->link)) {
     // A server has answered. The time so far may have gone on this process's other handshakes.
@@ -379,19 +403,32 @@ bool TcpNetwork::read_handshake(Slot& slot) {
   return more;
 }
 
-// Counts the link's memory against its host's quota. A host that is over its quota loses its link
-// that holds the most. If all hosts together are over, the link is chosen from them all.
+// Counts the link's memory against its host's quota. If the host is over it, one of its links is
+// closed, and if all hosts together are over, one of anybody's. That is the fullest link of the
+// owner that holds the most. The fullest of all would be an honest one, if a hoarder took care to
+// leave a little on each of many links.
 void TcpNetwork::enforce_quota(Slot& slot) {
   if (slot.share.hold(slot.link.is_broken() ? 0 : slot.link.held_bytes())) return;
   const bool blames_host = slot.share.is_host_over_limit();
-  const auto largest = std::ranges::max_element(slots_, {}, [&](const auto& entry) {
-    const Quotas::Share& share = entry.second->share;
-    return !blames_host || share.is_of_same_host(slot.share) ? share.held_bytes() : 0;
-  });
-  largest->second->link.abandon(
-      "its host leaves too much unread or unfinished; check its programs");
-  largest->second->share.hold(0);
-  failed_.push_back(largest->first);
+  struct Holdings {
+    size_t bytes = 0;
+    size_t most_of_link = 0;
+    LinkId fullest{};
+  };
+  absl::flat_hash_map<std::string_view, Holdings> owners;
+  for (const auto& [link, other] : slots_) {
+    const size_t bytes = other->share.held_bytes();
+    if (bytes == 0 || (blames_host && !other->share.is_of_same_host(slot.share))) continue;
+    Holdings& holdings = owners[other->owner];
+    holdings.bytes += bytes;
+    if (bytes > holdings.most_of_link) holdings = {holdings.bytes, bytes, link};
+  }
+  const LinkId chosen = std::ranges::max_element(owners, {}, [](const auto& owner) {
+                          return owner.second.bytes;
+                        })->second.fullest;
+  find(chosen)->link.abandon("its host leaves too much unread or unfinished; check its programs");
+  find(chosen)->share.hold(0);
+  failed_.push_back(chosen);
 }
 
 void TcpNetwork::mark_readable(LinkId link, Slot& slot) {

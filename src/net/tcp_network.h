@@ -2,9 +2,10 @@
 // loop calls `deliver` before each turn and `flush` after it.
 //
 // Clients cannot make a turn long, however many they are and whatever they ask. When their time is
-// up, the packets that have not been delivered wait for the next turn. Then the links that have had
-// the least time go first (start-time fair queueing), so costly requests mostly delay their own
-// senders.
+// up, the packets that have not been delivered wait for the next turn. Then time is shared equally
+// between the links' owners, and of one owner's links those that have had the least go first
+// (start-time fair queueing). So costly requests mostly delay their own senders, on however many
+// links they come.
 //
 // A network that listens with TLS has one more thread, which computes all its handshakes
 // (net/handshake_worker.h). One that only dials has none, and backs off when a handshake fails.
@@ -21,6 +22,7 @@
 #include <vector>
 
 #include "base/network.h"
+#include "net/fair_queue.h"
 #include "net/handshake_worker.h"
 #include "net/link.h"
 #include "net/poller.h"
@@ -108,6 +110,9 @@ class TcpNetwork final : public Network {
     bool favoured = false;
     // Empty if it was dialled.
     Quotas::Share share;
+    // Who answers for an accepted link: its host, and the holder of its certificate if it has one.
+    // Without TLS, a host's servers are told from its clients.
+    std::string owner;
     // The time that this link has had in turns where links competed. Only the order matters.
     Duration time_served{};
     // When a read last ended in the middle of a packet.
@@ -173,10 +178,11 @@ class TcpNetwork final : public Network {
   std::vector<std::unique_ptr<Slot>> closed_;
   Instant next_flush_ = kNever;
   bool behind_ = false;
-  // Whether the last turn left some clients' links unread, and the time served of the first of
-  // them.
+  // Whether the last turn left some clients' links unread, and the least time served among them.
   bool contended_ = false;
   Duration least_time_served_{};
+  // The time that each owner has had. It holds links only while they are being read.
+  FairQueue owners_;
   bool favours_any_ = false;
   std::vector<char> read_buffer_;
 

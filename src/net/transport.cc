@@ -33,6 +33,9 @@ constexpr Duration kNotableDistance = 20ms;
 constexpr size_t kKeptBytes = 16 << 10;
 // Answers are dropped once the transport holds this many times max_pending_bytes.
 constexpr size_t kOverfull = 4;
+// Answers for a server are dropped once it has this much unread. With all that one turn may add,
+// that is still less than would close its link.
+constexpr size_t kMostUnreadByServer = kMaxPacketBytes;
 // An answer this short, such as a refusal, is never dropped. It costs little more than its request
 // did, and spares its caller a timeout.
 constexpr size_t kShortAnswerBytes = 128;
@@ -114,6 +117,13 @@ const std::string& Transport::address_of(PeerId peer) const {
 
 LinkId Transport::connect(PeerId peer) { return is_down(peer) ? kNoLink : link_to(peer_for(peer)); }
 
+void Transport::hang_up(PeerId server) {
+  const LinkId link = peer_for(server).dialled;
+  if (link == kNoLink) return;
+  network_.close(link);
+  link_closed(link);
+}
+
 pb::Packet& Transport::to(PeerId peer) { return schedule(peer, flow::Urgency::kAtOnce).packet; }
 
 void Transport::post(PeerId peer, flow::Urgency urgency, const pb::Continuation& continuation) {
@@ -154,8 +164,9 @@ void Transport::encode_control(PeerId peer) {
 }
 
 void Transport::add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer) {
-  if (encoded_bytes_ >= kOverfull * settings_.max_pending_bytes &&
-      answer.ByteSizeLong() > kShortAnswerBytes) {
+  const bool has_no_room = encoded_bytes_ >= kOverfull * settings_.max_pending_bytes ||
+                           (!peer.address.empty() && unread_by(peer) > kMostUnreadByServer);
+  if (has_no_room && answer.ByteSizeLong() > kShortAnswerBytes) {
     RT_REACHED("bound: an answer was dropped");
     return;
   }
@@ -164,10 +175,13 @@ void Transport::add_answer(Peer& peer, int field, const google::protobuf::Messag
 
 bool Transport::is_backlogged(PeerId peer) const {
   const Peer* found = find(peer);
-  if (found == nullptr) return false;
-  const LinkId link = open_link_to(*found);
-  const size_t unread = link == kNoLink ? 0 : network_.backlog(link);
-  return unread + found->encoded.size() > settings_.max_backlog_bytes;
+  return found != nullptr &&
+         unread_by(*found) + found->encoded.size() > settings_.max_backlog_bytes;
+}
+
+size_t Transport::unread_by(const Peer& peer) const {
+  const LinkId link = open_link_to(peer);
+  return link == kNoLink ? 0 : network_.backlog(link);
 }
 
 Transport::Peer& Transport::schedule(PeerId id, flow::Urgency urgency) {

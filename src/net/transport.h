@@ -15,7 +15,8 @@
 // A request of a few bytes can ask for a large answer, so all answers are counted here, whoever
 // makes them. Once they fill the transport, logic should refuse what it can (see `is_full`). Long
 // answers that it cannot refuse, such as the results of writes, are dropped beyond four times that
-// bound, as the network might have dropped them.
+// bound, as the network might have dropped them. So are those for a server that has much unread: a
+// caller's answers may go back through one, and must not cost the two servers their link.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -90,6 +91,8 @@ class Transport {
   // The link that messages for a peer will take, dialled if need be; kNoLink if they would be
   // dropped.
   LinkId connect(PeerId peer);
+  // Closes the link that was dialled to a server, so that its name is looked up again.
+  void hang_up(PeerId server);
 
   // The packet that `peer` will get at the next flush.
   pb::Packet& to(PeerId peer);
@@ -221,6 +224,7 @@ class Transport {
   Duration gap_to(const Peer& peer) const;
   void finish_reply();
   void add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer);
+  size_t unread_by(const Peer& peer) const;
   void clear_messages(Peer& peer);
   void reject(LinkId from, std::string_view what);
   void hear_signal(Peer& peer);

@@ -33,11 +33,12 @@ struct FakeNetwork : Network {
     last_sent.ParseFromString(std::string(packet));
     for (const pb::Reply& reply : last_sent.replies()) calls.push_back(reply.call());
   }
-  size_t backlog(LinkId /*link*/) const override { return 0; }
+  size_t backlog(LinkId /*link*/) const override { return unread_bytes; }
   void close(LinkId link) override { closed.push_back(link); }
   LoopTimes loop_times() const override { return times; }
   void set_pace(Duration wanted) override { pace = wanted; }
 
+  size_t unread_bytes = 0;
   LoopTimes times;
   Duration pace{};
   std::vector<std::string> dialled;
@@ -242,6 +243,20 @@ TEST_F(TransportTest, AnswersOfAllKindsFillItAndThenLongOnesAreDropped) {
   ASSERT_EQ(network.last_sent.replies_size(), 8);
   EXPECT_EQ(network.last_sent.replies(7).status(), pb::Reply::OVERLOADED);
   EXPECT_FALSE(small.is_full());
+}
+
+// Reads wait to be confirmed, so they may all have been admitted before the backlog began.
+TEST_F(TransportTest, LongAnswersDoNotPileUpOnALinkBetweenServers) {
+  send_to(server);
+  network.calls.clear();
+  network.unread_bytes = kMaxPacketBytes + 1;
+  for (const uint64_t value_bytes : {10'000, 10}) {
+    pb::Reply& reply = transport.reply_to(server, kAtOnce);
+    reply.set_call(value_bytes);
+    reply.set_value(std::string(value_bytes, 'v'));
+  }
+  transport.flush();
+  EXPECT_THAT(network.calls, ElementsAre(10));
 }
 
 TEST_F(TransportTest, AnAnswerIsNotDroppedForWhatWasPostedAfterIt) {
