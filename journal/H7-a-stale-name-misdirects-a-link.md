@@ -15,7 +15,7 @@ Nothing compared who answered with who was dialled, and a healthy link is never 
 ## Fix
 
 `Packet.recipient`, and `Transport::is_misdirected`. The dialler alone could not tell, since the wrong server answers over its
-own links. Only the directory's addresses are checked: one given to `--join` or to a client may be an alias. A client cannot name a
+own links. Only the directory's addresses are checked: one given to `--join` or to a client may be an alias ([what that left open](join-alias-leads-nowhere.md)). A client cannot name a
 recipient, because older servers refuse unknown fields from it. It keeps a wrong link for 2 s, since that server passes its calls on.
 
 ## Cost

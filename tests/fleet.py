@@ -41,12 +41,13 @@ class Server:
         return self.address
 
     def start(self, *extra_flags):
-        flags = [str(word) for pair in self.flags.items() for word in pair]
+        named = {"--join": self.fleet.addresses, **self.flags}
+        flags = [str(word) for pair in named.items() for word in pair]
         with self.log_file.open("ab") as log:
             self.log_start = log.tell()
             self.process = subprocess.Popen(
-                [self.program, "serve", "--dir", self.disk, "--join", self.fleet.addresses, *flags,
-                 *extra_flags], stdout=log, stderr=log,
+                [self.program, "serve", "--dir", self.disk, *flags, *extra_flags],
+                stdout=log, stderr=log,
                 env=shimmed(SHIM_SOURCE=self.source, SHIM_DIALS=self.dials))
 
     def log(self):

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "balance/layout.h"
 #include "base/bound.h"
@@ -44,7 +45,9 @@ Gossip::Gossip(const ControlSettings& settings, const Clock& clock, Random& rand
 }
 
 void Gossip::receive(PeerId from, const pb::Hello& hello) {
-  if (server_id(hello.server().address()) != from || from == transport_.self()) return;
+  if (server_id(hello.server().address()) != from) return;
+  if (hello.is_answer() || from == transport_.self()) note_where_it_led(hello);
+  if (from == transport_.self()) return;
   if (!hello.is_answer()) {
     pb::Hello& answer = hello_to(from);
     answer.set_dialled(hello.dialled());
@@ -74,7 +77,7 @@ void Gossip::receive(PeerId from, const pb::DirectoryAnswer& answer) {
     return;
   }
   // A stray greeting does not draw a new server into a cluster that it was not meant for.
-  if (directory_.known() || join_servers_.contains(from) ||
+  if (directory_.known() || std::ranges::count(std::views::values(join_servers_), from) != 0 ||
       balance::find_server(offered, transport_.self()) != nullptr) {
     adopt(offered);
   }
@@ -84,6 +87,11 @@ void Gossip::tick(bool directory_is_current) {
   const Instant now = clock_.now();
   std::erase_if(heard_, [&](const auto& entry) {
     return now - entry.second > settings_.join_timeout * kHeardLife;
+  });
+  std::erase_if(astray_since_, [&](const auto& entry) {
+    if (now - entry.second < settings_.join_timeout) return false;
+    transport_.hang_up(server_id(entry.first));
+    return true;
   });
   if (!directory_.known() || now < check_join_until_) {
     for (size_t sent = 0; sent < kGreetingsPerTick.clamp(join_.size()); sent++) {
@@ -151,10 +159,22 @@ void Gossip::use(const pb::Directory& directory) {
   for (const std::string& address : neighbours()) greet(address);
 }
 
-void Gossip::check_join_server(const pb::Hello& answer) {
-  if (join_servers_.size() < join_.size()) {
-    join_servers_.insert(server_id(answer.server().address()));
+// A --join address may be a name for several servers, or a stale one, and a sound link is never
+// dialled again by itself. `hello` is from whoever was reached, which may be this very server.
+void Gossip::note_where_it_led(const pb::Hello& hello) {
+  if (std::ranges::count(join_, hello.dialled()) == 0) return;
+  const std::string& reached = hello.server().address();
+  const bool is_of_use = hello.cluster() != 0 && reached != settings_.address &&
+                         (!directory_.known() || hello.cluster() == transport_.cluster());
+  if (is_of_use || reached == hello.dialled()) {
+    astray_since_.erase(hello.dialled());
+  } else {
+    astray_since_.try_emplace(hello.dialled(), clock_.now());
   }
+}
+
+void Gossip::check_join_server(const pb::Hello& answer) {
+  join_servers_[answer.dialled()] = server_id(answer.server().address());
   if (clock_.now() >= check_join_until_ || answer.cluster() == 0) return;
   if (answer.cluster() == transport_.cluster()) {
     check_join_until_ = {};

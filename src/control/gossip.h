@@ -45,6 +45,7 @@ class Gossip {
 
  private:
   void use(const pb::Directory& directory);
+  void note_where_it_led(const pb::Hello& hello);
   void check_join_server(const pb::Hello& answer);
   void greet_next_contact();
   void greet(const std::string& address);
@@ -62,13 +63,16 @@ class Gossip {
 
   std::vector<std::string> join_;
   size_t next_join_ = 0;
-  // The servers that have answered at the --join addresses.
-  std::set<PeerId> join_servers_;
+  // The server that last answered at each --join address.
+  std::map<std::string, PeerId> join_servers_;
   // Until this time, a server whose disk already belongs to a cluster checks that the --join
   // addresses lead to the same cluster.
   Instant check_join_until_{};
   // The --join addresses at which another cluster has answered.
   std::set<std::string> foreign_join_;
+  // The --join addresses that have led to this server, or to one of another name that is not in its
+  // cluster. Each is soon dialled afresh.
+  std::map<std::string, Instant> astray_since_;
   store::Status fatal_error_;
 
   std::map<std::string, Instant> heard_;
