@@ -108,6 +108,25 @@ def test_phpredis_notices_that_a_scan_failed_and_keeps_its_place(new_cluster, ne
     assert (ending, values) == ("threw\n", keys[:4])
 
 
+def test_phpredis_never_takes_a_write_after_multi_for_a_seat_that_is_taken(gateway, key):
+    program = """
+        $redis = new Redis();
+        $redis->connect('127.0.0.1', (int)$argv[1]);
+        $seat = $argv[2];
+        foreach ([fn() => $redis->multi(), fn() => $redis->set($seat, 'ann', ['NX']),
+                  fn() => $redis->setnx($seat, 'ann'), fn() => $redis->del($seat),
+                  fn() => $redis->rawCommand('DISCARD'), fn() => $redis->setnx($seat, 'bob')] as $call) {
+            try {
+                echo var_export($call(), true), ' ';
+            } catch (RedisException $error) {
+                echo 'threw ';
+            }
+        }"""
+    output = subprocess.check_output(["php", "-r", program, str(gateway.port), key], text=True,
+                                     timeout=TIMEOUT_S)
+    assert output.split() == ["threw"] * 5 + ["true"]
+
+
 def test_redis_py_notices_that_a_scan_failed(gateway, key):
     client = gateway.redis()
     with pytest.raises(redis.ConnectionError):

@@ -151,7 +151,7 @@ def test_nothing_pretends_to_be_atomic(gateway, key):
     wire = gateway.wire()
     assert "atomic" in wire("MSET", key, "a")
     assert codes(wire.pipeline(("MULTI",), ("SET", key, "a"), ("EXEC",), ("GET", key),
-                               ("SET", key, "b"))) == ["ERR", "ERR", "EXECABORT", None, "OK"]
+                               ("SET", key, "b"))) == ["EXECABORT"] * 3 + [None, "OK"]
 
 
 @pytest.mark.sanitized

@@ -74,11 +74,12 @@ Rejection unknown_command(std::string_view name) {
 }
 
 // Clients send a whole transaction without waiting to hear that MULTI has failed. Its writes must
-// not then be run one by one.
+// not then be run one by one. None of these errors has the code ERR, which phpredis turns into the
+// same `false` as a seat that is taken.
 void reject_transactions(std::string_view name, Context& context) {
   if (is_word(name, "multi")) {
     context.in_transaction = true;
-    throw Rejection("ERR roamtree has no transactions: use a pipeline without MULTI");
+    throw Rejection("EXECABORT roamtree has no transactions: use a pipeline without MULTI");
   }
   if (!is_word(name, "exec") && !is_word(name, "discard")) return;
   context.in_transaction = false;
@@ -114,7 +115,9 @@ void check_access(const Command& command, const Context& context) {
   if (command.access != kWrite) return;
   if (context.read_only) throw Rejection("NOPERM This connection's certificate is read-only.");
   if (context.in_transaction) {
-    throw Rejection("ERR roamtree has no transactions, and runs no write until EXEC or DISCARD");
+    throw Rejection(
+        "EXECABORT roamtree has no transactions, and this connection has sent MULTI; it may "
+        "write again after EXEC or DISCARD, or connect again");
   }
 }
 

@@ -113,6 +113,15 @@ TEST_F(ConversationTest, NoWriteStartsBehindAScanThatMayEndTheConnection) {
   EXPECT_TRUE(conversation.is_over());
 }
 
+// An outage is named by its bounds, which may be long keys with every byte escaped.
+TEST_F(ConversationTest, ALongErrorLosesItsMiddleSoThatItFitsInAClientsBuffer) {
+  send("GET a\n");
+  answer("a", {.outcome = Outcome::kRefused, .message = "Down" + std::string(8400, 'k') + "Mend."});
+  const std::string reply = replies();
+  EXPECT_LT(reply.size(), 1024);
+  EXPECT_THAT(reply, MatchesRegex("-REFUSED Downk+ \\[\\.\\.\\.\\] k+Mend\\.\r\n"));
+}
+
 TEST_F(ConversationTest, OtherClientsAreToldWhyTheirScanFailed) {
   send("scan 7\n");
   EXPECT_THAT(replies(), StartsWith("-ERR invalid cursor"));

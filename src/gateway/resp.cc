@@ -21,6 +21,11 @@ constexpr size_t kMaxWords = 16'384;
 constexpr size_t kMaxTypedLineBytes = 32 << 10;
 // An idle connection keeps no larger buffer than this.
 constexpr size_t kKeptBytes = 8 << 10;
+// phpredis reads a line into a buffer of 4 KiB, and takes what does not fit for the next reply.
+// Other clients may have less room, since Redis's own errors are short.
+constexpr size_t kMaxErrorBytes = 1000;
+// An error that is too long loses its middle. Its code is at the start, and its remedy at the end.
+constexpr size_t kKeptStartOfError = 400;
 
 }  // namespace
 
@@ -113,6 +118,10 @@ std::string status(std::string_view word) { return fmt::format("+{}\r\n", word);
 
 std::string error(std::string_view text) {
   std::string line(text);
+  if (line.size() > kMaxErrorBytes) {
+    constexpr std::string_view kGap = " [...] ";
+    line.replace(kKeptStartOfError, line.size() - kMaxErrorBytes + kGap.size(), kGap);
+  }
   std::ranges::replace(line, '\r', ' ');
   std::ranges::replace(line, '\n', ' ');
   return fmt::format("-{}\r\n", line);
