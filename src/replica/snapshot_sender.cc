@@ -34,7 +34,8 @@ SnapshotSender::SnapshotSender(Context& context, GroupId group, store::NodeStore
       on_error_(std::move(on_error)),
       delivered_through_(LogIndex{offer_.index()}),
       heard_at_(context.clock.now()),
-      dispensable_at_(heard_at_) {
+      dispensable_at_(heard_at_),
+      kept_up_at_(heard_at_) {
   offer_.set_transfer(context.random.next());
 }
 
@@ -96,6 +97,10 @@ Instant SnapshotSender::flush(Instant now) {
     succeeded({store::Status::kAbandoned, "Entries were written faster than they could be sent."});
   }
   if (ended_) return kNever;
+  if (raft_.commit_index() != committed_ || committed_ == raft_.last_index()) {
+    committed_ = raft_.commit_index();
+    kept_up_at_ = now;
+  }
   if (!is_needed_for_a_quorum()) dispensable_at_ = now;
   fill_window(now);
   if (now >= ask_again_at_) {
@@ -189,6 +194,8 @@ bool SnapshotSender::is_needed_for_a_quorum() const {
   const raft::Membership& membership = raft_.membership();
   if (!membership.is_voter(to_)) return false;
   if (!raft_.is_leader()) return raft_.leader() == kNobody;
+  // A voter whose disk hangs is live, and its log may be within the leader's for ever.
+  if (context_.clock.now() > kept_up_at_ + settings_.timeout) return true;
   const std::vector<raft::MemberStatus> members = raft_.members(context_.clock.now());
   const auto follows_the_log = [&](PeerId voter) {
     const auto member = std::ranges::find(members, voter, &raft::MemberStatus::id);

@@ -107,6 +107,9 @@ class SnapshotSender {
   Instant heard_at_;
   // When the group could last have done without this copy.
   Instant dispensable_at_;
+  // When the group last committed an entry, or had none to commit; and how far it had got.
+  Instant kept_up_at_;
+  LogIndex committed_{};
   Instant ask_again_at_{};
   bool ended_ = false;
 };

@@ -1,7 +1,6 @@
 // A copy without which a group cannot commit should not wait for the rate limit on copies.
 #include <fmt/format.h>
 
-#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -48,7 +47,7 @@ bool soon_takes_a_write_after(Fault fault) {
 
 TEST(ACopyThatAQuorumNeeds, SkipsTheRateLimitBesideAHungDiskToo) {
   ASSERT_TRUE(soon_takes_a_write_after(Fault::kDeath));
-  EXPECT_KNOWN_ISSUE("H28", soon_takes_a_write_after(Fault::kHungDisk));
+  EXPECT_TRUE(soon_takes_a_write_after(Fault::kHungDisk));
 }
 
 }  // namespace
