@@ -10,6 +10,9 @@ namespace roamtree::raft {
 
 bool Candidate::is_eligible(const State& state) {
   const Membership& membership = state.log.membership();
+  if (membership.joining == state.self) {
+    return state.committed_joining == state.log.membership_since();
+  }
   return membership.is_voter(state.self) || membership.leaving == state.self;
 }
 

@@ -16,7 +16,9 @@ class Candidate {
  public:
   enum class Reason { kSilence, kLeaseGivenUp };
 
-  // A leader that is removing itself may hold the only log that can win, so it may stand too.
+  // A leader that is removing itself may hold the only log that can win, so it may stand too. So
+  // may a member that is joining, once that is known to be committed: only then is every recovering
+  // voter sure to ask it. Neither counts its own vote.
   static bool is_eligible(const State& state);
 
   Candidate(State& state, Reason reason);

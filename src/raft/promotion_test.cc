@@ -1,5 +1,4 @@
 // Leaders come and go while a learner is becoming a voter.
-#include "base/known_issue.h"
 #include "raft/testing/story.h"
 
 namespace roamtree::raft::testing {
@@ -7,7 +6,7 @@ namespace {
 
 using Promotion = Story;
 
-// A needs D's vote, B needs A's, and each log is behind that voter's. D may not stand.
+// A needs D's vote, B needs A's, and each log is behind that voter's. So D must stand.
 TEST_F(Promotion, LeavesThreeServersAbleToElectThoughOnlyTheJoinerHasTheLatestTerm) {
   ASSERT_TRUE(add_learner(D) && catches_up(D));
   ASSERT_TRUE(group.run_until([&] { return raft(A).promote(D, clock(A)); }));
@@ -20,7 +19,7 @@ TEST_F(Promotion, LeavesThreeServersAbleToElectThoughOnlyTheJoinerHasTheLatestTe
   ASSERT_TRUE(group.run_until([&] { return raft(D).last_position() > raft(A).last_position(); }));
   group[C].crash();
   group.filter = nullptr;
-  EXPECT_KNOWN_ISSUE("H25", group.await_leader(20s));
+  EXPECT_TRUE(group.await_leader(20s) && group.commit("without C"));
 
   group.restart_with(C, Saved{});
   EXPECT_TRUE(group.await_leader() && group.commit("later"));

@@ -203,6 +203,10 @@ void Raft::on_append(PeerId from, Term term, const pb::RaftMessage::Append& appe
 
 void Raft::on_vote_request(PeerId from, Term term, const pb::RaftMessage::VoteRequest& request) {
   if (recovering()) return;
+  if (membership().joining == state_.self &&
+      from_proto(request.last()) >= state_.log.membership_since()) {
+    state_.committed_joining = state_.log.membership_since();
+  }
   if (term < state_.term()) return send_vote(from, request.nonce(), false);
   if (!request.pre_vote() && term == state_.term()) {
     if (state_.voted_for() == from) owed_vote_ = {from, request.nonce()};

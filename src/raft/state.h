@@ -32,6 +32,9 @@ class State {
   uint64_t incarnation;
   // As in Start, until the replica is established.
   std::optional<LogPosition> lost_log_end;
+  // The entry by which this replica is joining, once a candidate with a log at least as far has
+  // asked for its vote. That log has made it a voter, so the joining was committed.
+  std::optional<LogPosition> committed_joining;
   // Every server in the cluster knows this level.
   FeatureLevel cluster_level = kNewestFeatureLevel;
 
