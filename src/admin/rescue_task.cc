@@ -2,7 +2,8 @@
 //
 //   1. Revive. In each such group, the best copy left becomes the only voter, in a new era. If
 //      that copy is damaged, it is first salvaged (admin/group_salvage.h).
-//   2. Freeze. Every group stops its moves, and says what it holds.
+//   2. Freeze. Every group stops its moves, and says what it holds. The other copies of a revived
+//      group are given up, or a lost server that returned could make a quorum with one.
 //   3. Settle. Each key is given one owner, and moves begin again.
 //
 // If no group needs reviving, but the groups disagree about who holds some keys, as they may after
@@ -237,6 +238,7 @@ class RescueTask final : public AdminTask {
     for (const ClusterStatus::Group& group : status.groups) {
       const bool is_chosen = survivors_.contains(group.id) || salvages_.contains(group.id);
       const bool has_begun = group.founded || !group.leader.empty() || is_chosen;
+      if (!give_up_outdated_copies(status, group)) all_frozen = false;
       if (frozen_.contains(group.id) || !has_begun) continue;
       all_frozen = false;
       // A revived group may have grown, and have another leader by now.
@@ -259,6 +261,17 @@ class RescueTask final : public AdminTask {
       settlements_ = balance::settle(frozen_);
       unclaimed_ = routing::to_ranges(settlements_->at(kFirstGroup).emptied());
     }
+  }
+
+  // Returns whether none is left.
+  bool give_up_outdated_copies(const ClusterStatus& status, const ClusterStatus::Group& group) {
+    if (FeatureLevel{status.feature_level} < kCheckedRescue) return true;
+    for (const std::string& server : group.outdated) {
+      pb::Rescue& step = step_for(group.id, server);
+      step.set_era(raw(group.leaders_era));
+      step.mutable_give_up();
+    }
+    return group.outdated.empty();
   }
 
   void settle(const ClusterStatus& status) {

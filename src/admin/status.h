@@ -98,6 +98,9 @@ struct ClusterStatus {
     std::vector<QuarantinedCopy> quarantined;
     // The latest era that any of its replicas has entered.
     Era era{};
+    // Its leader's era, and the servers that are up with a copy from an earlier one.
+    Era leaders_era{};
+    std::vector<std::string> outdated;
     // A rescue has stopped its moves, and has not finished.
     bool frozen = false;
 

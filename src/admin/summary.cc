@@ -169,6 +169,7 @@ void Summary::add_group(const pb::Directory::Group& listed) {
       best == replicas.end() ? pb::ReplicaReport::default_instance() : *best->second;
   if (report.serving()) {
     group.leader = address_of(raw(best->first));
+    group.leaders_era = era_of(report.term());
     status_.servers[places_.at(best->first)].groups_led++;
   }
   if (best != replicas.end()) {
@@ -190,6 +191,9 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   }
   std::set<PeerId> healthy;
   for (const auto& [server, replica] : replicas) {
+    if (replica->last_index() != 0 && era_of(replica->term()) < group.leaders_era) {
+      group.outdated.push_back(address_of(raw(server)));
+    }
     if (replica->refilling()) group.incomplete.push_back(address_of(raw(server)));
     if (replica->stuck()) {
       stuck_[address_of(raw(server))].push_back(group.id);

@@ -54,6 +54,12 @@ pb::RescueAnswer rescue_answer_of(const group::Group& group, bool with_claims) {
 pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host) {
   replica::Replica* replica = host.find(GroupId{step.group()});
   if (replica == nullptr) return {};
+  if (step.has_give_up()) {
+    if (!replica->is_empty() && era_of(raw(replica->term())) < Era{step.era()}) {
+      host.withdraw(replica->group(), "A rescue has carried on from another server's copy.");
+    }
+    return {};
+  }
   if (step.has_revive()) revive(step, *replica);
   const group::Group& group = home::group_of(*replica);
   if (!replica->can_serve() || !group.has_begun()) return {};

@@ -78,7 +78,7 @@ constexpr Permission kPermissions[] = {
     {kOperator, "StatusQuery", "activity"},
     {kOperator, "ActivityQuery", "seconds keys_per_second"},
     {kOperator, "AuditQuery", "group nonce"},
-    {kOperator, "Rescue", "group era revive freeze settle"},
+    {kOperator, "Rescue", "group era revive freeze settle give_up"},
     {kOperator, "Rescue.Revive", "directory last_term"},
     {kOperator, "OwnershipQuery", "group nonce"},
     {kOperator, "Directory", "cluster version servers groups last_group feature_level"},
