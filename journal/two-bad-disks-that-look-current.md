@@ -13,12 +13,9 @@ That second case must serve with no operator, so the first does too. Only a four
 | An old copy taken since its server last started, with a second bad disk; or all disks restored together | The argument above. An older copy is [recognised](L8-replaced-machine-and-an-empty-disk.md) if any member remembers a later start. `verify` notices if groups then [disagree](L5-damaged-copy-had-got-further.md) |
 | A disk that lies about syncs, or two servers of one machine that name different machines | What was acknowledged was never on two machines' disks, and nothing in a process can see that |
 | The earlier machine of one of only two voters, when the other voter loses its disk | Only that other disk knew which machine is the later |
-| A copy of a running server, with its memory | The two are identical, and neither makes a start |
-| `--trust-disk` on an old disk | The flag is the operator's word that the disk is not old |
-
-## What is left to try
-
-`--trust-disk` skips recovery in all of a server's groups, also in those whose members would all answer. It could ask first, and take the operator's word only for those that stay silent. That would narrow the harm of a wrong word, and has not been tried.
+| A copy of a running server, with its memory | The two are identical, and neither makes a start. If one does, it has the other's [restart token](H10-restart-waits-for-a-dead-server.md) |
+| `--trust-disk` on an old disk, while the members that know better stay silent | The flag is the operator's word that the disk is not old. The server [asks first](trust-disk-asked-nobody.md) |
+| `--trust-disk` on a disk that hung while another member was replaced, whose earlier machine runs on | The disk never stored which machine is the later, and the member that did is silent. The model finds this |
 
 ## Tests
 
@@ -26,4 +23,4 @@ That second case must serve with no operator, so the first does too. Only a four
 
 ## Known issue
 
-If one of a group's disks is restored from a copy taken since its server last started, while a second is lost or restored too, writes that were only on those two are gone and nothing reports it. A disk that lies about syncs, a clone of a running server, and `--trust-disk` on an old copy can do the same. Replace or restore one disk at a time, and wait for `healthy`.
+If one of a group's disks is restored from a copy taken since its server last started, while a second is lost or restored too, writes that were only on those two are gone and nothing reports it. A disk that lies about syncs, a clone of a running server, and `--trust-disk` on an old copy beside a silent member can do the same. Replace or restore one disk at a time, and wait for `healthy`.

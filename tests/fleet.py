@@ -81,6 +81,12 @@ class Server:
         with self.dials.open("r+b") as file:
             file.write(struct.pack(f"{len(DIALS)}q", *(values.get(dial, 0) for dial in DIALS)))
 
+    def lose_token(self):
+        """As a reboot would. The restart token goes with the lock's inode, so this changes that."""
+        fresh = self.disk / "new lock"
+        fresh.touch()
+        fresh.replace(self.disk / "lock")
+
     def back_up(self):
         """Copies the disk as a crash would leave it, and returns a function that puts it back."""
         copy = self.disk.with_suffix(".copy")

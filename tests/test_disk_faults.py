@@ -137,6 +137,7 @@ def test_trusting_a_disk_ends_the_wait(new_fleet):
         a.kill()
         fleet("insert", "a-seat", "alice", *PATIENTLY)
         b.kill()
+        b.lose_token()
         b.start()
         assert_waits(fleet, b, missing=a)
 
@@ -145,6 +146,44 @@ def test_trusting_a_disk_ends_the_wait(new_fleet):
         assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"
         load.await_progress()
         a.start()
+
+
+def test_a_restart_with_no_reboot_does_not_wait(new_fleet):
+    fleet = new_fleet(flags=NO_DEMOTION)
+    a, b, _ = fleet.servers
+    fleet.await_health()
+    if "No restart token" in b.log():
+        pytest.skip("there is no tmpfs for restart tokens")
+    a.kill()
+    fleet("insert", "a-seat", "alice", *PATIENTLY)
+    b.kill()
+    b.start()
+    fleet("insert", "b-seat", "bob", *PATIENTLY)
+    assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"
+
+
+def test_a_copy_that_is_restored_with_no_reboot_still_waits(new_fleet):
+    """No start comes between the copy and its return, so only the restart token can tell."""
+    fleet = new_fleet(flags=NO_DEMOTION, switched=True)
+    a, b, c = fleet.servers
+    fleet.await_health()
+    copy = b.disk.with_suffix(".copy")
+    b.pause()
+    shutil.copytree(b.disk, copy, ignore=shutil.ignore_patterns("lock"))
+    b.resume()
+    fleet.switchboard.cut([a.source, b.source], [c.source])
+    fleet("insert", "a-seat", "alice", *PATIENTLY)
+
+    fleet.kill(a, b)
+    fleet.switchboard.hang_up()
+    fleet.switchboard.heal()
+    for folder in ("log", "nodes"):
+        shutil.rmtree(b.disk / folder)
+    shutil.copytree(copy, b.disk, dirs_exist_ok=True)
+    b.start()
+    assert_waits(fleet, b, missing=a)
+    a.start()
+    assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"
 
 
 def test_a_torn_log(new_fleet):

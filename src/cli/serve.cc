@@ -24,6 +24,7 @@
 #include "server/memory.h"
 #include "server/server.h"
 #include "store/directory.h"
+#include "store/token_file.h"
 #include "version/version.h"
 
 // Null under the sanitizers, which bring their own allocator.
@@ -179,8 +180,9 @@ void serve(const ServeRequest& request) {
   net::EventLoop loop(looping);
   if (const auto problem = loop.network().listen(request.listen)) throw bad_input("{}", *problem);
   const std::string page = start_monitor(monitor, request);
-  const auto disk = store::open_directory(
-      request.directory, [&loop](store::Task task) { loop.post(std::move(task)); });
+  const auto disk = store::open_directory(request.directory,
+                                          [&loop](store::Task task) { loop.post(std::move(task)); },
+                                          {.token_folder = store::usual_token_folder()});
   if (!disk.ok()) throw failure_of(disk.status);
 
   server::ServerSettings settings = server_settings(request);

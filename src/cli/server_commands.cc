@@ -176,7 +176,7 @@ void add_serve(CLI::App& app) {
              "Serves the status page and metrics, or off (default: a free port on loopback)");
   command
       .add_flag("--trust-disk", request->trust_disk,
-                "Do not wait for dead peers; loses writes if this disk is an old copy")
+                "Do without peers that stay silent; may lose writes if this disk is old")
       ->configurable(false);
   add_parsed(command, "--stop-wait", "SECONDS", request->stop_wait, parse_seconds,
              "How long SIGTERM waits until the others can do without this server (default: 5)");

@@ -26,6 +26,8 @@ Settings draw_settings(uint64_t seed, Twins twins) {
     settings.max_in_flight_bytes = 500 + random.below(3000);
   }
   if (random.chance(0.7)) settings.demote_after = random.between(100ms, 1s);
+  // No rule of safety rests on this wait.
+  settings.trust_after = seed % 3 * 50ms;
   if (twins == Twins::kYes) {
     settings.superseded_pause = random.between(0ms, settings.superseded_pause);
     settings.max_former_members = random.below(4);
@@ -50,6 +52,12 @@ class Chaos {
   Chaos(uint64_t seed, const Settings& settings)
       : group_(seed, settings), twins_(Twins::kNo), reads_(true) {}
 
+  // Processes are also killed and started again with no reboot.
+  std::string run_with_tokens() {
+    tokens_ = true;
+    return run();
+  }
+
   // What went wrong, or "".
   std::string run() {
     for (PeerId id : servers_) {
@@ -62,6 +70,7 @@ class Chaos {
     for (const Instant end = group_.now() + kStormLength; group_.now() < end;) {
       disturb();
       if (twins_ == Twins::kYes && random_.chance(0.3)) disturb_twins();
+      if (tokens_ && random_.chance(0.3)) restart_a_process();
       work_for(random_.between(0ms, random_.chance(0.3) ? 10ms : longest_gap));
       if (!group_.safety_checker.violation().empty()) return group_.safety_checker.violation();
     }
@@ -133,6 +142,12 @@ class Chaos {
           if (random_.chance(0.8)) revive(group_[id]);
         }
     }
+  }
+
+  void restart_a_process() {
+    const bool is_twin = awake_twin_ != kNobody && random_.chance(0.3);
+    Server& server = is_twin ? group_.twin(awake_twin_) : group_[draw_server()];
+    if (server.raft) server.restart_process(group_.now());
   }
 
   void disturb_twins() {
@@ -302,6 +317,7 @@ class Chaos {
   Group group_;
   const Twins twins_;
   const bool reads_ = false;
+  bool tokens_ = false;
   Random& random_ = group_.random;
   const std::vector<PeerId> servers_{A, B, C, D, E, PeerId{6}};
   std::vector<PeerId> directory_{A, B, C};
@@ -331,6 +347,7 @@ TEST(Chaos, BreaksNothingAndIsRecoveredFrom) {
     }
     EXPECT_EQ(Chaos(seed, draw_short_queues(seed)).run(), "")
         << "seed " << seed << ", with short queues";
+    EXPECT_EQ(Chaos(seed, Twins::kYes).run_with_tokens(), "") << "seed " << seed << ", with tokens";
   }
   std::cout << count << " seeds: " << commits << " commands, " << elections << " leaders\n";
 

@@ -47,7 +47,7 @@ TEST_F(Demotion, BothWaitForTheDemotedMemberAfterAPowerCut) {
   EXPECT_FALSE(group.await_leader());
   EXPECT_THAT(raft(B).waiting_for(), ElementsAre(A));
   group[B].crash();
-  group.start(B, /*trust_disk=*/true);
+  group.start(B, Assurance::kOperator);
   expect_write_survives();
 }
 
@@ -77,7 +77,9 @@ TEST_F(Demotion, EndsWithinThreeBeatsOfTheMembersReturn) {
   group.heal();
   group.run_for(3 * group.settings.heartbeat);
   const Membership& membership = raft(A).membership();
-  EXPECT_EQ(membership, (Membership{.voters = {A, B, C}, .generations = membership.generations}));
+  EXPECT_EQ(membership, (Membership{.voters = {A, B, C},
+                                    .generations = membership.generations,
+                                    .claims = membership.claims}));
   group[A].crash();
   expect_write_survives();
 }
@@ -122,7 +124,7 @@ TEST_F(Demotion, AMemberThatIsElectedToFinishItsOwnStepsDown) {
   for (PeerId id : {A, B}) {
     group[id].sync_time = 1ms;
     group[id].crash();
-    group.start(id, /*trust_disk=*/true);
+    group[id].start_without_recovery(group.now());
   }
   group.separate(A, B);
   ASSERT_TRUE(group.run_until([&] { return raft(C).is_leader(); }));

@@ -233,7 +233,7 @@ TEST_F(Lease, ARestartedReplicaWaitsALeasesLengthBeforeItVotes) {
   const pb::RaftMessage request = vote_request(next(term), {term, Index{100}});
   group.isolate(B);
   group[B].crash();
-  group.start(B, /*trust_disk=*/true);
+  group[B].start_without_recovery(group.now());
 
   group.run_for(group.settings.lease - 1ms);
   group.deliver(C, B, request);

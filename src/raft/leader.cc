@@ -341,6 +341,7 @@ void Leader::change_membership(Membership membership) {
   std::copy_n(hinted_.begin(), std::min(hinted_.size(), kMaxMembers), std::back_inserter(spared));
   membership.generations = state_.generations();
   membership.generations.trim(state_.settings.max_former_members, spared);
+  membership.claims = state_.claims();
   tracker_.track(membership, stamp_);
   state_.log.append({state_.term(), EntryKind::kMembership, serialize(to_proto(membership))});
 }

@@ -51,6 +51,7 @@ pb::Membership to_proto(const Membership& membership) {
   if (!membership.generations.empty()) {
     *message.mutable_generations() = to_proto(membership.generations);
   }
+  if (!membership.claims.empty()) *message.mutable_claims() = to_proto(membership.claims);
   return message;
 }
 
@@ -62,8 +63,10 @@ std::optional<Membership> from_proto(const pb::Membership& message) {
   for (uint64_t voter : message.voters()) membership.voters.push_back(PeerId{voter});
   for (uint64_t learner : message.learners()) membership.learners.push_back(PeerId{learner});
   std::optional<Generations> generations = from_proto(message.generations());
-  if (!generations) return std::nullopt;
+  std::optional<Generations> claims = from_proto(message.claims());
+  if (!generations || !claims || claims->has_floor()) return std::nullopt;
   membership.generations = std::move(*generations);
+  membership.claims = std::move(*claims);
 
   std::vector<PeerId> all = membership.everybody();
   std::ranges::sort(all);

@@ -46,6 +46,8 @@ struct Membership {
   // start had to ask, cannot learn of its promotion without learning which processes are
   // superseded.
   Generations generations;
+  // Likewise the claims, which a voter must know if it is to be a witness (raft/recovery.h).
+  Generations claims;
   // The servers that share a vote, from when the one is joining until the other has left.
   PeerId outgoing = kNobody;
   PeerId incoming = kNobody;

@@ -26,15 +26,14 @@ Raft::Raft(Start start, const Settings& settings, Random& random, Instant now)
       role_(std::in_place_type<Follower>, state_),
       deadline_(now) {
   if (!state_.is_established()) state_.lost_log_end = start.lost_log_end;
-  if ((start.trust_disk || planted(Bug::kVoteWithOldDisk)) && state_.is_established()) {
-    // The replica has fenced nobody off, so it keeps the generation of the process that last ran on
-    // this disk. A salvaged disk, which begins an era, has had no such process.
+  if ((start.is_salvaged || planted(Bug::kVoteWithOldDisk)) && state_.is_established()) {
+    // The replica fences nobody off, so it keeps the generation that its disk was given.
     if (generation() == kNoGeneration || state_.is_superseded()) state_.begin_generation();
     state_.claim_address();
     finish_recovery(Follower(state_));
   } else {
     state_.begin_generation();
-    begin_recovery();
+    begin_recovery(start.assurance);
   }
 }
 
@@ -67,9 +66,9 @@ void Raft::become_candidate(Candidate::Reason reason) {
   role_.emplace<Candidate>(state_, reason);
 }
 
-void Raft::begin_recovery() {
+void Raft::begin_recovery(Assurance assurance) {
   state_.incarnation = state_.random.next();
-  role_.emplace<Recovering>(Recovering{Recovery(state_, hint_), Follower(state_)});
+  role_.emplace<Recovering>(Recovering{Recovery(state_, hint_, assurance), Follower(state_)});
 }
 
 void Raft::recover_if_superseded() {
@@ -78,7 +77,7 @@ void Raft::recover_if_superseded() {
   owed_vote_.reset();
   become_follower();
   state_.note_later_process();
-  begin_recovery();
+  begin_recovery(Assurance::kNone);
 }
 
 void Raft::finish_recovery(Follower follower) {
@@ -284,7 +283,10 @@ void Raft::owe_answer(PeerId via, PeerId to, const pb::RaftMessage::Question& qu
 // a hung disk must hold it up for no longer than a dead server would.
 void Raft::send_owed_answers() {
   const bool is_durable = state_.vote_is_durable();
-  if (is_durable) answers_held_since_.reset();
+  if (is_durable) {
+    answers_held_since_.reset();
+    has_answered_from_memory_ = false;
+  }
   if (owed_answers_.empty()) return;
   if (!is_durable) {
     if (!answers_held_since_) answers_held_since_ = state_.now;
@@ -304,11 +306,16 @@ void Raft::send_answer(const OwedAnswer& owed) {
   // Not just the synced part: a leader may have committed entries that its own disk lacks.
   *answer.mutable_last() = to_proto(state_.log.last());
   *answer.mutable_membership() = to_proto(membership());
+  // The message has later tables, and answers go at every heartbeat for as long as a copy takes.
+  answer.mutable_membership()->clear_generations();
+  answer.mutable_membership()->clear_claims();
   answer.set_leads(state_.now < lease_end() && leading()->has_led_since(owed.nonce));
   answer.set_in_every_quorum(!recovering() && membership().is_in_every_quorum(state_.self));
   answer.set_unsynced(!state_.vote_is_durable());
+  has_answered_from_memory_ |= answer.unsynced();
   if (const Recovering* role = recovering()) {
     answer.set_recovering(true);
+    answer.set_has_token(deserves_token());
     if (state_.lost_log_end) *answer.mutable_lost_end() = to_proto(*state_.lost_log_end);
     for (PeerId peer : role->recovery.referrals()) answer.add_referrals(raw(peer));
   }
@@ -359,7 +366,7 @@ std::optional<Instant> Raft::run(Recovering& role) {
   role.recovery.poll(role.follower->hears_leader());
   if (role.recovery.must_start_over()) {
     state_.begin_generation();
-    begin_recovery();
+    begin_recovery(role.recovery.assurance());
     return std::nullopt;
   }
   if (role.recovery.is_done()) {
@@ -550,6 +557,13 @@ Role Raft::role() const {
   if (leading()) return Role::kLeader;
   if (recovering()) return Role::kRecovering;
   return std::holds_alternative<Follower>(role_) ? Role::kFollower : Role::kCandidate;
+}
+
+bool Raft::deserves_token() const {
+  if (has_answered_from_memory_) return false;
+  // A replica that has just been revived may have been recovering, as its disk still is.
+  if (!recovering()) return state_.generation_is_durable();
+  return recovering()->recovery.assurance() == Assurance::kRestartToken;
 }
 
 PeerId Raft::leader() const {

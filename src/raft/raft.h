@@ -34,9 +34,9 @@ struct Start {
   PeerId self = kNobody;
   Saved saved;
   Hint hint;
-  // The operator confirms that the disk is current, so recovery is skipped. Ignored if the replica
-  // is empty, or has not recovered since it was.
-  bool trust_disk = false;
+  Assurance assurance = Assurance::kNone;
+  // A rescue has just written this disk, which begins an era, so there is nobody to recover from.
+  bool is_salvaged = false;
   // How far the log of a damaged replica had got, if this one is taking its place. Should another
   // voter have lost its log too, entries up to here may be committed and held by nobody. This
   // replica then waits until somebody has got as far, rather than let the group forget them.
@@ -173,8 +173,11 @@ class Raft {
   bool may_lack_commits() const {
     return recovering() && recovering()->recovery.may_lack_commits();
   }
-  // Whether `trust_disk` would count for this replica: see HardState::established.
+  // Whether an assurance would count for this replica: see HardState::established.
   bool is_established() const { return state_.is_established(); }
+  // Whether the synced writes hold all that this replica has promised, so that a start from just
+  // those may be given Assurance::kRestartToken.
+  bool deserves_token() const;
   Generation generation() const { return state_.generation(); }
   const Generations& generations() const { return state_.generations(); }
   // Whether the replica had recovered, and has since heard of a later process at its address. It
@@ -211,7 +214,7 @@ class Raft {
   void observe_term(Term term);
   void become_follower();
   void become_candidate(Candidate::Reason reason);
-  void begin_recovery();
+  void begin_recovery(Assurance assurance);
   void finish_recovery(Follower follower);
   void recover_if_superseded();
 
@@ -247,6 +250,8 @@ class Raft {
   std::set<OwedAnswer> owed_answers_;
   // Since when answers have been waiting for the disk.
   std::optional<Instant> answers_held_since_;
+  // An answer has told of hard state that is not on the disk yet.
+  bool has_answered_from_memory_ = false;
   Instant deadline_;
 };
 

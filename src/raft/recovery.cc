@@ -15,9 +15,10 @@ constexpr Term kFoundingTerm{1};
 
 }  // namespace
 
-Recovery::Recovery(State& state, const Hint& hint)
+Recovery::Recovery(State& state, const Hint& hint, Assurance assurance)
     : state_(state),
       hint_(hint),
+      assurance_(assurance),
       // Older programs drop generations, so a live process may well draw one below a dead one's.
       stands_by_(state.is_superseded() && state.cluster_level >= kGenerations),
       survey_(state),
@@ -34,7 +35,7 @@ void Recovery::poll(bool hears_leader) {
   if (stands_by_) return stand_by();
   if (state_.is_superseded()) return;
   if (hint_.may_found && survey_.all_agree_to_found(hint_.members)) found_group();
-  while (!survey_concluded_ && has_heard_enough(survey_) && !is_in_doubt()) conclude_survey();
+  while (!survey_concluded_ && may_conclude()) conclude_survey();
   if (has_caught_up()) return state_.set_established(true);
 
   if (state_.now >= repeat_at_) {
@@ -71,7 +72,7 @@ void Recovery::ask_round_cut_links() {
 
 bool Recovery::must_start_over() const {
   if (!stands_by_) return state_.is_superseded();
-  return has_heard_enough(survey_.without_recovering_members()) ||
+  return has_heard_enough(survey_.without_doubtful_members()) ||
          (has_heard_enough(survey_) && later_process_is_harmless());
 }
 
@@ -95,14 +96,47 @@ bool Recovery::is_in_doubt() const {
   return !is_founding && survey_.may_lack_commits();
 }
 
+bool Recovery::may_conclude() {
+  if (has_heard_enough(survey_) && !is_in_doubt()) {
+    last_heard_.reset();
+    return true;
+  }
+  if (!assurance_covers_the_silent()) {
+    covered_since_.reset();
+    return false;
+  }
+  if (!covered_since_) covered_since_ = state_.now;
+  const bool has_waited = state_.now >= *covered_since_ + state_.settings.trust_after;
+  if (!has_waited && !(last_heard_ && survey_.silent_among(*last_heard_).empty())) return false;
+  RT_REACHED_IF("raft: a restart token stood in for silent members",
+                assurance_ == Assurance::kRestartToken);
+  last_heard_ = survey_.answered();
+  return true;
+}
+
+bool Recovery::assurance_covers_the_silent() const {
+  switch (assurance()) {
+    case Assurance::kNone:
+      return false;
+    case Assurance::kRestartToken:
+      return state_.cluster_level >= kClaims && survey_.has_witnesses() && !is_in_doubt();
+    case Assurance::kOperator:
+      return survey_.best().membership.voters == std::vector{state_.self} ||
+             (survey_.has_quorum() && !is_in_doubt());
+  }
+  return false;
+}
+
 bool Recovery::may_lack_commits() const {
-  return !stands_by_ && !survey_concluded_ && has_heard_enough(survey_) && is_in_doubt();
+  return !stands_by_ && !survey_concluded_ && has_heard_enough(survey_) && is_in_doubt() &&
+         !assurance_covers_the_silent();
 }
 
 void Recovery::begin_survey() {
   survey_ = Survey(state_);
   survey_began_ = state_.now;
   survey_concluded_ = false;
+  covered_since_.reset();
 }
 
 void Recovery::conclude_survey() {
@@ -165,7 +199,7 @@ bool Recovery::receive(const pb::RaftMessage::Copy& copy) {
 }
 
 // A leader may promote the replica once it is done, so `established` must be on the disk first.
-// Otherwise a restart would leave a voter for which not even `trust_disk` counts.
+// Otherwise a restart would leave a voter for which no assurance counts.
 bool Recovery::is_done() const { return has_caught_up() && state_.is_established(); }
 
 bool Recovery::has_caught_up() const {
@@ -173,8 +207,9 @@ bool Recovery::has_caught_up() const {
 }
 
 std::vector<PeerId> Recovery::waiting_for() const {
+  if (!stands_by_ && assurance_covers_the_silent()) return {};
   if (target_ && state_.now < survey_began_ + state_.settings.lease) return {};
-  return (stands_by_ ? survey_.without_recovering_members() : survey_).missing(hint_.members);
+  return (stands_by_ ? survey_.without_doubtful_members() : survey_).missing(hint_.members);
 }
 
 std::vector<PeerId> Recovery::referrals() const {

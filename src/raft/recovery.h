@@ -62,14 +62,27 @@
 // has missed a process that may have counted, and is not established. Generations would not do for
 // this: a server that starts without its volume takes one too, and the volume is then not old.
 //
+// ---- A disk that is vouched for (Assurance) ----
+//
+// A replica whose disk is current has forgotten nothing, and could do without any answer. But the
+// word for that may be wrong, the machine may have been replaced, or the group rescued. So it takes
+// the same steps as any other, and the word only stands in for members that stay silent: a survey
+// may end once a quorum of the voters has answered, and the others have had `trust_after` to do so.
+// A later claim in any answer voids the word.
+//
+// The operator's word needs no more. A restart token (replica/restart_token.h) says nothing of
+// replacements or rescues, so with it the rest of the quorum must be *witnesses*: voters that have
+// recovered, of which there must be one at least. A replacement would have made its claim at one of
+// them, and a rescue leaves no such quorum in the old era.
+//
 // ---- A superseded process ----
 //
 // A replica that had recovered, and then learns that it is superseded, knows that its disk is old.
 // It first *stands by*: it answers nobody, and leaves the address to the later process, until the
 // members that it needs have answered and none of them is recovering. A recovering member may have
 // lost its disk, and be waiting for the only other copy of an entry, which the later process holds.
-// The replica then starts again from step 1. It need not wait for recovering members if the later
-// process never claimed the address.
+// The replica then starts again from step 1. It need not wait for a recovering member that has a
+// restart token, nor for any if the later process never claimed the address.
 //
 // ---- Invariants ----
 //
@@ -82,7 +95,6 @@
 //
 // So committed entries survive any crashes, and one disk at a time that is old or empty. The price
 // is availability: when a server that must answer is silent, the replica waits, and says for whom.
-// The operator can skip recovery by confirming that a disk is current (Start::trust_disk).
 //
 // journal/old-disks.md, journal/twins.md and journal/demotion.md give the arguments, and
 // tools/model checks a model of the protocol.
@@ -104,12 +116,16 @@ struct Hint {
   bool may_found = false;
 };
 
+// What says that a replica's disk holds all that its last process acknowledged. It counts only
+// while the replica is established.
+enum class Assurance { kNone, kRestartToken, kOperator };
+
 // Runs steps 2 to 4 for one start of one replica. Raft owns it while the replica is recovering.
 class Recovery {
  public:
   // The replica stands by if it is already superseded. `hint` must outlive the Recovery, and may
   // change.
-  Recovery(State& state, const Hint& hint);
+  Recovery(State& state, const Hint& hint, Assurance assurance);
 
   void receive(PeerId from, const pb::RaftMessage& answer);
   // Returns whether the log may have changed.
@@ -119,11 +135,12 @@ class Recovery {
 
   bool is_done() const;
   bool stands_by() const { return stands_by_; }
+  Assurance assurance() const { return state_.is_established() ? assurance_ : Assurance::kNone; }
   // Whether the replica must take a new generation, and recover from the beginning.
   bool must_start_over() const;
   // Whether all have answered, and committed entries may be on none of their disks.
   bool may_lack_commits() const;
-  // The servers that have yet to answer the present survey.
+  // The servers that have yet to answer the present survey, and without which it cannot end.
   std::vector<PeerId> waiting_for() const;
   // The servers that others should ask instead of relying on this replica's answer.
   std::vector<PeerId> referrals() const;
@@ -136,6 +153,8 @@ class Recovery {
   }
   bool has_heard_enough(const Survey& survey) const;
   bool is_in_doubt() const;
+  bool may_conclude();
+  bool assurance_covers_the_silent() const;
   bool later_process_is_harmless() const;
   bool has_caught_up() const;
   void stand_by();
@@ -148,12 +167,17 @@ class Recovery {
 
   State& state_;
   const Hint& hint_;
+  const Assurance assurance_;
   const bool stands_by_;
 
   Survey survey_;
   Instant survey_began_;
   bool survey_concluded_ = false;
   Instant repeat_at_;
+  // Since when the assurance has covered whoever is silent in this survey.
+  std::optional<Instant> covered_since_;
+  // Who answered the last survey, if it ended on the assurance. No others are waited for again.
+  std::optional<std::vector<PeerId>> last_heard_;
   // The first survey is complete.
   bool has_fenced_predecessors_ = false;
   // The lowest target of any survey so far. Otherwise the replica would never catch up with a busy

@@ -39,7 +39,7 @@ TEST_F(OldDisk, AnEmptyOneIsNoDifferentAndCannotBeTrusted) {
   group[A].crash();
   group[B].crash();
   group[B].disk = {};
-  group.start(B, /*trust_disk=*/true);
+  group.start(B, Assurance::kOperator);
   group.heal();
 
   EXPECT_FALSE(group.await_leader(10s));
@@ -53,7 +53,7 @@ TEST_F(OldDisk, TheOperatorMayConfirmADisk) {
   write_on_a_and_b_only();
   group[A].crash();
   group[B].crash();
-  group.start(B, /*trust_disk=*/true);
+  group.start(B, Assurance::kOperator);
   group.heal();
   expect_write_survives();
 }
@@ -293,7 +293,7 @@ TEST_F(OldDisk, AHalfFilledReplicaDoesNotPassForTheMemberThatOnceStoodThere) {
   group.isolate(E);
   group[A].crash();
   group[A].disk = last_week;
-  group.start(A, /*trust_disk=*/true);
+  group[A].start_without_recovery(group.now());
   group.restart_with(B, last_week);
   group.restart_with(C, half_filled);
   group.run_for(3s);
@@ -333,7 +333,8 @@ TEST_F(OldDisk, TheOperatorCanConfirmAVoterThatCrashedTheMomentItWasPromoted) {
     return raft(A).membership().is_voter(D);
   }));
   group[D].crash();
-  group.start(D, /*trust_disk=*/true);
+  group.start(D, Assurance::kOperator);
+  ASSERT_TRUE(group.run_until([&] { return !is_recovering(D); }));
   EXPECT_TRUE(group.await_leader() && group.commit("three of four"));
 }
 

@@ -28,6 +28,10 @@ struct Settings {
   // How long a superseded replica leaves its address to the other process. If both stay reachable
   // they take turns, so this must leave time to elect a leader and serve.
   Duration superseded_pause = 2s;
+  // How long a replica whose disk is vouched for still waits for silent members, once a quorum has
+  // answered. One behind a cut link answers after `lease`, and one whose disk hangs after
+  // `demote_after`.
+  Duration trust_after = 3s;
   // How many servers that are no longer members keep their generations listed (raft/generations.h).
   size_t max_former_members = 32;
 

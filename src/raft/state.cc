@@ -81,7 +81,9 @@ void State::learn(const Generations& others) {
 
 void State::learn_from_log() {
   const LogPosition position = log.membership_since();
-  if (std::exchange(learnt_from_, position) != position) learn(log.membership().generations);
+  if (std::exchange(learnt_from_, position) == position) return;
+  learn(log.membership().generations);
+  learn_claims(log.membership().claims);
 }
 
 void State::save_generations() {

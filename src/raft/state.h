@@ -59,7 +59,7 @@ class State {
   bool generation_is_durable() const { return generation_write_ <= last_synced_; }
   void learn(PeerId peer, Generation generation);
   void learn(const Generations& others);
-  // Learns the generations in the latest membership. This is cheap unless that membership is new.
+  // Learns the generations and claims in the latest membership. This is cheap unless that is new.
   void learn_from_log();
   bool is_superseded(PeerId peer, Generation generation) const;
   bool is_superseded() const { return is_superseded(self, generation_); }

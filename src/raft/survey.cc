@@ -67,6 +67,7 @@ void Survey::receive(PeerId from, const pb::RaftMessage& envelope) {
                 .leads = message.leads(),
                 .in_every_quorum = message.in_every_quorum(),
                 .recovering = message.recovering(),
+                .has_token = message.has_token(),
                 .unsynced = message.unsynced()};
   const std::optional<Generations> claims = from_proto(envelope.claims());
   if (answer.last.term > state_->term() || !claims) return;
@@ -89,9 +90,10 @@ void Survey::forget_superseded() {
   });
 }
 
-Survey Survey::without_recovering_members() const {
+Survey Survey::without_doubtful_members() const {
   Survey rest = *this;
-  std::erase_if(rest.answers_, [](const auto& pair) { return pair.second.recovering; });
+  std::erase_if(rest.answers_,
+                [](const auto& pair) { return pair.second.recovering && !pair.second.has_token; });
   return rest;
 }
 
@@ -212,6 +214,29 @@ std::vector<PeerId> Survey::missing(const std::vector<PeerId>& hinted) const {
     add_all(silent_among(referred), silent);
   }
   return silent;
+}
+
+std::vector<PeerId> Survey::answered() const {
+  std::vector<PeerId> peers;
+  for (const auto& [peer, answer] : answers_) {
+    if (has_answered(peer)) peers.push_back(peer);
+  }
+  return peers;
+}
+
+bool Survey::has_quorum() const {
+  return best().membership.is_quorum(
+      [&](PeerId voter) { return voter == state_->self || has_answered(voter); });
+}
+
+bool Survey::has_witnesses() const {
+  const Membership membership = best().membership;
+  const auto is_witness = [&](PeerId voter) {
+    return has_answered(voter) && !answers_.at(voter).recovering;
+  };
+  return std::ranges::any_of(membership.voters, is_witness) &&
+         membership.is_quorum(
+             [&](PeerId voter) { return voter == state_->self || is_witness(voter); });
 }
 
 bool Survey::all_agree_to_found(const std::vector<PeerId>& founders) const {

@@ -30,6 +30,7 @@ class Survey {
     bool in_every_quorum = false;
     std::vector<PeerId> referrals;
     bool recovering = false;
+    bool has_token = false;
     bool unsynced = false;
     std::optional<LogPosition> lost_end;
     // The claim to its address that the sender's disk knew of.
@@ -52,7 +53,8 @@ class Survey {
   // Drops the answers of superseded processes. The later process at the same address may hold
   // entries that the earlier lacks, and may not have heard of this replica's generation.
   void forget_superseded();
-  Survey without_recovering_members() const;
+  // Leaves out the members that are recovering, and have no restart token.
+  Survey without_doubtful_members() const;
 
   // The answer with the most up-to-date log, or the replica's own log if none is better.
   Answer best() const;
@@ -62,6 +64,12 @@ class Survey {
   bool may_lack_commits() const;
   // The servers that must still answer. `hinted` is Hint::members.
   std::vector<PeerId> missing(const std::vector<PeerId>& hinted) const;
+  std::vector<PeerId> silent_among(std::vector<PeerId> peers) const;
+  std::vector<PeerId> answered() const;
+  // Whether this replica and those that have answered are a quorum.
+  bool has_quorum() const;
+  // The same, but only those count that have recovered, and there must be one.
+  bool has_witnesses() const;
   // Whether all of `founders` are empty, and name the same founders.
   bool all_agree_to_found(const std::vector<PeerId>& founders) const;
 
@@ -72,7 +80,6 @@ class Survey {
   bool has_answered(PeerId peer) const;
   PeerId excused() const;
   std::vector<PeerId> referrals_of(const std::vector<PeerId>& peers) const;
-  std::vector<PeerId> silent_among(std::vector<PeerId> peers) const;
   std::vector<PeerId> short_of_majority(const std::vector<PeerId>& peers) const;
 
   State* state_;

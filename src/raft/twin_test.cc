@@ -235,7 +235,7 @@ TEST_F(Twin, GainsNothingByTheOperatorsTrust) {
   wake_twin_beside(B, {C});
   for (int attempt = 0; attempt < 2; ++attempt) {
     group.twin(B).crash();
-    group.twin(B).start(group.now(), /*trust_disk=*/true);
+    group.twin(B).start(group.now(), Assurance::kOperator);
     expect_no_leader_on_the_side_of(B, C);
   }
   expect_write_survives(B);

@@ -28,6 +28,10 @@ Host::Host(const Settings& settings, const Clock& clock, Random& random, store::
   for (const GroupId group : stores) slots_[group].found_on_disk = true;
   replay_log();
   if (!failure_.ok()) return;
+  for (const GroupId group : token_.load()) {
+    if (holds(group)) slots_.at(group).origin.has_token = true;
+  }
+  save_token();
   for (auto& [group, slot] : slots_) open_store(group, slot);
   for (const auto& [id, copy] : quarantined_.copies()) {
     vanished_.erase(id.group);
@@ -290,6 +294,7 @@ Instant Host::flush() {
     RT_REACHED("replica: entries were left for the next turn's batch");
     deadline = now;
   }
+  save_token();
   context_.cache.end_turn(now);
   for (const Replica* replica : open_) deadline = std::min(deadline, replica->deadline(now));
   return deadline;
@@ -298,10 +303,24 @@ Instant Host::flush() {
 void Host::flush_log(Instant now) {
   if (!context_.log.is_writing()) batch_sent_at_ = now;
   context_.log.flush();
+  save_token();
+}
+
+// Called before a replica hears of a sync, and before a turn's messages leave.
+void Host::save_token() {
+  vouched_.clear();
+  for (const auto& [group, slot] : slots_) {
+    const Replica* replica = slot.replica.get();
+    if (replica != nullptr ? replica->deserves_token() : slot.origin.has_token) {
+      vouched_.push_back(group);
+    }
+  }
+  token_.save(vouched_);
 }
 
 void Host::log_synced(const store::Status& status) {
   fail_if_fatal(status);
+  save_token();
   const Instant now = context_.clock.now();
   // Any next batch has just been sent.
   sync_time_ = now - std::exchange(batch_sent_at_, now);

@@ -24,6 +24,7 @@
 #include "replica/context.h"
 #include "replica/quarantined_replicas.h"
 #include "replica/replica.h"
+#include "replica/restart_token.h"
 #include "replica/scrubber.h"
 #include "store/disk.h"
 
@@ -117,6 +118,7 @@ class Host {
   void replay_log();
   void flush_log(Instant now);
   void log_synced(const store::Status& status);
+  void save_token();
   void open_store(GroupId group, Slot& slot);
   void continue_opening(GroupId group, Slot& slot);
   void keep_if_vanished(GroupId group);
@@ -131,6 +133,9 @@ class Host {
   store::Disk& disk_;
   store::Status failure_;
   Context context_;
+  RestartToken token_{disk_, context_.log, context_.transport.self()};
+  // This is a member only so that its buffer is reused.
+  std::vector<GroupId> vouched_;
   CheckpointScheduler checkpoint_scheduler_{context_};
   Scrubber scrubber_{context_};
   QuarantinedReplicas quarantined_{disk_.quarantine(),

@@ -29,6 +29,10 @@ class HostTest : public ::testing::Test {
     cluster.start(server);
     cluster.host(server).create(kGroup, cluster.ids(kThree), false);
   }
+  // Only then does `trust_disk` count.
+  bool is_established(size_t server) {
+    return cluster.host(server).find(kGroup)->status().established;
+  }
   raft::Role role_of(size_t server) { return cluster.replica(server, kGroup)->status().role; }
   bool steers_to(const std::vector<size_t>& servers) {
     const std::vector<PeerId> wanted = cluster.ids(servers);
@@ -203,6 +207,7 @@ TEST_F(HostTest, ADiskKnownToBeDamagedIsNotTrustedEvenAfterAnotherRestart) {
     cluster.start(0);
     cluster.run_for(1s);
     EXPECT_EQ(role_of(0), raft::Role::kRecovering);
+    EXPECT_FALSE(is_established(0));
     cluster.kill(0);
   }
 }
@@ -222,6 +227,7 @@ TEST_F(HostTest, NeitherADamagedLogNorAHalfRebuiltReplicaIsTrusted) {
   }
   cluster.run_for(1s);
   EXPECT_EQ(role_of(0), raft::Role::kRecovering);
+  EXPECT_FALSE(is_established(0));
 
   // It can copy from server 1, but server 2 may hold more.
   cluster.start(1);
@@ -230,6 +236,7 @@ TEST_F(HostTest, NeitherADamagedLogNorAHalfRebuiltReplicaIsTrusted) {
   cluster.start(0);
   cluster.run_for(1s);
   EXPECT_EQ(role_of(0), raft::Role::kRecovering);
+  EXPECT_FALSE(is_established(0));
 }
 
 // The hole takes the group's last entry, and only another group has records beyond it.
@@ -261,6 +268,7 @@ TEST_F(HostTest, ADamagedLogIsNotTrustedWhereverThePowerIsCutInItsSalvage) {
     cluster.start(0);
     cluster.run_for(50ms);
     ASSERT_EQ(role_of(0), raft::Role::kRecovering) << wait / 1us;
+    ASSERT_FALSE(is_established(0)) << wait / 1us;
     cluster.kill(0);
   }
 }

@@ -14,6 +14,11 @@ namespace {
 // Freeing more at once would be a pause of its own. The rest follows a few milliseconds later.
 const Bound kMaxEntriesPerCompaction{"entries in a compaction", 8192, /*least=*/1};
 
+raft::Assurance assurance_for(const Settings& settings, const Replica::Origin& origin) {
+  if (settings.trust_disk) return raft::Assurance::kOperator;
+  return origin.has_token ? raft::Assurance::kRestartToken : raft::Assurance::kNone;
+}
+
 }  // namespace
 
 Replica::Replica(Context& context, GroupId group, Origin origin)
@@ -24,7 +29,8 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
       raft_({.self = context.transport.self(),
              .saved = origin.log.take_after(origin.checkpoint.raft),
              .hint = origin.hint,
-             .trust_disk = context.settings.trust_disk || origin.is_salvaged,
+             .assurance = assurance_for(context.settings, origin),
+             .is_salvaged = origin.is_salvaged,
              .lost_log_end = origin.lost_log_end},
             context.settings.raft, context.random, context.clock.now()),
       log_(context.log, context.log_owner(), group, std::move(origin.log)),

@@ -62,6 +62,8 @@ class Replica {
     std::optional<raft::LogPosition> lost_log_end;
     // A rescue has just written the replica's store, so there is no member to recover from.
     bool is_salvaged = false;
+    // The restart token vouches for the replica.
+    bool has_token = false;
   };
 
   Replica(Context& context, GroupId group, Origin origin);
@@ -103,6 +105,7 @@ class Replica {
     return snapshots_.chunks_stored_by(peer);
   }
   Status status() const;
+  bool deserves_token() const { return raft_.deserves_token(); }
 
   // Appends a command and returns its index. The command took effect if the entry applied at that
   // index has the present term. A refusal while `takes_proposals` is true means overload.

@@ -44,9 +44,9 @@ struct Settings {
   SnapshotSettings snapshot;
   ScrubSettings scrub;
 
-  // The operator confirms that the replicas found at the start are current, so they need not ask
-  // their peers. This does not extend to a replica that is empty, half rebuilt or known to be
-  // damaged.
+  // The operator confirms that the replicas found at the start are current, so they can do
+  // without peers that stay silent. This does not extend to a replica that is empty, half rebuilt,
+  // or known to be damaged or old.
   bool trust_disk = false;
 
   // The bound on clean nodes in memory, for all groups together.

@@ -13,6 +13,7 @@
 #include "store/file.h"
 #include "store/quarantine_folder.h"
 #include "store/threaded_stores.h"
+#include "store/token_file.h"
 
 namespace roamtree::store {
 namespace {
@@ -29,6 +30,7 @@ class Directory final : public Disk {
   Directory(Path path, File lock, Post post, const DirectorySettings& settings)
       : path_(std::move(path)),
         lock_(std::move(lock)),
+        token_(settings.token_folder, lock_),
         completion_queue_(std::move(post)),
         log_files_(path_ / kLogFolder, path_ / QuarantineFolder::kOperatorsFolder,
                    completion_queue_),
@@ -59,6 +61,9 @@ class Directory final : public Disk {
     };
     identity_writer_.run(completion_queue_.make_task(std::move(work), std::move(done)));
   }
+
+  std::string load_restart_token() override { return token_.load(); }
+  void save_restart_token(std::string_view bytes) override { token_.save(bytes); }
 
   Result<std::vector<GroupId>> list_stores() override { return stores_.list(); }
 
@@ -98,6 +103,7 @@ class Directory final : public Disk {
   // The order matters: on destruction the threads end first, and the lock is released last.
   const Path path_;
   const File lock_;
+  TokenFile token_;
   const CompletionQueue completion_queue_;
   DirectLogFiles log_files_;
   QuarantineFolder quarantine_;

@@ -19,6 +19,8 @@ struct DirectorySettings {
   size_t write_threads = 2;
   // Address space for each store. It grows when it must.
   uint64_t first_map_bytes = 256 << 20;
+  // The folder for the restart token (store/token_file.h). If it is empty, none is kept.
+  std::filesystem::path token_folder;
 };
 
 // Creates the directory if it must, and holds it against other servers until the Disk is destroyed.

@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -73,6 +74,12 @@ class Disk {
   virtual Result<std::optional<std::string>> load_identity() = 0;
   // Replaces the identity atomically and durably. Calls take effect in order.
   virtual void save_identity(std::string bytes, Done<Status> done) = 0;
+
+  // A few bytes that are kept for this disk in the machine's memory, and not on the disk. They
+  // outlive the process, but not a reboot, and no copy of the disk has them. A load returns what
+  // was last saved, or nothing. Neither call blocks (replica/restart_token.h).
+  virtual std::string load_restart_token() = 0;
+  virtual void save_restart_token(std::string_view bytes) = 0;
 
   // The groups that have a node store here, in ascending order.
   virtual Result<std::vector<GroupId>> list_stores() = 0;

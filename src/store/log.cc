@@ -25,7 +25,7 @@ Status Log::recover(const Replay& replay, const Visit& beyond_hole,
   }
   released_ = safely_released_ = LogPosition{found.value.released};
   durable_ = gathering_at_ = LogPosition{found.value.end};
-  last_checksum_ = found.value.last_checksum;
+  durable_checksum_ = last_checksum_ = found.value.last_checksum;
   segments_.adopt(found.value.live, found.value.free);
   if (!found.value.damaged) return {};
 
@@ -76,6 +76,7 @@ void Log::batch_written(const Status& status, LogPosition released) {
   if (!status.ok()) return fail(status);
   if (failed_) return;
   durable_ = gathering_at_;
+  durable_checksum_ = last_checksum_;
   in_flight_bytes_ = 0;
   // Only now that the release is on the disk can recovery tell a reused segment from a lost one.
   segments_.release_before(raw(released));

@@ -59,6 +59,9 @@ class Log {
   // Every record with a position *below* this is durable.
   LogPosition durable() const { return durable_; }
   bool is_durable(LogPosition record) const { return record < durable_; }
+  // Each names the whole history of the log: as far as it is durable, and with the batch in flight.
+  uint64_t durable_checksum() const { return durable_checksum_; }
+  uint64_t last_checksum() const { return last_checksum_; }
 
   // No group needs records below `oldest`, a position that this log gave out, so their space can be
   // reused. They may still be replayed. Whatever replaces them must be durable, or appended
@@ -87,6 +90,7 @@ class Log {
   LogPosition released_{};
   // The part of `released_` that depends on no record which is still gathering.
   LogPosition safely_released_{};
+  uint64_t durable_checksum_ = 0;
   uint64_t last_checksum_ = 0;
   uint64_t in_flight_bytes_ = 0;
   bool flush_wanted_ = false;

@@ -45,6 +45,52 @@ TEST_F(LostVoters, AreNotBelievedThoughTheyTrustTheirDisks) {
   EXPECT_FALSE(alice.insert("seat", "again").ok());
 }
 
+TEST_F(LostVoters, AskTheSurvivorBeforeTheyTrustTheirDisks) {
+  SimulatedClient& bob = cluster.add_client();
+  cluster.isolate({&b.host(), &c.host(), &bob.host()});
+  b.start_trusting_disk();
+  c.start_trusting_disk();
+  cluster.world().scheduler.after(2s, [&] { cluster.heal(); });
+  cluster.wait(1s);
+  const bool is_sold_twice = bob.insert("seat", "bob").ok();
+  EXPECT_TRUE(!is_sold_twice);
+}
+
+// The third server misses a write, and is cut off from the one that has it from then on. That one
+// reboots after the home is killed, so it waits, and the group is rescued from its copy.
+TEST(ARescue, LeavesNoCopyRunningThatALostServerCouldMakeAQuorumWith) {
+  Cluster cluster({.servers = 3});
+  found(cluster);
+  cluster.wait(3s);
+  SimulatedServer& lost = cluster.home_of("seat");
+  std::vector<SimulatedServer*> others;
+  for (SimulatedServer& server : cluster.servers()) {
+    if (&server != &lost) others.push_back(&server);
+  }
+  SimulatedServer& survivor = *others[0];
+  SimulatedServer& third = *others[1];
+  SimulatedClient& alice = cluster.add_client();
+  ASSERT_TRUE(alice.put("seat 2", "first").ok());
+  cluster.world().fabric.conditions().cuts_hold_packets = false;
+  cluster.cut_between(third.host(), survivor.host());
+  cluster.cut_between(third.host(), lost.host());
+  ASSERT_TRUE(alice.put("seat 2", "second").ok());
+  lost.kill();
+  survivor.cut_power();
+  survivor.start();
+  cluster.wait(3s);
+  ASSERT_EQ(cluster.rescue({{lost.address()}, true}).outcome, Outcome::kDone);
+  ASSERT_TRUE(cluster.add_client().insert("seat", "alice").ok());
+
+  SimulatedClient& bob = cluster.add_client();
+  cluster.heal();
+  cluster.isolate({&survivor.host()});
+  lost.start();
+  cluster.wait(10s);
+  const bool is_sold_twice = bob.insert("seat", "bob").ok();
+  EXPECT_TRUE(!is_sold_twice);
+}
+
 TEST_F(LostVoters, DoNotServeIfTheyBootOutOfTheSurvivorsReach) {
   SimulatedClient& bob = cluster.add_client();
   cluster.isolate({&b.host(), &c.host(), &bob.host()});

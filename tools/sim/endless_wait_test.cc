@@ -35,7 +35,7 @@ TEST(EndlessWait, NotForAProcessThatRestartsJustAfterAnotherServerDied) {
   cluster.wait(500ms);
   cluster.servers()[1].kill();
   cluster.servers()[1].start();
-  EXPECT_KNOWN_ISSUE("H10", comes_to_take_a_write("seat", alice, cluster));
+  EXPECT_TRUE(comes_to_take_a_write("seat", alice, cluster));
 }
 
 TEST(EndlessWait, NotForOneCutLinkAfterAPowerCut) {

@@ -82,6 +82,29 @@ TEST_F(Leaver, AnOldDiskALaggardAndAnEmptyReplicaDoNotReviveTheGroupThatTheyOnce
   EXPECT_EQ(alice.get("seat").value, "alice");
 }
 
+TEST_F(Leaver, OneThatIsDeadIsNotWaitedForIfNobodyHasRebooted) {
+  Trap& reports = cluster.intercept([&](const Message& message) {
+    return std::ranges::any_of(message.control().report().groups(), [&](const auto& led) {
+      return GroupId{led.group()} == kFirstGroup &&
+             !std::ranges::count(led.voters(), raw(replaced->id()));
+    });
+  });
+  ASSERT_TRUE(cluster.wait_for(reports));
+  ASSERT_TRUE(alice.put("seat", "alice").ok());
+  replaced->cut_power();
+  SimulatedServer& restarted = cluster.leader_of(kFirstGroup);
+  SimulatedServer& wiped = &restarted == newcomer ? *staying[0] : *newcomer;
+  wiped.cut_power();
+  wiped.drive = {};
+  restarted.kill();
+  wiped.start();
+  restarted.start();
+  reports.disarm();
+
+  cluster.wait(10s);
+  EXPECT_EQ(alice.get("seat").value, "alice");
+}
+
 TEST_F(Leaver, OneThatIsDeadIsWaitedForUntilTheOperatorVouchesForADisk) {
   // The group removes the old member, but the planner does not hear of it.
   Trap& reports = cluster.intercept([&](const Message& message) {

@@ -56,10 +56,11 @@ const replica::Replica* SimulatedServer::find(GroupId group) {
 void SimulatedServer::start() {
   spdlog::info("{} starts", address());
   host_.start(*this);
+  trusts_disk_ = settings.replica.trust_disk;
   const auto schedule = [this](Duration delay, Task task) {
     host_.post_after(delay, std::move(task));
   };
-  disk_.emplace(drive, schedule, random_, disk_behaviour_);
+  disk_.emplace(drive, schedule, random_, disk_behaviour_, &restart_token);
   server_.emplace(settings, host_, host_.clock(), random_, *disk_);
 }
 
@@ -87,6 +88,7 @@ void SimulatedServer::cut_power() {
   host_.cut_power();
   kill();
   drive.cut_power(random_);
+  restart_token.clear();
 }
 
 void SimulatedServer::set_disk_behaviour(const store::DiskBehaviour& behaviour) {

@@ -36,6 +36,8 @@ class SimulatedServer final : private Process {
 
   void start();
   void start_trusting_disk();
+  // Whether the latest start was such.
+  bool trusts_disk() const { return trusts_disk_; }
   // Begins a clean stop, which ends the process by itself.
   void stop();
   bool is_stopping() const { return stopping_; }
@@ -49,6 +51,8 @@ class SimulatedServer final : private Process {
   server::ServerSettings settings;
   // To be replaced only while the server is down.
   store::Drive drive;
+  // In the machine's memory: a kill keeps it, and a power cut does not.
+  std::string restart_token;
   // Hears the last words of a server that has stopped of its own accord. By default they are fatal.
   std::function<void(const std::string&)> on_exit;
   // If set, is called at the end of each turn.
@@ -64,6 +68,7 @@ class SimulatedServer final : private Process {
   Scheduler& scheduler_;
   Host& host_;
   Random random_;
+  bool trusts_disk_ = false;
   bool stopping_ = false;
   store::DiskBehaviour disk_behaviour_;
   std::optional<store::SimulatedDisk> disk_;

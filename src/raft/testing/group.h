@@ -49,7 +49,9 @@ class Group {
 
   // Starts empty replicas, and runs until they have a leader. Returns whether they do.
   bool found(const std::vector<PeerId>& members);
-  void start(PeerId id, bool trust_disk = false) { (*this)[id].start(now_, trust_disk); }
+  void start(PeerId id, Assurance assurance = Assurance::kNone) {
+    (*this)[id].start(now_, assurance);
+  }
   void restart_with(PeerId id, Saved disk);
 
   // Starts another machine at this address. The old one becomes its *twin*, in place of any earlier

@@ -10,10 +10,23 @@ Instant Server::true_time(Instant shown) const {
   return Instant{duration_cast<Duration>((shown - clock(Instant{})) / clock_rate)};
 }
 
-void Server::start(Instant now, bool trust_disk) {
+void Server::start(Instant now, Assurance assurance) {
   RT_CHECK(!raft);
-  raft = std::make_unique<Raft>(Start{id, disk, hint, trust_disk}, settings_, random_, clock(now));
+  raft = std::make_unique<Raft>(Start{id, disk, hint, assurance}, settings_, random_, clock(now));
   applied = disk.snapshot.last.index;
+}
+
+void Server::start_without_recovery(Instant now) {
+  RT_CHECK(!raft);
+  const Start start{.self = id, .saved = disk, .hint = hint, .is_salvaged = true};
+  raft = std::make_unique<Raft>(start, settings_, random_, clock(now));
+  applied = disk.snapshot.last.index;
+}
+
+void Server::restart_process(Instant now) {
+  const bool has_token = raft->deserves_token();
+  crash();
+  start(now, has_token ? Assurance::kRestartToken : Assurance::kNone);
 }
 
 void Server::crash(size_t steps_kept) {

@@ -32,7 +32,11 @@ class Server {
     return raft && raft->may_serve_reads(clock(now), applied);
   }
 
-  void start(Instant now, bool trust_disk = false);
+  void start(Instant now, Assurance assurance = Assurance::kNone);
+  // As a salvaged replica does.
+  void start_without_recovery(Instant now);
+  // Kills the process and starts another, with a restart token if the last deserved one.
+  void restart_process(Instant now);
   // The disk keeps this many steps of the unsynced writes. Each field and each entry is a step.
   void crash(size_t steps_kept = 0);
   void set_hint(Hint latest);

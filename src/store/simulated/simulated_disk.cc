@@ -105,8 +105,9 @@ class SimulatedLogFiles final : public LogFiles {
 }  // namespace
 
 SimulatedDisk::SimulatedDisk(Drive& drive, Schedule schedule, Random& random,
-                             DiskBehaviour behaviour)
-    : device_(std::make_unique<Device>(drive, std::move(schedule), random, behaviour)),
+                             DiskBehaviour behaviour, std::string* memory)
+    : memory_(memory),
+      device_(std::make_unique<Device>(drive, std::move(schedule), random, behaviour)),
       quarantine_(make_simulated_quarantine(*device_)),
       log_files_(std::make_unique<SimulatedLogFiles>(*device_)) {}
 

@@ -54,7 +54,10 @@ struct DiskBehaviour {
 
 class SimulatedDisk final : public Disk {
  public:
-  SimulatedDisk(Drive& drive, Schedule schedule, Random& random, DiskBehaviour behaviour = {});
+  // The restart token is kept in `memory`, which the caller clears when it cuts the power. Without
+  // that, every start is as after a reboot.
+  SimulatedDisk(Drive& drive, Schedule schedule, Random& random, DiskBehaviour behaviour = {},
+                std::string* memory = nullptr);
   ~SimulatedDisk() override;
 
   DiskBehaviour& behaviour();
@@ -62,6 +65,10 @@ class SimulatedDisk final : public Disk {
   LogFiles& log_files() override;
   Result<std::optional<std::string>> load_identity() override;
   void save_identity(std::string bytes, Done<Status> done) override;
+  std::string load_restart_token() override { return memory_ != nullptr ? *memory_ : ""; }
+  void save_restart_token(std::string_view bytes) override {
+    if (memory_ != nullptr) *memory_ = bytes;
+  }
   Result<std::vector<GroupId>> list_stores() override;
   std::unique_ptr<NodeStore> open_store(GroupId group, Done<Result<Checkpoint>> done) override;
   void destroy_store(GroupId group, Done<Status> done) override;
@@ -70,6 +77,7 @@ class SimulatedDisk final : public Disk {
   Space space() override;
 
  private:
+  std::string* memory_;
   std::unique_ptr<class Device> device_;
   std::unique_ptr<Quarantine> quarantine_;
   std::unique_ptr<LogFiles> log_files_;

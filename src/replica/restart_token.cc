@@ -1,0 +1,34 @@
+#include "replica/restart_token.h"
+
+#include <string_view>
+
+#include "store/bytes.h"
+
+namespace roamtree::replica {
+
+std::vector<GroupId> RestartToken::load() const {
+  const std::string token = disk_.load_restart_token();
+  std::string_view rest = token;
+  PeerId server = kNobody;
+  uint64_t durable = 0;
+  uint64_t in_flight = 0;
+  if (!store::take(rest, server) || server != self_) return {};
+  if (!store::take(rest, durable) || !store::take(rest, in_flight)) return {};
+  if (log_.durable_checksum() != durable && log_.durable_checksum() != in_flight) return {};
+  std::vector<GroupId> groups;
+  for (GroupId group{}; store::take(rest, group);) groups.push_back(group);
+  return groups;
+}
+
+void RestartToken::save(const std::vector<GroupId>& groups) {
+  bytes_.clear();
+  store::put(bytes_, self_);
+  store::put(bytes_, log_.durable_checksum());
+  store::put(bytes_, log_.last_checksum());
+  for (const GroupId group : groups) store::put(bytes_, group);
+  if (bytes_ == saved_) return;
+  saved_.swap(bytes_);
+  disk_.save_restart_token(saved_);
+}
+
+}  // namespace roamtree::replica
