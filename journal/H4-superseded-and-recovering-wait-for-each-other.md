@@ -15,9 +15,11 @@ Appends and their replies carried no generations, so the follower kept its news 
 
 - Appends and replies carry the generations after each change, and once a second.
 - From feature level 3, a process that never [claimed](L8-replaced-machine-and-an-empty-disk.md) its address has never counted. If all have answered, there are three voters, and nobody knows of a later claim, the superseded replica starts over.
+- It does not wait for a recovering member that has a [restart token](H10-restart-waits-for-a-dead-server.md), whose disk has lost nothing.
+- A replica that is no voter, and knows of no later claim, starts over once every voter has answered. The audit before this round found that a former member could be superseded by the floor of the generations alone, and wait for voters that had all restarted and were waiting for it.
 - Below feature level 1 it starts over at once. It also stays established there: review showed that a roll-back can supersede two sound replicas at once, which would otherwise [stop the group](L2-two-empty-disks-set-a-group-back.md). Two machines at one address were never covered at that level.
 
-Two replicas that are superseded at the same time also wait for each other. And the wait remains where the later process may really hold the only good copy, because the recovering member's disk may be old. There safety and service conflict.
+Two replicas that are superseded at the same time also wait for each other. And the wait remains where the later process may really hold the only good copy, because the recovering member's disk may be old. There [safety and service conflict](waits-that-safety-needs.md).
 
 ## Cost
 
@@ -25,7 +27,7 @@ About 100 bytes a second between a leader and each follower.
 
 ## Tests
 
-`GlimpsedTwin.DoesNotLeaveTwoLiveReplicasWaitingForEachOther` and `IsNotWaitedForBeforeAnUpgradeIsComplete` fail on 2d7bd97. `Twin.IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart` is expected to fail for the wait that remains. On real processes, neither case stops a group any more.
+`GlimpsedTwin.DoesNotLeaveTwoLiveReplicasWaitingForEachOther` and `IsNotWaitedForBeforeAnUpgradeIsComplete` fail on 2d7bd97. `RestartToken.EndsTheWaitOfASupersededReplica` and `FormerMember.ThatTheFloorSupersedesDoesNotWaitForThoseWhoWaitForIt` fail without the two later rules. `Twin.IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart` is expected to fail for the wait that remains. On real processes, neither case stops a group any more.
 
 ## Replaced tests
 
@@ -33,7 +35,7 @@ About 100 bytes a second between a leader and each follower.
 
 ## Attempt to break it
 
-By reading only. If a superseded replica wrongly takes the later process for harmless, it is still not established, so with a second bad disk the group stops and loses nothing. The price is that two replicas which are superseded at once, both with sound disks, need a rescue. Below feature level 1, where a roll-back can cause that, they now stay established. The model does not cover starting over.
+By reading only. If a superseded replica wrongly takes the later process for harmless, it is still not established, so with a second bad disk the group stops and loses nothing. The price is that two replicas which are superseded at once, both with sound disks, need a rescue. Below feature level 1, where a roll-back can cause that, they now stay established. The model covers starting over only beside members that have recovered or have tokens.
 
 The replaced test was reviewed. It loses one more reply to reach the same state, and its checks are the same.
 
@@ -45,4 +47,4 @@ which includes a disk from before such an upgrade. At that level two live proces
 
 ## Known issue
 
-A server that learns of a later process at its address waits for members that are restarting, and they wait for it, if that process got as far as recovering or the group has only two voters. It takes a second machine or a replaced disk, and a restart within about two seconds of the news. No data is lost; `status` names the server to restart.
+A server that learns of a later process at its address waits for members that are rebooting, and they wait for it, if that process got as far as recovering or the group has only two voters. It takes a second machine or a replaced disk, and a reboot within about two seconds of the news. No data is lost; `status` names the server to restart.

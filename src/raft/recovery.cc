@@ -78,11 +78,12 @@ bool Recovery::must_start_over() const {
 
 // Whether the process that has superseded this one can hold nothing that others might need.
 bool Recovery::later_process_is_harmless() const {
+  if (state_.cluster_level < kClaims) return false;
+  if (state_.claims().of(state_.self) > state_.generation()) return false;
   // To count, it would have claimed the address at every voter. Of two, one would still know.
-  const Membership membership = survey_.best().membership;
-  return state_.cluster_level >= kClaims && membership.is_voter(state_.self) &&
-         membership.voters.size() > kFewestVoters &&
-         state_.claims().of(state_.self) <= state_.generation();
+  std::vector<PeerId> others = survey_.best().membership.voters;
+  std::erase(others, state_.self);
+  return others.size() >= kFewestVoters && survey_.silent_among(others).empty();
 }
 
 bool Recovery::has_heard_enough(const Survey& survey) const {

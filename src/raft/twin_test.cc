@@ -322,6 +322,36 @@ TEST_F(Twin, IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart) {
   expect_write_survives(B);
 }
 
+// D has been removed and runs on, and the voters' directories still name it. It is below the floor
+// only because a later member has been forgotten too.
+TEST(FormerMember, ThatTheFloorSupersedesDoesNotWaitForThoseWhoWaitForIt) {
+  Group group(1, {.max_former_members = 0});
+  ASSERT_TRUE(group.found({A, B, C}));
+  Raft& leader = group.raft(A);
+  const auto change = [&](const std::function<bool()>& request) {
+    ASSERT_TRUE(group.run_until(request));
+    group.run_for(1s);
+  };
+  for (const PeerId id : {D, E}) {
+    group[id].set_hint({{A, B, C, id}});
+    group.start(id);
+    change([&] { return leader.add_learner(id); });
+    // Now it draws a generation above those that the group knows.
+    group.restart_with(id, group[id].disk);
+    group.run_for(1s);
+    change([&] { return leader.remove(id); });
+  }
+  change([&] { return leader.add_learner(PeerId{6}); });
+  change([&] { return leader.remove(PeerId{6}); });
+  ASSERT_GT(leader.generations().of(D), group.raft(D).generation());
+
+  for (const PeerId id : {A, B, C}) {
+    group[id].set_hint({{A, B, C, D}});
+    group.restart_with(id, group[id].disk);
+  }
+  EXPECT_TRUE(group.await_leader(10s));
+}
+
 // A server may be rolled back to a program of feature level 0, which knows of no generations.
 TEST_F(Twin, AMessageWithNoGenerationIsHeeded) {
   pb::RaftMessage message;

@@ -1,0 +1,26 @@
+# Waits that safety needs
+
+Some groups stop although two members are up with everything that was committed. For each such wait that is left, there is a second run which gives those two the same disks, memory and messages, and in which serving would lose a write or sell a seat twice.
+They must do the same in both runs, and the project ranks a right answer above service. So they wait, `status` says for whom, and the operator, who can tell the runs apart, ends the wait.
+
+In each row C is silent.
+
+| The wait | The run that looks the same | What ends it |
+|---|---|---|
+| B reboots before C has been demoted, or all reboot | B and C committed a write without A, and B's disk was then restored from just before it | C, or `--trust-disk` |
+| B is empty before C has been demoted | B and C committed a write without A | C, or `rescue` |
+| A and B both restart, even with [restart tokens](H10-restart-waits-for-a-dead-server.md), or one of them empty. C may be a demoted member | While both were stopped, the group was [rescued from C](L13-lost-servers-serve-after-a-rescue.md), which has sold a seat | C, or `--trust-disk` |
+| The only voter restarts, even with its token | While it was stopped, a server that was lost earlier returned, and the group was rescued from that. With no token, also [an old disk](L4-old-disk-of-a-lone-voter.md) | `--trust-disk`, or `rescue` |
+| A member is empty, B reboots, and C is a leaver or a newcomer that the directory names | The group has moved to C and others. A was removed while it was down, B's disk is old, and the empty server has deleted the replica that could have said so | C, or `--trust-disk` |
+| B hears of a later process at its address while A, the other voter, is rebooting | That process committed a write with A, and A's disk is old | [A restart of B](H4-superseded-and-recovering-wait-for-each-other.md), or the other machine |
+
+With no reboot, the first and the last two end by themselves, since B's or A's token rules the second run out.
+
+## Why a token cannot end the third and the fourth
+
+A token shows that a disk is current, and not what happened while its process was down. It could hold the time too, and a rescue could be made to last longer than a restart that counts as brief.
+But a service manager restarts a killed server within seconds, so servers that were stopped for a rescue, and are cut off from it, would then serve beside it. Today they wait.
+
+## What would end them all
+
+Four copies, with quorums of three. Any two quorums then share two members, of which one is sound. That needs a fourth failure domain, a third more disk, and a third sync for each write.
