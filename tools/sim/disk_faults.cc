@@ -188,6 +188,13 @@ bool forget_on_half_a_majority(Nemesis& nemesis) {
     b->drive = backup;
     b->drive.cut_power(nemesis.random);
     nemesis.simulated_operator.restart(*b);
+    if (nemesis.random.chance(0.5)) return;
+    // The disk is now the one that the last process left, and still old.
+    nemesis.after(nemesis.random.between(0s, nemesis.model.raft().election_max), [&nemesis, b] {
+      if (!b->running()) return;
+      b->kill();
+      nemesis.simulated_operator.restart(*b);
+    });
   });
   return true;
 }

@@ -359,6 +359,7 @@ FaultModel FaultModel::draw(uint64_t seed) {
   draw_time(dice, model.cluster.server);
   model.cluster.server.replica.raft.superseded_pause = Dice(seed + 55).time(50ms, 2s);
   model.cluster.server.replica.raft.max_former_members = Dice(seed + 56).count(1, 8) - 1;
+  model.cluster.server.replica.raft.trust_after = Dice(seed + 57).time(10ms, 3s);
   return model;
 }
 

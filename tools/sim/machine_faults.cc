@@ -31,6 +31,19 @@ bool kill(Nemesis& nemesis) {
   return true;
 }
 
+// Too soon for the first to be demoted, so the second may have to rely on its restart token.
+bool kill_beside_a_silent_server(Nemesis& nemesis) {
+  SimulatedServer* silent = nemesis.running_server();
+  SimulatedServer* killed = nemesis.running_server();
+  if (silent == killed) return false;
+  const raft::Settings& raft = nemesis.model.raft();
+  nemesis.isolate_for(raft.trust_after + raft.election_max + nemesis.draw_length(),
+                      {&silent->host()});
+  killed->kill();
+  nemesis.simulated_operator.restart(*killed);
+  return true;
+}
+
 bool stop_cleanly(Nemesis& nemesis) {
   SimulatedServer* server = nemesis.running_server();
   if (server == nullptr) return false;
@@ -180,6 +193,7 @@ bool replace_and_wake(Nemesis& nemesis) {
 Faults machine_faults() {
   return {{"pause", pause},
           {"kill", kill},
+          {"kill beside a silent server", kill_beside_a_silent_server},
           {"clean stop", stop_cleanly},
           {"power cut", cut_power},
           {"power cut in mid-write", cut_power_in_mid_write},

@@ -19,10 +19,19 @@ void share_machines(FaultModel& model) {
 
 // An old disk cannot be told from a sound one, so no promise covers it beside another bad one.
 void spare_the_disks(FaultModel& model) {
-  const std::set<std::string> harmless = {"network storm",     "partition",    "partial partition",
-                                          "one-way partition", "pause",        "kill",
-                                          "clean stop",        "power cut",    "disk slow",
-                                          "disk hung",         "server added", "power cut to all"};
+  const std::set<std::string> harmless = {"network storm",
+                                          "partition",
+                                          "partial partition",
+                                          "one-way partition",
+                                          "pause",
+                                          "kill",
+                                          "clean stop",
+                                          "power cut",
+                                          "disk slow",
+                                          "disk hung",
+                                          "server added",
+                                          "power cut to all",
+                                          "kill beside a silent server"};
   std::erase_if(model.faults, [&](const std::string& name) { return !harmless.contains(name); });
 }
 

@@ -171,30 +171,42 @@ void SimulatedOperator::reuse_address_of(SimulatedServer& lost) {
   restart(lost);
 }
 
-bool SimulatedOperator::has_recovered_voter(const pb::Directory::Group& group) {
+std::pair<raft::Membership, std::vector<PeerId>> SimulatedOperator::recovered_voters(
+    GroupId group) {
   replica::Status best;
   std::vector<PeerId> recovered;
   for (SimulatedServer& server : cluster_.servers()) {
-    const std::optional<replica::Status> status = server.status_of(GroupId{group.id()});
+    const std::optional<replica::Status> status = server.status_of(group);
     if (!status) continue;
     if (status->last > best.last) best = *status;
     if (status->role != raft::Role::kRecovering) recovered.push_back(server.id());
   }
-  return std::ranges::any_of(recovered, [&](PeerId id) { return best.membership.is_voter(id); });
+  std::erase_if(recovered, [&](PeerId id) { return !best.membership.is_voter(id); });
+  return {best.membership, recovered};
+}
+
+bool SimulatedOperator::token_is_enough(SimulatedServer& server, GroupId group) {
+  if (!server.process().replicas().find(group)->deserves_token()) return false;
+  const auto found = recovered_voters(group);
+  return !found.second.empty() && found.first.is_quorum([&](PeerId voter) {
+    return voter == server.id() || std::ranges::count(found.second, voter) > 0;
+  });
 }
 
 // Other waits must end unaided: of an empty replica, which has nothing to vouch for, of a group
 // that was never founded, and for a server that the directory has taken out. So must a wait for one
 // that the group has demoted, unless all the voters have restarted.
 bool SimulatedOperator::waits_for_lost_member(SimulatedServer& server) {
-  if (gone_.empty()) return false;
+  if (gone_.empty() || server.trusts_disk()) return false;
   for (const pb::Directory::Group& group : cluster_.directory().groups()) {
     if (!group.founded()) continue;
     for (const PeerId awaited : server.waiting_for(GroupId{group.id()})) {
       if (demoted_.contains({GroupId{group.id()}, awaited}) &&
-          (may_be_old_.contains(server.id()) || has_recovered_voter(group))) {
+          (may_be_old_.contains(server.id()) ||
+           !recovered_voters(GroupId{group.id()}).second.empty())) {
         continue;
       }
+      if (token_is_enough(server, GroupId{group.id()})) continue;
       if (gone_.contains(awaited) && names(group, awaited)) return true;
     }
   }

@@ -2,8 +2,9 @@
 //
 // That is: to start servers, to supply a machine when too few would be left, and to see a drain
 // through. If a server is gone for good, two waits may also need the operator:
-//  - Another restarted before the group had demoted the lost one, or both that were left restarted
-//    together. It is given --trust-disk.
+//  - Another rebooted before the group had demoted the lost one, or all that were left restarted
+//    together. It is given --trust-disk, once. A process that kept its restart token gets no help
+//    beside voters that have not restarted.
 //  - The lost one was one of only two voters. An empty server is started at its address.
 // A server that stays superseded is restarted only as docs/operations.md says: when a process has
 // run at its address on another disk, that process is gone, and `status` advises the restart.
@@ -48,7 +49,9 @@ class SimulatedOperator {
   void restart_if_status_says_so(SimulatedServer& server);
   void review(const pb::Directory::Group& group);
   void reuse_address_of(SimulatedServer& lost);
-  bool has_recovered_voter(const pb::Directory::Group& group);
+  // The voters by the longest log, and those of them that run and have recovered.
+  std::pair<raft::Membership, std::vector<PeerId>> recovered_voters(GroupId group);
+  bool token_is_enough(SimulatedServer& server, GroupId group);
   bool waits_for_lost_member(SimulatedServer& server);
 
   Cluster& cluster_;

@@ -65,5 +65,26 @@ TEST(SimulatedOperator, VouchesForNobodyWhoWaitsOnlyUntilALiveMemberIsBack) {
   expect_all_to_be_well(cluster);
 }
 
+// The parameter says whether the second server reboots.
+using RestartBesideALostServer = testing::TestWithParam<bool>;
+
+TEST_P(RestartBesideALostServer, IsHelpedOnceAndOnlyAfterAReboot) {
+  Cluster cluster({.servers = 3});
+  found_on_a_quick_network(cluster);
+  cluster.wait(5s);
+  SimulatedOperator simulated_operator(cluster);
+  SimulatedServer& restarted = cluster.servers()[0];
+  SimulatedServer& lost = cluster.servers()[2];
+  lost.cut_power();
+  simulated_operator.write_off(lost);
+  GetParam() ? restarted.cut_power() : restarted.kill();
+  restarted.start();
+  cluster.wait(20s);
+  EXPECT_EQ(simulated_operator.disks_trusted(), GetParam() ? 1 : 0);
+  EXPECT_TRUE(cluster.add_client().put("seat", "alice").ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(Rebooted, RestartBesideALostServer, testing::Bool());
+
 }  // namespace
 }  // namespace roamtree::sim
