@@ -2,7 +2,7 @@
 
 **Decision.** `tools/model` is a hand-written model of elections, replication, recovery, changes of membership, demotion, the fence against twins, failure domains and a rescue.
 A depth-first search tries every schedule within a budget of faults, on three or four servers, as part of the test suite.
-Twenty-four rules can each be broken on purpose, and a test shows that the model is safe with the rule and fails without it.
+Thirty-three rules can each be broken on purpose, and a test shows that the model is safe with the rule and fails without it.
 It found two ways to lose a committed write with one old disk, both older than the model, and both now closed.
 It checks the rules and not the program, and only within the scopes below.
 
@@ -39,9 +39,9 @@ The last two look ahead by one election and one lost disk, which keeps budgets s
 - Messages. A request and its reply are one step, at any time or never. What was said is remembered and acted on later, which is where the races are; but there are no nonces or stamps to get wrong.
 - Delays in drawing conclusions. A leader commits, and a survey ends, at the first moment that it could. An earlier commit only obliges more, and a later conclusion is the same as later answers.
 - Most of the disk. Only a leader's own entries are ever unsynced. A log is sent whole, except to a new replica. An old disk holds a prefix of the present log, never an abandoned branch.
-- Generations are one bit for each process: whether it ignores the twin. There is one twin, which had recovered, and it never restarts.
+- Generations are one bit for each process: whether it ignores the twin. There is one twin, which had recovered, and it restarts at most once.
 - The directory is never stale, and learners are not in the log.
-- Snapshots, founding, `--trust-disk`, a second rescue, and progress. One test does require that recovery without the demoted member is reached.
+- Snapshots, founding, a wrong `--trust-disk`, a second rescue, and progress. One test does require that recovery without the demoted member is reached.
 
 ## What it found
 
@@ -131,6 +131,29 @@ It found one gap in the first fix of L13 as well. After a rescue from a member w
 | Two evident losses: a write, a change and an election | 34,552,828 | No |
 
 Most of those counts are from a version in which a leader with a lease let a survey end beside two bad disks. That exception was then dropped, here and in the program, which only makes replicas wait longer.
+
+## Restart tokens, and a joiner that stands
+
+A process may now be killed and restart with its [token](H10-restart-waits-for-a-dead-server.md), also as a twin or after a rescue, and the operator may vouch for a current disk. A test of `EachRule` shows that each of these loses a write, or lets two servers lead:
+
+| Flaw | What is wrong |
+|---|---|
+| `TokenWithoutWitness` | Two servers that a rescue gave up, and that were only killed, recover from each other |
+| `TokenWhileRecovering`, `TokenForAnyDisk` | An old disk gets a token |
+| `TokenAfterUnsyncedAnswer` | The restart forgets a fence that was only in memory |
+| `TokenDespiteLaterClaim`, `NoClaimsInEntries` | A replaced machine comes back with its token, beside a witness that ignores or never learnt the replacement |
+| `StartOverBesideOldDisk` | A superseded replica takes its address back from the only good copy |
+| `LetAnyJoinerStand` | A joiner counts on a vote whose loss no survey would tell it of ([H25](H25-no-leader-after-two-failures-during-a-promotion.md)) |
+
+One more limit is kept as a test that must find it: a right `--trust-disk` on a disk that hung while another member was replaced, whose earlier machine runs on.
+
+| Safe, and run once | States |
+|---|---|
+| A token, a twin, a write and a change | 15,183,763 |
+| Two tokens, a twin and a hung disk | 3,115,017 |
+| A token, a change and an election | 2,277,971 |
+| A token and a lone voter, with two changes | 5,868,430 |
+| A joiner and two elections | 12,792,107 |
 
 ```
 build/tools/model/model_test --gtest_also_run_disabled_tests     # prints each counterexample too

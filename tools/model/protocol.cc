@@ -34,8 +34,9 @@ class Steps {
     stand();
     win();
     sync();
-    if (actor_ == kTwin) return;
+    if (actor_ == kTwin) return restart_twin();
     restart();
+    kill();
     lose_disk();
     lose_machine();
     lose_disk_evidently();
@@ -53,14 +54,21 @@ class Steps {
 
   // Every message names its sender's generation, and all but most appends and their replies carry
   // those of the others too.
+  static bool sends_tables(const Process& sender, bool is_replication) {
+    return !is_replication || sender.log.membership().in_transit() != 0;
+  }
+
   bool tells_of_twin(const State& state, int sender, bool is_replication) const {
     const Process& process = state.processes[sender];
-    const bool has_table = !is_replication || process.log.membership().in_transit() != 0;
-    return process.fences_twin && (has_table || state.address_of(sender) == state.twin_address);
+    return process.fences_twin && (sends_tables(process, is_replication) ||
+                                   state.address_of(sender) == state.twin_address);
   }
 
   void send(State& next, int from, int to, bool is_replication = false) const {
     if (tells_of_twin(next, from, is_replication)) fence_twin(next, next.processes[to]);
+    if (scope_.tokens && sends_tables(next.processes[from], is_replication)) {
+      learn_claims(next, from, to);
+    }
     // Whatever it says but an answer waits for its disk.
     if (is_replication) next.processes[from].fence_is_unsynced = false;
   }
@@ -88,7 +96,7 @@ class Steps {
       known = std::max(known, me_.claims[actor_]);
     }
     learn_claims(next, other, actor_);
-    note_answer(now_, other, next.processes[actor_].memory.survey, flaw_);
+    note_answer(now_, other, next.processes[actor_], flaw_);
     const Process& answerer = now_.processes[other];
     if (scope_.hung_disks && next.processes[other].fences_twin &&
         (!answerer.fences_twin || answerer.fence_is_unsynced)) {
@@ -102,15 +110,9 @@ class Steps {
   }
 
   void learn_claims(State& next, int from, int to) const {
-    Process& learner = next.processes[to];
     for (int server = 0; server < kMaxServers; server++) {
-      const uint8_t told = next.processes[from].claims[server];
-      if (server != to) {
-        learner.claims[server] = std::max(learner.claims[server], told);
-      } else if (learner.claims[to] != 0 && told > learner.claims[to] && !learner.has_recovered() &&
-                 flaw_ != Flaw::kIgnoreClaims) {
-        learner.established = false;
-      }
+      learn_claim(next.processes[to], next.address_of(to), server,
+                  next.processes[from].claims[server], flaw_);
     }
   }
 
@@ -129,7 +131,8 @@ class Steps {
 
   // In the term after its own, or after the latest, of which it may have heard from anybody.
   void stand() {
-    if (now_.budget.campaigns == 0 || me_.role == Role::kLeader || !may_stand(me_, self_)) return;
+    if (now_.budget.campaigns == 0 || me_.role == Role::kLeader) return;
+    if (!may_stand(now_, me_, self_, flaw_)) return;
     const uint8_t latest = now_.predates_rescue(me_)
                                ? me_.term
                                : std::ranges::max(now_.processes, {}, &Process::term).term;
@@ -176,7 +179,12 @@ class Steps {
 
   void append(State& next, Membership membership) const {
     Process& leader = next.processes[actor_];
-    if (membership != me_.log.membership()) membership.fences_twin = me_.fences_twin ? 1 : 0;
+    if (membership != me_.log.membership()) {
+      membership.fences_twin = me_.fences_twin ? 1 : 0;
+      if (now_.twin_address != 0 && flaw_ != Flaw::kNoClaimsInEntries) {
+        membership.twins_claim = me_.claims[std::countr_zero(now_.twin_address)];
+      }
+    }
     leader.log.append(me_.term, membership);
     if (scope_.slow_syncs) leader.unsynced++;
   }
@@ -202,7 +210,8 @@ class Steps {
       if (receiver.has_recovered()) receiver.become(Role::kFollower);
       receiver.log = me_.log;
       receiver.log.keep(size);
-      if (flaw_ != Flaw::kClaimsOnlyInAnswers) learn_claims(next, actor_, other);
+      // A token must be safe though the few appends that carry the claims are all lost.
+      if (flaw_ != Flaw::kClaimsOnlyInAnswers && !scope_.tokens) learn_claims(next, actor_, other);
       reply(next, other, "hears no reply to the log that it sends to", /*is_replication=*/true);
       if (receiver.has_recovered()) {
         next.processes[actor_].memory.match[std::countr_zero(now_.address_of(other))] = size;
@@ -212,7 +221,7 @@ class Steps {
   }
 
   void lead() {
-    if (now_.budget.writes > 0 && (may_stand(me_, self_) || flaw_ == Flaw::kWriteAfterLeaving)) {
+    if (now_.budget.writes > 0 && (!has_left(me_, self_) || flaw_ == Flaw::kWriteAfterLeaving)) {
       State next = now_;
       next.budget.writes--;
       append(next, me_.log.membership());
@@ -344,6 +353,7 @@ class Steps {
   void start(State& next, int server) const {
     Process& process = next.processes[server];
     if (std::exchange(process.fence_is_unsynced, false)) process.fences_twin = false;
+    process.assurance = Assurance::kNone;
     process.log.keep(process.log.size() - process.unsynced);
     process.unsynced = 0;
     process.become(Role::kFirstSurvey);
@@ -356,7 +366,67 @@ class Steps {
     State next = now_;
     next.budget.restarts--;
     start(next);
+    if (scope_.trusted_disks && me_.established && (now_.has_lost_disk & self_) == 0) {
+      State trusted = next;
+      trusted.processes[actor_].assurance = Assurance::kOperator;
+      take(trusted, "restarts on the operator's word");
+    }
     take(next, "restarts");
+  }
+
+  bool leaves_a_token(const Process& process) const {
+    if (process.fence_is_unsynced && flaw_ != Flaw::kTokenAfterUnsyncedAnswer) return false;
+    if (flaw_ == Flaw::kTokenWhileRecovering) return process.established;
+    return process.has_recovered() || process.assurance == Assurance::kToken;
+  }
+
+  void start_with_token(State& next, int server) const {
+    start(next, server);
+    next.processes[server].assurance = Assurance::kToken;
+  }
+
+  void kill() {
+    if (now_.budget.kills == 0 || !leaves_a_token(me_)) return;
+    State next = now_;
+    next.budget.kills--;
+    start_with_token(next, actor_);
+    take(next, "is killed, and restarts with its token");
+  }
+
+  void restart_twin() {
+    if (now_.budget.kills == 0 || !now_.processes[std::countr_zero(self_)].has_recovered()) return;
+    if (without(now_.has_lost_disk, self_) == 0) {
+      supersede_successor(Assurance::kToken,
+                          "restarts with its token, and changes places with its successor");
+    }
+    // Recovery::must_start_over, once the twin has been told that it is superseded.
+    for (int server = 0; server < kMaxServers; server++) {
+      const Process& other = now_.processes[server];
+      const bool is_sound = other.has_recovered() || other.assurance == Assurance::kToken;
+      if (other.role != Role::kAbsent && !is_sound && flaw_ != Flaw::kStartOverBesideOldDisk)
+        return;
+    }
+    supersede_successor(Assurance::kNone, "starts over, and changes places with its successor");
+  }
+
+  // The machine that was replaced takes a generation above its successor's, of which nobody has
+  // heard. So the two change places, and the address has an old disk again.
+  void supersede_successor(Assurance assurance, std::string_view verb) {
+    const int server = std::countr_zero(self_);
+    State next = now_;
+    next.budget.kills--;
+    std::swap(next.processes[server], next.processes[kTwin]);
+    for (Process& process : next.processes) {
+      process.fences_twin = process.fence_is_unsynced = false;
+      process.memory.survey.heard_twin = (process.memory.survey.answered & self_) != 0;
+      process.log.forget_fences();
+    }
+    next.committed.forget_fences();
+    next.has_lost_disk |= self_;
+    start(next, server);
+    next.processes[server].assurance = assurance;
+    next.processes[server].established = assurance == Assurance::kToken;
+    take(next, verb);
   }
 
   // Leaves the server a disk with this much of its log.
@@ -390,6 +460,11 @@ class Steps {
         twinned.processes[kTwin] = me_;
         start(twinned);
         take(twinned, "is replaced while it runs on");
+      }
+      if (flaw_ == Flaw::kTokenForAnyDisk && size > 0 && leaves_a_token(me_)) {
+        State unnoticed = next;
+        start_with_token(unnoticed, actor_);
+        take(unnoticed, "restarts with an old disk and its token");
       }
       start(next);
       take(next, size == 0 ? "restarts with an empty disk" : "restarts with an old disk");
@@ -459,7 +534,12 @@ class Steps {
     State next = now_;
     next.budget.rescues--;
     for (int server = 0; server < kMaxServers; server++) {
-      if (next.processes[server].role != Role::kAbsent) start(next, server);
+      if (now_.processes[server].role == Role::kAbsent) continue;
+      if (scope_.tokens && server != actor_ && leaves_a_token(now_.processes[server])) {
+        start_with_token(next, server);
+      } else {
+        start(next, server);
+      }
     }
     Process& survivor = next.processes[actor_];
     survivor.become(Role::kLeader);

@@ -11,9 +11,11 @@
 //  - Most of the disk. Only a leader's own entries, and the fence, are ever unsynced. A log is sent
 //    whole, except to a replica that is being filled. An old disk holds a prefix of the present
 //    log.
-//  - Generations. Each process has one bit, for whether it ignores the twin, which never restarts.
+//  - Generations. Each process has one bit, for whether it ignores the twin, which restarts at most
+//    once.
 //  - The directory's delays. Every server knows at once whom it names.
-//  - Snapshots, founding, --trust-disk, a second rescue, and whether the group makes progress.
+//  - Snapshots, founding, a wrong --trust-disk, a second rescue, and whether the group makes
+//    progress.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -52,6 +54,14 @@ enum class Flaw {
   kRestartWithoutTheDemoted,
   kUseAnyUnsyncedAnswer,
   kLetALeaverKeepTheFence,
+  kLetAnyJoinerStand,
+  kTokenWithoutWitness,
+  kTokenAfterUnsyncedAnswer,
+  kTokenWhileRecovering,
+  kTokenForAnyDisk,
+  kTokenDespiteLaterClaim,
+  kNoClaimsInEntries,
+  kStartOverBesideOldDisk,
 };
 
 // At the start A leads, and all of these have its one entry.
@@ -69,6 +79,10 @@ struct Scope {
   bool hung_disks = false;
   // Whether claims are modelled. They add many states, and matter only with `evident_losses`.
   bool claims = false;
+  // Whether a server may be stopped for a rescue, or get an old disk, with no reboot.
+  bool tokens = false;
+  // Whether the operator may vouch for a disk that is current.
+  bool trusted_disks = false;
   // Steps that lead from there to where the search begins, written as in a counterexample.
   std::string_view opening;
 };

@@ -99,6 +99,68 @@ TEST(Rescue, FromAMemberThatIsBeingRemoved) {
   expect_safe({.budget = {.changes = 1, .rescues = 1}, .opening = "A begins to remove C"});
 }
 
+TEST(Token, AWriteAnElectionAndALostDiskWithSlowSyncs) {
+  expect_safe({.budget = {.writes = 1, .campaigns = 1, .kills = 1, .lost_disks = 1},
+               .slow_syncs = true,
+               .tokens = true});
+  EXPECT_GT(Probe::counts().at("model: recovered without a voter"), 0);
+}
+
+TEST(Token, AndTwoBadDisks) {
+  expect_safe(
+      {.budget = {.writes = 1, .kills = 1, .evident_losses = 2}, .claims = true, .tokens = true});
+}
+
+TEST(Token, OfServersThatARescueFromTheDemotedMemberGaveUp) {
+  expect_safe({.voters = A | B,
+               .demoted = C,
+               .budget = {.writes = 1, .changes = 1, .rescues = 1},
+               .tokens = true});
+}
+
+TEST(TrustedDisk, ThatIsCurrentBesideALostOne) {
+  expect_safe({.budget = {.writes = 1, .campaigns = 1, .restarts = 1, .lost_disks = 1},
+               .trusted_disks = true});
+}
+
+// The operator's word is true, but the hung disk never got the fence. A token is void then.
+TEST(TrustedDisk, IsKnownToFailIfItHungWhileAMachineWasReplacedThatRunsOn) {
+  const Scope scope{.budget = {.writes = 1, .restarts = 1, .lost_disks = 1, .twins = 1},
+                    .hung_disks = true,
+                    .trusted_disks = true};
+  EXPECT_THAT(search(scope).counterexample, HasSubstr("unsynced answer"));
+}
+
+TEST(DISABLED_Larger, ATokenATwinAndAChange) {
+  expect_safe({.budget = {.writes = 1, .changes = 1, .kills = 1, .lost_disks = 1, .twins = 1},
+               .claims = true,
+               .tokens = true});
+}
+
+TEST(DISABLED_Larger, TwoTokensATwinAndAHungDisk) {
+  expect_safe({.budget = {.writes = 1, .kills = 2, .lost_disks = 1, .twins = 1},
+               .hung_disks = true,
+               .claims = true,
+               .tokens = true});
+}
+
+TEST(DISABLED_Larger, ATokenAChangeAndAnElection) {
+  expect_safe(
+      {.budget = {.campaigns = 1, .changes = 1, .kills = 1, .lost_disks = 1}, .tokens = true});
+}
+
+TEST(DISABLED_Larger, ATokenAndALoneVoter) {
+  expect_safe({.budget = {.writes = 1, .changes = 2, .kills = 1, .lost_disks = 1, .rescues = 1},
+               .tokens = true,
+               .opening = "A is rescued"});
+}
+
+TEST(DISABLED_Larger, AJoinerAndTwoElections) {
+  expect_safe({.learners = D,
+               .budget = {.campaigns = 2, .changes = 1, .lost_disks = 1},
+               .opening = "A begins to promote D"});
+}
+
 TEST(DISABLED_Larger, ARescueWhileADemotedMemberIsPromotedOrReplaced) {
   expect_safe(
       {.voters = A | B, .demoted = C, .learners = D, .budget = {.changes = 1, .rescues = 1}});
@@ -166,6 +228,12 @@ constexpr Scope kAReturningMember{
 
 constexpr Scope kALoneVoter{.budget = {.writes = 1, .changes = 2, .lost_disks = 1, .rescues = 1},
                             .opening = "A is rescued"};
+
+constexpr Scope kAKill{.budget = {.writes = 1, .kills = 1, .lost_disks = 1}, .tokens = true};
+constexpr Scope kAKillAndATwin{.budget = {.writes = 1, .kills = 1, .lost_disks = 1, .twins = 1},
+                               .hung_disks = true,
+                               .claims = true,
+                               .tokens = true};
 
 constexpr Rule kRules[] = {
     {"RemoveInOneEntry",
@@ -253,6 +321,30 @@ constexpr Rule kRules[] = {
       .demoted = C,
       .budget = {.writes = 1, .campaigns = 1, .restarts = 1, .lost_disks = 1, .twins = 1},
       .hung_disks = true}},
+    {"LetAnyJoinerStand",
+     Flaw::kLetAnyJoinerStand,
+     {.learners = D,
+      .budget = {.campaigns = 1, .changes = 1, .lost_disks = 1},
+      .opening = "A begins to promote D\nA sends its log to D"}},
+    {"TokenWithoutWitness",
+     Flaw::kTokenWithoutWitness,
+     {.budget = {.writes = 1, .rescues = 1}, .tokens = true}},
+    {"TokenWhileRecovering", Flaw::kTokenWhileRecovering, kAKill},
+    {"TokenForAnyDisk", Flaw::kTokenForAnyDisk, kAKill},
+    {"TokenAfterUnsyncedAnswer", Flaw::kTokenAfterUnsyncedAnswer, kAKillAndATwin},
+    {"TokenDespiteLaterClaim", Flaw::kTokenDespiteLaterClaim, kAKillAndATwin},
+    {"NoClaimsInEntries",
+     Flaw::kNoClaimsInEntries,
+     {.voters = A | B,
+      .demoted = C,
+      .budget = {.writes = 1, .changes = 1, .kills = 1, .lost_disks = 1, .twins = 1},
+      .claims = true,
+      .tokens = true}},
+    {"StartOverBesideOldDisk",
+     Flaw::kStartOverBesideOldDisk,
+     {.budget = {.writes = 1, .kills = 1, .lost_disks = 2, .twins = 1},
+      .claims = true,
+      .tokens = true}},
 };
 
 using EachRule = testing::TestWithParam<Rule>;

@@ -1,5 +1,7 @@
 #include "model/rules.h"
 
+#include <utility>
+
 #include "base/probes.h"
 
 namespace roamtree::model {
@@ -24,7 +26,9 @@ bool may_lack_commits(const Process& process, Servers self, Membership best, Fla
     if (claim != 0 && claim < process.claims[server] && flaw != Flaw::kIgnoreClaims) {
       bound = kUnbounded;
     }
-    if (is_lone && (best.voters & only(server) & (survey.recovering | self)) != 0) return true;
+    const bool is_trusted = only(server) == self && process.assurance == Assurance::kOperator;
+    if (is_lone && !is_trusted && (best.voters & only(server) & (survey.recovering | self)) != 0)
+      return true;
     Position& place = bounds[std::countr_zero((best.swapping & only(server)) != 0 ? best.swapping
                                                                                   : only(server))];
     place = std::max(place, bound);
@@ -42,12 +46,30 @@ bool fence_is_durable(const Survey& survey, Membership best, Flaw flaw) {
   return count(survey.unsynced) == 1 && witnesses != 0;
 }
 
+// Whether those who are silent need not be waited for.
+bool is_vouched_for(const Process& process, Servers self, Membership best, Flaw flaw) {
+  if (process.assurance == Assurance::kNone) return false;
+  const Survey& survey = process.memory.survey;
+  if (!fence_is_durable(survey, best, flaw) || may_lack_commits(process, self, best, flaw))
+    return false;
+  if (process.assurance == Assurance::kOperator || flaw == Flaw::kTokenWithoutWitness) {
+    return best.is_quorum(survey.answered | self);
+  }
+  const Servers witnesses = without(survey.answered, survey.recovering) & best.voters;
+  return witnesses != 0 && best.is_quorum(witnesses | self);
+}
+
 // Survey::missing.
 bool has_heard_enough(const State& state, const Process& process, Servers self, Flaw flaw) {
   const Survey& survey = process.memory.survey;
   const Membership best =
       survey.best > process.log.last() ? survey.best_membership : process.log.membership();
   if (best.voters == 0) return false;
+  if (is_vouched_for(process, self, best, flaw)) {
+    if (without(best.voters, survey.answered | self) != 0)
+      RT_REACHED("model: recovered without a voter");
+    return true;
+  }
 
   const Servers deciding = best.voters | best.in_transit();
   const Servers heard = survey.answered | self;
@@ -108,7 +130,10 @@ void advance_recovery(State& state, Process& process, Servers self, Flaw flaw) {
     process.lost_log_end = kUnbounded;
     state.has_lost_disk = without(state.has_lost_disk, self);
     if (state.has_lost_disk == 0) state.loss_is_hidden = false;
-    state.recovered_claims[std::countr_zero(self)] = process.claims[std::countr_zero(self)];
+    // Otherwise only one other disk may have the claim.
+    if (std::exchange(process.assurance, Assurance::kNone) == Assurance::kNone) {
+      state.recovered_claims[std::countr_zero(self)] = process.claims[std::countr_zero(self)];
+    }
   }
 }
 
@@ -138,13 +163,13 @@ void advance_commit(State& state, Process& leader, Servers self) {
   for (uint8_t& match : memory.match) {
     if (match > 0 && match <= memory.commit) match = 1;
   }
-  if (!may_stand(leader, self) && may_change_membership(leader)) leader.become(Role::kFollower);
+  if (has_left(leader, self) && may_change_membership(leader)) leader.become(Role::kFollower);
 }
 
 bool could_be_elected(const State& state, int candidate, Flaw flaw) {
   const Process& process = state.processes[candidate];
   const Servers self = state.address_of(candidate);
-  if (!may_stand(process, self)) return false;
+  if (!may_stand(state, process, self, flaw)) return false;
   Servers votes = self;
   for (int voter = 0; voter <= kTwin; voter++) {
     if (state.are_in_touch(candidate, voter) &&
@@ -181,9 +206,21 @@ std::string_view find_lack_of_copies(const State& state) {
 
 }  // namespace
 
-bool may_stand(const Process& process, Servers self) {
+bool may_stand(const State& state, const Process& process, Servers self, Flaw flaw) {
+  if (!process.has_recovered() || has_left(process, self)) return false;
+  if (process.log.membership().joining != self || flaw == Flaw::kLetAnyJoinerStand) return true;
+  // A joiner must have been asked for its vote, by somebody whose log has got as far as the entry
+  // that made it a joiner. That may have been at any time since the entry was committed.
+  const Position joined = process.log.membership_since();
+  const auto could_ask = [&](const Process& other) {
+    return (other.log.membership().voters & self) != 0 && other.log.last() >= joined;
+  };
+  return state.committed.contains(joined) || std::ranges::any_of(state.processes, could_ask);
+}
+
+bool has_left(const Process& process, Servers self) {
   const Membership membership = process.log.membership();
-  return process.has_recovered() && ((membership.voters | membership.leaving) & self) != 0;
+  return ((membership.voters | membership.in_transit()) & self) == 0;
 }
 
 bool is_worthy(const Process& candidate, Servers address, const Process& voter, Flaw flaw) {
@@ -221,7 +258,19 @@ void fence_twin(const State& state, Process& process) {
   if (process.memory.survey.heard_twin) process.memory.survey = {};
 }
 
-void note_answer(const State& state, int from, Survey& survey, Flaw flaw) {
+void learn_claim(Process& process, Servers self, int server, uint8_t claim, Flaw flaw) {
+  uint8_t& known = process.claims[server];
+  if (only(server) != self) {
+    known = std::max(known, claim);
+  } else if (known != 0 && claim > known && !process.has_recovered() &&
+             flaw != Flaw::kIgnoreClaims) {
+    process.established = false;
+    if (flaw != Flaw::kTokenDespiteLaterClaim) process.assurance = Assurance::kNone;
+  }
+}
+
+void note_answer(const State& state, int from, Process& asker, Flaw flaw) {
+  Survey& survey = asker.memory.survey;
   const Process& answerer = state.processes[from];
   const Servers address = state.address_of(from);
   const Membership membership = answerer.log.membership();
@@ -238,7 +287,9 @@ void note_answer(const State& state, int from, Survey& survey, Flaw flaw) {
     survey.lost_log_ends[std::countr_zero(address)] = answerer.lost_log_end;
   }
   survey.own_claims[std::countr_zero(address)] = answerer.claims[std::countr_zero(address)];
-  if (state.was_rescued && !answerer.has_recovered()) survey.recovering |= address;
+  if ((state.was_rescued || asker.assurance == Assurance::kToken) && !answerer.has_recovered()) {
+    survey.recovering |= address;
+  }
 
   const bool in_every_quorum = (answerer.has_recovered() || flaw == Flaw::kVouchWhileRecovering) &&
                                (membership.voters & address) != 0 &&
@@ -254,6 +305,10 @@ void draw_conclusions(State& state, Flaw flaw) {
     Process& process = state.processes[each];
     if (process.role == Role::kAbsent) continue;
     if (process.log.membership().fences_twin != 0) fence_twin(state, process);
+    if (const uint8_t claim = process.log.membership().twins_claim; claim != 0) {
+      learn_claim(process, state.address_of(each), std::countr_zero(state.twin_address), claim,
+                  flaw);
+    }
     if (process.role == Role::kLeader) advance_commit(state, process, state.address_of(each));
     if (!process.has_recovered()) advance_recovery(state, process, state.address_of(each), flaw);
   }

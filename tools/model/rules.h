@@ -6,7 +6,9 @@
 namespace roamtree::model {
 
 // Candidate::is_eligible.
-bool may_stand(const Process& process, Servers self);
+bool may_stand(const State& state, const Process& process, Servers self, Flaw flaw);
+// Leader::has_left.
+bool has_left(const Process& process, Servers self);
 // Raft::on_vote_request, apart from terms and earlier votes.
 bool is_worthy(const Process& candidate, Servers address, const Process& voter, Flaw flaw);
 // Leader::may_change_membership.
@@ -18,8 +20,10 @@ bool holds_lease(const State& state, const Process& process);
 void observe_term(Process& process, uint8_t term);
 // Raft::admit. The process ignores the twin from now on, and forgets what it has said.
 void fence_twin(const State& state, Process& process);
+// State::learn_claims.
+void learn_claim(Process& process, Servers self, int server, uint8_t claim, Flaw flaw);
 // Raft::on_question and Survey::receive.
-void note_answer(const State& state, int from, Survey& survey, Flaw flaw);
+void note_answer(const State& state, int from, Process& asker, Flaw flaw);
 
 // Leader::advance_commit and Recovery::poll, for every process. Doing these at once loses no
 // violation, since to delay them only holds a process back.

@@ -41,7 +41,9 @@ struct Membership {
   Servers leaving : 4 = 0;
   Servers demoted : 4 = 0;
   // Its writer knew that the twin is superseded, and so tells whoever gets the entry.
-  uint8_t fences_twin : 4 = 0;
+  uint8_t fences_twin : 1 = 0;
+  // The latest claim to the twin's address that its writer knew.
+  uint8_t twins_claim : 3 = 0;
 
   Servers in_transit() const { return joining | leaving; }
   // While both servers of a swap are voters they have one vote, which needs them both.
@@ -89,6 +91,9 @@ class Log {
     RT_CHECK(size_ < kMaxEntries);
     entries_[size_++] = {term, membership};
   }
+  void forget_fences() {
+    for (Entry& entry : entries_) entry.membership.fences_twin = 0;
+  }
   void keep(uint8_t size) {
     std::fill(entries_.begin() + size, entries_.end(), Entry{});
     size_ = size;
@@ -116,7 +121,7 @@ struct Survey {
   // Need not answer even if they are referred to.
   Servers excused = 0;
   bool heard_twin = false;
-  // Those who said that they were recovering, once there has been a rescue.
+  // Those who said that they were recovering, if there has been a rescue or the asker has a token.
   Servers recovering = 0;
   // Those whose disks may not have the asker's generation.
   Servers unsynced = 0;
@@ -136,6 +141,9 @@ enum class Role : uint8_t {
   kLeader,
 };
 
+// Who says that a starting process has the disk of the last one at its address, as raft::Assurance.
+enum class Assurance : uint8_t { kNone, kToken, kOperator };
+
 struct Process {
   // On its disk. A process that is down is one that takes no steps.
   uint8_t term = 0;
@@ -150,6 +158,7 @@ struct Process {
   // How far the damaged replica reached that this one replaces, if that is known.
   Position lost_log_end = kUnbounded;
   Claims claims{};
+  Assurance assurance = Assurance::kNone;
 
   struct Memory {
     Survey survey;
@@ -179,6 +188,8 @@ struct Budget {
   uint8_t changes = 0;
   // With the disk that the process had.
   uint8_t restarts = 0;
+  // The same with no reboot, which leaves a token. A twin may be the one that restarts so.
+  uint8_t kills = 0;
   // With an old or an empty one. The next may come only once that replica has recovered.
   uint8_t lost_disks = 0;
   // Of those, the ones at which the earlier process runs on. At most one.
