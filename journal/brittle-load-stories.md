@@ -16,3 +16,7 @@ See also [S1](S1-a-surge-is-spread-late.md), which is expected to fail.
 Since then the first has become `PlanOfAHotRange`, which S1 describes, and the third proves its set-up in another way ([L6](L6-paused-home-reads-stale.md)). That one still fails for 2 seeds of 20.
 
 `test_a_rolling_restart_fails_no_operation[5]` once had one failed call, on a machine that was far short of cores. **Its cause is not known.** It is unchanged, and did not fail in nine runs at 4d1d684, with a load of up to about 50 on 32 cores.
+
+It did not fail in 53 more runs at efbcff5 either, with a load of about 90 to 100. Of those, 33 ran by turns with 31 of a control that restarts nothing. The benchmark's slowest call, against its timeout of 3 s,
+was 0.3 s at the median and 1.1 s at worst with restarts, and 0.4 s and 1.2 s without. The worst of the other 20 was 1.8 s. In the one slow run that was traced, calls queued up in the client for 1.6 s while a server said that it waited for a core.
+So the restarts add nothing that shows, and the likely cause is the lack of cores alone. That is not proved.
