@@ -9,6 +9,7 @@ import pytest
 import redis
 from gateway import encode
 from harness import PATIENTLY, TIMEOUT_S, ROOT, lines
+from known_issues import known_issue, promise
 
 
 def test_redis_cli(cluster, gateway, key):
@@ -125,6 +126,52 @@ def test_phpredis_never_takes_a_write_after_multi_for_a_seat_that_is_taken(gatew
     output = subprocess.check_output(["php", "-r", program, str(gateway.port), key], text=True,
                                      timeout=TIMEOUT_S)
     assert output.split() == ["threw"] * 5 + ["true"]
+
+
+@pytest.mark.parametrize("call", ["get('seat')", "set('free', 'ann', ['NX'])", "scan($cursor)"])
+def test_phpredis_throws_at_a_gateway_that_is_full(cluster, new_gateway, call):
+    gateway = new_gateway(cluster, "--max-connections", 1)
+    occupant = gateway.wire()
+    assert occupant("ECHO", "here") == "here"
+    program = f"""
+        $redis = new Redis();
+        $redis->connect('127.0.0.1', {gateway.port});
+        $cursor = null;
+        try {{
+            var_export($redis->{call});
+        }} catch (RedisException $error) {{
+            echo 'threw';
+        }}"""
+    assert subprocess.check_output(["php", "-r", program], text=True, timeout=TIMEOUT_S) == "threw"
+
+
+@pytest.mark.parametrize("afterwards", [
+    "close", pytest.param("keep", marks=known_issue("phpredis-read-timeout"))])
+def test_phpredis_keeps_its_place_after_its_read_timeout(new_cluster, new_gateway, afterwards):
+    cluster = new_cluster()
+    cluster("put", "seat", "ann", *PATIENTLY)
+    gateway = new_gateway(cluster, "--timeout", TIMEOUT_S)
+    program = """
+        $redis = new Redis();
+        $redis->connect('127.0.0.1', (int)$argv[1]);
+        $redis->setOption(Redis::OPT_READ_TIMEOUT, 0.2);
+        try {
+            $redis->rawCommand('SET', 'another seat', 'bob', 'NX');
+        } catch (RedisException $error) {
+            if ($argv[2] == 'close') $redis->close();
+            echo "threw\\n";
+        }
+        fgets(STDIN);
+        $redis->setOption(Redis::OPT_READ_TIMEOUT, (int)$argv[3]);
+        var_export($redis->set('seat', 'bob', ['NX']));"""
+    cluster.pause(0, 1, 2)
+    with subprocess.Popen(["php", "-r", program, str(gateway.port), afterwards, str(TIMEOUT_S)],
+                          text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as php:
+        first = php.stdout.readline()
+        cluster.resume(0, 1, 2)
+        sold = php.communicate("\n", timeout=TIMEOUT_S)[0]
+    assert first == "threw\n" and sold in ("true", "false")
+    promise(sold == "false", "SET NX on a taken seat got the late reply to the command before")
 
 
 def test_redis_py_notices_that_a_scan_failed(gateway, key):

@@ -137,10 +137,11 @@ def test_it_does_not_start_with_a_lock_that_cannot_work(cluster, certs, tmp_path
 def test_connections_are_bounded_for_each_host_and_in_all(cluster, new_gateway):
     gateway = new_gateway(cluster, "--max-per-host", 2, "--max-connections", 3)
     wires = [gateway.wire(source="127.0.0.2") for _ in range(2)]
-    assert gateway.wire(source="127.0.0.2").read() == "ERR max number of clients reached"
+    assert gateway.wire(source="127.0.0.2").is_at_end()
     wires.append(gateway.wire(source="127.0.0.3"))
-    assert gateway.wire(source="127.0.0.4").read() == "ERR max number of clients reached"
+    assert gateway.wire(source="127.0.0.4").is_at_end()
     assert [wire("PING") for wire in wires] == ["PONG"] * 3
+    assert "Rejected 127.0.0.4 for lack of room" in gateway.log.read_text()
 
     wires[0].close()
     wait_until(lambda: "connected_clients:2" in wires[1]("INFO"))
@@ -204,4 +205,4 @@ def test_idle_connections_leave_descriptors_for_links_to_the_cluster(cluster, ga
     first, *others = [gateway.wire() for _ in range(200)]
     wait_until(lambda: len(os.listdir(f"/proc/{gateway.process.pid}/fd")) >= 96)
     assert first("SET", key, "v") == "OK"
-    assert "max number of clients" in others[-1].read()
+    assert others[-1].is_at_end()

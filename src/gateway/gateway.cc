@@ -214,9 +214,13 @@ void Gateway::accept_waiting() {
       continue;
     }
     shared_state_.counters.connections_rejected++;
-    // Sending the error through TLS would cost a handshake, which is just what a flood of
-    // connections is after.
-    if (!tls_) Stream(std::move(socket)).write("-ERR max number of clients reached\r\n");
+    // It is closed without a word. A client would take an error for the reply to its first command,
+    // and to phpredis that can mean an absent key, or the end of a scan.
+    if (net::may_warn()) {
+      net::warnings().warn(
+          "Rejected {} for lack of room; raise --max-connections, --max-per-host or ulimit -n.",
+          host);
+    }
   }
 }
 
