@@ -56,10 +56,13 @@ TEST_F(LostVoters, AskTheSurvivorBeforeTheyTrustTheirDisks) {
   EXPECT_TRUE(!is_sold_twice);
 }
 
-// The third server misses a write, and is cut off from the one that has it from then on. That one
-// reboots after the home is killed, so it waits, and the group is rescued from its copy.
+// The third server misses an election in every group, and stays cut off from the survivor. That one
+// reboots after the home is killed, so it waits, and all are rescued from its copies. So no packet
+// tells the third of the new era.
 TEST(ARescue, LeavesNoCopyRunningThatALostServerCouldMakeAQuorumWith) {
-  Cluster cluster({.servers = 3});
+  ClusterSettings settings;
+  settings.server.replica.raft.demote_after = 1h;
+  Cluster cluster(settings);
   found(cluster);
   cluster.wait(3s);
   SimulatedServer& lost = cluster.home_of("seat");
@@ -72,8 +75,13 @@ TEST(ARescue, LeavesNoCopyRunningThatALostServerCouldMakeAQuorumWith) {
   SimulatedClient& alice = cluster.add_client();
   ASSERT_TRUE(alice.put("seat 2", "first").ok());
   cluster.world().fabric.conditions().cuts_hold_packets = false;
+  cluster.cut_between(lost.host(), survivor.host());
+  cluster.isolate({&third.host()});
+  cluster.wait(3s);
+  cluster.heal();
   cluster.cut_between(third.host(), survivor.host());
   cluster.cut_between(third.host(), lost.host());
+  cluster.wait(3s);
   ASSERT_TRUE(alice.put("seat 2", "second").ok());
   lost.kill();
   survivor.cut_power();
