@@ -35,7 +35,7 @@ About 100 bytes a second between a leader and each follower.
 
 ## Attempt to break it
 
-By reading only. If a superseded replica wrongly takes the later process for harmless, it is still not established, so with a second bad disk the group stops and loses nothing. The price is that two replicas which are superseded at once, both with sound disks, need a rescue. Below feature level 1, where a roll-back can cause that, they now stay established. The model covers starting over only beside members that have recovered or have tokens.
+By reading only. If a superseded replica wrongly takes the later process for harmless, it is still not established, so with a second bad disk the group stops and loses nothing. The price is that two replicas which are superseded at once, both with sound disks, need a rescue. Below feature level 1, where a roll-back can cause that, they now stay established. The model now covers starting over, as if all the answers came at once, and finds nothing.
 
 The replaced test was reviewed. It loses one more reply to reach the same state, and its checks are the same.
 

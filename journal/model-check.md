@@ -39,7 +39,7 @@ The last two look ahead by one election and one lost disk, which keeps budgets s
 - Messages. A request and its reply are one step, at any time or never. What was said is remembered and acted on later, which is where the races are; but there are no nonces or stamps to get wrong.
 - Delays in drawing conclusions. A leader commits, and a survey ends, at the first moment that it could. An earlier commit only obliges more, and a later conclusion is the same as later answers.
 - Most of the disk. Only a leader's own entries are ever unsynced. A log is sent whole, except to a new replica. An old disk holds a prefix of the present log, never an abandoned branch.
-- Generations are one bit for each process: whether it ignores the twin. There is one twin, which had recovered, and it restarts at most once.
+- Generations are one bit for each process: whether it ignores the twin. There is one twin, which had recovered, and it restarts only by changing places with its successor.
 - The directory is never stale, and learners are not in the log.
 - Snapshots, founding, a wrong `--trust-disk`, a second rescue, and progress. One test does require that recovery without the demoted member is reached.
 
@@ -149,11 +149,12 @@ One more limit is kept as a test that must find it: a right `--trust-disk` on a 
 
 | Safe, and run once | States |
 |---|---|
-| A token, a twin, a write and a change | 15,183,763 |
-| Two tokens, a twin and a hung disk | 3,115,017 |
+| A token, a twin, a write and a change | 19,575,938 |
+| Two tokens, a twin and a hung disk | 7,919,255 |
 | A token, a change and an election | 2,277,971 |
 | A token and a lone voter, with two changes | 5,868,430 |
 | A joiner and two elections | 12,792,107 |
+| The twin of a leaver starts over, with two disks lost in turn | 2,871,282 |
 
 ```
 build/tools/model/model_test --gtest_also_run_disabled_tests     # prints each counterexample too

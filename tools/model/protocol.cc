@@ -1,5 +1,6 @@
 #include "model/protocol.h"
 
+#include <span>
 #include <utility>
 
 #include "base/probes.h"
@@ -394,19 +395,38 @@ class Steps {
   }
 
   void restart_twin() {
-    if (now_.budget.kills == 0 || !now_.processes[std::countr_zero(self_)].has_recovered()) return;
-    if (without(now_.has_lost_disk, self_) == 0) {
+    if (now_.budget.kills == 0) return;
+    const auto others = std::span(now_.processes).first(kMaxServers);
+    const bool successor_has_recovered = others[std::countr_zero(self_)].has_recovered();
+    if (successor_has_recovered && leaves_a_token(me_) && without(now_.has_lost_disk, self_) == 0) {
       supersede_successor(Assurance::kToken,
                           "restarts with its token, and changes places with its successor");
     }
     // Recovery::must_start_over, once the twin has been told that it is superseded.
+    const auto is_doubtful = [](const Process& other) {
+      return other.role != Role::kAbsent && !other.has_recovered() &&
+             other.assurance != Assurance::kToken;
+    };
+    const bool has_nobody_to_wait_for =
+        std::ranges::none_of(others, is_doubtful) || flaw_ == Flaw::kStartOverBesideOldDisk;
+    if ((successor_has_recovered && has_nobody_to_wait_for) || successor_seems_harmless()) {
+      supersede_successor(Assurance::kNone, "starts over, and changes places with its successor");
+    }
+  }
+
+  // Recovery::later_process_is_harmless, if everybody answers at once.
+  bool successor_seems_harmless() const {
+    const int address = std::countr_zero(self_);
+    const Process* best = &me_;
+    Servers unaware = 0;
     for (int server = 0; server < kMaxServers; server++) {
       const Process& other = now_.processes[server];
-      const bool is_sound = other.has_recovered() || other.assurance == Assurance::kToken;
-      if (other.role != Role::kAbsent && !is_sound && flaw_ != Flaw::kStartOverBesideOldDisk)
-        return;
+      if (server == address || other.role == Role::kAbsent) continue;
+      if (other.log.last() > best->log.last()) best = &other;
+      if (other.claims[address] <= me_.claims[address]) unaware |= only(server);
     }
-    supersede_successor(Assurance::kNone, "starts over, and changes places with its successor");
+    const Servers voters = without(best->log.membership().voters, self_);
+    return scope_.claims && count(voters) >= 2 && without(voters, unaware) == 0;
   }
 
   // The machine that was replaced takes a generation above its successor's, of which nobody has

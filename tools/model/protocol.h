@@ -11,8 +11,8 @@
 //  - Most of the disk. Only a leader's own entries, and the fence, are ever unsynced. A log is sent
 //    whole, except to a replica that is being filled. An old disk holds a prefix of the present
 //    log.
-//  - Generations. Each process has one bit, for whether it ignores the twin, which restarts at most
-//    once.
+//  - Generations. Each process has one bit, for whether it ignores the twin, which restarts only
+//    by changing places with its successor.
 //  - The directory's delays. Every server knows at once whom it names.
 //  - Snapshots, founding, a wrong --trust-disk, a second rescue, and whether the group makes
 //    progress.

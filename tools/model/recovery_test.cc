@@ -144,6 +144,13 @@ TEST(DISABLED_Larger, TwoTokensATwinAndAHungDisk) {
                .tokens = true});
 }
 
+TEST(DISABLED_Larger, ATwinOfALeaverStartsOverBesideALostDisk) {
+  expect_safe({.budget = {.writes = 1, .changes = 1, .kills = 1, .lost_disks = 2, .twins = 1},
+               .claims = true,
+               .tokens = true,
+               .opening = "A begins to remove C\nC is replaced while it runs on"});
+}
+
 TEST(DISABLED_Larger, ATokenAChangeAndAnElection) {
   expect_safe(
       {.budget = {.campaigns = 1, .changes = 1, .kills = 1, .lost_disks = 1}, .tokens = true});

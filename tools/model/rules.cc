@@ -128,6 +128,8 @@ void advance_recovery(State& state, Process& process, Servers self, Flaw flaw) {
     process.become(Role::kFollower);
     process.established = true;
     process.lost_log_end = kUnbounded;
+    // The twin's address stays lost until the process that will supersede it has recovered.
+    if (&process == &state.processes[kTwin]) return;
     state.has_lost_disk = without(state.has_lost_disk, self);
     if (state.has_lost_disk == 0) state.loss_is_hidden = false;
     // Otherwise only one other disk may have the claim.
