@@ -76,6 +76,9 @@ inline constexpr FeatureLevel kClaims{3};
 // Two servers of one failure domain may share a vote (raft/membership.h).
 inline constexpr FeatureLevel kSharedVotes{3};
 
+// Retry records hold fingerprints in which no two differences can cancel (group/fingerprint.h).
+inline constexpr FeatureLevel kUnseededFingerprints{3};
+
 // A node store holds its checkpoint's record twice. An older program would take that for damage.
 inline constexpr FeatureLevel kSpareRecords{3};
 

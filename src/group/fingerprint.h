@@ -6,29 +6,56 @@
 
 #include <xxhash.h>
 
+#include <array>
 #include <cstdint>
 #include <string_view>
 
+#include "base/features.h"
 #include "group/logged_write.h"
+#include "tree/rows.h"
 
 namespace roamtree::group {
 
+inline uint64_t hash_of(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+inline uint64_t hash_of(uint64_t first, uint64_t second, uint64_t third) {
+  std::array<char, 3 * sizeof(uint64_t)> bytes{};
+  tree::put_fixed(bytes.data(), first);
+  tree::put_fixed(bytes.data() + sizeof(uint64_t), second);
+  tree::put_fixed(bytes.data() + 2 * sizeof(uint64_t), third);
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+// XXH3 mixes its seed with a short input by little more than XOR. So two seeds that are close give
+// one hash for two inputs that are close, and a seed must itself be a hash.
 inline uint64_t hash_with_seed(std::string_view bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
 // Covers what the write asks for, but not how it travels: a retry may come under another policy.
-inline uint64_t fingerprint(const LoggedWrite& write) {
+// `level` is that of the group when it made the record.
+inline uint64_t fingerprint(const LoggedWrite& write, FeatureLevel level) {
   const uint64_t options =
       write.ttl_ms << 5 | uint64_t{write.return_previous} << 4 | uint64_t{write.if_present} << 3 |
       uint64_t{static_cast<uint32_t>(write.kind)} << 1 | uint64_t{write.if_value.has_value()};
-  return hash_with_seed(write.if_value.value_or(""), hash_with_seed(write.value, options));
+  const std::string_view if_value = write.if_value.value_or("");
+  if (level < kUnseededFingerprints) {
+    return hash_with_seed(if_value, hash_with_seed(write.value, options));
+  }
+  return hash_of(options, hash_of(write.value), hash_of(if_value));
 }
 
 // For a write with a session ID. Its record is not filed by key or by date, so the fingerprint
 // covers those too. It is never zero.
-inline uint64_t session_fingerprint(const LoggedWrite& write) {
-  return hash_with_seed(write.key, fingerprint(write) ^ write.session_id.created_ms) | 1;
+inline uint64_t session_fingerprint(const LoggedWrite& write, FeatureLevel level) {
+  const uint64_t request = fingerprint(write, level);
+  const uint64_t date_ms = write.session_id.created_ms;
+  if (level < kUnseededFingerprints) return hash_with_seed(write.key, request ^ date_ms) | 1;
+  return hash_of(request, hash_of(write.key), date_ms) | 1;
 }
+
+// A record does not say at which level it was made, and it may have come from another group. So a
+// search tries a level for each kind of fingerprint.
+inline constexpr std::array kFingerprintLevels{kUnseededFingerprints, kFirstFeatureLevel};
 
 }  // namespace roamtree::group

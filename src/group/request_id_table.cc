@@ -1,5 +1,7 @@
 #include "group/request_id_table.h"
 
+#include <algorithm>
+
 #include "base/serialize.h"
 #include "base/uuid.h"
 #include "group/fingerprint.h"
@@ -21,9 +23,9 @@ std::string escaped(std::string_view key) {
   return bytes;
 }
 
-std::string fingerprint_bytes(const LoggedWrite& write) {
+std::string fingerprint_bytes(const LoggedWrite& write, FeatureLevel level) {
   std::string bytes(kFingerprintBytes, '\0');
-  tree::put_fixed(bytes.data(), fingerprint(write));
+  tree::put_fixed(bytes.data(), fingerprint(write, level));
   return bytes;
 }
 
@@ -49,12 +51,15 @@ uint64_t date_of(std::string_view row_key) {
 
 KeyRange rows_for(const KeyRange& keys) { return {escaped(keys.low), escaped(keys.high)}; }
 
-std::string row_value(const LoggedWrite& write, const pb::WriteResult& result) {
-  return fingerprint_bytes(write) + serialize(result);
+std::string row_value(const LoggedWrite& write, FeatureLevel level, const pb::WriteResult& result) {
+  return fingerprint_bytes(write, level) + serialize(result);
 }
 
 bool read_result(std::string_view row_value, const LoggedWrite& write, pb::WriteResult& result) {
-  if (!row_value.starts_with(fingerprint_bytes(write))) return false;
+  const auto matches = [&](FeatureLevel level) {
+    return row_value.starts_with(fingerprint_bytes(write, level));
+  };
+  if (std::ranges::none_of(kFingerprintLevels, matches)) return false;
   row_value.remove_prefix(kFingerprintBytes);
   return result.ParseFromArray(row_value.data(), static_cast<int>(row_value.size()));
 }

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/features.h"
 #include "base/keys.h"
 #include "group/logged_write.h"
 #include "tree/edit.h"
@@ -23,7 +24,7 @@ uint64_t date_of(std::string_view row_key);
 // The range of the table that holds the records for a range of keys.
 KeyRange rows_for(const KeyRange& keys);
 
-std::string row_value(const LoggedWrite& write, const pb::WriteResult& result);
+std::string row_value(const LoggedWrite& write, FeatureLevel level, const pb::WriteResult& result);
 // False if the row records some other request than this one.
 bool read_result(std::string_view row_value, const LoggedWrite& write, pb::WriteResult& result);
 

@@ -126,13 +126,14 @@ bool RetryRecords::has_room_for(const LoggedWrite& write, const tree::Node& leaf
 bool RetryRecords::record(tree::Edit& edit, const LoggedWrite& write,
                           const pb::WriteResult& result) {
   if (!write.has_caller_id()) {
-    const uint64_t request = is_bounded() ? session_fingerprint(write) : Sessions::kAnyRequest;
+    const uint64_t request =
+        is_bounded() ? session_fingerprint(write, level_) : Sessions::kAnyRequest;
     sessions_.record(write.session_id, request, write.key, result);
     return true;
   }
 
   const std::string row_key = request_id_table::row_key(write.key, write.caller_id);
-  const std::string row_value = request_id_table::row_value(write, result);
+  const std::string row_value = request_id_table::row_value(write, level_, result);
   const uint64_t expiry_ms = request_date_ms(write) + config_.retention_ms();
   tree::Branch table = table_;
   if (!edit.put(table, {row_key, row_value, expiry_ms})) return false;

@@ -168,6 +168,42 @@ TEST_F(RetryRecordsTest, ARecordAnswersNoOtherRequestWithItsNumberEvenAfterAMove
   EXPECT_EQ(target.write("a", first).status, pb::Reply::DONE);
 }
 
+// A hash that takes the options as its seed lets a change of them cancel a change of a short value.
+TEST_F(RetryRecordsTest, ARequestIdAnswersNoOtherWriteOfAShortValue) {
+  for (int first = 100; first < 110; first++) {
+    const std::string key = std::to_string(first);
+    ASSERT_EQ(write(key, caller_write(kInsert, std::to_string(first), 1)), pb::Reply::DONE);
+    for (int second = 100; second < 200; second++) {
+      ASSERT_EQ(write(key, caller_write(kPut, std::to_string(second), 1)), pb::Reply::ID_REUSED)
+          << first << " and " << second;
+    }
+  }
+}
+
+// The same for the date and a short key, as when two copies of a process take one number.
+TEST_F(RetryRecordsTest, ASessionsRecordAnswersNoWriteOfAnotherDateToAnotherShortKey) {
+  for (uint64_t later_ms = 1; later_ms < 16; later_ms++) {
+    const std::string value = std::to_string(later_ms);
+    write("100", session_write(kPut, value, later_ms, later_ms));
+    for (int seat = 101; seat < 200; seat++) {
+      const std::string key = std::to_string(seat);
+      write(key, session_write(kPut, value, later_ms, later_ms, kStartMs + later_ms));
+      ASSERT_EQ(group.get(key), value) << key;
+    }
+  }
+}
+
+TEST(RetryRecords, ARecordWithAnOldFingerprintStillAnswersItsRetry) {
+  TestGroup group{kFirstGroup, 1, kRetentionMs, kWriteBatches};
+  const pb::Write in_a_session = session_write(kInsert, "alice", 1, 1);
+  const pb::Write with_an_id = caller_write(kInsert, "bob", 1);
+  group.write("a", in_a_session);
+  group.write("b", with_an_id);
+  group.raise_to(kUnseededFingerprints);
+  EXPECT_EQ(group.write("a", in_a_session).status, pb::Reply::DONE);
+  EXPECT_EQ(group.write("b", with_an_id).status, pb::Reply::DONE);
+}
+
 TEST(RetryRecords, ARecordFromBeforeAnUpgradeStillAnswersItsRetry) {
   TestGroup group{kFirstGroup, 1, kRetentionMs, kFirstFeatureLevel};
   const pb::Write insert = session_write(kInsert, "alice", 1, 1);

@@ -73,7 +73,11 @@ bool Sessions::find(const LoggedWrite& write, pb::WriteResult& result) const {
   const auto& records = found->second.records;
   // A new write need not search the records.
   if (records.empty() || id.sequence > records.rbegin()->first.first) return false;
-  auto record = records.find({id.sequence, session_fingerprint(write)});
+  auto record = records.end();
+  for (const FeatureLevel level : kFingerprintLevels) {
+    record = records.find({id.sequence, session_fingerprint(write, level)});
+    if (record != records.end()) break;
+  }
   if (record == records.end()) record = records.find({id.sequence, kAnyRequest});
   if (record != records.end()) result = record->second.result();
   return record != records.end();
