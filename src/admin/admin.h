@@ -48,6 +48,9 @@ struct RescueRequest {
   std::vector<std::string> lost;
   // Without this, the result only says what would be done.
   bool accept_data_loss = false;
+  // Is given each line about a loss before the step that causes it is sent. A rescue that is cut
+  // short after that step could not name the loss when it is repeated. May be null.
+  std::function<void(const std::string&)> announce;
 };
 
 class Admin final : public Process {

@@ -256,8 +256,8 @@ pb::SalvageRequest& GroupSalvage::request_to(const std::string& server, uint32_t
   return request;
 }
 
-pb::SalvageRequest::Install& GroupSalvage::install_on(const std::string& server,
-                                                      uint32_t slot) const {
+pb::SalvageRequest::Install& GroupSalvage::install_on(const std::string& server, uint32_t slot) {
+  is_installing_ = true;
   pb::SalvageRequest::Install& install = *request_to(server, slot).mutable_install();
   install.set_directory_version(context_.survey.directory().version());
   return install;

@@ -33,8 +33,10 @@ class GroupSalvage {
 
   // The group has been revived, or a trial run knows what that would lose.
   bool is_done() const { return is_done_; }
-  // The next three are valid once it is done. The source is a phrase such as "on ADDR, from a
-  // damaged copy".
+  // The request to install a copy has been made, though it may not have been sent yet.
+  bool is_installing() const { return is_installing_; }
+  // The next three are valid once it is installing or done. The source is a phrase such as "on
+  // ADDR, from a damaged copy".
   const std::string& source() const { return source_; }
   // The keys that the group holds and that no copy has.
   const KeyRanges& lost() const { return lost_; }
@@ -65,7 +67,7 @@ class GroupSalvage {
   void complete(const std::vector<const Copy*>& ranked);
   pb::SalvageRequest& request_to(const std::string& server, uint32_t slot = 0) const;
   pb::SalvageRequest& request_to(const Copy& copy) const;
-  pb::SalvageRequest::Install& install_on(const std::string& server, uint32_t slot = 0) const;
+  pb::SalvageRequest::Install& install_on(const std::string& server, uint32_t slot = 0);
 
   const AdminTask::Context context_;
   const GroupId group_;
@@ -73,6 +75,7 @@ class GroupSalvage {
   const bool is_trial_;
   ClusterStatus::Group listed_;
   std::vector<Copy> copies_;
+  bool is_installing_ = false;
   bool is_done_ = false;
   std::string source_;
   KeyRanges lost_;

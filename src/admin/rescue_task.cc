@@ -16,6 +16,8 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
+#include <vector>
 
 #include "admin/group_salvage.h"
 #include "admin/ownership_check.h"
@@ -77,7 +79,7 @@ class RescueTask final : public AdminTask {
       if (found != salvages_.end() && found->second.receive(from, message.salvage_answer())) {
         progressed();
       }
-      return;
+      return announce_losses();
     }
     const pb::RescueAnswer& answer = message.rescue_answer();
     if (ownership_ && answer.nonce() != 0) return ownership_->receive(answer);
@@ -193,6 +195,7 @@ class RescueTask final : public AdminTask {
       const auto found = salvages_.find(group.id);
       if (found != salvages_.end()) found->second.surveyed(group);
     }
+    announce_losses();
     return std::ranges::all_of(std::views::values(salvages_), &GroupSalvage::is_done);
   }
 
@@ -214,23 +217,38 @@ class RescueTask final : public AdminTask {
     return lines;
   }
 
-  std::string describe_losses() const {
-    std::string lines;
+  std::vector<std::string> losses() const {
+    std::vector<std::string> lines;
     for (const auto& [group, salvage] : salvages_) {
-      lines += fmt::format("\nGroup {} was revived {}.", raw(group), salvage.source());
+      if (!salvage.is_installing() && !salvage.is_done()) continue;
+      lines.push_back(fmt::format("Group {} is revived {}.", raw(group), salvage.source()));
       for (const KeyRange& range : salvage.lost()) {
-        lines += fmt::format("\nLOST: the keys {}, except any put since the last checkpoint.",
-                             in_words(range));
+        lines.push_back(fmt::format("LOST: the keys {}, except any put since the last checkpoint.",
+                                    in_words(range)));
       }
       for (const KeyRange& range : salvage.stale()) {
-        lines += fmt::format("\nSTALE: the keys {} came from a copy that may be out of date.",
-                             in_words(range));
+        lines.push_back(fmt::format("STALE: the keys {} came from a copy that may be out of date.",
+                                    in_words(range)));
       }
     }
     for (const KeyRange& range : unclaimed_) {
-      lines += fmt::format("\nLOST: all keys {}.", in_words(range));
+      lines.push_back(fmt::format("LOST: all keys {}.", in_words(range)));
     }
     return lines;
+  }
+
+  std::string describe_losses() const {
+    std::string text;
+    for (const std::string& line : losses()) text += '\n' + line;
+    return text;
+  }
+
+  // Requests leave at the end of the turn, so this comes before those that were just made.
+  void announce_losses() {
+    if (!request_.accept_data_loss || !request_.announce) return;
+    for (const std::string& line : losses()) {
+      if (announced_.insert(line).second) request_.announce(line);
+    }
   }
 
   void freeze(const ClusterStatus& status) {
@@ -260,6 +278,7 @@ class RescueTask final : public AdminTask {
     if (std::exchange(were_all_frozen_, all_frozen) && all_frozen) {
       settlements_ = balance::settle(frozen_);
       unclaimed_ = routing::to_ranges(settlements_->at(kFirstGroup).emptied());
+      announce_losses();
     }
   }
 
@@ -310,6 +329,7 @@ class RescueTask final : public AdminTask {
   std::optional<std::map<GroupId, pb::Settlement>> settlements_;
   // The keys that no group held.
   KeyRanges unclaimed_;
+  std::set<std::string> announced_;
 };
 
 }  // namespace

@@ -66,6 +66,7 @@ void add_drain(CLI::App& app, ClusterFlags& cluster) {
 
 void add_rescue(CLI::App& app, ClusterFlags& cluster) {
   const auto request = std::make_shared<admin::RescueRequest>();
+  request->announce = [](const std::string& line) { print_aside("Going ahead. " + line + '\n'); };
   CLI::App& command = cluster.add_command(
       app, "rescue",
       "LAST RESORT: revive groups whose majority is gone or damaged; can lose writes",

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/ownership_check.h"
 #include "balance/layout.h"
 #include "base/serialize.h"
 #include "home/group_state_machine.h"
@@ -63,7 +64,13 @@ pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host) {
   if (step.has_revive()) revive(step, *replica);
   const group::Group& group = home::group_of(*replica);
   if (!replica->can_serve() || !group.has_begun()) return {};
-  if (!step.has_revive() && group.awaits(step)) replica->propose(command_for(step));
+  if (!step.has_revive() && group.awaits(step)) {
+    for (const pb::Route& route : step.settle().emptied()) {
+      spdlog::warn("LOST: the operator's rescue found no owner for the keys {}.",
+                   admin::in_words(KeyRange{route.low(), route.high()}));
+    }
+    replica->propose(command_for(step));
+  }
   return rescue_answer_of(group, /*with_claims=*/group.rescue().frozen());
 }
 

@@ -32,6 +32,28 @@ TEST(DamagedCopy, IsKeptUntilItHasBeenReplaced) {
   EXPECT_THAT(drive.orphans, IsEmpty());
 }
 
+// A repeat of the rescue finds a sound group, so only the first run can name its loss.
+TEST(DamagedCopy, ItsLossIsNamedBeforeItIsInstalled) {
+  DamagedSite site;
+  site.kill_all();
+  const KeyRange leaf = site.rot(site.servers[0], "k100");
+  site.start_the_last();
+  site.cluster.wait(2s);
+
+  std::string announced;
+  std::optional<std::string> announced_in_time;
+  site.cluster.intercept([&](const Message& message) {
+    const pb::SalvageRequest& request = message.control().salvage_request();
+    if (request.has_install() && GroupId{request.group()} == kFirstGroup && !announced_in_time) {
+      announced_in_time = announced;
+    }
+    return false;
+  });
+  const auto announce = [&](const std::string& line) { announced += line; };
+  site.cluster.rescue({.lost = site.lost, .accept_data_loss = true, .announce = announce});
+  EXPECT_THAT(announced_in_time.value_or(""), HasSubstr("LOST: the " + in_words(leaf)));
+}
+
 TEST(DamagedCopy, TheLastOneLosesOneLeafAndNoneOfItsLog) {
   DamagedSite site;
   site.stop_checkpoints();

@@ -50,6 +50,7 @@ class Disaster {
 
   admin::AdminResult rescue(bool accept_data_loss = true) {
     admin::RescueRequest request{.accept_data_loss = accept_data_loss};
+    request.announce = [this](const std::string& line) { announced += line; };
     for (const SimulatedServer* server : lost) request.lost.push_back(server->address());
     return cluster.rescue(request);
   }
@@ -90,6 +91,7 @@ class Disaster {
   Cluster cluster;
   SimulatedClient& alice = cluster.add_client(Policy::kFetch);
   std::vector<SimulatedServer*> lost;
+  std::string announced;
   Trap* lag = nullptr;
 };
 
@@ -185,6 +187,26 @@ TEST(Rescue, KeysThatTheLastCopyHadGivenAwayStayWithTheirNewOwner) {
   // The source has forgotten the number of its last move.
   ASSERT_EQ(story.cluster.move({"x", ""}, target), "");
   story.expect_to_last({{"a", "old"}, {"n", "new"}, {"z", "old"}});
+}
+
+// A repeat finds that those keys have an owner, so only the first run can name them.
+TEST(Rescue, NamesLostKeysBeforeItGivesThemANewOwner) {
+  Disaster story(6);
+  const GroupId target = story.stranger_to(kFirstGroup);
+  SimulatedServer& survivor = story.last_member_of(target);
+  story.leave_behind(survivor, target);
+  ASSERT_EQ(story.cluster.move({"m", "p"}, target), "");
+  story.cluster.wait(1s);
+  story.lose_all_but(survivor, target);
+
+  std::optional<std::string> announced_in_time;
+  story.cluster.intercept([&](const Message& message) {
+    if (!message.control().rescue().has_settle()) return false;
+    if (!announced_in_time) announced_in_time = story.announced;
+    return true;
+  });
+  ASSERT_EQ(story.rescue().outcome, Outcome::kUnknown);
+  EXPECT_THAT(announced_in_time.value_or(""), HasSubstr(R"(LOST: all keys from "m" to "p".)"));
 }
 
 TEST(Rescue, KeysThatTheLastCopyNeverReceivedAreReportedAndCanBeWrittenAgain) {

@@ -1,0 +1,20 @@
+# A rescue that was interrupted and repeated never named the keys that it had lost
+
+**Status: fixed.** The command now prints each loss before it sends the step that causes it. The home that takes over keys with no owner logs them too.
+
+## How it showed
+
+Found by a tester of the operator's tools. A group lost all three copies, and `rescue` got Ctrl-C in its last second. The repeat said only "Every key has one owner again."
+Half of the rows read as absent, and neither run nor any log named a range, so the operator could not know what to restore. That happened in 3 runs of 3.
+
+## Cause
+
+The lost ranges were only in the command's memory, and were printed at its end. Once they have a new owner, nothing tells them from ranges that were always empty. The same held for a salvage's `LOST` and `STALE`, and for a run that timed out.
+
+## Cost
+
+Each such line is printed twice: to standard error beforehand, and in the report at the end.
+
+## Tests
+
+`Rescue.NamesLostKeysBeforeItGivesThemANewOwner` and `DamagedCopy.ItsLossIsNamedBeforeItIsInstalled` fail without the early lines. The tester's script passes on real processes.
