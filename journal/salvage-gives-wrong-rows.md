@@ -21,6 +21,8 @@ Each has a story in `Salvage.*` that failed first.
 - **An old leaf in a copy that has also lost a node.** The digest is one sum, and the lost node's term in it is unknown, so some value of that term fits any set of the other nodes. Only two versions of one node give it away.
   A checksum of each node in its parent would tell, but that is another format of the tree, and every write would change the whole path to the root.
 - **Rows that look like retry records**, below two damaged inner nodes: every row of a leaf has an expiry, and a key that ends in two zero bytes and sixteen more. Their keys are named as lost, as before.
+- **A write that was turned away for the size of the tree** may take effect in the replay: one behind a seal whose range has lost a leaf, or one that found the request ID table full before that lost nodes.
+  The log holds no results, and the lost nodes decided these. Such a replay [errs towards keeping writes](salvage-replays-on-another-tree.md). The same goes for a conditional write between two entries of a load that was never finished.
 - **Versioned writes that an older program logged** are still judged by the failures that it logged, for the half minute until they are in a checkpoint.
 - **Another cluster's store of feature level 0** is believed. That format names no cluster, so two clusters at the same addresses that were sent the same entries, but for a value, have stores which differ in that value alone.
   A server cannot tell which is its own. To refuse both is to refuse every store at an upgrade, and a rescue would then have nothing better to go by.

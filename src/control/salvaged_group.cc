@@ -47,6 +47,21 @@ absl::flat_hash_set<uint64_t> conflicts_among(const SalvagedGroup::Commands& com
   return conflicts;
 }
 
+// Whether a move to `target` with a number above `last_sent` ends before the next seal for it.
+bool is_ended_later(SalvagedGroup::Commands::const_iterator after_seal,
+                    SalvagedGroup::Commands::const_iterator end, uint32_t target,
+                    uint64_t last_sent) {
+  for (auto each = after_seal; each != end; ++each) {
+    const pb::Command& command = each->second;
+    if (command.has_seal() && command.seal().target() == target) return false;
+    if (command.has_end_move() && command.end_move().target() == target &&
+        command.end_move().outcome().number() > last_sent) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool SalvagedGroup::recover(std::string_view saved, const Commands& commands) {
@@ -74,7 +89,10 @@ bool SalvagedGroup::repair_branches() {
     if (!rebuilt) return false;
     group::save_branch(*rebuilt, *saved[index]);
     commit(nodes.changes());
-    if (saved[index] == &state_.request_id_table()) continue;
+    if (saved[index] == &state_.request_id_table()) {
+      has_lost_retry_records_ = !branches[index].lost().empty();
+      continue;
+    }
     for (const KeyRange& range : branches[index].lost()) append(lost_, range);
   }
   return true;
@@ -83,7 +101,18 @@ bool SalvagedGroup::repair_branches() {
 bool SalvagedGroup::replay(const Commands& commands) {
   group::Group group(id_, *this, serialize(state_));
   const absl::flat_hash_set<uint64_t> conflicts = conflicts_among(commands);
-  for (auto [index, command] : commands) {
+  if (was_repaired_) group.never_stop_loads();
+  for (auto next = commands.begin(); next != commands.end();) {
+    auto [index, command] = *next++;
+    if (command.has_seal() && was_repaired_) {
+      pb::Command::Seal& seal = *command.mutable_seal();
+      const uint64_t last_sent = group.owned_branches().partner(GroupId{seal.target()}).last_sent;
+      if (is_ended_later(next, commands.end(), seal.target(), last_sent)) {
+        seal.set_max_pages(UINT64_MAX);
+      } else if (!make_seal_safe(seal)) {
+        continue;
+      }
+    }
     if (command.has_write() && was_repaired_) {
       if (conflicts.contains(index) || depends_on_a_lost_row(group, command.write())) continue;
       command.mutable_write()->mutable_write()->clear_leaf();
@@ -95,6 +124,15 @@ bool SalvagedGroup::replay(const Commands& commands) {
     lost_ = intersection_of(lost_, held());
   }
   return state_.ParseFromString(group.save());
+}
+
+// A seal fails if its range has grown too large, and a repaired tree is smaller. If a seal that had
+// failed succeeded here, the later writes to its range would be left out. To leave a seal out loses
+// nothing, since the rescue gives the range to its target if that has adopted it. So a seal whose
+// result is not in the log must fit with a wide margin. A home allows four times what it measured.
+bool SalvagedGroup::make_seal_safe(pb::Command::Seal& seal) const {
+  seal.set_max_pages(seal.max_pages() / 2);
+  return !has_lost_retry_records_ && intersection_of(lost_, {{seal.low(), seal.high()}}).empty();
 }
 
 bool SalvagedGroup::apply(group::Group& group, const pb::Command& command) {

@@ -66,6 +66,8 @@ class SalvagedGroup final : private tree::NodeSource {
 
   bool repair_branches();
   bool replay(const Commands& commands);
+  // Returns false if the seal must be left out.
+  bool make_seal_safe(pb::Command::Seal& seal) const;
   bool apply(group::Group& group, const pb::Command& command);
   bool depends_on_a_lost_row(const group::Group& group, const pb::Command::KeyWrite& logged);
   // Appends the IDs of `top` and all the nodes below it. Returns the number of rows that they hold.
@@ -78,6 +80,7 @@ class SalvagedGroup final : private tree::NodeSource {
   // Whether the repair made nodes that no other replica has. If so, the versions of later nodes
   // differ from the other replicas' too.
   bool was_repaired_ = false;
+  bool has_lost_retry_records_ = false;
   absl::flat_hash_map<NodeId, tree::NodeRef> changed_;
   // Keeps alive the nodes that `get` has returned since the last commit.
   absl::flat_hash_map<NodeId, tree::NodeRef> pinned_;

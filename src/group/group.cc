@@ -85,6 +85,7 @@ bool Group::transact(uint64_t time_ms, tree::Changes& changes, Run run) {
   const uint64_t time_before = time_.advance(time_ms);
   tree::Edit edit(nodes_, counters_,
                   has_begun() ? config_.node_bytes() : tree::kDefaultNodeLimitBytes, level_);
+  if (!stops_loads_) edit.never_stop_loads();
   changed_rows_.clear();
   if (lists_changed_rows_) edit.list_changes_in(&changed_rows_);
   if (!run(edit)) {

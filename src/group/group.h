@@ -82,6 +82,9 @@ class Group {
     if (tree::is_full(changed_rows_)) return std::nullopt;
     return changed_rows_;
   }
+  // Where a load stops depends on the shape of the tree. So one that is replayed on another tree
+  // must not stop, or it could leave out rows that its caller was told had been stored.
+  void never_stop_loads() { stops_loads_ = false; }
   // Begins to load the nodes that a write will need.
   void prefetch(const LoggedWrite& write) const;
 
@@ -158,6 +161,7 @@ class Group {
   pb::RescueState rescue_;
   // These two are not part of the state.
   bool lists_changed_rows_ = false;
+  bool stops_loads_ = true;
   std::string changed_rows_;
 };
 

@@ -233,7 +233,7 @@ bool Edit::put_sorted(Branch& branch, std::string_view packed) {
 }
 
 std::optional<std::string> Edit::put_some_sorted(Branch& branch, std::string_view packed) {
-  return put_sorted(branch, packed, /*may_stop=*/is_bounded_);
+  return put_sorted(branch, packed, /*may_stop=*/stops_loads_);
 }
 
 std::optional<std::string> Edit::put_sorted(Branch& branch, std::string_view packed,

@@ -64,6 +64,8 @@ class Edit final : public NodeSource {
   // The same, but stops early if the rows are scattered over very many leaves. It puts at least
   // one. Returns the key of the first row that was left out, or else the branch's high end.
   [[nodiscard]] std::optional<std::string> put_some_sorted(Branch& branch, std::string_view packed);
+  // Makes `put_some_sorted` put all the rows that are in the branch.
+  void never_stop_loads() { stops_loads_ = false; }
   // Erases the first `limit` rows whose expiry is at or before `now_ms`, and returns how many. It
   // stops early if `has_erased_enough`.
   [[nodiscard]] std::optional<size_t> erase_expired(Branch& branch, uint64_t now_ms, size_t limit);
@@ -106,6 +108,7 @@ class Edit final : public NodeSource {
 
   Workspace nodes_;
   const bool is_bounded_;
+  bool stops_loads_ = is_bounded_;
   std::optional<LeafChange> in_place_;
   int64_t row_change_ = 0;
   std::string* change_list_ = nullptr;

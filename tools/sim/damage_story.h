@@ -16,9 +16,8 @@ namespace roamtree::sim {
 class Site {
  public:
   explicit Site(uint64_t seed = 1, Duration checkpoint_age = 500ms)
-      : cluster(settings_for(seed, checkpoint_age)) {
-    found(cluster);
-  }
+      : Site(settings_for(seed, checkpoint_age)) {}
+  explicit Site(const ClusterSettings& settings) : cluster(settings) { found(cluster); }
 
   static ClusterSettings settings_for(uint64_t seed, Duration checkpoint_age) {
     ClusterSettings settings{.seed = seed};
@@ -62,6 +61,8 @@ class Site {
 class DamagedSite : public Site {
  public:
   explicit DamagedSite(uint64_t seed = 1) : Site(seed) { fill(200); }
+  // This one begins with no rows.
+  explicit DamagedSite(const ClusterSettings& settings) : Site(settings) {}
 
   // What is written from now on is only in the logs.
   void stop_checkpoints() {

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/bound.h"
+#include "home/group_state_machine.h"
 #include "sim/damage_story.h"
 
 namespace roamtree::sim {
@@ -50,6 +52,67 @@ TEST(Salvage, WritersThatRacedForALeafKeepTheirOrder) {
   site.start_the_last();
   ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
   site.expect_to_last();
+}
+
+// A load stops after a bounded amount of work, and its client sends the rest again. The repaired
+// inner nodes are fuller, so on them the same work stores fewer rows.
+TEST(Salvage, LeavesNoGapBetweenTheEntriesOfALoad) {
+  const Bound& work =
+      **std::ranges::find(Bound::all(), "bound: bytes written for a load", &Bound::name);
+  work.set(20'000);
+  ClusterSettings settings = Site::settings_for(1, 500ms);
+  settings.server.home.node_bytes = 1000;
+  settings.server.control_plane.placement.slack_pages = 1 << 20;
+  DamagedSite site(settings);
+  // Splits leave the inner nodes half full.
+  for (int row = 399; row >= 0; row--) site.put(fmt::format("k{:03}", row), std::string(200, 'v'));
+  site.cluster.wait(2s);
+  site.stop_checkpoints();
+  std::vector<Row> rows;
+  // A hold changes its leaf's earliest expiry, and so the parent too.
+  for (int row = 0; row < 400; row += 5) {
+    rows.push_back({fmt::format("k{:03}+", row), "new", site.cluster.right_time() + 1h});
+  }
+  EXPECT_TRUE(site.alice.load(rows).ok());
+  site.cluster.wait(1s);
+  site.kill_all();
+  site.rot(site.servers[0], "k100", 1);
+  site.start_the_last();
+  EXPECT_EQ(site.rescue().outcome, Outcome::kDone);
+  for (const Row& row : rows) EXPECT_EQ(site.alice.get(row.key).value, "new") << row.key;
+  work.set(work.usual());
+}
+
+// A seal fails if its range has grown too large. With a leaf fewer, it would have fitted.
+TEST(Salvage, ASealThatFailedDoesNotShutOutTheWritesAfterIt) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  ASSERT_TRUE(site.alice.get("k000").ok());
+  replica::Replica& leader =
+      *site.cluster.leader_of(kFirstGroup).process().replicas().find(kFirstGroup);
+  pb::Command command;
+  pb::Command::Seal& seal = *command.mutable_seal();
+  seal.set_target(raw(site.cluster.data_groups().back()));
+  seal.set_low("k010");
+  seal.set_high("k190");
+  const auto fits = [&](uint64_t pages) {
+    const tree::Branch& branch = home::group_of(leader).owned_branches().find({"k010"})->branch;
+    std::optional<std::string> furthest;
+    site.cluster.wait_until([&] {
+      furthest = tree::key_pages_away(leader.nodes(), branch, {"k010"}, pages);
+      return furthest.has_value();
+    });
+    return lower_high(seal.high(), furthest.value()) == seal.high();
+  };
+  while (!fits(seal.max_pages() + 1)) seal.set_max_pages(seal.max_pages() + 1);
+  ASSERT_TRUE(leader.propose(command.SerializeAsString()));
+  site.put("k020", "after the seal");
+  site.cluster.wait(1s);
+  site.kill_all();
+  site.rot(site.servers[0], "k100");
+  site.start_the_last();
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  EXPECT_EQ(site.alice.get("k020").value, "after the seal");
 }
 
 // Two servers lose the same leaf, which the third has from before its last write.
