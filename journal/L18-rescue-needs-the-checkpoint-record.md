@@ -20,6 +20,8 @@ Without a meta page nothing said which pages were in use. Without the record not
 
 If both copies of the record are damaged, that copy still goes back to the checkpoint before, and the command says so. The group's state is then on that disk no longer.
 
+At first a store of a newer format whose spare did not match was taken for damaged. `test_a_newer_disk_format_is_refused_and_not_taken_for_damage` caught that. The first copy's format is now looked at before the spare.
+
 ## Cost
 
 Each checkpoint writes its record twice: a page or two more, or some megabytes for a group with many sessions. An older program would take the spare for damage, which is why it waits for the feature level.
