@@ -11,6 +11,8 @@ Half of the rows read as absent, and neither run nor any log named a range, so t
 
 The lost ranges were only in the command's memory, and were printed at its end. Once they have a new owner, nothing tells them from ranges that were always empty. The same held for a salvage's `LOST` and `STALE`, and for a run that timed out.
 
+The tester also found that a trial run finished an interrupted rescue, and emptied those ranges, without `--accept-data-loss`. It now changes nothing, and asks for that flag.
+
 ## Cost
 
 Each such line is printed twice: to standard error beforehand, and in the report at the end.

@@ -62,7 +62,11 @@ std::string entries_between(LogEnd held, LogEnd wanted) {
 
 void GroupSalvage::surveyed(const ClusterStatus::Group& group) {
   is_done_ = is_done_ || group.era >= era_;
-  if (is_done_ || group.is_opening || group.holders.empty()) return;
+  const auto silent = std::ranges::find_if(participants_, [&](const std::string& server) {
+    return std::ranges::count(group.holders, server) == 0;
+  });
+  awaited_ = is_done_ || silent == participants_.end() ? "" : *silent;
+  if (is_done_ || group.is_opening || !awaited_.empty()) return;
   if (!is_trial_ && !group.best_copy.empty()) {
     copies_.clear();
     // The sound replicas are withdrawn all at once, or those that are left would refill those that
@@ -204,15 +208,18 @@ std::string GroupSalvage::foresee_missing_entries() const {
 
 void GroupSalvage::begin_again() {
   const std::string& server = listed_.holders.front();
+  if (!may_install_on(server)) return;
   source_ = fmt::format("on {}, {}", server,
                         group_ == kTopGroup ? "from what the other groups hold"
                                             : "with NONE OF ITS KEYS, since no copy is left");
   lost_.clear();
+  not_current_.clear();
   if (!is_trial_) install_on(server).set_blank(true);
 }
 
 void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
   const Copy& base = *ranked.front();
+  if (!may_install_on(base.listed.server)) return;
   source_ = fmt::format("on {}, from a damaged copy", base.listed.server);
   if (const ClusterStatus::LogEnd end = listed_.quarantined_end(); base.usable_end() < end) {
     source_ += " that LACKS THE WRITES in " + entries_between(base.usable_end(), end);
@@ -257,7 +264,7 @@ pb::SalvageRequest& GroupSalvage::request_to(const std::string& server, uint32_t
 }
 
 pb::SalvageRequest::Install& GroupSalvage::install_on(const std::string& server, uint32_t slot) {
-  is_installing_ = true;
+  installer_ = server;
   pb::SalvageRequest::Install& install = *request_to(server, slot).mutable_install();
   install.set_directory_version(context_.survey.directory().version());
   return install;

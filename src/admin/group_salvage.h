@@ -10,6 +10,10 @@
 //
 // A trial run only examines. Every request is repeated until a survey or an answer shows its
 // effect. A group with no usable copy begins again with no keys. See journal/damage.md.
+//
+// A survey lists only the copies of the servers that answered it. So no step is taken while a
+// server that took part is silent. And only one server is ever asked to install, since two copies
+// that were installed in one era would pass for the same.
 #pragma once
 
 #include <map>
@@ -24,8 +28,13 @@ namespace roamtree::admin {
 
 class GroupSalvage {
  public:
-  GroupSalvage(const AdminTask::Context& context, GroupId group, Era era, bool is_trial)
-      : context_(context), group_(group), era_(era), is_trial_(is_trial) {}
+  GroupSalvage(const AdminTask::Context& context, const ClusterStatus::Group& group, Era era,
+               bool is_trial)
+      : context_(context),
+        group_(group.id),
+        era_(era),
+        is_trial_(is_trial),
+        participants_(group.holders) {}
 
   void surveyed(const ClusterStatus::Group& group);
   // Returns whether the answer shows progress, or that the server is at work.
@@ -34,7 +43,9 @@ class GroupSalvage {
   // The group has been revived, or a trial run knows what that would lose.
   bool is_done() const { return is_done_; }
   // The request to install a copy has been made, though it may not have been sent yet.
-  bool is_installing() const { return is_installing_; }
+  bool is_installing() const { return !installer_.empty(); }
+  // A server whose silence holds the salvage up, or "".
+  const std::string& awaited() const { return awaited_; }
   // The next three are valid once it is installing or done. The source is a phrase such as "on
   // ADDR, from a damaged copy".
   const std::string& source() const { return source_; }
@@ -67,15 +78,21 @@ class GroupSalvage {
   void complete(const std::vector<const Copy*>& ranked);
   pb::SalvageRequest& request_to(const std::string& server, uint32_t slot = 0) const;
   pb::SalvageRequest& request_to(const Copy& copy) const;
+  bool may_install_on(const std::string& server) const {
+    return installer_.empty() || installer_ == server;
+  }
   pb::SalvageRequest::Install& install_on(const std::string& server, uint32_t slot = 0);
 
   const AdminTask::Context context_;
   const GroupId group_;
   const Era era_;
   const bool is_trial_;
+  const std::vector<std::string> participants_;
+  std::string awaited_;
   ClusterStatus::Group listed_;
   std::vector<Copy> copies_;
-  bool is_installing_ = false;
+  // The server that has been asked to install, or "".
+  std::string installer_;
   bool is_done_ = false;
   std::string source_;
   KeyRanges lost_;

@@ -49,6 +49,11 @@ constexpr const char* kWarningOnDisputes =
 is gone for good. Keys with no owner would begin again, empty.
 Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
 
+constexpr const char* kWarningOnFinishing =
+    R"(THIS CAN LOSE ACKNOWLEDGED WRITES. An earlier rescue is not finished. Keys that it has left with
+no owner would begin again, empty.
+Nothing has changed. To finish it, run this again with --accept-data-loss.)";
+
 // The sound copy that a group is revived from.
 struct Survivor {
   std::string server;
@@ -69,6 +74,7 @@ class RescueTask final : public AdminTask {
     if (revives_any() && !request_.accept_data_loss) {
       return finish(Outcome::kBadInput, fmt::format(kWarning, describe_revivals()));
     }
+    if (!request_.accept_data_loss) return finish(Outcome::kBadInput, kWarningOnFinishing);
     if (!settlements_) freeze(status);
     if (settlements_) settle(status);
   }
@@ -93,10 +99,17 @@ class RescueTask final : public AdminTask {
 
   AdminResult give_up() const override {
     if (ownership_ && !ownership_->is_done()) return {Outcome::kRefused, kOwnershipUnknown};
+    for (const GroupSalvage& salvage : std::views::values(salvages_)) {
+      if (salvage.awaited().empty()) continue;
+      return {
+          request_.accept_data_loss ? Outcome::kUnknown : Outcome::kRefused,
+          salvage.awaited() +
+              " stopped answering, and its copies may be needed; start it, and run this again."};
+    }
     if (!era_ || (revives_any() && !request_.accept_data_loss)) return AdminTask::give_up();
     return {Outcome::kUnknown,
             "The rescue is not finished, and no keys can move until it is. See `roamtree status` "
-            "for the group that has no leader, and run this again."};
+            "for the group that has no leader, or the server that is down, and run this again."};
   }
 
  private:
@@ -126,7 +139,8 @@ class RescueTask final : public AdminTask {
       const bool is_named = std::ranges::count(request_.lost, server.address) != 0;
       if (is_named && server.up) return server.address + " answers; stop it, or leave it out.";
       const auto is_missed = [&](const ClusterStatus::Group& group) {
-        return group.founded && !group.has_majority && group.names(server.address);
+        return (group.founded || group.may_lack_commits) && !group.has_majority &&
+               group.names(server.address);
       };
       if (!is_named && !server.up && std::ranges::any_of(status.groups, is_missed)) {
         return server.address + " is down too; start it, or name it among the lost.";
@@ -152,7 +166,7 @@ class RescueTask final : public AdminTask {
             raw(group.id), group.members.front());
       }
       if (group.best_copy.empty() || group.servers_ahead_in_quarantine() > 0) {
-        salvages_.try_emplace(group.id, context_, group.id, era, !request_.accept_data_loss);
+        salvages_.try_emplace(group.id, context_, group, era, !request_.accept_data_loss);
       } else {
         survivors_[group.id] = {group.best_copy, group.best_end.term};
       }
@@ -257,6 +271,7 @@ class RescueTask final : public AdminTask {
       const bool is_chosen = survivors_.contains(group.id) || salvages_.contains(group.id);
       const bool has_begun = group.founded || !group.leader.empty() || is_chosen;
       if (!give_up_outdated_copies(status, group)) all_frozen = false;
+      if (is_chosen && has_silent_member(status, group)) all_frozen = false;
       if (frozen_.contains(group.id) || !has_begun) continue;
       all_frozen = false;
       // A revived group may have grown, and have another leader by now.
@@ -280,6 +295,14 @@ class RescueTask final : public AdminTask {
       unclaimed_ = routing::to_ranges(settlements_->at(kFirstGroup).emptied());
       announce_losses();
     }
+  }
+
+  // Such a member may have an outdated copy, which the survey cannot list.
+  bool has_silent_member(const ClusterStatus& status, const ClusterStatus::Group& group) const {
+    return std::ranges::any_of(status.servers, [&](const ClusterStatus::Server& server) {
+      return !server.up && group.names(server.address) &&
+             std::ranges::count(request_.lost, server.address) == 0;
+    });
   }
 
   // Returns whether none is left.

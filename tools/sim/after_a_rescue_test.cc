@@ -59,7 +59,7 @@ TEST_F(LostVoters, AskTheSurvivorBeforeTheyTrustTheirDisks) {
 // The third server misses an election in every group, and stays cut off from the survivor. That one
 // reboots after the home is killed, so it waits, and all are rescued from its copies. So no packet
 // tells the third of the new era.
-TEST(ARescue, LeavesNoCopyRunningThatALostServerCouldMakeAQuorumWith) {
+void expect_no_copy_left_running(Duration third_is_paused_for) {
   ClusterSettings settings;
   settings.server.replica.raft.demote_after = 1h;
   Cluster cluster(settings);
@@ -87,6 +87,13 @@ TEST(ARescue, LeavesNoCopyRunningThatALostServerCouldMakeAQuorumWith) {
   survivor.cut_power();
   survivor.start();
   cluster.wait(3s);
+  cluster.intercept([&](const Message& message) {
+    if (!message.control().has_rescue() || third_is_paused_for == 0s) return false;
+    third.host().pause();
+    cluster.world().scheduler.after(std::exchange(third_is_paused_for, 0s),
+                                    [&] { third.host().resume(); });
+    return false;
+  });
   ASSERT_EQ(cluster.rescue({{lost.address()}, true}).outcome, Outcome::kDone);
   ASSERT_TRUE(cluster.add_client().insert("seat", "alice").ok());
 
@@ -98,6 +105,12 @@ TEST(ARescue, LeavesNoCopyRunningThatALostServerCouldMakeAQuorumWith) {
   const bool is_sold_twice = bob.insert("seat", "bob").ok();
   EXPECT_TRUE(!is_sold_twice);
 }
+
+TEST(ARescue, LeavesNoCopyRunningThatALostServerCouldMakeAQuorumWith) {
+  expect_no_copy_left_running(0s);
+}
+
+TEST(ARescue, WaitsForASilentMemberToGiveUpItsCopy) { expect_no_copy_left_running(8s); }
 
 TEST_F(LostVoters, DoNotServeIfTheyBootOutOfTheSurvivorsReach) {
   SimulatedClient& bob = cluster.add_client();

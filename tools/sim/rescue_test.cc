@@ -200,13 +200,17 @@ TEST(Rescue, NamesLostKeysBeforeItGivesThemANewOwner) {
   story.lose_all_but(survivor, target);
 
   std::optional<std::string> announced_in_time;
-  story.cluster.intercept([&](const Message& message) {
+  Trap& settling = story.cluster.intercept([&](const Message& message) {
     if (!message.control().rescue().has_settle()) return false;
     if (!announced_in_time) announced_in_time = story.announced;
     return true;
   });
   ASSERT_EQ(story.rescue().outcome, Outcome::kUnknown);
   EXPECT_THAT(announced_in_time.value_or(""), HasSubstr(R"(LOST: all keys from "m" to "p".)"));
+
+  settling.disarm();
+  EXPECT_EQ(story.rescue(/*accept_data_loss=*/false).outcome, Outcome::kBadInput);
+  EXPECT_THAT(story.rescue().message, HasSubstr(R"(LOST: all keys from "m" to "p".)"));
 }
 
 TEST(Rescue, KeysThatTheLastCopyNeverReceivedAreReportedAndCanBeWrittenAgain) {

@@ -164,6 +164,55 @@ TEST(Salvage, IsNotOutrunByReplicasThatRefillEachOther) {
   }
 }
 
+// The second server is on an empty disk, and would be chosen to begin again with no keys.
+TEST(Salvage, WaitsForAServerThatFallsSilent) {
+  DamagedSite site;
+  site.kill_all();
+  site.forget(site.rot(site.servers[0], "k100"));
+  site.servers[1].drive = {};
+  site.servers[2].drive = {};
+  site.start_all();
+  bool has_paused = false;
+  site.cluster.intercept([&](const Message& message) {
+    if (!message.control().has_salvage_request() || std::exchange(has_paused, true)) return false;
+    site.servers[0].host().pause();
+    site.cluster.world().scheduler.after(3s, [&] { site.servers[0].host().resume(); });
+    return false;
+  });
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  ASSERT_TRUE(has_paused);
+  site.expect_to_last();
+}
+
+// The copy that is being installed seems to have gone, so another would be the best.
+TEST(Salvage, InstallsOnOneServerOnly) {
+  DamagedSite site;
+  site.kill_all();
+  site.rot(site.servers[0], "k010");
+  site.rot(site.servers[1], "k100");
+  site.rot(site.servers[2], "k190");
+  site.start_all();
+  std::set<std::string> asked;
+  site.cluster.intercept([&](const Message& message) {
+    const pb::SalvageRequest& request = message.control().salvage_request();
+    if (!request.has_install() || GroupId{request.group()} != kFirstGroup) return false;
+    if (asked.empty()) {
+      SimulatedServer& base = site.cluster.server(server_id(message.to));
+      site.cluster.world().scheduler.after(0s, [&base] {
+        base.kill();
+        base.drive.quarantine.clear();
+        base.start();
+      });
+    }
+    asked.insert(message.to);
+    return false;
+  });
+  EXPECT_EQ(site.rescue().outcome, Outcome::kUnknown);
+  EXPECT_THAT(asked, testing::SizeIs(1));
+  EXPECT_EQ(site.rescue().outcome, Outcome::kDone);
+  site.expect_to_last();
+}
+
 // A power cut has left the entries of one slot without their store, which then took the other slot.
 TEST(Salvage, AFullQuarantineKeepsTheCopyThatHasAStore) {
   DamagedSite site;
