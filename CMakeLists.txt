@@ -3,8 +3,16 @@ project(roamtree VERSION 0.3.0 LANGUAGES CXX
         DESCRIPTION "A distributed B-tree whose operations fetch nodes or ship themselves")
 
 option(ROAMTREE_TESTS "Build the unit tests" ON)
+# Shows that the simulator's checks catch real bugs; journal/simulator.md has the first seed that
+# caught each. It is off because such a build can lose data. Turn it on, in a build folder of its
+# own, after changing the simulator or the checker, as `scripts/test planted` does.
 option(ROAMTREE_PLANTED_BUGS "Compile in bugs that the checks must catch. Never for real data" OFF)
+# Finds inputs that crash a parser; journal/fault-tests.md has the runs. It is off because it needs
+# clang. Turn it on after changing a parser or a format, as `scripts/test fuzz` does.
 option(ROAMTREE_FUZZ "Build the fuzzers in tools/fuzz. Needs clang" OFF)
+# Finds memory errors, undefined behaviour and races; that gain was not measured. It is off because
+# the programs run several times slower (journal/simulator.md). Turn it on to trace a crash, as
+# `scripts/test address` and `scripts/test thread` do.
 set(ROAMTREE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 set(ROAMTREE_COMMIT "" CACHE STRING "The commit to report, if the sources do not tell it")
 

@@ -59,6 +59,9 @@ def main():
     parser.add_argument("--callers", type=int, default=1000)
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--write-share", type=float, default=0.2)
+    # Measures the other client, and gains nothing: 9,900 calls a second on 16 threads, against
+    # 58,000 or more with asyncio, which is why it is off (journal/bindings.md). Turn it on if your
+    # program uses threads.
     parser.add_argument("--blocking", action="store_true", help="use threads, and not asyncio")
     flags = parser.parse_args()
 

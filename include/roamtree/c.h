@@ -156,6 +156,8 @@ typedef struct roamtree_call_options {
   int64_t timeout_ms;
 } roamtree_call_options;
 
+/* These are off by default. WriteOptions, in client.h, says for each what it gains, why it is off
+ * and when to turn it on. */
 enum {
   /* For put: only if the key holds something. */
   ROAMTREE_IF_PRESENT = 1,
@@ -184,6 +186,7 @@ enum { ROAMTREE_REQUEST_ID_SIZE = 37 };
 
 void roamtree_new_request_id(char id[ROAMTREE_REQUEST_ID_SIZE]);
 
+/* Off by default; see ScanOptions::reverse in client.h. */
 enum { ROAMTREE_REVERSE = 1 };
 
 typedef struct roamtree_scan_options {

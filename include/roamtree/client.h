@@ -96,14 +96,22 @@ struct WriteOptions {
   std::optional<RequestId> request_id;
   Timeout timeout;
   // If no ID is given, makes one that is dated by the servers' clocks and not by this machine's.
+  // A write that ends in kUnknown can then be repeated safely. It is off because the servers keep
+  // each such ID for ten minutes, in a second leaf; that cost was not measured. Turn it on if you
+  // will retry after kUnknown, and have no ID of your own (journal/retries.md).
   bool make_request_id = false;
   // For insert and put: the key is erased this long after the write, from 1 ms to kMaxTtl, or a
   // little later. Without it, the key is permanent, whatever it was before. So a put with if_value
   // extends a hold, or keeps it for good.
   std::optional<std::chrono::milliseconds> ttl;
   // For put: only if the key holds something.
+  // It is off because a plain put also creates keys. Turn it on so as not to bring back one that
+  // was erased or has expired. There is no gain to measure, and no journal entry.
   bool if_present = false;
   // For put and erase: the result carries what the key held before.
+  // That saves a read, and no other write can come between the two; the gain was not measured. It
+  // is off because the value must be sent back, and kept for retries, in the room that
+  // journal/retry-bounds.md tells of. Turn it on if you need the old value.
   bool return_previous = false;
 };
 
@@ -115,6 +123,9 @@ struct ScanOptions {
   std::string to;
   // Zero for no limit.
   uint64_t limit = 0;
+  // Greatest key first. It is off because key order is the usual one. Turn it on to read the last
+  // rows of a range without those before them. The gain was not measured, and there is no journal
+  // entry.
   bool reverse = false;
   // The timeout counts from the last progress, so that a scan may be of any length.
   Timeout timeout;
@@ -164,6 +175,8 @@ struct ClientOptions {
   bool own_thread = true;
   // For a cluster that uses TLS: a folder from `roamtree certs`. If it cannot be used, every call
   // ends in kBadInput and says why.
+  // TLS is off because it needs certificates, and costs a client 7 to 14% more CPU. It keeps
+  // strangers out, so turn it on, with the servers, across machines (journal/security.md).
   std::string credentials;
 };
 

@@ -23,6 +23,9 @@ CLI::Option* add_parsed(CLI::App& command, const std::string& flag, const char* 
 }
 
 inline void add_credentials_flag(CLI::App& command, std::string& folder) {
+  // TLS encrypts every link, and gives each caller a role; without it a server listens only on
+  // loopback. It is off because it needs certificates, and costs the servers 8 to 19% more CPU and
+  // the clients 7 to 14% (journal/security.md). Turn it on for any cluster that spans machines.
   add_parsed(command, "--credentials", "DIR", folder, parse_path,
              "Use TLS, with a folder that certs made (default: $ROAMTREE_CREDENTIALS)");
 }

@@ -40,6 +40,8 @@ void add_status(CLI::App& app, ClusterFlags& cluster) {
     }
     require_done(result);
   };
+  // --json is for scripts, and off because people read text. There is no gain to measure, and no
+  // journal entry.
   cluster.add_command(app, "status", "Show the servers, the groups and what is amiss", run)
       .add_flag("--json", *json, "Print one JSON object");
 }
@@ -73,6 +75,9 @@ void add_rescue(CLI::App& app, ClusterFlags& cluster) {
       [&cluster, request] { report(admin::rescue_cluster(cluster.admin_settings(), *request)); });
   add_parsed(command, "--lost", "ADDR,...", request->lost, parse_addresses,
              "The servers that are stopped, and whose disks are gone for good");
+  // This brings back keys that would otherwise stay unserved; there is no figure for that. It is
+  // off because a rescue can lose confirmed writes, and cannot be undone. Turn it on after reading
+  // what the trial run says, if the lost disks are gone for good (journal/lost-majority.md).
   command.add_flag("--accept-data-loss", request->accept_data_loss,
                    "Go ahead. Without this, it only says what it would do");
 }

@@ -47,6 +47,8 @@ void add_key_commands(CLI::App& app, ClusterFlags& cluster) {
   const auto add = [&](CLI::App& parent, const char* name, const char* help, auto action) {
     CLI::App& command = add_client_command(parent, cluster, name, help, request, action);
     add_parsed(command, "KEY", "", request->key, verbatim, "1 to 1,024 bytes")->required();
+    // This lets a shell pass any byte. It is off so that a backslash means itself. Turn it on for
+    // binary keys or values. There is no gain to measure, and no journal entry.
     command.add_flag("--escaped", request->escaped,
                      "Keys and values, given and printed, use \\xNN");
     cluster.add_policy_to(command);
@@ -72,6 +74,7 @@ void add_scan_commands(CLI::App& app, ClusterFlags& cluster) {
     CLI::App& command = add_client_command(app, cluster, name, help, request, action);
     add_parsed(command, "--from", "KEY", request->from, verbatim, "The least key, included");
     add_parsed(command, "--to", "KEY", request->to, verbatim, "The key to stop before");
+    // Off by default, for the same reason as in add_key_commands.
     command.add_flag("--escaped", request->escaped, "--from and --to use \\xNN");
     cluster.add_policy_to(command);
     return command;
@@ -80,6 +83,7 @@ void add_scan_commands(CLI::App& app, ClusterFlags& cluster) {
   CLI::App& scanning = add("scan", "Print rows in order, as KEY<tab>VALUE", scan);
   add_parsed(scanning, "--limit", "N", request->limit, between<uint64_t>(0, UINT64_MAX),
              "Stop after so many rows");
+  // Off by default; see ScanOptions::reverse.
   scanning.add_flag("--reverse", request->reverse, "The same range, greatest key first");
   add("dump", "Print every row and its expiry time, in the form that load reads", dump);
 }

@@ -88,6 +88,8 @@ void add_settings_file(CLI::App& command) {
 
 // Adds the flags that `up` passes on to `serve`, and returns them.
 std::vector<CLI::Option*> add_tuning_flags(CLI::App& command, ServeRequest& request) {
+  // --rtt-ms lets one machine stand in for a network, and gains nothing else. It is off because it
+  // delays every packet. Turn it on only to measure or test (journal/event-loop.md).
   return {add_parsed(command, "--rtt-ms", "MS", request.rtt_ms, between(0.0, 10'000.0),
                      "Add this to every link's round trip, for experiments"),
           add_parsed(command, "--pace-ms", "MS", request.pace_ms, between(0.0, 20.0),
@@ -129,10 +131,18 @@ void add_up(CLI::App& app, ClusterFlags& cluster) {
              "The first server's port (default: 7400)");
   add_parsed(command, "--http-port", "P", request->http_port, between(1, 65'535),
              "The first server's port for the status page and metrics (default: any)");
+  // Pinning makes measurements repeatable: unpinned, two runs of one build differed by more than
+  // the changes that were being compared (journal/hot-path.md). A gain in speed was not measured.
+  // It is off because only the user knows which cores are free. Turn it on to benchmark.
   add_parsed(command, "--cpus", "LIST", request->cpus, parse_cpus,
              "Pin each server to its share of these, such as 0-11");
+  // TLS keeps strangers out. It is off because these servers listen only on loopback, and it costs
+  // them 8 to 19% more CPU (journal/security.md). Turn it on if the machine has users who are not
+  // trusted, or to try out roles.
   command.add_flag("--tls", request->tls, "Use TLS, with certificates in DIR/certs");
   cluster.add_timeout_to(command);
+  // For a script that starts a cluster; off because people read text. There is no gain to measure,
+  // and no journal entry.
   command.add_flag("--json", request->json, "Print the addresses, process IDs and directories");
   // They are parsed here only to find mistakes early. The servers get the text.
   const auto parsed = std::make_shared<ServeRequest>();
@@ -162,6 +172,9 @@ void add_serve(CLI::App& app) {
   add_parsed(command, "--listen", "HOST:PORT", request->listen, parse_address,
              "Where it listens (default: 127.0.0.1:7400)");
   add_credentials_flag(command, request->credentials);
+  // This saves handing out certificates, and the CPU of TLS, which adds 8% with 20 clients and 19%
+  // with 100 (journal/security.md). It is off because whoever connects may then read or erase
+  // everything. Turn it on only in a network that no stranger can reach.
   command.add_flag("--insecure", request->insecure,
                    "Listen beyond this machine without TLS; whoever connects may do anything");
   add_parsed(command, "--join", "ADDR,...", request->join, parse_addresses,
@@ -200,6 +213,7 @@ void add_gateway(CLI::App& app, ClusterFlags& cluster) {
   cluster.add_to(command);
   add_parsed(command, "--listen", "HOST:PORT", settings->listen, parse_address,
              "Where it listens (default: 127.0.0.1:6379)");
+  // gateway/settings.h says why the switches below are off by default, and when to turn them on.
   add_parsed(command, "--tls", "DIR", settings->tls, parse_path,
              "Speak TLS to clients, with these credentials from `roamtree certs`");
   command.add_flag("--client-certificates", settings->client_certificates,

@@ -23,6 +23,10 @@
 namespace roamtree::gateway {
 
 struct CursorSettings {
+  // A long cursor holds the key itself, so a scan can go on at any gateway, or after a restart.
+  // That gain was not measured. It is off because some clients cannot hold one: phpredis got 100 of
+  // 1,024 keys, and no error. Turn it on if scans move between gateways, and every client keeps a
+  // cursor as a string or a big integer (journal/scan-cursors.md).
   bool are_long = false;
   // The memory for short cursors and their keys, which is enough for half a million if keys are
   // short.

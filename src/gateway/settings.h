@@ -27,20 +27,35 @@ std::string_view name_of(Overlap overlap);
 
 struct Settings {
   std::string listen = "127.0.0.1:6379";
+  // Listens beyond loopback without TLS and a way to know the clients, which suits clients that can
+  // do neither. It saves the cost of TLS, given below (journal/gateway.md). It is off because
+  // whoever connects then has all the gateway's rights. Turn it on only in a network that no
+  // stranger can reach.
   bool insecure = false;
-  // A folder of credentials to show to clients. Empty for no TLS.
+  // A folder of credentials to show to clients. Empty for no TLS. TLS keeps rows and the password
+  // from eavesdroppers; that gain has no figure. It is off because it needs certificates, and takes
+  // an unpipelined command from 6-9 to 11-15 microseconds of the gateway's CPU. Turn it on beyond
+  // loopback (journal/gateway.md).
   std::string tls;
-  // Whether clients must show a certificate from that folder's authority.
+  // Whether clients must show a certificate from that folder's authority. Each then keeps to its
+  // own role, so some can be read-only; the cost was not measured. It is off because every client
+  // needs a certificate. Turn it on if clients differ in their rights, or cannot keep a shared
+  // password (journal/security.md).
   bool client_certificates = false;
-  // Empty if AUTH is not needed.
+  // Empty if AUTH is not needed. A password keeps out those who can reach the port, with no
+  // certificate for each client; there is no figure for that. It is off because no default would be
+  // secret. Turn it on beyond loopback, or on a shared machine
+  // (journal/guesses-of-the-password.md).
   std::string password;
   // Where the metrics and health checks are served, with `tls` if there is one. Empty for nowhere.
+  // They let a load balancer leave a gateway that is cut off; the gain was not measured. It is off
+  // because it opens another port. Turn it on to probe or monitor (journal/deploying.md).
   std::string http;
 
   // The default for new connections, each of which may choose for itself. In one run, kReads made
   // a connection's pipelined GETs ten times as fast, and kAll its SETs forty times. Both are off,
   // since they give up an order that users of Redis rely on. Choose them where a pipeline's
-  // commands are unrelated. See journal/pipelined-reads-out-of-order.md.
+  // commands are unrelated. See journal/pipelined-reads-out-of-order.md and journal/gateway.md.
   Overlap overlap = Overlap::kNone;
   CursorSettings cursors;
 

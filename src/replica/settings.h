@@ -47,6 +47,11 @@ struct Settings {
   // The operator confirms that the replicas found at the start are current, so they can do
   // without peers that stay silent. This does not extend to a replica that is empty, half rebuilt,
   // or known to be damaged or old.
+  //
+  // That ends the wait for a member that is dead, which would otherwise last until it returns;
+  // there is no figure for the gain. It is off because an old copy of a disk then loses confirmed
+  // writes in silence. Turn it on for one start, when `status` asks for it and the disk is
+  // certainly this server's own and current (journal/old-disks.md).
   bool trust_disk = false;
 
   // The bound on clean nodes in memory, for all groups together.

@@ -68,6 +68,8 @@ void add_index_options(CLI::App& app, Settings& settings) {
          "--timeout", [&](double seconds) { settings.client.timeout = from_seconds(seconds); },
          "Seconds until an operation fails [10]")
       ->check(CLI::Range(0.001, 3600.0));
+  // For scripts and for `report`; off because people read text. There is no gain to measure, and no
+  // journal entry.
   app.add_flag("--json", settings.json, "Print one JSON object");
 }
 
@@ -78,7 +80,12 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_option("--seconds", settings.seconds, "To measure, or to confirm for")->check(seconds);
   app.add_option("--rate", settings.rate, "Operations a second over all parts; a search's first")
       ->check(CLI::Range(1.0, 1e9));
+  // Finds the highest rate to within 5% (journal/outside-check.md). It is off because it takes many
+  // steps, and overloads the cluster. Turn it on to size a cluster that has no real users.
   app.add_flag("--find-capacity", settings.find_capacity, "Search for the highest rate served");
+  // These two give a shape a rate that is fair to any system: half of what that system carries
+  // while nothing in the shape moves. They gain no speed. They are off because they apply only to
+  // `random`; turn them on to judge one of its shapes (journal/drop-and-random.md).
   app.add_flag("--held-still", settings.workload.held_still, "Stop all that moves in a shape");
   app.add_flag("--at-fair-rate", settings.at_fair_rate,
                "Find a shape's fair rate, and run it at that")
@@ -88,6 +95,9 @@ void add_run_options(CLI::App& app, Settings& settings) {
                  "For each step of a search; 0 only confirms")
       ->check(CLI::Range(0, 86'400));
   app.add_option("--warmup", settings.warmup_seconds, "Seconds")->check(CLI::Range(0.0, 5.0));
+  // Lets a cluster spread its load before the whole rate arrives; the gain was not measured by
+  // itself. It is off because the result then says nothing of a cold start. Turn it on to measure a
+  // steady capacity, as in journal/fleet-earlier.md.
   app.add_flag("--ramp", settings.ramp, "Raise the rate gradually during the warm-up");
   app.add_option_function<std::array<double, 3>>(
          "--surge",
@@ -122,6 +132,9 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_option("--history", settings.history_path, "Keep the recorded calls in this file");
   app.add_option("--stop-file", settings.stop_file, "End early once this file exists")
       ->excludes("--find-capacity", "--at-fair-rate");
+  // Checks the answers on more keys than the audit's. It is off because the record takes the
+  // clients' time and memory, which was not measured. Turn it on when faults are made during a run.
+  // It has no journal entry; see docs/benchmarking.md.
   app.add_option("--sample", settings.sample, "Also record every call on this share of all keys")
       ->check(CLI::Range(0.0, 1.0));
 }
@@ -188,6 +201,7 @@ int dispatch(int argc, char** argv) {
   std::string plot_directory;
   reporting->add_option("FILE", paths, "What `run --json` printed, for each part")->required();
   reporting->add_option("--plots", plot_directory, "Where to put them [beside the first file]");
+  // Off by default, like the --json of a run.
   reporting->add_flag("--json", settings.json, "Print one JSON object");
   try {
     app.parse(argc, argv);

@@ -50,6 +50,9 @@ int main(int argc, char** argv) {
   app.add_option("FILE", paths, "Parts of one history, timed by one clock")->required();
   app.add_option("--steps", settings.steps_per_key, "Give up on a key after this many steps")
       ->capture_default_str();
+  // Shows how widespread a fault is; there is no gain to measure. It is off because one bug can
+  // give thousands of lines, and the smallest is the easiest to trace. journal/checker.md tells of
+  // the checker.
   app.add_flag("--all", show_all, "Print every violation found, not just the smallest");
   try {
     app.parse(argc, argv);

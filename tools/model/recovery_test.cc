@@ -131,6 +131,9 @@ TEST(TrustedDisk, IsKnownToFailIfItHungWhileAMachineWasReplacedThatRunsOn) {
   EXPECT_THAT(search(scope).counterexample, HasSubstr("unsynced answer"));
 }
 
+// The larger scopes cover up to 35 million states each, where those above cover a few million at
+// most (journal/model-check.md). They are off for the time and memory that this takes. Run them
+// after any change to recovery or membership.
 TEST(DISABLED_Larger, ATokenATwinAndAChange) {
   expect_safe({.budget = {.writes = 1, .changes = 1, .kills = 1, .lost_disks = 1, .twins = 1},
                .claims = true,

@@ -40,11 +40,18 @@ void add_flags(CLI::App& app, Options& options) {
       ->check(CLI::ExistingFile);
   app.add_option("--jobs", options.batch.jobs, "How many to run at once; by default, one a core")
       ->check(CLI::PositiveNumber);
+  // The gains of these switches were not measured; journal/simulator.md tells of the runs. This one
+  // saves time when one failing seed is enough. It is off so that a batch reports them all.
   app.add_flag("--stop-at-failure", options.stop_at_failure, "Start no more after one has failed");
+  // Shows which rare paths the runs reach. It is off for its length; use it after adding a fault.
   app.add_flag("--probes", options.show_probes, "Print how often each rare path was reached");
+  // Notices a path that is no longer tested. It is off because a small batch misses some by chance;
+  // use it from 2,000 runs up, as scripts/test does.
   app.add_flag("--require-probes", options.require_probes, "Fail if one of them never was");
+  // Off because the output is long and slows the run. Use it to trace one seed.
   app.add_flag("-v,--verbose", options.run.verbosity, "Print the log; twice, every call as well");
   app.add_option("--history", options.run.history_file, "Save the run's history in this file");
+  // Off because a crash then ends the program, and is not reported as a failed seed.
   app.add_flag("--in-process", options.in_process, "Run one seed without forking, for a debugger");
 #ifdef ROAMTREE_PLANTED_BUGS
   const std::map<std::string, Bug> bugs = {

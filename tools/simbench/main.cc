@@ -68,7 +68,11 @@ void add_workload_options(CLI::App& app, Experiment& experiment) {
          },
          "The number of a shape of `random`")
       ->excludes("--workload");
+  // Gives the capacity from which a shape's fair rate is taken, and no speed. It is off because a
+  // shape is meant to move. Turn it on to find that rate by hand (journal/drop-and-random.md).
   app.add_flag("--held-still", experiment.run.held_still, "Stop all that moves in a shape");
+  // Chooses another workload, and gains nothing. It is off because the reference workload has small
+  // records. Turn it on to see what longer keys and values cost. It has no journal entry.
   app.add_flag("--wide", workload.wide, "Use wide records");
   app.add_option_function<std::string>(
       "--policy",
@@ -91,6 +95,8 @@ void add_run_options(CLI::App& app, Experiment& experiment) {
       ->check(CLI::PositiveNumber);
   app.add_option("--seconds", run.seconds, "To measure [8]")->check(CLI::PositiveNumber);
   add_number(app, "--warmup", "Seconds [3]", [&](double s) { run.warmup = from_seconds(s); });
+  // Tests a cold start, and gains nothing else. It is off because a run is short, and the start
+  // would decide it. Turn it on to study a surge. It has no journal entry.
   app.add_flag("!--no-ramp", run.ramp, "Offer the whole rate from the start of the warm-up");
   add_number(app, "--skip-seconds",
              "Begin this far into the schedule [2 s before an opening for drop, else 0]",
@@ -123,6 +129,7 @@ int main(int argc, char** argv) {
     add_fleet_options(*command, experiment.benchmark.fleet);
     add_workload_options(*command, experiment);
     add_run_options(*command, experiment);
+    // For scripts; off because people read text. There is no gain to measure, and no journal entry.
     command->add_flag("--json", json, "Print one JSON object");
   }
   shape->get_option("--shape")->required();

@@ -55,6 +55,8 @@ class AsyncClient(BaseClient):
         """Like get, and also says when the value expires."""
         return entry_of(await self._call(_native.get, (key, milliseconds(timeout))))
 
+    # The flags of the calls below are off by default. WriteOptions and ScanOptions, in the C++
+    # header roamtree/client.h, say for each what it gains, why it is off and when to turn it on.
     async def insert(
         self, key: Data, value: Data, *, ttl: float | None = None,
         request_id: RequestId | None = None, make_request_id: bool = False,

@@ -25,6 +25,8 @@ class SimulatedSink final : public spdlog::sinks::base_sink<spdlog::details::nul
 };
 
 uint64_t varied(uint64_t seed) {
+  // Other seeds find stories that pass by luck; journal/brittle-load-stories.md has the counts. It
+  // is unset so that every run of the tests is the same. Set it after changing a story or a timer.
   const char* offset = std::getenv("ROAMTREE_STORY_SEED");
   return offset != nullptr ? seed + std::strtoull(offset, nullptr, 10) : seed;
 }
@@ -37,6 +39,8 @@ World::World(uint64_t seed)
       outer_logger_(spdlog::default_logger()) {
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("sim", std::make_shared<SimulatedSink>(scheduler)));
+  // The log is off because it is long and slows a run. Set this to a level, such as info, to trace
+  // a story. There is no gain to measure, and no journal entry.
   const char* level = std::getenv("ROAMTREE_SIM_LOG");
   show_log(level != nullptr ? spdlog::level::from_str(level) : spdlog::level::off);
 }
