@@ -217,6 +217,8 @@ void Planner::admit_servers(pb::Directory& next) const {
       RT_REACHED("planner: a new server was admitted");
       server = next.add_servers();
       server->set_address(present.self.address());
+      // It was drained and forgotten, and has been started again on the same disk.
+      server->set_draining(present.self.draining());
     }
     server->set_machine(present.self.machine());
     server->set_zone(present.self.zone());

@@ -32,9 +32,9 @@ struct Settings {
   Duration probation = 5min;
   // A silent server that holds nothing leaves the directory after this long.
   Duration forget_after = 1h;
-  // A drained server leaves the directory after this much silence. If it comes back later it counts
-  // as new, and is given replicas. So this must be long enough for the operator to hear that the
-  // server is safe to stop.
+  // A drained server leaves the directory after this much silence. If it comes back later with an
+  // empty disk it counts as new, and is given replicas. So this must be long enough for the
+  // operator to hear that the server is safe to stop.
   Duration forget_drained_after = 30s;
   // How many replicas a server may be receiving, and sending, at once.
   int copies_in = 1;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "balance/key_sample.h"
+#include "balance/layout.h"
 #include "base/probes.h"
 #include "home/group_state_machine.h"
 
@@ -78,13 +79,21 @@ Reporter::Reporter(const ControlSettings& settings, const Clock& clock, net::Tra
       transport_(transport),
       host_(host),
       directory_(directory),
-      local_planner_(local_planner) {}
+      local_planner_(local_planner) {
+  note_draining();
+}
+
+void Reporter::note_draining() {
+  const pb::Directory::Server* listed = balance::find_server(directory_.get(), transport_.self());
+  if (listed != nullptr) is_draining_ = listed->draining();
+}
 
 void Reporter::tick() {
   const Instant now = clock_.now();
   if (now >= planner_advice_ends_) planner_advice_.Clear();
   if (now < report_at_) return;
   report_at_ = now + period();
+  note_draining();
   if (local_planner_.is_planner()) return receive(local_planner_.hear(compose()).planner_advice());
   send(compose());
 }
@@ -125,7 +134,9 @@ bool Reporter::directory_is_current() const {
 pb::Report Reporter::compose() const {
   pb::Report report;
   *report.mutable_server() = settings_.self();
+  report.mutable_server()->set_draining(is_draining_);
   report.set_directory_version(directory_.get().version());
+  *report.mutable_silences() = silences_;
   transport_.meter().signal().state_with_rates(*report.mutable_signal());
   if (load_meter_ != nullptr) *report.mutable_load() = load_meter_->describe();
   for (replica::Replica* replica : host_.replicas()) {

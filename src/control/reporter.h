@@ -40,6 +40,7 @@ class Reporter {
   bool directory_is_current() const;
 
  private:
+  void note_draining();
   pb::Report compose() const;
   void send(pb::Report report);
   void send_indirectly(pb::Report report, PeerId planner);
@@ -54,6 +55,11 @@ class Reporter {
 
   const balance::LoadMeter* load_meter_ = nullptr;
   Instant report_at_{};
+  // As of the last directory that listed this server. The planner forgets a drained server that has
+  // stopped, and would take it for a new one if it did not say so.
+  bool is_draining_ = false;
+  // From the last advice, however old, for the next planner.
+  google::protobuf::RepeatedPtrField<pb::Silence> silences_;
   // The reports sent since the server that they now go to last answered directly.
   int unanswered_ = 0;
   // The reports sent since any planner last answered directly.
