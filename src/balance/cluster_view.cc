@@ -25,6 +25,11 @@ void ClusterView::hear(const pb::Report& report, const pb::Directory& directory,
                     .work = sane(report.load().work()),
                     .reported_at = now};
   alive_at_[from] = now;
+  for (const pb::Silence& silence : report.silences()) {
+    if (missed_since_.size() >= kMaxServers) break;
+    Instant& since = missed_since_.try_emplace(PeerId{silence.server()}, now).first->second;
+    since = std::min(since, now - 1ms * silence.ms());
+  }
 
   for (const pb::ReplicaReport& replica : report.groups()) {
     const GroupId id{replica.group()};
@@ -43,6 +48,7 @@ void ClusterView::advance(const pb::Directory& directory, Instant now) {
   if (now - now_ > freshness()) {
     RT_REACHED("planner: the planner was away, and starts its count of silence again");
     listening_since_ = now;
+    missed_since_.clear();
   }
   now_ = now;
   absl::erase_if(present_,
@@ -50,9 +56,23 @@ void ClusterView::advance(const pb::Directory& directory, Instant now) {
 }
 
 Duration ClusterView::silence_of(PeerId server) const {
+  Instant since = listening_since_;
+  if (const auto missed = missed_since_.find(server); missed != missed_since_.end()) {
+    since = std::min(since, missed->second);
+  }
   const auto alive = alive_at_.find(server);
-  if (alive == alive_at_.end()) return now_ - listening_since_;
-  return now_ - std::max(alive->second, listening_since_);
+  return now_ - (alive == alive_at_.end() ? since : std::max(alive->second, since));
+}
+
+void ClusterView::add_silences(const pb::Directory& directory,
+                               pb::PlannerAdvice& planner_advice) const {
+  for (const pb::Directory::Server& listed : directory.servers()) {
+    const PeerId server = server_id(listed.address());
+    if (is_heard(server)) continue;
+    pb::Silence& silence = *planner_advice.add_silences();
+    silence.set_server(raw(server));
+    silence.set_ms(std::min(silence_of(server), settings_.forget_after) / 1ms);
+  }
 }
 
 const ClusterView::Group* ClusterView::led(GroupId id) const {

@@ -1,5 +1,8 @@
-// What the planner has heard from the servers. The view starts empty under each new planner, and a
-// server's silence is counted only while the planner was there to listen.
+// What the planner has heard from the servers. The view starts empty under each new planner.
+//
+// A server's silence is counted only while some planner was there to listen. The count passes from
+// one planner to the next by way of the members of group 0 (pb::Silence). Otherwise, restarting
+// the planner's server every so often would put repair off for good.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -47,6 +50,8 @@ class ClusterView {
   // up.
   Duration silence_of(PeerId server) const;
   bool is_heard(PeerId server) const { return silence_of(server) <= freshness(); }
+  // Tells a member of group 0 of the listed servers that are not heard.
+  void add_silences(const pb::Directory& directory, pb::PlannerAdvice& planner_advice) const;
   // Null unless the group has a leader that reported lately.
   const Group* led(GroupId group) const;
   // The last report, however old; null if there was none.
@@ -61,6 +66,8 @@ class ClusterView {
   Duration period_;
   absl::btree_map<PeerId, Server> present_;
   absl::btree_map<PeerId, Instant> alive_at_;
+  // Since when a server would have been silent, if all the listening had been in one stretch.
+  absl::btree_map<PeerId, Instant> missed_since_;
   absl::btree_map<GroupId, Group> groups_;
 };
 

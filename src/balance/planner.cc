@@ -132,7 +132,11 @@ pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& d
                                 Instant now) {
   cluster_view_.hear(report, directory, now);
   pb::PlannerAdvice planner_advice = data_balancer_.advise(report);
-  offers_.advise(server_id(report.server().address()), planner_advice);
+  const PeerId reporter = server_id(report.server().address());
+  offers_.advise(reporter, planner_advice);
+  if (const auto* top = find_group(directory, kTopGroup); top != nullptr && names(*top, reporter)) {
+    cluster_view_.add_silences(directory, planner_advice);
+  }
   planner_advice.set_directory_version(directory.version());
   return planner_advice;
 }

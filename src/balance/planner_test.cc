@@ -86,11 +86,12 @@ class PlannerTest : public testing::Test {
     for (const auto& [id, server] : up) {
       *reports[id].mutable_server() = server;
       reports[id].set_directory_version(directory.version());
+      *reports[id].mutable_silences() = last_advice[id].silences();
     }
     for (const auto& listed : directory.groups()) step_group(listed, reports);
     for (; on_their_way.size() > lag; on_their_way.pop_front()) {
       for (const auto& [id, report] : on_their_way.front()) {
-        if (!unheard.contains(id)) obey(planner->hear(report, directory, now));
+        if (!unheard.contains(id)) obey(last_advice[id] = planner->hear(report, directory, now));
       }
     }
     if (auto next = planner->plan(directory, now)) {
@@ -147,6 +148,7 @@ class PlannerTest : public testing::Test {
   std::optional<Planner> planner{std::in_place, settings, random, now};
   pb::Directory directory;
   std::map<PeerId, pb::Directory::Server> up;
+  std::map<PeerId, pb::PlannerAdvice> last_advice;
   std::set<PeerId> unheard;
   std::map<uint32_t, Group> groups;
   std::deque<std::map<PeerId, pb::Report>> on_their_way;
@@ -227,14 +229,17 @@ TEST_F(PlannerTest, WaitsLongerWhenManyVanishAtOnce) {
   EXPECT_TRUE(holds_anything(server_at(9)));
 }
 
-TEST_F(PlannerTest, CountsNoSilenceThatItWasNotThereToHear) {
+TEST_F(PlannerTest, CountsNoSilenceThatNoPlannerWasThereToHear) {
   start(make_servers(6));
   const uint64_t version = directory.version();
   stop(server_at(0));
   now += 10min;
-  run_for(25s);
-  planner.emplace(settings, random, now);
-  run_for(25s);
+  for (int restart = 0; restart < 4; restart++) {
+    run_for(5s);
+    now += 10min;
+    planner.emplace(settings, random, now);
+  }
+  run_for(9s);
   EXPECT_EQ(directory.version(), version);
   run_for(10s);
   EXPECT_GT(directory.version(), version);

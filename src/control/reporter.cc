@@ -109,6 +109,7 @@ void Reporter::receive(const pb::PlannerAdvice& planner_advice) {
     return;
   }
   planner_advice_ = planner_advice;
+  silences_ = planner_advice.silences();
   planner_advice_ends_ = clock_.now() + period() * settings_.placement.missed_reports;
 }
 

@@ -1,4 +1,5 @@
 // Repairs and drains that must end, or be refused. The timers are production's.
+#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -51,6 +52,89 @@ TEST(StuckRepair, NotBehindANewcomerThatIsAlwaysALittleBehind) {
     cluster.wait(20ms);
   }
   EXPECT_TRUE(!is_in_a_group(dead, cluster));
+}
+
+// The server is handed group 0 again after each start, so no planner lasts for long.
+TEST(StuckRepair, NotBehindAPlannerThatKeepsCrashing) {
+  for (const Duration period : {10s, 25s, 32s}) {
+    Cluster cluster({.servers = 5});
+    found(cluster);
+    SimulatedServer& crashing = cluster.leader_of(kTopGroup);
+    SimulatedServer& dead = *std::ranges::find_if(cluster.servers(), [&](SimulatedServer& server) {
+      return !names(cluster.listing_of(kTopGroup), server.id());
+    });
+    dead.cut_power();
+    for (Duration passed{}; passed < 5min && is_in_a_group(dead, cluster); passed += period) {
+      cluster.wait(period);
+      crashing.kill();
+      crashing.start();
+    }
+    EXPECT_FALSE(is_in_a_group(dead, cluster)) << period / 1s;
+  }
+}
+
+// How long a replica has stalled is not passed from one planner to the next.
+TEST(StuckRepair, OfAHungDiskNotBehindAPlannerThatKeepsCrashing) {
+  Cluster cluster({.servers = 5});
+  found(cluster);
+  SimulatedServer& crashing = cluster.leader_of(kTopGroup);
+  SimulatedServer& hung = *std::ranges::find_if(cluster.servers(), [&](SimulatedServer& server) {
+    return names(cluster.listing_of(kFirstGroup), server.id()) &&
+           !names(cluster.listing_of(kTopGroup), server.id());
+  });
+  hung.set_disk_behaviour({.hung = true});
+  SimulatedClient& alice = cluster.add_client();
+  for (int crash = 0; crash < 8; crash++) {
+    alice.put("seat", "sold");
+    cluster.wait(15s);
+    crashing.kill();
+    crashing.start();
+  }
+  EXPECT_KNOWN_ISSUE("restarts-put-off-repair", !names(cluster.listing_of(kFirstGroup), hung.id()));
+  ASSERT_TRUE(alice.put("seat", "sold").ok());
+  cluster.wait(2min);
+  EXPECT_FALSE(names(cluster.listing_of(kFirstGroup), hung.id()));
+}
+
+TEST(StuckDrain, WaitsForADemotedMemberOnlyUntilThatIsReplaced) {
+  Cluster cluster({.servers = 5});
+  found(cluster);
+  const std::vector<PeerId> members = balance::members_of(cluster.listing_of(kFirstGroup));
+  SimulatedServer& drained = cluster.server(members[1]);
+  cluster.server(members[2]).cut_power();
+  cluster.wait(5s);
+  SimulatedAdmin admin(cluster.world(), "drainer");
+  admin.begin(
+      {.cluster = cluster.addresses()},
+      [&](auto& task, auto done) { task.drain(drained.address(), nullptr, done); },
+      [](const admin::AdminResult&) {});
+  for (int second = 0; second < 60 && is_in_a_group(drained, cluster); second++) cluster.wait(1s);
+  EXPECT_FALSE(is_in_a_group(drained, cluster));
+}
+
+// The operator has been told that it is safe to stop, and may destroy it at any time.
+TEST(DrainedServer, IsGivenNothingWhenItStartsAgainUnlessItsDiskIsNew) {
+  Cluster cluster({.servers = 4});
+  found(cluster);
+  SimulatedServer& drained = cluster.servers()[3];
+  const auto stop_until_forgotten = [&] {
+    drained.cut_power();
+    cluster.wait(35s);
+    ASSERT_EQ(balance::find_server(cluster.directory(), drained.id()), nullptr);
+  };
+  ASSERT_EQ(cluster.drain(drained), "");
+  for (int start = 0; start < 2; start++) {
+    stop_until_forgotten();
+    drained.start();
+    cluster.wait(10s);
+    ASSERT_FALSE(is_in_a_group(drained, cluster));
+  }
+
+  stop_until_forgotten();
+  drained.drive = {};
+  drained.start();
+  cluster.wait(10s);
+  EXPECT_TRUE(is_in_a_group(drained, cluster));
 }
 
 TEST(StuckDrain, IsRefusedIfOnlyTwoLiveMachinesWouldBeLeft) {

@@ -1,0 +1,34 @@
+# A server that kept restarting put off the repair of another for good
+
+**Status: partly fixed.** A dead server is now replaced however often the planner changes. A replica that has stalled on a server which still answers is not.
+
+## How it showed
+
+The guarantees admitted it, and the audit before this round judged it harmless, since it seemed to need restarts of each new planner. A story written to check that showed that one faulty server is enough.
+The first member of group 0 is handed that group again after each start. If it crashes every 10 or 25 s, no planner lasts for the 30 s of `--repair-after`, and a dead server's groups stayed at two replicas.
+
+## Cause
+
+Only the planner counted a server's silence, and each new one counted from zero.
+
+## Fix
+
+The planner tells the members of group 0 for how long each server has been silent, and they repeat that in their reports. A new planner takes up the count from there (`balance/cluster_view.h`).
+Time in which no planner listened still does not count, and a new one still waits until every server has had time to report.
+
+## Cost
+
+One field in a report and one in its answer, of about 14 bytes for each silent server. Older programs ignore both, and count from zero. Nothing is stored.
+A member that was cut off may repeat the count of an earlier silence. A server that is silent again may then be replaced sooner than it would have been, which costs copies but no data.
+
+## Tests
+
+`StuckRepair.NotBehindAPlannerThatKeepsCrashing` failed without the fix. `PlannerTest.CountsNoSilenceThatItWasNotThereToHear` required that 25 s under one planner and 25 s under the next repair nothing, which is the bug.
+It is now `…ThatNoPlannerWasThereToHear`: 29 s under five planners, with ten minutes between each two, repair nothing, and 39 s do.
+
+A stall is judged from each replica's progress, setbacks and leader. None of that is passed on. `StuckRepair.OfAHungDiskNotBehindAPlannerThatKeepsCrashing` is expected to fail.
+
+## Known issue
+
+While the server that leads group 0 restarts at least every 30 s, another server whose disk is hung or full is not replaced, and its groups have two working replicas. That takes two lasting faults at once.
+Stop the server that keeps restarting, or stop or drain the one with the bad disk.
