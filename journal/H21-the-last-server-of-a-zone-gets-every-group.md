@@ -1,12 +1,10 @@
 # H21: the last server of a zone was given a replica of every group
 
-**Status: partly fixed.** The planner no longer replaces a lost, stalled or misplaced member by a server that holds three times the mean number of
-replicas. Those groups stay at two, as for a lost zone. Draining a zone down to one server, founding a cluster with such a
-zone, and losing its servers one at a time, still give that server every group.
+**Status: partly fixed.** Neither repair, nor a drain, nor founding or growth now piles a cluster's groups on a few servers. What is left concerns a zone that an older program has overfilled already.
 
 ## How it showed
 
-Of 120 servers in three zones, all but one of a zone's were killed. The survivor went from 13 to 481 groups, and to 1,067 MiB with a budget of 192.
+Found by the audit before this round. Of 120 servers in three zones, all but one of a zone's were killed. The survivor went from 13 to 481 groups, and to 1,067 MiB with a budget of 192.
 
 ## Cause
 
@@ -14,32 +12,37 @@ A server's share was a cost, and never a limit, while the zone is a hard rule.
 
 ## Fix
 
-`Layout::is_full`. The limit follows the mean of the usable servers, so with nine servers or fewer it never binds. A rescued group
-with one voter is exempt. So is a drain, which cannot be undone and would never end; it ought to be refused when it is asked for.
+A server's *share* is 12 replicas by default, or the mean of the usable servers if that is more. All of this is in `balance/layout.cc`, but for the drain.
 
-The limit counts replicas and not bytes. The 2 MiB or so that each replica takes beyond `--memory-mib` are still not counted.
+- **Repair** gives no server over three shares. The other groups stay at two replicas, as for a lost zone, and `status` says why. Group 0 is exempt, and so is a rescued group with one voter.
+- **A drain** of a live server is refused when it is asked for, if it could not end within that limit. One of a dead server is accepted, and waits like a repair.
+- **Founding and growth** make no group that would give a server over two shares. That leaves room to repair the loss of a third of a zone.
+- It must stay possible to replace a server. So in a zone of two, and in one that is beyond the limit even with all its servers up, the others may carry one server's replicas beyond it.
+
+The limit counts replicas and not bytes. With exactly three zones each holds all the data, however few its servers and its groups; only the check of free space ([H1](H1-a-copy-fills-the-disk.md)) guards their disks.
+The 2 MiB or so that each replica takes beyond `--memory-mib` are bounded now, but still not counted in it.
 
 ## Cost
 
-Some groups stay at two replicas where they would have had a third on an overloaded server. `status` shows them as
-under-replicated, and does not name this reason.
+- Some groups stay at two replicas where they would have had a third on an overloaded server.
+- If one of three zones has under a sixth of the servers, the cluster has fewer groups: 24 for each server of that zone. Some servers of the other zones then hold less, or nothing.
+- A large cluster can no longer go from three zones to two by draining live servers alone. The last of the zone's must be stopped first, and their groups have two replicas meanwhile.
 
 ## Tests
 
-`UnevenZones.TheLastServerOfAZoneIsNotGivenEveryGroupOfTheLostOnes` failed without the fix. The original case, with 60 real servers, now passes.
-`UnevenZones.TheLastServerOfAZoneIsNotGivenEveryGroupOfTheDrainedOnes` is expected to fail.
+`UnevenZones.*`, `PlannerTest.TheOnlyServerOfAZoneIsNotGivenEveryGroupAsTheOthersGrow`, `FoundCluster.GivesNoServerOverTwiceItsShare` and `Status.SaysWhenOnlyFullServers…`. The original case, with 60 real servers, passes.
+`FoundCluster.KeepsZonesApartEvenWhenTheyAreUnequal` used to require that the only server of a zone be given all 44 groups, which is the bug. It now requires 24.
 
-## Attempt to break it
+## Attempts to break it
 
-**The fix had brought a new bug, which is fixed.** The servers of a small zone are over the limit from the start. When one died, a new server in its place stopped at the limit, and the other groups stayed at two replicas for good.
-Now the limit does not hold while a zone has lost servers, and at least as many that are up. So a server takes at most about one lost server's replicas beyond it.
-`PlannerTest.ANewServerTakesThePlaceOfTheOnlyOneOfItsZone` failed before that.
+The first fix limited repair alone, to three times the mean. A review found that a new server could then not take the place of one in a small zone, which was over the limit from the start.
+The mending of that lifted the limit for a zone with as many servers up as lost, and a second review found that servers which die one at a time then still left every group to the last.
+The present rule looks at how full the zone is, and not at how many have died. `PlannerTest.ANewServerTakesThePlaceOf…` hold it to the first find, and `UnevenZones.…OfThoseLostInTurn` to the second.
 
-**That mending brought part of the bug back.** It was found by reading, and a test confirmed it. If a zone's servers die one at a time, each repaired before the next, the zone never has more lost than up. The limit then never holds, and the last server
-gets every group. `UnevenZones.TheLastServerOfAZoneIsNotGivenEveryGroupOfThoseLostInTurn` is expected to fail. A fix that is left is to let a server pass the limit only as far as the lost one had.
+In a zone that is overfull already, the directory does not tell a loss from a replacement. Refusing both would leave groups at two replicas until the zone had been enlarged, which is worse.
+`PlannerTest.TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup` is expected to fail.
 
 ## Known issue
 
-If one of three zones is drained down to a few servers, loses the others one at a time, or is founded with only a few, those servers are given a replica of every
-group, whatever their memory and disk. That takes a large cluster, and an operator's action or neglect. Keep zones of about equal size, replace dead servers, and add a
-zone's new servers before draining its old ones.
+If an older release has given each server of a very small zone over 36 replicas, and those servers then die or are drained one at a time with none added, the last is given a replica of every
+group, whatever its memory. That takes a large cluster with very unequal zones, and neglect. Add servers to such a zone until `status` shows at most 36 replicas on each.

@@ -44,6 +44,30 @@ class StatusTest : public testing::Test {
   std::map<PeerId, pb::ServerStatus> answers;
 };
 
+TEST(Status, SaysWhenOnlyFullServersCouldReplaceThoseThatAreDown) {
+  const pb::Directory directory = balance::found_cluster(1, balance::make_servers(60, 1, 3), 4);
+  pb::Directory repaired = directory;
+  const auto is_up = [&](PeerId server) {
+    const pb::Directory::Server& listed = *balance::find_server(directory, server);
+    return listed.zone() != "z0" || listed.machine() == "m0";
+  };
+  std::map<PeerId, pb::ServerStatus> answers;
+  for (const pb::Directory::Server& listed : directory.servers()) {
+    if (is_up(server_id(listed.address()))) answers[server_id(listed.address())];
+  }
+  const auto says_so = Contains(HasSubstr("three times its share"));
+  EXPECT_THAT(summarise(directory, answers).notes, testing::Not(says_so));
+
+  balance::Layout layout(repaired, 4, is_up);
+  for (pb::Directory::Group& group : *repaired.mutable_groups()) {
+    for (const PeerId member : balance::members_of(group)) {
+      if (is_up(member)) continue;
+      if (const auto move = layout.move_from(group, member, is_up)) layout.apply(*move);
+    }
+  }
+  EXPECT_THAT(summarise(repaired, answers).notes, says_so);
+}
+
 TEST_F(StatusTest, CountsEachKeyOnceAndNoneOfGroupZeros) {
   pb::ServerStatus::Counter& counter = *answer(5).add_counters();
   counter.set_name("cpu_seconds");

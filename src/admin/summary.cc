@@ -7,6 +7,7 @@
 
 #include "admin/status.h"
 #include "balance/layout.h"
+#include "balance/settings.h"
 #include "base/uuid.h"
 #include "tree/node.h"
 
@@ -71,6 +72,7 @@ class Summary {
   void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
                   bool has_majority);
   void explain_missing_commits(GroupId id, const pb::ReplicaReport& best);
+  void find_irreplaceable_members(pb::Directory directory);
   void write_notes();
   void write_notes_on_time();
   Addresses awaited_for_upgrade() const;
@@ -95,6 +97,8 @@ class Summary {
   std::map<std::string, std::vector<GroupId>> demoted_;
   std::map<std::string, std::vector<GroupId>> superseded_;
   std::vector<GroupId> changing_;
+  // Members that are down or draining, and whose place only full servers could take.
+  std::set<std::string> irreplaceable_;
   std::map<GroupId, std::vector<ClusterStatus::QuarantinedCopy>> quarantined_;
   std::vector<GroupId> damaged_;
   // Groups that may lack commits, keyed by the members that have lost entries, or by the only
@@ -113,6 +117,7 @@ Summary::Summary(const pb::Directory& directory,
     add_server(listed, answer == answers.end() ? nullptr : &answer->second);
   }
   for (const pb::Directory::Group& listed : directory.groups()) add_group(listed);
+  find_irreplaceable_members(directory);
   write_notes();
   write_notes_on_time();
 }
@@ -307,6 +312,19 @@ void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaRe
   (members.empty() && !leavers.empty() ? held_up_[leavers] : leaderless_[members]).push_back(id);
 }
 
+void Summary::find_irreplaceable_members(pb::Directory directory) {
+  if (!balance::is_well_formed(directory)) return;
+  const balance::Layout layout(directory, balance::Settings().groups_per_server,
+                               [&](PeerId server) { return is_up(raw(server)); });
+  for (const pb::Directory::Group& group : directory.groups()) {
+    for (const PeerId member : balance::members_of(group)) {
+      const bool is_wanted = is_up(raw(member)) && !layout.is_draining(member);
+      if (is_wanted || !layout.lacks_room_for(group, member)) continue;
+      irreplaceable_.insert(address_of(raw(member)));
+    }
+  }
+}
+
 void Summary::write_notes() {
   const auto note = [&](std::string_view format, const auto&... words) {
     status_.notes.push_back(fmt::format(fmt::runtime(format), words...));
@@ -392,6 +410,12 @@ void Summary::write_notes() {
   if (const Addresses awaited = awaited_for_upgrade(); !awaited.empty()) {
     note("The cluster stays at feature level {} until {} can offer a higher one.",
          status_.feature_level, in_words(awaited));
+  }
+  if (!irreplaceable_.empty()) {
+    note(
+        "The replicas on {} cannot all be replaced: each server that could take them holds three "
+        "times its share. Start what is down, or add servers to the same zone.",
+        in_words({irreplaceable_.begin(), irreplaceable_.end()}));
   }
   if (!changing_.empty()) note("A replica is being moved in {}.", groups_in_words(changing_));
   if (!status_.groups.empty() && status_.groups.front().leader.empty()) {

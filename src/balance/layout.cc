@@ -1,6 +1,7 @@
 #include "balance/layout.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <set>
 #include <string>
@@ -11,9 +12,13 @@
 namespace roamtree::balance {
 namespace {
 
-// A server is full at this many times the mean. That follows the mean, so a cluster may shrink as
-// far as it likes. Only a zone with far fewer servers than the others comes near it.
-constexpr int kMostMeans = 3;
+// A server is full at this many times its share, or the mean if that is more. So a cluster may
+// shrink as far as it likes. Only a zone with far fewer servers than the others comes near the
+// limit.
+constexpr int kMostShares = 3;
+// New groups fill it no further than this, which leaves room for repairs.
+constexpr int kMostSharesByGrowth = 2;
+constexpr int kNoLimit = std::numeric_limits<int>::max();
 
 bool anybody(PeerId /*server*/) { return true; }
 
@@ -188,19 +193,39 @@ std::vector<PeerId> Layout::emptiest_first() const {
   return sorted;
 }
 
-bool Layout::is_full(PeerId server) const {
-  const int all = kReplicas * directory_.groups_size();
-  if (replicas_on(server) * std::ssize(usable_) < kMostMeans * int64_t{all}) return false;
-  // The servers of a small zone are far above the mean by the operator's choice. Each may still
-  // stand in for one that is lost, or a new server could not take the place of a dead one.
-  int usable = 0;
-  int lost = 0;
-  for (const auto& [id, other] : servers_) {
-    if (other.domain != servers_.at(server).domain) continue;
-    usable += other.usable ? 1 : 0;
-    lost += !other.usable && other.replicas > 0 ? 1 : 0;
+int Layout::share_or_mean() const {
+  const auto usable = std::max(1, static_cast<int>(usable_.size()));
+  const int mean = (kReplicas * directory_.groups_size() + usable - 1) / usable;
+  return std::max(mean, kReplicas * groups_per_server_);
+}
+
+int Layout::most_replicas_in_place_of(const pb::Directory::Group& group, PeerId member) const {
+  if (GroupId{group.id()} == kTopGroup) return kNoLimit;
+  const Members others = members_except(group, member);
+  // The member and those that could stand in its place, whether or not they are up.
+  int servers = 0;
+  int replicas = 0;
+  for (const auto& [id, server] : servers_) {
+    if (id != member && ((!server.usable && server.replicas == 0) || !can_join(id, others)))
+      continue;
+    servers++;
+    replicas += server.replicas;
   }
-  return lost == 0 || lost > usable;
+  // It must stay possible to replace the only server of a zone, and those of a zone that an older
+  // program has filled beyond the limit. So there the others may carry one server's replicas.
+  const int most = kMostShares * share_or_mean();
+  const bool may_carry_one = servers == 2 || (servers > 2 && replicas > most * servers);
+  return may_carry_one ? std::max(most, replicas / (servers - 1) + 1) : most;
+}
+
+bool Layout::lacks_room_for(const pb::Directory::Group& group, PeerId member) const {
+  const Members others = members_except(group, member);
+  const int most = most_replicas_in_place_of(group, member);
+  const auto is_other = [&](PeerId server) { return server != member; };
+  const auto has_room = [&](PeerId server) {
+    return server != member && replicas_on(server) < most;
+  };
+  return best_host(others, 1, has_room) == kNobody && best_host(others, 1, is_other) != kNobody;
 }
 
 bool Layout::is_misplaced(const pb::Directory::Group& group, PeerId member) const {
@@ -212,9 +237,11 @@ bool Layout::is_misplaced(const pb::Directory::Group& group, PeerId member) cons
 }
 
 std::optional<Layout::Move> Layout::move_from(pb::Directory::Group& group, PeerId member,
-                                              Filter free) const {
-  const PeerId host = best_host(members_except(group, member), 1,
-                                [&](PeerId server) { return server != member && free(server); });
+                                              Filter free, bool must_move) const {
+  const int most = must_move ? kNoLimit : most_replicas_in_place_of(group, member);
+  const PeerId host = best_host(members_except(group, member), 1, [&](PeerId server) {
+    return server != member && replicas_on(server) < most && free(server);
+  });
   if (host == kNobody) return std::nullopt;
   return Move{&group, member, host};
 }
@@ -260,13 +287,26 @@ void Layout::grow() {
   const auto held = std::ranges::count_if(
       groups, [](const auto& group) { return GroupId{group.id()} != kTopGroup; });
   int missing = groups_per_server_ * static_cast<int>(usable_.size()) - static_cast<int>(held);
+  if (missing <= 0) return;
+  // A new server may be meant to take the place of one that is absent or draining.
+  std::map<int, int> awaited_by_domain;
+  for (const auto& [id, server] : servers_) {
+    int& awaited = awaited_by_domain[server.domain];
+    if (!server.usable) awaited = std::max(awaited, server.replicas);
+  }
   while (missing > 0) {
     // All the groups that a server is given at once share their followers.
     const int batch = std::min(missing, groups_per_server_);
-    Members members = {
-        std::ranges::min(usable_, {}, [&](PeerId server) { return servers_.at(server).leads; })};
+    const auto has_room = [&](PeerId server) {
+      const int awaited = awaited_by_domain[servers_.at(server).domain];
+      return replicas_on(server) + awaited + batch <= kMostSharesByGrowth * share_or_mean();
+    };
+    Members members = {std::ranges::min(usable_, {}, [&](PeerId server) {
+      return std::pair(!has_room(server), servers_.at(server).leads);
+    })};
+    if (!has_room(members.front())) return;
     while (members.size() < kReplicas) {
-      members.push_back(best_host(members, batch, anybody));
+      members.push_back(best_host(members, batch, has_room));
       if (members.back() == kNobody) return;
     }
     for (int made = 0; made < batch; made++) {

@@ -2,7 +2,10 @@
 //
 // Every choice weighs the same things in the same order: replicas of a group stay apart; servers
 // hold equally many; and a server has few distinct peers, so that its replication batches well.
-// Group 0 holds no records and counts toward nobody's share. See journal/placement.md.
+// Where zones are very unequal, the first of those would give a few servers every group. So a
+// server that holds three times its share is *full*, and is given no more, and the cluster has
+// fewer groups. Group 0 holds no records and counts toward nobody's share. See
+// journal/placement.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -59,22 +62,25 @@ class Layout {
   Layout(pb::Directory& directory, size_t groups_per_server, Filter present);
 
   int replicas_on(PeerId server) const { return servers_.at(server).replicas; }
-  // Whether the server holds so many more replicas than the mean that it may lack room for another.
-  bool is_full(PeerId server) const;
   bool is_draining(PeerId server) const { return servers_.at(server).draining; }
   // The servers that are present and not draining, those with the fewest replicas first.
   std::vector<PeerId> emptiest_first() const;
 
   // Whether a member shares its machine or zone with one that comes before it.
   bool is_misplaced(const pb::Directory::Group& group, PeerId member) const;
-  // The best of the `free` servers to take over a member's replica.
-  std::optional<Move> move_from(pb::Directory::Group& group, PeerId member, Filter free) const;
+  // The best of the `free` servers to take over a member's replica. That is never one which is
+  // full, unless the group `must_move`.
+  std::optional<Move> move_from(pb::Directory::Group& group, PeerId member, Filter free,
+                                bool must_move = false) const;
+  // Whether some usable server could take over a member's replica, but all that could are full.
+  bool lacks_room_for(const pb::Directory::Group& group, PeerId member) const;
   // The best replica for `taker` to take from a server that holds at least two more.
   std::optional<Move> move_to(PeerId taker) const;
 
   // The old member stays on as `leaving`; the new one takes its place in the order.
   void apply(const Move& move);
-  // Adds groups until there are `groups_per_server` for each usable server.
+  // Adds groups until there are `groups_per_server` for each usable server, or until another
+  // would leave some server too little room for repairs.
   void grow();
   // Reorders members so that no server is to lead two more groups than any of its followers does.
   void spread_leaders();
@@ -91,6 +97,8 @@ class Layout {
     absl::flat_hash_map<PeerId, int> ties;
   };
 
+  int share_or_mean() const;
+  int most_replicas_in_place_of(const pb::Directory::Group& group, PeerId member) const;
   bool are_apart(PeerId a, PeerId b) const;
   bool can_join(PeerId server, const Members& others) const;
   int ties_between(PeerId server, const Members& others) const;

@@ -43,8 +43,20 @@ TEST(FoundCluster, KeepsZonesApartEvenWhenTheyAreUnequal) {
   const pb::Directory directory = found_cluster(1, servers, 4);
   EXPECT_TRUE(are_apart(directory, &pb::Directory::Server::zone));
   Shares shares(directory);
-  EXPECT_EQ(shares.replicas.extract(server_id(servers[0].address())).mapped(), 44);
-  EXPECT_EQ(range_of(shares.replicas), std::pair(8, 9));
+  EXPECT_EQ(shares.replicas.extract(server_id(servers[0].address())).mapped(), 24);
+  EXPECT_EQ(range_of(shares.replicas), std::pair(4, 5));
+}
+
+TEST(FoundCluster, GivesNoServerOverTwiceItsShare) {
+  for (int small = 1; small <= 20; small++) {
+    auto servers = make_servers(120, 1, 2);
+    for (int place = 0; place < small; place++) servers[place].set_zone("small");
+    const pb::Directory directory = found_cluster(1, servers, 4);
+    EXPECT_TRUE(is_well_formed(directory));
+    EXPECT_TRUE(are_apart(directory, &pb::Directory::Server::zone));
+    EXPECT_EQ(directory.groups_size() - 1, std::min(24 * small, 480));
+    EXPECT_LE(range_of(Shares(directory).replicas).second, 24);
+  }
 }
 
 TEST(FoundCluster, DoesWithoutZonesThatCannotBeKeptApart) {

@@ -13,9 +13,25 @@
 namespace roamtree::balance {
 namespace {
 
+// Whether the live servers could take over from all the live ones that are draining, without any
+// becoming more than full.
+bool has_room_for_drains(pb::Directory directory, const std::set<PeerId>& dead,
+                         const Settings& settings) {
+  const auto is_live = [&](PeerId server) { return !dead.contains(server); };
+  Layout layout(directory, settings.groups_per_server, is_live);
+  for (pb::Directory::Group& group : *directory.mutable_groups()) {
+    for (const PeerId member : members_of(group)) {
+      if (!layout.is_draining(member) || !is_live(member)) continue;
+      if (layout.lacks_room_for(group, member)) return false;
+      if (const auto move = layout.move_from(group, member, is_live)) layout.apply(*move);
+    }
+  }
+  return true;
+}
+
 // Why a server cannot be drained, or "". The `dead` servers are listed, but will take no replica.
 std::string objection_to_drain(const std::string& address, pb::Directory directory,
-                               const std::set<PeerId>& dead) {
+                               const std::set<PeerId>& dead, const Settings& settings) {
   const auto count_live_machines = [&] {
     std::set<std::string_view> machines;
     for (const pb::Directory::Server& each : directory.servers()) {
@@ -32,10 +48,18 @@ std::string objection_to_drain(const std::string& address, pb::Directory directo
   }
   // A drain that takes no live machine away, such as that of a dead server, makes nothing worse.
   const int needed = std::min(count_live_machines(), kReplicas);
+  const bool needs_room = !server->draining() && !dead.contains(server_id(address));
   server->set_draining(true);
-  if (count_machines(directory) >= kReplicas && count_live_machines() >= needed) return "";
-  return fmt::format("Draining {} would leave fewer than three machines; add a server first.",
-                     address);
+  if (count_machines(directory) < kReplicas || count_live_machines() < needed) {
+    return fmt::format("Draining {} would leave fewer than three machines; add a server first.",
+                       address);
+  }
+  if (!needs_room || has_room_for_drains(directory, dead, settings)) return "";
+  return fmt::format(
+      "Draining {} would give the servers that can take its place over three times their share of "
+      "replicas. Add a server to its zone first. To give up the whole zone, stop its servers and "
+      "then drain them.",
+      address);
 }
 
 std::set<PeerId> holders(const pb::Directory& directory) {
@@ -63,9 +87,9 @@ std::set<PeerId> find_dead(const pb::Directory& directory, const ClusterView& cl
 }
 
 bool can_replace_all(const std::set<PeerId>& lost, pb::Directory& directory,
-                     Layout::Filter usable) {
+                     const Settings& settings, Layout::Filter usable) {
   if (lost.empty()) return true;
-  const Layout layout(directory, 0, usable);
+  const Layout layout(directory, settings.groups_per_server, usable);
   for (pb::Directory::Group& group : *directory.mutable_groups()) {
     for (const PeerId member : members_of(group)) {
       if (lost.contains(member) && !layout.move_from(group, member, usable)) return false;
@@ -143,8 +167,8 @@ pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& d
 
 pb::Verdict Planner::drain(const std::string& address, const pb::Directory& directory) {
   pb::Verdict verdict;
-  verdict.set_reason(
-      objection_to_drain(address, directory, find_dead(directory, cluster_view_, settings_)));
+  verdict.set_reason(objection_to_drain(address, directory,
+                                        find_dead(directory, cluster_view_, settings_), settings_));
   if (!verdict.reason().empty()) {
     verdict.set_kind(pb::Verdict::REFUSED);
   } else if (find_server(directory, server_id(address))->draining()) {
@@ -177,7 +201,7 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
       return cluster_view_.is_present(server) && !stalls_.is_on_probation(server);
     };
     // A server on probation is still better than none.
-    const bool can_choose = can_replace_all(lost, next, is_trusted);
+    const bool can_choose = can_replace_all(lost, next, settings_, is_trusted);
     Layout layout(next, settings_.groups_per_server, [&](PeerId server) {
       return can_choose ? is_trusted(server) : cluster_view_.is_present(server);
     });
@@ -245,8 +269,8 @@ void Planner::raise_feature_level(pb::Directory& next) const {
 // Each drain is judged again, in turn: two drains that are each safe may not be safe together.
 void Planner::mark_draining(pb::Directory& next) {
   for (const std::string& address : std::exchange(to_drain_, {})) {
-    if (!objection_to_drain(address, next, find_dead(next, cluster_view_, settings_)).empty())
-      continue;
+    const std::set<PeerId> dead = find_dead(next, cluster_view_, settings_);
+    if (!objection_to_drain(address, next, dead, settings_).empty()) continue;
     std::ranges::find(*next.mutable_servers(), address, &pb::Directory::Server::address)
         ->set_draining(true);
   }
@@ -322,15 +346,13 @@ void Planner::replace_members(pb::Directory& next, Layout& layout, const std::se
     for (pb::Directory::Group& group : *next.mutable_groups()) {
       for (const PeerId member : members_of(group)) {
         if (!unwanted(group, member) || !transfers.can_send(group)) continue;
-        // The last server of a zone would otherwise be given every group. The rest wait, as for a
-        // lost zone. But a drain must end, and a rescued group may have only one copy.
+        // A group for which all servers are full waits, as for a lost zone. But a rescued group may
+        // have only one copy.
         const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
         const bool must_move =
-            layout.is_draining(member) ||
-            (led != nullptr && led->report.has_rescue() && led->report.voters_size() < 2);
-        const auto move = layout.move_from(group, member, [&](PeerId server) {
-          return transfers.can_receive(server) && (must_move || !layout.is_full(server));
-        });
+            led != nullptr && led->report.has_rescue() && led->report.voters_size() < 2;
+        const auto is_free = [&](PeerId server) { return transfers.can_receive(server); };
+        const auto move = layout.move_from(group, member, is_free, must_move);
         if (!move) continue;
         RT_REACHED("planner: a member was replaced");
         layout.apply(*move);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <ranges>
 
 #include "balance/testing.h"
 #include "base/known_issue.h"
@@ -130,6 +131,14 @@ class PlannerTest : public testing::Test {
     for (const PeerId voter : group.voters) {
       report.add_voters(raw(voter));
       if (is_up(voter)) report.add_in_step(raw(voter));
+    }
+    // While a voter is down, a newcomer gets its copy, but no vote.
+    const auto is_voter = [&](PeerId server) {
+      return std::ranges::count(group.voters, server) > 0;
+    };
+    if (std::ranges::all_of(wanted | std::views::filter(is_voter), is_up)) return;
+    for (const PeerId member : wanted) {
+      if (is_up(member) && !is_voter(member)) report.add_in_step(raw(member));
     }
   }
 
@@ -302,17 +311,116 @@ TEST_F(UnevenZones, TheLastServerOfAZoneIsNotGivenEveryGroupOfTheDrainedOnes) {
   for (const PeerId server : others) drain(server);
   run_for(5min);
   ASSERT_GT(copies, 0);
-  EXPECT_KNOWN_ISSUE("H21", last_holds_a_fair_share());
+  EXPECT_TRUE(last_holds_a_fair_share());
+  // Each drain has ended, or is refused.
+  for (const PeerId server : others) {
+    EXPECT_EQ(drain(server), holds_anything(server) ? pb::Verdict::REFUSED : pb::Verdict::DONE);
+  }
 }
 
-// The zone never has more servers lost than up, so the limit never holds.
+TEST_F(UnevenZones, NorOfThoseThatDieWhileOneIsDrained) {
+  drain(others[0]);
+  for (const PeerId server : others | std::views::drop(1)) stop(server);
+  run_for(5min);
+  for (const PeerId server : others) drain(server);
+  run_for(5min);
+  EXPECT_TRUE(last_holds_a_fair_share());
+
+  // The operator gives up the whole zone.
+  EXPECT_EQ(drain(last), pb::Verdict::PENDING);
+  run_until([&] {
+    return !holds_anything(last) &&
+           std::ranges::none_of(others, [&](PeerId server) { return holds_anything(server); });
+  });
+}
+
 TEST_F(UnevenZones, TheLastServerOfAZoneIsNotGivenEveryGroupOfThoseLostInTurn) {
   for (const PeerId server : others) {
     stop(server);
     run_for(2min);
   }
   ASSERT_GT(copies, 0);
-  EXPECT_KNOWN_ISSUE("H21", last_holds_a_fair_share());
+  EXPECT_TRUE(last_holds_a_fair_share());
+}
+
+TEST_F(UnevenZones, GroupZeroIsRepairedThoughTheLastServerIsFull) {
+  const auto in_the_zone = [&] {
+    const Members members = members_of(directory.groups(0));
+    return *std::ranges::find_if(members, [&](PeerId member) {
+      return member == last || std::ranges::count(others, member) != 0;
+    });
+  };
+  const PeerId member = in_the_zone();
+  std::ranges::replace(others, member, last);
+  last = others.back();
+  others.back() = member;
+  for (const PeerId server : others) {
+    stop(server);
+    run_for(2min);
+  }
+  EXPECT_EQ(in_the_zone(), last);
+}
+
+TEST_F(UnevenZones, GroupsThatWaitAreRepairedOnceServersAreAdded) {
+  std::vector<pb::Directory::Server> stopped;
+  for (const PeerId server : others) stopped.push_back(stop(server));
+  run_for(5min);
+  for (pb::Directory::Server server : stopped | std::views::take(3)) {
+    server.set_address("new " + server.address());
+    run(server);
+  }
+  run_until([&] {
+    return std::ranges::none_of(others, [&](PeerId server) { return holds_anything(server); });
+  });
+}
+
+TEST_F(PlannerTest, TheOnlyServerOfAZoneIsNotGivenEveryGroupAsTheOthersGrow) {
+  auto servers = make_servers(40, 1, 2);
+  for (const int small : {0, 36, 37, 38, 39}) servers[small].set_zone("small");
+  start({servers.begin(), servers.begin() + 3});
+  for (int place = 3; place < 36; place++) run(servers[place]);
+  settle();
+  EXPECT_EQ(range_of(Shares(directory).replicas).second, 24);
+
+  for (int place = 36; place < 40; place++) run(servers[place]);
+  settle();
+  EXPECT_EQ(directory.groups_size(), 5 * 24 + 1);
+  EXPECT_EQ(range_of(Shares(directory).replicas).second, 24);
+}
+
+// The cluster is from before the limit. Each of the small zone's servers is far beyond it.
+TEST_F(PlannerTest, ANewServerTakesThePlaceOfOneThatIsMoreThanFull) {
+  for (const int in_the_zone : {1, 2, 3}) {
+    auto servers = make_servers(31, 1, 2);
+    for (int place = 0; place < in_the_zone; place++) servers[place].set_zone("small");
+    servers[30].set_zone("small");
+    up.clear();
+    groups.clear();
+    on_their_way.clear();
+    planner.emplace(settings, random, now);
+    settings.groups_per_server = 4;
+    start({servers.begin(), servers.end() - 1});
+    settings.groups_per_server = 1;
+    const PeerId dead = server_id(servers[0].address());
+    stop(dead);
+    run(servers[30]);
+    run_until([&] { return !holds_anything(dead); });
+  }
+}
+
+// The planner cannot tell such losses from the replacements above.
+TEST_F(PlannerTest, TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup) {
+  auto servers = make_servers(45, 1, 2);
+  for (int place = 0; place < 4; place++) servers[place].set_zone("small");
+  start(servers);
+  settings.groups_per_server = 1;
+  copy_time = 1s;
+  for (int place = 1; place < 4; place++) {
+    stop(server_id(servers[place].address()));
+    run_for(2min);
+  }
+  const int held = Shares(directory).replicas.at(server_id(servers[0].address()));
+  EXPECT_KNOWN_ISSUE("H21", held < directory.groups_size() / 2);
 }
 
 // That server has had every group since the cluster was founded.
