@@ -44,6 +44,10 @@ constexpr Duration kStall = 15ms;
 // A read goes to the relay, on to the home, and on to a majority. At each step it may first have to
 // wait for the round trip of an earlier one.
 constexpr int kRoundTripsOfARead = 6;
+// A long wait for a relay is remembered for about this many answers, and counts for at most so
+// much.
+constexpr int kWaitMemory = 32;
+constexpr Duration kLongestUsualWait = 40ms;
 
 // Enough relays for a first surge, and few enough that each has many clients.
 size_t first_breadth(size_t servers) { return std::lround(std::ceil(std::sqrt(servers))); }
@@ -113,6 +117,7 @@ bool Relays::is_relayed(PeerId home, Instant now) const {
 PeerId Relays::relay_for(PeerId home, Instant now) {
   count_shipment(home);
   if (!is_relayed(home, now)) return kNobody;
+  note_wait(now);
   const bool is_lost = relay_ != kNobody && (!directory_.seems_present(relay_) || has_stalled(now));
   if (is_lost || now >= review_at_) review(now);
   // A relay adds to the cluster's work, so it is kept for the hot homes once it is short of time.
@@ -137,14 +142,24 @@ bool Relays::is_many(size_t shipments) const {
          kHotShare * std::max(all_shipments_, kShipmentsPerServer * servers / 2);
 }
 
+void Relays::note_wait(Instant now) {
+  const Instant since = transport_.unanswered_since(relay_);
+  if (std::exchange(waiting_since_, since) != since) {
+    longest_wait_ = std::max(longest_wait_ - longest_wait_ / kWaitMemory, waited_);
+  }
+  waited_ = std::min(now - std::min(since, now), kLongestUsualWait);
+}
+
 // Changing relays costs nothing, so a client need not wait until its calls are retried. Replies
 // through the old relay still arrive. One that has never answered is given longer, since it may be
-// the home that is silent.
+// the home that is silent. The known round trip is the shortest one, and so says little where
+// delays vary. There, the waits that the relay did end are the better guide.
 bool Relays::has_stalled(Instant now) const {
   const Instant since = transport_.unanswered_since(relay_);
-  return since != kNever && now - since > kStall &&
-         now - since > kStall + 2 * transport_.gap_to(relay_) +
-                           kRoundTripsOfARead * transport_.round_trip_to(relay_) &&
+  if (since == kNever || now - since <= kStall) return false;
+  const Duration usual_wait =
+      std::max(kRoundTripsOfARead * transport_.round_trip_to(relay_), 2 * longest_wait_);
+  return now - since > kStall + 2 * transport_.gap_to(relay_) + usual_wait &&
          transport_.silence_of(relay_) < now - chosen_at_;
 }
 
@@ -208,6 +223,7 @@ PeerId Relays::choose(size_t breadth) {
 void Relays::move_to(PeerId relay, Instant now) {
   relay_ = relay;
   chosen_at_ = now;
+  waited_ = {};
 }
 
 }  // namespace roamtree::routing

@@ -54,6 +54,7 @@ class Relays {
   bool is_many(size_t shipments) const;
   void note_price(PeerId server, Instant now);
   float price_of(PeerId server) const;
+  void note_wait(Instant now);
   bool has_stalled(Instant now) const;
   void review(Instant now);
   void rank_servers();
@@ -83,6 +84,11 @@ class Relays {
   PeerId relay_ = kNobody;
   Instant chosen_at_{};
   Instant review_at_{};
+  // The present wait for the relay, as far as it has been seen, and the longest that it ended
+  // lately.
+  Instant waiting_since_ = kNever;
+  Duration waited_{};
+  Duration longest_wait_{};
 };
 
 }  // namespace roamtree::routing

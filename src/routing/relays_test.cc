@@ -162,5 +162,21 @@ TEST_F(RelaysTest, ClientsLeaveOneThatStopsAnsweringAndWaitForTheNext) {
   EXPECT_EQ(ship(home, 5ms), users);
 }
 
+TEST_F(RelaysTest, ClientsStayWithOneWhoseAnswersOftenTakeAWhile) {
+  const size_t at_first = crowd_the_home()[order[0]];
+  const auto users_after_a_wait_of = [&](Duration length) {
+    hear(order[0], kIdle);
+    pb::Continuation lookup;
+    lookup.set_group(1);
+    transport.post(order[0], flow::Urgency::kAtOnce, lookup);
+    transport.flush();
+    return ship(home, length)[order[0]];
+  };
+  for (int wait = 0; wait < 3; wait++) ASSERT_GE(users_after_a_wait_of(12ms), at_first);
+  EXPECT_GE(users_after_a_wait_of(25ms), at_first);
+  // A few others have only just drifted to it.
+  EXPECT_LT(users_after_a_wait_of(100ms), at_first / 5);
+}
+
 }  // namespace
 }  // namespace roamtree::routing

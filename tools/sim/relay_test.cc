@@ -127,11 +127,14 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
         if (&other != relay) other.host().claim_for_each_turn(overhead);
       }
     };
+    const Instant began = cluster.now();
     claim(20ms);
     read_for(1000ms);
     claim(0ms);
-    read_for(500ms);
+    read_for(began + 1400ms - cluster.now());
     expect_reads_to_be_checked_through_the_relay(500ms);
+    // A client may try going direct again after this long.
+    ASSERT_LT(cluster.now() - began, 2s);
     server.host().pause();
     EXPECT_LT(read_for(1500ms), longest);
     EXPECT_LT(read_for(200ms), 100ms);
