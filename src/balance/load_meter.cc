@@ -14,6 +14,9 @@ constexpr size_t kMostSamples = 640;
 constexpr size_t kLatestSamples = 128;
 // No continuation is believed to stand for more calls.
 constexpr uint32_t kMostDemand = 64;
+// A round is believed to have lasted at most this many times as long as its operations took to
+// come.
+constexpr int kMostStretch = 4;
 // Work that is not timed, such as parsing and logging, is shared out up to this factor.
 constexpr float kMostUntimed = 2;
 constexpr Duration kBackgroundMemory = 1s;
@@ -36,6 +39,7 @@ bool could_be_spread(const pb::Continuation& continuation) {
 
 void LoadMeter::note(const pb::Continuation& continuation) {
   if (!could_be_spread(continuation)) return;
+  if (turn_began_ == kNever) turn_began_ = clock_.now();
   (continuation.has_write() ? counts_.writes : counts_.reads)++;
   counts_.demand += static_cast<float>(
       continuation.has_demand() ? std::min(continuation.demand(), kMostDemand) : 1);
@@ -78,6 +82,7 @@ LoadMeter::Costs LoadMeter::costs() const {
 
 bool LoadMeter::end_turn(Instant now) {
   last_sender_ = 0;
+  const Instant turn_began = std::min(now, std::exchange(turn_began_, kNever));
   const Duration length = now - began_;
   if (length < settings_.shortest_round) return false;
   const Costs each = costs();
@@ -86,11 +91,13 @@ bool LoadMeter::end_turn(Instant now) {
   const float asked =
       served * std::max(1.0F, counts_.demand / (1 + counts_.reads + counts_.writes));
   if (now < ends_by_ && asked < seconds(settings_.work_per_round)) return false;
-  end_round(now);
+  end_round(now, turn_began - std::exchange(counted_until_, turn_began));
   return true;
 }
 
-void LoadMeter::end_round(Instant now) {
+// A turn serves what came during the turn before it. So while a server falls behind, and each turn
+// is longer than the last, a round's operations have come in less time than the round lasts.
+void LoadMeter::end_round(Instant now, Duration arrivals_took) {
   last_ = {.length = now - std::exchange(began_, now), .samples = std::exchange(samples_, {})};
   // If servers planned in step, each of a row of small branches would ask to join a neighbour that
   // was itself just leaving.
@@ -101,7 +108,9 @@ void LoadMeter::end_round(Instant now) {
   const float served =
       (counts.reads * each.read + counts.writes * each.write) / seconds(last_.length);
   if (served > 0) {
-    last_.work = served * counts.demand / operations;
+    const float stretch =
+        seconds(last_.length) / seconds(std::max(arrivals_took, last_.length / kMostStretch));
+    last_.work = served * stretch * counts.demand / operations;
     last_.packets = {.alone = each.packets * operations / seconds(last_.length) / served,
                      .fill = (operations / std::max(counts.packets, 1.0F) - 1) / served};
     last_.followed = counts.writes * each.apply / seconds(last_.length) / served;
@@ -149,9 +158,14 @@ float LoadMeter::promised(Instant now) const {
 }
 
 pb::Load LoadMeter::describe() const {
+  // The last round may be from before a surge, or a new slice. The signal shows those sooner. Its
+  // operations count for no less than a round's do.
+  const float least_busy =
+      seconds(settings_.least_cost) *
+      (signal_.per_s(Work::kRead) + signal_.per_s(Work::kWrite) + signal_.per_s(Work::kApply));
+  const float busy = std::max(firm_busy(signal_), least_busy);
   pb::Load load;
-  load.set_load(std::max(load_with(last_.work), with_delay(firm_busy(signal_))) +
-                promised(clock_.now()));
+  load.set_load(std::max(load_with(last_.work), with_delay(busy)) + promised(clock_.now()));
   load.set_work(last_.work);
   return load;
 }

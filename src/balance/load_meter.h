@@ -100,7 +100,7 @@ class LoadMeter {
 
   void sample(const pb::Continuation& continuation);
   Costs costs() const;
-  void end_round(Instant now);
+  void end_round(Instant now, Duration arrivals_took);
   float with_delay(float busy) const;
   float promised(Instant now) const;
 
@@ -111,6 +111,9 @@ class LoadMeter {
   Random& random_;
 
   Instant began_;
+  // When the first operation of this turn was noted, and that of the last round's last turn.
+  Instant turn_began_ = kNever;
+  Instant counted_until_ = began_;
   Instant ends_by_{};
   Counts counts_;
   uint64_t last_sender_ = 0;

@@ -52,6 +52,17 @@ TEST_F(LoadMeterTest, SeesTheDemandThatWaitsAtCallersAndNotABacklog) {
   EXPECT_NEAR(load(), 0, 0.01);
 }
 
+// Three times as many calls come as can be served, so each turn takes three times as long as the
+// last.
+TEST_F(LoadMeterTest, SeesTheWholeOfASurgeWhileItsTurnsGrowLonger) {
+  serve(1s, 10);
+  for (Duration turn = 3ms; turn < 300ms; turn *= 3) {
+    for (int call = 0; call < turn / 10us; call++) meter.note({});
+    meter.end_turn(time += turn);
+  }
+  EXPECT_NEAR(meter.last_round().work, 3, 0.1);
+}
+
 TEST_F(LoadMeterTest, SamplesPeriodicTrafficEvenlyAndWithinItsBound) {
   serve(500ms, 64);
   EXPECT_LT(meter.last_round().samples.size(), 1000U);
@@ -79,6 +90,12 @@ TEST_F(LoadMeterTest, CountsWhatItHasAgreedToUntilThatShouldShow) {
   EXPECT_TRUE(meter.agrees_to(burden_of(0.4F, 0.6F)));
   signal.busy = 1;
   EXPECT_TRUE(meter.agrees_to({}));
+}
+
+TEST_F(LoadMeterTest, CountsASliceThatHasJustComeAtTheLeastCostToo) {
+  settings.least_cost = 400us;
+  signal.rates[flow::Work::kRead] = 1000;
+  EXPECT_FALSE(meter.agrees_to(burden_of(0.4F, 0.6F)));
 }
 
 }  // namespace
