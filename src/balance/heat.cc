@@ -36,4 +36,12 @@ double Heat::Sums::below(std::string_view high) const {
   return end == entries_.begin() ? 0 : std::prev(end)->amount;
 }
 
+KeyRange Heat::Sums::span_within(const KeyRange& range) const {
+  const auto first = std::ranges::lower_bound(entries_, range.low, {}, &Entry::key);
+  const auto end = std::partition_point(
+      first, entries_.end(), [&](const Entry& entry) { return is_below(entry.key, range.high); });
+  if (first == end) return range;
+  return {first->key, successor_of(std::prev(end)->key)};
+}
+
 }  // namespace roamtree::balance

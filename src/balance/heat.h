@@ -20,6 +20,8 @@ class Heat {
   void finish();
 
   float work_within(const KeyRange& range) const;
+  // The narrowest part of the range that has all of its work. Without any, the range itself.
+  KeyRange span_within(const KeyRange& range) const { return work_.span_within(range); }
   // The work of the scans that would cross a boundary at this key.
   float work_crossing(const std::string& key) const;
 
@@ -31,6 +33,7 @@ class Heat {
     void finish();
     // "" stands for the end of the key space.
     double below(std::string_view high) const;
+    KeyRange span_within(const KeyRange& range) const;
 
    private:
     struct Entry {

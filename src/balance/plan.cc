@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 
 namespace roamtree::balance {
 namespace {
@@ -31,6 +32,9 @@ constexpr float kPauseSeconds = 1;
 constexpr float kUndoSeconds = 10;
 // A smaller share of a server's work is lost in the noise of its sample.
 constexpr float kLeastShare = 1.0F / 64;
+// A plan that leaves every target some room is preferred if it saves this share of what the best
+// does.
+constexpr float kNearlyAsGood = 0.95F;
 
 float level_at(float share_of_slack, const PlanSettings& settings) {
   return std::lerp(settings.comfortable_load, 1.0F, share_of_slack);
@@ -276,6 +280,41 @@ std::vector<Move> fill(const Situation& situation, const PlanSettings& settings,
   return moves;
 }
 
+// Filling leaves all the spare room on the last server, and none on the others. But a slice's work
+// is known only from a sample, so half of those would get too much, and have to pass some on. This
+// gives the same servers the same work in all, and leaves each an equal share of its room.
+std::vector<Move> even_out(const Situation& situation, Cutter cutter, std::span<const Move> filled,
+                           float level) {
+  std::vector<const Server*> servers;
+  float work = 0;
+  for (const Move& move : filled) {
+    const Server* server = &situation.server(move.target.server);
+    if (servers.empty() || servers.back() != server) servers.push_back(server);
+    work += situation.heat.work_within(move.range);
+  }
+  std::vector<Move> moves;
+  Outcome outcome(situation);
+  const auto room_in = [&](const Server* server) {
+    return std::max(0.0F, outcome.room_in(*server, level));
+  };
+  for (auto server = servers.begin(); server != servers.end(); ++server) {
+    const float all_room =
+        std::transform_reduce(server, servers.end(), kNegligibleWork, std::plus(), room_in);
+    float share = std::next(server) == servers.end() ? work : work * room_in(*server) / all_room;
+    for (const GroupId group : (*server)->groups) {
+      if (share < kLeastShare * situation.self().work) break;
+      std::optional<Move> move = cutter.take(share, room_in(*server));
+      if (!move) break;
+      move->target = {group, (*server)->id};
+      outcome.add(*move);
+      share -= situation.heat.work_within(move->range);
+      work -= situation.heat.work_within(move->range);
+      moves.push_back(std::move(*move));
+    }
+  }
+  return moves;
+}
+
 }  // namespace
 
 float PlanSettings::price_at(float load) const {
@@ -294,6 +333,7 @@ std::vector<Move> spread(const Situation& situation, const PlanSettings& setting
   const Cutter cutter(situation);
   std::vector<Move> best;
   float best_saving = kNegligibleWork;
+  float best_level = 0;
   const auto consider = [&](float level, float kept) {
     if (kept >= situation.self().load) return;
     std::vector<Move> moves = fill(situation, settings, cutter, level, kept);
@@ -301,10 +341,14 @@ std::vector<Move> spread(const Situation& situation, const PlanSettings& setting
     if (saving <= best_saving) return;
     best = std::move(moves);
     best_saving = saving;
+    best_level = level;
   };
   consider(settings.comfortable_load, 0);
   for (const float share : kLevels) consider(level_at(share, settings), level_at(share, settings));
-  return best;
+  if (best.empty() || best.front().target.server == best.back().target.server) return best;
+  // Keys cannot be cut everywhere, and so the even plan may be the worse one.
+  std::vector<Move> even = even_out(situation, cutter, best, best_level);
+  return saving_of(even, situation, settings) >= kNearlyAsGood * best_saving ? even : best;
 }
 
 std::optional<Move> join(const Situation& situation, const PlanSettings& settings,

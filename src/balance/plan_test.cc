@@ -102,6 +102,19 @@ TEST_F(PlanTest, ASurgeIsSpreadInOneStepOverAsFewServersAsCanCarryIt) {
     EXPECT_LT(load_after(moves, last, server.id), 0.7F);
 }
 
+// The work of a slice is only an estimate, so a target that is left no room may have to pass some
+// on.
+TEST_F(PlanTest, TheTargetsOfASurgeAreLeftEqualRoom) {
+  add_servers(10, 0.05F);
+  for (const float work : {1.2F, 1.4F, 1.6F, 1.8F}) {
+    const std::vector<Move> moves = first_moves(work, evenly_over(220), 3 * kRound);
+    std::vector<float> loads;
+    for (const PeerId target : targets_of(moves)) loads.push_back(load_after(moves, last, target));
+    ASSERT_GT(loads.size(), 1U) << work;
+    EXPECT_LT(std::ranges::max(loads) - std::ranges::min(loads), 0.05F) << work;
+  }
+}
+
 TEST_F(PlanTest, WhatOneServerCarriesWithSlackStaysThere) {
   add_servers(40, 0.05F);
   EXPECT_TRUE(first_moves(0.45F, evenly_over(220), 5s).empty());
@@ -173,6 +186,19 @@ TEST_F(PlanTest, HeatThatMovesOnIsNotFollowed) {
       {"jump", [&](Duration time) { return time / kRound * 100 + random.below(100); }}};
   for (const auto& [name, traffic] : traffics) {
     EXPECT_TRUE(first_moves(1.5F, traffic, 2s).empty()) << name;
+  }
+}
+
+// The pieces of a small branch reach to its ends, and so over keys that had no traffic.
+TEST_F(PlanTest, NorIsHeatThatMovesWithinASliceAtTheEndOfABranch) {
+  add_servers(20, 0.05F);
+  for (uint64_t round = 0; round < 20; round++) {
+    Situation situation =
+        sample(1.5F, [&](Duration) { return 900'000 - 100 * round + random.below(50); });
+    situation.pieces.front().range.low.clear();
+    // All that the new traffic costs here would be saved, if it went to an idle server.
+    situation.servers.back().slowness = 0.3F;
+    EXPECT_TRUE(rent_or_buy.decide(situation, kRound).empty()) << round;
   }
 }
 

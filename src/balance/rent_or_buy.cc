@@ -23,6 +23,13 @@ std::vector<Move> RentOrBuy::decide_spread(const Situation& situation, float sec
   on_trial_.clear();
   if (holds) return fresh;
   on_trial_ = std::move(fresh);
+  // A slice at the end of a branch reaches to keys that had no traffic. If it were credited with
+  // those, a tail that grows into them would pass for heat that stays.
+  for (Move& move : on_trial_) {
+    const KeyRange seen = situation.heat.span_within(move.range);
+    if (move.low == Move::End::kKept) move.range.low = seen.low;
+    if (move.high == Move::End::kKept) move.range.high = seen.high;
+  }
   return {};
 }
 
