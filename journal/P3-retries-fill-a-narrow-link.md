@@ -55,4 +55,4 @@ Run with TLS and host names, over a real link of 1 Mbit/s each way: a scan and a
 The runs [for P2](P2-short-timeouts-never-leave-a-bad-home.md) also passed. Fail-over was not timed against the older code.
 
 `PlanOfTwoSurges.DoesNotPutBothOnOneServer` failed after this fix, and now reads the owners at one instant. That change is right: the old checks let time pass with no load, in which a join is correct, and
-the seeds and both limits are the same. The test is still weaker than the one from before [S1](S1-a-surge-is-spread-late.md), whose limit of time is an expected failure.
+the seeds and both limits are the same. Its limit of time has since been made strict again ([S1](S1-a-surge-is-spread-late.md)).

@@ -1,43 +1,40 @@
 # S1: a sudden surge is sometimes spread over servers later than its tests ask
 
-**Status: open.** This is a matter of speed: no answer is wrong, and no call fails. It was so before, and [confirming reads](L6-paused-home-reads-stale.md) made it more common. That fix stays.
+**Status: partly fixed.** This is a matter of speed: no answer is wrong, and no call fails. It was so before, and [confirming reads](L6-paused-home-reads-stale.md) made it more common. That fix stays.
+Two of the three tests are strict again. The limit of latency in the third is expected to fail.
 
 ## How it showed
 
-| Test | Late before | Late since |
-|---|---|---|
-| `Plan.AHomeThatIsAskedForFarMore…`: p99 within 50 ms, as an event opens | 3 of 10 seeds, with up to 159 ms | 8 of 10, with up to 275 ms |
-| `Plan.DoesNotPutTwoSurgesOnOneServer`: two surges are on four servers, and share none, after 150 ms | 4 of 20 seeds | 8 of 12 |
+Found by the audit before this round, with other seeds for the stories.
 
-The seed that each test used is among the late ones now.
+| Test | Late at 2d7bd97 | Once reads were confirmed | Now |
+|---|---|---|---|
+| `Plan.AHomeThatIsAskedForFarMore…`: p99 within 50 ms, as an event opens | 3 of 10 seeds, with up to 159 ms | 8 of 10, with up to 275 ms | About 3 in 4, with up to 283 ms in 200 seeds |
+| Two surges are on four servers, and share none, after 150 ms | 4 of 20 | 8 of 12 | 0 of 800 |
+| A hot range is spread in 200 ms, over three or four servers | 5 of 20 | 14 of 60 | 0 of 800 |
 
-## Cause
+## Cause and fix
 
-In the second, the traces of late seeds show both homes choosing the same idle server at about the same moment. It takes only what it has time for. The other home must then draw a new plan
-and try it for a round, which ends after the 150 ms. The first was not traced.
+The last two had defects of the plan behind them, which [are fixed](brittle-load-stories.md). Those fixes do little for the first.
 
-## Replaced tests
+That one was traced for a seed whose slowest call took 560 ms, against a limit of 500. The home was asked for about 2.5 times what it can do, but measured 1.4, and so moved too little. Its targets had to spread again, and declined each other.
+A turn serves the calls that came during the turn before it, and the meter divided them by the length of the turn that served them, which is longer while a server falls behind. It now divides by the time in which they came.
+That costs a reading of the clock in each turn that has operations. `LoadMeterTest.SeesTheWholeOfASurgeWhileItsTurnsGrowLonger` fails without it.
 
-Both keep their cases and their limits. Only the limit of time is expected to fail, and that is judged over several seeds, since any change of timing can turn one.
+| 200 seeds of that case | The worst second's p99 of reads: median, and most | The slowest call: median, and most | Seeds with a call over 500 ms |
+|---|---|---|---|
+| Without this fix | 102 and 397 ms | 290 and 528 ms | 3 |
+| With it | 100 and 283 ms | 282 and 469 ms | 0 |
 
-- The first still fails, on each seed that it runs, for a wrong answer, an error, or a call that takes too long as an event opens.
-- The second is now `PlanOfTwoSurges.DoesNotPutBothOnOneServer`. On each of 12 seeds it requires that, after the surges have come again for 450 ms, they are on at least four servers, none is asked for more than it can do, and the history is right.
-  Those checks first asked a client for each key's home, which let a second pass with no traffic. A range that had cooled could be joined meanwhile, and they then failed for about one
-  seed in a hundred. They now read the owners from the servers at the instant that the surges end, with the same limits. For one seed in 360 the surges are then still on only three servers, though none is overloaded.
+So it cures the worst runs, and not the usual one. No further defect was found in the trace. A saturated home takes a turn of 30 to 60 ms for each step: to see the surge, to try the plan, to ask, and to seal.
+Calls queue meanwhile. Making that quicker is work on speed, and was not attempted.
 
-`Plan.SpreadsAHotRangeAtOnce…` missed its limits on moves or homes for about one seed in four, and a change in recovery's timing made its own seed one of those. It is now `PlanOfAHotRange.SpreadsItAtOnce…`, with the same case and limits.
-It runs seeds until one needs a later move or a fifth home, which is expected. On each it still requires three homes, one after cooling, and a right history.
+## Tests
 
-## Review of the replaced tests
-
-- The test of `Plan.AHome…` keeps its case, and all but its p99 is strict on each seed that it runs. It stops at the first late seed, so nothing holds the p99 to any limit but that on the slowest call.
-- The other two were weaker than the originals. No seed had to meet the original limits, so a plan that always put both surges on one server, or never settled, would have passed.
-  Now two seeds of at most 24 must meet them for the two surges, and four must do so before eight have missed for the hot range. 30 of 80 seeds and 46 of 60 do, so chance should fail each less than once in a thousand.
-  That is still less strict than one seed that must pass, which would notice a smaller decline.
-- Reading the owners at one instant is right, and no limit changed with it. Over 80 seeds the greatest load was 0.89.
-
-The tightening was reviewed by reading only. It adds checks and removes none. Its messages name the share of seeds that is usual, and the checks ask for far less: about one in three, and one in twelve.
+- `PlanOfASurge.*` are the last two, with the cases and limits of 2d7bd97. Each must now pass on 12 seeds, where it ran on one. For a while their limits were expected failures, as `PlanOfTwoSurges` and `PlanOfAHotRange`.
+  That of two surges reads the owner of every key from the servers at one instant. It used to ask a client for some, which let seconds pass in which ranges cooled and were joined. It also requires that no server is overloaded after 450 ms more.
+- `Plan.AHome…` keeps its case, and all but its p99 is strict on each seed that it runs. It stops at the first late seed, so nothing holds the p99 to any limit but that on the slowest call.
 
 ## Known issue
 
-When a range suddenly gets more traffic than one server can take, spreading it often takes longer than intended, and in simulated runs the slowest 1% of calls then took up to 275 ms. No call failed and no answer was wrong; allow for it in timeouts.
+When a range suddenly gets far more traffic than one server can take, spreading it often takes longer than intended. In simulated runs the slowest 1% of calls then took about 100 ms and at worst 283, and the slowest call up to 469 ms. No call failed and no answer was wrong; allow for it in timeouts.

@@ -1,19 +1,32 @@
-# Three stories about load that fail for some seeds
+# Stories about load failed for some seeds
 
-**Each is traced, and the system was not changed for them.** None gives a wrong answer or an error. Each asserts how well load is placed, which the system decides from samples or by chance.
-They pass for the seed that CI uses, but a change of timing can turn any of them. Better placement is speed, and was not attempted.
+**Status: fixed.** Four stories failed for 1 to 25% of seeds, so that any change of timing could turn them. None showed a wrong answer or an error. Four causes were defects of the system, and one was the story's.
 
-`ROAMTREE_STORY_SEED=N` adds N to the seed of every story's world. These are seeds 1 to 20, before reads were confirmed by a majority.
+## How it showed
 
-| Story | Failed | Cause |
-|---|---|---|
-| `Plan.SpreadsAHotRangeAtOnce…` | 5 | The plan fills each target to exactly the comfortable load, by a sample of 124 calls. In the two traced, one target really got 0.62 or 0.72, and a second later passed a slice on. If the first plan had used four servers, that makes five, and the story allows four |
-| `Plan.DoesNotChaseKeysThatAreAppended…` | 1 | The story turns from appending at the top to appending at the bottom. A plan drawn just before has a slice that reaches down to the empty key, so it is credited with the new traffic, and one round of moves is made in vain. This is a small defect of rent or buy |
-| `RelayedCrowd.LeavesARelayThatHangs` | 2 | Both fail before the fault, where the story checks that every client is at its relay. In one, a client's spell of relaying, drawn from 2 to 6 s, ended after 2.01 s. In the other, a client took a silence of the relay for a stall, and left. Not having seen it hang, that client later drifted back, and one read took 209 ms against a limit of 100 |
+Found by the audit before this round, with `ROAMTREE_STORY_SEED=N`, which adds N to the seed of every story's world. "Without" is the count of failed seeds with that one fix taken out.
 
-See also [S1](S1-a-surge-is-spread-late.md), which is expected to fail.
+| Story | Cause | Fix | Without | Test of the fix |
+|---|---|---|---|---|
+| `SpreadsAHotRangeAtOnce…` | The plan filled each target to exactly the comfortable load, by a sample of 124 calls, and left all spare room on the last. So about half got too much, and passed a slice on | The same servers get the same work in all, and each keeps an equal share of its room (`even_out`) | 22 of 100, and 12 of the next story | `PlanTest.TheTargetsOfASurgeAreLeftEqualRoom` |
+| `DoesNotPutTwoOnOneServer` | Both homes chose the same idle server, and it declined one. That home had paid for its plan, but began its trial again, and could choose the same server again | What is left is planned again at once, without that server | 18 of 100 | The story, which runs 12 seeds |
+| The same | A server that had just adopted a slice told others its load without the least cost of an operation, which its own rounds apply. That matters only where work takes next to no time, as in stories | `LoadMeter::describe` applies it too | 1 of 100 | `LoadMeterTest.CountsASliceThatHasJustCome…` |
+| `DoesNotChaseKeysThatAreAppended…` | A slice at the end of a branch reaches over keys that had no traffic. On trial it was credited with a tail that grew into them, and moves were made in vain | It is credited only with the keys that the sample spanned | 2 of 400 | `PlanTest.NorIsHeatThatMovesWithinASlice…` |
+| `RelayedCrowd.*` | A client judged a relay's silence by the shortest round trip. Where delays vary, it took a usual wait for a stall, and left | It also allows twice the longest wait that the relay ended lately | 13 of 100 | `RelaysTest.ClientsStayWithOneWhoseAnswersOftenTakeAWhile` |
 
-Since then the first has become `PlanOfAHotRange`, which S1 describes, and the third proves its set-up in another way ([L6](L6-paused-home-reads-stale.md)). That one still fails for 2 seeds of 20.
+With all the fixes, each of these stories passed 400 seeds of 400, and the first two 400 more.
+
+## Cost
+
+A client may wait up to 80 ms longer before it leaves a relay that hangs. A home that is declined asks the next server at once, and so may hold a slice's operations for one more round trip for each.
+Over 20 seeds of the surge of [S1](S1-a-surge-is-spread-late.md), the median of the worst second's p99 was 100 ms without these fixes and 115 ms with them, which is within the noise. Three seeds of simulated `onsale` at 400,000 a second were the same to within 1 ms.
+
+## The story that was wrong
+
+`RelayedCrowd` required, before its fault, that no client go past its relay from 1.5 s until a little after 2 s. But a client tries going direct after a spell of 2 to 6 s, by design, and in a failed seed one did so after 2.01 s.
+That window now begins at 1.4 s, and the story asserts that it ends before 2 s. Its length, its checks, the fault and the limits are the same.
+
+## Not explained
 
 `test_a_rolling_restart_fails_no_operation[5]` once had one failed call, on a machine that was far short of cores. **Its cause is not known.** It is unchanged, and did not fail in nine runs at 4d1d684, with a load of up to about 50 on 32 cores.
 

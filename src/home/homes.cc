@@ -86,6 +86,7 @@ Instant Homes::turn() {
     return true;
   });
   for (Home* home : homes) wake = std::min(wake, home->turn());
+  if (load_balancer_.replace_declined_moves(homes, now)) wake = now;
   wake = std::min(wake, walker_.turn());
   // A message or continuation for a home that has already had its turn needs another turn at once.
   return move_channel_.has_local() || taken_ ? clock_.now() : wake;

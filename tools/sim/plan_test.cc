@@ -8,7 +8,6 @@
 #include <ranges>
 #include <set>
 
-#include "base/known_issue.h"
 #include "home/group_state_machine.h"
 #include "sim/testing.h"
 
@@ -20,9 +19,9 @@ constexpr Duration kCallCost = 400us;
 
 std::string key(uint64_t number) { return fmt::format("seat {:06}", number); }
 
-class PlanStory {
- public:
-  explicit PlanStory(uint64_t seed = ClusterSettings{}.seed) : cluster(settings(seed)) {}
+class Plan : public testing::Test {
+ protected:
+  explicit Plan(uint64_t seed = ClusterSettings{}.seed) : cluster(settings(seed)) {}
 
   static ClusterSettings settings(uint64_t seed) {
     ClusterSettings settings{.seed = seed, .servers = 9};
@@ -33,11 +32,11 @@ class PlanStory {
     return settings;
   }
 
-  void begin() {
+  void SetUp() override {
     found_on_a_quick_network(cluster);
     cluster.wait(1s);
   }
-  void end() {
+  void TearDown() override {
     cluster.wait(1s);
     expect_all_to_be_well(cluster);
   }
@@ -67,99 +66,12 @@ class PlanStory {
     return homes.size();
   }
 
-  double total(std::string_view counter) { return total_of(counter, cluster); }
-
-  Cluster cluster;
-  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
-  Random random{1};
-};
-
-class Plan : public testing::Test, protected PlanStory {
- protected:
-  void SetUp() override { begin(); }
-  void TearDown() override { end(); }
-};
-
-// Returns whether the range was spread at once, and no further than it needed.
-bool spreads_and_joins_a_hot_range(uint64_t seed) {
-  PlanStory story(seed);
-  story.begin();
-  story.load(0, 2000);
-  story.offer(4, 200ms, story.lookups_among(100, 1900));
-  const double moves = story.total("moves");
-  story.offer(4, 1s, story.lookups_among(100, 1900));
-  const bool was_prompt = story.total("moves") <= moves + 1;
-  const size_t homes = story.homes_of(0, 2000);
-  EXPECT_GE(homes, 3U) << seed;
-  story.cluster.wait(15s);
-  EXPECT_EQ(story.homes_of(0, 2000), 1U) << seed;
-  story.end();
-  return was_prompt && homes <= 4;
-}
-
-TEST(PlanOfAHotRange, SpreadsItAtOnceAndJoinsItAgainWhenItHasCooled) {
-  int prompt = 0;
-  int late = 0;
-  for (uint64_t seed = 1; seed <= 40 && (prompt < 4 || late == 0); seed++) {
-    (spreads_and_joins_a_hot_range(seed) ? prompt : late)++;
-    ASSERT_LT(late, 8) << "Three seeds in four should meet the limits.";
-  }
-  EXPECT_KNOWN_ISSUE("S1", late == 0);
-}
-
-TEST_F(Plan, DividesALeafThatIsTooHotButLeavesOneKeyAlone) {
-  load(0, 8);
-  offer(3, 500ms, lookups_among(3, 1));
-  EXPECT_EQ(total("moves"), 0);
-  offer(3, 300ms, lookups_among(0, 8));
-  EXPECT_GE(homes_of(0, 8), 2U);
-}
-
-// Two homes are each asked for 1.2 times what a server can do.
-class TwoSurges : public PlanStory {
- public:
-  explicit TwoSurges(uint64_t seed) : PlanStory(seed) {
-    begin();
-    load(0, 2000);
-    const SimulatedServer& first_home = cluster.home_of(key(0));
-    const std::vector<GroupId> groups = cluster.data_groups();
-    const GroupId elsewhere = *std::ranges::find_if(
-        groups, [&](GroupId group) { return &cluster.leader_of(group) != &first_home; });
-    EXPECT_EQ(cluster.move({key(1000), ""}, elsewhere), "");
-  }
-
-  void go_on_for(Duration length) {
-    offer(kCallsPerMs, length, lookups_among(0, 2000));
-    cluster.wait(50ms);
-  }
-
-  bool share_a_server() {
-    for (uint64_t row = 0; row < 1000; row += 50) {
-      for (uint64_t other = 1000; other < 2000; other += 50) {
-        if (&cluster.home_of(key(row)) == &cluster.home_of(key(other))) return true;
-      }
-    }
-    return false;
-  }
-
-  size_t present_homes() {
+  // No time passes here, since ranges would cool meanwhile, and might be joined.
+  std::set<PeerId> present_homes_of(uint64_t first, uint64_t count) {
     std::set<PeerId> homes;
-    for (uint64_t row = 0; row < 2000; row += 41) homes.insert(present_home_of(key(row)));
-    return homes.size();
+    for (uint64_t row = first; row < first + count; row++) homes.insert(present_home_of(key(row)));
+    return homes;
   }
-
-  // The share of its time that the surges ask of the busiest server. No time passes here, since the
-  // ranges would cool meanwhile, and might be joined.
-  double greatest_load() {
-    std::map<PeerId, double> loads;
-    for (uint64_t row = 0; row < 2000; row += 10) {
-      loads[present_home_of(key(row))] += kCallsPerMs * (kCallCost / 1.0ms) / 200;
-    }
-    return std::ranges::max(loads | std::views::values);
-  }
-
- private:
-  static constexpr int kCallsPerMs = 6;
 
   // During a move, a key counts for its source until its target has adopted it.
   PeerId present_home_of(const std::string& wanted) {
@@ -175,25 +87,67 @@ class TwoSurges : public PlanStory {
     EXPECT_NE(home, kNobody) << wanted;
     return home;
   }
+
+  double total(std::string_view counter) { return total_of(counter, cluster); }
+
+  Cluster cluster;
+  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+  Random random{1};
 };
 
-// The homes plan at about the same moment, and may choose the same server. That takes only what it
-// has time for, so one of them may have to plan again.
-TEST(PlanOfTwoSurges, DoesNotPutBothOnOneServer) {
-  int prompt = 0;
-  int late = 0;
-  for (uint64_t seed = 1; seed <= (prompt < 2 ? 24 : 12); seed++) {
-    TwoSurges surges(seed);
-    surges.go_on_for(150ms);
-    (!surges.share_a_server() && surges.homes_of(0, 2000) > 3 ? prompt : late)++;
-    // Asking for all those homes has taken up to 5 s, so the surges now begin again.
-    surges.go_on_for(450ms);
-    EXPECT_LT(surges.greatest_load(), 1) << "seed " << seed;
-    EXPECT_GT(surges.present_homes(), 3U) << "seed " << seed;
-    surges.end();
+// A plan is drawn from a sample, and homes choose their targets by chance, so one seed shows
+// little.
+class PlanOfASurge : public Plan, public testing::WithParamInterface<uint64_t> {
+ protected:
+  PlanOfASurge() : Plan(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(, PlanOfASurge, testing::Range<uint64_t>(1, 13),
+                         testing::PrintToStringParamName());
+
+TEST_P(PlanOfASurge, SpreadsAHotRangeAtOnceAndJoinsItAgainWhenItHasCooled) {
+  load(0, 2000);
+  offer(4, 200ms, lookups_among(100, 1900));
+  const double moves = total("moves");
+  offer(4, 1s, lookups_among(100, 1900));
+  EXPECT_LE(total("moves"), moves + 1);
+  EXPECT_GE(homes_of(0, 2000), 3U);
+  EXPECT_LE(homes_of(0, 2000), 4U);
+  cluster.wait(15s);
+  EXPECT_EQ(homes_of(0, 2000), 1U);
+}
+
+TEST_F(Plan, DividesALeafThatIsTooHotButLeavesOneKeyAlone) {
+  load(0, 8);
+  offer(3, 500ms, lookups_among(3, 1));
+  EXPECT_EQ(total("moves"), 0);
+  offer(3, 300ms, lookups_among(0, 8));
+  EXPECT_GE(homes_of(0, 8), 2U);
+}
+
+// Two homes are each asked for 1.2 times what a server can do. They plan at about the same moment,
+// and may choose the same server.
+TEST_P(PlanOfASurge, DoesNotPutTwoOnOneServer) {
+  load(0, 2000);
+  const SimulatedServer& first_home = cluster.home_of(key(0));
+  const std::vector<GroupId> groups = cluster.data_groups();
+  const GroupId elsewhere = *std::ranges::find_if(
+      groups, [&](GroupId group) { return &cluster.leader_of(group) != &first_home; });
+  ASSERT_EQ(cluster.move({key(1000), ""}, elsewhere), "");
+  offer(6, 150ms, lookups_among(0, 2000));
+  cluster.wait(50ms);
+  const std::set<PeerId> of_the_first = present_homes_of(0, 1000);
+  for (const PeerId home : present_homes_of(1000, 1000)) EXPECT_FALSE(of_the_first.contains(home));
+  EXPECT_GT(present_homes_of(0, 2000).size(), 3U);
+
+  offer(6, 450ms, lookups_among(0, 2000));
+  cluster.wait(50ms);
+  std::map<PeerId, double> loads;
+  for (uint64_t row = 0; row < 2000; row += 10) {
+    loads[present_home_of(key(row))] += 6 * (kCallCost / 1.0ms) / 200;
   }
-  EXPECT_GE(prompt, 2) << "One seed in three should meet the limits.";
-  EXPECT_KNOWN_ISSUE("S1", late == 0);
+  EXPECT_LT(std::ranges::max(loads | std::views::values), 1);
+  EXPECT_GT(loads.size(), 3U);
 }
 
 TEST_F(Plan, DoesNotChaseKeysThatAreAppendedAtEitherEnd) {

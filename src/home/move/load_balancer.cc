@@ -40,6 +40,30 @@ Situation::Server read_offer(const pb::PlannerAdvice::Offer& offer, float own_sl
 }  // namespace
 
 void LoadBalancer::act(std::span<Home* const> homes, Instant now) {
+  Situation situation = assess(homes, now);
+  add_neighbours(situation, now);
+  begin(rent_or_buy_.decide(situation, meter_.last_round().length), situation, homes, now);
+}
+
+bool LoadBalancer::replace_declined_moves(std::span<Home* const> homes, Instant now) {
+  bool was_declined = false;
+  for (Home* home : homes) {
+    for (const GroupId group : home->mover().take_decliners()) {
+      for (const pb::PlannerAdvice::Offer& offer : planner_advice_.offers()) {
+        if (std::ranges::count(offer.groups(), raw(group)) == 0) continue;
+        Expected& expected = expected_[PeerId{offer.server()}];
+        expected.until = now + kAdviceLag;
+        expected.has_declined = was_declined = true;
+      }
+    }
+  }
+  if (!was_declined) return false;
+  const Situation situation = assess(homes, now);
+  begin(spread(situation, plan_settings_), situation, homes, now);
+  return true;
+}
+
+Situation LoadBalancer::assess(std::span<Home* const> homes, Instant now) {
   const balance::Round& round = meter_.last_round();
   Situation situation{.servers = {{.id = self_}},
                       .packets = round.packets,
@@ -51,9 +75,11 @@ void LoadBalancer::act(std::span<Home* const> homes, Instant now) {
   situation.heat.finish();
   absl::erase_if(expected_, [&](const auto& entry) { return now >= entry.second.until; });
   add_servers(situation);
-  add_neighbours(situation, now);
+  return situation;
+}
 
-  const std::vector<Move> moves = rent_or_buy_.decide(situation, round.length);
+void LoadBalancer::begin(std::span<const Move> moves, const Situation& situation,
+                         std::span<Home* const> homes, Instant now) {
   for (const Move& move : moves) {
     Home& home = **std::ranges::find(homes, move.source, &Home::id);
     const bool is_lent = home.owned_branches().find(Position{move.range.low})->lent;
@@ -82,6 +108,7 @@ void LoadBalancer::add_servers(Situation& situation) const {
     }
     if (const auto expected = expected_.find(server.id); expected != expected_.end()) {
       server.load = std::max(server.load, expected->second.load);
+      if (expected->second.has_declined) server.groups.clear();
     }
   }
 }

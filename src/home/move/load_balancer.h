@@ -3,7 +3,9 @@
 // At the end of each round it sets out what it knows, of its own ranges from a sample of keys and
 // of other servers from the planner, and begins the moves that have become worth making. Nobody
 // else decides anything about load, so a surge is met without a round trip. What it knows of others
-// may be old, so each target is told what load to expect, and may decline.
+// may be old, so each target is told what load to expect, and may decline. Homes
+// that surge together hear of the same idle servers, so that is usual. The plan has paid for itself
+// by then, and what is left of it is drawn again at once, without the target that declined.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -30,14 +32,21 @@ class LoadBalancer {
 
   // Call this when the meter has ended a round.
   void act(std::span<Home* const> homes, Instant now);
+  // Call this in every turn, after the homes have had theirs. Returns whether they need another.
+  bool replace_declined_moves(std::span<Home* const> homes, Instant now);
 
  private:
   // A load that this server has planned for another, which the planner may not have heard of yet.
   struct Expected {
     float load = 0;
     Instant until{};
+    // It has declined a slice, and is offered no other meanwhile.
+    bool has_declined = false;
   };
 
+  balance::Situation assess(std::span<Home* const> homes, Instant now);
+  void begin(std::span<const balance::Move> moves, const balance::Situation& situation,
+             std::span<Home* const> homes, Instant now);
   void add_servers(balance::Situation& situation) const;
   void add_neighbours(balance::Situation& situation, Instant now);
   std::optional<balance::Situation::Target> owner_of(Position at, GroupId own, bool refreshes);

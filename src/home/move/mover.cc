@@ -58,6 +58,9 @@ void Mover::receive(const pb::MoveMessage& message) {
   const GroupId sender{message.sender().group()};
   for (auto& [target, move] : moves_) {
     if (move.stage == Stage::kAsking && sender == target && message.has_agree()) {
+      if (!message.agree() && move.purpose.reason == pb::Handover::HOT) {
+        decliners_.push_back(target);
+      }
       move.enter(message.agree() ? Stage::kAgreed : Stage::kOver);
     } else if (move.stage == Stage::kOffering && sender == target && move.questions > 0 &&
                message.has_outcome() && message.outcome().number() == partner(target).last_sent) {
@@ -102,6 +105,12 @@ Instant Mover::turn(Instant now) {
   }
   std::erase_if(moves_, [](const auto& move) { return move.second.stage == Stage::kOver; });
   return wake;
+}
+
+std::vector<GroupId> Mover::take_decliners() {
+  const auto is_undecided = [](const auto& move) { return move.second.stage < Stage::kOffering; };
+  if (decliners_.empty() || std::ranges::any_of(moves_, is_undecided)) return {};
+  return std::exchange(decliners_, {});
 }
 
 bool Mover::is_leaving(Position at) const {

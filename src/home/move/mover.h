@@ -107,6 +107,10 @@ class Mover {
   };
   // Returns the moves that have finished since the last call.
   std::vector<Departure> take_departures() { return std::exchange(departures_, {}); }
+  // Returns the targets that have declined a slice of a hot range since the last call. It returns
+  // none until the other slices are sealed or declined too, so that it is plain which keys are
+  // left.
+  std::vector<GroupId> take_decliners();
 
  private:
   // Measuring and asking are step 1. Agreed and sealing are step 2.
@@ -172,6 +176,7 @@ class Mover {
   bool resumed_ = false;
   bool unblocked_ = false;
   std::vector<Departure> departures_;
+  std::vector<GroupId> decliners_;
 };
 
 }  // namespace roamtree::home
