@@ -7,6 +7,7 @@ It keeps nothing itself, so any number may run. It takes a buyer's name on trust
 """
 
 import sys
+from contextlib import contextmanager
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, urlsplit
@@ -31,8 +32,19 @@ def once(write, *arguments, **options):
             raise unknown from None
 
 
+@contextmanager
+def unless_already(value):
+    """Takes a "no" for a "yes" if the seat has this value, which an earlier request gave it."""
+    try:
+        yield
+    except (roamtree.AlreadyExists, roamtree.ConditionNotMet) as no:
+        if no.entry is None or no.entry.value != value.encode():
+            raise
+
+
 def hold(seat, buyer, seconds=HOLD_SECONDS):
-    once(index.insert, seat, f"held by {buyer}", ttl=float(seconds))
+    with unless_already(f"held by {buyer}"):
+        once(index.insert, seat, f"held by {buyer}", ttl=float(seconds))
     return f"held by {buyer}"
 
 
@@ -42,7 +54,8 @@ def extend(seat, buyer, seconds=HOLD_SECONDS):
 
 
 def buy(seat, buyer):
-    once(index.put, seat, f"sold to {buyer}", if_value=f"held by {buyer}")
+    with unless_already(f"sold to {buyer}"):
+        once(index.put, seat, f"sold to {buyer}", if_value=f"held by {buyer}")
     return "sold"
 
 
