@@ -1,6 +1,6 @@
 # L7: after a failed SCAN, phpredis ended its scan in silence, and returned other keys' values
 
-**Status: fixed.** A scan that might have come from phpredis fails by breaking off its reply and closing the connection. phpredis then throws, and reconnects.
+**Status: fixed.** A scan that might have come from phpredis fails by closing the connection. phpredis then throws, and reconnects.
 
 ## How it showed
 
@@ -13,17 +13,18 @@ phpredis 5.3 reads only the first byte of an error in reply to a scan, and retur
 
 ## Fix
 
-No error reply makes phpredis throw here, but a reply that is cut short does. So `Pipeline::take_replies` sends the start of a page, with the error's text as a cursor that lacks its last bytes, and the connection ends.
+No error reply makes phpredis throw here, but a lost connection does. So `Pipeline::take_replies` sends nothing for the scan, and the connection ends.
+(At first it sent a page that was cut short, which [put node-redis out of step](half-a-reply-shifts-node-redis.md).)
 Earlier replies are still delivered, and commands that have not begun are not run.
 
-That is done only where the client might be phpredis: the command is in capitals, over RESP2, with a cursor of 64 bits and options in pairs. ioredis spells it in small letters, and so keeps getting the error.
-That matters, since it would send the scan again after each reconnection.
+That is done only where the client might be phpredis: the command is in capitals, over RESP2, with a cursor of 64 bits and options in pairs, and no other library has named itself. ioredis spells it in small letters, and so keeps getting the error.
+That matters, since it would send the scan again after each reconnection, [as it still can](ioredis-repeats-a-failed-scan.md).
 
 It also ends a limit that was admitted: with `--long-cursors`, phpredis used to stop after one page in silence, and now throws.
 
 ## Cost
 
-redis-py and `redis-cli` cannot be told from phpredis. They report a lost connection in place of the error's text.
+redis-py and `redis-cli` cannot be told from phpredis. They report a lost connection in place of the error's text, half a second later.
 
 ## Tests
 
@@ -32,10 +33,10 @@ redis-py and `redis-cli` cannot be told from phpredis. They report a lost connec
 
 ## Replaced tests
 
-The test of a cursor at another gateway, in `test_gateway_commands.py`, required an error reply to `SCAN` in capitals, which is the cause of this bug. It now requires that error for `scan`, and the reply that is cut short, with the same text, for `SCAN`.
+The test of a cursor at another gateway, in `test_gateway_commands.py`, required an error reply to `SCAN` in capitals, which is the cause of this bug. It now requires that error for `scan`, and a close with nothing sent for `SCAN`.
 
 ## Attempt to break it
 
-Nothing was found, by reading: errors at planning, before `AUTH`, at a stop and behind a refused command are all cut short. A write that followed the scan in a pipeline could have begun, and then ran with no reply. [It now waits](write-behind-a-failed-scan.md).
+Nothing was found, by reading: errors at planning, before `AUTH`, at a stop and behind a refused command all close the connection. A write that followed the scan in a pipeline could have begun, and then ran with no reply. [It now waits](write-behind-a-failed-scan.md).
 
-The replaced test was wrong, since it required the reply that causes this bug. The new one is as strict: it requires the same text in both spellings.
+The replaced test was wrong, since it required the reply that causes this bug. Its first replacement was as strict: it required the same text in both spellings.

@@ -21,3 +21,6 @@ A rejected client reports a lost connection, and not the reason. That is in the 
 ## Tests
 
 `test_phpredis_throws_at_a_gateway_that_is_full` fails without the fix, for all three calls. Two tests in `test_gateway_security.py` required the error that was the cause. They now require that the connection ends with nothing sent, and one that the log names it.
+
+Those two were checked by somebody who did not change them, and are as strict. The limits, the connections and the checks of those admitted are the same. A connection that was wrongly admitted stays open, so `is_at_end` times out,
+and any byte fails it. The test of descriptors no longer sees why its last connection ended, but the gateway must still serve the first, and exit cleanly.

@@ -25,6 +25,8 @@ A client that puts unrelated requests on one connection, as ioredis does, should
 `ConversationTest.ByDefaultAPipelinesReadsAreMadeInOrderAsInRedis` fails without the fix. Six cases of `ConversationTest` that are about overlapping reads now begin with `RT.OVERLAP reads`, and are otherwise unchanged.
 The gateway's fuzzer draws the rule at random.
 
+Somebody who did not change those six cases has checked that they are as strict. Each now asks for the rule that it used to get by default, and no command or expectation changed. The fuzzer still covers that rule.
+
 ## What is no bug
 
 The same audit listed clients that send their unanswered writes again after a lost connection. The gateway cannot tell such a write from a new one, and neither can Redis. `RT.ONCE` gives it an ID, and then it takes effect once.

@@ -21,4 +21,7 @@ With `--overlap all`, a write waits for the scans in capitals that are before it
 
 ## Tests
 
-`ConversationTest.NoWriteStartsBehindAScanThatMayEndTheConnection` fails without the fix. The gateway's fuzzer now sends such scans, and allows a reply that is cut short only as the last one, and only in that form.
+`ConversationTest.NoWriteStartsBehindAScanThatMayEndTheConnection` fails without the fix. The gateway's fuzzer now sends such scans, and allows replies to be missing only from such a scan on.
+
+The change to `gateway_fuzz` was checked by somebody who did not write it. It was as strict as before for every stream with no failed scan, and rightly gave up one reply for each command after one.
+But it would have accepted that ending for any command. It now requires that the first command without a reply is a scan in capitals.

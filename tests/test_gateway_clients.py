@@ -1,15 +1,18 @@
-"""Redis's own tools and three client libraries, unmodified, against the gateway."""
+"""Redis's own tools and four client libraries, unmodified, against the gateway."""
 
 import csv
 import os
 import pty
 import subprocess
+import time
 
 import pytest
 import redis
 from gateway import encode
 from harness import PATIENTLY, TIMEOUT_S, ROOT, lines
 from known_issues import known_issue, promise
+
+NODE_MODULES = ROOT / "build" / "node" / "node_modules"
 
 
 def test_redis_cli(cluster, gateway, key):
@@ -109,6 +112,14 @@ def test_phpredis_notices_that_a_scan_failed_and_keeps_its_place(new_cluster, ne
     assert (ending, values) == ("threw\n", keys[:4])
 
 
+def test_a_failed_scan_gives_phpredis_time_to_begin_reading_before_the_connection_ends(gateway):
+    """If it loses that race, it connects again and waits out its read timeout."""
+    began = time.monotonic()
+    wire = gateway.wire()
+    wire.send(("SCAN", 12345))
+    assert wire.is_at_end() and time.monotonic() - began >= 0.5
+
+
 def test_phpredis_never_takes_a_write_after_multi_for_a_seat_that_is_taken(gateway, key):
     program = """
         $redis = new Redis();
@@ -181,13 +192,44 @@ def test_redis_py_notices_that_a_scan_failed(gateway, key):
     assert client.get(key) is None
 
 
+def test_redis_cli_notices_that_a_scan_failed(new_cluster, new_gateway):
+    cluster = new_cluster()
+    gateway = new_gateway(cluster, "--timeout", 1)
+    cluster.kill(0, 1, 2)
+    assert gateway.tool("redis-cli", "--scan").returncode != 0
+
+
+def after_a_failed_scan(gateway, key, module, naming):
+    """How a Node client's scan ended, and whether the lookups after it were right."""
+    keys = [f"{key}{number}" for number in range(4)]
+    gateway.wire().pipeline(*(("SET", each, each) for each in keys))
+    ending, *values = subprocess.check_output(
+        ["node", ROOT / "tests" / "node_failed_scan.js", NODE_MODULES / module, str(gateway.port),
+         naming, *keys], text=True, timeout=TIMEOUT_S).splitlines()
+    return ending, values == keys
+
+
+@pytest.mark.parametrize("naming, error", [("named", "invalid cursor"), ("nameless", "closed")])
+def test_node_redis_notices_that_a_scan_failed_and_keeps_its_place(gateway, key, naming, error):
+    ending, is_right = after_a_failed_scan(gateway, key, "redis4", naming)
+    assert ending.startswith("threw") and error in ending and is_right
+
+
+@pytest.mark.parametrize("naming", [
+    "named", pytest.param("nameless", marks=known_issue("ioredis-repeats-a-failed-scan"))])
+def test_ioredis_is_told_that_a_scan_in_capitals_failed(gateway, key, naming):
+    ending, is_right = after_a_failed_scan(gateway, key, "ioredis5", naming)
+    promise(ending != "reconnects for ever", "ioredis sends the failed scan again without end")
+    assert ending.startswith("threw ERR invalid cursor") and is_right
+
+
 @pytest.mark.parametrize("version, least_node", [(5, 12), (6, 20)])
 def test_ioredis(cluster, new_gateway, tmp_path, version, least_node):
     if int(subprocess.check_output(["node", "-p", "parseInt(process.versions.node)"])) < least_node:
         pytest.skip(f"needs Node {least_node}")
     (tmp_path / "password").write_text("sesame\n")
     gateway = new_gateway(cluster, "--password-file", tmp_path / "password")
-    module = ROOT / "build" / "node" / "node_modules" / f"ioredis{version}"
+    module = NODE_MODULES / f"ioredis{version}"
     output = subprocess.check_output(
         ["node", ROOT / "tests" / "ioredis_client.js", module, str(gateway.port),
          f"ioredis{version}/", "sesame"], timeout=TIMEOUT_S)

@@ -132,8 +132,10 @@ def test_a_cursor_fits_a_double_and_is_refused_by_a_process_that_did_not_make_it
     for gateway in (here, there):
         wire = gateway.wire()
         wire.send(("SCAN", cursor, *page))
-        array, length, error = wire.replies.read().split(b"\r\n", 2)
-        assert array == b"*2" and len(error) < int(length[1:]) and b"invalid cursor" in error
+        assert wire.is_at_end()
+        wire = gateway.wire()
+        assert wire("CLIENT", "SETINFO", "LIB-NAME", "node-redis") == "OK"
+        assert "invalid cursor" in wire("SCAN", cursor, *page)
 
 
 def test_the_longest_keys_and_values_pass_and_longer_change_nothing(gateway, key):

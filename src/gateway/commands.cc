@@ -93,6 +93,13 @@ void reject_browsers(std::string_view name, Context& context) {
   throw Rejection("ERR This port speaks the Redis protocol, and not HTTP.");
 }
 
+// A PHP program may give its connection any name, so only these show that it is not phpredis's.
+bool is_another_library(std::string_view name) {
+  constexpr auto kLibraries = std::to_array<std::string_view>(
+      {"go-redis", "ioredis", "jedis", "Lettuce", "node-redis", "redis-py"});
+  return std::ranges::any_of(kLibraries, [&](auto library) { return name.starts_with(library); });
+}
+
 // phpredis does not understand an error in reply to a scan. It ends the scan as if that were
 // complete, and takes the error's text for the next command's reply. It does not name itself, but
 // it speaks only RESP2, and always sends a scan in this form.
@@ -100,6 +107,7 @@ bool may_be_a_scan_of_phpredis(const Words& words, const Context& context) {
   const std::string& name = words.front();
   const bool has_key = name == "HSCAN" || name == "SSCAN" || name == "ZSCAN";
   if ((!has_key && name != "SCAN") || context.protocol != Protocol::kResp2) return false;
+  if (is_another_library(context.library)) return false;
   const size_t options = has_key ? 3 : 2;
   if (words.size() < options || (words.size() - options) % 2 != 0) return false;
   for (size_t option = options; option < words.size(); option += 2) {

@@ -46,6 +46,8 @@ struct Context {
   Protocol protocol = Protocol::kResp2;
   Overlap overlap = shared_state.settings.overlap;
   std::string name;
+  // The client's library, if it has named itself with CLIENT SETINFO.
+  std::string library;
 
   bool authenticated = shared_state.settings.password.empty();
   int wrong_passwords = 0;

@@ -80,8 +80,10 @@ std::string answer_client(Arguments& arguments, Context& context) {
     context.name = take_name(arguments);
     return reply::ok();
   }
-  // A library's name and version, which nothing here has a use for.
-  if (arguments.take_if("setinfo")) return reply::ok();
+  if (arguments.take_if("setinfo")) {
+    if (arguments.take_if("lib-name")) context.library = arguments.take().substr(0, kMaxNameBytes);
+    return reply::ok();
+  }
   throw Rejection(
       fmt::format("ERR unknown subcommand {}: CLIENT has ID, GETNAME, SETNAME and SETINFO",
                   quoted(arguments.peek())));

@@ -91,9 +91,7 @@ void Conversation::advance() {
   for (bool replied = true; replied && !is_backed_up();) {
     read_commands();
     pipeline_.start_ready(start_);
-    const size_t before = output_.size();
-    pipeline_.take_replies(output_);
-    replied = output_.size() > before;
+    replied = pipeline_.take_replies(output_);
   }
 }
 

@@ -47,6 +47,8 @@ class Conversation {
   bool is_backed_up() const;
   // Whether all the output that there will ever be has been consumed.
   bool is_over() const;
+  // Whether a scan has failed by closing, so that the end of the connection is its only answer.
+  bool is_broken_off() const { return pipeline_.is_broken_off(); }
   bool is_authenticated() const { return context_.authenticated; }
   // Whether a stranger has sent a password. If so, no more is read until `log_in` is called.
   bool waits_to_log_in() const { return login_ && !is_closing(); }

@@ -11,7 +11,6 @@ namespace roamtree::gateway {
 namespace {
 
 using testing::ElementsAre;
-using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::MatchesRegex;
 using testing::StartsWith;
@@ -96,7 +95,7 @@ TEST_F(ConversationTest, AScanThatMayComeFromPhpredisFailsByEndingTheConnection)
   answer("c", {.value = "C"});
   answer("b", {.outcome = Outcome::kRefused, .message = "Down."});
   answer("a", {.value = "A"});
-  EXPECT_EQ(replies(), "$1\r\nA\r\n*2\r\n$17\r\n-REFUSED Down.\r\n");
+  EXPECT_EQ(replies(), "$1\r\nA\r\n");
   EXPECT_THAT(running(), IsEmpty());
   EXPECT_TRUE(conversation.is_over());
 }
@@ -109,7 +108,22 @@ TEST_F(ConversationTest, NoWriteStartsBehindAScanThatMayEndTheConnection) {
   EXPECT_THAT(running(), ElementsAre("c"));
   answer("c");
   EXPECT_THAT(running(), IsEmpty());
-  EXPECT_THAT(replies(), HasSubstr("invalid cursor"));
+  EXPECT_EQ(replies(), "+OK\r\n*2\r\n$1\r\n0\r\n*0\r\n+OK\r\n");
+  EXPECT_TRUE(conversation.is_over());
+}
+
+TEST_F(ConversationTest, AFailedScanEndsTheConnectionThoughNothingIsSentAndCommandsWait) {
+  send("SCAN 7\nSET a 1\nGET b\n");
+  EXPECT_EQ(replies(), "");
+  EXPECT_THAT(running(), IsEmpty());
+  EXPECT_TRUE(conversation.is_over());
+}
+
+TEST_F(ConversationTest, OnlyTheNameOfAnotherLibraryShowsThatAScanIsNotFromPhpredis) {
+  send("CLIENT SETINFO LIB-NAME ioredis(tag)\nCLIENT SETINFO LIB-VER 5.9.2\nSCAN 7\n");
+  EXPECT_THAT(replies(), StartsWith("+OK\r\n+OK\r\n-ERR invalid cursor"));
+  send("CLIENT SETINFO LIB-NAME box-office\nSCAN 7\n");
+  EXPECT_EQ(replies(), "+OK\r\n");
   EXPECT_TRUE(conversation.is_over());
 }
 

@@ -15,6 +15,9 @@ namespace {
 // Closing a socket with input unread resets it, and the client may lose its last replies. So the
 // client gets this long to read them and close first.
 constexpr Duration kLinger = 1s;
+// The pause before a failed scan ends its connection. If phpredis finds the connection closed when
+// it begins to read, it opens another, and waits there for the reply until its read timeout.
+constexpr Duration kPauseAfterFailedScan = 500ms;
 
 // A connection's tag in the poller is its ID, and those count up from one.
 constexpr uint64_t kListenerTag = UINT64_MAX;
@@ -97,7 +100,8 @@ void Connection::write(Instant now) {
   const size_t written = stream_->write(conversation_.output());
   conversation_.consume_output(written);
   if (conversation_.is_over()) {
-    stream_->end_output();
+    if (conversation_.is_broken_off() && !ends_at_) ends_at_ = now + kPauseAfterFailedScan;
+    if (now >= ends_at_.value_or(now)) stream_->end_output();
     waiting_since_ = now;
   } else if (conversation_.output().empty()) {
     waiting_since_.reset();
@@ -187,7 +191,8 @@ void Gateway::wait() {
       completions_.empty() && due_.empty() && due_strangers_.empty() && !may_accept_;
   asleep_ = sleeps;
   lock.unlock();
-  const Instant wake_at = std::min(sweep_at_, logins_.next_due());
+  const Instant wake_at =
+      std::min({sweep_at_, logins_.next_due(), ending_.empty() ? kNever : ending_.front().first});
   for (const epoll_event& event : poller_.wait(sleeps ? wake_at - clock_.now() : 0ns)) {
     const uint64_t tag = event.data.u64;
     may_accept_ |= tag == kListenerTag;
@@ -307,10 +312,13 @@ void Gateway::take_completions() {
 }
 
 void Gateway::serve_due() {
+  const Instant now = clock_.now();
+  for (; !ending_.empty() && ending_.front().first <= now; ending_.pop_front()) {
+    due_.push_back(ending_.front().second);
+  }
   std::vector<uint64_t> due = std::exchange(due_, {});
   std::ranges::sort(due);
   due.erase(std::ranges::unique(due).begin(), due.end());
-  const Instant now = clock_.now();
   while (!queued_.empty() && !shared_state_.rows.is_spent()) {
     const uint64_t id = queued_.front();
     queued_.pop_front();
@@ -361,6 +369,9 @@ void Gateway::serve(uint64_t id, Instant now) {
   if (connection.serve(read_buffer_, now)) due_.push_back(id);
   if (connection.conversation().waits_for_budget() && !std::exchange(connection.is_queued, true)) {
     queued_.push_back(id);
+  }
+  if (const auto at = connection.ends_at(); at && !std::exchange(connection.waits_to_end, true)) {
+    ending_.emplace_back(*at, id);
   }
   count(id, connection, now);
   const size_t most_bytes = shared_state_.settings.max_buffered_bytes;

@@ -23,6 +23,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "gateway/conversation.h"
@@ -50,6 +51,8 @@ class Connection {
   bool is_stranger() const;
   // Whether the client has taken too long to prove who it is, to read, or to leave.
   bool is_overdue(Instant now) const;
+  // Set once a scan has failed by closing. Serve the connection at that time, and it ends.
+  std::optional<Instant> ends_at() const { return ends_at_; }
   // Closes the socket. Commands that have not started never will.
   void drop();
 
@@ -60,11 +63,12 @@ class Connection {
   size_t buffered_bytes() const { return stream_ ? conversation_.buffered_bytes() : 0; }
 
   // Kept by the Gateway: the bytes that it last counted for this connection, and whether it is
-  // queued for the budget of rows, for strangers' time, and for the check of its password.
+  // queued for the budget of rows, for strangers' time, for the check of its password, and to end.
   size_t counted_bytes = 0;
   bool is_queued = false;
   bool waits_as_stranger = false;
   bool waits_for_login = false;
+  bool waits_to_end = false;
 
  private:
   void read(std::span<char> buffer);
@@ -78,6 +82,7 @@ class Connection {
   bool role_known_ = false;
   // Since when the client has taken none of the replies that wait, or has been asked to leave.
   std::optional<Instant> waiting_since_;
+  std::optional<Instant> ends_at_;
 };
 
 class Gateway {
@@ -152,6 +157,8 @@ class Gateway {
   LoginQueue logins_;
   // The connections that wait for the budget of rows, in the order in which they are to have it.
   std::deque<uint64_t> queued_;
+  // The connections that are to end at a set time, the earliest first.
+  std::deque<std::pair<Instant, uint64_t>> ending_;
   size_t buffered_bytes_ = 0;
   std::vector<char> read_buffer_;
 

@@ -39,12 +39,6 @@ std::string reply_to(const Job& job, std::span<const Result> results) {
   return reply::error((bad != nullptr ? "ERR " : "REFUSED ") + failed->message);
 }
 
-// Begins a page of a scan, and stops short in the middle of its cursor. Every client takes that for
-// a broken connection. The error's text is there for a person who looks at the bytes.
-std::string cut_short(std::string_view error) {
-  return fmt::format("{}${}\r\n{}", reply::array(2), error.size() + 1, error);
-}
-
 }  // namespace
 
 void Pipeline::add(Job job, size_t bytes) {
@@ -136,11 +130,12 @@ void Pipeline::discard_replies() {
   for (Entry& entry : entries_) std::string().swap(entry.job.reply);
 }
 
-void Pipeline::take_replies(std::string& output) {
+bool Pipeline::take_replies(std::string& output) {
+  const uint64_t first_before = first_job_;
   for (; started_ > 0 && entries_.front().results_missing == 0; started_--) {
     const Entry& entry = entries_.front();
     if (entry.job.fails_by_closing && entry.job.reply.starts_with('-')) {
-      output += cut_short(entry.job.reply);
+      // Not a byte of it is sent. Some clients carry half a reply over to their next connection.
       broken_off_ = true;
       refuse_waiting("a scan has failed");
       discard_replies();
@@ -152,6 +147,7 @@ void Pipeline::take_replies(std::string& output) {
     entries_.pop_front();
     first_job_++;
   }
+  return first_job_ > first_before;
 }
 
 }  // namespace roamtree::gateway

@@ -4,7 +4,7 @@
 // - Jobs start in order, and replies leave in order.
 // - Two running jobs never touch the same key, and no job overlaps one that runs alone.
 // - No job starts after a write has ended in "unknown", since that write might yet come after it.
-// - No reply follows the error of a job that fails by closing. So no write starts behind such a job
+// - A job that fails by closing gets no reply, nor does any behind it. So no write starts behind it
 //   until its reply has left, or a client that sends unanswered commands again would write twice.
 // - While the gateway's budget of rows is spent, a job starts only if it is for one key and nothing
 //   else of this connection's is running. So no connection can stop the simple commands of another.
@@ -41,8 +41,8 @@ class Pipeline {
   void add(Job job, size_t bytes);
   void start_ready(const StartCall& start);
   void complete(Ticket ticket, Result result);
-  // Appends the replies whose turn has come.
-  void take_replies(std::string& output);
+  // Appends the replies whose turn has come. Returns whether any job has left.
+  bool take_replies(std::string& output);
   // Answers the jobs that have not started with an error, and never runs them. In that error,
   // `reason` follows "because".
   void refuse_waiting(std::string_view reason);

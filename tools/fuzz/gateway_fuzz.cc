@@ -61,12 +61,13 @@ std::string make_stream(FuzzedDataProvider& input) {
   return stream;
 }
 
-std::vector<Words> read_commands(std::string_view stream, size_t piece_bytes) {
+std::vector<Words> read_commands(std::string_view stream, size_t piece_bytes,
+                                 size_t command_bytes = kSmallCommandBytes) {
   RequestReader reader;
   std::vector<Words> commands;
   for (size_t at = 0; at < stream.size(); at += piece_bytes) {
     reader.feed(stream.substr(at, piece_bytes));
-    while (auto words = reader.next(kSmallCommandBytes)) commands.push_back(std::move(*words));
+    while (auto words = reader.next(command_bytes)) commands.push_back(std::move(*words));
   }
   commands.push_back({reader.fault()});
   return commands;
@@ -90,15 +91,6 @@ void skip_reply(std::string_view& output) {
   }
 }
 
-// Whether the output ends here, with a page whose cursor is an error that lacks its last byte.
-bool is_failed_scan(std::string_view output) {
-  constexpr std::string_view kStart = "*2\r\n$";
-  const size_t end = output.find("\r\n-", kStart.size());
-  if (!output.starts_with(kStart) || end == output.npos) return false;
-  return output.substr(kStart.size(), end - kStart.size()) ==
-         std::to_string(output.substr(end + 2).size() + 1);
-}
-
 Result make_result(const Call& call, Random& random) {
   Result result{.outcome = static_cast<Outcome>(random.below(random.chance(0.1) ? 5 : 2))};
   if (random.chance(0.5)) result.value = call.key;
@@ -108,6 +100,8 @@ Result make_result(const Call& call, Random& random) {
 
 void converse(std::string_view stream, size_t piece_bytes, Settings settings, Random random) {
   const bool may_call = settings.password.empty() || stream.find(kPassword) != stream.npos;
+  const std::vector<Words> commands =
+      read_commands(stream, stream.size(), stream.size() + (1 << 20));
   SharedState shared_state(std::move(settings), random);
   std::vector<std::pair<Ticket, Call>> calls;
   Conversation conversation(shared_state, 1, [&](Ticket ticket, Call call) {
@@ -133,12 +127,11 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
   }
 
   size_t replies = 0;
-  for (std::string_view rest = output; !rest.empty(); replies++) {
-    if (is_failed_scan(rest)) {
-      RT_CHECK(replies < shared_state.counters.commands);
-      return;
-    }
-    skip_reply(rest);
+  for (std::string_view rest = output; !rest.empty(); replies++) skip_reply(rest);
+  if (replies < shared_state.counters.commands) {
+    // Only a scan in capitals may end the connection with no reply.
+    RT_CHECK(commands.at(replies).front().ends_with("SCAN"));
+    return;
   }
   const bool had_fault = output.find("-ERR Protocol error") != output.npos;
   RT_CHECK(replies == shared_state.counters.commands ||
