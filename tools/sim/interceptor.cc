@@ -13,6 +13,7 @@ std::vector<pb::Packet> take_apart(pb::Packet& packet) {
   pb::Packet envelope;
   envelope.set_cluster(packet.cluster());
   envelope.set_sender(packet.sender());
+  envelope.set_era(packet.era());
   envelope.set_wall_ms(packet.wall_ms());
   envelope.set_feature_level(packet.feature_level());
   std::vector<pb::Packet> singles;
