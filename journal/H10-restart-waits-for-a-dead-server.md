@@ -26,7 +26,7 @@ So the replica recovers as ever, with a new generation, and while all answer the
 | The rest of a quorum, and one voter at least, has answered and is not recovering | A rescue leaves no such *witness* in the old era, [now that it sets the other copies aside](a-rescue-leaves-an-old-copy-running.md) |
 | No answer and no log names a later claim to the address | The machine may have been replaced. Membership entries now carry the claims, so that a voter which was demoted at the time knows them too |
 | The last process had recovered, or was itself recovering with a token | A start on an old disk, killed at once, must not launder that disk |
-| The node store is no older than the log says | The checksum covers only the log, which gives up the entries that a checkpoint holds |
+| The node store is no older than the log says | The checksum covers only the log, which gives up the entries that a checkpoint holds. So [each checkpoint is logged](a-token-vouched-for-an-old-node-store.md) |
 | The last process gave no answer that its disk had yet to store | It would have forgotten which of two machines is the later, and counted on asking everybody again |
 | The cluster is at feature level 3 | Older programs make no claims |
 

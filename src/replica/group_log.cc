@@ -225,7 +225,7 @@ bool ReplayedLog::discard_if_foreign(const LogOwner& own) {
 }
 
 raft::Saved ReplayedLog::take_after(const raft::SnapshotInfo& checkpoint) {
-  if (checkpoint.last.index < checkpointed) {
+  if (checkpoint.last.index < std::max(checkpointed, before_entries.index)) {
     RT_REACHED("replica: a node store was older than the log remembered");
     hard_state.established = false;
   }
@@ -304,11 +304,14 @@ raft::WriteId GroupLog::take_synced_writes() {
 }
 
 void GroupLog::checkpointed(raft::Index index) {
-  checkpointed_ = index;
+  const bool is_later = std::exchange(checkpointed_, index) < index;
   locations_.forget_through(index);
   // Otherwise the record that last stated the generations would pin the part of the log that this
   // checkpoint frees.
   restate_generations_ = true;
+  // The log must tell of the checkpoint before it gives up the entries, also if the group is idle.
+  // Otherwise an older store would pass for the current one.
+  if (is_later) append();
 }
 
 store::LogPosition GroupLog::pin() const {

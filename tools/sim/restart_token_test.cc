@@ -28,9 +28,8 @@ class NoReboot : public testing::Test {
     before_the_sale = holder->drive;
     cluster.isolate({&third->host()});
     ASSERT_TRUE(alice.insert("seat", "alice").ok());
-    // There is time for a checkpoint, and for one more write, whose record tells of it.
+    // There is time for a checkpoint, after which the group writes nothing.
     cluster.wait(4 * kCheckpointAge);
-    ASSERT_TRUE(alice.insert("seat 2", "alice").ok());
     home->cut_power();
     holder->kill();
     cluster.heal();

@@ -252,6 +252,9 @@ TEST(Salvage, ALostServerThatReturnsDoesNotStopTheGroup) {
 
 TEST(Salvage, ALostServerKeepsItsCopyOfAGroupThatHasMovedAway) {
   DamagedSite site;
+  // The next election leaves an entry that no checkpoint holds.
+  site.stop_checkpoints();
+  ASSERT_EQ(site.cluster.wait_until_healthy(), "");
   site.kill_all();
   site.servers[0].drive.stores.erase(kFirstGroup);
   site.start_the_last();
