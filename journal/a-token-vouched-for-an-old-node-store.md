@@ -20,4 +20,8 @@ One small record for each checkpoint, which on an idle server is one more sync.
 
 ## Tests
 
-`NoReboot.OldNodeStoresBesideTheCurrentLogStillWait` now leaves the group idle after its checkpoint.
+`NoReboot.OldNodeStoresBesideTheCurrentLogStillWait` now leaves the group idle after its checkpoint, and fails without the fix. The tester's run on real processes now refuses those seats, and loses none.
+
+## Replaced tests
+
+`Salvage.ALostServerKeepsItsCopyOfAGroupThatHasMovedAway` needs log entries that no checkpoint holds, and had them only because the last checkpoint was not logged. It now makes one. Its checks are the same.

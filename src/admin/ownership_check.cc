@@ -70,18 +70,24 @@ void OwnershipCheck::end_round() {
     }
   }
   KeyRanges shared;
+  KeyRanges served_twice;
   KeyRanges unowned;
   Step total;
   for (auto next = steps.begin(); next != steps.end();) {
     const auto& [low, step] = *next++;
     const KeyRange range{low, next == steps.end() ? "" : next->first};
     total = {total.claims + step.claims, total.unsealed + step.unsealed};
-    if (total.unsealed > 1) append(shared, range);
+    if (total.claims > 1) append(shared, range);
+    if (total.unsealed > 1) append(served_twice, range);
     if (total.claims == 0) append(unowned, range);
   }
   shared_ = intersection_of(shared_, shared);
   unowned_ = intersection_of(unowned_, unowned);
   is_done_ = (shared_.empty() && unowned_.empty()) || ++rounds_ == kRoundsToBeSure;
+  // A move may seal disputed keys for a round, which settles nothing. But a move that is sound
+  // also leaves two claims for a while, and in one round both may be seen unsealed.
+  if (!intersection_of(shared_, served_twice).empty()) rounds_served_twice_++;
+  if (is_done_ && rounds_served_twice_ < 2) shared_ = {};
   nonce_ = 0;
   answers_.clear();
 }

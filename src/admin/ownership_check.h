@@ -40,6 +40,7 @@ class OwnershipCheck {
   std::set<GroupId> asked_;
   std::map<GroupId, pb::RescueAnswer> answers_;
   int rounds_ = 0;
+  int rounds_served_twice_ = 0;
   // The keys that every round so far has found with several owners, and with none.
   KeyRanges shared_{KeyRange{}};
   KeyRanges unowned_{KeyRange{}};
