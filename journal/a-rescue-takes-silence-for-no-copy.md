@@ -17,6 +17,9 @@ See [group_salvage.h](../src/admin/group_salvage.h). If the server stays silent,
 
 The step that sets a revived group's other copies aside had the same flaw, as the tester saw by reading. It waits too.
 
+Another tester then restarted a server while its copy gave rows, and up to 125 confirmed sales went unnamed. The entries that had brought that copy up to date were only in memory, and the command did not look at what an answer with rows said of its copy.
+It now takes rows only from a copy that is as it was when asked (`Salvage.BringsACopyUpToDateAgainAfterItsServerRestarts`).
+
 ## Cost
 
 If a server dies for good during a rescue, the command must be run again with that server among the lost.

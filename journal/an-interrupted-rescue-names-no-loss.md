@@ -13,9 +13,12 @@ The lost ranges were only in the command's memory, and were printed at its end. 
 
 The tester also found that a trial run finished an interrupted rescue, and emptied those ranges, without `--accept-data-loss`. It now changes nothing, and asks for that flag.
 
+Another tester interrupted a salvage while it filled lost leaves from an older copy. The server kept those rows, so the repeat named none of them as `STALE`.
+A copy now lists the ranges that were filled, and a later run names them all (`Salvage.NamesOldRowsThatAnEarlierRunFilledIn`). Some of those may be current.
+
 ## Cost
 
-Each such line is printed twice: to standard error beforehand, and in the report at the end.
+Each such line is printed twice: to standard error beforehand, and in the report at the end. A salvage's answer has a new field.
 
 ## Tests
 

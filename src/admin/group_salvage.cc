@@ -94,18 +94,25 @@ bool GroupSalvage::receive(PeerId from, const pb::SalvageAnswer& answer) {
     return server_id(each.listed.server) == from && each.listed.slot == answer.slot();
   });
   if (is_done_ || answer.busy() || copy == copies_.end()) return answer.busy();
-  if (answer.has_rows() || !answer.entries().empty()) {
-    if (!have_all_answered()) return false;
+  // Every answer describes its copy. Its rows or entries are of use only if that is the copy which
+  // was asked for them: a server that restarts forgets the entries that its copy had taken.
+  pb::SalvageAnswer description = answer;
+  description.clear_rows();
+  description.clear_entries();
+  if (copy->answer && serialize(*copy->answer) == serialize(description)) {
+    // Requests are repeated at every survey, and only the first answer to each may lead to more.
+    if ((!answer.has_rows() && answer.entries().empty()) || !have_all_answered()) return false;
     if (const auto next = next_entries()) {
       if (!answer.has_rows()) request_to(*next->first).set_add_entries(answer.entries());
     } else if (const auto ranked = ranking(); answer.has_rows() && !ranked.empty()) {
+      const KeyRange range{answer.rows().range().low(), answer.rows().range().high()};
+      const KeyRanges wanted = intersection_of(lost_, {range});
+      not_current_ = union_of(not_current_, difference_of(wanted, current_in(*copy, *ranked[0])));
       *request_to(*ranked.front()).mutable_fill() = answer.rows();
     }
     return false;
   }
-  // Requests are repeated at every survey, and only the first answer to each may lead to more.
-  if (copy->answer && serialize(*copy->answer) == serialize(answer)) return false;
-  copy->answer = answer;
+  copy->answer = std::move(description);
   take_next_step();
   return true;
 }
@@ -214,7 +221,14 @@ void GroupSalvage::begin_again() {
                                             : "with NONE OF ITS KEYS, since no copy is left");
   lost_.clear();
   not_current_.clear();
+  judged_base_.reset();
   if (!is_trial_) install_on(server).set_blank(true);
+}
+
+KeyRanges GroupSalvage::current_in(const Copy& donor, const Copy& base) {
+  if (donor.usable_end() != base.usable_end() || donor.answer->may_hold_old_nodes()) return {};
+  return difference_of(routing::to_ranges(donor.answer->sound()),
+                       routing::to_ranges(donor.answer->filled()));
 }
 
 void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
@@ -225,12 +239,13 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
     source_ += " that LACKS THE WRITES in " + entries_between(base.usable_end(), end);
   }
   lost_ = routing::to_ranges(base.answer->lost());
-  if (not_current_.empty()) {
+  if (std::exchange(judged_base_, base.listed) != base.listed) {
     not_current_ = lost_;
     for (const Copy* donor : ranked) {
-      if (donor->usable_end() != base.usable_end() || donor->answer->may_hold_old_nodes()) break;
-      not_current_ = difference_of(not_current_, routing::to_ranges(donor->answer->sound()));
+      not_current_ = difference_of(not_current_, current_in(*donor, base));
     }
+    // Nothing says where an earlier run took the rows that it filled in.
+    not_current_ = union_of(not_current_, routing::to_ranges(base.answer->filled()));
     if (base.answer->may_hold_old_nodes()) {
       not_current_ = union_of(lost_, routing::to_ranges(base.answer->sound()));
     }

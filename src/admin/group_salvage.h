@@ -75,6 +75,8 @@ class GroupSalvage {
   // The end of a phrase for `source`, or "" if the copies have every entry between them.
   std::string foresee_missing_entries() const;
   void begin_again();
+  // The keys that `donor` is sure to have as they were at the end of the base's log.
+  static KeyRanges current_in(const Copy& donor, const Copy& base);
   void complete(const std::vector<const Copy*>& ranked);
   pb::SalvageRequest& request_to(const std::string& server, uint32_t slot = 0) const;
   pb::SalvageRequest& request_to(const Copy& copy) const;
@@ -96,8 +98,10 @@ class GroupSalvage {
   bool is_done_ = false;
   std::string source_;
   KeyRanges lost_;
-  // The keys that no copy was sure to have up to date, before any was filled.
+  // The keys that no copy was sure to have up to date, before any was filled, and the base for
+  // which that was worked out.
   KeyRanges not_current_;
+  std::optional<ClusterStatus::QuarantinedCopy> judged_base_;
 };
 
 }  // namespace roamtree::admin

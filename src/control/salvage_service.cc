@@ -120,6 +120,7 @@ class SalvageService::Salvage {
     answer.set_last_index(raw(end_.index));
     *answer.mutable_sound() = routing::to_routes(group_->sound());
     *answer.mutable_lost() = routing::to_routes(group_->lost());
+    *answer.mutable_filled() = routing::to_routes(group_->filled());
     return answer;
   }
 

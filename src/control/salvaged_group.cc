@@ -188,6 +188,7 @@ bool SalvagedGroup::fill(const pb::SalvagedRows& rows) {
     group::save_branch(branch, saved);
     commit(edit.finish());
   }
+  filled_ = union_of(filled_, intersection_of(lost_, {range}));
   lost_ = difference_of(lost_, {range});
   return true;
 }

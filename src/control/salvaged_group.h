@@ -44,6 +44,8 @@ class SalvagedGroup final : private tree::NodeSource {
   [[nodiscard]] bool recover(std::string_view saved, const Commands& commands);
 
   const KeyRanges& lost() const { return lost_; }
+  // The keys that were lost, until `fill` was given their rows.
+  const KeyRanges& filled() const { return filled_; }
   // The keys that the group owns and has not lost.
   KeyRanges sound() const { return difference_of(held(), lost_); }
 
@@ -77,6 +79,7 @@ class SalvagedGroup final : private tree::NodeSource {
   const store::DamagedStore* const store_;
   pb::SavedGroup state_;
   KeyRanges lost_;
+  KeyRanges filled_;
   // Whether the repair made nodes that no other replica has. If so, the versions of later nodes
   // differ from the other replicas' too.
   bool was_repaired_ = false;

@@ -316,6 +316,45 @@ TEST(Salvage, BringsACopyThatIsBehindUpToDateBeforeTakingItsRows) {
   site.expect_every_row();
 }
 
+// The entries that a copy has taken are only in its server's memory.
+TEST(Salvage, BringsACopyUpToDateAgainAfterItsServerRestarts) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  ASSERT_EQ(site.cluster.wait_until_healthy(), "");
+  site.servers[2].kill();
+  ASSERT_TRUE(site.alice.erase("k100").ok());
+  site.rows.erase("k100");
+  site.cluster.wait(1s);
+  for (const size_t server : {0, 1}) site.servers[server].kill();
+  for (const size_t server : {0, 1}) site.rot(site.servers[server], "k100");
+  site.start_all();
+  bool has_restarted = false;
+  site.cluster.intercept([&](const Message& message) {
+    if (!message.control().salvage_request().has_read() || has_restarted) return false;
+    site.cluster.world().scheduler.after(1ms, [&] {
+      if (std::exchange(has_restarted, true)) return;
+      site.servers[2].kill();
+      site.servers[2].start();
+    });
+    return true;
+  });
+  EXPECT_THAT(site.rescue().message, testing::Not(HasSubstr("STALE")));
+  ASSERT_TRUE(has_restarted);
+  site.expect_every_row();
+}
+
+// The server keeps the rows that the first run gave it, so the second finds none missing.
+TEST(Salvage, NamesOldRowsThatAnEarlierRunFilledIn) {
+  DamagedSite site;
+  const KeyRange leaf = damage_all_but_a_laggard(site, 2);
+  site.start_all();
+  Trap& installing = site.cluster.intercept(
+      [](const Message& message) { return message.control().salvage_request().has_install(); });
+  ASSERT_EQ(site.rescue().outcome, Outcome::kUnknown);
+  installing.disarm();
+  EXPECT_THAT(site.rescue().message, HasSubstr("STALE: the " + in_words(leaf)));
+}
+
 // Puts back the version of a leaf from before a write, as a disk does that drops a write.
 void make_a_leaf_old(DamagedSite& site) {
   const store::Drive::Store before = site.servers[0].drive.stores[kFirstGroup];
