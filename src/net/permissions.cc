@@ -26,7 +26,7 @@ using enum Role;
 constexpr Permission kPermissions[] = {
     {kReadOnly, "Packet", "cluster sender number continuations control calls signal"},
     {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us leaving"},
-    {kServer, "Packet", "replies replication moves feature_level recipient"},
+    {kServer, "Packet", "replies replication moves feature_level recipient padding"},
     // A client that could state an era could stop every group.
     {kServer, "Packet", "era"},
     {kServer, "Packet", "ignored_jump_ms clock_standing"},

@@ -29,6 +29,9 @@ constexpr Duration kMisdirectedLife = 2s;
 // Clients are told of a round trip between servers that is this long, since their reads wait for
 // it.
 constexpr Duration kNotableDistance = 20ms;
+// Enough to fill a jumbo frame. An idle link's heartbeats take about as many bytes in that time.
+constexpr size_t kPaddingBytes = 9000;
+constexpr Duration kPaddingPeriod = 5s;
 // The buffer that a peer may keep between turns, so that ordinary messages cost no allocation.
 constexpr size_t kKeptBytes = 16 << 10;
 // Answers are dropped once the transport holds this many times max_pending_bytes.
@@ -247,6 +250,7 @@ void Transport::send(Peer& peer, Instant now) {
     if (peer.path.has_news(meter_) && (!address_.empty() || has_stated_signal(link))) {
       peer.path.tell(meter_, now, *peer.packet.mutable_signal());
     }
+    pad_if_due(peer, link, now);
     serialize(peer, link, peer.packet);
     if (!kMostBytesInPacket.is_exceeded_by(outgoing_.size() + peer.encoded.size()) &&
         peer.continuations <= kMaxContinuationsPerPacket) {
@@ -258,6 +262,11 @@ void Transport::send(Peer& peer, Instant now) {
   }
   clear_messages(peer);
   peer.due_at = kNever;
+}
+
+void Transport::pad_if_due(Peer& peer, LinkId link, Instant now) {
+  if (address_.empty() || peer.address.empty()) return;
+  if (now >= links_[link].pad_at) peer.packet.mutable_padding()->resize(kPaddingBytes);
 }
 
 void Transport::send_in_parts(Peer& peer, LinkId link) {
@@ -307,6 +316,7 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
 }
 
 void Transport::transmit(LinkId link) {
+  if (outgoing_.size() >= kPaddingBytes) links_[link].pad_at = flushed_at_ + kPaddingPeriod;
   network_.send(link, outgoing_);
   meter_.note_packet();
   traffic_.packets_sent++;

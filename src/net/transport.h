@@ -8,6 +8,11 @@
 // closed, so that the name is looked up again. That holds for the addresses in the directory. Any
 // other address may be an alias, and is good for whoever answers.
 //
+// A network with a wrong MTU carries small packets and loses large ones. Heartbeats would then get
+// through, and a server would go on leading groups whose rows it cannot send. So a link between
+// servers begins with a large packet, and carries one every few seconds. A link keeps its order, so
+// nothing gets past one that is lost, and the fault becomes a cut link, which the cluster survives.
+//
 // A continuation arrives at most once, even if a link repeats its packet. Otherwise one copy could
 // be rejected, and its caller told so, while the other took effect. All other messages are safe to
 // repeat.
@@ -208,6 +213,8 @@ class Transport {
     std::optional<Principal> restricted;
     Aliases aliases;
     uint64_t packets_sent = 0;
+    // When the link is next to carry a large packet.
+    Instant pad_at{};
     DuplicateFilter duplicates;
     bool has_brought_signal = false;
   };
@@ -229,6 +236,7 @@ class Transport {
   void reject(LinkId from, std::string_view what);
   void hear_signal(Peer& peer);
   void send(Peer& peer, Instant now);
+  void pad_if_due(Peer& peer, LinkId link, Instant now);
   void send_in_parts(Peer& peer, LinkId link);
   // `serialize` stamps a packet and encodes it into outgoing_, and `transmit` sends that.
   void serialize(const Peer& peer, LinkId link, pb::Packet& packet);

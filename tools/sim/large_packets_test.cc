@@ -1,5 +1,4 @@
 // A server whose large packets are lost should not keep two sound members from serving.
-#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -38,7 +37,7 @@ TEST(AHomeThatLosesLargePackets, GivesWayThoughItIsOnlyRead) {
       }
     }
   }
-  EXPECT_KNOWN_ISSUE("H27", failures == 0);
+  EXPECT_EQ(failures, 0);
 }
 
 }  // namespace
