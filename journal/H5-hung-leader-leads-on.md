@@ -1,6 +1,6 @@
 # H5: a leader whose disk or checkpoints hung led on, while `status` said healthy and safe to stop
 
-**Status: partly fixed.** A hung leader is replaced, but a group whose disks all take seconds still changes its leader in vain. A server that has been waiting for its disk for 3 s hands its groups to any member that is four times quicker. Checkpoints that do not end count as such a wait.
+**Status: fixed.** A server that has been waiting for its disk for 3 s hands its groups to any member that is four times quicker. Checkpoints that do not end count as such a wait.
 `status` does not count that server's replicas, and says why.
 
 ## How it showed
@@ -17,6 +17,7 @@ If just the node stores hung, writes stopped for good. `status` called the two s
 ## Fix
 
 - A server that is [stuck](../src/control/slow_server_detector.h), with waits of 3 s, overlooks a successor's past slowness.
+- A successor must first store three empty entries, one after another. An idle disk seems quick, and a slow one reports itself meanwhile.
 - A checkpoint counts as a wait after 30 s, or after 5 s if writes are being held back for it.
 - A leader is judged by its own disk, as its followers are. A stuck server's replicas are not healthy in `status`, whether they lead or not.
 
@@ -24,7 +25,7 @@ A hung disk to which nothing is written, and from which nothing is read, still g
 
 ## Cost
 
-One new field in a status. A leader whose disk is more than a heartbeat or two behind its group is now shown as not healthy.
+One new field in a status. A leader whose disk is more than a heartbeat or two behind its group is now shown as not healthy. The three entries put a slow server's hand-over off by 150 ms or more.
 
 ## Tests
 
@@ -34,9 +35,6 @@ The original story of a hung disk among slow ones now passes in all three of its
 ## Attempt to break it
 
 All three disks were made equally slow, at up to 0.5, 2, 4 and 8 s a step, for two minutes. With writes, the leader never changed. With lookups alone and no cache, only the leader waits, so it hands over, and each election waits for the disks.
-The group had no leader for 2, 18, 65 and 99% of the time, and on 2d7bd97 for 11, 40, 64 and 91%. So this is older than the fix. A cure needs a successor that has shown its disk to be quick.
-`HungLeader.KeepsItsGroupIfAllDisksTakeSeconds…` is expected to fail. No test was replaced.
-
-## Known issue
-
-If all of a group's disks take seconds for each step, and the group is only read, its leader hands over to a member that merely seems quick, and the group then has no leader for much of the time. Nothing is lost. Mend the disks, or give the servers enough memory that reads need no disk.
+The group had no leader for 2, 18, 65 and 99% of the time, and on 2d7bd97 for 11, 40, 64 and 91%. So this was older than the first fix.
+Since a successor has had to store the three entries, the group has had its leader all the time, with steps of 0.25 to 0.5, 1 to 2, 2 to 4 and 4 to 8 s. With a single entry, it had none for 7% of the time in the first case.
+`HungLeader.KeepsItsGroupIfAllDisksTakeSeconds…` was expected to fail, and passes. `HungLeader.HandsOverThoughNothingIsWritten` holds the other side. No test was replaced.

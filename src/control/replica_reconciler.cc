@@ -14,11 +14,21 @@ namespace {
 
 // A leader that keeps losing its group waits up to 2^4 times the usual timeout for it.
 constexpr int kMostDoublings = 4;
+// A disk that is too slow for an election takes so long over these that its server reports it.
+constexpr int kTrialEntries = 3;
 
-bool is_up_to_date(const replica::Replica& replica, PeerId peer) {
+bool is_up_to_date(const replica::Replica& replica, PeerId peer, replica::LogIndex stored = {}) {
   return std::ranges::any_of(replica.status().members, [&](const auto& member) {
-    return member.id == peer && member.up_to_date;
+    return member.id == peer && member.up_to_date && member.match >= stored;
   });
+}
+
+// Logs one entry after another, until the peer has stored the one at `end`.
+bool has_passed_trial(replica::Replica& replica, PeerId peer, replica::LogIndex end) {
+  if (is_up_to_date(replica, peer, end)) return true;
+  if (!is_up_to_date(replica, peer, replica.last_index())) return false;
+  // A log that is too full for another entry has kept the peer's disk busy already.
+  return !replica.propose(home::empty_command());
 }
 
 }  // namespace
@@ -47,6 +57,7 @@ void ReplicaReconciler::tick(bool directory_is_current) {
     replica::Replica* replica = host_.find(group);
     if (replica == nullptr || !replica->takes_proposals()) {
       assignment.caught_up_since = kNever;
+      assignment.trial_entry.reset();
       continue;
     }
     if (directory_is_current) replica->reconfigure(assignment.members, are_apart);
@@ -123,7 +134,11 @@ bool ReplicaReconciler::has_missed_a_rescue(GroupId group) const {
 
 // If this server is slow, transfers the group's leadership to a much faster member, and returns
 // true. It never picks a member that is to be removed, which would only hand the group back.
+//
+// A disk that has nothing to do seems quick, but an election would wait for it. So the successor
+// must first store some new entries. If that takes long, it reports its slowness meanwhile.
 bool ReplicaReconciler::hand_over_if_slow(replica::Replica& replica, Assignment& assignment) {
+  std::optional<replica::LogIndex> trial = std::exchange(assignment.trial_entry, std::nullopt);
   for (const PeerId successor : assignment.members) {
     if (!slow_server_detector_.should_take_over(successor) ||
         graceful_shutdown_.is_leaving(successor)) {
@@ -131,6 +146,8 @@ bool ReplicaReconciler::hand_over_if_slow(replica::Replica& replica, Assignment&
     }
     const Instant now = clock_.now();
     if (now < assignment.may_hand_over_at || !is_up_to_date(replica, successor)) continue;
+    assignment.trial_entry = trial = trial.value_or(replica.last_index() + kTrialEntries);
+    if (!has_passed_trial(replica, successor, *trial)) continue;
     if (!replica.transfer_leadership(successor)) continue;
     RT_REACHED("control: a slow server handed a group over");
     spdlog::warn(

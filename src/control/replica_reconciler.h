@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "balance/layout.h"
@@ -36,6 +37,8 @@ class ReplicaReconciler {
     Instant handed_over_at{};
     int recent_handovers = 0;
     Instant may_hand_over_at{};
+    // While this server is slow and another member seems quick: the entry that it must store first.
+    std::optional<replica::LogIndex> trial_entry;
     // The nonce of the last audit that this server proposed.
     uint64_t audit_proposed = 0;
     // An audit costs every replica a pass over the group's state, so at most one is proposed in

@@ -110,6 +110,13 @@ std::string directory_command(const pb::Directory& directory) {
   return serialize(command);
 }
 
+std::string empty_command() {
+  // One with no body would be taken for a newer program's. This erases rows in no leaves.
+  pb::Command command;
+  command.mutable_expire();
+  return serialize(command);
+}
+
 std::string audit_command(uint64_t nonce) {
   pb::Command command;
   command.set_audit(nonce);

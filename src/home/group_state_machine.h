@@ -69,5 +69,7 @@ const group::Group& group_of(const replica::Replica& replica);
 // Commands for the control plane to propose. A directory is taken only if its version is the next.
 std::string directory_command(const pb::Directory& directory);
 std::string audit_command(uint64_t nonce);
+// A command that changes nothing, and needs no node.
+std::string empty_command();
 
 }  // namespace roamtree::home

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -94,6 +93,15 @@ TEST_F(HungLeader, HandsOverBeforeWritesHaveToWaitForThem) {
   mend();
 }
 
+TEST_F(HungLeader, HandsOverThoughNothingIsWritten) {
+  victim->set_disk_behaviour({.hung = true});
+  for (const Instant end = cluster.now() + 3s; cluster.now() < end; cluster.wait(200ms)) {
+    alice.begin({.kind = check::Kind::kGet, .key = key_of(0)});
+  }
+  expect_another_home();
+  mend();
+}
+
 // Only the leader reads, so the others seem quick. But an election has to wait for their disks.
 TEST_F(HungLeader, KeepsItsGroupIfAllDisksTakeSecondsAndNothingIsWritten) {
   const GroupId group = cluster.owner_of(key_of(0));
@@ -106,7 +114,7 @@ TEST_F(HungLeader, KeepsItsGroupIfAllDisksTakeSecondsAndNothingIsWritten) {
     const auto serves = [&](SimulatedServer& server) { return server.serves(group); };
     if (std::ranges::none_of(cluster.servers(), serves)) leaderless += 200ms;
   }
-  EXPECT_KNOWN_ISSUE("H5", leaderless < 1s);
+  EXPECT_LT(leaderless / 1ms, 1000);
   mend();
 }
 
