@@ -1,7 +1,7 @@
 # H14: a move's keys stayed sealed if large packets were lost, or a link was slow
 
-**Status: partly fixed.** A home whose offers have had no answer for 10 s hands its group to the next member, which finishes the move.
-A very large slice on a slow link is not fixed.
+**Status: fixed.** A home whose offers have had no answer for 10 s hands its group to the next member, which finishes the move.
+And a follower calls no election while a long packet from its leader is still arriving.
 
 ## How it showed
 
@@ -19,22 +19,23 @@ A slice carries its keys' unacknowledged results, up to 4 MiB, in one log entry.
 
 [The mover](../src/home/move/mover.h) transfers the leadership, going round the members in order. A home that took a move over waits 30 s before it does the same, since the fault is then more likely the target's.
 
-The slow link needs an entry that can be sent in parts. That was not attempted.
+On a slow link, a follower [puts its election off](../src/replica/replica.cc) while one packet from its leader's server is being read, for at most 30 s. It promises nothing by that, so only time is at stake.
+The leader still steps down for want of answers, but the entry arrives within its term, and the next leader commits it. An offer of over 512 KiB also waits longer before it is repeated, since the repeats filled the link.
 
 ## Cost
 
-While a target cannot answer, its source changes leader about twice in 30 s. The keys are still refused for the first 10 s, and again at each move that the faulty server begins.
+While a target cannot answer, its source changes leader about twice in 30 s. A server that loses large packets [now loses its groups within 5 s](H27-a-home-that-loses-large-packets-leads-on.md), before that.
+
+On a slow link, the target still changes its leader once for each very large slice. If an offer of 4 MiB is lost, it is repeated after 3.8 s, and not after 150 ms.
 
 ## Tests
 
-`StuckMove.AnotherMemberFinishesItForAHomeThatLosesLargePackets` failed without the fix, and the original story now passes on its three seeds. A second story bounds the changes of leader. `StuckMove.ALargeSliceCrossesASlowLink` is expected to fail.
+`StuckMove.AnotherMemberFinishesItForAHomeThatLosesLargePackets` failed without the fix, and the original story now passes on its three seeds. A second story bounds the changes of leader. `StuckMove.ALargeSliceCrossesASlowLink` was expected to fail, and passes.
+For that, the simulated network now reports a packet that is on the wire for 100 ms as partly read, as a real one does. `Election.IsPostponedForALongPacketButNotForEver` holds the bound.
 
 ## Attempt to break it
 
 The target's leader was made to lose large packets, in 24 simulated runs with three and six servers. The move always ended. The offers that its followers pass on hold up their replies, so it loses its majority.
-The keys took writes again within 1.6 s in the 17 runs that timed this. In the eight where the source's home was a member of the target, a later call under the `ship` policy took about 30 s; that was not traced.
+The keys took writes again within 1.6 s in the 17 runs that timed this. In the eight where the source's home was a member of the target, a later call under the `ship` policy took about 30 s.
+That was never traced. It no longer shows in `StuckMoveAmongThree.*`, which was written after [that policy learnt to go around group 0](H24-ship-policy-and-a-cut-link.md), and has not been seen to fail.
 `StuckMove.AnotherMemberAdoptsIt…` now tells the simplest case. No test was replaced.
-
-## Known issue
-
-On links slower than about 55 Mbit/s, keys that move together with megabytes of unacknowledged results (many clients that lost a write to a large value) can be refused for minutes. Nothing is lost, and `status` names the stuck move. Mend or speed up the link, and the move ends by itself.

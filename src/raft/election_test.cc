@@ -44,6 +44,21 @@ TEST(FirstElection, NeedsNobodyElseInAGroupOfOne) {
   EXPECT_TRUE(group.commit("alone"));
 }
 
+TEST_F(Election, IsPostponedForALongPacketButNotForEver) {
+  group.isolate(A);
+  const auto postpone_for = [&](Duration length) {
+    for (const Instant end = group.now() + length; group.now() < end; group.run_for(1ms)) {
+      for (const PeerId id : {B, C}) {
+        group.raft(id).postpone_election(group[id].clock(group.now() + 1ms));
+      }
+    }
+  };
+  postpone_for(group.settings.longest_postponement - 1s);
+  EXPECT_EQ(group.leader(), kNobody);
+  postpone_for(4s);
+  EXPECT_NE(group.leader(), kNobody);
+}
+
 TEST(FailOver, TakesLessThanASecond) {
   std::vector<Duration> outages;
   for (uint64_t seed = 0; seed < 500; ++seed) {

@@ -16,6 +16,7 @@ Follower::Follower(State& state)
 void Follower::receive(PeerId from, const pb::RaftMessage::Append& append) {
   Log& log = state_.log;
   leader_ = from;
+  appended_at_ = state_.now;
   state_.promise_until(state_.now + state_.settings.lease);
   wait_from(state_.now);
 
@@ -75,6 +76,11 @@ void Follower::reply(bool recovering) {
   reply_by_ = kNever;
   acknowledged_ = synced;
   said_recovering_ = recovering;
+}
+
+void Follower::postpone_election() {
+  if (leader_ == kNobody || state_.now < election_timer_.deadline()) return;
+  if (state_.now < appended_at_ + state_.settings.longest_postponement) wait_from(state_.now);
 }
 
 bool Follower::has_timed_out() {

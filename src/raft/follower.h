@@ -28,6 +28,8 @@ class Follower {
   bool has_timed_out();
   // Waits a whole election timeout from `start`.
   void wait_from(Instant start) { election_timer_.restart(start + election_timeout_); }
+  // See Raft::postpone_election.
+  void postpone_election();
   void time_out_at(Instant deadline) { election_timer_.restart(deadline); }
 
  private:
@@ -39,6 +41,7 @@ class Follower {
   ElectionTimer election_timer_;
 
   PeerId leader_ = kNobody;
+  Instant appended_at_{};
   // The log is known to match the leader's up to here.
   Index matched_{};
   int64_t stamp_ = INT64_MIN;

@@ -500,6 +500,11 @@ bool Raft::transfer_leadership(PeerId to, Instant now) {
   return leading() && leading()->transfer_to(to);
 }
 
+void Raft::postpone_election(Instant now) {
+  advance_to(now);
+  if (auto* follower = std::get_if<Follower>(&role_)) follower->postpone_election();
+}
+
 bool Raft::is_transferring() const { return leading() && leading()->is_transferring(); }
 
 bool Raft::add_learner(PeerId peer) {

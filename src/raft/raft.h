@@ -59,6 +59,10 @@ class Raft {
   void receive(PeerId from, const pb::RaftMessage& message, Instant now);
   // Reports that this write, and all before it, are durable.
   void synced(WriteId id, Instant now);
+  // For when the leader's heartbeats may be waiting behind a long packet. A follower restarts its
+  // election timer, unless its leader's last append is `longest_postponement` old. It promises
+  // nothing by that, so it votes as it would have, and no lease is any longer.
+  void postpone_election(Instant now);
   void set_hint(Hint hint);
   // The feature level that every server in the cluster knows. The default is the newest.
   void set_cluster_level(FeatureLevel level) { state_.cluster_level = level; }

@@ -20,6 +20,9 @@ struct Settings {
   // below `lease`. A leader that has heard from no quorum for `election_max` steps down.
   Duration election_min = 350ms;
   Duration election_max = 550ms;
+  // A follower waits this long at most for a leader whose long packet is still arriving. The
+  // largest entry takes about as long at 2 Mbit/s.
+  Duration longest_postponement = 30s;
   // Writes pause during a transfer, so it gets no longer than a fail-over would take.
   Duration transfer_timeout = 400ms;
   // A voter that leaves heartbeats unanswered for this long becomes a learner. A new leader counts

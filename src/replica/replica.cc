@@ -184,8 +184,17 @@ void Replica::announce_lack_of_room(Instant now) {
   }
 }
 
+// Whether one packet from the leader's server has been arriving for a while. On a slow link, a
+// large entry takes longer than an election timeout, and would never arrive within its own term.
+bool Replica::is_receiving_from_leader() const {
+  const Duration a_while = context_.settings.raft.election_min / 2;
+  return !leads() && context_.transport.silence_of(leader()) >= a_while &&
+         context_.transport.time_since_transfer(leader()) < a_while;
+}
+
 void Replica::poll(Instant now) {
   if (now < raft_.deadline()) return;
+  if (is_receiving_from_leader()) raft_.postpone_election(now);
   raft_.set_cluster_level(context_.transport.required_feature_level());
   raft::Effects effects = raft_.poll(now);
   warn_if_superseded();

@@ -191,6 +191,7 @@ class Replica {
   bool may_begin_entry() const { return !backpressure_.applying && !checkpoint_waits_; }
   void apply_committed();
   void prefetch();
+  bool is_receiving_from_leader() const;
   void poll(Instant now);
   void warn_if_superseded();
   void announce_lack_of_room(Instant now);

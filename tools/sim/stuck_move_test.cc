@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -61,6 +60,31 @@ TEST_F(StuckMove, AnotherMemberAdoptsItForATargetsHomeThatLosesLargePackets) {
   expect_all_to_be_well(cluster);
 }
 
+// The source's home is a member of the target here, and every call passes the leader of group 0.
+TEST(StuckMoveAmongThree, HoldsUpNoLaterCallThatShips) {
+  for (size_t victim = 0; victim < 3; victim++) {
+    Cluster cluster({.servers = 3});
+    found(cluster);
+    ASSERT_TRUE(cluster.add_client().put("seat", std::string(8000, 'v')).ok());
+    cluster.wait(3s);
+    SimulatedServer& faulty = cluster.servers()[victim];
+    const GroupId source = cluster.owner_of("seat");
+    const std::vector<GroupId> groups = cluster.data_groups();
+    const auto target = std::ranges::find_if(groups, [&](GroupId group) {
+      return group != source && &cluster.leader_of(group) == &faulty;
+    });
+    ASSERT_NE(target, groups.end());
+    cluster.world().fabric.limit_packets(faulty.host(), 1400);
+    ASSERT_TRUE(cluster.begin_move({"seat", "seau"}, *target));
+    cluster.wait(12s);
+    for (int call = 0; call < 10; call++, cluster.wait(3s)) {
+      const Instant began = cluster.now();
+      EXPECT_TRUE(cluster.add_client(Policy::kShip).get("seat").ok()) << victim;
+      EXPECT_LT((cluster.now() - began) / 1ms, 3000) << victim;
+    }
+  }
+}
+
 TEST_F(StuckMove, TheSourceChangesItsLeaderSeldomWhileNoOfferGetsThrough) {
   const uint64_t first_term = term_of(source);
   Trap& offers = cluster.intercept(is_offer);
@@ -75,7 +99,7 @@ TEST_F(StuckMove, TheSourceChangesItsLeaderSeldomWhileNoOfferGetsThrough) {
 }
 
 // The slice carries 2.8 MB of results that their callers have not acknowledged, in one log entry.
-// The target's heartbeats wait behind it, so its followers elect another leader before it arrives.
+// The target's heartbeats wait behind it, for longer than an election timeout.
 TEST_F(StuckMove, ALargeSliceCrossesASlowLink) {
   for (int seat = 0; seat < 14; seat++) {
     ASSERT_TRUE(alice.put(fmt::format("seat1{}", seat), std::string(14000, 'v')).ok());
@@ -93,7 +117,7 @@ TEST_F(StuckMove, ALargeSliceCrossesASlowLink) {
   });
   ASSERT_TRUE(cluster.begin_move({"seat1", "seat2"}, target));
   ASSERT_TRUE(cluster.wait_until([&] { return is_offered; }));
-  EXPECT_KNOWN_ISSUE("H14", alice.put("seat11", "after").ok());
+  EXPECT_TRUE(alice.put("seat11", "after").ok());
 }
 
 }  // namespace

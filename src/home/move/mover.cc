@@ -13,6 +13,10 @@ namespace {
 
 // How many times a question is repeated before an unsealed move is given up.
 constexpr int kMostQuestions = 3;
+// Few offers are larger than this. One that is waits longer for its answer, by as much as the rest
+// takes on a link of 8 Mbit/s. Repeats would otherwise fill such a link, and hold up the answer.
+constexpr size_t kUsualOfferBytes = 512 << 10;
+constexpr Duration kTimePerFurtherByte = 1us;
 
 }  // namespace
 
@@ -193,7 +197,9 @@ void Mover::offer(GroupId target, Move& move, Instant now) {
   move.pages =
       leadership_.group().owned_branches().find(Position{move.range.low})->branch.summary.pages;
   packed->slice.set_number(partner(target).last_sent);
+  const size_t bytes = std::max(packed->slice.ByteSizeLong(), kUsualOfferBytes);
   *ask(target, move, now).mutable_offer() = std::move(packed->slice);
+  move.ask_at += kTimePerFurtherByte * static_cast<int64_t>(bytes - kUsualOfferBytes);
 }
 
 void Mover::hand_over_if_unanswered(GroupId target, Move& move, Instant now) {

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kLeastRetransmitPause = 20ms;
 constexpr Duration kMostRetransmitPause = 300ms;
 constexpr size_t kSegmentBytes = 1400;
+// A packet that is on the wire for this long is sure to be read in parts.
+constexpr Duration kLeastNoticedTransfer = 100ms;
 
 }  // namespace
 
@@ -159,6 +161,9 @@ void Fabric::transmit(LinkId link, End& end, Outgoing packet) {
 // Returns when the packet that has just been put on the wire is through.
 Instant Fabric::pass_narrow_lines(End& end, size_t bytes) {
   Instant through_at = end.wire_free_at;
+  if (static_cast<double>(bytes) > conditions_.bytes_per_s * to_seconds(kLeastNoticedTransfer)) {
+    end.transfer_ends_at = through_at;
+  }
   if (lines_.empty()) return through_at;
   for (const auto& [host, direction] :
        {std::pair(end.host, &Line::up_free_at), std::pair(end.remote, &Line::down_free_at)}) {

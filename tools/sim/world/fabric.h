@@ -108,7 +108,8 @@ class Fabric {
     Instant waiting_since{};
     Instant wire_free_at{};
     Instant last_arrival{};
-    // When the last of its packets of several segments will have passed a narrow line.
+    // When the last of its packets of several segments will have passed a narrow line or a slow
+    // wire.
     std::optional<Instant> transfer_ends_at;
     // The link is dead, and its process will hear so in its next turn.
     bool failed = false;
