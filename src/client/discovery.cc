@@ -23,6 +23,8 @@ constexpr Duration kClockTolerance = 1s;
 // How long a disputed time may be used: a few pauses between queries, so that a busy client with a
 // wrong clock never waits.
 constexpr Duration kDisputedTimeLife = 250ms;
+// How long late answers give way to a prompt one. On a very slow link, all are late.
+constexpr Duration kPromptTimeLife = 10s;
 // Far longer than a new directory takes to reach every server.
 constexpr Duration kDoubtPause = 5s;
 const Bound kMostFormerServers{"former servers that a client remembers", 1000, /*least=*/0};
@@ -56,7 +58,7 @@ bool Discovery::has_gone_back_to(const pb::Directory& offered) {
   return std::exchange(contradicted_version_, own) == own;
 }
 
-void Discovery::receive(pb::DirectoryAnswer& answer) {
+void Discovery::receive(pb::DirectoryAnswer& answer, PeerId from) {
   heard_uninitialised_ = !answer.initialised();
   if (heard_uninitialised_) return;
   const bool has_gone_back = has_gone_back_to(answer.directory());
@@ -70,12 +72,25 @@ void Discovery::receive(pb::DirectoryAnswer& answer) {
     transport_.set_cluster(directory_.get().cluster());
     remember_former_servers(before);
   }
-  time_when_answered_ = from_unix_ms(answer.time_ms());
-  answered_at_ = clock_.now();
+  take_time(from_unix_ms(answer.time_ms()), from);
   if (std::chrono::abs(time_when_answered_ - clock_.wall()) < kClockTolerance) home_ahead_by_ = {};
   is_awaited_ = false;
   unanswered_ = 0;
   wanted_ = !directory_.known();
+}
+
+// An answer that was held up on its way tells a time that has passed, so it does not set back the
+// time that a prompt one gave.
+void Discovery::take_time(WallTime told, PeerId from) {
+  const Instant now = clock_.now();
+  const auto asked = asked_at_of_.find(from);
+  if (asked == asked_at_of_.end() || now - asked->second < kClockTolerance / 2) {
+    promptly_answered_at_ = now;
+  } else if (now - promptly_answered_at_ < kPromptTimeLife) {
+    told = std::max(told, cluster_time());
+  }
+  time_when_answered_ = told;
+  answered_at_ = now;
 }
 
 void Discovery::remember_former_servers(const std::vector<PeerId>& servers) {
@@ -126,7 +141,7 @@ void Discovery::ask(PeerId server, Instant now) {
   pb::DirectoryQuery& query = *transport_.to(server).add_control()->mutable_directory_query();
   query.set_known_version(wants_whole_ ? 0 : directory_.get().version());
   last_asked_ = server;
-  asked_at_ = now;
+  asked_at_ = asked_at_of_[server] = now;
   unanswered_++;
 }
 

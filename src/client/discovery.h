@@ -7,6 +7,7 @@
 // difference.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -31,7 +32,7 @@ class Discovery {
   // Notes that the client is in use. It must then hear of new servers before the old ones go, even
   // if no call fails.
   void keep_fresh() { in_use_ = true; }
-  void receive(pb::DirectoryAnswer& answer);
+  void receive(pb::DirectoryAnswer& answer, PeerId from = kNobody);
   Instant turn();
 
   WallTime cluster_time() const;
@@ -56,6 +57,7 @@ class Discovery {
 
  private:
   bool has_gone_back_to(const pb::Directory& offered);
+  void take_time(WallTime told, PeerId from);
   PeerId choose_server();
   void ask(PeerId server, Instant now);
   void remember_former_servers(const std::vector<PeerId>& servers);
@@ -81,6 +83,9 @@ class Discovery {
   std::vector<PeerId> former_servers_;
   PeerId last_asked_ = kNobody;
   Instant asked_at_{};
+  // When each server was last asked, and when one last answered promptly.
+  std::map<PeerId, Instant> asked_at_of_;
+  Instant promptly_answered_at_{};
   WallTime time_when_answered_{};
   Instant answered_at_{};
   // How far a home was ahead of this wall clock, when one told its time in the present dispute.

@@ -166,7 +166,7 @@ void Engine::receive(LinkId from, std::string_view bytes) {
     const bool was_known = directory_.known();
     // A server that was given up must not lead the client back to its own directory.
     if (!message.has_directory_answer() || (was_known && is_of_earlier_era)) continue;
-    discovery_.receive(*message.mutable_directory_answer());
+    discovery_.receive(*message.mutable_directory_answer(), PeerId{packet->sender()});
     if (was_known || !directory_.known()) continue;
     // Until now the client did not know that the packet was from its own cluster.
     transport_.note_era(Era{packet->era()});
