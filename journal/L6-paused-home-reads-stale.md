@@ -81,7 +81,7 @@ There were no errors. At 400,000, seed 1 now has one second whose p99 is over th
 - **Holds: confirmed and fixed,** as told above.
 - **Replaced tests.** The three of `StaleReadStory` are as strict: in each, one entry was seen to stay uncommitted while the mirror was made. `RelayedCrowd.*` had been given twice the time for its count, and is now as told above. It fails for 2 world seeds of 20, on its unchanged rule that no reader goes past the relay.
 
-The allowance for distant servers was reviewed by reading only. It changes timeouts alone, is bounded, and never passes a call's deadline. It rests on the distance to the *nearest* peer of the server that is asked first.
-So a client gets none if that server has a near peer while the group's majority is far, as when a group has lost its near member. Reads may then time out as they did before. That was not run.
+The allowance for distant servers was reviewed by reading only. It changes timeouts alone, is bounded, and never passes a call's deadline. It rested on the distance to a server's *nearest* peer, so a client got none if the home had a near peer while its group's majority was far.
+A story confirmed that: at a round trip of 200 ms, 31 to 117 of 200 reads failed under each policy. A server now states its distance to the farthest majority among the groups that it leads, and none fails (`FarFromItsMajority.*`).
 
 The tightened `RelayedCrowd.*` was read too. It has its first time limits again. It counts checks only where clients hold the copies, but in both cases requires a check during every read, which the original did not.

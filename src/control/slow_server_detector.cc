@@ -1,5 +1,7 @@
 #include "control/slow_server_detector.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -47,6 +49,7 @@ void SlowServerDetector::tick(Instant due, Instant last_turn, float busy) {
   const Instant now = clock_.now();
   const size_t sample = ticks_++ % waits_.size();
   const Duration remoteness = measure_remoteness();
+  transport_.set_farthest_majority(measure_farthest_majority());
   remotenesses_[sample] = busy < kBusyEnoughToQueue ? remoteness : 0ns;
   waits_[sample] = std::max(measure_wait(due, last_turn, now, remotenesses_[sample]),
                             host_.wait_for_checkpoints(now));
@@ -78,6 +81,30 @@ Duration SlowServerDetector::measure_remoteness() {
   transport_.set_nearest(least->round_trip);
   const Duration excess = least->round_trip - least->its_nearest;
   return excess > kLeastRemoteness ? excess : 0ns;
+}
+
+// The members of a group may all be far away, though other peers are near. That is no fault of this
+// server's, but its clients must allow for it (walk/distance.h).
+Duration SlowServerDetector::measure_farthest_majority() const {
+  const bool is_busy = transport_.meter().signal().busy >= kBusyEnoughToQueue;
+  Duration farthest{};
+  for (const replica::Replica* replica : host_.replicas()) {
+    if (!replica->leads()) continue;
+    absl::InlinedVector<Duration, 4> round_trips;
+    for (const PeerId voter : replica->members()) {
+      if (voter == transport_.self()) {
+        round_trips.emplace_back();
+      } else if (transport_.silence_of(voter) <= kReportLifeTicks * settings_.tick) {
+        const std::optional<net::Distance> latest = transport_.distance_of(voter);
+        round_trips.push_back(latest && !is_busy ? latest->round_trip
+                                                 : transport_.round_trip_to(voter));
+      }
+    }
+    std::ranges::sort(round_trips);
+    const size_t last_needed = replica->members().size() / 2;
+    if (last_needed < round_trips.size()) farthest = std::max(farthest, round_trips[last_needed]);
+  }
+  return farthest;
 }
 
 Duration SlowServerDetector::measure_wait(Instant due, Instant last_turn, Instant now,

@@ -50,6 +50,7 @@ class SlowServerDetector {
 
   static Duration upper_quartile(Samples samples);
   Duration measure_remoteness();
+  Duration measure_farthest_majority() const;
   Duration measure_wait(Instant due, Instant last_turn, Instant now, Duration remoteness);
   Duration delay_of(PeerId server) const;
   const PeerReport* fresh_report_from(PeerId server) const;

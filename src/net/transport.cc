@@ -29,9 +29,12 @@ constexpr Duration kMisdirectedLife = 2s;
 // Clients are told of a round trip between servers that is this long, since their reads wait for
 // it.
 constexpr Duration kNotableDistance = 20ms;
-// Enough to fill a jumbo frame. An idle link's heartbeats take about as many bytes in that time.
-constexpr size_t kPaddingBytes = 9000;
-constexpr Duration kPaddingPeriod = 5s;
+// A large packet does not fit in an ordinary frame, which finds nearly every wrong MTU. A jumbo
+// packet fills the largest frame. Together they add about 550 bytes a second to a quiet link.
+constexpr size_t kLargeBytes = 2000;
+constexpr Duration kLargePeriod = 5s;
+constexpr size_t kJumboBytes = 9000;
+constexpr Duration kJumboPeriod = 1min;
 // The buffer that a peer may keep between turns, so that ordinary messages cost no allocation.
 constexpr size_t kKeptBytes = 16 << 10;
 // Answers are dropped once the transport holds this many times max_pending_bytes.
@@ -69,6 +72,16 @@ bool keep_only_greetings(PacketParser& parsed) {
   }
   packet = std::move(kept);
   return !packet.control().empty();
+}
+
+// Whether the packet holds only votes, questions of a recovery, or parts of a snapshot. Padding
+// those would slow a repair down, and whoever comes to lead or to follow is tested then.
+bool is_only_about_repair(const pb::Packet& packet) {
+  const auto is_routine = [](const pb::ReplicaMessage& message) {
+    return message.raft().has_append() || message.raft().has_append_reply();
+  };
+  return packet.control().empty() && packet.moves().empty() &&
+         std::ranges::none_of(packet.replication(), is_routine);
 }
 
 // Takes from the start of an encoded packet as many whole fields as make a smaller one.
@@ -266,7 +279,10 @@ void Transport::send(Peer& peer, Instant now) {
 
 void Transport::pad_if_due(Peer& peer, LinkId link, Instant now) {
   if (address_.empty() || peer.address.empty()) return;
-  if (now >= links_[link].pad_at) peer.packet.mutable_padding()->resize(kPaddingBytes);
+  const LinkState& state = links_[link];
+  if (now < std::min(state.large_due_at, state.jumbo_due_at)) return;
+  if (state.packets_sent > 0 && peer.encoded.empty() && is_only_about_repair(peer.packet)) return;
+  peer.packet.mutable_padding()->resize(now < state.jumbo_due_at ? kLargeBytes : kJumboBytes);
 }
 
 void Transport::send_in_parts(Peer& peer, LinkId link) {
@@ -310,13 +326,15 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
   }
   if (!address_.empty() && peer.address.empty()) {
     packet.set_pace_us(wanted_gap_ / 1us);
-    if (nearest_ >= kNotableDistance) packet.set_nearest_ms(nearest_ / 1ms);
+    const Duration distance = std::max(nearest_, farthest_majority_);
+    if (distance >= kNotableDistance) packet.set_nearest_ms(distance / 1ms);
   }
   roamtree::serialize(packet, outgoing_);
 }
 
 void Transport::transmit(LinkId link) {
-  if (outgoing_.size() >= kPaddingBytes) links_[link].pad_at = flushed_at_ + kPaddingPeriod;
+  if (outgoing_.size() >= kLargeBytes) links_[link].large_due_at = flushed_at_ + kLargePeriod;
+  if (outgoing_.size() >= kJumboBytes) links_[link].jumbo_due_at = flushed_at_ + kJumboPeriod;
   network_.send(link, outgoing_);
   meter_.note_packet();
   traffic_.packets_sent++;

@@ -124,6 +124,9 @@ class Transport {
   void hurry_if_holding(size_t continuations);
   // Told to servers in every packet: this server's shortest round trip to any of its peers.
   void set_nearest(Duration round_trip) { nearest_ = round_trip; }
+  // Told to clients in its place, if it is longer: the longest round trip that a group which this
+  // server leads needs to hear from a majority.
+  void set_farthest_majority(Duration round_trip) { farthest_majority_ = round_trip; }
 
   // Parses a packet, all but its continuations and replies, and notes where its sender can be
   // reached. The result lasts until the next call. Null, with the link closed, if it is malformed,
@@ -213,8 +216,9 @@ class Transport {
     std::optional<Principal> restricted;
     Aliases aliases;
     uint64_t packets_sent = 0;
-    // When the link is next to carry a large packet.
-    Instant pad_at{};
+    // When the link is next to carry a large packet, and when a jumbo one.
+    Instant large_due_at{};
+    Instant jumbo_due_at{};
     DuplicateFilter duplicates;
     bool has_brought_signal = false;
   };
@@ -255,6 +259,7 @@ class Transport {
   bool leaving_ = false;
   Duration wanted_gap_{};
   Duration nearest_{};
+  Duration farthest_majority_{};
   absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;
   absl::flat_hash_map<LinkId, LinkState> links_;
   std::vector<PeerId> scheduled_;

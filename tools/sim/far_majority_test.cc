@@ -30,6 +30,8 @@ TEST(FarMajority, ConfirmsReadsUnderEveryPolicy) {
 // The seats' home is not the server that leads group 0, so the policy `ship` has a hop more.
 class FarServers : public testing::Test {
  protected:
+  explicit FarServers(size_t servers = 3) : cluster({.servers = servers}) {}
+
   // The network is slow from the start, since one that slows down counts as congested for a while.
   void begin() {
     found(cluster);
@@ -77,7 +79,7 @@ class FarServers : public testing::Test {
     }
   }
 
-  Cluster cluster{{.servers = 3}};
+  Cluster cluster;
   int writes = 0;
 };
 
@@ -102,6 +104,44 @@ TEST_F(FarServers, KeepUpWithAClientThatIsNearThem) {
   ASSERT_NO_FATAL_FAILURE(begin());
   expect_every_policy_to_keep_up();
 }
+
+// The home has a near peer in another group, so it does not count as slow, and keeps the lead.
+class FarFromItsMajority : public FarServers {
+ protected:
+  FarFromItsMajority() : FarServers(5) {}
+
+  bool has_a_home_that_follows_an_outsider(GroupId group) {
+    const PeerId home = cluster.leader_of(group).id();
+    return home != cluster.leader_of(kTopGroup).id() &&
+           std::ranges::any_of(cluster.data_groups(), [&](GroupId other) {
+             const PeerId leader = cluster.leader_of(other).id();
+             return names(cluster.listing_of(other), home) &&
+                    !names(cluster.listing_of(group), leader);
+           });
+  }
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(begin());
+    const std::vector<GroupId> groups = cluster.data_groups();
+    const auto found = std::ranges::find_if(
+        groups, [&](GroupId each) { return has_a_home_that_follows_an_outsider(each); });
+    ASSERT_NE(found, groups.end());
+    const GroupId group = *found;
+    if (cluster.owner_of("seat") != group) {
+      ASSERT_EQ(cluster.move({"seat", "t"}, group), "");
+    }
+    SimulatedServer& home = cluster.home_of("seat");
+    for (SimulatedServer& member : cluster.servers()) {
+      if (&member == &home || !names(cluster.listing_of(group), member.id())) continue;
+      cluster.world().fabric.set_lag(home.host(), member.host(), 100ms);
+      cluster.world().fabric.set_lag(member.host(), home.host(), 100ms);
+    }
+    cluster.wait(10s);
+    ASSERT_EQ(&cluster.home_of("seat"), &home);
+  }
+};
+
+TEST_F(FarFromItsMajority, AHomeKeepsUpWithReads) { expect_every_policy_to_keep_up(); }
 
 // A write under this policy names its leaf's version, which lasts for less than a round trip here.
 TEST_F(FarServers, TakeTheWritesOfClientsThatFetchOneLeaf) {

@@ -40,5 +40,22 @@ TEST(AHomeThatLosesLargePackets, GivesWayThoughItIsOnlyRead) {
   EXPECT_EQ(failures, 0);
 }
 
+TEST(AHomeThatLosesLargePackets, ShowsInTheStatusBeforeAnyCallHasSuffered) {
+  // The second limit is that of a tunnel between jumbo frames.
+  for (const auto& [limit, wait] : {std::pair(1400, 10s), std::pair(8950, 65s)}) {
+    Cluster cluster({.servers = 3});
+    found(cluster);
+    cluster.wait(5s);
+    SimulatedServer& victim = cluster.leader_of(kFirstGroup);
+    cluster.world().fabric.limit_packets(victim.host(), limit);
+    cluster.wait(wait);
+    EXPECT_NE(&cluster.leader_of(kFirstGroup), &victim);
+    const admin::ClusterStatus status = cluster.status();
+    EXPECT_FALSE(status.healthy()) << status.to_text();
+    cluster.world().fabric.lift_packet_limit(victim.host());
+    expect_all_to_be_well(cluster);
+  }
+}
+
 }  // namespace
 }  // namespace roamtree::sim
