@@ -31,7 +31,8 @@ On a slow link, the target still changes its leader once for each very large sli
 ## Tests
 
 `StuckMove.AnotherMemberFinishesItForAHomeThatLosesLargePackets` failed without the fix, and the original story now passes on its three seeds. A second story bounds the changes of leader. `StuckMove.ALargeSliceCrossesASlowLink` was expected to fail, and passes.
-For that, the simulated network now reports a packet that is on the wire for 100 ms as partly read, as a real one does. `Election.IsPostponedForALongPacketButNotForEver` holds the bound.
+With its 2.8 MB, a write waited 6 s at 20 Mbit/s, 8 s at 8 Mbit/s and 29 s at 2 Mbit/s. Slower links were not tried.
+The simulated network now reports a packet that is on the wire for 100 ms as partly read, as a real one does. `Election.IsPostponedForALongPacketButNotForEver` holds the bound.
 
 ## Attempt to break it
 
