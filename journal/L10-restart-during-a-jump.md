@@ -1,11 +1,11 @@
 # L10: a rolling restart during a brief jump of the clocks erased every hold
 
-**Status: partly fixed.** After a start, a server's clock counts for nothing until it has been compared with those of the servers that were running. If it differs, the server takes their time,
-and treats its own as a jump that is being ignored. Servers that start together, with no running one in reach, still believe their clocks, and so may those that start behind.
+**Status: fixed.** After a start, a server's clock counts for nothing until it has been compared with those of the servers that were running. If it differs, the server takes their time,
+and treats its own as a jump that is being ignored. Servers that start together, with no running one in reach, still believe their clocks, [which cannot be helped](wrong-clocks-end-holds.md#what-cannot-be-fixed).
 
 ## How it showed
 
-All clocks were two hours ahead for a minute, which the servers ignored. They were restarted one after another meanwhile, and a hold of an hour was erased.
+Found by the audit before this round. All clocks were two hours ahead for a minute, which the servers ignored. They were restarted one after another meanwhile, and a hold of an hour was erased.
 
 ## Cause
 
@@ -21,7 +21,7 @@ Packets carry the standing of the sender's clock ([`guarded_clock.h`](../src/con
 - An earlier time ends no hold, so it is taken from the median of the witnesses, be that one after half a second. A later time is taken only if every server that shares a group with this one tells it.
 - A witness must have echoed a stamp of this process, and the difference must be proved by that round trip. So no delay or pause makes a right clock seem wrong.
 
-With no witness, a server believes its clock once it has heard all its groups' members, or two seconds after it heard the first.
+With no witness, a server believes its clock once it has heard all its groups' members, or two seconds after it heard the first and one of its groups had a leader.
 
 ## Cost
 
@@ -42,19 +42,14 @@ Clocks that are wrong when all servers start are [still believed](wrong-clocks-e
 by small steps, or in a pause of its machine, was copied at an ordinary restart. With two of three clocks slow, no hold ended. A confirmed clock is now checked again, and a starting server waits half a second for a second witness.
 `DoubtfulTime.NorThatOfOneWhichHasFallenBehindWithNoJump` and `NorThatOfASlowOneWhichIsHeardFirst` failed before that.
 
-**Two cases still end a hold early.** Each has a story that is expected to fail, and promise 7 had been worded as if they did not.
+**Two more cases ended a hold early, and are fixed.** Both were found by a review of the fix, and the story of each lost its hold.
 
-- Two members start ahead together, and the third is silent for two seconds (`KnownIssueTwoThatStartAhead…`). They cannot tell that from a start of all servers with the third gone for good. The fix that is left is to wait for the third, or for the operator.
-- Two members start behind (`KnownIssueTwoThatStartBehind…`). A later time is taken only from two or more witnesses, and only if all the other members answer. So by reading, a rolling restart during a jump back does the same if a member is down.
-  The fix that is left is for such a server to keep its own time, but to tell of the witness's as a jump that it ignores, so that holds count from that or are refused. It was not tried.
+- Two members started ahead together, and the third was silent for two seconds. They believed their clocks, though they could serve nothing without the third. The two seconds now begin only once a group has a leader (`TwoThatStartAheadOutOfTheThirdsReach…`).
+- Two members started behind, and dated holds in the past. They still do, since a later time is taken only from two or more witnesses. But their correction is now [a leap](wrong-clocks-end-holds.md#fix), which moves those holds' ends,
+  also if it comes with another restart (`TwoThatStartBehind…`, `SoItDoesIfTheyAreCorrectedByARestart`).
 
 By reading only: a stall of the starting server does not use up its wait, since the echoes are there when it wakes. An older server always counts as confirmed, so during an upgrade one slow clock can still be copied by two servers that start together.
 That delays or refuses holds, and ends none.
 
 The mending was reviewed in turn, by reading only. A delayed packet cannot make a right clock seem to have fallen behind, and one clock that is ahead cannot either, since it takes two confirmed witnesses.
-The half second of waiting widens the first case above: with the third member out of reach, a server forgets its only witness if that one restarts within the wait, and both then believe their clocks.
-
-## Known issue
-
-If two of a group's three servers start with clocks that are ahead while the third is out of reach, its holds end early by the error. If two start with clocks up to ten minutes behind, the holds taken before those clocks are corrected
-end early. This is unlikely if a time daemon sets the clock before the server starts, so correct a clock before you start its server.
+With the third member out of reach, a server forgets its only witness if that one restarts within the half second. The two then count as having started together.

@@ -12,7 +12,7 @@ Of two clocks, a hold counts from the later, so that it cannot end early. Nothin
 
 ## Fix
 
-The rule of [L9](L9-hold-after-a-correction.md) covers it: the group's time follows the earlier clock, and the hold's start may be at most a minute later. The outage `clocks_disagree` names the refusal.
+The group's time follows the earlier clock, and the hold's start may be at most a minute later. The outage `clocks_disagree` names the refusal.
 
 ## Cost
 
@@ -21,7 +21,7 @@ Within the minute a hold still lasts longer by the difference. Holds that exist 
 
 ## Tests
 
-`DoubtfulTime.AFastClockMakesNoHoldLastLongWhileAnotherMemberIsDown` had both its holds confirmed without the fix, one while the jump was ignored and one after it was followed. The original story now passes.
+`DoubtfulTime.AFastClockMakesNoHoldLastLongWhileAnotherMemberIsDown` had its hold confirmed without the fix, once the jump had been followed. While the jump is ignored, it requires a hold to end on time. The original story now passes.
 
 ## Attempt to break it
 

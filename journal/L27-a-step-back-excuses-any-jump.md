@@ -1,11 +1,11 @@
 # L27: after the clocks were stepped back by seconds, a brief jump of two hours erased every hold
 
-**Status: partly fixed.** A server whose clock is behind its groups' logged time follows a jump ahead at once only if that logged time is nearer to the new time than to the old.
-So clocks that are far behind still follow a large jump.
+**Status: fixed.** A server whose clock is behind its groups' logged time follows a jump ahead at once only if that logged time is nearer to the new time than to the old.
+A jump that is followed all the same [moves the ends of the holds](wrong-clocks-end-holds.md) with it.
 
 ## How it showed
 
-Nine servers' clocks were stepped back by 3.6 s, and were then two hours ahead for 3 s. All nine followed the jump, and ten of ten holds of an hour were erased.
+Found by the check of the promises. Nine servers' clocks were stepped back by 3.6 s, and were then two hours ahead for 3 s. All nine followed the jump, and ten of ten holds of an hour were erased.
 
 ## Cause
 
@@ -14,24 +14,17 @@ Group 0 seldom logs a time, which shielded its members, and so every server of a
 
 ## Fix
 
-`catches_up_with` in [`guarded_clock.cc`](../src/control/guarded_clock.cc) also bounds how far beyond the logged time the jump may go. So such a jump can end a hold early by less than the clocks had been behind, and no longer by any amount.
-That is part of [what most clocks do if they stay wrong](wrong-clocks-end-holds.md). To follow only as far as the logged time would close it, but would stop holds for ten minutes after every start with no clock.
+`catches_up_with` in [`guarded_clock.cc`](../src/control/guarded_clock.cc) also bounds how far beyond the logged time the jump may go.
+
+A review of that fix found that the bound is only as small as the clocks' error. If all servers started three hours slow, a jump to two hours ahead was followed at once, and erased every hold of an hour though it lasted 3 s.
+The servers see the same as after a true correction, so they still follow it. But the group now logs it as a leap, from its logged time, and no hold ends.
 
 ## Cost
 
 The correction of a slow start is followed at once only if the error was over twice as long as the server's idlest group has been idle. Before, it had to be over once as long. Otherwise it is ignored for ten minutes, or until `roamtree reset-time`.
+If a wrong jump has passed for a correction, the group is ahead until that command is run.
 
 ## Tests
 
 Without the fix, `DoubtfulTime.ABriefJumpEndsNoHoldThoughTheClocksWereJustSteppedBack` lost its hold, and `GuardedClockTest.BeingALittleBehindEveryGroupExcusesNoLargeJump` followed the jump.
-The case on real processes was not run again.
-
-## Attempt to break it
-
-By reading: the bound holds, and cannot be used twice in a row, since a clock that has followed is no longer behind. But it is only as small as the clocks' error.
-If all servers start three hours slow, a jump to two hours ahead is followed at once, and erases every hold of an hour though it lasts 3 s. After a start with no clock at all, a jump of years is followed.
-A story confirmed the first case, and is expected to fail: `DoubtfulTime.KnownIssueABriefJumpAfterASlowStartEndsHoldsEarly`. The servers see the same as after a true correction. The fix that is left is the one above, with its cost.
-
-## Known issue
-
-If most clocks are behind, as after a start of all servers with no clock, a jump ahead passes for their correction unless it overshoots by more than they were behind. However brief it is, holds then end early by the overshoot, and their seats can be sold again. It takes two faults of the clocks in a row; set the clocks before the servers start.
+`DoubtfulTime.ABriefJumpAfterASlowStartEndsNoHold` lost its hold until groups logged their leaps. The case on real processes was not run again.

@@ -1,26 +1,69 @@
-# wrong-clocks: holds end early if most of a group's clocks stay wrong
+# wrong-clocks: holds ended early if most of a group's clocks stayed wrong
 
-**Status: open.** An expiry is a wall-clock time. If most of a group's clocks move ahead, and stay there, the holds that were taken before end sooner by as much. No fix was tried.
+**Status: partly fixed.** When a group follows a jump ahead of its clocks, it logs that as a *leap*, and moves the end of each of its holds by as much. So no jump that a server has measured ends a hold early.
+What is left is an error that no server measures, as when all of a group's voters start with clocks that are ahead. After a reboot [that cannot be fixed](#what-cannot-be-fixed).
 
-## How it shows
+## How it showed
 
-- Two of three clocks jump ahead and stay so for ten minutes, or are ahead when all servers start together.
-- Most clocks are slow when a hold is taken, as after a start of all servers with no time daemon, and are then corrected.
+Found by the audit before this round, and again by the check of the promises.
+
+- Two of three clocks jumped ahead and stayed so for ten minutes. The holds that had been taken before ended sooner by as much.
+- Most clocks were slow when a hold was taken, as after a start with no time daemon, and were then corrected.
 
 ## Cause
 
-The servers see the same when their machines were paused together with their clocks, and the holds' time really has passed. After a start of all servers there is no other time to be had, so that case cannot be fixed.
+A time to live is a length of time, but a row stores the wall-clock time at which it ends. A jump that was followed counted as time that had passed, though each server's monotonic clock showed that none had.
 
-## Fixes that are left
+## Fix
 
-A lasting jump could wait for the operator, as it does with a very long `--clock-jump-wait`. But then a true correction stops new holds until somebody runs `roamtree reset-time`.
-Or a group could log each leap that it follows, and move its holds' ends by as much. That changes what an expiry time means in rows, slices, loads and replies.
+- A server's packets tell which times its clock has skipped ([`guarded_clock.h`](../src/control/guarded_clock.h)). Its peers measure what it skips across a restart.
+- The home works out the majority's time with and without those ([`member_clocks.h`](../src/home/member_clocks.h)). If the two differ, it stamps nothing until it has logged the leap. A new home finds the same leap, so none is lost or logged twice.
+- The group also logs the *lead* of any member whose clock is ahead of its time, and that counts as skipped. The simulator found the need for it: the time passed through all that one clock had skipped, and then a second such clock returned from a partition, or joined the group.
+- After a leap the group rewrites its holds, at most 32 leaves in an entry ([`hold_shift.h`](../src/group/hold_shift.h)). How far it has got is part of its saved state, so snapshots, restarts and rescues carry on from there.
+  Mirrors get each row as an ordinary change, and a read of a hold that seems overdue waits until it has been moved.
+- `reset-time` moves the holds back, but no further than they were moved ahead. Nothing is stamped until a reset has been applied, since the simulator found a leap that was missed in between.
+- Holds move only between groups whose times agree to within a second, and not for 10 s after either has shifted its holds ([`receiver.cc`](../src/home/move/receiver.cc)).
+  A review of the fix found that a hold could otherwise miss a leap of up to 10 s, or be moved by one twice, or leave a group that was ahead and so escape the reset.
+
+A time of the group's own that never leaps would need no rewriting. But every row, slice, mirror, reply and backup would then need converting, by older programs too.
+
+## Cost
+
+- While a group rewrites its holds, the calls that take or meet a hold wait, and so do loads. Other calls are served. With two million holds on three servers, 170,000 in a group, the longest wait was 1.7 s on one overloaded machine. It grows with a group's holds, and was not measured with more than fit in memory.
+- A hold's `expires_at` changes at a leap. The recorded result of a retry, and a backup from before the leap, keep the old time. A restored row ends at the time in its backup.
+- Holds last longer where the measure errs: by the pause, if most of a group's machines are paused with their clocks; by up to the error, if the clocks had been set back behind the group's logged time, or one is put right while another member is down;
+  and after a reset, by half a second and the time for which the group had logged nothing.
+- No keys move to a group whose time is over a second ahead of their own group's. That bound was 10 s.
+- Three new kinds of entry, from feature level 3, and one new field in packets between servers, which is absent while all is well.
+
+## What cannot be fixed
+
+Take a hold of an hour, and cut the power to all of its group's voters.
+
+| Run | The machines start | Their clocks | The hold must |
+|---|---|---|---|
+| A | Two hours later | Are right | Have ended |
+| B | A minute later | Are 119 minutes ahead | Still stand |
+
+In both runs the disks hold the same bytes, the wall clocks say the same, the monotonic clocks begin anew, and the same packets arrive. So the servers do the same in both, and are wrong in one.
+They go by their clocks, since the other choice would lengthen every hold by every outage. It makes no difference if one member is left running out of reach: in run A it may be gone for good, and the other two must not wait for it.
+
+## A fix that is left
+
+If only the processes restart, the machine's monotonic clock carries on, so the two runs do differ. A server could keep its last reading of both clocks beside its [restart token](H10-restart-waits-for-a-dead-server.md), and go on guarding from there. That was not tried.
 
 ## Tests
 
-`DoubtfulTime.KnownIssueALastingJumpOfMostClocksEndsHoldsEarly` is expected to fail.
+Without the fix, `DoubtfulTime.ALastingJumpOfMostClocksEndsNoHoldEarly` loses its hold, and the stories `NorDoes…` after it vary that. `EveryHoldIsShiftedOnceThoughTheHomeDiesHalfWay` and `ExpiryTest.HoldsKeepTheirTimeLeft…` test the rewriting,
+and `WrongTime.NorAreTheyIfItIsOnlySecondsAhead` and the two after it the moves. The simulator's `followed-jumps` checks that no hold ends over a second early. `DoubtfulTime.KnownIssueClocksThatAreAheadWhenAllStart…` is run B, and is expected to fail.
+
+## Replaced tests
+
+`WrongTime.TheOperatorSetsItBack…`, `TheOperatorHasEveryServerFollowACorrectionAtOnce` and `test_the_way_back_from_a_jump_that_was_followed` required a hold of an hour to end at a jump, which is this bug.
+They now require it to keep its time. Where they check that an ended hold does not return, they use one that has really ended.
+The simulator's last stage stepped only the wall clocks past the last hold. It now steps the monotonic ones too, if servers guard against jumps.
 
 ## Known issue
 
-If two of a group's three clocks move ahead and stay there for ten minutes, or are ahead when all servers start together, the holds taken before then end early by as much, and their seats can be sold again.
-This is unlikely with a time daemon that sets the clock before the server starts. Correct a jump as soon as `status` names it, or set a long `--clock-jump-wait` and confirm true corrections with `roamtree reset-time`.
+If most of a group's servers start together with clocks that are ahead, and reach no server that kept running, they cannot tell that from a longer outage. Their holds then end early by the error, and those seats can be sold again.
+Steps of up to a second also count as time that has passed, and so does any jump that is followed below feature level 3 or with `--clock-jump-wait 0`. This is unlikely with a time daemon that sets the clock before the server starts, so correct a clock before you start its server.

@@ -30,12 +30,9 @@ def test_a_brief_jump_is_harmless(new_fleet):
     time.sleep(3)
     assert fleet("get", "hold", *PATIENTLY).stdout == "alice\n"
     assert "has jumped by +86400 s" in fleet("status").stdout
-    fleet("put", "plain", "bob", "--request-id", request_id(), *PATIENTLY)
-    # The jump may be a correction, and following it would end a hold that is taken now.
-    fleet("insert", "new hold", "bob", "--ttl", HOUR_S, "--timeout", 1, expect=REFUSED)
+    fleet("insert", "new hold", "bob", "--ttl", HOUR_S, "--request-id", request_id(), *PATIENTLY)
 
     set_two_clocks(fleet, 0)
-    fleet("insert", "new hold", "bob", "--ttl", HOUR_S, "--request-id", request_id(), *PATIENTLY)
     assert float(fleet("ttl", "new hold", *PATIENTLY).stdout) <= HOUR_S + 1
     fleet(*sale)
     fleet("get", "seat", *PATIENTLY, expect=NO)
@@ -46,8 +43,10 @@ def test_the_way_back_from_a_jump_that_was_followed(new_fleet):
     fleet = new_fleet(flags={"--clock-jump-wait": 1})
     sale = take_a_hold_and_leave_a_retry_record(fleet)
     set_two_clocks(fleet, DAY_S)
-    wait_until(lambda: fleet("get", "hold", expect=None).returncode == NO)
     wait_until(lambda: fleet(*sale, expect=None).returncode == UNKNOWN)
+    assert fleet("get", "hold", *PATIENTLY).stdout == "alice\n"
+    fleet("insert", "brief hold", "alice", "--ttl", 1, *PATIENTLY)
+    wait_until(lambda: fleet("get", "brief hold", expect=None).returncode == NO)
     assert "ahead of this machine's" in fleet("reset-time", expect=BAD_INPUT).stderr
 
     set_two_clocks(fleet, 0)
@@ -60,7 +59,8 @@ def test_the_way_back_from_a_jump_that_was_followed(new_fleet):
     fleet("insert", "new hold", "bob", "--ttl", HOUR_S, "--request-id", request_id(), *PATIENTLY)
     assert float(fleet("ttl", "new hold", *PATIENTLY).stdout) <= HOUR_S + 1
     fleet(*sale, expect=UNKNOWN)
-    for key in ("seat", "hold"):
+    assert HOUR_S / 2 < float(fleet("ttl", "hold", *PATIENTLY).stdout) <= HOUR_S + 1
+    for key in ("seat", "brief hold"):
         fleet("get", key, *PATIENTLY, expect=NO)
     fleet.await_health()
     fleet("verify", *PATIENTLY)

@@ -438,8 +438,7 @@ void Summary::write_notes_on_time() {
     if (server.ignored_clock_jump == 0s) continue;
     status_.notes.push_back(fmt::format(
         "The wall clock of {} has jumped by {:+} s, which that server ignores for a while. If "
-        "the new time is wrong, correct it now. If it is right, run `roamtree reset-time`, which "
-        "ends every hold whose time has come by the new time.",
+        "the new time is wrong, correct it now. If it is right, run `roamtree reset-time`.",
         server.address,
         std::chrono::round<std::chrono::seconds>(server.ignored_clock_jump).count()));
   }

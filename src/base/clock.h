@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <optional>
+#include <vector>
 
 namespace roamtree {
 
@@ -27,13 +28,22 @@ enum class ClockStanding {
   kStarting,
 };
 
+// A wall clock went from one time to a later one, though no time passed.
+struct Leap {
+  WallTime from;
+  WallTime to;
+
+  bool operator==(const Leap&) const = default;
+};
+
+// A clock tells of at most this many leaps.
+inline constexpr size_t kMostLeaps = 4;
+
 // The reasons to doubt a wall clock.
 struct ClockDoubts {
   ClockStanding standing = ClockStanding::kConfirmed;
-  // How far the system's wall clock is ahead of it, or behind if negative. It may leap by this.
-  std::chrono::milliseconds ignored_jump{};
-  // What it said when it saw or followed a jump, if that was in the last few seconds.
-  std::optional<WallTime> recent_jump_at;
+  // Those that some group may not have allowed for yet.
+  std::vector<Leap> leaps;
 };
 
 class Clock {

@@ -56,6 +56,9 @@ inline constexpr FeatureLevel kMirrors{2};
 // A group whose time has gone ahead since it agreed to a move refuses the slice, if that has holds.
 inline constexpr FeatureLevel kTimeLimitOnAdoption{3};
 
+// A group moves the ends of its holds when its time leaps (group/hold_shift.h).
+inline constexpr FeatureLevel kShiftedHolds{3};
+
 // A purge stops once it has written enough bytes, and a load rewrites a leaf once for many rows,
 // however long that leaf's own rows are when spelled out.
 inline constexpr FeatureLevel kBoundedEdits{3};

@@ -20,15 +20,15 @@ constexpr int kDriftDivisor = 8;
 constexpr milliseconds kCheckInterval = 100ms;
 // If reading both clocks took longer than this, the process was paused in between.
 constexpr Duration kLongestReading = 10ms;
-// A starting server that has heard from one other waits this long for the rest.
+// A starting server that has heard from one other, and of a leader, waits this long for the rest.
 constexpr Duration kLongestSettling = 2s;
 // It waits this long for a second witness before it takes the time of one, which may be the only
 // wrong clock. That is short, since the first witness may itself be about to restart.
 constexpr Duration kWaitForSecondWitness = 500ms;
 // A confirmed clock is compared with the others again this often.
 constexpr Duration kRecheckInterval = 1s;
-// No packet that was sent before a jump arrives later than this after it.
-constexpr Duration kRecentJump = 5s;
+// A group that is beyond a leap may be about to be set back, by a home that has not heard of it.
+constexpr milliseconds kLeastLeapLife = 10s;
 
 int64_t in_seconds(auto length) { return std::chrono::round<std::chrono::seconds>(length).count(); }
 
@@ -87,29 +87,22 @@ WallTime GuardedClock::wall() const {
                    in_seconds(reading.wall - expected), in_seconds(timeout_));
       jumped_at_ = reading.at;
     }
-    if (std::chrono::abs(reading.wall - expected - noted_jump_) > kLargestStep) {
-      note_jump(reading, expected);
-    }
     if (reading.at - *jumped_at_ < timeout_) return expected;
   }
   follow(reading);
   return reading.wall;
 }
 
-ClockDoubts GuardedClock::doubts() const {
-  ClockDoubts doubts{.ignored_jump = ignored_jump()};
-  doubts.standing = standing_;
-  if (last_jump_ && now() - last_jump_->at >= kRecentJump) last_jump_.reset();
-  if (last_jump_) doubts.recent_jump_at = last_jump_->wall;
-  return doubts;
-}
+ClockDoubts GuardedClock::doubts() const { return {standing_, leaps_}; }
 
 milliseconds GuardedClock::ignored_jump() const {
   const WallTime guarded = wall();
   return jumped_at_ ? system_.wall() - guarded : 0ms;
 }
 
-void GuardedClock::follow_jump() { follow(read_both()); }
+void GuardedClock::follow_jump() {
+  if (ignored_jump() != 0ms) follow(read_both());
+}
 
 void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   if (timeout_ == 0s) return;
@@ -118,6 +111,10 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   if (standing_ != ClockStanding::kStarting && now() < due) return;
   compare_at_ = now() + kCheckInterval;
   const TimeSources sources = ask();
+  std::erase_if(leaps_, [&](const Leap& leap) {
+    return followed_.wall >= leap.to + kLeastLeapLife &&
+           std::ranges::all_of(sources.groups, [&](WallTime logged) { return logged >= leap.to; });
+  });
   if (standing_ == ClockStanding::kStarting) settle(sources);
   if (jumped_at_) {
     const Reading reading = read_both();
@@ -137,7 +134,8 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
 
 void GuardedClock::settle(const TimeSources& sources) {
   if (sources.servers.empty() && sources.witnesses.empty()) return;
-  settle_by_ = std::min(settle_by_, now() + kLongestSettling);
+  first_heard_at_ = std::min(first_heard_at_, now());
+  if (!sources.is_leaderless) settle_by_ = std::min(settle_by_, now() + kLongestSettling);
   std::vector<WallTime> earliest;
   std::vector<WallTime> latest;
   for (const Witness& witness : sources.witnesses) {
@@ -147,7 +145,7 @@ void GuardedClock::settle(const TimeSources& sources) {
   }
   const WallTime own = wall();
   if (own > median_of(latest, own) + kLargestStep) {
-    const Duration waited = now() - (settle_by_ - kLongestSettling);
+    const Duration waited = now() - first_heard_at_;
     if (earliest.size() < 2 && !sources.has_heard_all && waited < kWaitForSecondWitness) return;
     take_time(median_of(earliest, own));
   } else if (sources.has_heard_all && earliest.size() >= 2 &&
@@ -169,9 +167,20 @@ void GuardedClock::take_time(WallTime time) {
   jumped_at_ = reading.at;
 }
 
-void GuardedClock::note_jump(const Reading& reading, WallTime told) const {
-  noted_jump_ = reading.wall - told;
-  last_jump_ = {reading.at, told};
+// A leap back undoes as much of the leaps ahead that it crosses.
+void GuardedClock::note_leap(WallTime from, WallTime to) const {
+  for (milliseconds back = from - to; back > 0ms && !leaps_.empty() && leaps_.back().to > to;) {
+    Leap& last = leaps_.back();
+    const milliseconds undone = std::min(back, last.to - last.from);
+    last.to -= undone;
+    back -= undone;
+    if (last.to == last.from) leaps_.pop_back();
+  }
+  if (to < from) return;
+  leaps_.push_back({from, to});
+  if (leaps_.size() <= kMostLeaps) return;
+  leaps_[1].from -= leaps_[0].to - leaps_[0].from;
+  leaps_.erase(leaps_.begin());
 }
 
 GuardedClock::Reading GuardedClock::read_both() const {
@@ -190,9 +199,9 @@ void GuardedClock::follow(const Reading& reading) const {
     const milliseconds leap = reading.wall - expected_at(reading.at);
     spdlog::warn("The wall clock is followed again, at {:+} s from its former course.",
                  in_seconds(leap));
-    note_jump(reading, reading.wall);
-    if (standing_ == ClockStanding::kConfirmed && std::chrono::abs(leap) > kLargestStep) {
-      standing_ = ClockStanding::kUnconfirmed;
+    if (std::chrono::abs(leap) > kLargestStep) {
+      note_leap(reading.wall - leap, reading.wall);
+      if (standing_ == ClockStanding::kConfirmed) standing_ = ClockStanding::kUnconfirmed;
     }
   }
   followed_ = reading;

@@ -5,15 +5,16 @@
 // against the monotonic clock, in either direction, the guarded clock carries on by the monotonic
 // clock. It follows the jump only once the jump has lasted for `timeout`, or other sources of time
 // show it to be a correction, or the operator says so. Steps of up to a second are followed at
-// once. An ignored jump may be a true correction, so packets tell of it, and homes date holds by
-// the later of the two times (home/member_clocks.h).
+// once. A jump ahead that is followed is a *leap*. Packets tell of it, so that groups do not take
+// it for time that has passed (home/member_clocks.h).
 //
 // A restart must not end the guard, or a rolling restart would let a brief jump through. So a clock
 // counts for nothing until it has been compared with those of the servers that were running. If it
 // is ahead of theirs, it takes their time, and treats its own as a jump that is being ignored. An
 // earlier time ends no hold, so the word of one server is enough, provided that others have agreed
 // with that server. A later time would end holds, so it is taken only if every server with which
-// this one shares a group tells it. If nobody was running, the system's clock is believed.
+// this one shares a group tells it. If nobody was running, the system's clock is believed, though
+// not before a group needs it: the others may only be out of reach.
 //
 // See group/group_time.h for what depends on the wall clock. For one thread only.
 #pragma once
@@ -45,6 +46,8 @@ class GuardedClock final : public Clock {
     std::vector<Witness> witnesses;
     // Whether it has groups, and all their other members are among the witnesses.
     bool has_heard_all = false;
+    // Whether it has groups, and knows of a leader for none of them.
+    bool is_leaderless = false;
   };
 
   // With a timeout of zero, nothing is guarded and this is the system's clock.
@@ -76,7 +79,7 @@ class GuardedClock final : public Clock {
   // What the wall clock would say at `time`, had it not jumped.
   WallTime expected_at(Instant time) const;
   void follow(const Reading& reading) const;
-  void note_jump(const Reading& reading, WallTime told) const;
+  void note_leap(WallTime from, WallTime to) const;
   void settle(const TimeSources& sources);
   void take_time(WallTime time);
 
@@ -86,12 +89,12 @@ class GuardedClock final : public Clock {
   mutable Reading followed_;
   // When the jump that is being ignored was first seen.
   mutable std::optional<Instant> jumped_at_;
-  // Its size, when it was last noted.
-  mutable std::chrono::milliseconds noted_jump_{};
-  // When a jump was last seen or followed, with what this clock said then.
-  mutable std::optional<Reading> last_jump_;
+  // Oldest first. Each is kept for some seconds, and until all this server's groups have logged a
+  // time beyond it.
+  mutable std::vector<Leap> leaps_;
   mutable ClockStanding standing_;
   const WallTime started_at_;
+  Instant first_heard_at_ = kNever;
   Instant settle_by_ = kNever;
   Instant compare_at_{};
 };

@@ -57,6 +57,31 @@ TEST_F(GuardedClockTest, FollowsAJumpThatLastsCountingFromWhenItWasSeen) {
   EXPECT_EQ(error_after(1ms), 24h);
 }
 
+TEST_F(GuardedClockTest, TellsOfALeapUntilEveryGroupHasPassedIt) {
+  system.error = 24h;
+  error_after(1s);
+  EXPECT_TRUE(clock.doubts().leaps.empty());
+  error_after(10min);
+  const Leap leap{system.right_time(), system.wall()};
+  show({.groups = {leap.from, leap.to}});
+  EXPECT_EQ(clock.doubts().leaps, std::vector{leap});
+  error_after(10s);
+  show({.groups = {leap.to, leap.to}});
+  EXPECT_TRUE(clock.doubts().leaps.empty());
+}
+
+TEST_F(GuardedClockTest, ItsLeapsAddUpToWhatItHasSkipped) {
+  for (const milliseconds error : {1h, 2h, 3h, 4h, 5h, 6h, 2h, 0h}) {
+    system.error = error;
+    clock.follow_jump();
+    error_after(1s);
+    milliseconds skipped{};
+    for (const Leap& leap : clock.doubts().leaps) skipped += leap.to - leap.from;
+    EXPECT_EQ(skipped, error);
+    EXPECT_LE(clock.doubts().leaps.size(), kMostLeaps);
+  }
+}
+
 TEST_F(GuardedClockTest, FollowsASmallStepAtOnce) {
   system.error = -900ms;
   EXPECT_EQ(error_after(1ms), -900ms);

@@ -118,6 +118,10 @@ bool SalvagedGroup::replay(const Commands& commands) {
       command.mutable_write()->mutable_write()->clear_leaf();
     }
     if (!apply(group, command)) return false;
+    // Repaired branches may need more steps to shift their holds than were logged.
+    while (was_repaired_ && command.has_shift_holds() && group.hold_shift().is_under_way()) {
+      if (!apply(group, command)) return false;
+    }
     if (!command.has_end_move() && !command.has_rescue()) continue;
     // Keys that have been given away are no longer this group's loss.
     state_.ParseFromString(group.save());

@@ -149,6 +149,49 @@ TEST_P(ExpiryTest, ARetryGetsTheValueThatTheFirstAttemptReplaced) {
   EXPECT_EQ(b.get("seat"), std::nullopt);
 }
 
+TEST_P(ExpiryTest, HoldsKeepTheirTimeLeftThroughALeapAndAReset) {
+  constexpr uint64_t kLeapMs = 1ULL << 40;
+  const auto key = [](uint64_t seat) { return fmt::format("seat {:03}", seat); };
+  const auto ttl_ms = [](uint64_t seat) { return seat % 3 == 0 || seat / 100 == 1 ? 0 : seat; };
+  const auto finish_and_expect = [&](uint64_t from_ms) {
+    pb::Command step;
+    step.mutable_shift_holds();
+    while (a->hold_shift().is_under_way()) a.apply(step);
+    for (uint64_t seat = 0; seat < 900; seat++) {
+      ASSERT_EQ(a.leaf_at({key(seat)}).find(key(seat)).value().expiry,
+                ttl_ms(seat) == 0 ? tree::kNoExpiry : from_ms + seat);
+    }
+    for (const auto& [low, owned] : a->owned_branches().all()) a.inspect(owned.branch);
+  };
+  for (uint64_t seat = 0; seat < 900; seat++) {
+    a.write(key(seat), request(kPut, "a buyer's name", ttl_ms(seat)));
+  }
+  ASSERT_TRUE(a.seal({key(700), key(750)}, b->id()));
+
+  pb::Command leap;
+  leap.mutable_leap()->set_from_ms(kStartMs);
+  leap.mutable_leap()->set_to_ms(kStartMs + kLeapMs);
+  a.apply(leap);
+  finish_and_expect(kStartMs + kLeapMs);
+
+  // They go back no further than they came.
+  pb::Command reset;
+  reset.mutable_reset_time();
+  a.clock_ms = kStartMs - 5000;
+  a.apply(reset);
+  finish_and_expect(kStartMs);
+}
+
+TEST_P(ExpiryTest, NoLeapMovesAHoldBeyondWhatABackupCanRestore) {
+  a.write("seat", request(kPut, "alice", 1000));
+  pb::Command command;
+  command.mutable_leap()->set_to_ms(2 * kLatestExpiryMs);
+  a.apply(command);
+  command.mutable_shift_holds();
+  a.apply(command);
+  EXPECT_EQ(a.leaf_at({"seat"}).find("seat").value().expiry, kLatestExpiryMs);
+}
+
 TEST(Expiry, ACallersIdWithAnotherTimeToLiveIsAnotherRequest) {
   TestGroup group(kFirstGroup);
   pb::Write hold = caller_write(kInsert, "alice", 1);

@@ -40,6 +40,8 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   level_ = FeatureLevel{saved.feature_level()};
   config_ = saved.config();
   time_.restore(saved);
+  hold_shift_.restore(saved);
+  clock_leads_ = saved.clock_leads();
   counters_ = {saved.next_node(), saved.next_version()};
   rows_ = saved.rows();
   owned_branches_.restore(saved);
@@ -54,6 +56,8 @@ std::string Group::save() const {
   saved.set_feature_level(raw(level_));
   *saved.mutable_config() = config_;
   time_.save(saved);
+  hold_shift_.save(saved);
+  if (!clock_leads_.leads().empty()) *saved.mutable_clock_leads() = clock_leads_;
   saved.set_next_node(counters_.next_node);
   saved.set_next_version(counters_.next_version);
   saved.set_rows(rows_);
@@ -168,6 +172,13 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       return raise_level(FeatureLevel{command.feature_level()});
     case pb::Command::kResetTime:
       return reset_time(command.time_ms(), edit);
+    case pb::Command::kLeap:
+      return leap(command.leap());
+    case pb::Command::kShiftHolds:
+      return hold_shift_.take_step(edit, owned_branches_);
+    case pb::Command::kClockLeads:
+      clock_leads_ = command.clock_leads();
+      return true;
     case pb::Command::kAudit:
     case pb::Command::BODY_NOT_SET:
       break;
@@ -197,6 +208,14 @@ bool Group::raise_level(FeatureLevel level) {
   return true;
 }
 
+bool Group::leap(const pb::Command::Leap& leap) {
+  time_.advance(leap.from_ms());
+  const uint64_t from_ms = time_.advance(leap.to_ms());
+  hold_shift_.begin_ahead(from_ms, time_.now_ms());
+  clock_leads_.Clear();
+  return true;
+}
+
 // Records that were dated by the wrong time are normally kept until that time really comes, which
 // may be in a year, because dropping them means refusing every ID with their dates. They are
 // dropped only if they take so much room that new records might not fit.
@@ -212,6 +231,7 @@ bool Group::reset_time(uint64_t now_ms, tree::Edit& edit) {
     RT_REACHED("time: a reset dropped all retry records");
     time_.bar_all_used();
   }
+  hold_shift_.begin_back(time_.now_ms(), now_ms);
   time_.reset(now_ms);
   return true;
 }

@@ -22,6 +22,7 @@
 
 #include "base/features.h"
 #include "group/group_time.h"
+#include "group/hold_shift.h"
 #include "group/logged_write.h"
 #include "group/owned_branches.h"
 #include "group/retry_records.h"
@@ -99,6 +100,9 @@ class Group {
   Usage new_session_usage() const { return retry_records_.new_session_usage(); }
   Usage request_id_table_usage() const { return retry_records_.request_id_table_usage(); }
   const GroupTime& time() const { return time_; }
+  const HoldShift& hold_shift() const { return hold_shift_; }
+  // As last logged. A leap of the time clears them.
+  const pb::ClockLeads& clock_leads() const { return clock_leads_; }
   // For how long after its date a request ID is honoured. This is never longer than in any group
   // that a key came from, since that group may have purged older records.
   uint64_t retention_ms() const { return config_.retention_ms(); }
@@ -130,6 +134,7 @@ class Group {
   bool run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply_result);
   bool begin(const pb::Config& config, tree::Edit& edit);
   bool raise_level(FeatureLevel level);
+  bool leap(const pb::Command::Leap& leap);
   bool reset_time(uint64_t now_ms, tree::Edit& edit);
   bool write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
   bool seal(const pb::Command::Seal& seal, tree::Edit& edit);
@@ -150,6 +155,8 @@ class Group {
   FeatureLevel level_ = kFirstFeatureLevel;
   pb::Config config_;
   GroupTime time_{config_};
+  HoldShift hold_shift_;
+  pb::ClockLeads clock_leads_;
   tree::Counters counters_;
   uint64_t rows_ = 0;
   OwnedBranches owned_branches_;

@@ -7,6 +7,10 @@
 // stamp that has been applied. So the group's time is wrong only if most of its members' clocks are
 // wrong, and either stay wrong or were wrong from the start.
 //
+// How the time leaps. When most members follow a jump ahead, the home logs that as a leap, and the
+// group moves the ends of its holds by as much (hold_shift.h). So no jump that a running server can
+// measure ends a hold early, whether it was a fault or a correction.
+//
 // A wrong time does not spread. A slice of keys that moves to another group does not change that
 // group's time. And a group whose time is well ahead of another group's clocks declines slices from
 // that group (home/move/receiver.h).

@@ -58,6 +58,7 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   slice.set_feature_level(raw(group.level()));
   slice.set_lent(owned.lent);
   group.time().export_to(slice);
+  slice.set_shifted_at_ms(group.hold_shift().shifted_at_ms());
   slice.set_retention_ms(group.retention_ms());
   group.sessions().export_to(*slice.mutable_sessions(), range);
   return packed;
@@ -69,6 +70,13 @@ std::optional<pb::Slice> pack_retry_records(const Group& group, tree::NodeSource
   if (!pack_rows(nodes, group.request_id_table().root, KeyRange{}, records)) return std::nullopt;
   group.sessions().export_to(*slice.mutable_sessions(), KeyRange{});
   return slice;
+}
+
+bool has_holds(const pb::Slice& slice) {
+  for (tree::RowReader rows(slice.rows()); const auto row = rows.next();) {
+    if (row->expiry != tree::kNoExpiry) return true;
+  }
+  return false;
 }
 
 bool is_well_formed(const pb::Slice& slice) {

@@ -27,6 +27,9 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
 // A slice that holds all the group's retry records, and nothing else.
 std::optional<pb::Slice> pack_retry_records(const Group& group, tree::NodeSource& nodes);
 
+// Whether any of its rows has a time to live.
+bool has_holds(const pb::Slice& slice);
+
 // Whether a slice that has come from another server is safe to log and to apply.
 bool is_well_formed(const pb::Slice& slice);
 

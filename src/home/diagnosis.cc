@@ -137,10 +137,9 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
               .count());
     case pb::Outage::CLOCKS_DISAGREE:
       return say(
-          "the clocks of the group's members have jumped ahead or disagree, so a write with a time "
-          "to live might end too early, or far too late",
-          "Correct any clock that is wrong, and start any member that is down. If the clocks have "
-          "jumped to the right time, run `roamtree reset-time`.");
+          "the clocks of the group's members disagree, so a write with a time to live might end "
+          "far too late",
+          "Correct any clock that is wrong, and start any member that is down.");
     case pb::Outage::RETRY_RECORDS_FULL:
       return say(
           "the group has no room for more retry records: {1}% is used of the room for "

@@ -44,7 +44,8 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       writer_(leadership_, responder_, expirer_, spreader_, waiting_, outages_, clock_,
               server.recorder, server.counters, settings.max_logged_bytes),
       maintenance_(settings, leadership_, server.directory, config_for(settings),
-                   settings.tidy_interval) {}
+                   settings.tidy_interval),
+      leap_follower_(leadership_) {}
 
 void Home::take(pb::Continuation& continuation) {
   if (needs_confirmation(continuation)) {
@@ -180,7 +181,7 @@ void Home::reset_time() {
   leadership_.refresh_clocks(now);
   if (leadership_.group().level() < kResettableTime || !leadership_.can_serve(now)) return;
   const std::chrono::milliseconds ahead = leadership_.time_ahead();
-  if (ahead == 0ms) return;
+  if (ahead == 0ms || leadership_.is_shifting_holds()) return;
   pb::Command command;
   command.mutable_reset_time();
   if (!leadership_.propose(command)) return;
@@ -202,6 +203,7 @@ Instant Home::turn() {
   writer_.end_turn();
   receiver_.turn();
   mirror_service_.turn(now);
+  leap_follower_.turn(now);
   Instant wake = maintenance_.turn(now);
   if (leadership_.group().id() != kTopGroup) wake = std::min(wake, order_follower_.turn(now));
   wake = std::min(wake, mover_.turn(now));

@@ -16,6 +16,7 @@
 
 #include "home/expirer.h"
 #include "home/leadership.h"
+#include "home/leap_follower.h"
 #include "home/maintenance.h"
 #include "home/mirror_service.h"
 #include "home/move/load_spreader.h"
@@ -121,6 +122,7 @@ class Home {
   Instant held_due_ = kNever;
   Writer writer_;
   Maintenance maintenance_;
+  LeapFollower leap_follower_;
 };
 
 }  // namespace roamtree::home

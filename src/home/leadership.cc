@@ -13,18 +13,27 @@ const Bound kMaxBatchBytes{"bytes in a batch of writes", 16 << 10, /*least=*/1};
 
 }  // namespace
 
+// Whether the clocks have leapt depends on the group's time, so nothing is stamped while the log
+// may hold an entry that sets that time back.
+uint64_t Leadership::stamp_ms() const {
+  return has_applied(std::max(time_set_at_, first_index_)) ? clocks_.earliest_ms() : 0;
+}
+
 std::optional<replica::LogIndex> Leadership::propose(pb::Command& command) {
   if (!is_held()) return std::nullopt;
-  command.set_time_ms(clocks_.earliest_ms());
+  command.set_time_ms(stamp_ms());
   using enum raft::EntryKind;
-  return replica_.propose(serialize(command), command.has_feature_level() ? kUpgrade : kCommand);
+  const std::optional<replica::LogIndex> index =
+      replica_.propose(serialize(command), command.has_feature_level() ? kUpgrade : kCommand);
+  if (index && (command.has_leap() || command.has_reset_time())) time_set_at_ = *index;
+  return index;
 }
 
 std::optional<replica::LogIndex> Leadership::propose(const group::LoggedWrite& write) {
   if (!is_held()) return std::nullopt;
   encoded_.clear();
   group::append_to_batch(write, encoded_);
-  const uint64_t time_ms = clocks_.earliest_ms();
+  const uint64_t time_ms = stamp_ms();
   if (last_batch_.time_ms == time_ms && !kMaxBatchBytes.is_reached_by(last_batch_.bytes) &&
       replica_.extend(last_batch_.index, encoded_)) {
     last_batch_.bytes += encoded_.size();

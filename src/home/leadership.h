@@ -22,7 +22,7 @@ class Leadership {
         term_(replica.term()),
         first_index_(replica.last_index()),
         most_time_ahead_(most_time_ahead),
-        clocks_(clock, transport, replica) {}
+        clocks_(clock, transport, replica, group) {}
 
   replica::Term term() const { return term_; }
   // Whether the replica still leads in this term. Once false, this is false for good.
@@ -44,6 +44,11 @@ class Leadership {
 
   // False while the leadership is being transferred.
   bool takes_proposals() const { return replica_.takes_proposals(); }
+  // Whether the ends of some holds may not fit the time that a command logged now would find
+  // (group/hold_shift.h). No hold may then be taken, met by a write, erased, offered or adopted.
+  bool is_shifting_holds() const {
+    return !has_applied(time_set_at_) || group_.hold_shift().is_under_way();
+  }
   // Begins to transfer the leadership to the next member that is up to date, so that repeated
   // transfers go round them all. False if there is none.
   bool hand_over();
@@ -76,6 +81,8 @@ class Leadership {
   }
 
  private:
+  uint64_t stamp_ms() const;
+
   replica::Replica& replica_;
   const group::Group& group_;
   const replica::Term term_;
@@ -83,6 +90,8 @@ class Leadership {
   const replica::LogIndex first_index_;
   const Duration most_time_ahead_;
   MemberClocks clocks_;
+  // The latest leap or reset of the group's time.
+  replica::LogIndex time_set_at_{};
 
   struct Batch {
     replica::LogIndex index{};

@@ -20,30 +20,32 @@ constexpr uint64_t kMostStalenessMs = 5000;
 constexpr uint64_t kUsualStalenessMs = 20;
 // A clock that is no further ahead than this is simply believed, since right ones differ a little.
 constexpr uint64_t kMostUndisputedLeadMs = 20;
+// A difference up to this is no leap. When one clock leaps, the majority's time may pass from one
+// right clock to another, and those are known only to within the delay of a packet.
+constexpr uint64_t kLeastLeapMs = 500;
+// A logged lead may be off by this before it is logged again. It is less than the least leap.
+constexpr uint64_t kLeadSlackMs = 250;
 
-std::chrono::milliseconds jump_ahead(const ClockDoubts& doubts) {
-  return std::max(doubts.ignored_jump, 0ms);
-}
+uint64_t excess(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 
 }  // namespace
 
 MemberClocks::Reading MemberClocks::read() const {
-  Reading reading{.stale_at = clock_.now() + kRefreshInterval};
+  Reading reading{.stale_at = clock_.now() + kRefreshInterval, .logged_ms = group_.time().now_ms()};
   const auto times = read_clocks(Err::kEarly);
   if (times.size() >= majority()) reading.earliest_ms = times[times.size() - majority()];
   const uint64_t own_ms = to_unix_ms(clock_.wall());
   const uint64_t believed_ms = std::max(own_ms, reading.earliest_ms);
   const uint64_t furthest_ms = times.empty() ? 0 : times.back();
-  std::chrono::milliseconds largest_jump = jump_ahead(clock_.doubts());
+  if (leap()) reading.earliest_ms = 0;
   for (const PeerId member : replica_.members()) {
     if (transport_.silence_of(member) >= kReadingLife) continue;
     reading.lead = std::max(reading.lead, transport_.clock_lead_over(member));
-    largest_jump = std::max(largest_jump, jump_ahead(transport_.clock_doubts_of(member)));
   }
   if (furthest_ms <= believed_ms + kMostUndisputedLeadMs && furthest_ms > own_ms) {
     reading.undisputed_ms = furthest_ms;
   }
-  reading.is_disputed = furthest_ms > believed_ms + kMostUndisputedLeadMs || largest_jump > 0ms;
+  reading.is_disputed = furthest_ms > believed_ms + kMostUndisputedLeadMs;
   return reading;
 }
 
@@ -56,6 +58,103 @@ raft::ReadTicket MemberClocks::answered_by_all() const {
   return by_all;
 }
 
+uint64_t MemberClocks::reached_by_majority_ms(Err side) const {
+  const auto times = read_clocks(side);
+  return times.size() >= majority() ? times[times.size() - majority()] : 0;
+}
+
+std::optional<Leap> MemberClocks::leap() const {
+  if (!next_leap_end_ms() && group_.clock_leads().leads().empty()) return std::nullopt;
+  const uint64_t to_ms = reached_by_majority_ms(Err::kEarly);
+  const uint64_t from_ms = reached_by_majority_ms(Err::kEarlyWithoutLeaps);
+  if (from_ms == 0 || to_ms <= from_ms + kLeastLeapMs) return std::nullopt;
+  return Leap{from_unix_ms(from_ms), from_unix_ms(to_ms)};
+}
+
+bool MemberClocks::have_passed_a_leap() const {
+  const std::optional<uint64_t> end_ms = next_leap_end_ms();
+  return end_ms && *end_ms <= earliest_ms();
+}
+
+std::optional<uint64_t> MemberClocks::next_leap_end_ms() const {
+  if (group_.level() < kShiftedHolds) return std::nullopt;
+  std::optional<uint64_t> next_ms;
+  for (const PeerId member : replica_.members()) {
+    for (const Leap& leap : transport_.clock_doubts_of(member).leaps) {
+      const uint64_t end_ms = to_unix_ms(leap.to);
+      if (end_ms > group_.time().now_ms()) next_ms = std::min(end_ms, next_ms.value_or(end_ms));
+    }
+  }
+  return next_ms;
+}
+
+const pb::ClockLeads::Lead& MemberClocks::logged_lead(PeerId member) const {
+  const auto& leads = group_.clock_leads().leads();
+  const auto lead = std::ranges::find(leads, raw(member), &pb::ClockLeads::Lead::member);
+  return lead == leads.end() ? pb::ClockLeads::Lead::default_instance() : *lead;
+}
+
+uint64_t MemberClocks::leapt_ms(PeerId member) const {
+  uint64_t sum_ms = 0;
+  for (const Leap& leap : transport_.clock_doubts_of(member).leaps) {
+    const uint64_t from_ms = to_unix_ms(leap.from);
+    if (from_ms >= logged_lead(member).at_ms()) sum_ms += excess(to_unix_ms(leap.to), from_ms);
+  }
+  return sum_ms;
+}
+
+uint64_t MemberClocks::skipped_ms(PeerId member, uint64_t told_ms) const {
+  const uint64_t logged_ms = group_.time().now_ms();
+  const uint64_t beyond_ms = excess(told_ms, logged_ms);
+  uint64_t skipped = 0;
+  for (const Leap& leap : transport_.clock_doubts_of(member).leaps) {
+    const uint64_t length_ms =
+        excess(std::min(told_ms, to_unix_ms(leap.to)), std::max(logged_ms, to_unix_ms(leap.from)));
+    skipped += std::min(length_ms, beyond_ms - skipped);
+  }
+  // A clock that is not even half its lead beyond the logged time has been put right.
+  const uint64_t lead_ms = logged_lead(member).ms();
+  if (lead_ms == 0 || beyond_ms < lead_ms / 2) return skipped;
+  return std::clamp(lead_ms + leapt_ms(member), skipped, beyond_ms);
+}
+
+std::optional<pb::ClockLeads> MemberClocks::changed_leads(bool only_leaps) const {
+  // Every home asks this often, so the usual answer reads no clock.
+  const auto is_close = [&](PeerId member) {
+    return std::chrono::abs(transport_.clock_lead_over(member)) <=
+           std::chrono::milliseconds(kLeadSlackMs);
+  };
+  if (group_.clock_leads().leads().empty() && !next_leap_end_ms() &&
+      std::ranges::all_of(replica_.members(), is_close)) {
+    return std::nullopt;
+  }
+  const uint64_t early_ms = reached_by_majority_ms(Err::kEarly);
+  if (group_.level() < kShiftedHolds || early_ms == 0) return std::nullopt;
+  const uint64_t late_ms = reached_by_majority_ms(Err::kLatest);
+  // Without a word from all, the earlier clocks may be the wrong ones.
+  const size_t heard = read_clocks(Err::kEarly).size();
+  const bool knows_majority = heard == replica_.members().size() && heard > 2 && !only_leaps;
+  pb::ClockLeads wanted;
+  bool has_changed = false;
+  for (const PeerId member : replica_.members()) {
+    pb::ClockLeads::Lead lead = logged_lead(member);
+    if (const std::optional<uint64_t> told_ms = read_clock(member, Err::kEarly)) {
+      uint64_t least_ms = excess(*told_ms, late_ms);
+      if (!knows_majority) least_ms = std::min(least_ms, lead.ms() + leapt_ms(member));
+      const uint64_t most_ms = excess(read_clock(member, Err::kLatest).value_or(0), early_ms);
+      const bool has_grown = least_ms > std::max(lead.ms() + kLeadSlackMs, kLeastLeapMs);
+      if (has_grown || (most_ms + kLeadSlackMs < lead.ms() && !only_leaps)) {
+        has_changed = true;
+        lead.set_member(raw(member));
+        lead.set_ms(has_grown ? least_ms : most_ms);
+        lead.set_at_ms(*told_ms);
+      }
+    }
+    if (lead.ms() > kLeastLeapMs) *wanted.add_leads() = lead;
+  }
+  return has_changed ? std::optional(wanted) : std::nullopt;
+}
+
 uint64_t MemberClocks::latest_ms(Duration tolerance) const {
   const std::chrono::milliseconds lead = reading().lead;
   const WallTime own = clock_.wall() - (lead.count() > tolerance / 1ms ? lead : 0ms);
@@ -64,8 +163,7 @@ uint64_t MemberClocks::latest_ms(Duration tolerance) const {
 
 uint64_t MemberClocks::median_of(Err side) const {
   const auto times = read_clocks(side);
-  const uint64_t own =
-      to_unix_ms(clock_.wall() + (side == Err::kAfterJumps ? jump_ahead(clock_.doubts()) : 0ms));
+  const uint64_t own = to_unix_ms(clock_.wall());
   const uint64_t median = times.empty() ? own : times[times.size() / 2];
   if (own >= median && own - median <= kMostStalenessMs) return own;
   const bool is_own_wrong = own > median || median - own > kUsualStalenessMs;
@@ -73,44 +171,49 @@ uint64_t MemberClocks::median_of(Err side) const {
 }
 
 bool MemberClocks::are_fresh() const {
-  const std::optional<WallTime> jump_at = clock_.doubts().recent_jump_at;
   size_t heard = 0;
   for (const PeerId member : replica_.members()) {
-    const bool is_self = member == transport_.self();
-    const Duration silence = is_self ? 0ns : transport_.silence_of(member);
-    if (silence < kUsualSilence) heard++;
-    if (jump_at && !is_self && silence < kReadingLife &&
-        !transport_.has_answered_since(member, *jump_at)) {
-      return false;
-    }
+    if (member == transport_.self() || transport_.silence_of(member) < kUsualSilence) heard++;
   }
-  return heard >= majority() && earliest_ms() != 0;
+  return heard >= majority() && earliest_ms() != 0 && !leap();
 }
 
 // How far another's clock has got since its last packet is reckoned by this server's monotonic one,
 // which may be off by the margin.
+std::optional<uint64_t> MemberClocks::read_clock(PeerId member, Err side) const {
+  const bool is_self = member == transport_.self();
+  const Duration silence = is_self ? 0ns : transport_.silence_of(member);
+  const std::optional<WallTime> time = transport_.wall_clock_of(member);
+  if (!time || silence >= kReadingLife) return std::nullopt;
+  // A lone member may never hear another clock.
+  if (transport_.clock_doubts_of(member).standing == ClockStanding::kStarting &&
+      replica_.members().size() > 1) {
+    return std::nullopt;
+  }
+  const double margin = replica_.drift_margin();
+  const auto doubt = std::chrono::round<std::chrono::milliseconds>(silence * margin / (1 - margin));
+  switch (side) {
+    case Err::kEarly:
+      return to_unix_ms(*time - doubt);
+    case Err::kEarlyWithoutLeaps:
+      return to_unix_ms(*time - doubt) - skipped_ms(member, to_unix_ms(*time - doubt));
+    case Err::kLatest:
+      return to_unix_ms(std::max(*time, clock_.wall() - transport_.clock_lead_over(member)) +
+                        doubt);
+    case Err::kLateIfAnswering:
+      // The word of a member that answers nothing may be from before a pause.
+      if (!is_self && !replica_.answered_by(member)) return std::nullopt;
+      break;
+    case Err::kLate:
+      break;
+  }
+  return to_unix_ms(silence < kUsualSilence ? *time : *time + doubt);
+}
+
 absl::InlinedVector<uint64_t, 4> MemberClocks::read_clocks(Err side) const {
   absl::InlinedVector<uint64_t, 4> times;
   for (const PeerId member : replica_.members()) {
-    const Duration silence = member == transport_.self() ? 0ns : transport_.silence_of(member);
-    std::optional<WallTime> time = transport_.wall_clock_of(member);
-    if (!time || silence >= kReadingLife) continue;
-    const ClockDoubts doubts = transport_.clock_doubts_of(member);
-    // A lone member may never hear another clock.
-    if (doubts.standing == ClockStanding::kStarting && replica_.members().size() > 1) continue;
-    if (side == Err::kAfterJumps) {
-      // The word of a member that answers nothing may be from before a pause.
-      if (member != transport_.self() && !replica_.answered_by(member)) continue;
-      *time += jump_ahead(doubts);
-    }
-    const double margin = replica_.drift_margin();
-    const auto doubt =
-        std::chrono::round<std::chrono::milliseconds>(silence * margin / (1 - margin));
-    if (side == Err::kEarly) {
-      times.push_back(to_unix_ms(*time - doubt));
-    } else {
-      times.push_back(to_unix_ms(silence < kUsualSilence ? *time : *time + doubt));
-    }
+    if (const std::optional<uint64_t> time_ms = read_clock(member, side)) times.push_back(*time_ms);
   }
   std::ranges::sort(times);
   return times;

@@ -17,9 +17,17 @@
 // no clock is ahead of the time that it would be judged by. Otherwise the time is *disputed*:
 // either that clock is wrong, or the rest are stale. The call then waits for every member to speak.
 //
-// A member may be ignoring a jump ahead (control/guarded_clock.h). Nobody can tell whether that is
-// a fault or a correction, and the group's time will leap if most members follow it. So a new hold
-// counts from the later time. The clock of a member that has only just started is left out.
+// A clock that follows a jump ahead tells of the times that it skipped (control/guarded_clock.h).
+// So the majority's time can be worked out twice: as the clocks tell it, and less what each has
+// skipped beyond the group's logged time. If those differ, the group's time is about to *leap*. No
+// command is then stamped, and no hold dated, until the leap has been logged (leap_follower.h).
+// That depends on nothing that a home remembers, so a new home finds the same leap.
+//
+// A clock that is alone in being ahead moves nothing, and the group's time passes through what it
+// skipped. Much later, a second such clock may return from a partition, start, or join the group.
+// So the group logs each member's *lead* over the majority's time, and that counts as skipped too.
+//
+// The clock of a member that has only just started is left out.
 //
 // See group/group_time.h for the whole story of a group's time.
 #pragma once
@@ -29,6 +37,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "group/group.h"
 #include "net/transport.h"
 #include "replica/replica.h"
 
@@ -36,42 +45,52 @@ namespace roamtree::home {
 
 class MemberClocks {
  public:
-  MemberClocks(const Clock& clock, const net::Transport& transport, const replica::Replica& replica)
-      : clock_(clock), transport_(transport), replica_(replica) {}
+  MemberClocks(const Clock& clock, const net::Transport& transport, const replica::Replica& replica,
+               const group::Group& group)
+      : clock_(clock), transport_(transport), replica_(replica), group_(group) {}
 
   // Makes the next use read the members' clocks again, unless that was done a moment ago. Only
   // these two change `earliest_ms`, so a command is stamped with the very time that it was judged
   // by.
   void refresh(Instant now) {
-    if (reading_ && now >= reading_->stale_at) reading_.reset();
+    if (reading_ && (now >= reading_->stale_at || is_from_before_a_reset())) reading_.reset();
   }
   // The same, however lately it was done.
   void reread() { reading_.reset(); }
 
-  // Zero if too few members have been heard lately.
-  uint64_t earliest_ms() const { return reading().earliest_ms; }
+  // Zero if too few members have been heard lately, or a leap must be logged first.
+  uint64_t earliest_ms() const { return is_from_before_a_reset() ? 0 : reading().earliest_ms; }
   // The home's own clock, unless a round trip has proved that to be more than `tolerance` ahead of
   // another member's. It is then corrected by as much. Never below `earliest_ms`, nor below a clock
   // that is too little ahead for a dispute.
   uint64_t latest_ms(Duration tolerance) const;
   // A best guess that one wrong clock cannot spoil, and that errs by being late.
   uint64_t median_ms() const { return median_of(Err::kLate); }
-  // The same, had every member followed the jump ahead that it is ignoring. A time to live counts
+  // The same, from the members that answer this home. A time to live counts
   // from this, so that no row expires too soon.
   uint64_t hold_start_ms() const {
-    return std::max(median_of(Err::kAfterJumps), reading().undisputed_ms);
+    return std::max(median_of(Err::kLateIfAnswering), reading().undisputed_ms);
   }
   bool are_disputed() const { return reading().is_disputed; }
   // The latest ticket (raft/read_index.h) that all the members whose clocks count have answered.
   raft::ReadTicket answered_by_all() const;
   // False after a pause or a cut, until enough members have spoken that a write could commit. Also
-  // false after a jump of this server's clock, until the others have said whether theirs jumped.
+  // false while there is a leap.
   bool are_fresh() const;
+  // The leap that the group's time must make to reach the members' clocks, if any.
+  std::optional<Leap> leap() const;
+  // Whether the group's time could now pass a leap of some member's clock, and has not yet.
+  bool have_passed_a_leap() const;
+  // The leads that the group should log, if round trips prove the logged ones wrong. Valid only
+  // while there is no leap. With `only_leaps`, a lead changes only by what its clock says it leapt.
+  std::optional<pb::ClockLeads> changed_leads(bool only_leaps) const;
 
  private:
-  enum class Err { kEarly, kLate, kAfterJumps };
+  enum class Err { kEarly, kEarlyWithoutLeaps, kLate, kLateIfAnswering, kLatest };
   struct Reading {
     Instant stale_at;
+    // The group's time.
+    uint64_t logged_ms = 0;
     uint64_t earliest_ms = 0;
     // The most by which the home's clock is proved to be ahead of another member's.
     std::chrono::milliseconds lead{};
@@ -82,14 +101,26 @@ class MemberClocks {
 
   const Reading& reading() const { return reading_ ? *reading_ : reading_.emplace(read()); }
   Reading read() const;
+  bool is_from_before_a_reset() const { return group_.time().now_ms() < reading().logged_ms; }
   uint64_t median_of(Err side) const;
+  uint64_t reached_by_majority_ms(Err side) const;
+  // The earliest end of a member's leap beyond the group's logged time.
+  std::optional<uint64_t> next_leap_end_ms() const;
+  const pb::ClockLeads::Lead& logged_lead(PeerId member) const;
+  // The length of the leaps that a member's clock has made since its lead was measured.
+  uint64_t leapt_ms(PeerId member) const;
+  // How much of `told_ms`, which a member's clock says, is no time that has passed for the group.
+  uint64_t skipped_ms(PeerId member, uint64_t told_ms) const;
   size_t majority() const { return replica_.members().size() / 2 + 1; }
-  // The clocks of the members that have been heard lately, in ascending order.
+  // Empty unless the member has been heard lately, and its clock counts.
+  std::optional<uint64_t> read_clock(PeerId member, Err side) const;
+  // All those, in ascending order.
   absl::InlinedVector<uint64_t, 4> read_clocks(Err side) const;
 
   const Clock& clock_;
   const net::Transport& transport_;
   const replica::Replica& replica_;
+  const group::Group& group_;
 
   mutable std::optional<Reading> reading_;
 };

@@ -78,7 +78,7 @@ struct MoveSettings {
   Duration slice_pause = 10ms;
   // A bulk load is handed on to a lighter group after at least this many bytes.
   uint64_t load_streak_bytes = 1 << 20;
-  // A group takes no slice from a group whose clocks are further behind its own time than this.
+  // A group adopts no holds in a slice whose time is further behind its own than this.
   Duration most_time_apart = 10s;
 };
 

@@ -117,6 +117,10 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
 
 bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned) {
   if (!leadership_.takes_proposals()) return false;
+  if (leadership_.is_shifting_holds() &&
+      (may_hold(continuation) || depends_on_time(continuation))) {
+    return false;
+  }
   if (logged_.bytes() >= max_logged_bytes_) {
     RT_REACHED("bound: logged writes");
     return false;

@@ -9,15 +9,20 @@ namespace {
 constexpr Duration kStampLife = 10s;
 // Longer than a heartbeat. An older stamp is not echoed, since clocks that drift would blur it.
 constexpr Duration kEchoLife = 100ms;
-// A peer's word on a jump is cut to this, so that sums of times cannot overflow.
-constexpr std::chrono::milliseconds kLargestJump = std::chrono::years(1000);
+// A peer's clock may drift by one part in this many, and step by a second, across its restart.
+constexpr int kDriftDivisor = 8;
+constexpr Duration kLargestStep = 1s;
 
 }  // namespace
 
 void PeerClock::add_stamp(pb::Packet& packet, const Clock& local) {
   packet.set_wall_ms(to_unix_ms(local.wall()));
   const ClockDoubts doubts = local.doubts();
-  packet.set_ignored_jump_ms(doubts.ignored_jump.count());
+  packet.clear_leaps_ms();
+  for (const Leap& leap : doubts.leaps) {
+    packet.add_leaps_ms(to_unix_ms(leap.from));
+    packet.add_leaps_ms(to_unix_ms(leap.to));
+  }
   packet.set_clock_standing(static_cast<uint32_t>(doubts.standing));
 }
 
@@ -29,17 +34,46 @@ void PeerClock::read_stamps(const pb::Packet& packet, Instant now, const Clock& 
   }
   heard_at_ = now;
   wall_when_heard_ = from_unix_ms(packet.wall_ms());
-  doubts_.ignored_jump =
-      std::clamp(std::chrono::milliseconds(packet.ignored_jump_ms()), -kLargestJump, kLargestJump);
-  doubts_.standing = static_cast<ClockStanding>(
-      std::min(packet.clock_standing(), static_cast<uint32_t>(ClockStanding::kStarting)));
+  read_doubts(packet);
   if (packet.echoed_wall_ms() == 0) return;
   last_echo_ = from_unix_ms(packet.echoed_wall_ms());
   // When the peer read its clock, this server's clock had already passed the echo.
   local_lead_ = last_echo_ - *wall_when_heard_;
   const uint64_t now_ms = to_unix_ms(local.wall());
+  if (doubts_.standing != ClockStanding::kStarting) {
+    last_counted_ = {now, from_unix_ms(now_ms - local_lead_.count())};
+  }
   const uint64_t age_ms = now_ms - std::min(now_ms, packet.echoed_wall_ms());
   distance_ = {std::min<uint64_t>(age_ms, kStampLife / 1ms) * 1ms, packet.nearest_ms() * 1ms};
+}
+
+void PeerClock::read_doubts(const pb::Packet& packet) {
+  const bool was_starting = doubts_.standing == ClockStanding::kStarting;
+  doubts_.standing = static_cast<ClockStanding>(
+      std::min(packet.clock_standing(), static_cast<uint32_t>(ClockStanding::kStarting)));
+  if (was_starting && doubts_.standing != ClockStanding::kStarting) note_restart();
+  // A clock that has gone back again has skipped nothing.
+  if (leap_at_restart_ &&
+      packet.wall_ms() < to_unix_ms(leap_at_restart_->to) - kLargestStep / 1ms) {
+    leap_at_restart_.reset();
+  }
+  doubts_.leaps.clear();
+  if (leap_at_restart_) doubts_.leaps.push_back(*leap_at_restart_);
+  const int count = std::min<int>(packet.leaps_ms_size() / 2, kMostLeaps);
+  for (int index = 0; index < count; index++) {
+    doubts_.leaps.push_back(
+        {from_unix_ms(packet.leaps_ms(2 * index)), from_unix_ms(packet.leaps_ms(2 * index + 1))});
+  }
+}
+
+void PeerClock::note_restart() {
+  if (!last_counted_) return;
+  const auto gap = std::chrono::round<std::chrono::milliseconds>(heard_at_ - last_counted_->at);
+  // In unsigned numbers, since the peer may say anything.
+  const uint64_t expected_ms = to_unix_ms(last_counted_->wall) + gap.count();
+  const uint64_t slack_ms = (kLargestStep + gap / kDriftDivisor) / 1ms;
+  if (to_unix_ms(*wall_when_heard_) <= expected_ms + slack_ms) return;
+  leap_at_restart_ = {from_unix_ms(expected_ms), *wall_when_heard_};
 }
 
 void PeerClock::add_echo(pb::Packet& packet, Instant now) const {

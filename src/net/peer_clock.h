@@ -30,7 +30,8 @@ class PeerClock {
 
   // What the peer's wall clock says at `now`. Empty if its last stamp came long ago, or never.
   std::optional<WallTime> wall_at(Instant now) const;
-  // As of its last stamp. A peer does not tell of its recent jumps.
+  // As of its last stamp. A peer cannot know of a leap that its clock made while it restarted, so
+  // that is measured here.
   const ClockDoubts& doubts() const { return doubts_; }
   // This server's wall clock had passed this time when the peer last echoed it.
   WallTime last_echo() const { return last_echo_; }
@@ -40,9 +41,21 @@ class PeerClock {
   std::optional<Distance> distance() const { return distance_; }
 
  private:
+  struct Stamp {
+    Instant at;
+    WallTime wall;
+  };
+
+  void read_doubts(const pb::Packet& packet);
+  void note_restart();
+
   Instant heard_at_{};
   std::optional<WallTime> wall_when_heard_;
   ClockDoubts doubts_;
+  // The most that the peer's clock can have said, when it was last heard and was not starting.
+  // It comes from a round trip, so that a late packet cannot pass for a leap.
+  std::optional<Stamp> last_counted_;
+  std::optional<Leap> leap_at_restart_;
   WallTime last_echo_{};
   std::chrono::milliseconds local_lead_{};
   std::optional<Distance> distance_;

@@ -151,9 +151,10 @@ control::GuardedClock::TimeSources Server::time_sources() const {
                                  .latest = clock_.wall() - transport_.clock_lead_over(server),
                                  .is_confirmed = standing == ClockStanding::kConfirmed});
   }
-  sources.has_heard_all = !replicas_.replicas().empty();
+  sources.has_heard_all = sources.is_leaderless = !replicas_.replicas().empty();
   for (const replica::Replica* replica : replicas_.replicas()) {
     sources.has_heard_all &= std::ranges::all_of(replica->members(), has_answered);
+    sources.is_leaderless &= replica->leader() == kNobody;
     const uint64_t time_ms = home::group_of(*replica).time().now_ms();
     if (time_ms != 0) sources.groups.push_back(from_unix_ms(time_ms));
   }

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "sim/faults.h"
 #include "sim/nemesis.h"
@@ -140,7 +141,45 @@ bool step_most_clocks_and_reset(Nemesis& nemesis) {
   return true;
 }
 
+// No server follows it before its wait is over, though it lasts for all the run.
+constexpr Duration kLargeJump = 10min;
+// No server takes it for drift, though it has been paused for as long as any fault lasts.
+constexpr Duration kSmallJump = 3s;
+
+Duration draw_jump(Nemesis& nemesis) {
+  const bool is_followed = nemesis.model.cluster.server.clock_jump_wait < nemesis.model.length;
+  if (is_followed && nemesis.random.chance(0.5)) {
+    return nemesis.random.between(kSmallJump, 4 * kSmallJump);
+  }
+  return nemesis.random.between(kLargeJump, 24h);
+}
+
+// One at a time, since two jumps might differ by a step that is too small to be measured.
+bool jump_and_return(Nemesis& nemesis) {
+  if (std::exchange(nemesis.clocks_have_jumped, true)) return false;
+  const Duration error = draw_jump(nemesis) * (nemesis.random.chance(0.7) ? 1 : -1);
+  const Duration length = nemesis.draw_length();
+  for (SimulatedServer& server : nemesis.cluster.servers()) {
+    if (nemesis.random.chance(0.7)) misset(nemesis, server.host(), error, length);
+  }
+  nemesis.after(length + nemesis.model.longest_fault / 4,
+                [&nemesis] { nemesis.clocks_have_jumped = false; });
+  return true;
+}
+
+bool jump_for_good(Nemesis& nemesis) {
+  if (std::exchange(nemesis.clocks_have_jumped, true)) return false;
+  nemesis.cluster.skip_ahead(draw_jump(nemesis));
+  nemesis.after(nemesis.model.longest_fault / 4,
+                [&nemesis] { nemesis.clocks_have_jumped = false; });
+  return true;
+}
+
 }  // namespace
+
+Faults jump_faults() {
+  return {{"clocks jump and return", jump_and_return}, {"all clocks jump for good", jump_for_good}};
+}
 
 Faults clock_faults() {
   return {{"clock drift", drift_clock},

@@ -259,6 +259,11 @@ void Cluster::skip_ahead(Duration length) {
   for (Host* host : hosts()) set_wall_error(*host, 0s);
 }
 
+void Cluster::pass_time(Duration length) {
+  for (Host* host : hosts()) host->clock().skip(length);
+  skip_ahead(length);
+}
+
 void Cluster::skip_to_furthest_clock() {
   if (furthest_ > skipped_) skip_is_known_at_ = when_a_skip_now_is_known();
   skip_ahead(std::max(furthest_, skipped_) - skipped_);

@@ -120,6 +120,8 @@ class Cluster {
   WallTime right_time() const;
   // Steps every wall clock ahead for good, so that retry records grow old without the wait.
   void skip_ahead(Duration length);
+  // The same, but the monotonic clocks step too, as if every machine had been suspended.
+  void pass_time(Duration length);
   // As far as any clock has been ahead, so that no group's time is in the future.
   void skip_to_furthest_clock();
   // When servers will have followed that skip, and clients will have heard of it from them.

@@ -1,17 +1,16 @@
-// Stories in which the servers cannot tell which of two times is right. A hold may then be refused,
-// or last up to a minute too long, but it must not end early.
-#include <gmock/gmock.h>
+// Stories in which the servers cannot tell which of two times is right. A hold must last for its
+// time to live all the same. Where even that cannot be measured it may last longer, or be refused.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "base/known_issue.h"
+#include "home/group_state_machine.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
 namespace {
 
-using testing::HasSubstr;
-
-constexpr Duration kJumpWait = 30s;
+constexpr auto kJumpWait = 30s;
 
 class DoubtfulTime : public testing::Test {
  protected:
@@ -35,7 +34,15 @@ class DoubtfulTime : public testing::Test {
     return *others.at(number);
   }
   Result hold(std::chrono::milliseconds ttl) {
+    hold_ends_at = cluster.now() + ttl;
     return alice.insert("seat", "alice", {.timeout = 3s, .ttl = ttl});
+  }
+  void expect_the_hold_to_end_on_time() {
+    ASSERT_LT(cluster.now(), hold_ends_at - 100ms);
+    cluster.wait(hold_ends_at - 100ms - cluster.now());
+    EXPECT_EQ(alice.insert("seat", "bob").value, "alice");
+    cluster.wait(300ms);
+    EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
   }
   void expect_a_hold_to_last_its_time() {
     ASSERT_EQ(alice.insert("brief", "alice", {.ttl = 2s}).outcome, Outcome::kDone);
@@ -57,6 +64,7 @@ class DoubtfulTime : public testing::Test {
 
   Cluster cluster{{.servers = 3, .server = {.clock_jump_wait = kJumpWait}}};
   SimulatedClient& alice = cluster.add_client();
+  Instant hold_ends_at;
 };
 
 TEST_F(DoubtfulTime, AHoldTakenAfterACorrectionOutlastsTheMomentWhenItIsFollowed) {
@@ -93,19 +101,36 @@ TEST_F(DoubtfulTime, SoDoesOneTakenBeforeTheHomeHasHeardOfTheSecondJump) {
   cluster.wait(1s);
   cluster.world().fabric.set_lag(second, home, 40ms);
   cluster.set_wall_error(second, 50s);
-  ASSERT_TRUE(hold(10s).ok());
-  EXPECT_GE(alice.get("seat").expires_at.value(), cluster.right_time() + 59s);
+  ASSERT_TRUE(hold(kJumpWait + 5s).ok());
+  cluster.wait(kJumpWait + 4s);
+  EXPECT_EQ(alice.get("seat").value, "alice");
 }
 
-TEST_F(DoubtfulTime, AfterALargeCorrectionHoldsAreRefusedUntilTheOperatorConfirmsIt) {
+TEST_F(DoubtfulTime, SoDoesOneTakenAfterALargeCorrectionThatTheOperatorConfirms) {
   cluster.skip_ahead(1h);
   cluster.wait(1s);
-  const Result refused = hold(30min);
-  EXPECT_EQ(refused.outcome, Outcome::kRefused);
-  EXPECT_THAT(refused.message, HasSubstr("roamtree reset-time"));
-  EXPECT_TRUE(alice.put("other", "w").ok());
+  ASSERT_TRUE(hold(10s).ok());
   ASSERT_EQ(cluster.reset_time(), "");
   expect_a_hold_to_last_its_time();
+  expect_the_hold_to_end_on_time();
+}
+
+// The home has no way to know that the second clock has been corrected too.
+TEST_F(DoubtfulTime, SoDoesOneTakenBetweenTheCorrectionsOfTwoClocks) {
+  cluster.set_wall_error(follower(0).host(), 1h);
+  cluster.wait(4s);
+  cluster.set_wall_error(follower(1).host(), 1h);
+  ASSERT_TRUE(hold(kJumpWait + 5s).ok());
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(DoubtfulTime, AHoldTakenDuringABriefJumpEndsOnTime) {
+  set_clocks(59s);
+  cluster.wait(1s);
+  ASSERT_TRUE(hold(5s).ok());
+  cluster.wait(2s);
+  set_clocks(0s);
+  expect_the_hold_to_end_on_time();
 }
 
 TEST_F(DoubtfulTime, OneClockThatJumpsAheadChangesNothing) {
@@ -206,27 +231,119 @@ TEST_F(DoubtfulTime, AFastClockMakesNoHoldLastLongWhileAnotherMemberIsDown) {
   SimulatedServer& fast = follower(0);
   follower(1).kill();
   cluster.set_wall_error(fast.host(), 2h);
-  for (const Duration wait : {Duration(6s), kJumpWait}) {
-    cluster.wait(wait);
-    EXPECT_EQ(hold(10s).outcome, Outcome::kRefused);
-  }
+  cluster.wait(6s);
+  expect_a_hold_to_end_on_time();
+  ASSERT_TRUE(alice.erase("brief").ok());
+  cluster.wait(kJumpWait);
+  EXPECT_EQ(hold(10s).outcome, Outcome::kRefused);
   cluster.set_wall_error(fast.host(), 0s);
   cluster.wait(1s);
   expect_a_hold_to_last_its_time();
 }
 
 // Nothing tells these clocks from ones that have been put right.
-TEST_F(DoubtfulTime, KnownIssueALastingJumpOfMostClocksEndsHoldsEarly) {
-  ASSERT_TRUE(hold(1h).ok());
+TEST_F(DoubtfulTime, ALastingJumpOfMostClocksEndsNoHoldEarly) {
+  ASSERT_TRUE(hold(kJumpWait + 5s).ok());
   set_clocks(2h);
-  cluster.wait(kJumpWait + 2s);
-  const Result found = alice.get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("wrong-clocks", found.value == "alice");
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(DoubtfulTime, NorDoesOneThatIsFollowedWhileThereIsNoHome) {
+  ASSERT_TRUE(hold(kJumpWait + 5s).ok());
+  set_clocks(2h);
+  cluster.wait(kJumpWait - 100ms);
+  cluster.home_of("seat").kill();
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(DoubtfulTime, NorDoTwoInARow) {
+  ASSERT_TRUE(hold(2 * kJumpWait + 5s).ok());
+  set_clocks(2h);
+  cluster.wait(kJumpWait + 1s);
+  set_clocks(5h);
+  expect_the_hold_to_end_on_time();
+}
+
+// Meanwhile the group's time has passed all that the two clocks skipped.
+TEST_F(DoubtfulTime, NorDoesOneWhoseSecondClockReturnsFromAPartition) {
+  ASSERT_TRUE(hold(kJumpWait + 30s).ok());
+  SimulatedServer& away = follower(1);
+  for (SimulatedServer* server : {&follower(0), &away}) cluster.set_wall_error(server->host(), 10s);
+  cluster.wait(kJumpWait - 1s);
+  cluster.isolate({&away.host()});
+  cluster.wait(15s);
+  ASSERT_TRUE(alice.put("other", "w").ok());
+  cluster.heal();
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(DoubtfulTime, AClockThatIsPutRightAsAnotherMemberDiesLengthensNoHold) {
+  ASSERT_TRUE(hold(kJumpWait + 20s).ok());
+  SimulatedServer& fast = follower(0);
+  SimulatedServer& dies = follower(1);
+  cluster.set_wall_error(fast.host(), 2h);
+  cluster.wait(kJumpWait + 10s);
+  cluster.set_wall_error(fast.host(), 0s);
+  dies.kill();
+  expect_the_hold_to_end_on_time();
+}
+
+// The group is idle, and its logged time lies within what both clocks skip.
+TEST_F(DoubtfulTime, ClocksThatAreCorrectedOneAtATimeLengthenNoHold) {
+  ASSERT_TRUE(hold(3 * kJumpWait).ok());
+  for (SimulatedServer* server : {&follower(0), &follower(1)}) {
+    cluster.set_wall_error(server->host(), -1h);
+    cluster.wait(kJumpWait + 2s);
+    cluster.set_wall_error(server->host(), 0s);
+    cluster.wait(2s);
+  }
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(DoubtfulTime, WithRightClocksAPowerCutLengthensNoHold) {
+  ASSERT_TRUE(hold(30s).ok());
+  for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  cluster.wait(20s);
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  alice.restart();
+  cluster.wait(5s);
+  ASSERT_TRUE(alice.put("other", "w").ok());
+  expect_the_hold_to_end_on_time();
+}
+
+// A rival asks for the seat that is the last to be shifted.
+TEST_F(DoubtfulTime, EveryHoldIsShiftedOnceThoughTheHomeDiesHalfWay) {
+  constexpr int kSeats = 9000;
+  const WallTime end = cluster.right_time() + 1h;
+  const auto seat = [](int number) { return fmt::format("seat {:04}", number); };
+  std::vector<Row> rows;
+  for (int number = 0; number < kSeats; number++) {
+    rows.push_back({seat(number), std::string(300, 'a'), end});
+  }
+  ASSERT_TRUE(alice.load(std::move(rows)).ok());
+  cluster.skip_ahead(2h);
+  cluster.wait(kJumpWait - 1s);
+  SimulatedServer& home = cluster.home_of(seat(0));
+  const GroupId id = cluster.owner_of(seat(0));
+  const group::Group& group = home::group_of(*home.process().replicas().find(id));
+  for (const Instant limit = cluster.now() + 5s; !group.hold_shift().is_under_way();) {
+    ASSERT_LT(cluster.now(), limit);
+    cluster.wait(100us);
+  }
+  // A write that meets no hold need not wait.
+  ASSERT_TRUE(alice.put("other", "w", {.request_id = cluster.new_request_id()}).ok());
+  ASSERT_TRUE(group.hold_shift().is_under_way());
+  home.kill();
+  EXPECT_EQ(alice.insert(seat(kSeats - 1), "rival").outcome, Outcome::kNo);
+  const Result found = alice.scan({.from = "seat", .to = "seau"});
+  ASSERT_EQ(found.rows.size(), kSeats);
+  for (const RowView row : found.rows) {
+    ASSERT_LT(std::chrono::abs(row.expires_at.value() - end - 2h), 50ms) << row.key;
+  }
 }
 
 // The jump passes for the correction of a slow start, since it overshoots by less than the error.
-TEST_F(DoubtfulTime, KnownIssueABriefJumpAfterASlowStartEndsHoldsEarly) {
+TEST_F(DoubtfulTime, ABriefJumpAfterASlowStartEndsNoHold) {
   ASSERT_TRUE(hold(1h).ok());
   for (SimulatedServer& server : cluster.servers()) server.kill();
   set_clocks(-3h);
@@ -237,13 +354,11 @@ TEST_F(DoubtfulTime, KnownIssueABriefJumpAfterASlowStartEndsHoldsEarly) {
   cluster.wait(3s);
   set_clocks(0s);
   cluster.wait(1s);
-  const Result found = alice.get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("L27", found.value == "alice");
+  EXPECT_EQ(alice.get("seat").value, "alice");
 }
 
-// The two cannot tell this from a start of all servers with the third gone for good.
-TEST_F(DoubtfulTime, KnownIssueTwoThatStartAheadOutOfTheThirdsReachEndHoldsEarly) {
+// The two have nobody to compare their clocks with, but cannot serve without the third either.
+TEST_F(DoubtfulTime, TwoThatStartAheadOutOfTheThirdsReachEndNoHold) {
   ASSERT_TRUE(hold(1h).ok());
   cluster.servers()[0].host().pause();
   for (const size_t number : {1, 2}) {
@@ -253,26 +368,51 @@ TEST_F(DoubtfulTime, KnownIssueTwoThatStartAheadOutOfTheThirdsReachEndHoldsEarly
   cluster.wait(3s);
   cluster.servers()[0].host().resume();
   cluster.wait(3s);
-  const Result found = alice.get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("L10", found.value == "alice");
+  EXPECT_EQ(alice.get("seat").value, "alice");
 }
 
 // They do not take a later time from the third alone, and so date a hold in the past.
-TEST_F(DoubtfulTime, KnownIssueTwoThatStartBehindTakeAHoldThatEndsEarly) {
+TEST_F(DoubtfulTime, TwoThatStartBehindTakeAHoldThatOutlastsTheirCorrection) {
   cluster.wait(40s);
   for (const size_t number : {1, 2}) {
     cluster.set_wall_error(cluster.servers()[number].host(), -30s);
     restart(cluster.servers()[number]);
   }
   cluster.wait(3s);
-  const bool is_held = hold(20s).ok();
+  ASSERT_TRUE(hold(20s).ok());
   set_clocks(0s);
   ASSERT_EQ(cluster.reset_time(), "");
-  cluster.wait(1s);
+  expect_the_hold_to_end_on_time();
+}
+
+// The one that restarts has made no leap that it knows of.
+TEST_F(DoubtfulTime, SoItDoesIfTheyAreCorrectedByARestart) {
+  cluster.wait(40s);
+  const std::array slow = {&follower(0), &follower(1)};
+  for (SimulatedServer* server : slow) {
+    cluster.set_wall_error(server->host(), -30s);
+    restart(*server);
+  }
+  cluster.wait(3s);
+  ASSERT_TRUE(hold(20s).ok());
+  for (SimulatedServer* server : slow) {
+    cluster.set_wall_error(server->host(), 0s);
+    restart(*server);
+    cluster.wait(3s);
+  }
+  expect_the_hold_to_end_on_time();
+}
+
+// The servers see just what they would after a power cut of two hours.
+TEST_F(DoubtfulTime, KnownIssueClocksThatAreAheadWhenAllStartEndHoldsEarly) {
+  ASSERT_TRUE(hold(1h).ok());
+  for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  set_clocks(2h);
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  cluster.wait(5s);
   const Result found = alice.get("seat");
   ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("L10", !is_held || found.value == "alice");
+  EXPECT_KNOWN_ISSUE("wrong-clocks", found.value == "alice");
 }
 
 // Two of the target's servers lose power during a move, and start with their clocks a day ahead.

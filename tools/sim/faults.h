@@ -21,5 +21,6 @@ Faults clock_faults();
 Faults all_faults();
 // Those that only some kinds of run have (run_kinds.h).
 Faults special_faults();
+Faults jump_faults();
 
 }  // namespace roamtree::sim

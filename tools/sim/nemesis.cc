@@ -83,6 +83,7 @@ void Nemesis::strike() {
 void Nemesis::strike_with(const std::string& name) {
   Faults faults = all_faults();
   faults.merge(special_faults());
+  faults.merge(jump_faults());
   if (!faults.at(name)(*this)) return;
   spdlog::info("FAULT: {}", name);
   struck_[name]++;

@@ -77,6 +77,8 @@ class Nemesis {
   std::map<PeerId, store::Drive> drives_after_rescue;
   // The one server besides the first whose wall clock may go wild on its own.
   SimulatedServer* second_wild_clock = nullptr;
+  // One of `jump_faults` is under way.
+  bool clocks_have_jumped = false;
 
  private:
   void strike();

@@ -50,6 +50,24 @@ void leave_one_fault(FaultModel& model) {
   server.home.request_id_table_bytes = usual.home.request_id_table_bytes;
 }
 
+// Servers that start together with wrong clocks have nothing to measure the error by, so none is
+// restarted. A load's rows end at the wall-clock times that they are given.
+void let_clocks_jump(FaultModel& model, bool are_followed) {
+  const std::set<std::string> kept = {"network storm",     "partition",   "partial partition",
+                                      "one-way partition", "pause",       "disk slow",
+                                      "disk hung",         "client crash"};
+  std::erase_if(model.faults, [&](const std::string& name) { return !kept.contains(name); });
+  model.faults.insert(model.faults.end(), model.faults.size() / 3 + 1, "clocks jump and return");
+  model.founding_faults.clear();
+  model.workload.holds = std::max(model.workload.holds, 0.3);
+  model.cluster.server.clock_jump_wait = 1min;
+  if (!are_followed) return;
+  model.faults.insert(model.faults.end(), {"all clocks jump for good", "time reset"});
+  model.workload.loads = 0;
+  model.workload.longest_ttl += 5s;
+  model.cluster.server.clock_jump_wait = model.longest_fault / 8;
+}
+
 }  // namespace
 
 std::map<std::string, RunKind> run_kinds() {
@@ -57,6 +75,8 @@ std::map<std::string, RunKind> run_kinds() {
                                           {"shared-machines", {RunKind::kSharedMachines}},
                                           {"after-a-rescue", {RunKind::kAfterARescue}},
                                           {"lost-servers-return", {RunKind::kLostServersReturn}},
+                                          {"brief-jumps", {RunKind::kBriefJumps}},
+                                          {"followed-jumps", {RunKind::kFollowedJumps}},
                                           {"two-bad-disks", {RunKind::kTwoBadDisks}}};
   for (const auto& [name, fault] : lasting_faults()) {
     kinds["lasting-" + name] = {RunKind::kLastingFault, fault};
@@ -72,6 +92,7 @@ FaultModel draw_model(uint64_t seed, const RunKind& kind) {
   }
   if (kind.family == RunKind::kSharedMachines) share_machines(model);
   if (kind.may_need_a_rescue()) spare_the_disks(model);
+  if (kind.has_jumps()) let_clocks_jump(model, kind.family == RunKind::kFollowedJumps);
   if (kind.family == RunKind::kAfterARescue) {
     // A quarter of all faults, or more.
     model.faults.insert(model.faults.end(), model.faults.size() / 3 + 1,

@@ -26,6 +26,10 @@ struct RunKind {
     kLostServersReturn,
     // One fault stays, and no operator acts. Every key must be served again.
     kLastingFault,
+    // Wall clocks jump and come back before any server follows them. Holds must end on time.
+    kBriefJumps,
+    // Wall clocks jump and are followed, and the operator resets times. No hold may end early.
+    kFollowedJumps,
   };
 
   Family family = kPassingFaults;
@@ -33,6 +37,7 @@ struct RunKind {
 
   // Whether a group may rightly stop until the operator rescues it.
   bool may_need_a_rescue() const { return family == kTwoBadDisks || family == kLostServersReturn; }
+  bool has_jumps() const { return family == kBriefJumps || family == kFollowedJumps; }
 };
 
 // By the names that `--kind` takes.

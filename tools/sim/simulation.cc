@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/probes.h"
+#include "check/checker.h"
 #include "check/history_file.h"
 #include "sim/failure_domain_check.h"
 #include "sim/nemesis.h"
@@ -27,6 +28,9 @@ constexpr Duration kCallLimit = 10s;
 constexpr Duration kSettlingTime = 45s;
 // For the groups that can serve after the loss of two disks to do so.
 constexpr Duration kTimeToServeAgain = 15s;
+// How much of its time a hold may lose when clocks are followed: the most by which two groups may
+// differ when it moves between them.
+constexpr std::chrono::milliseconds kMostLostToJumps = 1s;
 constexpr std::array kOutcomeNames = {"done", "no", "bad input", "refused", "unknown"};
 
 // In any replica, and also in a branch that is sealed.
@@ -92,6 +96,11 @@ class Simulation {
     if (kind_.family == RunKind::kLastingFault) {
       return {&S::found_cluster,   &S::recover,        &S::suffer_lasting_fault,
               &S::read_everything, &S::check_promises, &S::write_everything};
+    }
+    if (kind_.has_jumps()) {
+      return {&S::found_cluster,        &S::recover,          &S::suffer,
+              &S::pass_the_wrong_times, &S::recover,          &S::read_everything,
+              &S::check_holds,          &S::write_everything, &S::verify};
     }
     if (kind_.may_need_a_rescue()) {
       const Stage trial =
@@ -304,6 +313,28 @@ class Simulation {
     return cluster_.check_history();
   }
 
+  // A last jump passes every time that a group has had, and every date that it has barred.
+  std::string pass_the_wrong_times() {
+    if (kind_.family == RunKind::kBriefJumps) return "";
+    cluster_.skip_to_furthest_clock();
+    cluster_.skip_ahead(1h);
+    cluster_.wait(model_.cluster.server.clock_jump_wait + 1s);
+    return "";
+  }
+
+  // The usual check excuses every hold once a server's clock has been wrong. This one does not.
+  std::string check_holds() {
+    checked_ = true;
+    check::History& history = cluster_.history();
+    history.clocks_wrong_from = kNever;
+    if (kind_.family == RunKind::kBriefJumps) return cluster_.check_history();
+    for (Call& call : history.calls) {
+      if (call.ttl) call.ttl = std::max(*call.ttl - kMostLostToJumps, 1ms);
+    }
+    const check::Verdict verdict = check::check_history(history);
+    return verdict.ok() ? "" : describe(verdict.violations.front(), history);
+  }
+
   // The checker lets a hold last for ever. Here each must go, unread, and nothing else with it.
   std::string outlast_holds() {
     if (model_.workload.holds == 0) return "";
@@ -325,10 +356,27 @@ class Simulation {
       latest = std::max(latest, row.expires_at.value_or(latest));
     }
 
-    cluster_.skip_ahead(latest - cluster_.right_time());
+    if (model_.cluster.server.clock_jump_wait == 0s) {
+      cluster_.skip_ahead(latest - cluster_.right_time());
+    } else if (std::string failure = pass_the_time_of_holds(); !failure.empty()) {
+      return failure;
+    }
     const auto all_gone = [&] { return std::ranges::none_of(cluster_.servers(), stores_holds); };
     if (!cluster_.wait_until(all_gone, kRecoveryLimit)) return "A hold outlived its time.";
     return scan_after_holds(holds, ending);
+  }
+
+  // Servers that guard their clocks take no jump for time that has passed. They move the ends of
+  // their holds by it, so those are read again once the last jump has been followed.
+  std::string pass_the_time_of_holds() {
+    cluster_.wait(model_.cluster.server.clock_jump_wait + 1s);
+    std::string failure = demand_answers({{.kind = Kind::kScan, .scan = {.timeout = kCallLimit}}});
+    WallTime latest = cluster_.right_time();
+    for (const RowView row : cluster_.history().calls.back().result.rows) {
+      latest = std::max(latest, row.expires_at.value_or(latest));
+    }
+    cluster_.pass_time(latest - cluster_.right_time());
+    return failure;
   }
 
   // The checker judges the other rows, since an unknown write may land even after the final reads.

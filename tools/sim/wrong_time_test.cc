@@ -1,4 +1,5 @@
 // Stories in which most of a group's wall clocks are wrong together.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "sim/testing.h"
@@ -6,7 +7,11 @@
 namespace roamtree::sim {
 namespace {
 
-constexpr Duration kJumpWait = 20s;
+using testing::AllOf;
+using testing::Ge;
+using testing::Le;
+
+constexpr auto kJumpWait = 20s;
 
 ClusterSettings six_that_ignore_jumps() {
   ClusterSettings settings{.servers = 6};
@@ -78,23 +83,15 @@ TEST_F(WrongTime, ABriefJumpIsHarmlessThoughTheHomeDiesInIt) {
   ASSERT_TRUE(alice.insert("hold", "alice", {.ttl = 1h}).ok());
   for (const Duration error : {24h, -24h}) {
     for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), error);
-    // A jump ahead may be a correction, and following it would end a hold that is taken now.
-    const auto expect_no_wrong_hold = [&](const std::string& key) {
-      if (error < 0s) return expect_a_hold_to_last_its_time(key);
-      EXPECT_EQ(bob.insert(key, "bob", {.timeout = 2s, .ttl = 2s}).outcome, Outcome::kRefused);
-      EXPECT_EQ(alice.get(key).outcome, Outcome::kNo);
-      EXPECT_TRUE(bob.put("plain", "bob", {.request_id = cluster.new_request_id()}).ok());
-    };
-    expect_no_wrong_hold("seat 1");
+    expect_a_hold_to_last_its_time("seat 1");
     EXPECT_TRUE(status_advises_a_reset());
     SimulatedServer& home = cluster.home_of("seat");
     home.kill();
     home.start();
     cluster.wait(3s);
-    expect_no_wrong_hold("seat 2");
+    expect_a_hold_to_last_its_time("seat 2");
     for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 0s);
     cluster.wait(1s);
-    expect_a_hold_to_last_its_time("seat 2");
     EXPECT_FALSE(status_advises_a_reset()) << "The restarted server kept the wrong time.";
   }
   EXPECT_EQ(bob.get("hold").value, "alice");
@@ -132,8 +129,51 @@ TEST_F(WrongTime, NorAreOtherGroupsHoldsMovedIntoIt) {
   EXPECT_EQ(bob.get("x hold").outcome, Outcome::kDone);
 }
 
+TEST_F(WrongTime, NorAreTheyIfItIsOnlySecondsAhead) {
+  const GroupId owner = cluster.owner_of("seat");
+  give_a_hold_to_the_innocent_group();
+  set_clocks(3s);
+  cluster.wait(kJumpWait + 15s);
+  ASSERT_TRUE(cluster.begin_move({"x", "y"}, owner));
+  cluster.wait(1s);
+  EXPECT_EQ(cluster.owner_of("x hold"), innocent);
+  set_clocks(0s);
+}
+
+TEST_F(WrongTime, NorIfItLeapsBySecondsWhileTheyAreOnTheirWay) {
+  const GroupId owner = cluster.owner_of("seat");
+  give_a_hold_to_the_innocent_group();
+  set_clocks(5s);
+  cluster.wait(kJumpWait - 1s);
+  Trap& offers = cluster.intercept(is_offer);
+  ASSERT_TRUE(cluster.begin_move({"x", "y"}, owner));
+  ASSERT_TRUE(cluster.wait_for(offers));
+  cluster.wait(2s);
+  offers.release();
+  cluster.wait(1s);
+  EXPECT_EQ(cluster.owner_of("x hold"), innocent);
+  set_clocks(0s);
+}
+
+// In another group, the reset would not find it.
+TEST_F(WrongTime, AHoldThatWasMovedAheadStaysInItsGroupUntilItIsMovedBack) {
+  ASSERT_TRUE(alice.insert("x hold", std::string(2000, 'a'), {.ttl = 1h}).ok());
+  const WallTime end = alice.get("x hold").expires_at.value();
+  set_clocks_ahead_for_a_while();
+  cluster.wait(10s);
+  ASSERT_TRUE(cluster.begin_move({"x", "y"}, innocent));
+  cluster.wait(1s);
+  set_clocks(0s);
+  ASSERT_EQ(cluster.reset_time(), "");
+  ASSERT_EQ(cluster.move({"x", "y"}, innocent), "");
+  EXPECT_THAT(bob.get("x hold").expires_at.value(), AllOf(Ge(end), Le(end + 1min)));
+}
+
 TEST_F(WrongTime, TheOperatorSetsItBackAndNothingReturnsOrRunsTwice) {
-  ASSERT_TRUE(alice.insert("hold", "alice", {.ttl = 1h}).ok());
+  ASSERT_TRUE(alice.insert("hold", "alice", {.ttl = kJumpWait + 3s}).ok());
+  ASSERT_TRUE(alice.insert("long hold", "alice", {.ttl = 1h}).ok());
+  const WallTime end = alice.get("long hold").expires_at.value();
+  const WallTime followed_at = cluster.right_time() + kJumpWait;
   set_clocks_ahead_for_a_while();
   ASSERT_EQ(bob.get("hold").outcome, Outcome::kNo);
   EXPECT_NE(cluster.reset_time().find("ahead of this machine's"), std::string::npos);
@@ -146,6 +186,9 @@ TEST_F(WrongTime, TheOperatorSetsItBackAndNothingReturnsOrRunsTwice) {
 
   ASSERT_EQ(cluster.reset_time(), "");
   EXPECT_FALSE(status_advises_a_reset());
+  // What has passed since the group last logged a time does not count towards a hold.
+  EXPECT_THAT(bob.get("long hold").expires_at.value(),
+              AllOf(Ge(end), Le(end + (cluster.right_time() - followed_at))));
   for (SimulatedServer& server : cluster.servers()) server.cut_power();
   for (SimulatedServer& server : cluster.servers()) server.start();
   ASSERT_EQ(cluster.wait_until_healthy(), "");
@@ -161,11 +204,12 @@ TEST_F(WrongTime, TheOperatorSetsItBackAndNothingReturnsOrRunsTwice) {
 
 TEST_F(WrongTime, TheOperatorHasEveryServerFollowACorrectionAtOnce) {
   ASSERT_TRUE(alice.insert("hold", "alice", {.ttl = 1h}).ok());
+  const WallTime end = alice.get("hold").expires_at.value();
   cluster.skip_ahead(2h);
   EXPECT_EQ(bob.put("plain", "bob").outcome, Outcome::kDone);
   EXPECT_EQ(bob.get("hold").value, "alice");
   ASSERT_EQ(cluster.reset_time(), "");
-  EXPECT_EQ(bob.get("hold").outcome, Outcome::kNo);
+  EXPECT_LT(std::chrono::abs(bob.get("hold").expires_at.value() - end - 2h), 50ms);
   expect_a_hold_to_last_its_time("seat 1");
 }
 

@@ -170,7 +170,10 @@ void Mover::measure(Move& move) {
   if (!range) return;
   if (!is_below(range->low, range->high)) return move.enter(Stage::kOver);
   move.range = *range;
-  if (group::pack_slice(leadership_.group(), nodes, move.range)) move.enter(Stage::kAsking);
+  const auto packed = group::pack_slice(leadership_.group(), nodes, move.range);
+  if (!packed) return;
+  move.purpose.burden.set_has_holds(group::has_holds(packed->slice));
+  move.enter(Stage::kAsking);
 }
 
 void Mover::seal(GroupId target, Move& move) {
@@ -188,7 +191,7 @@ void Mover::seal(GroupId target, Move& move) {
 }
 
 void Mover::offer(GroupId target, Move& move, Instant now) {
-  if (now < move.ask_at) return;
+  if (now < move.ask_at || leadership_.is_shifting_holds()) return;
   std::optional<group::PackedSlice> packed =
       group::pack_slice(leadership_.group(), leadership_.nodes(), move.range);
   if (!packed) return;

@@ -4,21 +4,22 @@
 
 #include "base/probes.h"
 #include "group/slice.h"
-#include "tree/rows.h"
 
 namespace roamtree::home {
 namespace {
 
+// A hold ends by the time of the group that it is in, so it moves only between groups whose times
+// agree to within this. A source gives up sooner on a question that is so long on its way.
+constexpr uint64_t kMostDisagreementMs = 1000;
+// No hold moves for this long after either group has shifted its holds, since the times may have
+// been compared before that, and the other group may be about to shift too.
+constexpr uint64_t kRestAfterShiftMs = 10'000;
+// The time of every group is beyond this.
+constexpr uint64_t kPassedLimitMs = 1;
+
 // No key has two routes of one epoch.
 bool is_same(const pb::Route& a, const pb::Route& b) {
   return a.epoch() == b.epoch() && a.low() == b.low() && a.high() == b.high();
-}
-
-bool has_holds(const pb::Slice& slice) {
-  for (tree::RowReader rows(slice.rows()); const auto row = rows.next();) {
-    if (row->expiry != tree::kNoExpiry) return true;
-  }
-  return false;
 }
 
 }  // namespace
@@ -60,6 +61,7 @@ bool Receiver::agrees_to(const pb::Burden& burden) {
     RT_REACHED("time: a group that was ahead declined a slice");
     return false;
   }
+  if (burden.has_holds() && is_behind(burden.source_time_ms())) return false;
   if (burden.has_joins_at()) {
     const Position neighbour{burden.joins_at(), burden.joins_left()};
     if (leadership_.group().owned_branches().find(neighbour) == nullptr ||
@@ -74,7 +76,24 @@ bool Receiver::agrees_to(const pb::Burden& burden) {
 // Whether this group's time is so far ahead of the source's clocks that the slice's rows would
 // expire early here.
 bool Receiver::is_ahead_of(uint64_t source_ms) const {
-  return source_ms != 0 && leadership_.time_ms() > source_ms + most_time_apart_ / 1ms;
+  return source_ms != 0 && leadership_.time_ms() > source_ms + kMostDisagreementMs;
+}
+
+// The same if they would expire late. A reset of the source's time would not mend that.
+bool Receiver::is_behind(uint64_t source_ms) const {
+  return source_ms >
+         std::max(leadership_.time_ms(), leadership_.clocks().median_ms()) + kMostDisagreementMs;
+}
+
+// The latest time at which this group may adopt a slice that has holds. The slice's time may be
+// old, so it shows only a large lead of this group's.
+uint64_t Receiver::time_limit_for(const pb::Slice& slice) const {
+  const uint64_t shifted_at_ms =
+      std::max(slice.shifted_at_ms(), leadership_.group().hold_shift().shifted_at_ms());
+  if (slice.time_ms() < shifted_at_ms + kRestAfterShiftMs || is_behind(slice.time_ms())) {
+    return kPassedLimitMs;
+  }
+  return slice.time_ms() + most_time_apart_ / 1ms;
 }
 
 void Receiver::receive_offer(const ReturnPath& path, pb::Slice& slice) {
@@ -94,13 +113,14 @@ void Receiver::receive_offer(const ReturnPath& path, pb::Slice& slice) {
     if (!group::is_well_formed(slice) || slice.feature_level() > raw(leadership_.group().level())) {
       return;
     }
+    if (leadership_.is_shifting_holds()) return;
     pb::Command command;
-    // The group's time may have gone ahead since it agreed. The refusal must be logged, since only
+    // The group's time may have changed since it agreed. The refusal must be logged, since only
     // that lets the source take the keys back.
-    if (leadership_.group().level() >= kTimeLimitOnAdoption && has_holds(slice)) {
+    if (leadership_.group().level() >= kTimeLimitOnAdoption && group::has_holds(slice)) {
       // An entry with no stamp would be judged by a time that may be long past.
       if (leadership_.clocks().earliest_ms() == 0) return;
-      command.mutable_adopt()->set_time_limit_ms(slice.time_ms() + most_time_apart_ / 1ms);
+      command.mutable_adopt()->set_time_limit_ms(time_limit_for(slice));
     }
     command.mutable_adopt()->set_source(raw(source));
     command.mutable_adopt()->mutable_slice()->Swap(&slice);

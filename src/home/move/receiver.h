@@ -40,6 +40,8 @@ class Receiver {
 
   bool agrees_to(const pb::Burden& burden);
   bool is_ahead_of(uint64_t source_ms) const;
+  bool is_behind(uint64_t source_ms) const;
+  uint64_t time_limit_for(const pb::Slice& slice) const;
   void receive_offer(const ReturnPath& path, pb::Slice& slice);
   void record(const ReturnPath& path, const pb::Route& route);
   pb::MoveMessage& answer(const ReturnPath& path);

@@ -26,6 +26,8 @@ class MachineClock final : public Clock {
   void set_rate(double rate);
   // While it is stopped, the monotonic clock stands still. It never makes up for that time.
   void set_stopped(bool stopped);
+  // Steps the monotonic clock ahead, as a machine's does while it is suspended.
+  void skip(Duration length) { reading_then_ += length; }
   // Steps the wall clock to the right time plus `error`.
   void set_wall_error(Duration error) { wall_error_ = error; }
   // Each reading has this chance of taking up to `longest`.

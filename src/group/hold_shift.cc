@@ -1,0 +1,112 @@
+#include "group/hold_shift.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/probes.h"
+#include "tree/rows.h"
+
+namespace roamtree::group {
+namespace {
+
+// A step reads no more leaves than this, and may rewrite fewer (tree::Edit::put_some_sorted).
+constexpr size_t kLeavesPerStep = 32;
+// A time that a home logs lags its members' clocks by the delay of a packet. Holds go back by this
+// much less than the time does, so that the lag cannot shorten them.
+constexpr uint64_t kResetMarginMs = 500;
+
+// A loaded row may have any expiry time, and none may become permanent, or too late for a backup
+// of it to be loaded.
+uint64_t shifted(uint64_t expiry, int64_t by_ms) {
+  if (by_ms < 0) return expiry - std::min<uint64_t>(-by_ms, expiry - 1);
+  return std::min(expiry + by_ms, kLatestExpiryMs);
+}
+
+// Gathers the next leaves that have holds, from the one that covers `from`. A node that is missing
+// is gathered as null, so that a step asks for all its leaves at once.
+void find_leaves(tree::NodeSource& nodes, NodeId id, std::string_view from,
+                 std::vector<const tree::Node*>& leaves) {
+  const tree::Node* node = nodes.get(id);
+  if (node == nullptr || node->is_leaf()) return leaves.push_back(node);
+  size_t index = node->covers(Position{from}) ? node->child_index(Position{from}) : 0;
+  for (; index < node->count() && leaves.size() < kLeavesPerStep; index++) {
+    if (node->child_summary(index).earliest_expiry == tree::kNoExpiry) continue;
+    find_leaves(nodes, node->child_id(index), from, leaves);
+  }
+}
+
+// Shifts some of a branch's holds. Returns the key from which the rest remain.
+std::optional<std::string> shift_some(tree::Edit& edit, tree::Branch& branch, std::string_view from,
+                                      int64_t by_ms) {
+  std::vector<const tree::Node*> leaves;
+  find_leaves(edit, branch.root, from, leaves);
+  if (std::ranges::count(leaves, nullptr) != 0) return std::nullopt;
+  std::string packed;
+  tree::RowWriter writer(packed);
+  for (const tree::Node* leaf : leaves) {
+    for (size_t index = leaf->lower_bound(from); index < leaf->count(); index++) {
+      const tree::Node::Entry entry = leaf->entry_at(index);
+      if (entry.expiry == tree::kNoExpiry) continue;
+      writer.add({leaf->key_at(index), entry.value, shifted(entry.expiry, by_ms)});
+    }
+  }
+  const std::string gathered_to(leaves.size() < kLeavesPerStep ? branch.range.high
+                                                               : leaves.back()->high());
+  const std::optional<std::string> put_to = edit.put_some_sorted(branch, packed);
+  if (!put_to) return std::nullopt;
+  for (tree::RowReader rows(packed); const std::optional<tree::Row> row = rows.next();) {
+    if (is_below(row->key, *put_to)) edit.note({tree::RowChange::Kind::kPut, *row});
+  }
+  return std::string(lower_high(gathered_to, *put_to));
+}
+
+}  // namespace
+
+void HoldShift::save(pb::SavedGroup& saved) const {
+  saved.set_shift_ms(by_ms_);
+  saved.set_shift_from_key(from_key_);
+  saved.set_shifted_ahead_ms(ahead_ms_);
+  saved.set_shifted_at_ms(shifted_at_ms_);
+}
+
+void HoldShift::restore(const pb::SavedGroup& saved) {
+  by_ms_ = saved.shift_ms();
+  from_key_ = saved.shift_from_key();
+  ahead_ms_ = saved.shifted_ahead_ms();
+  shifted_at_ms_ = saved.shifted_at_ms();
+}
+
+void HoldShift::begin_ahead(uint64_t from_ms, uint64_t to_ms) {
+  RT_REACHED("time: a group's time leapt");
+  by_ms_ = static_cast<int64_t>(std::min(to_ms - from_ms, kLatestExpiryMs));
+  ahead_ms_ = std::min(ahead_ms_ + by_ms_, kLatestExpiryMs);
+  shifted_at_ms_ = to_ms;
+}
+
+void HoldShift::begin_back(uint64_t from_ms, uint64_t to_ms) {
+  const uint64_t back_ms = from_ms - std::min(from_ms, to_ms + kResetMarginMs);
+  by_ms_ = -static_cast<int64_t>(std::min(back_ms, std::exchange(ahead_ms_, 0)));
+  shifted_at_ms_ = is_under_way() ? to_ms : std::min(shifted_at_ms_, to_ms);
+}
+
+bool HoldShift::take_step(tree::Edit& edit, OwnedBranches& branches) {
+  if (!is_under_way()) return true;
+  const auto next = std::ranges::find_if(branches.all(), [&](const auto& entry) {
+    const tree::Branch& branch = entry.second.branch;
+    return is_below(from_key_, branch.range.high) &&
+           branch.summary.earliest_expiry != tree::kNoExpiry;
+  });
+  std::optional<std::string> rest = "";
+  if (next != branches.all().end()) {
+    tree::Branch branch = next->second.branch;
+    rest = shift_some(edit, branch, from_key_, by_ms_);
+    if (!rest) return false;
+    branches.find(Position{next->first})->branch = std::move(branch);
+  }
+  from_key_ = std::move(*rest);
+  if (from_key_.empty()) by_ms_ = 0;
+  return true;
+}
+
+}  // namespace roamtree::group

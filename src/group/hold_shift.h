@@ -1,0 +1,49 @@
+// Moves the ends of all a group's holds (rows with a time to live) when the group's time leaps.
+//
+// A time to live is a length of time, but a row stores the wall-clock time at which it ends. So
+// when the group's time is changed with no time passing, every such row is rewritten, and keeps the
+// time that it had left. Expiry times thus stay wall-clock times for all that read them.
+//
+// A shift takes many log entries, each of which rewrites the next few leaves that have holds.
+// Meanwhile the holds beyond those do not fit the group's time, so the home logs nothing that
+// takes, meets, erases or adopts a hold, offers no slice, and begins no other shift
+// (home/leadership.h).
+// Sealed branches are shifted too, since they may be taken back, and each offer of one states the
+// time that its rows fit.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "group/owned_branches.h"
+#include "proto/group.pb.h"
+#include "tree/edit.h"
+
+namespace roamtree::group {
+
+class HoldShift {
+ public:
+  void save(pb::SavedGroup& saved) const;
+  void restore(const pb::SavedGroup& saved);
+
+  bool is_under_way() const { return by_ms_ != 0; }
+  // The group's time just after the latest shift began. Zero if there has been none.
+  uint64_t shifted_at_ms() const { return shifted_at_ms_; }
+  // The group's time has leapt ahead.
+  void begin_ahead(uint64_t from_ms, uint64_t to_ms);
+  // The operator has set the group's time back. Holds go back only as far as they have been shifted
+  // ahead: if the time went ahead unnoticed, their ends are right as they are.
+  void begin_back(uint64_t from_ms, uint64_t to_ms);
+  // Returns false, having changed nothing, if a node is missing.
+  [[nodiscard]] bool take_step(tree::Edit& edit, OwnedBranches& branches);
+
+ private:
+  // The holds from `from_key_` on are still to be moved by this. Zero if there is no shift.
+  int64_t by_ms_ = 0;
+  std::string from_key_;
+  // The sum of the leaps since the time was last set back.
+  uint64_t ahead_ms_ = 0;
+  uint64_t shifted_at_ms_ = 0;
+};
+
+}  // namespace roamtree::group
