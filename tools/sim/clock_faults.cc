@@ -175,10 +175,26 @@ bool jump_for_good(Nemesis& nemesis) {
   return true;
 }
 
+// A group that has both servers logs no later time until the clock is mended. The silence outlasts
+// an election, and the second for which a silent member's clock still counts.
+bool slow_beside_silence(Nemesis& nemesis) {
+  SimulatedServer& slow = nemesis.cluster.servers().front();
+  SimulatedServer* silent = nemesis.running_server();
+  if (silent == nullptr || silent == &slow || nemesis.clocks_have_jumped) return false;
+  nemesis.clocks_have_jumped = true;
+  const Duration length = 2s + nemesis.model.raft().election_max + nemesis.draw_length();
+  nemesis.isolate_for(length, {&silent->host()});
+  misset(nemesis, slow.host(), -nemesis.random.between(100ms, 5s), length);
+  nemesis.after(length, [&nemesis] { nemesis.clocks_have_jumped = false; });
+  return true;
+}
+
 }  // namespace
 
 Faults jump_faults() {
-  return {{"clocks jump and return", jump_and_return}, {"all clocks jump for good", jump_for_good}};
+  return {{"clocks jump and return", jump_and_return},
+          {"all clocks jump for good", jump_for_good},
+          {"slow clock beside a silent server", slow_beside_silence}};
 }
 
 Faults clock_faults() {

@@ -68,6 +68,18 @@ void let_clocks_jump(FaultModel& model, bool are_followed) {
   model.cluster.server.clock_jump_wait = model.longest_fault / 8;
 }
 
+// A storm or a slow path may reorder packets, and a hold may lose the delay of a late one.
+void slow_one_clock(FaultModel& model) {
+  const std::set<std::string> kept = {"partition", "pause", "disk slow", "client crash"};
+  std::erase_if(model.faults, [&](const std::string& name) { return !kept.contains(name); });
+  model.faults.insert(model.faults.end(), model.faults.size() + 1,
+                      "slow clock beside a silent server");
+  model.founding_faults.clear();
+  model.slow_paths = 0;
+  model.workload.holds = std::max(model.workload.holds, 0.3);
+  model.workload.longest_ttl += 1s;
+}
+
 }  // namespace
 
 std::map<std::string, RunKind> run_kinds() {
@@ -77,6 +89,7 @@ std::map<std::string, RunKind> run_kinds() {
                                           {"lost-servers-return", {RunKind::kLostServersReturn}},
                                           {"brief-jumps", {RunKind::kBriefJumps}},
                                           {"followed-jumps", {RunKind::kFollowedJumps}},
+                                          {"slow-clock", {RunKind::kSlowClock}},
                                           {"two-bad-disks", {RunKind::kTwoBadDisks}}};
   for (const auto& [name, fault] : lasting_faults()) {
     kinds["lasting-" + name] = {RunKind::kLastingFault, fault};
@@ -92,7 +105,11 @@ FaultModel draw_model(uint64_t seed, const RunKind& kind) {
   }
   if (kind.family == RunKind::kSharedMachines) share_machines(model);
   if (kind.may_need_a_rescue()) spare_the_disks(model);
-  if (kind.has_jumps()) let_clocks_jump(model, kind.family == RunKind::kFollowedJumps);
+  if (kind.family == RunKind::kSlowClock) {
+    slow_one_clock(model);
+  } else if (kind.has_jumps()) {
+    let_clocks_jump(model, kind.family == RunKind::kFollowedJumps);
+  }
   if (kind.family == RunKind::kAfterARescue) {
     // A quarter of all faults, or more.
     model.faults.insert(model.faults.end(), model.faults.size() / 3 + 1,

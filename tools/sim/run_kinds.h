@@ -30,6 +30,9 @@ struct RunKind {
     kBriefJumps,
     // Wall clocks jump and are followed, and the operator resets times. No hold may end early.
     kFollowedJumps,
+    // One wall clock is slow while another server is silent, so that groups' times stand still. No
+    // hold may end early.
+    kSlowClock,
   };
 
   Family family = kPassingFaults;
@@ -37,7 +40,9 @@ struct RunKind {
 
   // Whether a group may rightly stop until the operator rescues it.
   bool may_need_a_rescue() const { return family == kTwoBadDisks || family == kLostServersReturn; }
-  bool has_jumps() const { return family == kBriefJumps || family == kFollowedJumps; }
+  bool has_jumps() const {
+    return family == kBriefJumps || family == kFollowedJumps || family == kSlowClock;
+  }
 };
 
 // By the names that `--kind` takes.

@@ -315,7 +315,7 @@ class Simulation {
 
   // A last jump passes every time that a group has had, and every date that it has barred.
   std::string pass_the_wrong_times() {
-    if (kind_.family == RunKind::kBriefJumps) return "";
+    if (kind_.family != RunKind::kFollowedJumps) return "";
     cluster_.skip_to_furthest_clock();
     cluster_.skip_ahead(1h);
     cluster_.wait(model_.cluster.server.clock_jump_wait + 1s);
@@ -329,7 +329,8 @@ class Simulation {
     history.clocks_wrong_from = kNever;
     if (kind_.family == RunKind::kBriefJumps) return cluster_.check_history();
     for (Call& call : history.calls) {
-      if (call.ttl) call.ttl = std::max(*call.ttl - kMostLostToJumps, 1ms);
+      if (!call.ttl || kind_.family != RunKind::kFollowedJumps) continue;
+      call.ttl = std::max(*call.ttl - kMostLostToJumps, 1ms);
     }
     const check::Verdict verdict = check::check_history(history);
     return verdict.ok() ? "" : describe(verdict.violations.front(), history);
