@@ -5,6 +5,7 @@
 ## How it showed
 
 Found by [the check of the promises](promises.md). Three clocks were 60 s ahead for 2.8 s, and holds that were taken meanwhile were seen up to 58 s after their time. That broke G1, G25 and G27 to G30.
+It was also found by a tester of the core: with all clocks 55 s ahead for 2 s, a hold of 1 s refused inserts for 56 s.
 
 ## Cause
 

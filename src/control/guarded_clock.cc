@@ -27,6 +27,8 @@ constexpr Duration kLongestSettling = 2s;
 constexpr Duration kWaitForSecondWitness = 500ms;
 // A confirmed clock is compared with the others again this often.
 constexpr Duration kRecheckInterval = 1s;
+// A longer round trip was probably held up on one of its ways.
+constexpr milliseconds kLongestEvenRoundTrip = 200ms;
 // A group that is beyond a leap may be about to be set back, by a home that has not heard of it.
 constexpr milliseconds kLeastLeapLife = 10s;
 
@@ -42,6 +44,19 @@ WallTime median_of(std::vector<WallTime> others, WallTime own) {
 bool agrees_with(const std::vector<WallTime>& others, WallTime own) {
   const auto is_close = [&](WallTime time) { return std::chrono::abs(time - own) < kLargestStep; };
   return std::ranges::any_of(others, is_close) && is_close(median_of(others, own));
+}
+
+// Its earliest time would lose a packet's delay, and again at each restart that copies this clock.
+WallTime likeliest_time_of(const GuardedClock::Witness& witness) {
+  const milliseconds round_trip = witness.latest - witness.earliest;
+  return witness.earliest + std::clamp(round_trip, 0ms, kLongestEvenRoundTrip) / 2;
+}
+
+// One other server may be the only wrong one, so it outvotes a confirmed clock only if it is
+// confirmed too.
+bool can_be_outvoted(const GuardedClock::TimeSources& sources, ClockStanding own) {
+  return sources.servers.size() > 1 || own != ClockStanding::kConfirmed ||
+         std::ranges::any_of(sources.witnesses, &GuardedClock::Witness::is_confirmed);
 }
 
 // A clock can fall behind with no jump: by small steps, or in a pause of its whole machine. No
@@ -78,9 +93,8 @@ WallTime GuardedClock::wall() const {
   if (timeout_ == 0s || (is_checked && !jumped_at_)) return wall;
 
   const Reading reading = read_both();
-  const auto elapsed = std::chrono::round<milliseconds>(reading.at - followed_.at);
   const WallTime expected = expected_at(reading.at);
-  if (std::chrono::abs(reading.wall - expected) > kLargestStep + elapsed / kDriftDivisor) {
+  if (std::chrono::abs(reading.wall - expected) > tolerance_at(reading.at)) {
     if (!jumped_at_) {
       RT_REACHED("time: a server ignored a jump of its clock");
       spdlog::warn("The wall clock has jumped by {:+} s. It is ignored unless it lasts {} s.",
@@ -119,7 +133,9 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   if (jumped_at_) {
     const Reading reading = read_both();
     const WallTime former = expected_at(reading.at);
-    if (std::chrono::abs(reading.wall - median_of(sources.servers, former)) < kLargestStep ||
+    const WallTime told =
+        can_be_outvoted(sources, standing_) ? median_of(sources.servers, former) : former;
+    if (std::chrono::abs(reading.wall - told) < kLargestStep ||
         catches_up_with(sources.groups, former, reading.wall)) {
       follow(reading);
     }
@@ -137,21 +153,23 @@ void GuardedClock::settle(const TimeSources& sources) {
   first_heard_at_ = std::min(first_heard_at_, now());
   if (!sources.is_leaderless) settle_by_ = std::min(settle_by_, now() + kLongestSettling);
   std::vector<WallTime> earliest;
+  std::vector<WallTime> likeliest;
   std::vector<WallTime> latest;
   for (const Witness& witness : sources.witnesses) {
     if (!witness.is_confirmed) continue;
     earliest.push_back(witness.earliest);
+    likeliest.push_back(likeliest_time_of(witness));
     latest.push_back(witness.latest);
   }
   const WallTime own = wall();
   if (own > median_of(latest, own) + kLargestStep) {
     const Duration waited = now() - first_heard_at_;
     if (earliest.size() < 2 && !sources.has_heard_all && waited < kWaitForSecondWitness) return;
-    take_time(median_of(earliest, own));
+    take_time(median_of(likeliest, own));
   } else if (sources.has_heard_all && earliest.size() >= 2 &&
              earliest.size() == sources.witnesses.size() &&
              own + kLargestStep < std::ranges::min(earliest)) {
-    take_time(std::ranges::min(earliest));
+    take_time(std::ranges::min(likeliest));
   } else if (!sources.has_heard_all && !agrees_with(earliest, own) && now() < settle_by_) {
     return;
   }
@@ -192,6 +210,12 @@ GuardedClock::Reading GuardedClock::read_both() const {
 
 WallTime GuardedClock::expected_at(Instant time) const {
   return followed_.wall + std::chrono::round<milliseconds>(time - followed_.at);
+}
+
+// Drift is allowed for only while a jump is ignored, or a pause would hide a jump in its length.
+Duration GuardedClock::tolerance_at(Instant time) const {
+  if (!jumped_at_) return kLargestStep + kCheckInterval / kDriftDivisor;
+  return std::max<Duration>(kLargestStep, (time - *jumped_at_) / kDriftDivisor);
 }
 
 void GuardedClock::follow(const Reading& reading) const {

@@ -78,6 +78,8 @@ class GuardedClock final : public Clock {
   Reading read_both() const;
   // What the wall clock would say at `time`, had it not jumped.
   WallTime expected_at(Instant time) const;
+  // How far from that the system's wall clock may be, and still be followed.
+  Duration tolerance_at(Instant time) const;
   void follow(const Reading& reading) const;
   void note_leap(WallTime from, WallTime to) const;
   void settle(const TimeSources& sources);

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "base/known_issue.h"
+
 namespace roamtree::control {
 namespace {
 
@@ -85,6 +87,48 @@ TEST_F(GuardedClockTest, ItsLeapsAddUpToWhatItHasSkipped) {
 TEST_F(GuardedClockTest, FollowsASmallStepAtOnce) {
   system.error = -900ms;
   EXPECT_EQ(error_after(1ms), -900ms);
+}
+
+TEST_F(GuardedClockTest, IgnoresASmallJumpForEightTimesItsSize) {
+  system.error = 1200ms;
+  EXPECT_EQ(error_after(1ms), 0ms);
+  EXPECT_EQ(error_after(9599ms), 0ms);
+  EXPECT_EQ(error_after(1ms), 1200ms);
+}
+
+TEST_F(GuardedClockTest, ALongPauseHidesNoJump) {
+  system.error = 10s;
+  EXPECT_EQ(error_after(2min), 0ms);
+  EXPECT_EQ(error_after(79s), 0ms);
+  EXPECT_EQ(error_after(1s), 10s);
+  EXPECT_EQ(clock.doubts().leaps.size(), 1U);
+}
+
+TEST_F(GuardedClockTest, OneOtherClockExcusesAJumpOnlyIfItIsConfirmed) {
+  const auto show_one = [&](bool is_confirmed) {
+    const WallTime time = system.wall();
+    show({.servers = {time}, .witnesses = {{time, time, is_confirmed}}});
+  };
+  show_one(true);
+  ASSERT_EQ(clock.doubts().standing, ClockStanding::kConfirmed);
+  system.error = 24h;
+  EXPECT_EQ(error_after(1s), 0ms);
+  show_one(false);
+  EXPECT_EQ(error_after(1s), 0ms);
+  show_one(true);
+  EXPECT_EQ(error_after(1s), 24h);
+}
+
+// The witnesses' packets take 40 ms to come, and none to go.
+TEST_F(GuardedClockTest, KnownIssueAnUnevenPathSkewsTheTimeThatIsTakenAtAStart) {
+  system.error = -1h;
+  GuardedClock started{system, 10min};
+  const GuardedClock::Witness witness{system.right_time() - 40ms, system.right_time(), true};
+  started.compare_with_others([&] {
+    return GuardedClock::TimeSources{.witnesses = {witness, witness}, .has_heard_all = true};
+  });
+  ASSERT_GE(started.wall(), system.right_time() - 20ms);
+  EXPECT_KNOWN_ISSUE("restarts-in-a-jump-lose-time", started.wall() == system.right_time());
 }
 
 TEST_F(GuardedClockTest, FollowsAJumpToTheOthersTime) {

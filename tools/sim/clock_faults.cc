@@ -143,7 +143,7 @@ bool step_most_clocks_and_reset(Nemesis& nemesis) {
 
 // No server follows it before its wait is over, though it lasts for all the run.
 constexpr Duration kLargeJump = 10min;
-// No server takes it for drift, though it has been paused for as long as any fault lasts.
+// No server takes it for a step.
 constexpr Duration kSmallJump = 3s;
 
 Duration draw_jump(Nemesis& nemesis) {

@@ -133,6 +133,36 @@ TEST_F(DoubtfulTime, AHoldTakenDuringABriefJumpEndsOnTime) {
   expect_the_hold_to_end_on_time();
 }
 
+// The jump is over before it has lasted eight times its size.
+TEST_F(DoubtfulTime, SoDoesOneTakenLateInASmallJump) {
+  set_clocks(2s);
+  cluster.wait(11s);
+  ASSERT_TRUE(hold(3s).ok());
+  const WallTime end = alice.get("seat").expires_at.value();
+  EXPECT_LT(std::chrono::abs(end - cluster.right_time() - 3s), 100ms);
+  set_clocks(0s);
+  expect_the_hold_to_end_on_time();
+}
+
+// Each server takes its time from ones that took theirs in the same way.
+TEST_F(DoubtfulTime, SoDoesOneTakenAfterManyRestartsInAJumpBack) {
+  for (SimulatedServer& from : cluster.servers()) {
+    for (SimulatedServer& to : cluster.servers()) {
+      cluster.world().fabric.set_lag(from.host(), to.host(), 20ms);
+    }
+  }
+  set_clocks(-1h);
+  for (size_t restarts = 0; restarts < 15; restarts++) {
+    restart(cluster.servers()[restarts % 3]);
+    cluster.wait(3s);
+  }
+  cluster.world().fabric.clear_lags();
+  ASSERT_TRUE(alice.put("other", "w").ok());
+  ASSERT_TRUE(hold(3s).ok());
+  set_clocks(0s);
+  expect_the_hold_to_end_on_time();
+}
+
 TEST_F(DoubtfulTime, OneClockThatJumpsAheadChangesNothing) {
   for (SimulatedServer& server : cluster.servers()) {
     cluster.set_wall_error(server.host(), 1h);
@@ -235,7 +265,9 @@ TEST_F(DoubtfulTime, AFastClockMakesNoHoldLastLongWhileAnotherMemberIsDown) {
   expect_a_hold_to_end_on_time();
   ASSERT_TRUE(alice.erase("brief").ok());
   cluster.wait(kJumpWait);
-  EXPECT_EQ(hold(10s).outcome, Outcome::kRefused);
+  const Result refused = hold(10s);
+  EXPECT_EQ(refused.outcome, Outcome::kRefused);
+  EXPECT_NE(refused.message.find("Correct any clock"), std::string::npos) << refused.message;
   cluster.set_wall_error(fast.host(), 0s);
   cluster.wait(1s);
   expect_a_hold_to_last_its_time();

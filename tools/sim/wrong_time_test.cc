@@ -92,6 +92,7 @@ TEST_F(WrongTime, ABriefJumpIsHarmlessThoughTheHomeDiesInIt) {
     expect_a_hold_to_last_its_time("seat 2");
     for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 0s);
     cluster.wait(1s);
+    expect_a_hold_to_last_its_time("seat 3");
     EXPECT_FALSE(status_advises_a_reset()) << "The restarted server kept the wrong time.";
   }
   EXPECT_EQ(bob.get("hold").value, "alice");

@@ -1,0 +1,29 @@
+# A small, brief jump of the clocks was followed too soon, and a seat was sold again
+
+**Status: fixed.** A jump is ignored until it has lasted eight times its own size, counted from when it was first seen. Neither a pause nor the word of one doubtful server shortens that.
+
+## How it showed
+
+Found by a tester of the core. All clocks were 2 s ahead for 11 s, which should have been harmless for 16 s. A hold of 10.5 s was sold again after 8.5 s.
+The same tester named two more ways in, from reading: a long pause, and one wrong peer while the third server is down.
+
+## Cause
+
+- [The guard](../src/control/guarded_clock.cc) allowed a second for a step *plus* an eighth of the time for drift. So it followed a jump after eight times its size less a second.
+- It counted that time from its last reading of the clock. A process that had been paused for 80 s took a jump of 10 s for drift, and told of no leap.
+- With one other server in reach, that server's time was the median. So a server followed its own jump at once if its only peer had the same wrong time.
+
+## Fix
+
+- The allowance is the larger of the two, and drift counts only from when the jump was seen.
+- One other server outvotes a confirmed clock only if it is confirmed too. A clock that has followed a jump alone is not.
+
+[Leaps](wrong-clocks-end-holds.md#fix) already kept the first and the third from ending a hold early. But the servers then ignored the clocks' return, and holds were dated too late by the jump.
+
+## Cost
+
+A true correction of most clocks by a few seconds is ignored for 8 s longer. Drift of over a second during one pause counts as a jump.
+
+## Tests
+
+Without the fix, `GuardedClockTest.IgnoresASmallJumpForEightTimesItsSize`, `ALongPauseHidesNoJump`, `OneOtherClockExcusesAJumpOnlyIfItIsConfirmed` and `DoubtfulTime.SoDoesOneTakenLateInASmallJump` fail.
