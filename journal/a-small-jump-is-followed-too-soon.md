@@ -6,6 +6,7 @@
 
 Found by a tester of the core. All clocks were 2 s ahead for 11 s, which should have been harmless for 16 s. A hold of 10.5 s was sold again after 8.5 s.
 The same tester named two more ways in, from reading: a long pause, and one wrong peer while the third server is down.
+The first was then found by a tester of the clocks too: two servers were paused for 30 s, all clocks jumped by 4 s meanwhile, and a seat was sold again 4 s early.
 
 ## Cause
 
