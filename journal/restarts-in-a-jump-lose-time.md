@@ -14,6 +14,7 @@ When the clocks came back, all stepped ahead by the sum, which was too little to
 ## Fix
 
 It adds half the round trip, and at most 100 ms, as a time daemon does ([`guarded_clock.cc`](../src/control/guarded_clock.cc)). Whether to take the others' time at all is still decided by what the round trip proves.
+In one run of the tester's case on a busy machine, the hold was then gone after 3.08 s, but was still dated 68 ms early.
 
 ## Cost
 
@@ -26,4 +27,4 @@ Without the fix, `DoubtfulTime.SoDoesOneTakenAfterManyRestartsInAJumpBack` loses
 ## Known issue
 
 A server that starts while its clock is wrong takes the time from the others, and no exchange of packets can tell on which way of a round trip the delay lay. So each such start may put its time off by up to half a round trip,
-and a hold that spans it, or the end of the jump, may end early by that much. That is well under a millisecond in one data centre. Correct the clocks before a rolling restart.
+and a hold that spans it, or the end of the jump, may end early by that much. The errors of many starts can add up. Correct the clocks before a rolling restart.
