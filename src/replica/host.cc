@@ -32,6 +32,8 @@ Host::Host(const Settings& settings, const Clock& clock, Random& random, store::
     if (holds(group)) slots_.at(group).origin.has_token = true;
   }
   save_token();
+  // The disk may finish a batch even if this process is killed as soon as it has handed that over.
+  context_.log.before_each_write([this] { token_.save(vouched_); });
   for (auto& [group, slot] : slots_) open_store(group, slot);
   for (const auto& [id, copy] : quarantined_.copies()) {
     vanished_.erase(id.group);

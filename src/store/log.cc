@@ -67,6 +67,7 @@ void Log::write_batch() {
   flush_wanted_ = false;
 
   const Segments::Place place = segments_.place(position, blocks.size());
+  if (before_write_) before_write_();
   files_.write(
       place.file, place.offset, std::move(blocks), !planted(Bug::kSkipSync),
       lifetime_.guard([this, released](const Status& status) { batch_written(status, released); }));

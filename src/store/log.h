@@ -46,6 +46,10 @@ class Log {
   Status recover(const Replay& replay, const Visit& beyond_hole = nullptr,
                  const std::function<void()>& salvage = nullptr);
 
+  // `notice` is called just before each later batch goes to the disk, when `last_checksum` already
+  // covers that batch.
+  void before_each_write(std::function<void()> notice) { before_write_ = std::move(notice); }
+
   // Copies the record into the gathering batch.
   LogPosition append(GroupId group, std::string_view record);
   // Sends what has gathered to the disk, or has it sent as soon as the batch in flight is done.
@@ -82,6 +86,7 @@ class Log {
 
   LogFiles& files_;
   Synced synced_;
+  std::function<void()> before_write_;
   Segments segments_;
 
   std::string gathering_;

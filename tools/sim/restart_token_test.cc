@@ -65,6 +65,27 @@ TEST_F(NoReboot, AProcessServesAgainHoweverOftenItIsKilledAsItStarts) {
   EXPECT_EQ(sell_again(), Outcome::kNo);
 }
 
+// A real disk's thread may finish a write though the process is killed just after handing it over.
+TEST(AKillWithinATurn, LeavesATokenForTheBatchThatWasJustHandedOver) {
+  Cluster cluster({});
+  found(cluster);
+  cluster.wait(3s);
+  SimulatedClient& alice = cluster.add_client();
+  SimulatedServer& home = cluster.home_of("seat");
+  SimulatedServer& killed = cluster.servers()[&home == &cluster.servers()[0] ? 1 : 0];
+  std::string token;
+  killed.set_disk_behaviour({.on_log_write = [&] { token = killed.restart_token; }});
+  ASSERT_TRUE(alice.insert("seat", "alice").ok());
+  cluster.wait(200ms);
+  home.cut_power();
+  killed.kill();
+  killed.set_disk_behaviour({});
+  killed.restart_token = token;
+  killed.start();
+  cluster.wait(10s);
+  EXPECT_EQ(alice.insert("seat", "bob").outcome, Outcome::kNo);
+}
+
 TEST_F(NoReboot, AnOldCopyOfTheDiskStillWaitsAtEveryStart) {
   holder->drive = before_the_sale;
   holder->start();

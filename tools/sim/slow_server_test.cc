@@ -7,7 +7,7 @@
 namespace roamtree::sim {
 namespace {
 
-constexpr store::DiskBehaviour kSlowDisk{.min_latency = 20ms, .max_latency = 60ms};
+const store::DiskBehaviour kSlowDisk{.min_latency = 20ms, .max_latency = 60ms};
 // Two round trips and a sync are 5 ms here.
 constexpr Duration kUsualLatency = 10ms;
 

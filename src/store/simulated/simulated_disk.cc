@@ -54,6 +54,7 @@ class SimulatedLogFiles final : public LogFiles {
              Done<Status> done) override {
     RT_CHECK(offset % kBlockBytes == 0 && bytes.size() % kBlockBytes == 0);
     if (sync) note_work(Work::kSync);
+    if (device_.behaviour.on_log_write) device_.behaviour.on_log_write();
     device_.run([=, this, bytes = std::move(bytes), done = std::move(done)]() mutable -> Task {
       const bool grows = offset + bytes.size() > files_[file].durable.size();
       if (grows && device_.behaviour.full) return report(std::move(done), device_.take_space());
