@@ -9,7 +9,7 @@ Found by the simulator. One of 400 seeds of `lasting-hung-disk` (297) ended with
 ## Cause
 
 A copy that a quorum needs skips the rate limit. But `SnapshotSender::is_needed_for_a_quorum` counted any live voter whose log is within the leader's, and one with a hung disk is such a voter, though it will store nothing more.
-So the sound follower's copy kept to the limit, which it shares with the copies to the hung server that never end. That is by reading, and the test below agrees with it. The seed was traced only as far as the members' states.
+So the sound follower's copy kept to the limit, which it shares with the copies to the hung server that never end. That is by reading, and the test below agrees with it. The seed itself had [another cause](a-hung-sender-keeps-a-copy-waiting.md).
 
 ## Fix
 
@@ -22,3 +22,7 @@ In such a group the copy takes bandwidth from other groups, as it would after a 
 ## Tests
 
 `ACopyThatAQuorumNeeds.SkipsTheRateLimitBesideAHungDiskToo` fails without the fix. `scripts/test` now runs the kind `lasting-hung-disk`.
+
+## Attempt to break it
+
+A tester froze one disk with 240 MB to copy. All 12 writes were done within 9.2 s. Before the fix one still failed after 40 s. That is one run each.

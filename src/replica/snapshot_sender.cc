@@ -52,7 +52,7 @@ void SnapshotSender::receive(const pb::SnapshotAck& ack, Instant now) {
   if (ended_) return;
   if (!is_accepted()) {
     peer_takes_entries_ = ack.takes_entries();
-    open_store();
+    open_store(now);
   }
   for (; received_ < ack.received() && !chunks_.empty(); ++received_) {
     delivered_through_ = chunks_.front().entries_through;
@@ -64,10 +64,12 @@ void SnapshotSender::receive(const pb::SnapshotAck& ack, Instant now) {
   resend_if_lost(ack);
 }
 
-void SnapshotSender::open_store() {
+void SnapshotSender::open_store(Instant now) {
+  waits_for_disk_since_ = now;
   reader_ = store_.read_copy([this](const store::Result<store::Checkpoint>& opened) {
     const auto checkpoint = opened.ok() ? Checkpoint::parse(opened.value) : opened.status;
     if (!succeeded(checkpoint.status)) return;
+    waits_for_disk_since_ = kNever;
     packed_through_ = checkpoint.value.raft.last.index;
     unread_bytes_ = opened.value.node_bytes;
   });
@@ -137,7 +139,7 @@ void SnapshotSender::fill_window(Instant now) {
     if (entry_bytes >= settings_.chunk_bytes) {
       add_chunk();
     } else if (!nodes_) {
-      if (!reading_ && !read_all_) read_nodes(settings_.chunk_bytes - entry_bytes);
+      if (!reading_ && !read_all_) read_nodes(settings_.chunk_bytes - entry_bytes, now);
       return;
     } else if (nodes_->due <= now) {
       pb::SnapshotChunk& chunk = add_chunk();
@@ -168,11 +170,13 @@ pb::SnapshotChunk& SnapshotSender::add_chunk() {
 
 // Each read reserves its time with the rate limiter in advance, so a server's senders share the
 // rate and none is starved.
-void SnapshotSender::read_nodes(size_t max_bytes) {
+void SnapshotSender::read_nodes(size_t max_bytes, Instant now) {
+  waits_for_disk_since_ = now;
   reading_ = true;
   reader_->next(max_bytes, [this](store::Result<store::Chunk> read) {
     if (!succeeded(read.status)) return;
     reading_ = false;
+    waits_for_disk_since_ = kNever;
     read_all_ = read.value.last;
     unread_bytes_ -= std::min<uint64_t>(unread_bytes_, read.value.bytes.size());
     Nodes& nodes = nodes_.emplace(Nodes{.bytes = std::move(read.value.bytes)});
@@ -230,7 +234,8 @@ void SnapshotSender::ask_again(Instant now) {
   pb::SnapshotChunk& probe = *message.mutable_snapshot_chunk();
   probe.set_transfer(offer_.transfer());
   probe.set_probe(++probes_);
-  probe.set_stalled(is_stalled(now));
+  // A sender whose disk hangs would otherwise keep the receiver from every other sender.
+  probe.set_stalled(is_stalled(now) || waits_for_disk_since_ <= now - settings_.timeout);
 }
 
 }  // namespace roamtree::replica

@@ -65,14 +65,14 @@ class SnapshotSender {
     uint64_t next_probe = 0;
   };
 
-  void open_store();
+  void open_store(Instant now);
   bool succeeded(const store::Status& status);
   void resend_if_lost(const pb::SnapshotAck& ack);
   size_t waiting_entry_bytes() const;
   void fill_window(Instant now);
   // Adds a chunk that holds the waiting entries, and no nodes.
   pb::SnapshotChunk& add_chunk();
-  void read_nodes(size_t max_bytes);
+  void read_nodes(size_t max_bytes, Instant now);
   bool is_needed_for_a_quorum() const;
   Instant send_chunks(Instant now);
   void ask_again(Instant now);
@@ -90,6 +90,7 @@ class SnapshotSender {
   // About how much of the copy's nodes the reader has yet to return.
   uint64_t unread_bytes_ = 0;
   bool reading_ = false;
+  Instant waits_for_disk_since_ = kNever;
   bool read_all_ = false;
   bool peer_takes_entries_ = false;
   // The last entry in the copy or in a chunk. Empty until the store has said what it copies.

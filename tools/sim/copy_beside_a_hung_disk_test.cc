@@ -6,9 +6,9 @@
 namespace roamtree::sim {
 namespace {
 
-enum class Fault { kDeath, kHungDisk };
+enum class Fault { kDeath, kHungDisk, kHungSender };
 
-// One follower has fallen behind the leader's log when the other fails.
+// One follower has fallen behind the leader's log when another member fails.
 bool soon_takes_a_write_after(Fault fault) {
   ClusterSettings settings{.servers = 3};
   // So that the rows stay in one group, whose copy would take 100 s at this rate.
@@ -22,7 +22,7 @@ bool soon_takes_a_write_after(Fault fault) {
   found(cluster);
   cluster.wait(3s);
   SimulatedClient& alice = cluster.add_client();
-  const SimulatedServer& home = cluster.home_of("seat0");
+  SimulatedServer& home = cluster.home_of("seat0");
   std::vector<SimulatedServer*> followers;
   for (SimulatedServer& server : cluster.servers()) {
     if (&server != &home) followers.push_back(&server);
@@ -36,6 +36,9 @@ bool soon_takes_a_write_after(Fault fault) {
   cluster.heal();
   if (fault == Fault::kDeath) {
     followers[1]->cut_power();
+  } else if (fault == Fault::kHungSender) {
+    cluster.wait(3s);
+    home.set_disk_behaviour({.hung = true});
   } else {
     followers[1]->set_disk_behaviour({.hung = true});
   }
@@ -48,6 +51,10 @@ bool soon_takes_a_write_after(Fault fault) {
 TEST(ACopyThatAQuorumNeeds, SkipsTheRateLimitBesideAHungDiskToo) {
   ASSERT_TRUE(soon_takes_a_write_after(Fault::kDeath));
   EXPECT_TRUE(soon_takes_a_write_after(Fault::kHungDisk));
+}
+
+TEST(ACopyThatAQuorumNeeds, IsTakenFromTheNewLeaderIfTheOldOnesDiskHangs) {
+  EXPECT_TRUE(soon_takes_a_write_after(Fault::kHungSender));
 }
 
 }  // namespace
