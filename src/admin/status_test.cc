@@ -44,6 +44,31 @@ class StatusTest : public testing::Test {
   std::map<PeerId, pb::ServerStatus> answers;
 };
 
+// All three members wait for the former member, which has deleted its replica and never answers.
+TEST_F(StatusTest, SaysThatAGroupHasStoppedIfItsBestLogNamesAServerThatHasLeft) {
+  const pb::Directory::Group& listed = directory.groups(1);
+  const auto stranger = std::ranges::find_if(
+      answers, [&](const auto& each) { return !balance::names(listed, each.first); });
+  for (const PeerId member : balance::members_of(listed)) {
+    for (pb::ReplicaReport& replica : *answers[member].mutable_replicas()) {
+      if (replica.group() != listed.id()) continue;
+      replica.set_serving(false);
+      replica.set_recovering(true);
+      replica.add_waiting_for(raw(stranger->first));
+      if (raw(member) == listed.members(0)) {
+        replica.set_last_index(5);
+        replica.set_voters(2, raw(stranger->first));
+      } else {
+        replica.clear_voters();
+        replica.set_refilling(true);
+      }
+    }
+  }
+  const ClusterStatus status = summarise(directory, answers);
+  EXPECT_TRUE(status.groups[1].may_lack_commits);
+  EXPECT_THAT(status.to_text(), HasSubstr("roamtree rescue"));
+}
+
 TEST(Status, SaysWhenOnlyFullServersCouldReplaceThoseThatAreDown) {
   const pb::Directory directory = balance::found_cluster(1, balance::make_servers(60, 1, 3), 4);
   pb::Directory repaired = directory;

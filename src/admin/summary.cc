@@ -71,6 +71,7 @@ class Summary {
   void find_damaged_copies(const pb::Directory::Group& listed, ClusterStatus::Group& group);
   void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
                   bool has_majority);
+  bool has_forgotten_a_removal(const pb::Directory::Group& listed, const pb::ReplicaReport& best);
   void explain_missing_commits(GroupId id, const pb::ReplicaReport& best);
   void find_irreplaceable_members(pb::Directory directory);
   void write_notes();
@@ -219,10 +220,11 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   }
   group.has_majority =
       report.serving() || healthy.size() > static_cast<size_t>(report.voters_size() / 2);
-  group.may_lack_commits =
-      !group.has_majority && std::ranges::any_of(replicas, [&](const auto& each) {
-        return each.second->may_lack_commits() && balance::names(listed, each.first);
-      });
+  const auto has_stopped = [&](const auto& each) {
+    return each.second->may_lack_commits() && balance::names(listed, each.first);
+  };
+  group.may_lack_commits = !group.has_majority && (std::ranges::any_of(replicas, has_stopped) ||
+                                                   has_forgotten_a_removal(listed, report));
   group.voters = report.voters_size();
   group.frozen = report.rescue().frozen();
   find_best_copy(group);
@@ -230,6 +232,22 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   if (group.needs_salvage()) return damaged_.push_back(group.id);
   if (group.may_lack_commits) return explain_missing_commits(group.id, report);
   find_waits(listed, report, group.has_majority);
+}
+
+// A server deletes its replica only once its removal is committed. If the best of all the members'
+// logs still has it for a voter, they wait for its answer, and cannot tell that they wait in vain.
+bool Summary::has_forgotten_a_removal(const pb::Directory::Group& listed,
+                                      const pb::ReplicaReport& best) {
+  const Replicas& replicas = replicas_[GroupId{listed.id()}];
+  const auto has_replica = [&](uint64_t server) { return replicas.contains(PeerId{server}); };
+  const auto has_left = [&](uint64_t voter) {
+    return !balance::names(listed, PeerId{voter}) && !has_replica(voter) &&
+           (!places_.contains(PeerId{voter}) || is_up(voter));
+  };
+  return std::ranges::all_of(listed.members(), has_replica) &&
+         std::ranges::all_of(listed.leaving(), has_replica) &&
+         std::ranges::any_of(replicas, [](const auto& each) { return each.second->refilling(); }) &&
+         std::ranges::any_of(best.voters(), has_left);
 }
 
 void Summary::explain_missing_commits(GroupId id, const pb::ReplicaReport& best) {
