@@ -61,7 +61,14 @@ std::string entries_between(LogEnd held, LogEnd wanted) {
 }  // namespace
 
 void GroupSalvage::surveyed(const ClusterStatus::Group& group) {
-  is_done_ = is_done_ || group.era >= era_;
+  if (!is_done_ && group.era >= era_) {
+    is_done_ = true;
+    if (!is_installing()) {
+      source_ = "by another rescue, which names what it has lost";
+      lost_.clear();
+      not_current_.clear();
+    }
+  }
   const auto silent = std::ranges::find_if(participants_, [&](const std::string& server) {
     return std::ranges::count(group.holders, server) == 0;
   });
@@ -146,9 +153,6 @@ std::vector<const GroupSalvage::Copy*> GroupSalvage::ranking() const {
         path && copy->answer->takes_entries() && copy->usable_end() > path->end();
     return std::tuple(!is_astray, copy->usable_end(), !copy->answer->may_hold_old_nodes());
   });
-  // An earlier rescue has given up what the copies from before it hold.
-  const Era era = era_of(ranked[0]->answer->last_term());
-  std::erase_if(ranked, [&](const Copy* copy) { return era_of(copy->answer->last_term()) < era; });
   return ranked;
 }
 

@@ -54,6 +54,27 @@ constexpr const char* kWarningOnFinishing =
 no owner would begin again, empty.
 Nothing has changed. To finish it, run this again with --accept-data-loss.)";
 
+constexpr const char* kClocksDisagree =
+    "The clocks of this machine and of the servers disagree by over a minute, and a rescue is "
+    "dated "
+    "by them; correct those that are wrong, and run this again.";
+
+// Two rescues with no server in common are further apart than this.
+constexpr std::chrono::milliseconds kMostDisagreement = 1min;
+
+// The median of the operator's and the servers' clocks, if most of them are close to it.
+std::optional<WallTime> time_of_most_clocks(const ClusterStatus& status, WallTime own) {
+  std::vector<WallTime> times{own};
+  for (const ClusterStatus::Server& server : status.servers) {
+    if (server.up && server.system_clock != WallTime{}) times.push_back(server.system_clock);
+  }
+  std::ranges::sort(times);
+  const WallTime median = times[times.size() / 2];
+  const size_t close = std::ranges::count_if(
+      times, [&](WallTime time) { return std::chrono::abs(time - median) <= kMostDisagreement; });
+  return 2 * close > times.size() ? std::optional(median) : std::nullopt;
+}
+
 // The sound copy that a group is revived from.
 struct Survivor {
   std::string server;
@@ -115,12 +136,14 @@ class RescueTask final : public AdminTask {
  private:
   bool begin(const ClusterStatus& status) {
     // The new era is also no less than the time in seconds, since the lost servers may have seen a
-    // rescue that no other server has.
-    const uint64_t seconds = to_unix_ms(context_.clock.wall()) / 1000;
+    // rescue that no other server has. Only that time orders the two, so no one clock decides it.
+    const std::optional<WallTime> now = time_of_most_clocks(status, context_.clock.wall());
+    const uint64_t seconds = to_unix_ms(now.value_or(WallTime{})) / 1000;
     const Era latest = std::max(status.era, context_.transport.era());
     const auto era = static_cast<Era>(std::max<uint64_t>(seconds, raw(latest) + 1));
     std::string problem = check_servers(status);
     if (problem.empty()) problem = choose_survivors(status, era);
+    if (problem.empty() && !now && request_.accept_data_loss) problem = kClocksDisagree;
     if (!problem.empty()) {
       finish(Outcome::kBadInput, problem);
       return false;

@@ -129,6 +129,7 @@ class Cluster {
   // A write that begins before this may get a date which skips of any kind have made too old.
   Instant outdates_ids_until() const { return outdates_ids_until_; }
   void set_wall_error(Host& host, Duration error);
+  Host& operators_host() { return admin_.host(); }
   RequestId new_request_id();
 
   // What the clients have sent and got back.

@@ -189,6 +189,19 @@ TEST(Rescue, KeysThatTheLastCopyHadGivenAwayStayWithTheirNewOwner) {
   story.expect_to_last({{"a", "old"}, {"n", "new"}, {"z", "old"}});
 }
 
+// A later rescue that has heard nothing of this one would get an earlier era, and give way to it.
+TEST(Rescue, TakesNoEraFromAClockThatIsWrong) {
+  Disaster story(3);
+  SimulatedServer& survivor = story.last_member_of(kFirstGroup);
+  story.lose_all_but(survivor, kFirstGroup);
+  story.cluster.set_wall_error(story.cluster.operators_host(), 10min);
+  const admin::AdminResult result = story.rescue();
+  EXPECT_EQ(result.outcome, Outcome::kBadInput);
+  EXPECT_THAT(result.message, HasSubstr("clock"));
+  story.cluster.set_wall_error(story.cluster.operators_host(), 0s);
+  EXPECT_EQ(story.rescue().outcome, Outcome::kDone);
+}
+
 // A repeat finds that those keys have an owner, so only the first run can name them.
 TEST(Rescue, NamesLostKeysBeforeItGivesThemANewOwner) {
   Disaster story(6);

@@ -355,6 +355,57 @@ TEST(Salvage, NamesOldRowsThatAnEarlierRunFilledIn) {
   EXPECT_THAT(site.rescue().message, HasSubstr("STALE: the " + in_words(leaf)));
 }
 
+// The first command is kept from filling the lost leaf, which the second then fills.
+TEST(Salvage, NamesNoLossForAGroupThatAnotherRescueRevived) {
+  DamagedSite site;
+  site.kill_all();
+  site.rot(site.servers[0], "k010");
+  site.rot(site.servers[1], "k100");
+  site.rot(site.servers[2], "k190");
+  site.start_all();
+  site.cluster.wait(3s - site.cluster.now().time_since_epoch() % 1s);
+  SimulatedAdmin first(site.cluster.world(), "first");
+  site.cluster.intercept([&](const Message& message) {
+    return message.from == first.host().address() && message.control().salvage_request().has_read();
+  });
+  std::optional<admin::AdminResult> result;
+  first.begin(
+      {.cluster = site.cluster.addresses()},
+      [&](auto& task, auto end) { task.rescue({.accept_data_loss = true}, end); },
+      [&](const admin::AdminResult& ended) { result = ended; });
+  // An era is a whole second, so this one has the same.
+  site.cluster.wait(300ms);
+  site.cluster.rescue({.accept_data_loss = true});
+  ASSERT_TRUE(site.cluster.wait_until([&] { return result.has_value(); }));
+  EXPECT_EQ(result->outcome, Outcome::kDone) << result->message;
+  EXPECT_THAT(result->message, testing::Not(HasSubstr("LOST")));
+  site.expect_to_last();
+}
+
+// The second server was behind, so no entries lead from its copy to the first rescue's era.
+TEST(Salvage, TakesLostRowsFromACopyThatAnEarlierRescueDidNotUse) {
+  DamagedSite site;
+  site.servers[1].kill();
+  site.put("k010", "missed");
+  site.cluster.wait(2s);
+  site.put("k190", "old");
+  site.cluster.wait(2s);
+  site.kill_all();
+  site.rot(site.servers[1], "k190");
+  site.servers[1].start();
+  site.cluster.wait(1s);
+  site.servers[1].kill();
+  site.start_the_last();
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  site.cluster.wait(2s);
+  site.servers[0].kill();
+  const KeyRange leaf = site.rot(site.servers[0], "k100");
+  for (const size_t server : {0, 1}) site.servers[server].start();
+  site.lost = {site.servers[2].address()};
+  EXPECT_THAT(site.rescue().message, HasSubstr("STALE: the " + in_words(leaf)));
+  site.expect_to_last();
+}
+
 // Puts back the version of a leaf from before a write, as a disk does that drops a write.
 void make_a_leaf_old(DamagedSite& site) {
   const store::Drive::Store before = site.servers[0].drive.stores[kFirstGroup];
