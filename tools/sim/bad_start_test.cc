@@ -143,7 +143,9 @@ TEST_F(BadStart, HolesLoseNothingBesideTheLogOfALeaderThatCameBetween) {
     if (&server != second) rot_log_at(server, fmt::format("<{}>", std::exchange(row, 12)));
   }
   start_all();
-  EXPECT_THAT(rescue().message, testing::Not(testing::HasSubstr("LACKS")));
+  const admin::AdminResult result = rescue();
+  ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+  EXPECT_THAT(result.message, testing::Not(testing::HasSubstr("LACKS")));
   EXPECT_EQ(bob.get("later").value, "confirmed");
   expect_every_row();
 }

@@ -171,7 +171,7 @@ TEST_F(Demoted, SoDoesARescueWhichThenLosesNothing) {
 }
 
 TEST_F(Demoted, StatusDoesNotOfferToTrustItsDisk) {
-  c.kill();
+  c.cut_power();
   b.cut_power();
   c.start();
   cluster.wait(3s);

@@ -72,6 +72,7 @@ TEST(ForeignFiles, NobodyCanVouchForAnotherServersLog) {
   site.servers[0].start_trusting_disk();
   site.cluster.wait(1s);
   EXPECT_FALSE(site.servers[0].has_caught_up(kFirstGroup));
+  EXPECT_FALSE(site.servers[0].status_of(kFirstGroup).value().established);
   site.servers[1].start();
   site.servers[2].start();
   site.expect_every_row();
