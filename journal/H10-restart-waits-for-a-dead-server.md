@@ -48,3 +48,8 @@ In the simulator a kill keeps the token and a power cut loses it, a new fault ki
 
 - `test_trusting_a_disk_ends_the_wait` required a killed server to wait, which is this bug. It now takes the token away, as a reboot would. Its checks are the same.
 - `Demotion.EndsWithinThreeBeatsOfTheMembersReturn` compares whole memberships, and now leaves out the claims as it did the generations.
+
+## Attempt to break it
+
+A tester of the core [found a loss](a-token-vouched-for-an-old-node-store.md), and another [a lost token](a-kill-loses-the-restart-token.md). Both are fixed. Apart from those, 45 rounds of restarts beside a silent member, 18 swaps of the data directory and four replaced machines lost nothing.
+That tester read the replaced tests, and found them as strict. Two unchanged tests had become weaker through the token, as mutants showed: `ForeignFiles.NobodyCanVouchForAnotherServersLog` and `Demoted.StatusDoesNotOfferToTrustItsDisk`. Both were tightened as the tester advised.

@@ -30,3 +30,7 @@ The live part of the log is read twice, the second time from the page cache. A b
 
 `test_a_start_does_not_hold_the_log_in_memory` gives a server 400 MiB of released segments and reads its peak memory; it fails without the fix. The original reproduction passes.
 `test_a_start_does_not_hold_a_damaged_log_in_memory` does the same for a hole, and `RecordsBeyondHole.*` counts the bytes that are kept.
+
+## Attempt to break it
+
+A tester saw the original reproduction start in 52 MiB. Starts beyond a hole gave right answers, but their memory was not measured again.

@@ -26,3 +26,7 @@ Two new messages, from feature level 3. While group 0 is down, a new client's fi
 
 `EndlessWait.NotForKeysOfOtherGroupsWhenAPowerCutLosesAMemberOfGroupZero` was expected to fail, and passes. The three `WithoutTheTop` stories have twelve servers, and cover every policy, scans, calls of 50 ms,
 a client that is given a server in none of its keys' groups, and old copies. All three failed with the locator turned off.
+
+## Attempt to break it
+
+A tester twice rebooted all servers so that group 0 had no leader. New clients of five policies reached every tested key of the sound groups.

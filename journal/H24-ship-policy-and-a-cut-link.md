@@ -31,3 +31,5 @@ One more hop for such calls while the cut lasts, or during an election. During a
 ## Attempt to break it
 
 The servers' part was read, for a call that is passed in a circle or kept from a new leader. Only the leader of group 0 passes a call on in this way, and the bound on hops ends any circle. That review found the cut of one way.
+
+A tester made four one-way cuts at group 0's leader. No call failed, also under `ship`.

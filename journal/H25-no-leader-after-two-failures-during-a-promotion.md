@@ -24,3 +24,7 @@ None in messages or formats.
 ## Tests
 
 `Promotion.LeavesThreeServersAbleToElectThoughOnlyTheJoinerHasTheLatestTerm` fails without the fix. In the model, every scope has the new rule, and `DISABLED_Larger.AJoinerAndTwoElections` is for this one.
+
+## Attempt to break it
+
+A tester found no hole by reading. Promotions under kills and cuts passed on real processes, but this schedule was not forced there.

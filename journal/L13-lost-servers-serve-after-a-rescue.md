@@ -78,6 +78,8 @@ Both replaced tests were reviewed. The first required this bug. The simulator's 
 A second review found that the demoted member's answer counted even if it had lost its disk since the rescue, and a story confirmed that. Its referrals must now answer too.
 That only adds servers that must answer, and each of them is asked, so it can cost time but no answer.
 
+A tester of the eras ran clients of five policies and a gateway that had met a rescue. The old copies, which still ran, refused them, and with both sides in reach they got right answers. A rescue under 72a7bf6, an upgrade, a second rescue, growth and a drain kept every row.
+
 ## Known issue
 
 Servers that a rescue gave up can still serve their old data, and sell a seat twice, while neither they nor their client has heard from any server that knows of the rescue. That takes servers that were only cut off, or were started with `--trust-disk`, or find the survivor on an empty or older disk, and no fix is possible. Stop them before the rescue, and empty their disks before they start again.

@@ -31,3 +31,7 @@ A store has its spare from its first checkpoint at that level. A store without i
 
 `DamagedFileTest.LosingBothMetaPagesCostsNothing`, `DamagedFileTest.LosingBothMetaPagesAndANodeCostsThatNode` and `SpareRecordTest.*`.
 The first failed without the search for the list of free pages, and the second without the use of an unconfirmed guess. Two of the last failed with no spare written. The original reproduction passes, with both of its faults.
+
+## Attempt to break it
+
+A tester salvaged 396 last copies with random damage to meta pages and other pages. None differed without saying so. 76 went back a checkpoint and said so; each had lost a meta page and had a second fault.

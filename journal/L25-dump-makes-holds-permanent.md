@@ -36,3 +36,5 @@ Hence the rule on the last line. `RowText.ALineThatIsCutShortAnywhereIsRefused` 
 The largest time is stored as one in the year 10889, and a later line for a key replaces an earlier one's time.
 
 The replaced test is as strict: it checks the same rows by the same read, and the next line checks the hold's time.
+
+A tester cut a file at every byte, and loaded it from a path and from a pipe, 86 cases in all. Each was refused unless the cut fell at the end of a line.

@@ -47,3 +47,5 @@ the next start took it for a lost batch. The log now moves to another file at on
 A sector that is first found bad exactly where the next batch would lie still counts as damage, once. It has to: a disk on which that sector holds a confirmed batch reads the same in every other byte.
 
 The simulator's change for seed 952 was reviewed by reading, and is right. A pending read error was copied with a drive to a machine that nothing restarts, where the server stopped as it should. The same errors still strike the device itself.
+
+A tester reran both original reproductions after the last change, and they pass. The move to another file was only read.

@@ -42,3 +42,5 @@ The replaced test was reviewed. The old one required this bug, and the new one i
 In a second review, the check of ownership was read for false alarms during a move, for stale answers, and for a rescue that settles sound groups. None was found. It raised no alarm after 15 simulated rescues in the middle of a replica's move.
 It did find that `verify` left the check out in silence below feature level 3, and that a `rescue` whose check ran out of time said that there was nothing to rescue. Both now say what happened.
 `test_verify_says_what_it_cannot_ask_of_older_servers` and `GoingBack.ACheckOfOwnershipThatGetsNoAnswerIsNotTakenForAllWell` failed before.
+
+A tester read the later change, by which `verify` and `rescue` say when they could not check ownership, and found nothing.

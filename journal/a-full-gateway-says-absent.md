@@ -24,3 +24,7 @@ A rejected client reports a lost connection, and not the reason. That is in the 
 
 Those two were checked by somebody who did not change them, and are as strict. The limits, the connections and the checks of those admitted are the same. A connection that was wrongly admitted stays open, so `is_at_end` times out,
 and any byte fails it. The test of descriptors no longer sees why its last connection ended, but the gateway must still serve the first, and exit cleanly.
+
+## Attempt to break it
+
+A tester reran the reproduction. phpredis throws for `GET`, `SET NX` and a scan.

@@ -22,3 +22,7 @@ Such a refusal may lack part of its bounds. `status` has them whole.
 ## Tests
 
 `ConversationTest.ALongErrorLosesItsMiddleSoThatItFitsInAClientsBuffer` fails without the fix. The tester's case, with real servers and phpredis 5.3, now passes.
+
+## Attempt to break it
+
+A tester reran the reproduction, which passes, and read that every error is cut.

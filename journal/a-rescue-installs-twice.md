@@ -23,3 +23,7 @@ None, but for that repeat.
 ## Tests
 
 `Salvage.InstallsOnOneServerOnly` fails without the fix. The tester's script passes on real processes.
+
+## Attempt to break it
+
+A tester paused the installer again, and ran eight pairs of overlapping commands. None installed twice. But [a fast clock](a-fast-clock-dates-a-rescue.md) let two rescues share an era, and [an overtaken command](a-second-rescue-ignores-sound-leaves.md) named false losses. Both are fixed.

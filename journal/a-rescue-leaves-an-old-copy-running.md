@@ -21,3 +21,7 @@ One more step in the `Rescue` message, which is sent from feature level 3.
 ## Tests
 
 `ARescue.LeavesNoCopyRunningThatALostServerCouldMakeAQuorumWith` fails without the fix.
+
+## Attempt to break it
+
+A tester cut the second copy off during the rescue, and sold a seat twice. With [the wait for a silent server](a-rescue-takes-silence-for-no-copy.md), the same rescue refuses to finish.

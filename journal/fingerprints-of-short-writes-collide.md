@@ -25,3 +25,7 @@ Fingerprints are stored, so the new ones are written from feature level 3. A sea
 
 `RetryRecordsTest.ARequestIdAnswersNoOtherWriteOfAShortValue` and `RetryRecordsTest.ASessionsRecordAnswersNoWriteOfAnotherDateToAnotherShortKey` fail without the fix.
 `RetryRecords.ARecordWithAnOldFingerprintStillAnswersItsRetry` covers the upgrade. The tester's script passes on real processes.
+
+## Attempt to break it
+
+A tester sent 15,764 different short writes under used IDs, and all were rejected. 28 true retries were answered, across a restart. Session IDs and the upgrade were only read.

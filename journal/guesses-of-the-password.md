@@ -29,3 +29,7 @@ A short password can still be found, at 17 million guesses a day.
 ## Tests
 
 `test_guesses_are_slow_on_any_number_of_connections`, in `test_gateway_guessers.py`, fails without the fix. Two more there show that a client behind guessers gets in, and that a gateway stops while passwords wait. `Logins.*` count guesses and waits on a simulated clock.
+
+## Attempt to break it
+
+A tester tried four forms of login, from up to 100 addresses and 900 connections. They stayed within the limits, and honest logins took about a second at most. IPv6 was not tried.

@@ -32,3 +32,7 @@ There are two new cases of `ConversationTest`, and a test of `redis-cli --scan`.
 
 Two cases of `ConversationTest`, the test of a cursor at another gateway, and `gateway_fuzz` expected the reply that was cut short, which is the cause. They now require that nothing is sent for that scan.
 The test of the cursor also requires the error's text for `SCAN` from a library that has named itself.
+
+## Attempt to break it
+
+A tester made 320 scans of phpredis fail, in five forms and with four timeouts. All threw, and no later answer was wrong. node-redis 3, 4 and 5 kept their place.

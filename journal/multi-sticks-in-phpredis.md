@@ -23,3 +23,7 @@ A program that looked for `ERR` there finds `EXECABORT`.
 `test_phpredis_never_takes_a_write_after_multi_for_a_seat_that_is_taken` fails without the fix. The tester's program now ends with an exception at its `multi()`.
 `test_nothing_pretends_to_be_atomic` required the code `ERR`, which is the cause; it now requires `EXECABORT` in those two places, and is otherwise the same.
 Somebody who did not change it has checked that it is as strict: it requires one exact code for each reply, that the `SET` after `MULTI` wrote nothing, and that the one after `EXEC` is done.
+
+## Attempt to break it
+
+A tester tried phpredis, redis-py and raw sequences. None wrote inside a transaction or lost its place. A `multi()` with only reads, inside a phpredis pipeline, returns an empty list and does not throw.

@@ -30,3 +30,7 @@ Somebody who did not change those six cases has checked that they are as strict.
 ## What is no bug
 
 The same audit listed clients that send their unanswered writes again after a lost connection. The gateway cannot tell such a write from a new one, and neither can Redis. `RT.ONCE` gives it an ID, and then it takes effect once.
+
+## Attempt to break it
+
+A tester found none of 22,278 pairs out of order through 63 pauses and kills. With `RT.OVERLAP reads`, 14 of 19,870 were.

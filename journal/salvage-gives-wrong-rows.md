@@ -36,6 +36,10 @@ Group IDs jump by 1,000 at each rescue of group 0. After one, a new group that i
 
 `Salvage.NamesTheKeysThatComeFromAnOlderCopy` expected a write to be lost whose entry was still in two logs. The rescue now finds it. So the story makes one more write, after which the entry is in no log. Its assertions are as they were.
 
+## Attempt to break it
+
+A tester found that a copy which had been brought up to date [fell back when its server restarted](a-rescue-takes-silence-for-no-copy.md), which is fixed. Old pages caused no unnamed difference. The other three fixes were not tried separately.
+
 ## Known issue
 
 If a group's last copy has a damaged node, and its disk has also dropped a write and left an older leaf in place, `rescue` can keep that leaf's old rows without naming them.

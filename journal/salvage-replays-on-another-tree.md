@@ -28,3 +28,7 @@ A salvage may hold a whole scattered load's leaves in memory at once, as it did 
 ## Tests
 
 `Salvage.LeavesNoGapBetweenTheEntriesOfALoad` and `Salvage.ASealThatFailedDoesNotShutOutTheWritesAfterIt` fail without the fix. The tester's script passes on real processes.
+
+## Attempt to break it
+
+A tester read every kind of entry, and found nothing new but a lead: an adoption that was refused for want of room may succeed in a replay that has lost retry records. Eight rounds of damage under load, with 342,000 operations, lost nothing unnamed. They did not aim at large loads or failed seals.

@@ -22,3 +22,7 @@ At a full gateway, a client that has not yet sent its password may lose its plac
 ## Tests
 
 `test_strangers_at_several_addresses_make_way_for_a_client` and `test_strangers_who_fill_the_buffers_cost_no_client_its_connection`, in `test_gateway_guessers.py`. They fail without the fix.
+
+## Attempt to break it
+
+A tester made 94,000 hostile connections to a full gateway. No authenticated client lost its connection.

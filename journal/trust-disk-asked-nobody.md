@@ -29,3 +29,7 @@ The three cases of `WrongWord`, and `LostVoters.AskTheSurvivorBeforeTheyTrustThe
 - Three tests used the flag only to get a replica that had not recovered and yet voted: `Demotion.AMemberThatIsElectedToFinishItsOwnStepsDown`, `Lease.ARestartedReplicaWaitsALeasesLengthBeforeItVotes` and `OldDisk.AHalfFilledReplicaDoesNotPassForTheMemberThatOnceStoodThere`. They now start it as a salvaged one, which is the old path. Their checks are the same.
 - `OldDisk.TheOperatorCanConfirmAVoterThatCrashedTheMomentItWasPromoted` now first waits for that voter to recover.
 - Three cases of `HostTest` took "is recovering" to mean "is not trusted", which it no longer does. They also require that the replica is not established.
+
+## Attempt to break it
+
+A tester gave the flag wrongly 11 times. Nothing was lost when the member that knew better answered late, or only by way of the third. With the flag on both rebooted servers, service returned 4 times of 4.
