@@ -116,22 +116,22 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 |---|---|---|
 | [L1](L1-two-voters-in-one-domain.md) | One machine acknowledges a write alone, or takes a quorum down with it | Fixed |
 | [L2](L2-two-empty-disks-set-a-group-back.md) | Two servers that start empty set their groups back in silence | Fixed |
-| [L3](L3-read-error-erases-a-segment.md) | One read error at a start erased a whole segment of the log | **Partly fixed** |
+| [L3](L3-read-error-erases-a-segment.md) | One read error at a start erased a whole segment of the log | Fixed |
 | [L4](L4-old-disk-of-a-lone-voter.md) | One old disk, copied after a rescue, serves alone and overwrites two sound disks | Fixed |
 | [L5](L5-damaged-copy-had-got-further.md) | A replaced disk and one flipped bit set a group back, and its only good copy is deleted | Fixed |
-| [L6](L6-paused-home-reads-stale.md) | A home whose virtual machine was paused with its clock gave a stale read | **Partly fixed** |
+| [L6](L6-paused-home-reads-stale.md) | A home whose virtual machine was paused with its clock gave a stale read | Fixed |
 | [L7](L7-phpredis-after-a-failed-scan.md) | After a failed SCAN, phpredis ended its scan in silence, and returned other keys' values | Fixed |
 | [L8](L8-replaced-machine-and-an-empty-disk.md) | A replaced machine that boots, and another's lost disk, erase a write that a running server holds | Fixed |
 | [L9](L9-hold-after-a-correction.md) | A hold that was taken after the clocks had been corrected ended early | Fixed |
-| [L10](L10-restart-during-a-jump.md) | A rolling restart during a brief jump of the clocks erased every hold | **Partly fixed** |
-| [L11](L11-log-holes-lose-later-writes.md) | One bit in each server's log lost writes that were each sound on two disks | **Partly fixed** |
+| [L10](L10-restart-during-a-jump.md) | A rolling restart during a brief jump of the clocks erased every hold | Fixed |
+| [L11](L11-log-holes-lose-later-writes.md) | One bit in each server's log lost writes that were each sound on two disks | Fixed |
 | [L12](L12-cloned-client-gets-anothers-value.md) | A cloned client got another key's value | Fixed |
 | [L13](L13-lost-servers-serve-after-a-rescue.md) | Servers that a rescue gave up serve their old copies again | **Partly fixed** |
 | [L14](L14-overlapping-rescues-lose-writes.md) | Two overlapping rescues lose writes made after the first has finished | Fixed |
 | [L15](L15-absent-store-voids-its-log.md) | One start without the node stores voided their log | Fixed |
 | [L16](L16-refused-start-changes-the-log.md) | A start that was refused for a wrong address had already dropped the log beyond a hole | Fixed |
 | [L17](L17-one-bit-in-the-identity.md) | One bit in the last server's identity file put all its sound data out of reach | Fixed |
-| [L18](L18-rescue-needs-the-checkpoint-record.md) | A rescue gave up a whole group whose leaves were all sound | **Partly fixed** |
+| [L18](L18-rescue-needs-the-checkpoint-record.md) | A rescue gave up a whole group whose leaves were all sound | Fixed |
 | [L19](L19-two-backups-share-a-draft.md) | `backup` exited 0, and replaced the last good file with a damaged one | Fixed |
 | [L20](L20-input-changes-during-a-load.md) | `load` exited 0 with a cut value, if its file changed meanwhile | Fixed |
 | [L21](L21-empty-flag-swallows-the-next.md) | An empty `--from=` swallowed the next flag, and the answer was wrong | Fixed |
@@ -140,27 +140,49 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [L24](L24-fast-clock-lengthens-holds.md) | With one fast clock and one member down, a hold of 10 s lasted two hours | Fixed |
 | [L25](L25-dump-makes-holds-permanent.md) | `dump` followed by `load` made every hold permanent | Fixed |
 | [L26](L26-views-that-dangle.md) | Code that was correct for 0.2.0 compiled, and read freed memory | Fixed |
-| [L27](L27-a-step-back-excuses-any-jump.md) | After the clocks were stepped back by seconds, a brief jump of two hours erased every hold | **Partly fixed** |
-| [audit-took-refusals-for-losses](audit-took-refusals-for-losses.md) | The benchmark's audit reported a refused read as a lost write | Fixed |
-| [brittle-time-stories](brittle-time-stories.md) | Two stories about time failed for some seeds of the stories' world | Fixed |
-| [slow-fail-over-of-an-unknown-home](slow-fail-over-of-an-unknown-home.md) | A fail-over took up to 1.6 s if the caller did not yet know of the home | Fixed |
+| [L27](L27-a-step-back-excuses-any-jump.md) | After the clocks were stepped back by seconds, a brief jump of two hours erased every hold | Fixed |
+| [a-fast-clock-dates-a-rescue](a-fast-clock-dates-a-rescue.md) | After a rescue from a machine with a fast clock, a copy that the next rescue gave up overwrote the live ones | Fixed |
+| [a-full-gateway-says-absent](a-full-gateway-says-absent.md) | A full gateway told phpredis that a sold seat was absent | Fixed |
+| [a-long-error-shifts-phpredis](a-long-error-shifts-phpredis.md) | After a long error, phpredis got other keys' values | Fixed |
+| [a-rescue-installs-twice](a-rescue-installs-twice.md) | A pause during a rescue left a group's replicas with different rows for good | Fixed |
+| [a-rescue-leaves-an-old-copy-running](a-rescue-leaves-an-old-copy-running.md) | A rescue left an old copy running, with which a lost server made a quorum | Fixed |
+| [a-rescue-takes-silence-for-no-copy](a-rescue-takes-silence-for-no-copy.md) | A server that paused during a rescue had its copies given up, and all keys were lost | Fixed |
+| [a-second-rescue-ignores-sound-leaves](a-second-rescue-ignores-sound-leaves.md) | A second rescue gave up leaves that a quarantined copy still held | Fixed |
+| [a-small-jump-is-followed-too-soon](a-small-jump-is-followed-too-soon.md) | A small, brief jump of the clocks was followed too soon, and a seat was sold again | Fixed |
+| [a-token-vouched-for-an-old-node-store](a-token-vouched-for-an-old-node-store.md) | A restart token vouched for an old node store, and seats were sold twice | Fixed |
+| [an-interrupted-rescue-names-no-loss](an-interrupted-rescue-names-no-loss.md) | A rescue that was interrupted and repeated never named the keys that it had lost | Fixed |
+| [fingerprints-of-short-writes-collide](fingerprints-of-short-writes-collide.md) | A different write under a used request ID was confirmed, and not stored | Fixed |
+| [half-a-reply-shifts-node-redis](half-a-reply-shifts-node-redis.md) | After a failed scan, node-redis 4 returned a wrong value and then hung | Fixed |
+| [late-answer-sets-a-clients-time-back](late-answer-sets-a-clients-time-back.md) | A late answer set a client's time back, so that a hold seemed to have longer | Fixed |
+| [late-holds-after-a-brief-jump](late-holds-after-a-brief-jump.md) | Late holds: those that were taken during a brief jump of the clocks lasted up to a minute too long | Fixed |
+| [multi-sticks-in-phpredis](multi-sticks-in-phpredis.md) | After one `MULTI`, phpredis took every later write for a "no" | Fixed |
+| [phpredis-read-timeout](phpredis-read-timeout.md) | After its read timeout, phpredis takes a late reply for the next command's | **Cannot be fixed** |
+| [pipelined-reads-out-of-order](pipelined-reads-out-of-order.md) | A gateway made a pipeline's reads out of order | Fixed |
+| [request-id-in-a-restored-cluster](request-id-in-a-restored-cluster.md) | A retry runs again in a cluster that was restored from a backup | **Open** |
+| [restarts-in-a-jump-lose-time](restarts-in-a-jump-lose-time.md) | Each restart during a jump of the clocks lost a packet's delay, and holds then ended early by the sum | **Partly fixed** |
+| [salvage-gives-wrong-rows](salvage-gives-wrong-rows.md) | A salvage kept old rows, lost sound ones, and let a failed write win | **Partly fixed** |
+| [salvage-replays-on-another-tree](salvage-replays-on-another-tree.md) | A rescue dropped confirmed rows of sound leaves, and named none of them | Fixed |
+| [the-example-denies-a-sale](the-example-denies-a-sale.md) | The tutorial's service told a buyer that he did not hold the seat that he had bought | Fixed |
+| [trust-disk-asked-nobody](trust-disk-asked-nobody.md) | `--trust-disk` asked nobody, so a wrong word lost writes that a running member could have given back | Fixed |
 | [two-bad-disks-that-look-current](two-bad-disks-that-look-current.md) | Two bad disks, of which one looks current, lose a write in silence | **Cannot be fixed** |
-| [wrong-clocks-end-holds](wrong-clocks-end-holds.md) | Wrong-clocks: holds end early if most of a group's clocks stay wrong | **Open** |
+| [verify-missed-a-dispute-during-a-move](verify-missed-a-dispute-during-a-move.md) | `verify` called a tree sound although two groups held one key | Fixed |
+| [write-behind-a-failed-scan](write-behind-a-failed-scan.md) | A write behind a failed scan took effect with no reply | Fixed |
+| [wrong-clocks-end-holds](wrong-clocks-end-holds.md) | Wrong-clocks: holds ended early if most of a group's clocks stayed wrong | **Partly fixed** |
 | [H1](H1-a-copy-fills-the-disk.md) | A server that was 70% full crash-looped after a short absence, and repair filled sound servers | Fixed |
 | [H2](H2-faulty-leader-demotes-a-sound-member.md) | A faulty leader demotes a sound member, and its group then stops for good | Fixed |
 | [H3](H3-hung-disk-blocks-a-restart.md) | With one disk hung, a clean restart of another server stops writes for good | Fixed |
 | [H4](H4-superseded-and-recovering-wait-for-each-other.md) | A superseded server and a recovering one wait for each other, with every server up | **Partly fixed** |
-| [H5](H5-hung-leader-leads-on.md) | A leader whose disk or checkpoints hung led on, while `status` said healthy and safe to stop | **Partly fixed** |
+| [H5](H5-hung-leader-leads-on.md) | A leader whose disk or checkpoints hung led on, while `status` said healthy and safe to stop | Fixed |
 | [H6](H6-one-edit-takes-all-memory.md) | One logged edit crash-looped all three replicas under the advised memory limit | Fixed |
 | [H7](H7-a-stale-name-misdirects-a-link.md) | A link that was dialled while a name was stale led to the wrong server for good | Fixed |
-| [H8](H8-sessions-fill-and-stop-all-writes.md) | Short-lived clients, or one greedy one, stopped all writes to a group | **Partly fixed** |
+| [H8](H8-sessions-fill-and-stop-all-writes.md) | Short-lived clients, or one greedy one, stopped all writes to a group | Fixed |
 | [H9](H9-writes-fill-every-disk.md) | Writes filled every disk alike, and then nothing could be read or deleted | Fixed |
-| [H10](H10-restart-waits-for-a-dead-server.md) | A process that restarts just after another server died waits for it for good | **Open** |
+| [H10](H10-restart-waits-for-a-dead-server.md) | A process that restarts just after another server died waits for it for good | Fixed |
 | [H11](H11-cut-link-blocks-recovery.md) | One cut link keeps a restarted replica from ever counting | Fixed |
 | [H12](H12-leader-dies-during-a-refill.md) | The leader dies while it refills a disk, and the group stays down | Fixed |
 | [H13](H13-repair-stops-behind-newcomers.md) | Repair stops for good behind stalled or distant newcomers | Fixed |
-| [H14](H14-keys-stay-sealed.md) | A move's keys stayed sealed if large packets were lost, or a link was slow | **Partly fixed** |
-| [H15](H15-start-reads-the-whole-log.md) | A start read the whole log into memory, at three times the budget | **Partly fixed** |
+| [H14](H14-keys-stay-sealed.md) | A move's keys stayed sealed if large packets were lost, or a link was slow | Fixed |
+| [H15](H15-start-reads-the-whole-log.md) | A start read the whole log into memory, at three times the budget | Fixed |
 | [H16](H16-scan-starves-behind-ending-holds.md) | A scan never got past a leaf in which holds kept ending | Fixed |
 | [H17](H17-ended-holds-pile-up.md) | Ended holds piled up until the disk was full | Fixed |
 | [H18](H18-long-keys-leave-boundaries-and-branches.md) | With long keys, the top branch and the number of empty branches grew without bound | Fixed |
@@ -168,12 +190,25 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H20](H20-a-crowd-never-gets-back-in.md) | With TLS, a crowd of honest clients never got back in after a cut or a restart | Fixed |
 | [H21](H21-the-last-server-of-a-zone-gets-every-group.md) | The last server of a zone was given a replica of every group | **Partly fixed** |
 | [H22](H22-status-takes-its-slowness-for-death.md) | From a slow machine, `status` called healthy servers dead | Fixed |
-| [H23](H23-new-clients-need-group-0.md) | After a power cut that loses a member of group 0, a new client gets no key of any group | **Open** |
-| [H24](H24-ship-policy-and-a-cut-link.md) | One cut link between servers leaves a client with the `ship` policy unserved | **Partly fixed** |
-| [H25](H25-no-leader-after-two-failures-during-a-promotion.md) | Two leaders fail during a promotion, and three live servers elect nobody | **Open** |
-| [H26](H26-fetched-writes-starve.md) | Writes under the `fetch` policy fail when clients share a leaf across a slow network | **Open** |
-| [H27](H27-a-home-that-loses-large-packets-leads-on.md) | A home that loses large packets leads on, and its keys stay unserved | **Open** |
-| [H28](H28-a-copy-waits-beside-a-hung-disk.md) | With one disk hung, a group waits for a copy that is held to the rate limit | **Open** |
+| [H23](H23-new-clients-need-group-0.md) | After a power cut that loses a member of group 0, a new client gets no key of any group | Fixed |
+| [H24](H24-ship-policy-and-a-cut-link.md) | One cut link between servers leaves a client with the `ship` policy unserved | Fixed |
+| [H25](H25-no-leader-after-two-failures-during-a-promotion.md) | Two leaders fail during a promotion, and three live servers elect nobody | Fixed |
+| [H26](H26-fetched-writes-starve.md) | Writes under the `fetch` policy fail when clients share a leaf across a slow network | Fixed |
+| [H27](H27-a-home-that-loses-large-packets-leads-on.md) | A home that loses large packets leads on, and its keys stay unserved | Fixed |
+| [H28](H28-a-copy-waits-beside-a-hung-disk.md) | With one disk hung, a group waits for a copy that is held to the rate limit | Fixed |
+| [a-drained-server-comes-back](a-drained-server-comes-back.md) | A drained server that started again was given replicas | Fixed |
+| [a-hung-sender-keeps-a-copy-waiting](a-hung-sender-keeps-a-copy-waiting.md) | A server whose disk hung while it sent a copy kept the group from committing for good | Fixed |
+| [a-kill-loses-the-restart-token](a-kill-loses-the-restart-token.md) | A kill under writes sometimes lost the restart token, and the group then waited for a dead server | Fixed |
+| [a-stopped-group-cannot-be-rescued](a-stopped-group-cannot-be-rescued.md) | After two bad disks a group waited for a server that had left, and `rescue` found nothing to do | Fixed |
+| [certificates-during-a-jump](certificates-during-a-jump.md) | With TLS, a brief jump of the clock kept a process from making any link | Fixed |
+| [disks-filled-by-another-program](disks-filled-by-another-program.md) | A server stops, reads included, when another program fills its disk | **Open** |
+| [failed-tls-set-up-stops-the-process](failed-tls-set-up-stops-the-process.md) | A connection whose TLS could not be set up stopped the whole process | Fixed |
+| [ioredis-repeats-a-failed-scan](ioredis-repeats-a-failed-scan.md) | Ioredis sent a failed scan again without end | **Partly fixed** |
+| [join-alias-leads-nowhere](join-alias-leads-nowhere.md) | A new server never joined if an alias in `--join` first led to itself | Fixed |
+| [one-of-two-voters-is-lost](one-of-two-voters-is-lost.md) | A group stops if one of its two voters dies before the demoted member has its vote back | **Open** |
+| [restarts-put-off-repair](restarts-put-off-repair.md) | A server that kept restarting put off the repair of another for good | **Partly fixed** |
+| [slow-fail-over-of-an-unknown-home](slow-fail-over-of-an-unknown-home.md) | A fail-over took up to 1.6 s if the caller did not yet know of the home | Fixed |
+| [waits-that-safety-needs](waits-that-safety-needs.md) | Some groups wait for the operator although two of their three servers are up | **Cannot be fixed** |
 | [X1](X1-a-costly-certificate-stops-a-server.md) | A stranger stopped a server for 8 s with one TLS handshake | Fixed |
 | [X2](X2-skipped-packet-numbers-stop-a-server.md) | A read-only certificate stopped the cluster by skipping packet numbers | Fixed |
 | [X3](X3-key-updates-hang-a-gateway.md) | One connection without the password hung a gateway with TLS key updates | Fixed |
@@ -182,6 +217,11 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [X6](X6-a-stranger-fails-the-health-checks.md) | A stranger made a sound process fail `/healthz` | Fixed |
 | [X7](X7-a-padded-frame-outlasts-a-lease.md) | One padded frame made a turn outlast a lease | Fixed |
 | [X8](X8-backup-readable-by-all.md) | A backup made a private file readable by all | Fixed |
+| [a-hoarder-costs-others-their-links](a-hoarder-costs-others-their-links.md) | A read-only client that hoarded memory cost other clients, and servers, their links | Fixed |
+| [a-slice-too-large-to-replicate](a-slice-too-large-to-replicate.md) | A home logged a slice of any size, even one too large to replicate | Fixed |
+| [guesses-of-the-password](guesses-of-the-password.md) | Nothing slowed guesses of a gateway's password | Fixed |
+| [many-links-starve-other-clients](many-links-starve-other-clients.md) | A read-only client with many links kept other clients waiting | Fixed |
+| [strangers-crowd-out-a-gateways-clients](strangers-crowd-out-a-gateways-clients.md) | Strangers at a few addresses kept a gateway's clients out, or had them closed | Fixed |
 | [P1](P1-child-of-a-fork-hangs.md) | With TLS or host names, a child that was forked while the client connected hung for ever | Fixed |
 | [P2](P2-short-timeouts-never-leave-a-bad-home.md) | A client with a timeout of 200 ms never left a paused home, or a stale route | Fixed |
 | [P3](P3-retries-fill-a-narrow-link.md) | On a busy or slow link, resends drove answers to nothing, and a backup failed | Fixed |
@@ -194,7 +234,11 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [P10](P10-ship-policy-follows-a-paused-home.md) | The `ship` policy was refused for 31 s after a home was paused | Fixed |
 | [P11](P11-down-on-a-copy.md) | `down` on a copy of a directory stopped the original's servers | Fixed |
 | [P12](P12-full-standard-error.md) | The command aborted if its standard error was full or closed | Fixed |
-| [S1](S1-a-surge-is-spread-late.md) | A sudden surge is sometimes spread over servers later than its tests ask | **Open** |
+| [S1](S1-a-surge-is-spread-late.md) | A sudden surge is sometimes spread over servers later than its tests ask | **Partly fixed** |
+| [a-planted-bug-was-missed](a-planted-bug-was-missed.md) | The simulator missed a planted bug in 2,000 runs | Fixed |
+| [audit-took-refusals-for-losses](audit-took-refusals-for-losses.md) | The benchmark's audit reported a refused read as a lost write | Fixed |
+| [brittle-load-stories](brittle-load-stories.md) | Stories about load failed for some seeds | Fixed |
+| [brittle-time-stories](brittle-time-stories.md) | Two stories about time failed for some seeds of the stories' world | Fixed |
 
 ## Words
 

@@ -17,4 +17,4 @@ A sender whose every read takes over about 4 s may have its transfer replaced by
 
 ## Tests
 
-`ACopyThatAQuorumNeeds.IsTakenFromTheNewLeaderIfTheOldOnesDiskHangs` fails without the fix. The seed passes with this fix alone added to that commit.
+`ACopyThatAQuorumNeeds.IsTakenFromTheNewLeaderIfTheOldOnesDiskHangs` fails without the fix. The seed passes on that commit with this fix added.

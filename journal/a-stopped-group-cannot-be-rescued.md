@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-`StatusTest.SaysThatAGroupHasStoppedIfItsBestLogNamesAServerThatHasLeft` fails without the fix. The seed passes with this fix alone added to that commit.
+`StatusTest.SaysThatAGroupHasStoppedIfItsBestLogNamesAServerThatHasLeft` fails without the fix. The seed passes on that commit with this fix added.

@@ -14,6 +14,15 @@ Clients of the C++ library, Python, the gateway and the command record every cal
 The rig can fail: a run that rolled every disk back failed, and so did each of 14 falsified answers.
 The two sets ran side by side, which at times kept the machine over 80% busy. That cannot make an answer wrong, but it makes the limits on time harder to meet.
 
+## The check repeated at a1a8efb
+
+Somebody else who wrote no fix made the fixed set again: 13 runs, 19,940,072 calls and 638 faults. The rig's one change was that a power cut now erases the restart token, as a reboot does. No answer was wrong, and 75 of the 76 promises that it covers held.
+
+- **I3 was broken** by two waits: [a power cut from which one server does not return](waits-that-safety-needs.md), and [the loss of one of two voters](one-of-two-voters-is-lost.md).
+- Added runs, with the faults behind the latest bugs, found that [a small jump](a-small-jump-is-followed-too-soon.md) and [restarts in a jump back](restarts-in-a-jump-lose-time.md) still ended holds early at that commit. With the later fixes the first passed, and the second was only reduced.
+- With a far majority no call was refused, but `status` showed two groups with no leader. That was not traced.
+- It did not exercise salvage, hostile callers, PHP or Node clients, or upgrades from 2d7bd97. Testers did, and their finds are in [the list of bugs](README.md#bugs).
+
 ## The check repeated at 80df110
 
 Somebody else who wrote no fix made the fixed set again, unchanged: 13 runs, 20,540,012 calls and 633 faults. No write was lost, and no hold ended early. 69 promises held.

@@ -1,4 +1,6 @@
-# Waits that safety needs
+# Some groups wait for the operator although two of their three servers are up
+
+**Status: cannot be fixed.** Not with three copies. These waits break the promise that a majority serves, as the audit before this round and each check of the promises found.
 
 Some groups stop although two members are up with everything that was committed. For each such wait that is left, there is a second run which gives those two the same disks, memory and messages, and in which serving would lose a write or sell a seat twice.
 They must do the same in both runs, and the project ranks a right answer above service. So they wait, `status` says for whom, and the operator, who can tell the runs apart, ends the wait.
@@ -24,3 +26,12 @@ But a service manager restarts a killed server within seconds, so servers that w
 ## What would end them all
 
 Four copies, with quorums of three. Any two quorums then share two members, of which one is sound. That needs a fourth failure domain, a third more disk, and a third sync for each write.
+
+## Tests
+
+`Blackout.TwoOfThreeServeIfTheThirdNeverReturns` is the first row, and is expected to fail.
+
+## Known issue
+
+If a server reboots or loses its disk within about 5 s of another's death, or both others restart together while it is dead, as after a power cut from which one server does not return, the groups that they share stop.
+No data is lost, and `status` says for whom they wait. Bring that server back, or start the others with `--trust-disk` if their disks are their own and current.

@@ -1,6 +1,7 @@
 // Stories of a group with a member that has been silent for seconds, and so has lost its vote.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -155,6 +156,12 @@ TEST_F(Demoted, ItIsKeptUntilItsReplacementVotes) {
   b.start();
 }
 
+TEST_F(Demoted, ServesWithTheOtherVoterIfOneIsLostMeanwhile) {
+  lose_b_before_c_returns();
+  EXPECT_KNOWN_ISSUE("one-of-two-voters-is-lost", serves_all_keys_soon(cluster));
+  b.start();
+}
+
 TEST_F(Demoted, IfAnotherIsLostMeanwhileAnEmptyServerAtItsAddressEndsTheOutage) {
   lose_b_before_c_returns();
   EXPECT_THAT(cluster.status().notes,
@@ -177,6 +184,17 @@ TEST_F(Demoted, StatusDoesNotOfferToTrustItsDisk) {
   cluster.wait(3s);
   EXPECT_THAT(cluster.status().notes, Not(Contains(HasSubstr("--trust-disk"))));
   b.start();
+}
+
+TEST(Blackout, TwoOfThreeServeIfTheThirdNeverReturns) {
+  Cluster cluster({.servers = 3});
+  found(cluster);
+  for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  for (const size_t server : {0, 1}) cluster.servers()[server].start();
+  cluster.wait(30s);
+  EXPECT_KNOWN_ISSUE("waits-that-safety-needs", serves_all_keys_soon(cluster));
+  cluster.servers()[2].start();
+  EXPECT_EQ(cluster.wait_until_healthy(), "");
 }
 
 TEST(Demotion, DoesNotHastenRepairInAClusterThatWasOnceRescued) {
