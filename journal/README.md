@@ -205,7 +205,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [failed-tls-set-up-stops-the-process](failed-tls-set-up-stops-the-process.md) | A connection whose TLS could not be set up stopped the whole process | Fixed |
 | [ioredis-repeats-a-failed-scan](ioredis-repeats-a-failed-scan.md) | Ioredis sent a failed scan again without end | **Partly fixed** |
 | [join-alias-leads-nowhere](join-alias-leads-nowhere.md) | A new server never joined if an alias in `--join` first led to itself | Fixed |
-| [one-of-two-voters-is-lost](one-of-two-voters-is-lost.md) | A group stops if one of its two voters dies before the demoted member has its vote back | **Open** |
+| [one-of-two-voters-is-lost](one-of-two-voters-is-lost.md) | A group stops if one of its two voters dies before the demoted member has its vote back | **Cannot be fixed** |
 | [restarts-put-off-repair](restarts-put-off-repair.md) | A server that kept restarting put off the repair of another for good | **Partly fixed** |
 | [slow-fail-over-of-an-unknown-home](slow-fail-over-of-an-unknown-home.md) | A fail-over took up to 1.6 s if the caller did not yet know of the home | Fixed |
 | [waits-that-safety-needs](waits-that-safety-needs.md) | Some groups wait for the operator although two of their three servers are up | **Cannot be fixed** |

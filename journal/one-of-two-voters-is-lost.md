@@ -1,6 +1,6 @@
 # A group stops if one of its two voters dies before the demoted member has its vote back
 
-**Status: open.** No fix has been tried. Nothing is lost.
+**Status: cannot be fixed.** Nothing is lost. To end this wait would bring back a commoner one: every restart beside a dead server.
 
 ## How it showed
 
@@ -10,9 +10,10 @@ Found by the audit before this round, and by each check of the promises. A serve
 
 Only a leader gives a vote back, and electing one takes both voters.
 
-## A fix to try
+## Why no fix is possible
 
-The voter that is left has every commit, if it has not restarted. It might stand with the demoted member's vote. That needs an argument that the silent voter cannot do the same, and a run of [the model](model-check.md).
+Suppose that the voter A and the demoted member C carried on without the voter B. They commit a write, C goes down, A's disk goes back to an older copy, and B starts.
+To A and B that is an ordinary restart beside a demoted member, which must need no operator. So they would serve, and lose the write with only one old disk. [Demotion](demotion.md#what-it-costs) compares the two choices.
 
 ## Tests
 
