@@ -4,9 +4,8 @@ import subprocess
 import time
 
 import pytest
-from harness import (BAD_INPUT, NO, TIMEOUT_S, REFUSED, ROAMTREE, assert_one_sentence, lines,
-                     request_id, roamtree, wait_until)
-from known_issues import known_issue, promise
+from harness import (BAD_INPUT, NO, TIMEOUT_S, REFUSED, ROAMTREE, UNKNOWN, assert_one_sentence,
+                     lines, request_id, roamtree, wait_until)
 from load import CALLERS_KEYS, bench, under_load
 
 HOUR_S = 3600
@@ -36,7 +35,6 @@ def test_a_backup_moves_rows_and_expiry_times_to_another_cluster(new_cluster, tm
     assert most_left - TIMEOUT_S < float(new("ttl", "long").stdout) < most_left + 0.01
 
 
-@known_issue("request-id-in-a-restored-cluster")
 def test_a_retry_does_not_run_again_in_a_restored_cluster(new_cluster, tmp_path):
     old = new_cluster()
     old("put", "seat", "ann")
@@ -49,7 +47,35 @@ def test_a_retry_does_not_run_again_in_a_restored_cluster(new_cluster, tmp_path)
     new("restore", tmp_path / "backup")
     assert new("get", "seat").stdout == "bob\n"
     new(*release, expect=None)
-    promise(new("get", "seat", expect=None).stdout == "bob\n")
+    assert new("get", "seat", expect=None).stdout == "bob\n"
+
+
+def test_a_restore_bars_used_dates_in_every_group_also_where_it_has_no_row(new_cluster, tmp_path):
+    old, new, third = new_cluster(), new_cluster(), new_cluster()
+    # Each key's date is its own, and half are from clocks that run ahead.
+    keys = [f"{n:04d} seat" for n in range(0, 4000, 400)]
+    holds = [("insert", key, "ann", "--request-id", request_id(age_s=30 * n - 135))
+             for n, key in enumerate(keys)]
+    for cluster in old, new:
+        spread_rows(cluster)
+    for key, hold in zip(keys, holds):
+        old(*hold)
+        old("delete", key)
+    old("backup", tmp_path / "first")
+    new("restore", tmp_path / "first")
+    new("backup", tmp_path / "second")
+    third("restore", tmp_path / "second")
+
+    for cluster in new, third:
+        for key, hold in zip(keys, holds):
+            assert_one_sentence(cluster(*hold, expect=UNKNOWN), "too old")
+            cluster("insert", key, "bob", "--request-id", request_id(age_s=400))
+
+
+def spread_rows(cluster):
+    cluster("load", "-", stdin=lines((b"%04d" % n, b"v" * 10_000) for n in range(4000)))
+    home_of = lambda key: cluster("explain", "get", key).stdout.split("branch, leaf")[-1].split()[0]
+    wait_until(lambda: len({home_of(f"{n:04d}") for n in range(0, 4000, 400)}) > 1)
 
 
 def test_a_backup_under_load_can_be_piped_and_misses_no_key_that_stayed(new_fleet, new_cluster):

@@ -36,6 +36,7 @@ MESSAGES = {
     "Packet.replication": ("server", "replication { group: 1 snapshot_ack { transfer: 1 } }", None),
     "Packet.moves": ("server", "moves { sender { group: 1 } recorded { group: 1 } }", None),
     "Continuation.check": ("read-only", "continuations { group: 1 timeout_ms: 60000 check {} }", "replies"),
+    "Continuation.dates_query": ("read-only", "continuations { timeout_ms: 60000 dates_query {} }", "replies"),
     "Packet.replies": ("server", "replies { call: 1 }", None),
     "Packet.pace_us": ("server", "pace_us: 1", None),
     "ControlMessage.hello": ("server", 'control { hello { server { address: "x:1" } } }', None),

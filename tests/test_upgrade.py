@@ -206,6 +206,22 @@ def test_snapshots_pass_between_the_programs(new_fleet, sender, receiver):
     assert "installed a snapshot" in wiped.log()
 
 
+def test_backups_pass_between_the_programs(new_fleet, new_cluster, tmp_path):
+    old, new, file = new_fleet(3, program=OLD), new_cluster(), tmp_path / "backup"
+    old("put", "seat", "ann", *PATIENTLY)
+    for maker, restorer in (OLD, NEW), (NEW, OLD):
+        old("backup", file, *PATIENTLY, program=maker)
+        new("restore", file, *PATIENTLY, program=restorer)
+        new("delete", "seat", "--if-value", "ann", *PATIENTLY)
+
+    # Only the new program reads the dates of request IDs, and only a new cluster can bar them.
+    new("put", "seat", "bob", *PATIENTLY)
+    new("backup", file, *PATIENTLY)
+    old("restore", file, expect=BAD_INPUT)
+    assert "below feature level 3" in old("restore", file, *PATIENTLY, program=NEW).stderr
+    assert old("get", "seat", *PATIENTLY).stdout == "bob\n"
+
+
 def test_a_cluster_that_went_back_can_still_be_rescued(new_fleet, tmp_path):
     """A rescue sends the directory, and over TLS an old server hangs up on a field that is new."""
     certs = tmp_path / "certs"

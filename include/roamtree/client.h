@@ -224,6 +224,7 @@ class Client {
 
  private:
   class Impl;
+  friend struct RequestDates;
 
   std::unique_ptr<Impl> impl_;
 };

@@ -100,4 +100,8 @@ inline constexpr FeatureLevel kRouteQueries{3};
 // A load may carry a request ID. An older server would call it malformed.
 inline constexpr FeatureLevel kLoadsWithRequestIds{3};
 
+// A backup asks for the dates of the request IDs that have been run, and a restore bars them
+// (group/group_time.h). An older server would take the one for a lookup, and refuse the other.
+inline constexpr FeatureLevel kDatesInBackups{3};
+
 }  // namespace roamtree

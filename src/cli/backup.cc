@@ -11,6 +11,8 @@
 #include "cli/load.h"
 #include "cli/records.h"
 #include "cli/terminal.h"
+#include "client/request_dates.h"
+#include "group/date_set.h"
 #include "net/socket.h"
 #include "store/file.h"
 
@@ -74,6 +76,33 @@ class Output {
   net::Descriptor file_;
 };
 
+pb::DateSet find_used_dates(Client& client) {
+  const Result result = RequestDates::find_used(client);
+  if (result.outcome == Outcome::kNo) return {};
+  if (!result.ok()) throw Failure(result.outcome, result.message);
+  pb::DateSet found;
+  found.ParseFromString(result.value.value_or(""));
+  pb::DateSet merged;
+  group::DateSet(found, kMaxDateIntervals).save(merged);
+  return merged;
+}
+
+void bar_dates(Client& client, const pb::DateSet& dates) {
+  if (dates.intervals().empty()) return;
+  const Result result = RequestDates::bar(client, dates.SerializeAsString());
+  if (result.outcome == Outcome::kNo) {
+    print_aside(
+        "This cluster is below feature level 3, so a request ID from before the backup would run "
+        "again here while it is under ten minutes old.\n");
+  } else if (result.outcome == Outcome::kUnknown) {
+    throw Failure(Outcome::kRefused,
+                  "The restore stopped before it had stored any row; run it again once `roamtree "
+                  "status` shows the cluster serving.");
+  } else if (!result.ok()) {
+    throw Failure(result.outcome, result.message);
+  }
+}
+
 uint64_t write_rows(Client& client, BackupWriter::Sink sink) {
   ProgressLine progress;
   BackupWriter writer(std::move(sink));
@@ -82,7 +111,8 @@ uint64_t write_rows(Client& client, BackupWriter::Sink sink) {
     writer.add(row);
     if (++count % kRowsPerProgress == 0) progress.show(fmt::format("Copied {} rows", count));
   });
-  writer.finish();
+  // After the scan, so that they cover every write that it saw.
+  writer.finish(find_used_dates(client));
   return count;
 }
 
@@ -102,10 +132,14 @@ void backup(Client& client, const std::string& path) {
 }
 
 void restore(Client& client, const std::string& path) {
-  const auto open = [](std::istream& input, const std::string& name, std::ostream* copy) {
-    return [reader = std::make_shared<BackupReader>(input, name, copy)] { return reader->next(); };
+  std::shared_ptr<BackupReader> checked;
+  const auto open = [&](std::istream& input, const std::string& name, std::ostream* copy) {
+    const auto reader = std::make_shared<BackupReader>(input, name, copy);
+    if (checked == nullptr) checked = reader;
+    return [reader] { return reader->next(); };
   };
-  print(fmt::format("Restored {} rows.\n", check_and_store(client, path, open)));
+  const auto prepare = [&] { bar_dates(client, checked->used_dates()); };
+  print(fmt::format("Restored {} rows.\n", check_and_store(client, path, open, prepare)));
 }
 
 }  // namespace roamtree::cli

@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::string_view kMagic = "roamtree backup\n";
 constexpr uint32_t kVersion = 1;
+constexpr std::string_view kDatesMark = "dates\n";
+constexpr size_t kIntervalBytes = 2 * sizeof(uint64_t);
 // A block ends with the first row that takes it past this.
 constexpr size_t kBlockBytes = 256 << 10;
 // A damaged length must not be believed.
@@ -44,20 +46,27 @@ BackupWriter::BackupWriter(Sink sink)
 
 void BackupWriter::add(const Row& row) {
   rows_->add({row.key, row.value, client::expiry_ms(row.expires_at)});
-  if (block_.size() >= kBlockBytes) write_block();
+  if (block_.size() >= kBlockBytes) sink_(close_block());
 }
 
-void BackupWriter::finish() {
-  if (!block_.empty()) write_block();
-  // An empty block marks the end.
-  write_block();
+void BackupWriter::finish(const pb::DateSet& used_dates) {
+  if (!block_.empty()) sink_(close_block());
+  // An empty block marks the end of the rows. An older backup ends with it, so the dates go out in
+  // the same write.
+  std::string end = close_block();
+  for (const pb::DateSet::Interval& interval : used_dates.intervals()) {
+    block_ += bytes_of(interval.first_ms()) + bytes_of(interval.last_ms());
+  }
+  if (!block_.empty()) end += std::string(kDatesMark) + close_block();
+  sink_(end);
 }
 
-void BackupWriter::write_block() {
+std::string BackupWriter::close_block() {
   checksum_ = checksum_of(block_, checksum_);
-  sink_(bytes_of(static_cast<uint32_t>(block_.size())) + block_ + bytes_of(checksum_));
+  std::string bytes = bytes_of(static_cast<uint32_t>(block_.size())) + block_ + bytes_of(checksum_);
   block_.clear();
   rows_.emplace(block_);
+  return bytes;
 }
 
 BackupReader::BackupReader(std::istream& input, std::string name, std::ostream* copy)
@@ -82,6 +91,9 @@ std::optional<Row> BackupReader::next() {
       return Row{std::string(row->key), std::string(row->value), client::expires_at(row->expiry)};
     }
     read_block();
+    rows_ = tree::RowReader(block_);
+    ended_ = block_.empty();
+    if (ended_ && has_more()) read_used_dates();
   }
   return std::nullopt;
 }
@@ -92,10 +104,25 @@ void BackupReader::read_block() {
   block_ = read(size);
   checksum_ = checksum_of(block_, checksum_);
   if (read(sizeof checksum_) != bytes_of(checksum_)) refuse("is damaged");
-  rows_ = tree::RowReader(block_);
-  ended_ = size == 0;
-  if (ended_ && input_.peek() != std::istream::traits_type::eof()) refuse("goes on past its end");
 }
+
+void BackupReader::read_used_dates() {
+  for (const char expected : kDatesMark) {
+    if (read(1)[0] != expected) refuse("goes on past its end");
+  }
+  read_block();
+  if (block_.size() % kIntervalBytes != 0 || block_.size() > kMaxDateIntervals * kIntervalBytes) {
+    refuse("holds malformed dates");
+  }
+  for (size_t at = 0; at < block_.size(); at += kIntervalBytes) {
+    pb::DateSet::Interval& interval = *used_dates_.add_intervals();
+    interval.set_first_ms(tree::load<uint64_t>(&block_[at]));
+    interval.set_last_ms(tree::load<uint64_t>(&block_[at + sizeof(uint64_t)]));
+  }
+  if (has_more()) refuse("goes on past its end");
+}
+
+bool BackupReader::has_more() const { return input_.peek() != std::istream::traits_type::eof(); }
 
 std::string BackupReader::read(size_t size) {
   std::string bytes(size, '\0');

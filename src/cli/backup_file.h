@@ -1,5 +1,5 @@
-// The bytes of a backup: rows in checksummed blocks, and a mark at the end
-// (docs/formats/backup.md). Both classes work in bounded memory.
+// The bytes of a backup: rows in checksummed blocks, a mark at their end, and the dates of the
+// request IDs that had been run (docs/formats/backup.md). Both classes work in bounded memory.
 #pragma once
 
 #include <cstdint>
@@ -8,10 +8,14 @@
 #include <optional>
 #include <string>
 
+#include "proto/walk.pb.h"
 #include "roamtree/client.h"
 #include "tree/rows.h"
 
 namespace roamtree::cli {
+
+// The used dates may have at most this many intervals.
+inline constexpr size_t kMaxDateIntervals = 32;
 
 class BackupWriter {
  public:
@@ -21,10 +25,11 @@ class BackupWriter {
 
   void add(const Row& row);
   // Writes the end mark, without which the output is not a valid backup.
-  void finish();
+  void finish(const pb::DateSet& used_dates = {});
 
  private:
-  void write_block();
+  // Returns the block as it is written, and begins the next.
+  std::string close_block();
 
   const Sink sink_;
   uint64_t checksum_;
@@ -42,9 +47,13 @@ class BackupReader {
 
   // Empty at the end.
   std::optional<Row> next();
+  // Empty until the end, and in a backup from an older cluster or program.
+  const pb::DateSet& used_dates() const { return used_dates_; }
 
  private:
   void read_block();
+  void read_used_dates();
+  bool has_more() const;
   std::string read(size_t size);
   [[noreturn]] void refuse(std::string_view problem) const;
 
@@ -56,6 +65,7 @@ class BackupReader {
   std::string block_;
   tree::RowReader rows_{""};
   bool ended_ = false;
+  pb::DateSet used_dates_;
 };
 
 }  // namespace roamtree::cli

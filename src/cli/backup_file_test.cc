@@ -13,11 +13,11 @@ namespace {
 using testing::HasSubstr;
 
 // The header, and then each block.
-std::vector<std::string> pieces_of(const std::vector<Row>& rows) {
+std::vector<std::string> pieces_of(const std::vector<Row>& rows, const pb::DateSet& dates = {}) {
   std::vector<std::string> pieces;
   BackupWriter writer([&](std::string_view bytes) { pieces.emplace_back(bytes); });
   for (const Row& row : rows) writer.add(row);
-  writer.finish();
+  writer.finish(dates);
   return pieces;
 }
 
@@ -70,6 +70,32 @@ TEST(BackupFile, NoticesEveryTruncationAndEveryFlippedBit) {
       damaged[at] = static_cast<char>(damaged[at] ^ 1 << bit);
       EXPECT_NE(problem_of(damaged), "") << "byte " << at;
     }
+  }
+  EXPECT_THAT(problem_of(whole + whole), HasSubstr("past its end"));
+}
+
+TEST(BackupFile, KeepsUsedDatesBehindWhatAnOlderBackupHolds) {
+  pb::DateSet dates;
+  for (const uint64_t first_ms : {1'800'000'000'000, 1'900'000'000'000}) {
+    pb::DateSet::Interval& interval = *dates.add_intervals();
+    interval.set_first_ms(first_ms);
+    interval.set_last_ms(first_ms + 7);
+  }
+  const std::string older = join(pieces_of(kSeats));
+  const std::string whole = join(pieces_of(kSeats, dates));
+  ASSERT_TRUE(whole.starts_with(older));
+  std::istringstream input(whole);
+  BackupReader reader(input, "It");
+  while (reader.next()) continue;
+  EXPECT_EQ(reader.used_dates().SerializeAsString(), dates.SerializeAsString());
+
+  for (size_t at = older.size(); at < whole.size(); at++) {
+    if (at > older.size()) {
+      EXPECT_THAT(problem_of(whole.substr(0, at)), HasSubstr("cut short"));
+    }
+    std::string damaged = whole;
+    damaged[at] = static_cast<char>(damaged[at] ^ 1);
+    EXPECT_NE(problem_of(damaged), "") << "byte " << at;
   }
   EXPECT_THAT(problem_of(whole + whole), HasSubstr("past its end"));
 }

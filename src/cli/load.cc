@@ -27,21 +27,18 @@ constexpr size_t kBatchesInFlight = 4;
 // Sends batches without waiting for each, except where their order could show.
 class Pipeline {
  public:
-  explicit Pipeline(Client& client) : client_(client) {}
+  // Unless `prepare` is null, it is called once the pipeline is full, and nothing is sent before.
+  Pipeline(Client& client, std::function<void()> prepare)
+      : client_(client), prepare_(std::move(prepare)) {}
 
   void send(std::vector<Row> rows) {
-    Batch batch{.rows = rows.size()};
-    for (const Row& row : rows) batch.key_hashes.insert(std::hash<std::string>()(row.key));
-    while (in_flight_.size() >= kBatchesInFlight || may_overtake(batch)) await_oldest();
-
-    const auto promise = std::make_shared<std::promise<Result>>();
-    batch.result = promise->get_future();
-    in_flight_.push_back(std::move(batch));
-    client_.load(std::move(rows), {},
-                 [promise](Result result) { promise->set_value(std::move(result)); });
+    if (!prepare_) return launch(std::move(rows));
+    held_.push_back(std::move(rows));
+    if (held_.size() == kBatchesInFlight) release();
   }
 
   void finish() {
+    if (prepare_) release();
     while (!in_flight_.empty()) await_oldest();
   }
 
@@ -53,6 +50,23 @@ class Pipeline {
     absl::flat_hash_set<size_t> key_hashes;
     std::future<Result> result;
   };
+
+  void release() {
+    std::exchange(prepare_, nullptr)();
+    for (std::vector<Row>& rows : std::exchange(held_, {})) launch(std::move(rows));
+  }
+
+  void launch(std::vector<Row> rows) {
+    Batch batch{.rows = rows.size()};
+    for (const Row& row : rows) batch.key_hashes.insert(std::hash<std::string>()(row.key));
+    while (in_flight_.size() >= kBatchesInFlight || may_overtake(batch)) await_oldest();
+
+    const auto promise = std::make_shared<std::promise<Result>>();
+    batch.result = promise->get_future();
+    in_flight_.push_back(std::move(batch));
+    client_.load(std::move(rows), {},
+                 [promise](Result result) { promise->set_value(std::move(result)); });
+  }
 
   bool may_overtake(const Batch& batch) const {
     return std::ranges::any_of(in_flight_, [&](const Batch& earlier) {
@@ -81,6 +95,8 @@ class Pipeline {
   }
 
   Client& client_;
+  std::function<void()> prepare_;
+  std::vector<std::vector<Row>> held_;
   std::deque<Batch> in_flight_;
   uint64_t stored_ = 0;
 };
@@ -150,10 +166,9 @@ std::vector<Row> read_batch_again(const RowSource& next_row, size_t hash) {
   return {};
 }
 
-uint64_t store_rows(Client& client, const RowSource& next_row, const CheckedInput& checked,
+uint64_t store_rows(Pipeline& pipeline, const RowSource& next_row, const CheckedInput& checked,
                     const std::string& name) {
   ProgressLine progress;
-  Pipeline pipeline(client);
   for (const size_t hash : checked.batch_hashes) {
     std::vector<Row> rows = read_batch_again(next_row, hash);
     if (rows.empty()) break;
@@ -183,7 +198,8 @@ void load(Client& client, const std::string& path) {
   print(fmt::format("Loaded {} rows.\n", check_and_store(client, path, read_lines)));
 }
 
-uint64_t check_and_store(Client& client, const std::string& path, const RowFormat& format) {
+uint64_t check_and_store(Client& client, const std::string& path, const RowFormat& format,
+                         std::function<void()> prepare) {
   const bool from_stdin = path == "-";
   const std::string name = from_stdin ? "standard input" : path;
   std::ifstream file(from_stdin ? "" : path);
@@ -216,7 +232,8 @@ uint64_t check_and_store(Client& client, const std::string& path, const RowForma
   std::istream& again = spooled ? spool : input;
   again.clear();
   again.seekg(0);
-  return store_rows(client, format(again, name, nullptr), checked, name);
+  Pipeline pipeline(client, std::move(prepare));
+  return store_rows(pipeline, format(again, name, nullptr), checked, name);
 }
 
 }  // namespace roamtree::cli

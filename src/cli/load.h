@@ -21,7 +21,9 @@ using RowFormat =
     std::function<RowSource(std::istream& input, const std::string& name, std::ostream* copy)>;
 
 // Reads the file to its end, and only then again to store it. It stores no row that differs from
-// the first reading. Returns the number of rows.
-uint64_t check_and_store(Client& client, const std::string& path, const RowFormat& format);
+// the first reading. It calls `prepare`, if there is one, after the first reading and before it
+// sends any row. Returns the number of rows.
+uint64_t check_and_store(Client& client, const std::string& path, const RowFormat& format,
+                         std::function<void()> prepare = nullptr);
 
 }  // namespace roamtree::cli

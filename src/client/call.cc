@@ -195,12 +195,40 @@ class ScanCall final : public ResultCall {
   std::vector<pb::Chunk> early_;
 };
 
+// A call that makes a series of writes.
+class BulkWriteCall : public ResultCall {
+ public:
+  using ResultCall::ResultCall;
+
+  bool is_bulk() const override { return true; }
+  bool wants_request_id() const override { return wants_request_id_; }
+  void set_request_id(const RequestId& id) override { request_id_ = id; }
+  bool switch_to_request_id(FeatureLevel level) override {
+    return wants_request_id_ = level >= kLoadsWithRequestIds;
+  }
+
+ protected:
+  pb::Write& begin_write(pb::Write::Kind kind, const std::string& key,
+                         pb::Continuation& continuation) const {
+    continuation.set_key(key);
+    pb::Write& write = *continuation.mutable_write();
+    write.set_kind(kind);
+    if (wants_request_id_) write.set_caller_id(request_id_.bytes.data(), sizeof request_id_);
+    return write;
+  }
+
+ private:
+  bool wants_request_id_ = false;
+  // That of the present write.
+  RequestId request_id_;
+};
+
 // Each chunk of rows is one write, routed by its first key. The home stores the rows that are in
 // that key's branch, and replies with the key at which to go on.
-class LoadCall final : public ResultCall {
+class LoadCall final : public BulkWriteCall {
  public:
   LoadCall(std::vector<Row> rows, size_t chunk_bytes, Client::Callback done)
-      : ResultCall(std::move(done)), rows_(std::move(rows)), chunk_bytes_(chunk_bytes) {
+      : BulkWriteCall(std::move(done)), rows_(std::move(rows)), chunk_bytes_(chunk_bytes) {
     sort_for_load(rows_);
   }
 
@@ -212,21 +240,10 @@ class LoadCall final : public ResultCall {
   }
 
   bool is_empty() const override { return rows_.empty(); }
-  bool is_bulk() const override { return true; }
-
-  bool wants_request_id() const override { return wants_request_id_; }
-  void set_request_id(const RequestId& id) override { request_id_ = id; }
-  bool switch_to_request_id(FeatureLevel level) override {
-    return wants_request_id_ = level >= kLoadsWithRequestIds;
-  }
 
   void describe(pb::Continuation& continuation) const override {
-    continuation.set_key(rows_[stored_].key);
-    if (wants_request_id_) {
-      continuation.mutable_write()->set_caller_id(request_id_.bytes.data(), sizeof request_id_);
-    }
-    continuation.mutable_write()->set_kind(pb::Write::LOAD);
-    tree::RowWriter writer(*continuation.mutable_write()->mutable_value());
+    pb::Write& write = begin_write(pb::Write::LOAD, rows_[stored_].key, continuation);
+    tree::RowWriter writer(*write.mutable_value());
     for (size_t row = stored_, end = chunk_end(); row < end; row++) {
       writer.add({rows_[row].key, rows_[row].value, expiry_ms(rows_[row].expires_at)});
     }
@@ -258,9 +275,57 @@ class LoadCall final : public ResultCall {
   std::vector<Row> rows_;
   const size_t chunk_bytes_;
   size_t stored_ = 0;
-  bool wants_request_id_ = false;
-  // That of the present chunk.
-  RequestId request_id_;
+};
+
+class BarDatesCall final : public BulkWriteCall {
+ public:
+  BarDatesCall(std::string dates, Client::Callback done)
+      : BulkWriteCall(std::move(done)), dates_(std::move(dates)) {}
+
+  std::string input_error() const override { return ""; }
+  FeatureLevel least_level() const override { return kDatesInBackups; }
+
+  void describe(pb::Continuation& continuation) const override {
+    begin_write(pb::Write::BAR_DATES, cursor_, continuation).set_value(dates_);
+  }
+
+  Next take(pb::Reply& reply) override {
+    // A write must name a key that could be stored, and a branch may end at a longer one.
+    const std::string& end = reply.value();
+    cursor_ = end.size() <= kMaxKeyBytes ? end : end_of_prefix(end.substr(0, kMaxKeyBytes));
+    return cursor_.empty() ? Next::kFinish : Next::kRequest;
+  }
+
+ private:
+  const std::string dates_;
+  // At first, the least key.
+  std::string cursor_ = successor_of("");
+};
+
+class UsedDatesCall final : public ResultCall {
+ public:
+  using ResultCall::ResultCall;
+
+  std::string input_error() const override { return ""; }
+  FeatureLevel least_level() const override { return kDatesInBackups; }
+  bool is_bulk() const override { return true; }
+
+  void describe(pb::Continuation& continuation) const override {
+    continuation.set_key(cursor_);
+    continuation.mutable_dates_query();
+  }
+
+  Next take(pb::Reply& reply) override {
+    dates_.MergeFrom(reply.used_dates());
+    cursor_ = reply.value();
+    if (!cursor_.empty()) return Next::kRequest;
+    result_.value = dates_.SerializeAsString();
+    return Next::kFinish;
+  }
+
+ private:
+  std::string cursor_;
+  pb::DateSet dates_;
 };
 
 class ExplainCall final : public LookupCall {
@@ -383,6 +448,14 @@ std::unique_ptr<Call> explain_call(std::string key, const net::Transport& transp
 std::unique_ptr<Call> inspect_call(std::string from,
                                    std::function<void(Result, pb::Inspection)> done) {
   return std::make_unique<InspectCall>(std::move(from), std::move(done));
+}
+
+std::unique_ptr<Call> used_dates_call(Client::Callback done) {
+  return std::make_unique<UsedDatesCall>(std::move(done));
+}
+
+std::unique_ptr<Call> bar_dates_call(std::string dates, Client::Callback done) {
+  return std::make_unique<BarDatesCall>(std::move(dates), std::move(done));
 }
 
 }  // namespace roamtree::client

@@ -1,4 +1,4 @@
-// The kinds of call (lookup, write, scan, load, explain and inspect): what each asks for, and what
+// The kinds of call (lookup, write, scan, load and a few rarer ones): what each asks for, and what
 // it makes of the answers. Attempts, request IDs and deadlines are left to the engine (engine.h).
 #pragma once
 
@@ -38,6 +38,8 @@ class Call {
   virtual std::string input_error() const = 0;
   // True if there is nothing to ask at all.
   virtual bool is_empty() const { return false; }
+  // In a cluster below this level the call asks nothing, and ends in kNo.
+  virtual FeatureLevel least_level() const { return kFirstFeatureLevel; }
   // True for a write whose caller has asked the engine to make its RequestId.
   virtual bool wants_request_id() const { return false; }
   virtual void set_request_id(const RequestId& /*id*/) {}
@@ -68,6 +70,9 @@ std::unique_ptr<Call> explain_call(std::string key, const net::Transport& transp
                                    std::function<void(Explanation)> done);
 std::unique_ptr<Call> inspect_call(std::string from,
                                    std::function<void(Result, pb::Inspection)> done);
+// These two visit every branch in turn, and are described in request_dates.h.
+std::unique_ptr<Call> used_dates_call(Client::Callback done);
+std::unique_ptr<Call> bar_dates_call(std::string dates, Client::Callback done);
 
 // These two convert between expiry times as callers see them, and as rows and messages hold them.
 inline std::optional<WallTime> expires_at(uint64_t expiry_ms) {

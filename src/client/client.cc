@@ -15,6 +15,7 @@
 
 #include "base/check.h"
 #include "client/engine.h"
+#include "client/request_dates.h"
 #include "net/event_loop.h"
 #include "net/fork_gate.h"
 
@@ -391,6 +392,14 @@ void Client::run_until(std::chrono::steady_clock::time_point deadline) {
 ClientCounters Client::counters() const {
   Runner* runner = impl_->runner();
   return runner != nullptr ? runner->counters() : ClientCounters{};
+}
+
+Result RequestDates::find_used(Client& client) {
+  return client.impl_->await(&Engine::find_used_dates);
+}
+
+Result RequestDates::bar(Client& client, std::string dates) {
+  return client.impl_->await(&Engine::bar_dates, std::move(dates));
 }
 
 }  // namespace roamtree

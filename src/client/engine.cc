@@ -112,6 +112,12 @@ void Engine::inspect(std::string from, ReadOptions options,
   start(inspect_call(std::move(from), std::move(done)), options.timeout);
 }
 
+void Engine::find_used_dates(Callback done) { start(used_dates_call(std::move(done)), {}); }
+
+void Engine::bar_dates(std::string dates, Callback done) {
+  start(bar_dates_call(std::move(dates), std::move(done)), {});
+}
+
 void Engine::abandon_calls() {
   pings_.finish_due(kNever);
   while (pending_calls_.size() > 0) {
@@ -262,6 +268,9 @@ void Engine::launch(PendingCall& pending) {
   }
   if (pending.call->is_empty()) return finish(pending, Outcome::kDone, "");
   if (!directory_.known()) return pending_calls_.set_timer(pending, pending.deadline);
+  if (directory_.get().feature_level() < raw(pending.call->least_level())) {
+    return finish(pending, Outcome::kNo, "");
+  }
   discovery_.keep_fresh();
   pending.name_by(drawn_);
   begin_request(pending);

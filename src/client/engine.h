@@ -123,6 +123,9 @@ class Engine final : public Process, private walk::Caller {
   // Has a home check the tree's invariants over a stretch that begins at `from`.
   void inspect(std::string from, ReadOptions options,
                std::function<void(Result, pb::Inspection)> done);
+  // For backups (request_dates.h).
+  void find_used_dates(Callback done);
+  void bar_dates(std::string dates, Callback done);
 
   // Ends every call as if its deadline had come.
   void abandon_calls();

@@ -19,7 +19,10 @@ constexpr Duration kLongestSilence = 1s;
 }  // namespace
 
 CallReport::Kind CallReport::kind_of(const pb::Continuation& continuation) {
-  if (continuation.has_inspect() || walk::is_load(continuation)) return Kind::kOther;
+  const bool is_about_dates =
+      continuation.has_dates_query() || continuation.write().kind() == pb::Write::BAR_DATES;
+  if (is_about_dates || continuation.has_inspect() || walk::is_load(continuation))
+    return Kind::kOther;
   if (continuation.has_write()) return Kind::kWrite;
   return continuation.has_scan() ? Kind::kScan : Kind::kLookup;
 }

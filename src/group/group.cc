@@ -271,6 +271,9 @@ bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply
 
   // Nothing can fail from here on, so the write takes effect.
   time_.note_used(request_date_ms(write));
+  if (write.kind == pb::Write::BAR_DATES) {
+    time_.bar_restored({std::string(write.key), owned->branch.range.high}, write.value);
+  }
   if (target.changed) {
     const uint64_t earliest_before = owned->branch.summary.earliest_expiry;
     owned->branch = std::move(*target.changed);

@@ -62,6 +62,14 @@ uint64_t GroupTime::date_for_new_id(std::string_view key) const {
   return barred.first_absent_from(now_ms_);
 }
 
+void GroupTime::bar_restored(KeyRange keys, std::string_view dates) {
+  pb::DateSet parsed;
+  if (!parsed.ParseFromArray(dates.data(), static_cast<int>(dates.size()))) return;
+  DateSet restored = DateSet(parsed, max_intervals()).through(now_ms_ + kMostFutureMs);
+  used_.add(restored, max_intervals());
+  bar(std::move(keys), std::move(restored));
+}
+
 void GroupTime::drop_old_bars() {
   std::erase_if(bars_, [&](const Bar& bar) { return !bar.dates.has_any_after(horizon_ms()); });
 }

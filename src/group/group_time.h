@@ -30,6 +30,9 @@
 // a barred date counts as too old. A bar is dropped once the new horizon has passed it. Dates that
 // nobody used are not barred, so a group that had jumped a day ahead takes writes again at once.
 //
+// A backup holds no retry records, but it holds the used dates of all groups. Before a restore
+// stores any row, it has every group bar those dates for all its keys, and count them as used.
+//
 // The invariants:
 //
 //  1. If any group has run an ID on a key that this group now holds, the ID's date is a used date.
@@ -90,6 +93,10 @@ class GroupTime {
   void note_used(uint64_t date_ms) {
     if (notes_dates_) used_.add(date_ms, date_ms, max_intervals());
   }
+  void save_used(pb::DateSet& dates) const { used_.save(dates); }
+  // Bars the dates that came with a backup, as the bytes of a pb::DateSet. A client gives them, so
+  // those too far ahead for any ID are left out.
+  void bar_restored(KeyRange keys, std::string_view dates);
   // Drops the bars that the horizon has passed.
   void drop_old_bars();
 
@@ -123,7 +130,7 @@ class GroupTime {
   bool notes_dates_ = false;
   DateSet used_;
   // Sorted by the low ends of their keys, which may overlap. Empty unless some clocks have been
-  // wrong.
+  // wrong, or a recent backup has been restored.
   std::vector<Bar> bars_;
 };
 

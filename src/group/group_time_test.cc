@@ -86,6 +86,43 @@ TEST_P(GroupTimeTest, AnIdPurgedUnderAWrongTimeIsNotRunWhenThatTimeReallyComes) 
   EXPECT_EQ(a.write("k", put(a->time().date_for_new_id("k"))).status, pb::Reply::DONE);
 }
 
+pb::Write bar_of(const pb::DateSet& dates) {
+  return caller_write(pb::Write::BAR_DATES, dates.SerializeAsString(), /*serial=*/1000);
+}
+
+TEST_P(GroupTimeTest, ARestoreBarsTheDatesThatItsSourceUsedAndNoOthers) {
+  TestGroup restored(kFirstGroup);
+  a.raise_to(kDatesInBackups);
+  b.raise_to(kDatesInBackups);
+  const pb::Write past = put(kStartMs - kMinuteMs);
+  const pb::Write ahead = put(kStartMs + kMinuteMs);
+  for (TestGroup* group : {&a, &restored}) group->write("known", past);
+  a.write("k", past);
+  a.write("k", ahead);
+  pb::DateSet dates;
+  a->time().save_used(dates);
+  EXPECT_EQ(restored.write("a", bar_of(dates)).status, pb::Reply::DONE);
+
+  EXPECT_EQ(restored.get("a"), std::nullopt);
+  EXPECT_EQ(restored.write("known", past).status, pb::Reply::DONE);
+  EXPECT_EQ(restored.write("k", put(kStartMs)).status, pb::Reply::DONE);
+  EXPECT_EQ(restored.write("k", ahead).status, pb::Reply::ID_TOO_OLD);
+  restored.move({"k", "l"}, b);
+  EXPECT_EQ(b.write("k", ahead).status, pb::Reply::ID_TOO_OLD);
+  // A backup of the restored cluster has those dates too.
+  pb::DateSet passed_on;
+  b->time().save_used(passed_on);
+  EXPECT_TRUE(DateSet(passed_on, SIZE_MAX).contains(kStartMs + kMinuteMs));
+}
+
+TEST_P(GroupTimeTest, NoClientCanBarTheDistantFuture) {
+  a.raise_to(kDatesInBackups);
+  pb::DateSet dates;
+  dates.add_intervals()->set_last_ms(kStartMs + kDayMs);
+  a.write("a", bar_of(dates));
+  EXPECT_EQ(a->time().date_for_new_id("k"), kStartMs + 10 * kMinuteMs + 1);
+}
+
 TEST_P(GroupTimeTest, ANewIdMayBeDatedBeyondALongBar) {
   raise_both();
   const uint64_t end_ms = kStartMs + 30 * kMinuteMs;

@@ -5,8 +5,8 @@
 // is built by appending bytes, and is read in place, so neither allocates anything for a write.
 // Each write in it is still applied by itself, in order, and has a result of its own.
 //
-// Loads and versioned writes are logged singly, as a pb::Command. So are all writes below the
-// feature level kWriteBatches.
+// Loads, bars on dates and versioned writes are logged singly, as a pb::Command. So are all writes
+// below the feature level kWriteBatches.
 #pragma once
 
 #include <cstdint>
@@ -54,7 +54,9 @@ struct LoggedWrite {
   NodeId leaf_hint = kNoNode;
 
   bool has_caller_id() const { return !caller_id.empty(); }
-  bool fits_in_batch() const { return kind != pb::Write::LOAD && leaf_version == nullptr; }
+  bool fits_in_batch() const {
+    return kind != pb::Write::LOAD && kind != pb::Write::BAR_DATES && leaf_version == nullptr;
+  }
   bool operator==(const LoggedWrite&) const = default;
 };
 

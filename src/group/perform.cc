@@ -54,6 +54,13 @@ bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level, tree
     return load(write.value, now_ms, edit, target.changed.emplace(target.branch), result);
   }
 
+  // The group sets the bar, once the write can no longer fail.
+  if (write.kind == pb::Write::BAR_DATES) {
+    result.set_done(true);
+    result.set_value(target.branch.range.high);
+    return true;
+  }
+
   tree::Splice change{.index = target.leaf.lower_bound(write.key)};
   std::optional<tree::Row> row = target.leaf.row_at(change.index, write.key);
   change.removes = row.has_value();

@@ -129,6 +129,7 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
     case pb::Outage::DATE_BARRED:
       return say(
           "the group has dropped records of request IDs of the present date under a wrong time, "
+          "or was restored from a backup of a cluster that had used that date, "
           "so an ID that a caller or an older client dates now seems too old",
           "This ends by itself in {1} s. Until then, write with a current client, and let it make "
           "the request IDs.",

@@ -138,6 +138,8 @@ bool Home::run(pb::Continuation& continuation) {
       return true;
     case pb::Continuation::kInspect:
       return reader_.inspect(continuation, *owned);
+    case pb::Continuation::kDatesQuery:
+      return reader_.tell_used_dates(continuation, *owned);
     case pb::Continuation::kCheck:
     case pb::Continuation::OPERATION_NOT_SET:
       break;

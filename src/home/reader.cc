@@ -62,6 +62,15 @@ bool Reader::inspect(pb::Continuation& continuation, const group::OwnedBranch& o
   return true;
 }
 
+bool Reader::tell_used_dates(pb::Continuation& continuation, const group::OwnedBranch& owned) {
+  const group::GroupTime& time = leadership_.group().time();
+  if (!time.notes_dates()) return false;
+  pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
+  time.save_used(*reply.mutable_used_dates());
+  reply.set_value(owned.branch.range.high);
+  return true;
+}
+
 bool Reader::scan(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
   const tree::Node* leaf = if_readable(continuation, descend(continuation, owned));
   if (leaf == nullptr) {

@@ -31,6 +31,7 @@ class Reader {
   bool look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool fetch(pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool inspect(pb::Continuation& continuation, const group::OwnedBranch& owned);
+  bool tell_used_dates(pb::Continuation& continuation, const group::OwnedBranch& owned);
   // If a scan has sent some rows and must then wait, this also returns false, with its cursor moved
   // on.
   bool scan(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);

@@ -45,10 +45,10 @@ size_t most_stored_bytes(const pb::Continuation& continuation) {
          copies_of_value * continuation.write().value().size();
 }
 
-// A delete cannot, and nor can a put that replaces a value by one that is no longer.
+// A delete or a bar cannot, and nor can a put that replaces a value by one that is no longer.
 bool may_grow_the_data(const pb::Continuation& continuation, const tree::Node* leaf) {
   const pb::Write& write = continuation.write();
-  if (write.kind() == pb::Write::DELETE) return false;
+  if (write.kind() == pb::Write::DELETE || write.kind() == pb::Write::BAR_DATES) return false;
   if (write.kind() == pb::Write::LOAD || leaf == nullptr) return true;
   const std::optional<tree::Row> row = leaf->find(continuation.key());
   return !row || (write.kind() == pb::Write::PUT && write.value().size() > row->value.size());
@@ -133,6 +133,8 @@ bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBra
   if (logged_.has_outlasted_a_hold(continuation.key(), clock_)) return false;
   if (continuation.write().ttl_ms() != 0 && !leadership_.clocks().are_fresh()) return false;
   if (is_dated_after_a_stale_time(continuation)) return false;
+  const bool bars_dates = continuation.write().kind() == pb::Write::BAR_DATES;
+  if (bars_dates && leadership_.group().level() < kDatesInBackups) return false;
   // A group whose time is wrong would erase a load's holds at once.
   if (may_hold(continuation) && leadership_.refuses_holds()) return false;
   if (may_hold(continuation) && !expirer_.admits_holds()) return false;

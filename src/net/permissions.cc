@@ -43,7 +43,7 @@ constexpr Permission kPermissions[] = {
 
     {kReadOnly, "Continuation", "call key before group epoch policy timeout_ms trace"},
     {kReadOnly, "Continuation", "relay_to relayed demand scan fetch check old_check"},
-    {kReadOnly, "Continuation", "age_ms era"},
+    {kReadOnly, "Continuation", "age_ms era dates_query"},
     {kReadWrite, "Continuation", "write"},
     {kOperator, "Continuation", "inspect"},
     // With a path of its own making, a client could have its replies sent to another.
@@ -51,7 +51,7 @@ constexpr Permission kPermissions[] = {
 
     {kReadWrite, "Write", "kind value if_value session_id caller_id leaf"},
     {kReadWrite, "Write", "ttl_ms if_present return_previous"},
-    {kReadWrite, "Write.Kind", "PUT INSERT DELETE LOAD"},
+    {kReadWrite, "Write.Kind", "PUT INSERT DELETE LOAD BAR_DATES"},
     {kReadWrite, "SessionId", "session sequence acknowledged created_ms"},
 
     {kReadOnly, "Scan", "bound limit sent_bytes"},

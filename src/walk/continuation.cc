@@ -43,6 +43,10 @@ bool is_well_formed_write(std::string_view key, const pb::Write& write) {
   if (write.ttl_ms() > static_cast<uint64_t>(kMaxTtl.count())) return false;
   if (!write.has_session_id() && write.caller_id().size() != sizeof(RequestId)) return false;
   if (write.kind() == pb::Write::LOAD) return is_well_formed_load(key, write.value());
+  if (write.kind() == pb::Write::BAR_DATES) {
+    return write.value().size() <= kMaxValueBytes && write.if_value().empty() &&
+           pb::DateSet().ParseFromString(write.value());
+  }
   return write.value().size() <= kMaxValueBytes && write.if_value().size() <= kMaxValueBytes;
 }
 
@@ -84,6 +88,7 @@ bool is_well_formed(const pb::Continuation& continuation) {
     case pb::Continuation::kOldCheck:
       return continuation.old_check().leaves_size() <= kMaxItemsPerCheck;
     case pb::Continuation::kInspect:
+    case pb::Continuation::kDatesQuery:
       return !at.before;
   }
   return false;

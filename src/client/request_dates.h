@@ -1,0 +1,22 @@
+// The two calls by which a backup takes the dates of a cluster's request IDs to another cluster, so
+// that no retry runs again there (group/group_time.h). They are not part of the public interface.
+//
+// Dates are the bytes of a pb::DateSet. Both calls block, visit every branch in turn, and end in
+// kNo if the cluster is below the feature level kDatesInBackups.
+#pragma once
+
+#include <string>
+
+#include "roamtree/client.h"
+
+namespace roamtree {
+
+struct RequestDates {
+  // The result's value holds the date of every ID that had been run when the call began. Its
+  // intervals are in no order, and may overlap.
+  static Result find_used(Client& client);
+  // After kDone, an ID of one of these dates is too old to run, unless it has a retry record.
+  static Result bar(Client& client, std::string dates);
+};
+
+}  // namespace roamtree
