@@ -238,6 +238,24 @@ TEST_F(PlannerTest, WaitsLongerWhenManyVanishAtOnce) {
   EXPECT_TRUE(holds_anything(server_at(9)));
 }
 
+// Servers with an older program pass on no count.
+TEST_F(PlannerTest, CountsNoSilenceThatItNeitherHeardNorWasToldOf) {
+  start(make_servers(6));
+  const uint64_t version = directory.version();
+  stop(server_at(0));
+  now += 10min;
+  run_for(25s);
+  planner.emplace(settings, random, now);
+  last_advice.clear();
+  for (auto& reports : on_their_way) {
+    for (auto& [id, report] : reports) report.clear_silences();
+  }
+  run_for(25s);
+  EXPECT_EQ(directory.version(), version);
+  run_for(10s);
+  EXPECT_GT(directory.version(), version);
+}
+
 TEST_F(PlannerTest, CountsNoSilenceThatNoPlannerWasThereToHear) {
   start(make_servers(6));
   const uint64_t version = directory.version();
