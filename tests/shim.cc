@@ -25,6 +25,8 @@ struct Dials {
   std::atomic<int64_t> log_delay_ms;
   // No sync returns while this is set.
   std::atomic<int64_t> disk_hung;
+  // Added to both clocks that SystemClock reads, as if this much time had passed.
+  std::atomic<int64_t> skipped_s;
 };
 
 Dials at_rest;
@@ -57,13 +59,14 @@ int clock_gettime(clockid_t clock, timespec* time) noexcept {
   static const auto real = REAL(clock_gettime);
   const int result = real(clock, time);
   if (clock == CLOCK_REALTIME) time->tv_sec += dials->wall_error_s;
+  if (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) time->tv_sec += dials->skipped_s;
   return result;
 }
 
 // OpenSSL reads the clock with this.
 time_t time(time_t* copy) noexcept {
   static const auto real = REAL(time);
-  const time_t now = real(nullptr) + dials->wall_error_s;
+  const time_t now = real(nullptr) + dials->wall_error_s + dials->skipped_s;
   if (copy != nullptr) *copy = now;
   return now;
 }

@@ -30,6 +30,26 @@ def test_links_are_still_made_and_expired_certificates_still_refused(new_fleet, 
             Link(fleet.servers[0].address, tls_context(holder))
 
 
+def test_a_jump_that_comes_again_has_ten_minutes_of_its_own(new_fleet, tmp_path):
+    certs = tmp_path / "certs"
+    roamtree("certs", "--dir", certs)
+    fleet = new_fleet(3, {"--credentials": certs / "server"},
+                      prepare=lambda fleet: setattr(fleet, "credentials", certs / "operator"))
+    fleet.await_health()
+    server, *others = fleet.servers
+    # So that no handshake shows it that the first jump has ended.
+    for other in others:
+        other.kill()
+    context = tls_context(certs / "read-only")
+    server.set_dials(wall_error_s=20 * YEAR_S)
+    link = Link(server.address, context)
+    server.set_dials(skipped_s=700)
+    link.catch_up()
+    link.catch_up()
+    server.set_dials(skipped_s=700, wall_error_s=20 * YEAR_S)
+    Link(server.address, context)
+
+
 def expired_credentials(certs):
     """Good for one day, a year ago."""
     dials = certs / "dials"

@@ -156,6 +156,7 @@ void Gateway::run() {
     if (clock_.now() >= sweep_at_) {
       drop_overdue();
       take_snapshot();
+      if (tls_) net::watch_clock_for_certificates();
     }
     serve_due();
   }

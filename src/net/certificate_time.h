@@ -2,8 +2,8 @@
 //
 // A brief jump of the wall clock must be harmless (control/guarded_clock.h), but one that left the
 // certificates' dates would keep a process from making any link. So for ten minutes from when a
-// handshake first meets a jump, a certificate is also good if it is good by the clock's former
-// course. That admits only certificates which this process would have admitted without the jump.
+// jump is first seen, a certificate is also good if it is good by the clock's former course. That
+// admits only certificates which this process would have admitted without the jump.
 //
 // Clients and gateways need this as servers do, so it asks no other process. Safe to share between
 // threads, and takes no lock, which a fork might leave held.

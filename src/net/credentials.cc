@@ -108,6 +108,8 @@ std::optional<std::string> load_credentials(SSL_CTX& context, const std::filesys
   return std::nullopt;
 }
 
+void watch_clock_for_certificates() { certificate_time.before_jump(SystemClock()); }
+
 WallTime end_of_credentials(SSL_CTX& context) {
   const ChainCheck check = check_chain(context);
   const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(check.get());

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/check.h"
+#include "net/credentials.h"
 #include "net/warnings.h"
 
 namespace roamtree::net {
@@ -22,6 +23,7 @@ constexpr int kAcceptsPerTurn = 64;
 constexpr Duration kAcceptPause = 1s;
 // How many of the oldest handshakes are compared when one must make way.
 constexpr size_t kEvictionCandidates = 32;
+constexpr Duration kClockWatchInterval = 1s;
 constexpr Instant kAtOnce{};
 
 bool is_established(const Link& link) {
@@ -135,6 +137,10 @@ void TcpNetwork::note(std::span<const epoll_event> events) {
 
 size_t TcpNetwork::deliver(Process& process) {
   if (accept_at_ != kNever && accept_at_ <= clock_.now()) accept_waiting();
+  if (settings_.tls && clock_.now() >= watch_clock_at_) {
+    watch_clock_for_certificates();
+    watch_clock_at_ = clock_.now() + kClockWatchInterval;
+  }
   behind_ = false;
   handshake_time_this_turn_ = {};
   const size_t packets = read_fairly(process);

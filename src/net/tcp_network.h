@@ -177,6 +177,7 @@ class TcpNetwork final : public Network {
   // Links that were closed while a packet of theirs may still be in use.
   std::vector<std::unique_ptr<Slot>> closed_;
   Instant next_flush_ = kNever;
+  Instant watch_clock_at_{};
   bool behind_ = false;
   // Whether the last turn left some clients' links unread, and the least time served among them.
   bool contended_ = false;
