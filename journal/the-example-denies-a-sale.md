@@ -21,3 +21,4 @@ None. A repeated `hold` does not lengthen the first.
 ## Tests
 
 The tutorial now repeats a `hold` and a `buy`, and has another buyer try the sold seat. `test_its_commands_print_what_it_shows` runs that, and fails without the fix. The original reproduction passes.
+Somebody who did not write the change has checked that the tutorial only gained steps, and that every earlier one expects what it did.

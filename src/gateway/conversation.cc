@@ -86,17 +86,20 @@ std::optional<WrongGuess> Conversation::log_in() {
   return context_.authenticated ? std::nullopt : std::optional(hash);
 }
 
-void Conversation::advance() {
+bool Conversation::advance(size_t enough_commands) {
   // Each reply that leaves may allow another command to be read, or to start.
   for (bool replied = true; replied && !is_backed_up();) {
-    read_commands();
+    enough_commands -= read_commands(enough_commands);
     pipeline_.start_ready(start_);
     replied = pipeline_.take_replies(output_);
+    if (enough_commands == 0) return true;
   }
+  return false;
 }
 
-void Conversation::read_commands() {
-  while (is_reading()) {
+size_t Conversation::read_commands(size_t most) {
+  size_t count = 0;
+  for (; count < most && is_reading(); count++) {
     std::optional<Words> words = reader_.next(allowance(context_).command_bytes);
     starved_ = !words;
     if (starved_) break;
@@ -107,11 +110,12 @@ void Conversation::read_commands() {
       add(std::move(*words));
     }
   }
-  if (is_closing()) return;
+  if (is_closing()) return count;
   if (!reader_.fault().empty()) {
     pipeline_.add({.reply = reply::error("ERR Protocol error: " + reader_.fault())}, 0);
   }
   context_.closing = !reader_.fault().empty() || (starved_ && input_ended_);
+  return count;
 }
 
 void Conversation::add(Words words) {

@@ -38,8 +38,13 @@ class Conversation {
   std::optional<WrongGuess> log_in();
   void make_read_only() { context_.read_only = true; }
 
-  // Reads commands, starts those that may run, and moves replies to the output.
-  void advance();
+  // Reads commands, starts those that may run, and moves replies to the output. Returns true if it
+  // broke off because it had read `enough_commands`, and must then be called again.
+  bool advance(size_t enough_commands = SIZE_MAX);
+  // Only starts the commands that have been read and may run. Follow it with `advance`.
+  void start_ready() {
+    if (!is_backed_up()) pipeline_.start_ready(start_);
+  }
 
   bool wants_input() const { return is_reading() && starved_ && !input_ended_ && !is_backed_up(); }
   std::string_view output() const { return std::string_view(output_).substr(consumed_); }
@@ -63,7 +68,8 @@ class Conversation {
     return context_.closing || pipeline_.is_in_doubt() || pipeline_.is_broken_off();
   }
   bool is_reading() const { return !is_closing() && !login_ && !pipeline_.is_full(); }
-  void read_commands();
+  // Returns how many it read.
+  size_t read_commands(size_t most);
   void add(Words words);
 
   Context context_;

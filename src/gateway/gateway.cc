@@ -23,6 +23,12 @@ constexpr Duration kPauseAfterFailedScan = 500ms;
 constexpr uint64_t kListenerTag = UINT64_MAX;
 // The most that a turn reads from one connection, so that it cannot starve the others.
 constexpr size_t kReadBytes = 64 << 10;
+// And the most commands, since a short one can have a long reply.
+constexpr size_t kCommandsPerTurn = 256;
+// Connections for which this leaves no time wait for the next turn.
+constexpr Duration kUsersTimePerTurn = 10ms;
+// About what the cluster spends on a row. By this the budget of rows is shared as time is.
+constexpr Duration kTimePerRow = 10us;
 // A stranger can have many connections, so each is read less, and all share a part of the turn.
 constexpr size_t kStrangerReadBytes = 4 << 10;
 constexpr Duration kStrangersTimePerTurn = 5ms;
@@ -57,6 +63,7 @@ Connection::Connection(Stream stream, std::string host, SharedState& shared_stat
                        StartCall start, Instant now)
     : stream_(std::move(stream)),
       host_(std::move(host)),
+      owner_(host_),
       conversation_(shared_state, id, std::move(start)),
       client_timeout_(shared_state.settings.client_timeout),
       opened_at_(now) {}
@@ -68,11 +75,12 @@ void Connection::note_event(uint32_t epoll_events) {
 bool Connection::serve(std::span<char> buffer, Instant now) {
   if (!stream_) return false;
   bool was_backed_up = false;
+  bool has_commands_left = false;
   if (stream_->has_output_ended()) {
     stream_->read(buffer, kReadBytes);
   } else {
     if (conversation_.wants_input()) read(buffer);
-    if (!stream_->is_broken()) conversation_.advance();
+    if (!stream_->is_broken()) has_commands_left = conversation_.advance(kCommandsPerTurn);
     was_backed_up = conversation_.is_backed_up();
     write(now);
   }
@@ -80,19 +88,23 @@ bool Connection::serve(std::span<char> buffer, Instant now) {
     drop();
     return false;
   }
+  if (has_commands_left) return true;
   if (was_backed_up && !conversation_.is_backed_up()) return true;
   return stream_->may_read() && (conversation_.wants_input() || stream_->has_output_ended());
+}
+
+void Connection::use_budget() {
+  if (stream_ && !stream_->is_broken()) conversation_.start_ready();
 }
 
 void Connection::read(std::span<char> buffer) {
   const std::string_view bytes =
       stream_->read(buffer, is_stranger() ? kStrangerReadBytes : kReadBytes);
-  if (!bytes.empty()) {
-    if (!std::exchange(role_known_, true) && stream_->is_read_only()) {
-      conversation_.make_read_only();
-    }
-    conversation_.receive(bytes);
+  if ((stream_->is_established() || !bytes.empty()) && !std::exchange(role_known_, true)) {
+    if (stream_->is_read_only()) conversation_.make_read_only();
+    owner_ += " " + stream_->holder();
   }
+  if (!bytes.empty()) conversation_.receive(bytes);
   if (stream_->has_input_ended()) conversation_.end_input();
 }
 
@@ -188,8 +200,8 @@ void Gateway::take_snapshot() {
 
 void Gateway::wait() {
   std::unique_lock lock(mutex_);
-  const bool sleeps =
-      completions_.empty() && due_.empty() && due_strangers_.empty() && !may_accept_;
+  const bool sleeps = completions_.empty() && due_.empty() && due_users_.empty() &&
+                      due_strangers_.empty() && !may_accept_;
   asleep_ = sleeps;
   lock.unlock();
   const Instant wake_at =
@@ -306,10 +318,15 @@ void Gateway::take_completions() {
   asleep_ = false;
   std::vector<Completion> completions = std::exchange(completions_, {});
   lock.unlock();
+  const Instant now = clock_.now();
   for (auto& [id, ticket, result] : completions) {
-    connections_.at(id)->conversation().complete(ticket, std::move(result));
+    Connection& connection = *connections_.at(id);
+    connection.conversation().complete(ticket, std::move(result));
+    // Its reply takes memory from now on, however long the connection waits for time.
+    if (connection.counted_bytes != connection.buffered_bytes()) count(id, connection, now);
     due_.push_back(id);
   }
+  limit_memory();
 }
 
 void Gateway::serve_due() {
@@ -317,25 +334,34 @@ void Gateway::serve_due() {
   for (; !ending_.empty() && ending_.front().first <= now; ending_.pop_front()) {
     due_.push_back(ending_.front().second);
   }
-  std::vector<uint64_t> due = std::exchange(due_, {});
-  std::ranges::sort(due);
-  due.erase(std::ranges::unique(due).begin(), due.end());
-  while (!queued_.empty() && !shared_state_.rows.is_spent()) {
-    const uint64_t id = queued_.front();
-    queued_.pop_front();
-    connections_.at(id)->is_queued = false;
-    serve(id, now);
-  }
-  for (const uint64_t id : due) {
+  share_budget();
+  for (const uint64_t id : std::exchange(due_, {})) {
     const auto found = connections_.find(id);
-    if (found == connections_.end() || !found->second->is_stranger()) {
-      serve(id, now);
-    } else if (!std::exchange(found->second->waits_as_stranger, true)) {
-      due_strangers_.push({found->second->host(), id}, net::FairQueue::Stage::kContinues);
+    if (found == connections_.end()) continue;
+    Connection& connection = *found->second;
+    if (std::exchange(connection.waits_for_time, true)) continue;
+    if (connection.is_stranger()) {
+      due_strangers_.push({connection.host(), id}, net::FairQueue::Stage::kContinues);
+    } else {
+      due_users_.push({connection.owner(), id}, net::FairQueue::Stage::kContinues);
     }
   }
-  serve_strangers(now);
+  serve_fairly(due_users_, kUsersTimePerTurn, now);
+  serve_fairly(due_strangers_, kStrangersTimePerTurn, now);
   check_passwords(now);
+}
+
+void Gateway::share_budget() {
+  const RowBudget& budget = shared_state_.rows;
+  while (!queued_.empty() && !budget.is_spent()) {
+    const auto [owner, id] = queued_.pop();
+    Connection& connection = *connections_.at(id);
+    connection.is_queued = false;
+    const size_t used_before = budget.used;
+    connection.use_budget();
+    queued_.charge(owner, kTimePerRow * static_cast<int64_t>(budget.used - used_before));
+    due_.push_back(id);
+  }
 }
 
 void Gateway::check_passwords(Instant now) {
@@ -349,17 +375,16 @@ void Gateway::check_passwords(Instant now) {
   });
 }
 
-void Gateway::serve_strangers(Instant now) {
-  for (Duration spent{}; !due_strangers_.empty() && spent < kStrangersTimePerTurn;) {
-    const auto [host, id] = due_strangers_.pop();
+void Gateway::serve_fairly(net::FairQueue& queue, Duration time, Instant now) {
+  Instant began = clock_.now();
+  for (const Instant until = began + time; !queue.empty() && began < until;) {
+    const auto [owner, id] = queue.pop();
     const auto found = connections_.find(id);
     if (found == connections_.end()) continue;
-    found->second->waits_as_stranger = false;
-    const Instant began = clock_.now();
+    found->second->waits_for_time = false;
     serve(id, now);
-    const Duration took = clock_.now() - began;
-    due_strangers_.charge(host, took);
-    spent += took;
+    const Instant ended = clock_.now();
+    queue.charge(owner, ended - std::exchange(began, ended));
   }
 }
 
@@ -369,17 +394,15 @@ void Gateway::serve(uint64_t id, Instant now) {
   Connection& connection = *found->second;
   if (connection.serve(read_buffer_, now)) due_.push_back(id);
   if (connection.conversation().waits_for_budget() && !std::exchange(connection.is_queued, true)) {
-    queued_.push_back(id);
+    queued_.push({connection.owner(), id}, net::FairQueue::Stage::kContinues);
   }
   if (const auto at = connection.ends_at(); at && !std::exchange(connection.waits_to_end, true)) {
     ending_.emplace_back(*at, id);
   }
   count(id, connection, now);
-  const size_t most_bytes = shared_state_.settings.max_buffered_bytes;
-  while (strangers_.buffered_bytes() > most_bytes / kStrangersShare) drop(strangers_.first_to_go());
-  while (buffered_bytes_ > most_bytes) drop_fullest();
+  limit_memory();
   if (!connection.is_finished()) return;
-  if (connection.is_queued) std::erase(queued_, id);
+  if (connection.is_queued) queued_.erase({connection.owner(), id});
   if (--connections_by_host_[connection.host()] == 0) connections_by_host_.erase(connection.host());
   connections_.erase(id);
   shared_state_.counters.connected = connections_.size();
@@ -403,6 +426,12 @@ void Gateway::count(uint64_t id, Connection& connection, Instant now) {
   }
 }
 
+void Gateway::limit_memory() {
+  const size_t most_bytes = shared_state_.settings.max_buffered_bytes;
+  while (strangers_.buffered_bytes() > most_bytes / kStrangersShare) drop(strangers_.first_to_go());
+  while (buffered_bytes_ > most_bytes) drop_fullest();
+}
+
 void Gateway::drop(uint64_t id) {
   Connection& connection = *connections_.at(id);
   connection.drop();
@@ -410,9 +439,14 @@ void Gateway::drop(uint64_t id) {
   due_.push_back(id);
 }
 
+// Closes the fullest connection of the owner that holds the most. The fullest of all would be an
+// honest one, if a hoarder took care to leave a little on each of many.
 void Gateway::drop_fullest() {
-  const auto& [id, fullest] = *std::ranges::max_element(
-      connections_, {}, [](const auto& entry) { return entry.second->counted_bytes; });
+  absl::flat_hash_map<std::string_view, size_t> bytes_by_owner;
+  for (const auto& [id, each] : connections_) bytes_by_owner[each->owner()] += each->counted_bytes;
+  const auto& [id, fullest] = *std::ranges::max_element(connections_, {}, [&](const auto& entry) {
+    return std::pair(bytes_by_owner[entry.second->owner()], entry.second->counted_bytes);
+  });
   if (net::may_warn()) {
     net::warnings().warn(
         "Closed a connection from {} that held {} bytes, since all together hold too much; have "

@@ -8,6 +8,9 @@
 // turn takes what has come from both sides, and writes once to each connection that has new
 // replies. Only `stop`, `snapshot` and `ping` may be called from another thread.
 //
+// Time, the budget of rows and memory are shared between the connections' owners, so that a client
+// gains nothing by having many. An owner is a host, with the holder of a certificate if it has one.
+//
 // A stranger is a client that has not yet proved who it is. TLS handshakes are computed on a third
 // thread, and all else that strangers need gets a small part of each turn, shared between hosts.
 // Their passwords wait in a LoginQueue (login_queue.h), and they make way when room runs short
@@ -48,6 +51,8 @@ class Connection {
 
   // Reads once, runs what it can, and writes. Returns whether there is more to do at once.
   bool serve(std::span<char> buffer, Instant now);
+  // Starts the commands that waited for the budget of rows. Follow it with `serve`.
+  void use_budget();
   bool is_stranger() const;
   // Whether the client has taken too long to prove who it is, to read, or to leave.
   bool is_overdue(Instant now) const;
@@ -60,13 +65,15 @@ class Connection {
   // disconnect and leave any number of calls behind.
   bool is_finished() const { return !stream_ && !conversation_.has_calls_in_flight(); }
   const std::string& host() const { return host_; }
+  // It is the host alone until the handshake is over.
+  const std::string& owner() const { return owner_; }
   size_t buffered_bytes() const { return stream_ ? conversation_.buffered_bytes() : 0; }
 
   // Kept by the Gateway: the bytes that it last counted for this connection, and whether it is
-  // queued for the budget of rows, for strangers' time, for the check of its password, and to end.
+  // queued for the budget of rows, for time, for the check of its password, and to end.
   size_t counted_bytes = 0;
   bool is_queued = false;
-  bool waits_as_stranger = false;
+  bool waits_for_time = false;
   bool waits_for_login = false;
   bool waits_to_end = false;
 
@@ -76,6 +83,7 @@ class Connection {
 
   std::optional<Stream> stream_;
   const std::string host_;
+  std::string owner_;
   Conversation conversation_;
   const Duration client_timeout_;
   const Instant opened_at_;
@@ -127,9 +135,11 @@ class Gateway {
   void take_completions();
   void serve_due();
   void check_passwords(Instant now);
-  void serve_strangers(Instant now);
+  void share_budget();
+  void serve_fairly(net::FairQueue& queue, Duration time, Instant now);
   void serve(uint64_t id, Instant now);
   void count(uint64_t id, Connection& connection, Instant now);
+  void limit_memory();
   void drop(uint64_t id);
   void drop_fullest();
   void drop_overdue();
@@ -152,11 +162,12 @@ class Gateway {
   absl::flat_hash_map<std::string, size_t> connections_by_host_;
   // The connections that have something to do. One may be listed twice.
   std::vector<uint64_t> due_;
+  net::FairQueue due_users_;
   net::FairQueue due_strangers_;
   Strangers strangers_;
   LoginQueue logins_;
-  // The connections that wait for the budget of rows, in the order in which they are to have it.
-  std::deque<uint64_t> queued_;
+  // The connections that wait for the budget of rows.
+  net::FairQueue queued_;
   // The connections that are to end at a set time, the earliest first.
   std::deque<std::pair<Instant, uint64_t>> ending_;
   size_t buffered_bytes_ = 0;

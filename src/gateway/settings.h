@@ -65,8 +65,8 @@ struct Settings {
   // A limit for all connections together. Each row may take 17 KiB, so commands wait beyond this
   // many rows.
   size_t max_rows_in_flight = 8192;
-  // The memory for commands not yet answered and replies not yet read. Beyond it, the fullest
-  // connection is closed.
+  // The memory for commands not yet answered and replies not yet read. Beyond it, the owner that
+  // holds the most loses its fullest connection.
   size_t max_buffered_bytes = 512 << 20;
   // How long a client may take to prove who it is, or leave its replies unread.
   Duration client_timeout = 30s;

@@ -144,6 +144,12 @@ void Stream::end_output() {
   shutdown(socket_.get(), SHUT_WR);
 }
 
+std::string Stream::holder() const {
+  if (!tls_) return "";
+  const std::optional<Principal>& principal = tls_->principal();
+  return principal ? fmt::format("{} {}", name_of(principal->role), principal->name) : "";
+}
+
 bool Stream::is_read_only() const {
   const X509* certificate = tls_ ? SSL_get0_peer_certificate(&tls_->ssl()) : nullptr;
   if (certificate == nullptr) return false;

@@ -51,6 +51,8 @@ class Stream {
   bool is_established() const { return !step_ && (!tls_ || tls_->is_established()); }
   // Whether the client has shown a certificate whose role does not let it write.
   bool is_read_only() const;
+  // The role and name in the client's certificate, or empty.
+  std::string holder() const;
 
  private:
   std::string_view receive(std::span<char> buffer);

@@ -121,15 +121,16 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
       conversation.complete(calls.back().first, make_result(calls.back().second, random));
       calls.pop_back();
     }
-    conversation.advance();
+    conversation.advance(random.chance(0.5) ? 1 : SIZE_MAX);
     output += conversation.output();
     conversation.consume_output(conversation.output().size());
   }
 
   size_t replies = 0;
   for (std::string_view rest = output; !rest.empty(); replies++) skip_reply(rest);
-  if (replies < shared_state.counters.commands) {
-    // Only a scan in capitals may end the connection with no reply.
+  if (conversation.is_broken_off()) {
+    // Only a scan in capitals that has failed may end the connection with no reply.
+    RT_CHECK(replies < shared_state.counters.commands);
     RT_CHECK(commands.at(replies).front().ends_with("SCAN"));
     return;
   }
