@@ -64,6 +64,9 @@ class Network {
   // Who sent the packet that is being delivered on this link. Null on a network without
   // certificates, where everybody is trusted.
   virtual const Principal* principal_of(LinkId /*link*/) const { return nullptr; }
+  // Who answers for a link: its host, and the holder of its certificate if it has one. Empty if the
+  // network does not tell callers apart. It is valid until the next call on this network.
+  virtual std::string_view owner_of(LinkId /*link*/) const { return {}; }
   // Empty, or a sentence on why the last link that was dialled could not agree on certificates.
   virtual std::string last_refusal() const { return ""; }
 };

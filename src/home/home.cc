@@ -156,9 +156,11 @@ bool Home::reject_if_given_up(const pb::Continuation& continuation) {
   return true;
 }
 
-// Refuses the read, and returns true, if this turn's answers have filled the transport.
+// Refuses the read, and returns true, if this turn's answers have filled the transport, or the
+// link by which it came.
 bool Home::reject_if_transport_full(const pb::Continuation& read) {
-  if (!transport_.is_full()) return false;
+  const PeerId sender = read.path().empty() ? kNobody : PeerId{*read.path().rbegin()};
+  if (!transport_.is_full(read.modest()) && !transport_.would_clog(sender, read)) return false;
   RT_REACHED("bound: a home's answers in a turn");
   responder_.reject(read, pb::Reply::OVERLOADED);
   return true;

@@ -61,7 +61,7 @@ class WaitQueue {
     raft::ReadTicket ticket;
   };
 
-  bool is_full() const;
+  bool is_full(bool is_modest) const;
   Duration longest_wait(const pb::Continuation& continuation) const;
   void release(size_t bytes);
   void keep_or_reject(Waiting&& waiting, Instant now);

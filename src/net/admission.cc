@@ -1,5 +1,7 @@
 #include "net/admission.h"
 
+#include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "base/probes.h"
@@ -8,8 +10,34 @@ namespace roamtree::net {
 namespace {
 
 constexpr size_t kOperationsPerClockReading = 32;
+// Longer than a turn can be, so that a flood is remembered from one to the next.
+constexpr Duration kHalfLife = 200ms;
+// An owner that has asked for fewer is modest, even where nobody asks for more.
+constexpr uint64_t kFewRows = 32;
 
 }  // namespace
+
+// Owners that ask alike are at the mean, so the line is drawn a little below it. Then a caller that
+// is alone never takes the reserve.
+bool RecentDemand::add(uint32_t owner, uint64_t rows) {
+  uint64_t& asked = rows_by_owner_[owner];
+  const bool is_modest = asked < kFewRows || asked * (rows_by_owner_.size() + 1) <= rows_;
+  asked += rows;
+  rows_ += rows;
+  return is_modest;
+}
+
+void RecentDemand::decay(Instant now) {
+  const int64_t halvings = (now - halved_at_) / kHalfLife;
+  if (halvings <= 0) return;
+  halved_at_ = now;
+  rows_ = 0;
+  for (auto& [owner, rows] : rows_by_owner_) {
+    rows >>= std::min<int64_t>(halvings, std::numeric_limits<uint64_t>::digits - 1);
+    rows_ += rows;
+  }
+  absl::erase_if(rows_by_owner_, [](const auto& entry) { return entry.second == 0; });
+}
 
 bool OperationAdmission::try_admit(bool is_costly) {
   if (admitted_ == 0) {

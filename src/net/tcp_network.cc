@@ -118,6 +118,12 @@ const Principal* TcpNetwork::principal_of(LinkId link) const {
   return &slot->link.tls()->principal().value();
 }
 
+std::string_view TcpNetwork::owner_of(LinkId link) const {
+  const Slot* slot = find(link);
+  if (slot == nullptr) return {};
+  return slot->share ? slot->owner : slot->link.peer();
+}
+
 void TcpNetwork::note(std::span<const epoll_event> events) {
   for (const epoll_event& event : events) {
     const LinkId link{event.data.u64};

@@ -78,6 +78,7 @@ class TcpNetwork final : public Network {
   void close(LinkId link) override;
   void favour(LinkId link) override;
   const Principal* principal_of(LinkId link) const override;
+  std::string_view owner_of(LinkId link) const override;
   std::string last_refusal() const override { return last_refusal_; }
   LoopTimes loop_times() const override { return turns_.times(); }
   void set_pace(Duration pace) override { turns_.set_pace(pace); }

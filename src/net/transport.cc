@@ -42,6 +42,11 @@ constexpr size_t kOverfull = 4;
 // Answers for a server are dropped once it has this much unread. With all that one turn may add,
 // that is still less than would close its link.
 constexpr size_t kMostUnreadByServer = kMaxPacketBytes;
+// A link to a server has a queue if more waits for it than that server reads at once, or if its
+// round trip is longer than busy turns explain. A round trip is believed for a while.
+constexpr size_t kQueueBytes = 256 << 10;
+constexpr Duration kQueueTime = 100ms;
+constexpr Duration kDistanceLife = 1s;
 // An answer this short, such as a refusal, is never dropped. It costs little more than its request
 // did, and spares its caller a timeout.
 constexpr size_t kShortAnswerBytes = 128;
@@ -193,6 +198,17 @@ bool Transport::is_backlogged(PeerId peer) const {
   const Peer* found = find(peer);
   return found != nullptr &&
          unread_by(*found) + found->encoded.size() > settings_.max_backlog_bytes;
+}
+
+bool Transport::would_clog(PeerId peer, const pb::Continuation& continuation) const {
+  if (!continuation.has_modest() || continuation.modest()) return false;
+  const Peer* found = find(peer);
+  if (found == nullptr || found->address.empty()) return false;
+  if (unread_by(*found) + found->encoded.size() > kQueueBytes) return true;
+  // The kernels' buffers may hold seconds' worth, and only the round trip shows that.
+  const std::optional<Distance> distance = found->clock.distance();
+  return distance && distance->round_trip > 2 * found->path.round_trip() + kQueueTime &&
+         silence_of(peer) < kDistanceLife;
 }
 
 size_t Transport::unread_by(const Peer& peer) const {

@@ -74,6 +74,28 @@ class TransportTest : public ::testing::Test {
   const PeerId server = transport.introduce("b:1");
 };
 
+TEST_F(TransportTest, OnlyAModestCallerMayAddToAQueueBetweenServers) {
+  pb::Continuation greedy;
+  greedy.set_modest(false);
+  pb::Continuation modest;
+  modest.set_modest(true);
+  send_to(server);
+  EXPECT_FALSE(transport.would_clog(server, greedy));
+  network.unread_bytes = 1 << 20;
+  EXPECT_TRUE(transport.would_clog(server, greedy));
+  EXPECT_FALSE(transport.would_clog(server, modest));
+
+  // Now the queue is in the kernel, and shows in a late echo.
+  network.unread_bytes = 0;
+  pb::Packet late;
+  late.ParseFromString(packet_from(server, kCluster, to_unix_ms(clock.wall())));
+  late.set_echoed_wall_ms(to_unix_ms(clock.wall() - 500ms));
+  ASSERT_NE(transport.open(kDialled, late.SerializeAsString(), clock.now()), nullptr);
+  EXPECT_TRUE(transport.would_clog(server, greedy));
+  clock.elapsed += 2s;
+  EXPECT_FALSE(transport.would_clog(server, greedy));
+}
+
 TEST_F(TransportTest, SendsOnePacketForEachPeerAndTurn) {
   transport.to(server).add_replies();
   transport.to(server).add_replies();

@@ -17,12 +17,31 @@ bool is_counted_on_arrival(const pb::Continuation& continuation) {
   return continuation.relay_to() == 0 && (continuation.has_write() || continuation.fetch().top());
 }
 
+// The same at every server. Zero if there is no owner.
+uint32_t hash_of_owner(std::string_view owner) {
+  return owner.empty() ? 0 : static_cast<uint32_t>(raw(server_id(owner)));
+}
+
+// A rough measure of what an operation may cost, which is known before it is run.
+uint64_t rows_asked_by(const pb::Continuation& continuation) {
+  constexpr uint64_t kRowsInLeaf = 32;
+  constexpr uint64_t kManyRows = 1000;
+  if (continuation.has_scan()) {
+    const uint64_t limit = continuation.scan().limit();
+    return limit == 0 ? kManyRows : std::min(limit, kManyRows);
+  }
+  if (continuation.has_check()) return kRowsInLeaf * std::max(continuation.check().items_size(), 1);
+  if (continuation.has_fetch()) return kRowsInLeaf;
+  return walk::is_load(continuation) || continuation.has_inspect() ? kManyRows : 1;
+}
+
 }  // namespace
 
 Server::Server(const ServerSettings& settings, Network& network, const Clock& clock, Random& random,
                store::Disk& disk)
     : settings_(settings),
       clock_(clock, settings.clock_jump_wait),
+      network_(network),
       transport_(network, clock_, server_id(settings.control_plane.address),
                  settings.control_plane.address, settings.transport),
       directory_(transport_),
@@ -35,6 +54,8 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
       homes_(settings_.home, settings_.walker, clock_, random, transport_, directory_, replicas_,
              control_plane_.planner_advice()),
       operation_admission_(clock_, settings.max_operations_per_turn, settings.max_admission_time),
+      reserve_admission_(clock_, net::reserve_beyond(settings.max_operations_per_turn),
+                         net::reserve_beyond(settings.max_admission_time)),
       control_admission_(clock_, random, settings.max_control_time) {
   control_plane_.set_describer(std::bind_front(&Server::describe_self, this));
   control_plane_.set_load_meter(homes_.load_meter());
@@ -63,8 +84,14 @@ void Server::receive(LinkId from, std::string_view bytes) {
   if (!transport_.has_continuations()) return;
   const bool backlogged =
       RT_REACHED_IF("bound: a caller's unread replies", transport_.is_backlogged(sender));
-  transport_.for_each_continuation(
-      [&](pb::Continuation& continuation) { admit(sender, continuation, backlogged); });
+  const uint32_t owner = hash_of_owner(network_.owner_of(from));
+  transport_.for_each_continuation([&](pb::Continuation& continuation) {
+    if (continuation.owner() == 0) continuation.set_owner(owner);
+    if (continuation.owner() != 0) {
+      continuation.set_modest(demand_.add(continuation.owner(), rows_asked_by(continuation)));
+    }
+    admit(sender, continuation, backlogged);
+  });
 }
 
 void Server::receive_control(LinkId from, const pb::Packet& packet) {
@@ -80,9 +107,11 @@ void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogge
   walk::Walker& walker = homes_.walker();
   continuation.add_path(raw(sender));
   // Admission comes first, because even to check a load takes long.
-  if (backlogged || !operation_admission_.try_admit(/*is_costly=*/walk::is_load(continuation))) {
-    return walker.refuse(continuation, pb::Reply::OVERLOADED);
-  }
+  const bool is_costly = walk::is_load(continuation);
+  const bool is_admitted =
+      !backlogged && (operation_admission_.try_admit(is_costly) ||
+                      (continuation.modest() && reserve_admission_.try_admit(is_costly)));
+  if (!is_admitted) return walker.refuse(continuation, pb::Reply::OVERLOADED);
   if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);
   if (!is_counted_on_arrival(continuation)) return walker.arrive(continuation);
   const flow::Timing timing(transport_.meter(),
@@ -111,7 +140,9 @@ Instant Server::turn() {
 Instant Server::run_due_work() {
   const flow::Working working(transport_.meter());
   operation_admission_.end_turn();
+  reserve_admission_.end_turn();
   control_admission_.end_turn();
+  demand_.decay(working.began());
   clock_.compare_with_others([this] { return time_sources(); });
   replicas_.apply();
   salvage_.turn();

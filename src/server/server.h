@@ -87,13 +87,16 @@ class Server final : public Process {
 
   const ServerSettings settings_;
   control::GuardedClock clock_;
+  const Network& network_;
   net::Transport transport_;
   routing::Directory directory_;
   replica::Host replicas_;
   control::ControlPlane control_plane_;
   control::SalvageService salvage_;
   home::Homes homes_;
+  net::RecentDemand demand_;
   net::OperationAdmission operation_admission_;
+  net::OperationAdmission reserve_admission_;
   net::ControlAdmission control_admission_;
 };
 

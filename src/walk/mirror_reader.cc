@@ -95,8 +95,8 @@ bool MirrorReader::answer(Checks::Read& read) {
     flow::Timing timing(transport_.meter(), flow::Work::kMirroredRead, 0);
     const tree::Node* leaf = confirmed_leaf(read);
     if (leaf == nullptr) return false;
-    if (caller_ == nullptr &&
-        RT_REACHED_IF("bound: a relay's answers in a turn", transport_.is_full())) {
+    if (caller_ == nullptr && RT_REACHED_IF("bound: a relay's answers in a turn",
+                                            transport_.is_full(continuation.modest()))) {
       return false;
     }
     timing.add_count(1);

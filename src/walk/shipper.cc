@@ -95,7 +95,8 @@ bool Shipper::relay(pb::Continuation& continuation) {
 // Callers must not fill a link between servers: heartbeats would wait behind their requests, and in
 // the end the link would be closed.
 bool Shipper::refuses_for_backlog(const pb::Continuation& continuation, PeerId server) {
-  if (!transport_.is_backlogged(server)) return false;
+  if (!transport_.is_backlogged(server) && !transport_.would_clog(server, continuation))
+    return false;
   RT_REACHED("bound: operations on their way to another server");
   refuse(continuation, pb::Reply::OVERLOADED);
   return true;
