@@ -33,8 +33,9 @@ There are two new cases of `ConversationTest`, and a test of `redis-cli --scan`.
 Two cases of `ConversationTest`, the test of a cursor at another gateway, and `gateway_fuzz` expected the reply that was cut short, which is the cause. They now require that nothing is sent for that scan.
 The test of the cursor also requires the error's text for `SCAN` from a library that has named itself.
 
+Somebody who did not write that change has checked it. The two cases of `ConversationTest` compare the whole output, and are as strict as before or stricter. So is the test of the cursor, which would notice a gateway that had crashed.
+**`gateway_fuzz` had become less strict.** It excused a missing reply to any scan in capitals, even one that had succeeded, and could take a later error for the failed scan's reply. It now requires that the scan has failed, and that nothing follows it.
+
 ## Attempt to break it
 
 A tester made 320 scans of phpredis fail, in five forms and with four timeouts. All threw, and no later answer was wrong. node-redis 3, 4 and 5 kept their place.
-Somebody who did not write that change has checked it. The two cases of `ConversationTest` compare the whole output, and are as strict as before or stricter. So is the test of the cursor, which would notice a gateway that had crashed.
-**`gateway_fuzz` had become less strict.** It excused a missing reply to any scan in capitals, even one that had succeeded, and could take a later error for the failed scan's reply. It now requires that the scan has failed, and that nothing follows it.

@@ -32,3 +32,4 @@ A flood still slows others down, since it makes turns long. The reserve is first
 ## Tests
 
 `test_a_flood_of_reads_has_no_modest_call_refused` floods every server with lookups, large values or scans, and allows another client no refusal at any of them. `RecentDemand.*` show who is modest, and `TransportTest.OnlyAModestCallerMayAddToAQueueBetweenServers` what counts as a queue.
+In the original reproduction every call now succeeds, in 0.2 to 0.4 s on a busy machine.
