@@ -152,6 +152,19 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
 
 TEST_P(RelayedCrowd, LeavesARelayThatHangs) { expect_reads_to_outlast_a_pause_of(*relay, 500ms); }
 
+// It answers at once, so no attempt times out. One whose link to the home is full does the same.
+TEST_P(RelayedCrowd, GoesRoundARelayThatRefusesEverything) {
+  read_for(200ms);
+  relay->kill();
+  relay->settings.max_operations_per_turn = 0;
+  relay->start();
+  cluster.wait(1s);
+  for (SimulatedServer& other : cluster.servers()) {
+    if (&other != relay) other.host().claim_for_each_turn(20ms);
+  }
+  EXPECT_LT(read_for(2s), 1s);
+}
+
 TEST_P(RelayedCrowd, FindsOutThatTheHomeBehindItsRelayHangs) {
   expect_reads_to_outlast_a_pause_of(cluster.home_of("seat"), 1s);
 }
