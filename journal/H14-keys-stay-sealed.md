@@ -40,3 +40,6 @@ The target's leader was made to lose large packets, in 24 simulated runs with th
 The keys took writes again within 1.6 s in the 17 runs that timed this. In the eight where the source's home was a member of the target, a later call under the `ship` policy took about 30 s.
 That was never traced. It no longer shows in `StuckMoveAmongThree.*`, which was written after [that policy learnt to go around group 0](H24-ship-policy-and-a-cut-link.md), and has not been seen to fail.
 `StuckMove.AnotherMemberAdoptsIt…` now tells the simplest case. No test was replaced.
+
+**A tester broke the postponement, and that is mended.** With a home's link down to about 1 KB/s, an ordinary packet was always arriving, and some keys were refused for 12 to 35 s in 3 runs of 10. Before the postponement none was.
+A follower now waits only for a packet that has come at 64 KB/s or more (`ALeaderWhoseLinkCrawls.IsReplacedAsSoonAsADeadOne`). The tester also showed that no story needed the hand-over any more, so `TheSourceChangesItsLeaderSeldom…` now requires one.

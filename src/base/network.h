@@ -51,6 +51,8 @@ class Network {
   // How long ago the link last moved a part of something long, in either direction. That is the
   // only sign of life on a narrow link until a large packet is whole.
   virtual Duration time_since_transfer(LinkId /*link*/) const { return Duration::max(); }
+  // How much of the next packet has come so far.
+  virtual size_t arriving_bytes(LinkId /*link*/) const { return 0; }
   // Closes the link. No call of link_closed follows.
   virtual void close(LinkId link) = 0;
   virtual LoopTimes loop_times() const { return {}; }

@@ -77,6 +77,7 @@ class Link {
   void enqueue(std::string_view packet) { outbox_.add(packet); }
   // Writes what is due with one system call. Returns when more falls due, or kNever.
   Instant write(Instant now);
+  size_t arriving_bytes() const { return reader_.gathered_bytes(); }
   size_t backlog() const { return outbox_.size() + (tls_ ? tls_->output().size() : 0); }
   // The memory that the peer makes this side keep, by not reading or by not finishing a frame.
   size_t held_bytes() const { return backlog() + reader_.gathered_bytes(); }

@@ -100,6 +100,11 @@ Duration TcpNetwork::time_since_transfer(LinkId link) const {
                   slot->partly_read_at ? clock_.now() - *slot->partly_read_at : Duration::max());
 }
 
+size_t TcpNetwork::arriving_bytes(LinkId link) const {
+  const Slot* slot = find(link);
+  return slot != nullptr ? slot->link.arriving_bytes() : 0;
+}
+
 void TcpNetwork::close(LinkId link) {
   if (auto entry = slots_.extract(link)) closed_.push_back(std::move(entry.mapped()));
 }

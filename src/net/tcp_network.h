@@ -75,6 +75,7 @@ class TcpNetwork final : public Network {
   void send(LinkId link, std::string_view packet) override;
   size_t backlog(LinkId link) const override;
   Duration time_since_transfer(LinkId link) const override;
+  size_t arriving_bytes(LinkId link) const override;
   void close(LinkId link) override;
   void favour(LinkId link) override;
   const Principal* principal_of(LinkId link) const override;

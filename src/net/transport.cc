@@ -577,6 +577,10 @@ Duration Transport::time_since_transfer(PeerId peer) const {
   return has_link(peer) ? network_.time_since_transfer(open_link_to(*find(peer))) : Duration::max();
 }
 
+size_t Transport::arriving_bytes(PeerId peer) const {
+  return has_link(peer) ? network_.arriving_bytes(open_link_to(*find(peer))) : 0;
+}
+
 std::optional<WallTime> Transport::wall_clock_of(PeerId server) const {
   if (server == self_) return clock_.wall();
   const Peer* peer = find(server);

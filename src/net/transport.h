@@ -155,8 +155,9 @@ class Transport {
   Duration silence_of(PeerId peer) const;
   Instant last_sent_to(PeerId peer) const;
   size_t backlog(PeerId peer) const;
-  // See Network::time_since_transfer.
+  // These two are as in Network.
   Duration time_since_transfer(PeerId peer) const;
+  size_t arriving_bytes(PeerId peer) const;
   // What a server's wall clock says now, going by its last packet. Empty if that was long ago.
   std::optional<WallTime> wall_clock_of(PeerId server) const;
   ClockDoubts clock_doubts_of(PeerId server) const;

@@ -188,8 +188,14 @@ void Replica::announce_lack_of_room(Instant now) {
 // large entry takes longer than an election timeout, and would never arrive within its own term.
 bool Replica::is_receiving_from_leader() const {
   const Duration a_while = context_.settings.raft.election_min / 2;
-  return !leads() && context_.transport.silence_of(leader()) >= a_while &&
-         context_.transport.time_since_transfer(leader()) < a_while;
+  // A leader whose link is slower than this is better replaced.
+  constexpr double kLeastBytesPerS = 64'000;
+  if (leads()) return false;
+  const net::Transport& transport = context_.transport;
+  const Duration silence = transport.silence_of(leader());
+  return silence >= a_while && transport.time_since_transfer(leader()) < a_while &&
+         static_cast<double>(transport.arriving_bytes(leader())) >=
+             kLeastBytesPerS * std::chrono::duration<double>(silence).count();
 }
 
 void Replica::poll(Instant now) {

@@ -91,6 +91,7 @@ TEST_F(StuckMove, TheSourceChangesItsLeaderSeldomWhileNoOfferGetsThrough) {
   ASSERT_TRUE(cluster.begin_move({"seat", "seau"}, target));
   cluster.wait(40s);
   // Each hand-over is followed by a return to the leader that the planner wants.
+  EXPECT_GE(term_of(source) - first_term, 1);
   EXPECT_LE(term_of(source) - first_term, 2);
   EXPECT_TRUE(alice.put("aisle", "open").ok());
   offers.release();
@@ -118,6 +119,30 @@ TEST_F(StuckMove, ALargeSliceCrossesASlowLink) {
   ASSERT_TRUE(cluster.begin_move({"seat1", "seat2"}, target));
   ASSERT_TRUE(cluster.wait_until([&] { return is_offered; }));
   EXPECT_TRUE(alice.put("seat11", "after").ok());
+}
+
+// The followers see a packet arrive all the while, as they do of a large slice.
+TEST(ALeaderWhoseLinkCrawls, IsReplacedAsSoonAsADeadOne) {
+  Cluster cluster({.servers = 3});
+  found(cluster);
+  cluster.wait(3s);
+  SimulatedClient& alice = cluster.add_client();
+  ASSERT_TRUE(alice.put("seat", "free").ok());
+  const GroupId group = cluster.owner_of("seat");
+  SimulatedServer& home = cluster.leader_of(group);
+  Trap& write = cluster.intercept(
+      [](const Message& message) { return message.packet.ByteSizeLong() > 10'000; });
+  alice.begin({.kind = check::Kind::kPut, .key = "seat", .value = std::string(16'000, 'v')},
+              [](const check::Call&) {});
+  ASSERT_TRUE(cluster.wait_until([&] { return write.caught() > 0; }));
+  cluster.world().fabric.narrow(home.host(), 1000);
+  write.release();
+  const auto is_replaced = [&] {
+    return std::ranges::any_of(cluster.servers(), [&](SimulatedServer& server) {
+      return &server != &home && server.serves(group);
+    });
+  };
+  EXPECT_TRUE(cluster.wait_until(is_replaced, 2s));
 }
 
 }  // namespace

@@ -161,6 +161,7 @@ void Fabric::transmit(LinkId link, End& end, Outgoing packet) {
 // Returns when the packet that has just been put on the wire is through.
 Instant Fabric::pass_narrow_lines(End& end, size_t bytes) {
   Instant through_at = end.wire_free_at;
+  end.transfer_bytes_per_s = conditions_.bytes_per_s;
   if (static_cast<double>(bytes) > conditions_.bytes_per_s * to_seconds(kLeastNoticedTransfer)) {
     end.transfer_ends_at = through_at;
   }
@@ -171,6 +172,7 @@ Instant Fabric::pass_narrow_lines(End& end, size_t bytes) {
     if (line == lines_.end()) continue;
     const std::chrono::duration<double> takes(static_cast<double>(bytes) /
                                               line->second.bytes_per_s);
+    end.transfer_bytes_per_s = std::min(end.transfer_bytes_per_s, line->second.bytes_per_s);
     Instant& free_at = line->second.*direction;
     through_at = free_at = std::max(free_at, through_at) + std::chrono::ceil<Duration>(takes);
     if (bytes > kSegmentBytes) end.transfer_ends_at = through_at;
@@ -186,6 +188,7 @@ void Fabric::arrive(LinkId sent_on, Parcel parcel) {
     }
     return;
   }
+  find(parcel.link)->last_received_at = scheduler_.now();
   if (!filter_ || filter_(parcel)) deliver(std::move(parcel));
 }
 
@@ -209,6 +212,14 @@ Duration Fabric::time_since_transfer(LinkId link) const {
     least = std::clamp<Duration>(scheduler_.now() - *end->transfer_ends_at, 0s, least);
   }
   return least;
+}
+
+// As if the next packet had followed the last at once.
+size_t Fabric::arriving_bytes(LinkId link) const {
+  const End* sender = is_open(link) ? end_of(end_of(link)->far_end) : nullptr;
+  if (sender == nullptr || sender->transfer_ends_at < scheduler_.now()) return 0;
+  const Duration elapsed = scheduler_.now() - end_of(link)->last_received_at;
+  return static_cast<size_t>(to_seconds(elapsed) * sender->transfer_bytes_per_s);
 }
 
 void Fabric::close(LinkId link) {

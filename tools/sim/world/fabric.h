@@ -111,6 +111,8 @@ class Fabric {
     // When the last of its packets of several segments will have passed a narrow line or a slow
     // wire.
     std::optional<Instant> transfer_ends_at;
+    double transfer_bytes_per_s = 0;
+    Instant last_received_at{};
     // The link is dead, and its process will hear so in its next turn.
     bool failed = false;
   };
@@ -127,6 +129,7 @@ class Fabric {
   bool is_open(LinkId link) const { return end_of(link) != nullptr; }
   size_t backlog(LinkId link) const;
   Duration time_since_transfer(LinkId link) const;
+  size_t arriving_bytes(LinkId link) const;
   void close(LinkId link);
   void close_all(const Host& host);
 

@@ -125,6 +125,7 @@ LinkId Host::dial(const std::string& address) { return fabric_.dial(*this, addre
 void Host::send(LinkId link, std::string_view packet) { transmit(link, std::string(packet), {}); }
 size_t Host::backlog(LinkId link) const { return fabric_.backlog(link); }
 Duration Host::time_since_transfer(LinkId link) const { return fabric_.time_since_transfer(link); }
+size_t Host::arriving_bytes(LinkId link) const { return fabric_.arriving_bytes(link); }
 void Host::close(LinkId link) { fabric_.close(link); }
 
 }  // namespace roamtree::sim

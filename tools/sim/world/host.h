@@ -83,6 +83,7 @@ class Host : public Network {
   void send(LinkId link, std::string_view packet) override;
   size_t backlog(LinkId link) const override;
   Duration time_since_transfer(LinkId link) const override;
+  size_t arriving_bytes(LinkId link) const override;
   void close(LinkId link) override;
   LoopTimes loop_times() const override;
 
