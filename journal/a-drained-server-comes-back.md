@@ -31,3 +31,7 @@ Neither was changed. Both are in [the guarantees](../docs/guarantees.md), and ne
 - **A drain waits for a demoted member.** Taking a voter from a group that has only two would leave one copy ([L1](L1-two-voters-in-one-domain.md)). `StuckDrain.WaitsForADemotedMemberOnlyUntilThatIsReplaced` now shows that the wait ends by itself.
 - **A copy does not end while its group's writes outrun the link,** and begins again if either server restarts. A member behind such a link could not keep up afterwards either. The only cure is to slow all writers to that link's pace, which [was rejected](long-copies.md).
   `SnapshotTest.IsGivenUpWhileWritesOutrunTheLinkAndFinishesOnceTheyDoNot` shows it.
+
+## Attempt to break it
+
+A tester started it twice in quick succession, and it was given replicas. It had saved a directory that did not list it, before it could tell the planner. A draining server now keeps the last one that does, and the story has that case too.

@@ -130,6 +130,19 @@ TEST(DrainedServer, IsGivenNothingWhenItStartsAgainUnlessItsDiskIsNew) {
     ASSERT_FALSE(is_in_a_group(drained, cluster));
   }
 
+  // It hears that it has been forgotten, and restarts before it can tell the planner.
+  stop_until_forgotten();
+  Trap& reports = cluster.intercept([&](const Message& message) {
+    return message.from == drained.address() && message.control().has_report();
+  });
+  drained.start();
+  cluster.wait(3s);
+  drained.kill();
+  reports.disarm();
+  drained.start();
+  cluster.wait(10s);
+  ASSERT_FALSE(is_in_a_group(drained, cluster));
+
   stop_until_forgotten();
   drained.drive = {};
   drained.start();
