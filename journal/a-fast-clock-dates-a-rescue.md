@@ -1,6 +1,6 @@
 # After a rescue from a machine with a fast clock, a copy that the next rescue gave up overwrote the live ones
 
-**Status: fixed.** A rescue takes its era from the median of the operator's and the servers' clocks. It refuses to act unless most of those agree to within a minute.
+**Status: partly fixed.** A rescue takes its era from the median of the operator's and the servers' clocks. It refuses to act unless most of those agree to within 10 s.
 
 ## How it showed
 
@@ -17,4 +17,14 @@ With one server left and two clocks that disagree, the operator must correct one
 
 ## Tests
 
-`Rescue.TakesNoEraFromAClockThatIsWrong` fails without the fix.
+`Rescue.TakesNoEraFromAClockThatIsWrong` fails without the fix. `Rescue.OutranksAnEarlierOneWhoseClocksWereAllFast` is expected to fail.
+
+## Attempt to break it
+
+A tester saw the first case refused. But a clock that was 50 s fast passed the first limit, of a minute, which is now 10 s. And a command that is run on the last server's own machine gives that one clock both votes.
+No fix is known for that: the second rescue has met nothing that the first one touched, so it has only the time to go by.
+
+## Known issue
+
+If a rescue is run while most of the clocks that it sees are ahead, and within that error its survivor is lost and a second rescue uses another disk, the first survivor can overwrite the second's data when it returns.
+That takes two rescues with no server in common. Check the clocks before a rescue, and empty the disks of the servers that it gave up.

@@ -21,3 +21,8 @@ None.
 ## Tests
 
 `StatusTest.SaysThatAGroupHasStoppedIfItsBestLogNamesAServerThatHasLeft` fails without the fix. The seed passes on that commit with this fix added.
+
+## Attempt to break it
+
+A tester reproduced it on real processes, where one rescue now ends it. But if the former member had died, `rescue --lost` did not count it, since the directory no longer named it for the group.
+That is mended (`Rescue.RevivesAGroupThatWaitsForAFormerMemberWhichIsDead`).

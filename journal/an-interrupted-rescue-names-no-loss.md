@@ -23,3 +23,7 @@ Each such line is printed twice: to standard error beforehand, and in the report
 ## Tests
 
 `Rescue.NamesLostKeysBeforeItGivesThemANewOwner` and `DamagedCopy.ItsLossIsNamedBeforeItIsInstalled` fail without the early lines. The tester's script passes on real processes.
+
+## Attempt to break it
+
+A tester restarted the server that was about to install. The command then announced as lost the ranges that it was filling again. It now announces only what a request to install gives up (`Salvage.NamesNoLossWhileItFillsTheBaseASecondTime`).

@@ -238,6 +238,7 @@ KeyRanges GroupSalvage::current_in(const Copy& donor, const Copy& base) {
 void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
   const Copy& base = *ranked.front();
   if (!may_install_on(base.listed.server)) return;
+  is_installing_ = false;
   source_ = fmt::format("on {}, from a damaged copy", base.listed.server);
   if (const ClusterStatus::LogEnd end = listed_.quarantined_end(); base.usable_end() < end) {
     source_ += " that LACKS THE WRITES in " + entries_between(base.usable_end(), end);
@@ -284,6 +285,7 @@ pb::SalvageRequest& GroupSalvage::request_to(const std::string& server, uint32_t
 
 pb::SalvageRequest::Install& GroupSalvage::install_on(const std::string& server, uint32_t slot) {
   installer_ = server;
+  is_installing_ = true;
   pb::SalvageRequest::Install& install = *request_to(server, slot).mutable_install();
   install.set_directory_version(context_.survey.directory().version());
   return install;

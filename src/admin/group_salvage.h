@@ -43,7 +43,7 @@ class GroupSalvage {
   // The group has been revived, or a trial run knows what that would lose.
   bool is_done() const { return is_done_; }
   // The request to install a copy has been made, though it may not have been sent yet.
-  bool is_installing() const { return !installer_.empty(); }
+  bool is_installing() const { return is_installing_; }
   // A server whose silence holds the salvage up, or "".
   const std::string& awaited() const { return awaited_; }
   // The next three are valid once it is installing or done. The source is a phrase such as "on
@@ -95,6 +95,8 @@ class GroupSalvage {
   std::vector<Copy> copies_;
   // The server that has been asked to install, or "".
   std::string installer_;
+  // False again if that server has restarted, and must be given its rows anew.
+  bool is_installing_ = false;
   bool is_done_ = false;
   std::string source_;
   KeyRanges lost_;

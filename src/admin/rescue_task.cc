@@ -55,12 +55,12 @@ no owner would begin again, empty.
 Nothing has changed. To finish it, run this again with --accept-data-loss.)";
 
 constexpr const char* kClocksDisagree =
-    "The clocks of this machine and of the servers disagree by over a minute, and a rescue is "
+    "The clocks of this machine and of the servers disagree by over 10 s, and a rescue is "
     "dated "
     "by them; correct those that are wrong, and run this again.";
 
 // Two rescues with no server in common are further apart than this.
-constexpr std::chrono::milliseconds kMostDisagreement = 1min;
+constexpr std::chrono::milliseconds kMostDisagreement = 10s;
 
 // The median of the operator's and the servers' clocks, if most of them are close to it.
 std::optional<WallTime> time_of_most_clocks(const ClusterStatus& status, WallTime own) {
@@ -175,7 +175,9 @@ class RescueTask final : public AdminTask {
   std::string choose_survivors(const ClusterStatus& status, Era era) {
     for (const ClusterStatus::Group& group : status.groups) {
       if ((!group.founded && !group.may_lack_commits) || group.has_majority) continue;
-      const auto is_member = [&](const std::string& lost) { return group.names(lost); };
+      const auto is_member = [&](const std::string& lost) {
+        return group.names(lost) || std::ranges::count(group.former_voters, lost) != 0;
+      };
       const bool has_stopped = group.needs_salvage() || group.may_lack_commits;
       if (!has_stopped && std::ranges::none_of(request_.lost, is_member)) continue;
       if (group.is_opening) {

@@ -91,6 +91,8 @@ struct ClusterStatus {
     std::string best_copy;
     LogEnd best_end;
     size_t voters = 0;
+    // The voters in the best log that the directory no longer names for the group.
+    std::vector<std::string> former_voters;
     // The members and leavers that are up and have opened their replicas.
     std::vector<std::string> holders;
     // Whether any member or leaver is up but has not opened its replica yet.

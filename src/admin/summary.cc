@@ -226,6 +226,9 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   group.may_lack_commits = !group.has_majority && (std::ranges::any_of(replicas, has_stopped) ||
                                                    has_forgotten_a_removal(listed, report));
   group.voters = report.voters_size();
+  for (const uint64_t voter : report.voters()) {
+    if (!balance::names(listed, PeerId{voter})) group.former_voters.push_back(address_of(voter));
+  }
   group.frozen = report.rescue().frozen();
   find_best_copy(group);
   find_damaged_copies(listed, group);

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -194,12 +195,72 @@ TEST(Rescue, TakesNoEraFromAClockThatIsWrong) {
   Disaster story(3);
   SimulatedServer& survivor = story.last_member_of(kFirstGroup);
   story.lose_all_but(survivor, kFirstGroup);
-  story.cluster.set_wall_error(story.cluster.operators_host(), 10min);
+  story.cluster.set_wall_error(story.cluster.operators_host(), 30s);
   const admin::AdminResult result = story.rescue();
   EXPECT_EQ(result.outcome, Outcome::kBadInput);
   EXPECT_THAT(result.message, HasSubstr("clock"));
   story.cluster.set_wall_error(story.cluster.operators_host(), 0s);
   EXPECT_EQ(story.rescue().outcome, Outcome::kDone);
+}
+
+// As when the command is run on the last server's own machine.
+TEST(Rescue, OutranksAnEarlierOneWhoseClocksWereAllFast) {
+  Cluster cluster({.servers = 3});
+  found(cluster);
+  SimulatedServer& first = cluster.servers()[0];
+  SimulatedServer& second = cluster.servers()[1];
+  SimulatedServer& third = cluster.servers()[2];
+  second.cut_power();
+  third.cut_power();
+  cluster.wait(3s);
+  cluster.set_wall_error(first.host(), 10min);
+  cluster.set_wall_error(cluster.operators_host(), 10min);
+  ASSERT_EQ(cluster.rescue({{second.address(), third.address()}, true}).outcome, Outcome::kDone);
+  first.cut_power();
+  second.start();
+  cluster.wait(1min);
+  cluster.set_wall_error(cluster.operators_host(), 0s);
+  ASSERT_EQ(cluster.rescue({{first.address(), third.address()}, true}).outcome, Outcome::kDone);
+  ASSERT_TRUE(cluster.add_client().insert("seat", "alice").ok());
+  first.start();
+  cluster.wait(10s);
+  EXPECT_KNOWN_ISSUE("a-fast-clock-dates-a-rescue",
+                     cluster.add_client().get("seat").value == "alice");
+}
+
+// The only disk that is left is from before the dead server was replaced, and so waits for it.
+TEST(Rescue, RevivesAGroupThatWaitsForAFormerMemberWhichIsDead) {
+  ClusterSettings settings{.servers = 4};
+  settings.server.control_plane.placement.repair_after = 2s;
+  Cluster cluster(settings);
+  found(cluster);
+  ASSERT_TRUE(cluster.add_client().put("seat", "alice").ok());
+  cluster.wait(1s);
+  const pb::Directory::Group before = cluster.listing_of(kFirstGroup);
+  SimulatedServer& old = cluster.server(PeerId{before.members(0)});
+  SimulatedServer& dead = cluster.server(PeerId{before.members(2)});
+  const store::Drive old_drive = old.drive;
+  dead.cut_power();
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return !balance::names(cluster.listing_of(kFirstGroup), dead.id()); }, 5min));
+  cluster.wait(30s);
+  for (SimulatedServer& server : cluster.servers()) {
+    if (&server == &dead) continue;
+    server.cut_power();
+    if (&server == &old) {
+      server.drive = old_drive;
+    } else {
+      server.drive.stores.clear();
+      server.drive.log.clear();
+    }
+  }
+  for (SimulatedServer& server : cluster.servers()) {
+    if (&server != &dead) server.start();
+  }
+  cluster.wait(5s);
+  const admin::AdminResult result = cluster.rescue({{dead.address()}, true});
+  ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+  EXPECT_EQ(cluster.add_client().get("seat").value, "alice");
 }
 
 // A repeat finds that those keys have an owner, so only the first run can name them.

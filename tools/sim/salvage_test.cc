@@ -213,6 +213,33 @@ TEST(Salvage, InstallsOnOneServerOnly) {
   site.expect_to_last();
 }
 
+// The restarted server has forgotten the rows that it was given, and is given them again.
+TEST(Salvage, NamesNoLossWhileItFillsTheBaseASecondTime) {
+  DamagedSite site;
+  site.kill_all();
+  site.rot(site.servers[0], "k010");
+  site.rot(site.servers[1], "k100");
+  site.rot(site.servers[2], "k190");
+  site.start_all();
+  site.cluster.wait(2s);
+  bool has_restarted = false;
+  site.cluster.intercept([&](const Message& message) {
+    if (!message.control().salvage_request().has_install() || has_restarted) return false;
+    site.cluster.world().scheduler.after(1ms, [&, base = server_id(message.to)] {
+      if (std::exchange(has_restarted, true)) return;
+      site.cluster.server(base).kill();
+      site.cluster.server(base).start();
+    });
+    return true;
+  });
+  std::string announced;
+  const auto announce = [&](const std::string& line) { announced += line; };
+  EXPECT_EQ(site.cluster.rescue({.accept_data_loss = true, .announce = announce}).outcome,
+            Outcome::kDone);
+  EXPECT_THAT(announced, testing::Not(HasSubstr("LOST")));
+  site.expect_to_last();
+}
+
 // A power cut has left the entries of one slot without their store, which then took the other slot.
 TEST(Salvage, AFullQuarantineKeepsTheCopyThatHasAStore) {
   DamagedSite site;
