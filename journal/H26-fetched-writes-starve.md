@@ -22,3 +22,7 @@ Under contention the `fetch` policy is no longer purely optimistic, so it will c
 ## Tests
 
 `FarServers.TakeTheWritesOfClientsThatFetchOneLeaf` was expected to fail, and now every write in it succeeds.
+
+## Attempt to break it
+
+A tester made 390 contended puts at a round trip of 120 ms, across two kills. Each took effect once.

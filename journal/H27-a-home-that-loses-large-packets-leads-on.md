@@ -28,3 +28,7 @@ A server with a wrong MTU used to serve small calls, and now serves none. If mos
 ## Tests
 
 `AHomeThatLosesLargePackets.GivesWayThoughItIsOnlyRead` and `….ShowsInTheStatusBeforeAnyCallHasSuffered` fail without the padding. All 400 seeds of `lasting-loss-of-large-packets` pass, and `scripts/test` runs that kind.
+
+## Attempt to break it
+
+A tester dropped large packets inbound, outbound and both ways. The home moved, and no read failed. That was also so before this fix, with packets dropped both ways. Mixed versions worked under TLS.

@@ -38,3 +38,5 @@ All three disks were made equally slow, at up to 0.5, 2, 4 and 8 s a step, for t
 The group had no leader for 2, 18, 65 and 99% of the time, and on 2d7bd97 for 11, 40, 64 and 91%. So this was older than the first fix.
 Since a successor has had to store the three entries, the group has had its leader all the time, with steps of 0.25 to 0.5, 1 to 2, 2 to 4 and 4 to 8 s. With a single entry, it had none for 7% of the time in the first case.
 `HungLeader.KeepsItsGroupIfAllDisksTakeSeconds…` was expected to fail, and passes. `HungLeader.HandsOverThoughNothingIsWritten` holds the other side. No test was replaced.
+
+A tester hung a leader's disk twice, and it handed over with no failed write. With all disks slow, it kept its group.

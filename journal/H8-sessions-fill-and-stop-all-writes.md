@@ -58,3 +58,5 @@ By reading only, no way was found to run a write twice. It takes a request ID on
 Below level 3 the room is as it was, and the new flag is in the reply alone.
 
 Both replaced tests are as strict as before. The first has a range of the same width and a lower ceiling. The second asserts the same outage, with the only kind of write that still meets it. That review came before it was set to level 2.
+
+A tester filled the sessions, and broke links and killed servers meanwhile. No put ran twice or vanished, and loads succeeded.

@@ -85,3 +85,5 @@ The allowance for distant servers was reviewed by reading only. It changes timeo
 A story confirmed that: at a round trip of 200 ms, 31 to 117 of 200 reads failed under each policy. A server now states its distance to the farthest majority among the groups that it leads, and none fails (`FarFromItsMajority.*`).
 
 The tightened `RelayedCrowd.*` was read too. It has its first time limits again. It counts checks only where clients hold the copies, but in both cases requires a check during every read, which the original did not.
+
+A tester of the later fixes paused a home with its clocks 40 times. No hold was dated early, or read over 37 ms late; on 2d7bd97, 9 of 24 were early. With a member down, ended holds showed for up to 288 ms. With a far majority none of 8,000 calls was refused, against 212 of 4,000 before.
