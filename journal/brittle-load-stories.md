@@ -1,6 +1,6 @@
 # Stories about load failed for some seeds
 
-**Status: fixed.** One more brittle test is named at the end. Four stories failed for 1 to 25% of seeds, so that any change of timing could turn them. None showed a wrong answer or an error. Four causes were defects of the system, and one was the story's.
+**Status: fixed.** Four stories failed for 1 to 25% of seeds, so that any change of timing could turn them. None showed a wrong answer or an error. Four causes were defects of the system, and one was the story's.
 
 ## How it showed
 
@@ -32,8 +32,7 @@ With seeds 101 to 110, two tests failed.
 
 - `GivenUpServers.AreNotBelievedInAReplyThatWasOvertakenByTheNews` failed for all ten. The simulator's traps dropped the era from a packet that they held, so the news that the story released was no news.
   They now keep it, and the story, unchanged, passes 111 seeds of 111.
-- `Choice.AMirrorThatLosesOnEveryReadIsGivenUpForGood` failed for seed 106, with mirrored reads in two of the seconds after its limit of 56 s. It usually takes about 45 s, and the limit [is not derived](outside-check-3.md).
-  No answer was wrong. **It was not traced further, and is unchanged,** so a change of timing can still turn it.
+- `Choice.AMirrorThatLosesOnEveryReadIsGivenUpForGood` failed for seed 106, with mirrored reads in two of the seconds after its limit of 56 s. That was [a defect of the policy](a-losing-mirror-is-kept.md), which is fixed.
 
 ## Not explained
 

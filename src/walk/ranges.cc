@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <vector>
 
 #include "base/intervals.h"
@@ -27,6 +28,15 @@ std::string_view high_of(const std::unique_ptr<Range>& range) { return range->mi
 size_t bytes_of(const Range& range) {
   const KeyRange& keys = range.mirror.range();
   return sizeof range + sizeof keys + 2 * keys.low.size() + keys.high.size() + range.mirror.bytes();
+}
+
+// Savings may reach the price of all the leaves that one check can bring. A small mirror whose
+// reads each lose a little would live on those for long after it had lost its own price. So while
+// reads lose, what it has beyond that price is halved at each sweep.
+void fade_savings(Range& range) {
+  const float price = static_cast<float>(range.mirror.leaf_count()) * range.prices.leaf;
+  const bool loses = range.prices.read < price_of_upkeep(range.prices, range.history.upkeep());
+  if (loses && range.savings > price) range.savings = std::midpoint(range.savings, price);
 }
 
 }  // namespace
@@ -169,6 +179,7 @@ void Ranges::sweep() {
     }
     if (range.mirror.leaf_count() > 0) least_heat = std::min(least_heat, range.heat);
     range.heat /= 2;
+    fade_savings(range);
     range.is_updated_lately = false;
     return false;
   });

@@ -113,6 +113,21 @@ TEST(Choice, AMirrorThatLosesOnEveryReadIsGivenUpForGood) {
   }
 }
 
+// The history takes some hundreds of reads to turn. Then this mirror of 16 leaves may lose twice
+// their price, which at half a microsecond for each read takes about 7 s.
+TEST(Choice, ASmallMirrorThatLosesALittleDoesNotLiveOnOldSavings) {
+  BenchmarkSettings settings = shift();
+  settings.fleet.prices = named_fleets().at("tiny").prices;
+  Benchmark benchmark(settings);
+  RunSettings run = across_a_change_at(12s);
+  ASSERT_GT(mirrored_share(benchmark.run(run), 2), 0.95 * kReadsWhileWriting);
+  run.rate = 200;
+  run.seconds = 8;
+  for (int part = 0; part < 2; part++) benchmark.run(run);
+  const Report quiet = benchmark.run(run);
+  EXPECT_LT(mirrored_share(quiet, run.seconds - 1), 0.05) << to_text(quiet);
+}
+
 TEST(Relays, AreNotUsedByAFewCallersOfOneKey) {
   BenchmarkSettings settings{
       .fleet = named_fleets().at("tiny"), .workload = {.name = "hotkey"}, .policy = Policy::kRoute};
