@@ -33,6 +33,10 @@ The 2 MiB or so that each replica takes beyond `--memory-mib` are bounded now, b
 `UnevenZones.*`, `PlannerTest.TheOnlyServerOfAZoneIsNotGivenEveryGroupAsTheOthersGrow`, `FoundCluster.GivesNoServerOverTwiceItsShare` and `Status.SaysWhenOnlyFullServers…`. The original case, with 60 real servers, passes.
 `FoundCluster.KeepsZonesApartEvenWhenTheyAreUnequal` used to require that the only server of a zone be given all 44 groups, which is the bug. It now requires 24.
 
+Somebody else read that change, and found it as strict: the zones must still be apart, and both counts are still exact. They also read the two changes to `PlannerTest`'s model of the servers.
+It repeats the counts of silence, and reports a newcomer as in step while a voter is down. Real servers do both, though a real newcomer first needs time for its copy. No check or limit was changed.
+With the fix taken out, seven tests failed: three of `UnevenZones`, the three others named above, and `…KeepsZonesApart…`.
+
 ## Attempts to break it
 
 The first fix limited repair alone, to three times the mean. A review found that a new server could then not take the place of one in a small zone, which was over the limit from the start.

@@ -33,6 +33,9 @@ Calls queue meanwhile. Making that quicker is work on speed, and was not attempt
 
 - `PlanOfASurge.*` are the last two, with the cases and limits of 2d7bd97. Each must now pass on 12 seeds, where it ran on one. For a while their limits were expected failures, as `PlanOfTwoSurges` and `PlanOfAHotRange`.
   That of two surges reads the owner of every key from the servers at one instant. It used to ask a client for some, which let seconds pass in which ranges cooled and were joined. It also requires that no server is overloaded after 450 ms more.
+  Somebody else compared both with `Plan.*` of 2d7bd97 and with those expected failures, and found them as strict. The first is the same word for word, and the seeds include the old one.
+  In the second, a slice that is still sealed at that instant counts for its source, where the old test waited to see where it went. The check of the loads afterwards is what covers that.
+  They also saw both new tests of `LoadMeterTest` fail without the fix.
 - `Plan.AHome…` keeps its case, and all but its p99 is strict on each seed that it runs. It stops at the first late seed, so nothing holds the p99 to any limit but that on the slowest call.
 
 ## Known issue

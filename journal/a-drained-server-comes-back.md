@@ -22,7 +22,7 @@ A server that was down throughout its drain never learnt of it, and still comes 
 
 ## Tests
 
-`DrainedServer.IsGivenNothingWhenItStartsAgainUnlessItsDiskIsNew` fails without the fix.
+`DrainedServer.IsGivenNothingWhenItStartsAgainUnlessItsDiskIsNew` fails without the fix, as somebody else saw too, by taking out the planner's half of it.
 
 ## Two other limits that the audit listed beside it
 

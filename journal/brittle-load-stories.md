@@ -26,6 +26,8 @@ Over 20 seeds of the surge of [S1](S1-a-surge-is-spread-late.md), the median of 
 `RelayedCrowd` required, before its fault, that no client go past its relay from 1.5 s until a little after 2 s. But a client tries going direct after a spell of 2 to 6 s, by design, and in a failed seed one did so after 2.01 s.
 That window now begins at 1.4 s, and the story asserts that it ends before 2 s. Its length, its checks, the fault and the limits are the same.
 
+Somebody else read that change, and found it as strict. The spell is 2 to 6 s in the code, so the old window asked for what the design does not give. Clients now have 100 ms less to settle before it.
+
 ## All the stories, with ten other seeds
 
 With seeds 101 to 110, two tests failed.

@@ -25,6 +25,8 @@ A member that was cut off may repeat the count of an earlier silence. A server t
 
 `StuckRepair.NotBehindAPlannerThatKeepsCrashing` failed without the fix. `PlannerTest.CountsNoSilenceThatItWasNotThereToHear` required that 25 s under one planner and 25 s under the next repair nothing, which is the bug.
 It is now `…ThatNoPlannerWasThereToHear`: 29 s under five planners, with ten minutes between each two, repair nothing, and 39 s do.
+Somebody else read that change. It still forbids counting time in which no planner listened, but it allows 39 s where the old test allowed 35, and left out a planner that is told no count.
+So the old test is back for that case, with its own limits, as `…ThatItNeitherHeardNorWasToldOf`. The two together are as strict.
 
 A stall is judged from each replica's progress, setbacks and leader. None of that is passed on. `StuckRepair.OfAHungDiskNotBehindAPlannerThatKeepsCrashing` is expected to fail.
 
