@@ -15,6 +15,7 @@ When the clocks came back, all stepped ahead by the sum, which was too little to
 
 It adds half the round trip, and at most 100 ms, as a time daemon does ([`guarded_clock.cc`](../src/control/guarded_clock.cc)). Whether to take the others' time at all is still decided by what the round trip proves.
 In one run of the tester's case on a busy machine, the hold was then gone after 3.08 s, but was still dated 68 ms early.
+A process that restarts with no reboot takes no time from others, since it [carries on from a note](wrong-clocks-end-holds.md#if-only-the-processes-restart).
 
 ## Cost
 
@@ -26,5 +27,5 @@ Without the fix, `DoubtfulTime.SoDoesOneTakenAfterManyRestartsInAJumpBack` loses
 
 ## Known issue
 
-A server that starts while its clock is wrong takes the time from the others, and no exchange of packets can tell on which way of a round trip the delay lay. So each such start may put its time off by up to half a round trip,
+A server that reboots while its clock is wrong takes the time from the others, and no exchange of packets can tell on which way of a round trip the delay lay. So each such start may put its time off by up to half a round trip,
 and a hold that spans it, or the end of the jump, may end early by that much. The errors of many starts can add up. Correct the clocks before a rolling restart.

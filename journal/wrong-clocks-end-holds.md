@@ -1,7 +1,7 @@
 # wrong-clocks: holds ended early if most of a group's clocks stayed wrong
 
 **Status: partly fixed.** When a group follows a jump ahead of its clocks, it logs that as a *leap*, and moves the end of each of its holds by as much. So no jump that a server has measured ends a hold early.
-What is left is an error that no server measures, as when all of a group's voters start with clocks that are ahead. After a reboot [that cannot be fixed](#what-cannot-be-fixed).
+What is left is an error that no server measures, as when all of a group's voters reboot with clocks that are ahead. [That cannot be fixed](#what-cannot-be-fixed).
 
 ## How it showed
 
@@ -48,9 +48,13 @@ Take a hold of an hour, and cut the power to all of its group's voters.
 In both runs the disks hold the same bytes, the wall clocks say the same, the monotonic clocks begin anew, and the same packets arrive. So the servers do the same in both, and are wrong in one.
 They go by their clocks, since the other choice would lengthen every hold by every outage. It makes no difference if one member is left running out of reach: in run A it may be gone for good, and the other two must not wait for it.
 
-## A fix that is left
+## If only the processes restart
 
-If only the processes restart, the machine's monotonic clock carries on, so the two runs do differ. A server could keep its last reading of both clocks beside its [restart token](H10-restart-waits-for-a-dead-server.md), and go on guarding from there. That was not tried.
+The machine's monotonic clock then carries on, so the two runs do differ. A server keeps a note of its last reading of both clocks, and of its recent leaps, beside its [restart token](H10-restart-waits-for-a-dead-server.md).
+The next process goes on guarding from there. That costs ten small writes a second to tmpfs, and restarting all servers no longer makes them follow a corrected clock: `reset-time` does.
+
+Without the note, `DoubtfulTime.ProcessesThatAllRestartDuringAJumpEndNoHold`, the story after it and `test_so_is_one_in_which_every_process_restarts` lose their hold.
+The older stories in which a server starts with a wrong clock now drop the note, so that they still test a start that has nothing else to go by.
 
 ## Tests
 
@@ -65,5 +69,5 @@ The simulator's last stage stepped only the wall clocks past the last hold. It n
 
 ## Known issue
 
-If most of a group's servers start together with clocks that are ahead, and reach no server that kept running, they cannot tell that from a longer outage. Their holds then end early by the error, and those seats can be sold again.
+If most of a group's machines reboot together with clocks that are ahead, and reach no server that kept running, they cannot tell that from a longer outage. The same holds for a restart where no restart token can be kept. Their holds then end early by the error, and those seats can be sold again.
 Steps of up to a second also count as time that has passed, and so does any jump that is followed below feature level 3 or with `--clock-jump-wait 0`. This is unlikely with a time daemon that sets the clock before the server starts, so correct a clock before you start its server.

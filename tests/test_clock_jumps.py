@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from harness import BAD_INPUT, NO, PATIENTLY, REFUSED, UNKNOWN, request_id, wait_until
 
 HOUR_S = 3600
@@ -37,6 +38,27 @@ def test_a_brief_jump_is_harmless(new_fleet):
     fleet(*sale)
     fleet("get", "seat", *PATIENTLY, expect=NO)
     assert "jumped" not in fleet("status").stdout
+
+
+def test_so_is_one_in_which_every_process_restarts(new_fleet):
+    fleet = new_fleet()
+    if "No restart token" in fleet.servers[0].log():
+        pytest.skip("there is no tmpfs for restart tokens")
+    sale = take_a_hold_and_leave_a_retry_record(fleet)
+    # A server notes its clocks ten times a second.
+    time.sleep(1)
+    fleet.kill(*fleet.servers)
+    for server in fleet.servers:
+        server.set_dials(wall_error_s=DAY_S)
+        server.start()
+    fleet("put", "plain", "bob", *PATIENTLY)
+    assert fleet("get", "hold", *PATIENTLY).stdout == "alice\n"
+    fleet(*sale)
+    assert "has jumped by +86400 s" in fleet("status").stdout
+
+    for server in fleet.servers:
+        server.set_dials(wall_error_s=0)
+    assert HOUR_S / 2 < float(fleet("ttl", "hold", *PATIENTLY).stdout) <= HOUR_S
 
 
 def test_the_way_back_from_a_jump_that_was_followed(new_fleet):

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "store/bytes.h"
 
 namespace roamtree::control {
 namespace {
@@ -86,6 +87,22 @@ GuardedClock::GuardedClock(const Clock& system, Duration timeout)
       followed_(read_both()),
       standing_(timeout == 0s ? ClockStanding::kConfirmed : ClockStanding::kStarting),
       started_at_(followed_.wall) {}
+
+void GuardedClock::resume(std::string_view note) {
+  Reading last{};
+  if (timeout_ == 0s || !store::take(note, last) || last.at > followed_.at) return;
+  followed_ = last;
+  for (Leap leap{}; leaps_.size() < kMostLeaps && store::take(note, leap);) leaps_.push_back(leap);
+  started_at_ = wall();
+}
+
+void GuardedClock::save_note() const {
+  if (!save_note_) return;
+  std::string note;
+  store::put(note, followed_);
+  for (const Leap& leap : leaps_) store::put(note, leap);
+  save_note_(note);
+}
 
 WallTime GuardedClock::wall() const {
   const WallTime wall = system_.wall();
@@ -181,8 +198,10 @@ void GuardedClock::take_time(WallTime time) {
   spdlog::warn(
       "The wall clock is {:+} s from the other servers'. It is ignored unless that lasts {} s.",
       in_seconds(reading.wall - time), in_seconds(timeout_));
+  if (time < expected_at(reading.at)) note_leap(expected_at(reading.at), time);
   followed_ = {reading.at, time};
   jumped_at_ = reading.at;
+  save_note();
 }
 
 // A leap back undoes as much of the leaps ahead that it crosses.
@@ -230,6 +249,7 @@ void GuardedClock::follow(const Reading& reading) const {
   }
   followed_ = reading;
   jumped_at_.reset();
+  save_note();
 }
 
 }  // namespace roamtree::control

@@ -8,20 +8,25 @@
 // once. A jump ahead that is followed is a *leap*. Packets tell of it, so that groups do not take
 // it for time that has passed (home/member_clocks.h).
 //
-// A restart must not end the guard, or a rolling restart would let a brief jump through. So a clock
-// counts for nothing until it has been compared with those of the servers that were running. If it
-// is ahead of theirs, it takes their time, and treats its own as a jump that is being ignored. An
-// earlier time ends no hold, so the word of one server is enough, provided that others have agreed
-// with that server. A later time would end holds, so it is taken only if every server with which
-// this one shares a group tells it. If nobody was running, the system's clock is believed, though
-// not before a group needs it: the others may only be out of reach.
+// A restart must not end the guard, or a rolling restart would let a brief jump through. The
+// monotonic clock outlives a process, so the next one carries on from a *note* of the last reading.
+// A reboot loses both.
+//
+// So a started clock counts for nothing until it has been compared with those of the servers that
+// were running. If it is ahead of theirs, it takes their time, and treats its own as a jump that is
+// being ignored. An earlier time ends no hold, so the word of one server is enough, provided that
+// others have agreed with that server. A later time would end holds, so it is taken only if every
+// server with which this one shares a group tells it. If nobody was running, the system's clock is
+// believed, though not before a group needs it: the others may only be out of reach.
 //
 // See group/group_time.h for what depends on the wall clock. For one thread only.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/clock.h"
@@ -53,6 +58,12 @@ class GuardedClock final : public Clock {
   // With a timeout of zero, nothing is guarded and this is the system's clock.
   GuardedClock(const Clock& system, Duration timeout);
 
+  // Carries on from the last note of an earlier process, since which the machine has not rebooted.
+  // Call it before any packet is stamped.
+  void resume(std::string_view note);
+  // `save` is given each new note, about ten a second.
+  void keep_notes(std::function<void(std::string_view)> save) { save_note_ = std::move(save); }
+
   Instant now() const override { return system_.now(); }
   WallTime wall() const override;
   ClockDoubts doubts() const override;
@@ -82,6 +93,7 @@ class GuardedClock final : public Clock {
   Duration tolerance_at(Instant time) const;
   void follow(const Reading& reading) const;
   void note_leap(WallTime from, WallTime to) const;
+  void save_note() const;
   void settle(const TimeSources& sources);
   void take_time(WallTime time);
 
@@ -95,7 +107,8 @@ class GuardedClock final : public Clock {
   // time beyond it.
   mutable std::vector<Leap> leaps_;
   mutable ClockStanding standing_;
-  const WallTime started_at_;
+  WallTime started_at_;
+  std::function<void(std::string_view)> save_note_;
   Instant first_heard_at_ = kNever;
   Instant settle_by_ = kNever;
   Instant compare_at_{};

@@ -84,6 +84,22 @@ TEST_F(GuardedClockTest, ItsLeapsAddUpToWhatItHasSkipped) {
   }
 }
 
+TEST_F(GuardedClockTest, TheNextProcessTellsOfALeapUntilItTakesAnEarlierTime) {
+  std::string note;
+  clock.keep_notes([&](std::string_view latest) { note = latest; });
+  system.error = 24h;
+  clock.follow_jump();
+  GuardedClock next{system, 10min};
+  next.resume(note);
+  EXPECT_EQ(next.doubts().leaps.size(), 1U);
+  const GuardedClock::Witness witness{system.right_time(), system.right_time(), true};
+  next.compare_with_others([&] {
+    return GuardedClock::TimeSources{.witnesses = {witness, witness}};
+  });
+  EXPECT_EQ(next.wall(), system.right_time());
+  EXPECT_TRUE(next.doubts().leaps.empty());
+}
+
 TEST_F(GuardedClockTest, FollowsASmallStepAtOnce) {
   system.error = -900ms;
   EXPECT_EQ(error_after(1ms), -900ms);

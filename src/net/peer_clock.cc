@@ -58,11 +58,17 @@ void PeerClock::read_doubts(const pb::Packet& packet) {
     leap_at_restart_.reset();
   }
   doubts_.leaps.clear();
-  if (leap_at_restart_) doubts_.leaps.push_back(*leap_at_restart_);
   const int count = std::min<int>(packet.leaps_ms_size() / 2, kMostLeaps);
   for (int index = 0; index < count; index++) {
     doubts_.leaps.push_back(
         {from_unix_ms(packet.leaps_ms(2 * index)), from_unix_ms(packet.leaps_ms(2 * index + 1))});
+  }
+  // A peer that restarted with no reboot tells of that leap itself.
+  const auto is_that_leap = [&](const Leap& told) {
+    return told.from < leap_at_restart_->to && told.to > leap_at_restart_->from;
+  };
+  if (leap_at_restart_ && std::ranges::none_of(doubts_.leaps, is_that_leap)) {
+    doubts_.leaps.insert(doubts_.leaps.begin(), *leap_at_restart_);
   }
 }
 

@@ -30,7 +30,7 @@ class PeerClock {
 
   // What the peer's wall clock says at `now`. Empty if its last stamp came long ago, or never.
   std::optional<WallTime> wall_at(Instant now) const;
-  // As of its last stamp. A peer cannot know of a leap that its clock made while it restarted, so
+  // As of its last stamp. A peer cannot know of a leap that its clock made while it rebooted, so
   // that is measured here.
   const ClockDoubts& doubts() const { return doubts_; }
   // This server's wall clock had passed this time when the peer last echoed it.

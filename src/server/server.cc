@@ -6,6 +6,7 @@
 #include "base/probes.h"
 #include "base/work.h"
 #include "home/maintenance.h"
+#include "store/bytes.h"
 #include "walk/continuation.h"
 
 namespace roamtree::server {
@@ -59,6 +60,23 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
       control_admission_(clock_, random, settings.max_control_time) {
   control_plane_.set_describer(std::bind_front(&Server::describe_self, this));
   control_plane_.set_load_meter(homes_.load_meter());
+  keep_clock_notes(disk);
+}
+
+// A note names its server and cluster, since a new directory may be given a deleted one's notes.
+void Server::keep_clock_notes(store::Disk& disk) {
+  const auto owner = [this] {
+    std::string bytes;
+    store::put(bytes, transport_.self());
+    store::put(bytes, transport_.cluster());
+    return bytes;
+  };
+  const std::string last = disk.load_clock_note();
+  if (transport_.cluster() != 0 && last.starts_with(owner())) {
+    clock_.resume(std::string_view(last).substr(owner().size()));
+  }
+  clock_.keep_notes(
+      [owner, &disk](std::string_view note) { disk.save_clock_note(owner().append(note)); });
 }
 
 void Server::receive(LinkId from, std::string_view bytes) {

@@ -82,6 +82,7 @@ class Server final : public Process {
   Instant run_due_work();
   void receive_control(LinkId from, const pb::Packet& packet);
   void admit(PeerId sender, pb::Continuation& continuation, bool backlogged);
+  void keep_clock_notes(store::Disk& disk);
   control::GuardedClock::TimeSources time_sources() const;
   void describe_self(const pb::StatusQuery& query, pb::ServerStatus& status);
 

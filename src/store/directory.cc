@@ -31,6 +31,7 @@ class Directory final : public Disk {
       : path_(std::move(path)),
         lock_(std::move(lock)),
         token_(settings.token_folder, lock_),
+        clock_note_(settings.token_folder, lock_, ".clock"),
         completion_queue_(std::move(post)),
         log_files_(path_ / kLogFolder, path_ / QuarantineFolder::kOperatorsFolder,
                    completion_queue_),
@@ -64,6 +65,8 @@ class Directory final : public Disk {
 
   std::string load_restart_token() override { return token_.load(); }
   void save_restart_token(std::string_view bytes) override { token_.save(bytes); }
+  std::string load_clock_note() override { return clock_note_.load(); }
+  void save_clock_note(std::string_view bytes) override { clock_note_.save(bytes); }
 
   Result<std::vector<GroupId>> list_stores() override { return stores_.list(); }
 
@@ -104,6 +107,7 @@ class Directory final : public Disk {
   const Path path_;
   const File lock_;
   TokenFile token_;
+  TokenFile clock_note_;
   const CompletionQueue completion_queue_;
   DirectLogFiles log_files_;
   QuarantineFolder quarantine_;

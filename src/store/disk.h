@@ -80,6 +80,9 @@ class Disk {
   // was last saved, or nothing. Neither call blocks (replica/restart_token.h).
   virtual std::string load_restart_token() = 0;
   virtual void save_restart_token(std::string_view bytes) = 0;
+  // A second such place, for the last reading of the clocks (control/guarded_clock.h).
+  virtual std::string load_clock_note() = 0;
+  virtual void save_clock_note(std::string_view bytes) = 0;
 
   // The groups that have a node store here, in ascending order.
   virtual Result<std::vector<GroupId>> list_stores() = 0;

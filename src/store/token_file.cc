@@ -57,7 +57,7 @@ void delete_oldest(const Path& path, int folder) {
 }
 
 // Returns a descriptor, or -1.
-int open_token(const Path& path, const File& lock) {
+int open_token(const Path& path, const File& lock, std::string_view tag) {
   ::mkdir(path.c_str(), S_IRWXU);
   const int folder = ::open(path.c_str(), O_RDONLY | O_DIRECTORY | kOpenFlags);
   if (folder < 0) return -1;
@@ -65,7 +65,7 @@ int open_token(const Path& path, const File& lock) {
   struct stat owner {};
   if (!is_private_memory(folder) || ::fstat(lock.descriptor(), &owner) != 0) return -1;
 
-  const std::string name = fmt::format("{}-{}{}", owner.st_dev, owner.st_ino, kSuffix);
+  const std::string name = fmt::format("{}-{}{}{}", owner.st_dev, owner.st_ino, tag, kSuffix);
   const int token =
       ::openat(folder, name.c_str(), O_RDWR | O_CREAT | kOpenFlags, S_IRUSR | S_IWUSR);
   if (token < 0) return -1;
@@ -83,10 +83,10 @@ Path usual_token_folder() {
   return Path(list.substr(0, list.find(':'))) / "tokens";
 }
 
-TokenFile::TokenFile(const Path& folder, const File& lock) {
+TokenFile::TokenFile(const Path& folder, const File& lock, std::string_view tag) {
   if (folder.empty()) return;
-  descriptor_ = open_token(folder, lock);
-  if (descriptor_ >= 0) return;
+  descriptor_ = open_token(folder, lock, tag);
+  if (descriptor_ >= 0 || !tag.empty()) return;
   spdlog::info(
       "No restart token can be kept in {}, which must be on tmpfs and this user's alone. A restart "
       "of this process will count as a reboot.",

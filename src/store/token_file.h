@@ -24,8 +24,9 @@ class TokenFile {
   static constexpr size_t kMostKept = 1024;
 
   // Creates `folder` if it must. Keeps nothing, and logs why, unless the folder is on tmpfs,
-  // belongs to this user, and is closed to all others.
-  TokenFile(const Path& folder, const File& lock);
+  // belongs to this user, and is closed to all others. A `tag` names a further file of the same
+  // directory, which logs nothing.
+  TokenFile(const Path& folder, const File& lock, std::string_view tag = "");
   TokenFile(const TokenFile&) = delete;
   TokenFile& operator=(const TokenFile&) = delete;
   ~TokenFile();

@@ -22,8 +22,13 @@ class DoubtfulTime : public testing::Test {
   void set_clocks(Duration error) {
     for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), error);
   }
-  void restart(SimulatedServer& server) {
+  // As a reboot would, this loses the last reading of the clocks.
+  void stop(SimulatedServer& server) {
     server.kill();
+    server.clock_note.clear();
+  }
+  void restart(SimulatedServer& server) {
+    stop(server);
     server.start();
   }
   SimulatedServer& follower(size_t number) {
@@ -247,7 +252,7 @@ TEST_F(DoubtfulTime, NorThatOfOneWhichHasFallenBehindWithNoJump) {
 TEST_F(DoubtfulTime, NorThatOfASlowOneWhichIsHeardFirst) {
   SimulatedServer& starts = cluster.servers()[1];
   SimulatedServer& right = cluster.servers()[2];
-  starts.kill();
+  stop(starts);
   let_fall_behind(cluster.servers()[0]);
   cluster.cut_between(starts.host(), right.host());
   starts.start();
@@ -377,7 +382,7 @@ TEST_F(DoubtfulTime, EveryHoldIsShiftedOnceThoughTheHomeDiesHalfWay) {
 // The jump passes for the correction of a slow start, since it overshoots by less than the error.
 TEST_F(DoubtfulTime, ABriefJumpAfterASlowStartEndsNoHold) {
   ASSERT_TRUE(hold(1h).ok());
-  for (SimulatedServer& server : cluster.servers()) server.kill();
+  for (SimulatedServer& server : cluster.servers()) stop(server);
   set_clocks(-3h);
   for (SimulatedServer& server : cluster.servers()) server.start();
   cluster.wait(3s);
@@ -432,6 +437,29 @@ TEST_F(DoubtfulTime, SoItDoesIfTheyAreCorrectedByARestart) {
     restart(*server);
     cluster.wait(3s);
   }
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(DoubtfulTime, ProcessesThatAllRestartDuringAJumpEndNoHold) {
+  for (const Duration lasts : {Duration(3s), Duration(kJumpWait + 3s)}) {
+    ASSERT_TRUE(hold(kJumpWait + 10s).ok());
+    for (SimulatedServer& server : cluster.servers()) server.kill();
+    set_clocks(2h);
+    cluster.wait(2s);
+    for (SimulatedServer& server : cluster.servers()) server.start();
+    cluster.wait(lasts);
+    if (lasts < kJumpWait) set_clocks(0s);
+    expect_the_hold_to_end_on_time();
+  }
+}
+
+// The group has had no time to log the leap.
+TEST_F(DoubtfulTime, NorDoOnesThatRestartJustAfterFollowingIt) {
+  ASSERT_TRUE(hold(kJumpWait + 10s).ok());
+  set_clocks(2h);
+  cluster.wait(kJumpWait + 150ms);
+  for (SimulatedServer& server : cluster.servers()) server.kill();
+  for (SimulatedServer& server : cluster.servers()) server.start();
   expect_the_hold_to_end_on_time();
 }
 

@@ -61,6 +61,7 @@ void SimulatedServer::start() {
     host_.post_after(delay, std::move(task));
   };
   disk_.emplace(drive, schedule, random_, disk_behaviour_, &restart_token);
+  disk_->keep_clock_note_in(clock_note);
   server_.emplace(settings, host_, host_.clock(), random_, *disk_);
 }
 
@@ -89,6 +90,7 @@ void SimulatedServer::cut_power() {
   kill();
   drive.cut_power(random_);
   restart_token.clear();
+  clock_note.clear();
 }
 
 void SimulatedServer::set_disk_behaviour(const store::DiskBehaviour& behaviour) {

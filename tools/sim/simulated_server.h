@@ -51,8 +51,9 @@ class SimulatedServer final : private Process {
   server::ServerSettings settings;
   // To be replaced only while the server is down.
   store::Drive drive;
-  // In the machine's memory: a kill keeps it, and a power cut does not.
+  // In the machine's memory: a kill keeps them, and a power cut does not.
   std::string restart_token;
+  std::string clock_note;
   // Hears the last words of a server that has stopped of its own accord. By default they are fatal.
   std::function<void(const std::string&)> on_exit;
   // If set, is called at the end of each turn.

@@ -87,6 +87,7 @@ TEST_F(WrongTime, ABriefJumpIsHarmlessThoughTheHomeDiesInIt) {
     EXPECT_TRUE(status_advises_a_reset());
     SimulatedServer& home = cluster.home_of("seat");
     home.kill();
+    home.clock_note.clear();
     home.start();
     cluster.wait(3s);
     expect_a_hold_to_last_its_time("seat 2");

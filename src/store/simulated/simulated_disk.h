@@ -71,6 +71,12 @@ class SimulatedDisk final : public Disk {
   void save_restart_token(std::string_view bytes) override {
     if (memory_ != nullptr) *memory_ = bytes;
   }
+  // Without this, no clock note is kept.
+  void keep_clock_note_in(std::string& memory) { clock_note_ = &memory; }
+  std::string load_clock_note() override { return clock_note_ != nullptr ? *clock_note_ : ""; }
+  void save_clock_note(std::string_view bytes) override {
+    if (clock_note_ != nullptr) *clock_note_ = bytes;
+  }
   Result<std::vector<GroupId>> list_stores() override;
   std::unique_ptr<NodeStore> open_store(GroupId group, Done<Result<Checkpoint>> done) override;
   void destroy_store(GroupId group, Done<Status> done) override;
@@ -80,6 +86,7 @@ class SimulatedDisk final : public Disk {
 
  private:
   std::string* memory_;
+  std::string* clock_note_ = nullptr;
   std::unique_ptr<class Device> device_;
   std::unique_ptr<Quarantine> quarantine_;
   std::unique_ptr<LogFiles> log_files_;
