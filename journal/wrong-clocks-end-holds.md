@@ -70,4 +70,4 @@ The simulator's last stage stepped only the wall clocks past the last hold. It n
 ## Known issue
 
 If most of a group's machines reboot together with clocks that are ahead, and reach no server that kept running, they cannot tell that from a longer outage. The same holds for a restart where no restart token can be kept. Their holds then end early by the error, and those seats can be sold again.
-Steps of up to a second also count as time that has passed, and so does any jump that is followed below feature level 3 or with `--clock-jump-wait 0`. This is unlikely with a time daemon that sets the clock before the server starts, so correct a clock before you start its server.
+Steps of up to a second also count as time that has passed (across a reboot, an eighth of the time that the server was away more), and so does any jump that is followed below feature level 3 or with `--clock-jump-wait 0`. This is unlikely with a time daemon that sets the clock before the server starts, so correct a clock before you start its server.

@@ -92,6 +92,7 @@ void GuardedClock::resume(std::string_view note) {
   Reading last{};
   if (timeout_ == 0s || !store::take(note, last) || last.at > followed_.at) return;
   followed_ = last;
+  has_resumed_ = true;
   for (Leap leap{}; leaps_.size() < kMostLeaps && store::take(note, leap);) leaps_.push_back(leap);
   started_at_ = wall();
 }
@@ -189,8 +190,19 @@ void GuardedClock::settle(const TimeSources& sources) {
     take_time(std::ranges::min(likeliest));
   } else if (!sources.has_heard_all && !agrees_with(earliest, own) && now() < settle_by_) {
     return;
+  } else if (!has_resumed_) {
+    note_skip_at_reboot(sources.witnesses, own);
   }
   standing_ = ClockStanding::kUnconfirmed;
+}
+
+// Only the servers that kept running have measured it, and the next home may be none of those.
+void GuardedClock::note_skip_at_reboot(const std::vector<Witness>& witnesses, WallTime own) {
+  uint64_t skipped_ms = 0;
+  for (const Witness& witness : witnesses) skipped_ms = std::max(skipped_ms, witness.skipped_ms);
+  if (skipped_ms == 0 || skipped_ms > to_unix_ms(own)) return;
+  note_leap(from_unix_ms(to_unix_ms(own) - skipped_ms), own);
+  save_note();
 }
 
 void GuardedClock::take_time(WallTime time) {

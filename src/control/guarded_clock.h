@@ -41,6 +41,8 @@ class GuardedClock final : public Clock {
     WallTime earliest;
     WallTime latest;
     bool is_confirmed = false;
+    // How much this server's clock has skipped since the witness heard its earlier process.
+    uint64_t skipped_ms = 0;
   };
   // What a server knows of the time apart from its own clock.
   struct TimeSources {
@@ -95,6 +97,7 @@ class GuardedClock final : public Clock {
   void note_leap(WallTime from, WallTime to) const;
   void save_note() const;
   void settle(const TimeSources& sources);
+  void note_skip_at_reboot(const std::vector<Witness>& witnesses, WallTime own);
   void take_time(WallTime time);
 
   const Clock& system_;
@@ -108,6 +111,7 @@ class GuardedClock final : public Clock {
   mutable std::vector<Leap> leaps_;
   mutable ClockStanding standing_;
   WallTime started_at_;
+  bool has_resumed_ = false;
   std::function<void(std::string_view)> save_note_;
   Instant first_heard_at_ = kNever;
   Instant settle_by_ = kNever;

@@ -36,6 +36,7 @@ void PeerClock::read_stamps(const pb::Packet& packet, Instant now, const Clock& 
   wall_when_heard_ = from_unix_ms(packet.wall_ms());
   read_doubts(packet);
   if (packet.echoed_wall_ms() == 0) return;
+  local_skip_ms_ = packet.skipped_at_restart_ms();
   last_echo_ = from_unix_ms(packet.echoed_wall_ms());
   // When the peer read its clock, this server's clock had already passed the echo.
   local_lead_ = last_echo_ - *wall_when_heard_;
@@ -51,7 +52,9 @@ void PeerClock::read_doubts(const pb::Packet& packet) {
   const bool was_starting = doubts_.standing == ClockStanding::kStarting;
   doubts_.standing = static_cast<ClockStanding>(
       std::min(packet.clock_standing(), static_cast<uint32_t>(ClockStanding::kStarting)));
-  if (was_starting && doubts_.standing != ClockStanding::kStarting) note_restart();
+  if (was_starting && doubts_.standing != ClockStanding::kStarting) {
+    if (const std::optional<Leap> leap = measure_restart()) leap_at_restart_ = leap;
+  }
   // A clock that has gone back again has skipped nothing.
   if (leap_at_restart_ &&
       packet.wall_ms() < to_unix_ms(leap_at_restart_->to) - kLargestStep / 1ms) {
@@ -63,7 +66,7 @@ void PeerClock::read_doubts(const pb::Packet& packet) {
     doubts_.leaps.push_back(
         {from_unix_ms(packet.leaps_ms(2 * index)), from_unix_ms(packet.leaps_ms(2 * index + 1))});
   }
-  // A peer that restarted with no reboot tells of that leap itself.
+  // The peer may tell of that leap itself.
   const auto is_that_leap = [&](const Leap& told) {
     return told.from < leap_at_restart_->to && told.to > leap_at_restart_->from;
   };
@@ -72,19 +75,22 @@ void PeerClock::read_doubts(const pb::Packet& packet) {
   }
 }
 
-void PeerClock::note_restart() {
-  if (!last_counted_) return;
+std::optional<Leap> PeerClock::measure_restart() const {
+  if (!last_counted_) return std::nullopt;
   const auto gap = std::chrono::round<std::chrono::milliseconds>(heard_at_ - last_counted_->at);
   // In unsigned numbers, since the peer may say anything.
   const uint64_t expected_ms = to_unix_ms(last_counted_->wall) + gap.count();
   const uint64_t slack_ms = (kLargestStep + gap / kDriftDivisor) / 1ms;
-  if (to_unix_ms(*wall_when_heard_) <= expected_ms + slack_ms) return;
-  leap_at_restart_ = {from_unix_ms(expected_ms), *wall_when_heard_};
+  if (to_unix_ms(*wall_when_heard_) <= expected_ms + slack_ms) return std::nullopt;
+  return Leap{from_unix_ms(expected_ms), *wall_when_heard_};
 }
 
 void PeerClock::add_echo(pb::Packet& packet, Instant now) const {
   if (wall_when_heard_ && now - heard_at_ <= kEchoLife) {
     packet.set_echoed_wall_ms(to_unix_ms(*wall_at(now)));
+    const std::optional<Leap> leap =
+        doubts_.standing == ClockStanding::kStarting ? measure_restart() : std::nullopt;
+    packet.set_skipped_at_restart_ms(leap ? to_unix_ms(leap->to) - to_unix_ms(leap->from) : 0);
   }
 }
 

@@ -33,6 +33,8 @@ class PeerClock {
   // As of its last stamp. A peer cannot know of a leap that its clock made while it rebooted, so
   // that is measured here.
   const ClockDoubts& doubts() const { return doubts_; }
+  // How much the peer last said that this server's clock had skipped while it restarted.
+  uint64_t local_skip_ms() const { return local_skip_ms_; }
   // This server's wall clock had passed this time when the peer last echoed it.
   WallTime last_echo() const { return last_echo_; }
   // A lower bound on how far this server's wall clock is ahead of the peer's.
@@ -47,7 +49,7 @@ class PeerClock {
   };
 
   void read_doubts(const pb::Packet& packet);
-  void note_restart();
+  std::optional<Leap> measure_restart() const;
 
   Instant heard_at_{};
   std::optional<WallTime> wall_when_heard_;
@@ -56,6 +58,7 @@ class PeerClock {
   // It comes from a round trip, so that a late packet cannot pass for a leap.
   std::optional<Stamp> last_counted_;
   std::optional<Leap> leap_at_restart_;
+  uint64_t local_skip_ms_ = 0;
   WallTime last_echo_{};
   std::chrono::milliseconds local_lead_{};
   std::optional<Distance> distance_;

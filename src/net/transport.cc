@@ -593,6 +593,11 @@ ClockDoubts Transport::clock_doubts_of(PeerId server) const {
   return peer != nullptr ? peer->clock.doubts() : ClockDoubts{};
 }
 
+uint64_t Transport::skip_measured_by_ms(PeerId server) const {
+  const Peer* peer = find(server);
+  return peer != nullptr ? peer->clock.local_skip_ms() : 0;
+}
+
 bool Transport::has_answered_since(PeerId server, WallTime time) const {
   const Peer* peer = find(server);
   return peer != nullptr && peer->clock.last_echo() >= time;

@@ -161,6 +161,8 @@ class Transport {
   // What a server's wall clock says now, going by its last packet. Empty if that was long ago.
   std::optional<WallTime> wall_clock_of(PeerId server) const;
   ClockDoubts clock_doubts_of(PeerId server) const;
+  // How much that server says this one's clock has skipped while it restarted.
+  uint64_t skip_measured_by_ms(PeerId server) const;
   // Whether a round trip proves that a packet left `server` after this server's clock said `time`.
   bool has_answered_since(PeerId server, WallTime time) const;
   // A lower bound on how far this server's wall clock is ahead of `server`'s, from the last round

@@ -198,7 +198,8 @@ control::GuardedClock::TimeSources Server::time_sources() const {
     if (!has_answered(server)) continue;
     sources.witnesses.push_back({.earliest = *time,
                                  .latest = clock_.wall() - transport_.clock_lead_over(server),
-                                 .is_confirmed = standing == ClockStanding::kConfirmed});
+                                 .is_confirmed = standing == ClockStanding::kConfirmed,
+                                 .skipped_ms = transport_.skip_measured_by_ms(server)});
   }
   sources.has_heard_all = sources.is_leaderless = !replicas_.replicas().empty();
   for (const replica::Replica* replica : replicas_.replicas()) {

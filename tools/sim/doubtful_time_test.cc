@@ -440,6 +440,22 @@ TEST_F(DoubtfulTime, SoItDoesIfTheyAreCorrectedByARestart) {
   expect_the_hold_to_end_on_time();
 }
 
+// The third has missed the last write, so one of the two becomes the home.
+TEST_F(DoubtfulTime, TwoThatAreDownWhileTheThirdFollowsAJumpEndNoHold) {
+  ASSERT_TRUE(hold(kJumpWait + 15s).ok());
+  const std::array down = {&cluster.home_of("seat"), &follower(0)};
+  cluster.isolate({&follower(1).host()});
+  cluster.wait(100ms);
+  ASSERT_TRUE(alice.put("seat 2", "w").ok());
+  for (SimulatedServer* server : down) stop(*server);
+  cluster.wait(100ms);
+  cluster.heal();
+  set_clocks(2h);
+  cluster.wait(kJumpWait + 2s);
+  for (SimulatedServer* server : down) server->start();
+  expect_the_hold_to_end_on_time();
+}
+
 TEST_F(DoubtfulTime, ProcessesThatAllRestartDuringAJumpEndNoHold) {
   for (const Duration lasts : {Duration(3s), Duration(kJumpWait + 3s)}) {
     ASSERT_TRUE(hold(kJumpWait + 10s).ok());

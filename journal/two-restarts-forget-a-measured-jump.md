@@ -1,0 +1,26 @@
+# A jump that the one running server had measured still ended holds early
+
+**Status: fixed.** A server that measures a leap across a peer's reboot tells that peer, which then tells of it as its own. So every home knows of it.
+
+## How it showed
+
+Found by a tester of the clocks. Two of three servers were down while all clocks jumped by 5 s. The third followed the jump, the two started again, and a seat was sold again 5 s early.
+The same happened when two servers that had started 30 s slow were corrected by a joint restart.
+
+## Cause
+
+What a clock [skips across a restart](wrong-clocks-end-holds.md#fix) was known only to the servers that had kept running. If a restarted one became the home, it saw two clocks with no leap, and took the jump for time that had passed.
+
+## Fix
+
+A process that restarts with no reboot now [measures the jump itself](wrong-clocks-end-holds.md#if-only-the-processes-restart). After a reboot, each echo of a starting server's stamp says how much its clock has skipped ([`peer_clock.cc`](../src/net/peer_clock.cc)).
+If the server then goes by its own clock, it notes that as a leap before its clock counts. A leap that is both told and measured counts once.
+
+## Cost
+
+One more field in packets between servers, which is absent while all is well. If the third machine was paused with its clocks while the two rebooted, holds last longer by the pause.
+A peer allows for drift of an eighth of the time for which it did not hear a server, so a smaller jump across a reboot is [not measured](wrong-clocks-end-holds.md#known-issue).
+
+## Tests
+
+Without the fix, `DoubtfulTime.TwoThatAreDownWhileTheThirdFollowsAJumpEndNoHold` loses its hold.
