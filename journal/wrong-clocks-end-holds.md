@@ -21,7 +21,7 @@ A time to live is a length of time, but a row stores the wall-clock time at whic
 - The group also logs the *lead* of any member whose clock is ahead of its time, and that counts as skipped. The simulator found the need for it: the time passed through all that one clock had skipped, and then a second such clock returned from a partition, or joined the group.
 - After a leap the group rewrites its holds, at most 32 leaves in an entry ([`hold_shift.h`](../src/group/hold_shift.h)). How far it has got is part of its saved state, so snapshots, restarts and rescues carry on from there.
   Mirrors get each row as an ordinary change, and a read of a hold that seems overdue waits until it has been moved.
-- `reset-time` moves the holds back, but no further than they were moved ahead. Nothing is stamped until a reset has been applied, since the simulator found a leap that was missed in between.
+- `reset-time` moves the holds back, but no further than they were moved ahead, and [only if it fits the leaps](a-reset-shortens-holds.md). Nothing is stamped until a reset has been applied, since the simulator found a leap that was missed in between.
 - Holds move only between groups whose times agree to within a second, and not for 10 s after either has shifted its holds ([`receiver.cc`](../src/home/move/receiver.cc)).
   A review of the fix found that a hold could otherwise miss a leap of up to 10 s, or be moved by one twice, or leave a group that was ahead and so escape the reset.
 
@@ -66,6 +66,22 @@ and `WrongTime.NorAreTheyIfItIsOnlySecondsAhead` and the two after it the moves.
 `WrongTime.TheOperatorSetsItBack…`, `TheOperatorHasEveryServerFollowACorrectionAtOnce` and `test_the_way_back_from_a_jump_that_was_followed` required a hold of an hour to end at a jump, which is this bug.
 They now require it to keep its time. Where they check that an ended hold does not return, they use one that has really ended.
 The simulator's last stage stepped only the wall clocks past the last hold. It now steps the monotonic ones too, if servers guard against jumps.
+
+Somebody who wrote none of these changes read them. Each replaced demand was for the bug or for the refusal that L9's first fix made, and the new ones are as tight, as is the simulator's last stage. Three checks had been lost, and are back:
+
+- A hold that has really ended proves less than one that a wrong time ended, whose end lies ahead again after the reset. `ResetAfterAWrongStart.BringsBackNoHoldThatEndedEarly` has one of those.
+- `WrongTime.ABriefJumpIsHarmless…` no longer took a hold after the clocks had come back.
+- Nothing checked the advice that comes with a refused hold. `AFastClockMakesNoHoldLastLong…` now does.
+
+That story, `SoDoesOneTakenBeforeTheHomeHasHeard…` and `AfterALargeCorrectionHoldsAreRefused…` had also changed: they now require a hold that keeps its time, where they required a refusal or a later date.
+The same reader undid the parts of the fix one at a time. Each of the three stories of moves, and that of the partition, fails without its own part and without no other of those four.
+
+## Attempt to break it
+
+A tester of the clocks made five loaded runs on real processes, with followed jumps, moves, kills, cuts and resets. None of 26,500 holds ended over 50 ms early, though resets left some up to 14 s late.
+The cases of L9 and L10 ended no hold early. Those of L27 kept their holds, which ended 3.6 and 6.3 s late. Directed cases found five faults:
+[a jump in a pause](a-small-jump-is-followed-too-soon.md), [two restarts](two-restarts-forget-a-measured-jump.md), [a reset that shortens holds](a-reset-shortens-holds.md), [late holds](holds-are-late-around-leaps.md) and [a misstated time left](time-left-is-wrong-at-a-leap.md).
+Nobody but their author has yet tried to break those fixes, or the note of the clocks.
 
 ## Known issue
 

@@ -86,7 +86,10 @@ void HoldShift::begin_ahead(uint64_t from_ms, uint64_t to_ms) {
 
 void HoldShift::begin_back(uint64_t from_ms, uint64_t to_ms) {
   const uint64_t back_ms = from_ms - std::min(from_ms, to_ms + kResetMarginMs);
-  by_ms_ = -static_cast<int64_t>(std::min(back_ms, std::exchange(ahead_ms_, 0)));
+  const uint64_t ahead_ms = std::exchange(ahead_ms_, 0);
+  // A reset that is far smaller than the leaps, and stops short of them, mends some later error.
+  const bool undoes_leaps = to_ms < shifted_at_ms_ || back_ms >= ahead_ms / 2;
+  by_ms_ = undoes_leaps ? -static_cast<int64_t>(std::min(back_ms, ahead_ms)) : 0;
   shifted_at_ms_ = is_under_way() ? to_ms : std::min(shifted_at_ms_, to_ms);
 }
 

@@ -479,6 +479,80 @@ TEST_F(DoubtfulTime, NorDoOnesThatRestartJustAfterFollowingIt) {
   expect_the_hold_to_end_on_time();
 }
 
+// All reboot with clocks that are a minute ahead, which nothing measures, and are then reset.
+class ResetAfterAWrongStart : public DoubtfulTime {
+ protected:
+  void correct_the_clocks_by(Duration error) {
+    cluster.skip_ahead(error);
+    ASSERT_EQ(cluster.reset_time(), "");
+    cluster.wait(2s);
+  }
+  void start_ahead() {
+    for (SimulatedServer& server : cluster.servers()) stop(server);
+    set_clocks(60s);
+    for (SimulatedServer& server : cluster.servers()) server.start();
+    cluster.wait(5s);
+    ASSERT_TRUE(alice.put("other", "w").ok());
+  }
+  void reset() {
+    set_clocks(0s);
+    cluster.wait(1s);
+    ASSERT_EQ(cluster.reset_time(), "");
+  }
+};
+
+TEST_F(ResetAfterAWrongStart, BringsBackNoHoldThatEndedEarly) {
+  ASSERT_TRUE(hold(50s).ok());
+  start_ahead();
+  ASSERT_EQ(alice.get("seat").outcome, Outcome::kNo);
+  reset();
+  ASSERT_LT(cluster.now(), hold_ends_at);
+  EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
+}
+
+TEST_F(ResetAfterAWrongStart, TakesNoEarlierCorrectionBack) {
+  correct_the_clocks_by(1h);
+  ASSERT_TRUE(hold(75s).ok());
+  start_ahead();
+  reset();
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(ResetAfterAWrongStart, KnownIssueTakesBackOneOfAboutItsOwnSize) {
+  correct_the_clocks_by(60s);
+  ASSERT_TRUE(hold(75s).ok());
+  start_ahead();
+  reset();
+  cluster.wait(hold_ends_at - 1s - cluster.now());
+  const Result found = alice.get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("a-reset-shortens-holds", found.value == "alice");
+}
+
+TEST_F(DoubtfulTime, KnownIssueAFollowedJumpBackAndItsReturnLengthenAHold) {
+  ASSERT_TRUE(hold(kJumpWait + 20s).ok());
+  set_clocks(-1h);
+  cluster.wait(kJumpWait + 2s);
+  set_clocks(0s);
+  cluster.wait(hold_ends_at - 100ms - cluster.now());
+  ASSERT_EQ(alice.get("seat").value, "alice");
+  cluster.wait(1s);
+  EXPECT_KNOWN_ISSUE("holds-are-late-around-leaps", alice.get("seat").outcome == Outcome::kNo);
+}
+
+TEST_F(DoubtfulTime, KnownIssueTheTimeLeftIsMisstatedJustAfterALeap) {
+  ASSERT_TRUE(hold(1h).ok());
+  set_clocks(2h);
+  cluster.wait(kJumpWait - 1s);
+  Duration worst{};
+  for (const Instant end = cluster.now() + 3s; cluster.now() < end; cluster.wait(10ms)) {
+    const Result found = alice.get("seat");
+    ASSERT_TRUE(found.ttl);
+    worst = std::max(worst, std::chrono::abs(*found.ttl - (hold_ends_at - cluster.now())));
+  }
+  EXPECT_KNOWN_ISSUE("time-left-is-wrong-at-a-leap", worst < 1s);
+}
+
 // The servers see just what they would after a power cut of two hours.
 TEST_F(DoubtfulTime, KnownIssueClocksThatAreAheadWhenAllStartEndHoldsEarly) {
   ASSERT_TRUE(hold(1h).ok());
