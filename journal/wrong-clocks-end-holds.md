@@ -74,7 +74,9 @@ Somebody who wrote none of these changes read them. Each replaced demand was for
 - Nothing checked the advice that comes with a refused hold. `AFastClockMakesNoHoldLastLong…` now does.
 
 That story, `SoDoesOneTakenBeforeTheHomeHasHeard…` and `AfterALargeCorrectionHoldsAreRefused…` had also changed: they now require a hold that keeps its time, where they required a refusal or a later date.
-The same reader undid the parts of the fix one at a time. Each of the three stories of moves, and that of the partition, fails without its own part and without no other of those four.
+The same reader undid the parts of the fix one at a time. Each of the three stories of moves, and that of the partition, fails without its own part and with any other of those four undone it passes. With no leap logged, 21 stories fail.
+Three stories guard less than their names say. Each still passes with its own rule undone: `AClockThatIsPutRightAsAnotherMemberDies…` (a lead that was put right), `TwoThatStartAheadOutOfTheThirdsReach…` (the wait for a leader)
+and `SoItDoesIfTheyAreCorrectedByARestart` (the measure across a restart). None of the stories of wrong times guards the first two rules. `TwoThatAreDownWhileTheThirdFollowsAJump…` guards the third.
 
 ## Attempt to break it
 
