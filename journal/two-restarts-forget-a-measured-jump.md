@@ -15,6 +15,7 @@ What a clock [skips across a restart](wrong-clocks-end-holds.md#fix) was known o
 
 A process that restarts with no reboot now [measures the jump itself](wrong-clocks-end-holds.md#if-only-the-processes-restart). After a reboot, each echo of a starting server's stamp says how much its clock has skipped ([`peer_clock.cc`](../src/net/peer_clock.cc)).
 If the server then goes by its own clock, it notes that as a leap before its clock counts. A leap that is both told and measured counts once.
+A process that has carried on from its note, and then takes the others' later time, tells of that as a leap too (`GuardedClockTest.ALaterTimeThatTheNextProcessTakesIsALeap`).
 
 ## Cost
 

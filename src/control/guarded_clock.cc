@@ -210,7 +210,8 @@ void GuardedClock::take_time(WallTime time) {
   spdlog::warn(
       "The wall clock is {:+} s from the other servers'. It is ignored unless that lasts {} s.",
       in_seconds(reading.wall - time), in_seconds(timeout_));
-  if (time < expected_at(reading.at)) note_leap(expected_at(reading.at), time);
+  // A clock that has carried on from a note has counted before, so its step ahead is a leap.
+  if (has_resumed_ || time < expected_at(reading.at)) note_leap(expected_at(reading.at), time);
   followed_ = {reading.at, time};
   jumped_at_ = reading.at;
   save_note();

@@ -100,6 +100,20 @@ TEST_F(GuardedClockTest, TheNextProcessTellsOfALeapUntilItTakesAnEarlierTime) {
   EXPECT_TRUE(next.doubts().leaps.empty());
 }
 
+TEST_F(GuardedClockTest, ALaterTimeThatTheNextProcessTakesIsALeap) {
+  std::string note;
+  clock.keep_notes([&](std::string_view latest) { note = latest; });
+  error_after(1s);
+  system.error = 30s;
+  GuardedClock next{system, 10min};
+  next.resume(note);
+  const GuardedClock::Witness witness{system.wall(), system.wall(), true};
+  next.compare_with_others([&] {
+    return GuardedClock::TimeSources{.witnesses = {witness, witness}, .has_heard_all = true};
+  });
+  EXPECT_EQ(next.doubts().leaps, (std::vector<Leap>{{system.right_time(), system.wall()}}));
+}
+
 TEST_F(GuardedClockTest, FollowsASmallStepAtOnce) {
   system.error = -900ms;
   EXPECT_EQ(error_after(1ms), -900ms);
