@@ -1,6 +1,6 @@
 # A jump that the one running server had measured still ended holds early
 
-**Status: fixed.** A server that measures a leap across a peer's reboot tells that peer, which then tells of it as its own. So every home knows of it.
+**Status: partly fixed.** A server that measures a leap across a peer's reboot tells that peer, which then tells of it as its own. The tester's first case now passes, but the second does not.
 
 ## How it showed
 
@@ -25,3 +25,8 @@ A peer allows for drift of an eighth of the time for which it did not hear a ser
 ## Tests
 
 Without the fix, `DoubtfulTime.TwoThatAreDownWhileTheThirdFollowsAJumpEndNoHold` loses its hold.
+
+## Known issue
+
+If two of three servers have had slow clocks since the cluster was created, and are corrected by being restarted together, a hold may end early by the error, and its seat be sold again. That happened in about half the runs on real processes, and the cause is not yet known.
+Correct the clocks while the servers run, and then run `roamtree reset-time`.
