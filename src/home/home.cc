@@ -193,7 +193,9 @@ void Home::reset_time() {
 }
 
 void Home::applied(replica::LogIndex index, replica::Term term, group::ApplyResult& apply_result) {
-  if (term == leadership_.term()) writer_.applied(index, apply_result);
+  if (term == leadership_.term()) return writer_.applied(index, apply_result);
+  // Whether the clocks have leapt is judged by the group's state, which this entry has changed.
+  leadership_.reread_clocks();
 }
 
 void Home::receive(PeerId from, pb::MoveMessage& message) {

@@ -479,6 +479,28 @@ TEST_F(DoubtfulTime, NorDoOnesThatRestartJustAfterFollowingIt) {
   expect_the_hold_to_end_on_time();
 }
 
+// The new home hears the rival before it has applied its log, and so the group's feature level.
+TEST(SlowSinceTheFounding, TwoThatAreCorrectedByAJointRestartEndNoHold) {
+  for (uint64_t seed = 1; seed <= 8; seed++) {
+    Cluster cluster({.seed = seed, .servers = 3, .server = {.clock_jump_wait = kJumpWait}});
+    const std::array slow = {&cluster.servers()[0], &cluster.servers()[1]};
+    const auto restart_with = [&](Duration error) {
+      for (SimulatedServer* server : slow) {
+        server->kill();
+        cluster.set_wall_error(server->host(), error);
+        server->start();
+      }
+    };
+    restart_with(-30s);
+    found(cluster);
+    SimulatedClient& alice = cluster.add_client();
+    ASSERT_TRUE(alice.insert("seat", "alice", {.ttl = 20s}).ok());
+    cluster.wait(1s);
+    restart_with(0s);
+    EXPECT_EQ(alice.insert("seat", "bob", {.timeout = 10s}).value, "alice") << seed;
+  }
+}
+
 // All reboot with clocks that are a minute ahead, which nothing measures, and are then reset.
 class ResetAfterAWrongStart : public DoubtfulTime {
  protected:
