@@ -46,7 +46,12 @@ The present rule looks at how full the zone is, and not at how many have died. `
 In a zone that is overfull already, the directory does not tell a loss from a replacement. Refusing both would leave groups at two replicas until the zone had been enlarged, which is worse.
 `PlannerTest.TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup` is expected to fail.
 
+## Attempt to break it
+
+A tester killed seven of a zone of eight in turn, in a new cluster, and the last was given all 97 groups, where the limit was about 52. Killed all at once, they left it 55.
+Dead servers that hold nothing are not counted, so a zone that has shrunk to two has no limit. That is not mended.
+
 ## Known issue
 
-If an older release has given each server of a very small zone over 36 replicas, and those servers then die or are drained one at a time with none added, the last is given a replica of every
-group, whatever its memory. That takes a large cluster with very unequal zones, and neglect. Add servers to such a zone until `status` shows at most 36 replicas on each.
+If the servers of a zone of up to about nine die or are drained one at a time with none added, the last can be given a replica of every group, whatever its memory, and `status` says nothing of it.
+So can the last of a zone that an older release has overfilled. No data is lost by that. Replace a zone's dead servers, and add its new ones before draining the old.

@@ -35,3 +35,5 @@ Neither was changed. Both are in [the guarantees](../docs/guarantees.md), and ne
 ## Attempt to break it
 
 A tester started it twice in quick succession, and it was given replicas. It had saved a directory that did not list it, before it could tell the planner. A draining server now keeps the last one that does, and the story has that case too.
+
+By reading, it may still save such a directory if the era or the feature level rises just then.

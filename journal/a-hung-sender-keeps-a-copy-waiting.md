@@ -18,3 +18,7 @@ A sender whose every read takes over about 4 s may have its transfer replaced by
 ## Tests
 
 `ACopyThatAQuorumNeeds.IsTakenFromTheNewLeaderIfTheOldOnesDiskHangs` fails without the fix. The seed passes on that commit with this fix added.
+
+## Attempt to break it
+
+A tester stopped a server's disk threads during copies, and all 12 writes ended within 12 s, in four runs. The program without the fix passed too, so that shows only that nothing got worse.

@@ -17,3 +17,7 @@ None. The same write to tmpfs is made a little earlier.
 ## Tests
 
 `AKillWithinATurn.LeavesATokenForTheBatchThatWasJustHandedOver` fails without the fix.
+
+## Attempt to break it
+
+A tester made 380 more kills under writes, and none lost the token. At the earlier rate that is modest evidence. Reading found no window.

@@ -27,3 +27,7 @@ If a server dies for good during a rescue, the command must be run again with th
 ## Tests
 
 `Salvage.WaitsForAServerThatFallsSilent` and `ARescue.WaitsForASilentMemberToGiveUpItsCopy` fail without the fix. The tester's script passes on real processes.
+
+## Attempt to break it
+
+After that mending, a third tester restarted the donor in eight runs. Every missing row lay in a named range.

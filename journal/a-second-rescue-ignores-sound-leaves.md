@@ -19,3 +19,7 @@ Rows that are named `STALE` may be from a history that the earlier rescue gave u
 ## Tests
 
 `Salvage.TakesLostRowsFromACopyThatAnEarlierRescueDidNotUse` and `Salvage.NamesNoLossForAGroupThatAnotherRescueRevived` fail without their fixes.
+
+## Attempt to break it
+
+A tester reran the first script twice, and no row was lost. Sixteen pairs of overlapping rescues named no false loss.

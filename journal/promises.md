@@ -23,6 +23,8 @@ Somebody else who wrote no fix made the fixed set again: 13 runs, 19,940,072 cal
 - With a far majority no call was refused, but `status` showed two groups with no leader. That was not traced.
 - It did not exercise salvage, hostile callers, PHP or Node clients, or upgrades from 2d7bd97. Testers did, and their finds are in [the list of bugs](README.md#bugs).
 
+It was not repeated after the fixes that followed.
+
 ## The check repeated at 80df110
 
 Somebody else who wrote no fix made the fixed set again, unchanged: 13 runs, 20,540,012 calls and 633 faults. No write was lost, and no hold ended early. 69 promises held.

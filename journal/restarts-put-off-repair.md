@@ -30,6 +30,10 @@ So the old test is back for that case, with its own limits, as `…ThatItNeither
 
 A stall is judged from each replica's progress, setbacks and leader. None of that is passed on. `StuckRepair.OfAHungDiskNotBehindAPlannerThatKeepsCrashing` is expected to fail.
 
+## Attempt to break it
+
+A tester killed the planner every 10 s, and every 2 s. A dead server was replaced in 35 and 47 s. One that was away twice for about 20 s was not replaced, which is right.
+
 ## Known issue
 
 While the server that leads group 0 restarts at least every 30 s, another server whose disk is hung or full is not replaced, and its groups have two working replicas. That takes two lasting faults at once.

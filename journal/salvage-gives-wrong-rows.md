@@ -27,6 +27,8 @@ Each has a story in `Salvage.*` that failed first.
 - **Another cluster's store of feature level 0** is believed. That format names no cluster, so two clusters at the same addresses that were sent the same entries, but for a value, have stores which differ in that value alone.
   A server cannot tell which is its own. To refuse both is to refuse every store at an upgrade, and a rescue would then have nothing better to go by.
 
+`Salvage.NamesAnOldLeafInACopyThatHasLostAnotherToo` is expected to fail.
+
 ## Cost
 
 A `fetch` write that would have failed in the log now waits at its home for as long, and costs no entry. One with a request ID of the caller's never conflicts.

@@ -21,3 +21,7 @@ Beside a move, `verify` may ask five rounds in place of one.
 ## Tests
 
 `OneGroupRestored.IsNoticedByVerifyAndMendedByARescue` fails without the fix.
+
+## Attempt to break it
+
+A tester ran `verify` 114 times under load, with a few moves, and it reported no false dispute. That it catches a real one was checked only by reading.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/bound.h"
+#include "base/known_issue.h"
 #include "home/group_state_machine.h"
 #include "sim/damage_story.h"
 
@@ -445,6 +446,20 @@ void make_a_leaf_old(DamagedSite& site) {
   }
   // The store is found damaged, though every node in it is sound.
   store.rotten = NodeId{1};
+}
+
+TEST(Salvage, NamesAnOldLeafInACopyThatHasLostAnotherToo) {
+  DamagedSite site;
+  make_a_leaf_old(site);
+  site.rot(site.servers[0], "k010");
+  // Nothing is left of it to add to the digest.
+  store::Drive::Store& store = site.servers[0].drive.stores[kFirstGroup];
+  store.nodes.erase(store.rotten.value());
+  site.start_the_last();
+  const admin::AdminResult result = site.rescue();
+  ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+  ASSERT_EQ(site.alice.get("k100").value, "old");
+  EXPECT_KNOWN_ISSUE("salvage-gives-wrong-rows", result.message.find("STALE") != std::string::npos);
 }
 
 TEST(Salvage, NamesTheKeysOfACopyThatMayHoldAnOldLeaf) {
