@@ -168,7 +168,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [time-left-is-wrong-at-a-leap](time-left-is-wrong-at-a-leap.md) | For a moment after a leap, a client misstates the time that a hold has left | **Open** |
 | [trust-disk-asked-nobody](trust-disk-asked-nobody.md) | `--trust-disk` asked nobody, so a wrong word lost writes that a running member could have given back | Fixed |
 | [two-bad-disks-that-look-current](two-bad-disks-that-look-current.md) | Two bad disks, of which one looks current, lose a write in silence | **Cannot be fixed** |
-| [two-restarts-forget-a-measured-jump](two-restarts-forget-a-measured-jump.md) | A jump that the one running server had measured still ended holds early | Fixed |
+| [two-restarts-forget-a-measured-jump](two-restarts-forget-a-measured-jump.md) | A jump that the one running server had measured still ended holds early | **Partly fixed** |
 | [verify-missed-a-dispute-during-a-move](verify-missed-a-dispute-during-a-move.md) | `verify` called a tree sound although two groups held one key | Fixed |
 | [write-behind-a-failed-scan](write-behind-a-failed-scan.md) | A write behind a failed scan took effect with no reply | Fixed |
 | [wrong-clocks-end-holds](wrong-clocks-end-holds.md) | Wrong-clocks: holds ended early if most of a group's clocks stayed wrong | **Partly fixed** |
@@ -200,7 +200,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H26](H26-fetched-writes-starve.md) | Writes under the `fetch` policy fail when clients share a leaf across a slow network | Fixed |
 | [H27](H27-a-home-that-loses-large-packets-leads-on.md) | A home that loses large packets leads on, and its keys stay unserved | Fixed |
 | [H28](H28-a-copy-waits-beside-a-hung-disk.md) | With one disk hung, a group waits for a copy that is held to the rate limit | Fixed |
-| [a-drained-server-comes-back](a-drained-server-comes-back.md) | A drained server that started again was given replicas | Fixed |
+| [a-drained-server-comes-back](a-drained-server-comes-back.md) | A drained server that started again was given replicas | **Partly fixed** |
 | [a-hung-sender-keeps-a-copy-waiting](a-hung-sender-keeps-a-copy-waiting.md) | A server whose disk hung while it sent a copy kept the group from committing for good | Fixed |
 | [a-kill-loses-the-restart-token](a-kill-loses-the-restart-token.md) | A kill under writes sometimes lost the restart token, and the group then waited for a dead server | Fixed |
 | [a-relay-that-refuses-keeps-its-clients](a-relay-that-refuses-keeps-its-clients.md) | A client kept to a relay that refused all its calls, though the home was in reach | Fixed |

@@ -1,6 +1,6 @@
 # A drained server that started again was given replicas
 
-**Status: fixed.** It now stays drained for as long as it keeps its directory.
+**Status: partly fixed.** It now stays drained for as long as it keeps its directory, but for one case.
 
 ## How it showed
 
@@ -36,4 +36,8 @@ Neither was changed. Both are in [the guarantees](../docs/guarantees.md), and ne
 
 A tester started it twice in quick succession, and it was given replicas. It had saved a directory that did not list it, before it could tell the planner. A draining server now keeps the last one that does, and the story has that case too.
 
-By reading, it may still save such a directory if the era or the feature level rises just then.
+It still saves such a directory if the feature level has risen meanwhile, as another tester showed in 2 runs of 2, and by reading also if the era has. `DrainedServer.IsGivenNothingWhenItStartsTwiceAfterAnUpgrade` is expected to fail.
+
+## Known issue
+
+A drained server that starts again after the cluster has been upgraded or rescued, and is restarted before the planner has heard from it, is given replicas as a new one. No data is lost. Run `status` before you destroy a drained server that has run since.

@@ -1,6 +1,6 @@
 # A jump that the one running server had measured still ended holds early
 
-**Status: fixed.** A server that measures a leap across a peer's reboot tells that peer, which then tells of it as its own. So every home knows of it.
+**Status: partly fixed.** A server that measures a leap across a peer's reboot tells that peer, which then tells of it as its own. So every home knows of it.
 
 ## How it showed
 
@@ -29,3 +29,14 @@ A peer allows for drift of an eighth of the time for which it did not hear a ser
 ## Tests
 
 Without the fix, `DoubtfulTime.TwoThatAreDownWhileTheThirdFollowsAJumpEndNoHold` loses its hold. So does `SlowSinceTheFounding.TwoThatAreCorrectedByAJointRestartEndNoHold` without the second reading.
+`DoubtfulTime.KnownIssueNorDoTwoThatThenRestart…` is expected to fail.
+
+## Attempt to break it
+
+Another tester saw no hold end early in 20 runs of the two first cases. But the seat was sold again in 2 runs of 3 if each rebooted process was restarted once before it had heard from the third server.
+It had saved a note before its clock had settled, and a process that carries on from a note ignores what the third tells it. The fix to try is to save no such note.
+
+## Known issue
+
+If two of a group's servers reboot across a jump of the clocks, and each is restarted again before it has reached the third, holds end early by the jump, and their seats can be sold again.
+That takes a jump and four restarts in a row. Correct a clock before you start its server.

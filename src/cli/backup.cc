@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/serialize.h"
 #include "cli/backup_file.h"
 #include "cli/failure.h"
 #include "cli/load.h"
@@ -89,7 +90,7 @@ pb::DateSet find_used_dates(Client& client) {
 
 void bar_dates(Client& client, const pb::DateSet& dates) {
   if (dates.intervals().empty()) return;
-  const Result result = RequestDates::bar(client, dates.SerializeAsString());
+  const Result result = RequestDates::bar(client, serialize(dates));
   if (result.outcome == Outcome::kNo) {
     print_aside(
         "This cluster is below feature level 3, so a request ID from before the backup would run "

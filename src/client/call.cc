@@ -6,6 +6,7 @@
 
 #include "base/bound.h"
 #include "base/keys.h"
+#include "base/serialize.h"
 #include "base/work.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
@@ -319,7 +320,7 @@ class UsedDatesCall final : public ResultCall {
     dates_.MergeFrom(reply.used_dates());
     cursor_ = reply.value();
     if (!cursor_.empty()) return Next::kRequest;
-    result_.value = dates_.SerializeAsString();
+    result_.value = serialize(dates_);
     return Next::kFinish;
   }
 

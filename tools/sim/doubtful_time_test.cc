@@ -456,6 +456,31 @@ TEST_F(DoubtfulTime, TwoThatAreDownWhileTheThirdFollowsAJumpEndNoHold) {
   expect_the_hold_to_end_on_time();
 }
 
+// The second process carries on from the first one's note, and so takes no word of a leap.
+TEST_F(DoubtfulTime, KnownIssueNorDoTwoThatThenRestartBeforeTheyHaveHeardOfIt) {
+  ASSERT_TRUE(hold(kJumpWait + 30s).ok());
+  const std::array down = {&cluster.home_of("seat"), &follower(0)};
+  SimulatedServer& third = follower(1);
+  cluster.world().fabric.conditions().cuts_hold_packets = false;
+  cluster.isolate({&third.host()});
+  cluster.wait(100ms);
+  ASSERT_TRUE(alice.put("seat 2", "w").ok());
+  for (SimulatedServer* server : down) stop(*server);
+  set_clocks(2h);
+  cluster.wait(kJumpWait + 2s);
+  for (SimulatedServer* server : down) {
+    server->start();
+    cluster.wait(500ms);
+    server->kill();
+  }
+  cluster.heal();
+  for (SimulatedServer* server : down) server->start();
+  cluster.wait(6s);
+  const Result seat = cluster.add_client().get("seat");
+  ASSERT_TRUE(seat.ok() || seat.outcome == Outcome::kNo) << seat.message;
+  EXPECT_KNOWN_ISSUE("two-restarts-forget-a-measured-jump", seat.ok());
+}
+
 TEST_F(DoubtfulTime, ProcessesThatAllRestartDuringAJumpEndNoHold) {
   for (const Duration lasts : {Duration(3s), Duration(kJumpWait + 3s)}) {
     ASSERT_TRUE(hold(kJumpWait + 10s).ok());

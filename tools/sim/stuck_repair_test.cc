@@ -150,6 +150,35 @@ TEST(DrainedServer, IsGivenNothingWhenItStartsAgainUnlessItsDiskIsNew) {
   EXPECT_TRUE(is_in_a_group(drained, cluster));
 }
 
+TEST(DrainedServer, IsGivenNothingWhenItStartsTwiceAfterAnUpgrade) {
+  ClusterSettings settings{.servers = 4};
+  settings.server.control_plane.feature_level = FeatureLevel{2};
+  Cluster cluster(settings);
+  found(cluster);
+  SimulatedServer& drained = cluster.servers()[3];
+  ASSERT_EQ(cluster.drain(drained), "");
+  drained.cut_power();
+  cluster.wait(35s);
+  for (SimulatedServer& server : cluster.servers()) {
+    server.settings.control_plane.feature_level = kNewestFeatureLevel;
+    if (&server == &drained) continue;
+    server.kill();
+    server.start();
+    cluster.wait(5s);
+  }
+  ASSERT_EQ(cluster.directory().feature_level(), raw(kNewestFeatureLevel));
+  Trap& reports = cluster.intercept([&](const Message& message) {
+    return message.from == drained.address() && message.control().has_report();
+  });
+  drained.start();
+  cluster.wait(3s);
+  drained.kill();
+  reports.disarm();
+  drained.start();
+  cluster.wait(10s);
+  EXPECT_KNOWN_ISSUE("a-drained-server-comes-back", !is_in_a_group(drained, cluster));
+}
+
 TEST(StuckDrain, IsRefusedIfOnlyTwoLiveMachinesWouldBeLeft) {
   Cluster cluster({.servers = 4});
   found(cluster);
