@@ -19,7 +19,13 @@ The group could log a leap back too, and move its holds back by it. That was not
 
 `DoubtfulTime.KnownIssueAFollowedJumpBackAndItsReturnLengthenAHold` is expected to fail.
 
+## After a wrong start
+
+A tester of [the note of the clocks](wrong-clocks-end-holds.md#if-only-the-processes-restart) started all servers an hour fast, and corrected them by a restart. A new hold was accepted, and lasted an hour too long even after `reset-time`.
+Before the note, that write was refused. The note is kept, since without it holds ended early. `DoubtfulTime.KnownIssueAHoldTakenAfterAWrongStart…` is expected to fail.
+
 ## Known issue
 
 If most of a group's clocks are set back for long enough to be followed, and then return, its holds last longer by up to the error. So they do after a reset, by the time for which the group had logged nothing, and if most of its machines are paused with their clocks.
 A seat then stays held for too long, but is not sold twice. Erase such a hold if it matters.
+If all servers started with fast clocks, holds that are taken before `reset-time` last longer by that error too, so run it as soon as the clocks are right.

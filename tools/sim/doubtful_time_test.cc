@@ -481,6 +481,23 @@ TEST_F(DoubtfulTime, KnownIssueNorDoTwoThatThenRestartBeforeTheyHaveHeardOfIt) {
   EXPECT_KNOWN_ISSUE("two-restarts-forget-a-measured-jump", seat.ok());
 }
 
+// The processes carry on from their notes, so the hold is dated by the wrong time.
+TEST_F(DoubtfulTime, KnownIssueAHoldTakenAfterAWrongStartIsCorrectedByARestartEndsOnTime) {
+  for (SimulatedServer& server : cluster.servers()) stop(server);
+  set_clocks(1h);
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  cluster.wait(5s);
+  for (SimulatedServer& server : cluster.servers()) server.kill();
+  set_clocks(0s);
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  cluster.wait(2s);
+  ASSERT_TRUE(cluster.add_client().insert("seat", "alice", {.ttl = 10s}).ok());
+  ASSERT_EQ(cluster.reset_time(), "");
+  cluster.wait(30s);
+  EXPECT_KNOWN_ISSUE("holds-are-late-around-leaps",
+                     cluster.add_client().get("seat").outcome == Outcome::kNo);
+}
+
 TEST_F(DoubtfulTime, ProcessesThatAllRestartDuringAJumpEndNoHold) {
   for (const Duration lasts : {Duration(3s), Duration(kJumpWait + 3s)}) {
     ASSERT_TRUE(hold(kJumpWait + 10s).ok());
