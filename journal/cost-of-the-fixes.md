@@ -22,3 +22,7 @@ scripts/measure --keys 2000000 --clients 20 --rate 200000 --seconds 20
 | Errors and wrong answers | 0 | 0 |
 
 Neither commit met the limit of 10 ms at this rate on this machine. The virtual cores waited longer for their host in the later commit's runs (12 to 29 s, against 6 to 11), which may account for some of the difference. Capacity was not searched.
+
+## The later fixes
+
+Commits 80df110 and 2759536 then ran in the same way. The median lookup went from between 4.4 and 4.6 ms to between 5.0 and 5.4, and its p99 from between 10.1 and 10.6 ms to between 11.4 and 15.5. The servers' CPU was unchanged. The cause was not traced.

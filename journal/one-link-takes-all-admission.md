@@ -27,7 +27,7 @@ Two fields in a continuation, which are nine bytes between servers, and one look
 At worst a turn admits operations for 37 ms in place of 25, and a server keeps half as much again of waiting operations and of answers.
 A busy client that is alone is not modest. While a link between servers has a queue, what it sends that way is refused, where it used to wait. It tries again, without its relay.
 
-A flood still slows others down, since it makes turns long. The reserve is first come, first served too, so a flooder with several hosts or certificates can keep some of them below the average and take it. The simulator's links have no owners, so it does not exercise the reserve.
+A flood still slows others down, since it makes turns long. The reserve was at first open to all modest callers alike, so [two floods could take it](two-floods-take-the-reserve.md). The simulator's links have no owners, so it does not exercise the reserve.
 
 ## Tests
 

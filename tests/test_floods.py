@@ -16,6 +16,7 @@ from harness import MAX_VALUE_BYTES, PATIENTLY, lines, wait_until
 from hostile import Locked, frame, protoc
 
 FLOODER = "127.0.0.9"
+SECOND_FLOODER = "127.0.0.10"
 FLOODS = {
     "lookups": 'key: "small"',
     "large values": 'key: "large000"',
@@ -68,6 +69,28 @@ def test_a_flood_of_reads_has_no_modest_call_refused(new_cluster, flood):
         floods = [held.enter_context(contextlib.closing(Flood(
             locked.link("read-only", address, source=FLOODER), f"{FLOODS[flood]} timeout_ms: 5000")))
             for address in locked.addresses]
+        wait_until(lambda: all(each.packets_sent > 50 for each in floods))
+        for link in links * 4:
+            link.send('continuations { call: 1 timeout_ms: 60000 key: "small" }')
+            assert "OVERLOADED" not in link.await_words("replies")
+        assert all(each.is_alive() for each in floods)
+
+
+@pytest.mark.parametrize("flood", ["lookups", "large values"])
+def test_nor_has_one_that_a_greater_flood_makes_look_modest(new_cluster, flood):
+    cluster = new_cluster(3, "--tls")
+    locked = Locked(cluster)
+    cluster("load", "-", *PATIENTLY,
+            stdin=lines([(b"large000", b"v" * MAX_VALUE_BYTES), (b"small", b"v")]))
+    links = [locked.link("read-write", address) for address in locked.addresses]
+    for link in links:
+        link.call('key: "small"')
+    # A scan counts as a thousand rows, so the first host raises the average far above the second.
+    requests = {FLOODER: 'key: "small" scan {}', SECOND_FLOODER: FLOODS[flood]}
+    with contextlib.ExitStack() as held:
+        floods = [held.enter_context(contextlib.closing(Flood(
+            locked.link("read-only", address, source=source), f"{request} timeout_ms: 5000")))
+            for address in locked.addresses for source, request in requests.items()]
         wait_until(lambda: all(each.packets_sent > 50 for each in floods))
         for link in links * 4:
             link.send('continuations { call: 1 timeout_ms: 60000 key: "small" }')

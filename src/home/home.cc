@@ -160,7 +160,7 @@ bool Home::reject_if_given_up(const pb::Continuation& continuation) {
 // link by which it came.
 bool Home::reject_if_transport_full(const pb::Continuation& read) {
   const PeerId sender = read.path().empty() ? kNobody : PeerId{*read.path().rbegin()};
-  if (!transport_.is_full(read.modest()) && !transport_.would_clog(sender, read)) return false;
+  if (!transport_.is_full(read.priority()) && !transport_.would_clog(sender, read)) return false;
   RT_REACHED("bound: a home's answers in a turn");
   responder_.reject(read, pb::Reply::OVERLOADED);
   return true;

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/probes.h"
-#include "net/admission.h"
 
 namespace roamtree::home {
 namespace {
@@ -26,7 +25,7 @@ bool is_out_of_time(size_t tried, const Clock& clock, const WaitBudget& budget) 
 }  // namespace
 
 Instant WaitQueue::add(pb::Continuation& continuation, raft::ReadTicket ticket) {
-  if (is_full(continuation.modest())) {
+  if (is_full(continuation.priority())) {
     responder_.reject(continuation, pb::Reply::OVERLOADED);
     return kNever;
   }
@@ -45,10 +44,10 @@ Duration WaitQueue::longest_wait(const pb::Continuation& continuation) const {
   return std::min(timeout / 2, settings_.max_wait);
 }
 
-bool WaitQueue::is_full(bool is_modest) const {
+bool WaitQueue::is_full(net::Priority priority) const {
   return RT_REACHED_IF("bound: operations in a wait queue",
-                       waiting_.size() >= net::with_reserve(settings_.max_waiting, is_modest)) ||
-         (budget_->bytes >= net::with_reserve(settings_.max_waiting_bytes, is_modest) &&
+                       waiting_.size() >= net::with_reserve(settings_.max_waiting, priority)) ||
+         (budget_->bytes >= net::with_reserve(settings_.max_waiting_bytes, priority) &&
           RT_REACHED_IF("bound: bytes in wait queues",
                         bytes_ >= settings_.max_waiting_bytes / kAssuredShares));
 }

@@ -13,6 +13,7 @@
 #include "home/outage_tracker.h"
 #include "home/responder.h"
 #include "home/settings.h"
+#include "net/admission.h"
 
 namespace roamtree::home {
 
@@ -61,7 +62,7 @@ class WaitQueue {
     raft::ReadTicket ticket;
   };
 
-  bool is_full(bool is_modest) const;
+  bool is_full(net::Priority priority) const;
   Duration longest_wait(const pb::Continuation& continuation) const;
   void release(size_t bytes);
   void keep_or_reject(Waiting&& waiting, Instant now);

@@ -12,19 +12,28 @@ namespace {
 constexpr size_t kOperationsPerClockReading = 32;
 // Longer than a turn can be, so that a flood is remembered from one to the next.
 constexpr Duration kHalfLife = 200ms;
-// An owner that has asked for fewer is modest, even where nobody asks for more.
+// An owner that has asked for fewer has the top priority, even where nobody asks for more. Each
+// priority below that allows this many times more rows, and the lowest any number.
 constexpr uint64_t kFewRows = 32;
+constexpr uint64_t kRowsFactor = 16;
+
+Priority priority_of_modest(uint64_t rows) {
+  Priority priority = kTopPriority;
+  for (uint64_t most = kFewRows; priority > 1 && rows >= most; most *= kRowsFactor) priority--;
+  return priority;
+}
 
 }  // namespace
 
 // Owners that ask alike are at the mean, so the line is drawn a little below it. Then a caller that
 // is alone never takes the reserve.
-bool RecentDemand::add(uint32_t owner, uint64_t rows) {
+Priority RecentDemand::add(uint32_t owner, uint64_t rows) {
   uint64_t& asked = rows_by_owner_[owner];
   const bool is_modest = asked < kFewRows || asked * (rows_by_owner_.size() + 1) <= rows_;
+  const Priority priority = is_modest ? priority_of_modest(asked) : 0;
   asked += rows;
   rows_ += rows;
-  return is_modest;
+  return priority;
 }
 
 void RecentDemand::decay(Instant now) {
@@ -52,6 +61,24 @@ bool OperationAdmission::try_admit(bool is_costly) {
   }
   admitted_++;
   return true;
+}
+
+PriorityAdmission::PriorityAdmission(const Clock& clock, size_t max_operations, Duration max_time) {
+  parts_.emplace_back(clock, max_operations, max_time);
+  for (Priority priority = 1; priority <= kTopPriority; priority++) {
+    parts_.emplace_back(clock, part_of_reserve(max_operations), part_of_reserve(max_time));
+  }
+}
+
+bool PriorityAdmission::try_admit(Priority priority, bool is_costly) {
+  for (Priority part = 0; part <= std::min(priority, kTopPriority); part++) {
+    if (parts_[part].try_admit(is_costly)) return true;
+  }
+  return false;
+}
+
+void PriorityAdmission::end_turn() {
+  for (OperationAdmission& part : parts_) part.end_turn();
 }
 
 // A sender that repeats a batch of messages repeats it in the same order, perhaps in several

@@ -6,16 +6,22 @@
 // Operations are admitted in the order in which they come, and so is all else that they need: room
 // to wait in, and room for their answers. A caller that floods a server would take all of each. So
 // each of those limits has a reserve beyond it, which is only for modest callers: those that have
-// lately asked less than the others. An operation names its owner to the servers that it is passed
-// on to, so a flood is known by whichever way it comes. The operations of a caller that is not
-// modest are also kept from making a queue on a link between servers (Transport::would_clog).
+// lately asked less than the others. The less a caller has asked, the higher is its priority, and
+// each priority opens one more part of the reserve. So a flood that looks modest beside a greater
+// one still leaves room for those who ask far less.
+//
+// An operation names its owner to the servers that it is passed on to, so a flood is known by
+// whichever way it comes. Priority also limits the queue that a caller may make on a link between
+// servers (Transport::would_clog).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/network.h"
@@ -23,21 +29,26 @@
 
 namespace roamtree::net {
 
+// Zero for a caller that is not modest.
+using Priority = uint32_t;
+constexpr Priority kTopPriority = 4;
+
+// The whole reserve is half of the limit.
 template <typename Amount>
-constexpr Amount reserve_beyond(Amount limit) {
-  return limit / 2;
+constexpr Amount part_of_reserve(Amount limit) {
+  return limit / (2 * kTopPriority);
 }
 
 // What a limit comes to for one operation.
-constexpr size_t with_reserve(size_t limit, bool is_modest) {
-  return is_modest ? limit + reserve_beyond(limit) : limit;
+constexpr size_t with_reserve(size_t limit, Priority priority) {
+  return limit + limit * std::min(priority, kTopPriority) / (2 * size_t{kTopPriority});
 }
 
 // How many rows each owner of links (Network::owner_of) has lately asked for, by its hash.
 class RecentDemand {
  public:
-  // Counts one operation, and returns whether its owner was modest until then.
-  bool add(uint32_t owner, uint64_t rows);
+  // Counts one operation, and returns the priority that its owner had until then.
+  Priority add(uint32_t owner, uint64_t rows);
   // Call it in every turn. An owner that has stopped is forgotten within a few seconds.
   void decay(Instant now);
 
@@ -66,6 +77,20 @@ class OperationAdmission {
   size_t admitted_ = 0;
   Instant admit_until_{};
   bool out_of_time_ = false;
+};
+
+// An OperationAdmission with a reserve. Each part of that has a time of its own, since refusing a
+// flood uses up the time of the parts that are open to it.
+class PriorityAdmission {
+ public:
+  PriorityAdmission(const Clock& clock, size_t max_operations, Duration max_time);
+
+  bool try_admit(Priority priority, bool is_costly);
+  void end_turn();
+
+ private:
+  // By the least priority that may use each.
+  std::vector<OperationAdmission> parts_;
 };
 
 // Gives each link's control messages `max_time` of a turn.

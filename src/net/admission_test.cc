@@ -25,6 +25,20 @@ TEST(RecentDemand, BusyCallersAreModestBesideAFlood) {
   }
 }
 
+TEST(RecentDemand, AFloodBesideAGreaterOneRanksBelowThoseWhoAskFarLess) {
+  RecentDemand demand;
+  demand.add(kFlooder, 100'000'000);
+  Priority last = 0;
+  for (const uint32_t rows : {100'000, 5000, 300, 20}) {
+    const uint32_t owner = rows;
+    demand.add(owner, rows);
+    const Priority priority = demand.add(owner, 1);
+    EXPECT_GT(with_reserve(1000, priority), with_reserve(1000, last));
+    last = priority;
+  }
+  EXPECT_EQ(with_reserve(1000, last), 1500);
+}
+
 TEST(RecentDemand, AFloodIsRememberedOverAPauseAndForgottenInTheEnd) {
   RecentDemand demand;
   demand.add(kFlooder, 100'000);

@@ -47,7 +47,7 @@ constexpr Permission kPermissions[] = {
     {kReadWrite, "Continuation", "write"},
     {kOperator, "Continuation", "inspect"},
     // With a path of its own making, a client could have its replies sent to another.
-    {kServer, "Continuation", "path detoured owner modest"},
+    {kServer, "Continuation", "path detoured owner priority"},
 
     {kReadWrite, "Write", "kind value if_value session_id caller_id leaf"},
     {kReadWrite, "Write", "ttl_ms if_present return_previous"},

@@ -201,13 +201,14 @@ bool Transport::is_backlogged(PeerId peer) const {
 }
 
 bool Transport::would_clog(PeerId peer, const pb::Continuation& continuation) const {
-  if (!continuation.has_modest() || continuation.modest()) return false;
+  if (!continuation.has_priority() || continuation.priority() >= kTopPriority) return false;
+  const Priority shares = continuation.priority() + 1;
   const Peer* found = find(peer);
   if (found == nullptr || found->address.empty()) return false;
-  if (unread_by(*found) + found->encoded.size() > kQueueBytes) return true;
+  if (unread_by(*found) + found->encoded.size() > shares * kQueueBytes) return true;
   // The kernels' buffers may hold seconds' worth, and only the round trip shows that.
   const std::optional<Distance> distance = found->clock.distance();
-  return distance && distance->round_trip > 2 * found->path.round_trip() + kQueueTime &&
+  return distance && distance->round_trip > 2 * found->path.round_trip() + shares * kQueueTime &&
          silence_of(peer) < kDistanceLife;
 }
 

@@ -112,15 +112,15 @@ class Transport {
   // Encodes the control messages that `peer` is owed so far, so that they count as answers do.
   void encode_control(PeerId peer);
   // Whether a request that needs more than a short answer should be refused until the next flush.
-  bool is_full(bool is_modest = false) {
+  bool is_full(Priority priority = 0) {
     finish_reply();
-    return encoded_bytes_ >= with_reserve(settings_.max_pending_bytes, is_modest);
+    return encoded_bytes_ >= with_reserve(settings_.max_pending_bytes, priority);
   }
   // Whether so much is on its way to a peer that nothing more should be done for it, or sent on to
   // it.
   bool is_backlogged(PeerId peer) const;
-  // Whether `peer` is a server whose link has a queue, and the continuation's caller was found not
-  // to be modest. Then neither it nor its answer should be sent there, since every read and write
+  // Whether `peer` is a server whose link has a longer queue than the continuation's priority
+  // allows. Then neither it nor its answer should be sent there, since every read and write
   // of other callers needs a round trip on such links.
   bool would_clog(PeerId peer, const pb::Continuation& continuation) const;
   // Sends every packet that is due. Returns when the first of those held back will be due.

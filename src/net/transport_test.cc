@@ -76,9 +76,9 @@ class TransportTest : public ::testing::Test {
 
 TEST_F(TransportTest, OnlyAModestCallerMayAddToAQueueBetweenServers) {
   pb::Continuation greedy;
-  greedy.set_modest(false);
+  greedy.set_priority(0);
   pb::Continuation modest;
-  modest.set_modest(true);
+  modest.set_priority(kTopPriority);
   send_to(server);
   EXPECT_FALSE(transport.would_clog(server, greedy));
   network.unread_bytes = 1 << 20;
@@ -94,6 +94,16 @@ TEST_F(TransportTest, OnlyAModestCallerMayAddToAQueueBetweenServers) {
   EXPECT_TRUE(transport.would_clog(server, greedy));
   clock.elapsed += 2s;
   EXPECT_FALSE(transport.would_clog(server, greedy));
+}
+
+TEST_F(TransportTest, EachPriorityBelowTheTopAllowsALongerQueue) {
+  pb::Continuation continuation;
+  send_to(server);
+  network.unread_bytes = 600 << 10;
+  continuation.set_priority(1);
+  EXPECT_TRUE(transport.would_clog(server, continuation));
+  continuation.set_priority(2);
+  EXPECT_FALSE(transport.would_clog(server, continuation));
 }
 
 TEST_F(TransportTest, SendsOnePacketForEachPeerAndTurn) {

@@ -55,8 +55,6 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
       homes_(settings_.home, settings_.walker, clock_, random, transport_, directory_, replicas_,
              control_plane_.planner_advice()),
       operation_admission_(clock_, settings.max_operations_per_turn, settings.max_admission_time),
-      reserve_admission_(clock_, net::reserve_beyond(settings.max_operations_per_turn),
-                         net::reserve_beyond(settings.max_admission_time)),
       control_admission_(clock_, random, settings.max_control_time) {
   control_plane_.set_describer(std::bind_front(&Server::describe_self, this));
   control_plane_.set_load_meter(homes_.load_meter());
@@ -106,7 +104,7 @@ void Server::receive(LinkId from, std::string_view bytes) {
   transport_.for_each_continuation([&](pb::Continuation& continuation) {
     if (continuation.owner() == 0) continuation.set_owner(owner);
     if (continuation.owner() != 0) {
-      continuation.set_modest(demand_.add(continuation.owner(), rows_asked_by(continuation)));
+      continuation.set_priority(demand_.add(continuation.owner(), rows_asked_by(continuation)));
     }
     admit(sender, continuation, backlogged);
   });
@@ -127,8 +125,7 @@ void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogge
   // Admission comes first, because even to check a load takes long.
   const bool is_costly = walk::is_load(continuation);
   const bool is_admitted =
-      !backlogged && (operation_admission_.try_admit(is_costly) ||
-                      (continuation.modest() && reserve_admission_.try_admit(is_costly)));
+      !backlogged && operation_admission_.try_admit(continuation.priority(), is_costly);
   if (!is_admitted) return walker.refuse(continuation, pb::Reply::OVERLOADED);
   if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);
   if (!is_counted_on_arrival(continuation)) return walker.arrive(continuation);
@@ -158,7 +155,6 @@ Instant Server::turn() {
 Instant Server::run_due_work() {
   const flow::Working working(transport_.meter());
   operation_admission_.end_turn();
-  reserve_admission_.end_turn();
   control_admission_.end_turn();
   demand_.decay(working.began());
   clock_.compare_with_others([this] { return time_sources(); });

@@ -96,8 +96,7 @@ class Server final : public Process {
   control::SalvageService salvage_;
   home::Homes homes_;
   net::RecentDemand demand_;
-  net::OperationAdmission operation_admission_;
-  net::OperationAdmission reserve_admission_;
+  net::PriorityAdmission operation_admission_;
   net::ControlAdmission control_admission_;
 };
 

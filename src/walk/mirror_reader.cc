@@ -96,7 +96,7 @@ bool MirrorReader::answer(Checks::Read& read) {
     const tree::Node* leaf = confirmed_leaf(read);
     if (leaf == nullptr) return false;
     if (caller_ == nullptr && RT_REACHED_IF("bound: a relay's answers in a turn",
-                                            transport_.is_full(continuation.modest()))) {
+                                            transport_.is_full(continuation.priority()))) {
       return false;
     }
     timing.add_count(1);

@@ -144,7 +144,8 @@ void Walker::serve_top_node(pb::Continuation& continuation) {
 
 void Walker::give_copy(const pb::Continuation& continuation, const tree::Node& node,
                        bool is_unchecked) {
-  if (transport_.is_full(continuation.modest())) return refuse(continuation, pb::Reply::OVERLOADED);
+  if (transport_.is_full(continuation.priority()))
+    return refuse(continuation, pb::Reply::OVERLOADED);
   pb::Reply& reply = answer(continuation);
   reply.set_lacks_top(is_unchecked);
   walk::give_copy(continuation.fetch(), node, reply);
@@ -163,9 +164,9 @@ WantedNode Walker::below_lowest_copy(TreeLevel from, Position at) {
 }
 
 void Walker::fetch(const WantedNode& wanted, pb::Continuation& continuation, std::string_view why) {
-  const bool is_modest = continuation.modest();
-  if (fetches_.waiting() >= net::with_reserve(settings_.max_waiting, is_modest) ||
-      fetches_.waiting_bytes() >= net::with_reserve(settings_.max_waiting_bytes, is_modest)) {
+  const net::Priority priority = continuation.priority();
+  if (fetches_.waiting() >= net::with_reserve(settings_.max_waiting, priority) ||
+      fetches_.waiting_bytes() >= net::with_reserve(settings_.max_waiting_bytes, priority)) {
     RT_REACHED("bound: operations waiting for fetches");
     // A client's calls then wait their turn in its windows. Refused, they would compete at random.
     if (caller_ != nullptr) return shipper_.ship(continuation, "too many are waiting for fetches");
