@@ -40,9 +40,7 @@ class ResultCall : public Call {
     return Next::kFinish;
   }
 
-  void fill_in_ttl(const Discovery& discovery) override {
-    if (result_.expires_at) result_.ttl = discovery.time_until(*result_.expires_at);
-  }
+  void set_ttl(std::chrono::milliseconds ttl) override { result_.ttl = ttl; }
 
   void finish(Outcome outcome, std::string message) override {
     result_.outcome = outcome;

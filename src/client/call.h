@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "client/discovery.h"
+#include "base/features.h"
 #include "net/transport.h"
 #include "proto/walk.pb.h"
 #include "roamtree/client.h"
@@ -52,8 +52,8 @@ class Call {
   virtual void describe(pb::Continuation& continuation) const = 0;
   // Takes a DONE or NO reply to the present request.
   virtual Next take(pb::Reply& reply) = 0;
-  // Called just before `finish`, to work out the time to live of the value that was found.
-  virtual void fill_in_ttl(const Discovery& /*discovery*/) {}
+  // Called just before `finish`, if the value that was found expires.
+  virtual void set_ttl(std::chrono::milliseconds /*ttl*/) {}
   virtual void finish(Outcome outcome, std::string message) = 0;
 };
 

@@ -20,6 +20,8 @@ constexpr Duration kRefreshPause = 500ms;
 constexpr Duration kRoutinePause = 1s;
 // Small against the time for which request IDs are kept.
 constexpr Duration kClockTolerance = 1s;
+// By how much a home's reading of its members' right clocks may lag.
+constexpr std::chrono::milliseconds kUsualClockError = 20ms;
 // How long a disputed time may be used: a few pauses between queries, so that a busy client with a
 // wrong clock never waits.
 constexpr Duration kDisputedTimeLife = 250ms;
@@ -150,11 +152,17 @@ WallTime Discovery::cluster_time() const {
          std::chrono::duration_cast<std::chrono::milliseconds>(clock_.now() - answered_at_);
 }
 
-std::chrono::milliseconds Discovery::time_until(WallTime time) const {
+WallTime Discovery::likely_time() const {
   const WallTime told = cluster_time();
   const WallTime own = clock_.wall();
-  const WallTime now = own > told && own - told < kClockTolerance ? own : told;
-  return std::max(time, now) - now;
+  return own > told && own - told < kClockTolerance ? own : told;
+}
+
+WallTime Discovery::likely_time_after(WallTime told, Instant asked_at) const {
+  const WallTime likely = likely_time();
+  const WallTime latest =
+      told + std::chrono::ceil<std::chrono::milliseconds>(clock_.now() - asked_at);
+  return likely >= told && likely <= latest + kUsualClockError ? likely : latest;
 }
 
 bool Discovery::is_sure_of_time() {

@@ -36,9 +36,13 @@ class Discovery {
   Instant turn();
 
   WallTime cluster_time() const;
-  // The time left until `time`. It counts from the later of the cluster's time and the wall clock,
-  // if they roughly agree, because the time that a server told is always a little old.
-  std::chrono::milliseconds time_until(WallTime time) const;
+  // The later of the cluster's time and the wall clock, if they roughly agree, because the time
+  // that a server told is always a little old.
+  WallTime likely_time() const;
+  // The time of a group whose home read `told` at some moment since `asked_at`. It is the likely
+  // time if that fits, and otherwise the latest that does: groups and clients do not all follow a
+  // jump of the clocks at the same moment.
+  WallTime likely_time_after(WallTime told, Instant asked_at) const;
   // Returns false, and asks again, if the cluster's time is neither recent nor confirmed by the
   // wall clock.
   bool is_sure_of_time();

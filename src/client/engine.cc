@@ -517,11 +517,26 @@ void Engine::take_home_time(PendingCall& pending, const pb::Reply& reply) {
   attempt(pending);
 }
 
+std::chrono::milliseconds Engine::time_left(const PendingCall& pending,
+                                            const pb::Reply& reply) const {
+  const Instant asked_at =
+      reply.call() == pending.on_wire() ? pending.awaited_since : pending.started_at;
+  const std::optional<WallTime> told = expires_at(reply.rows_time_ms());
+  const WallTime now =
+      told ? discovery_.likely_time_after(*told, asked_at) : discovery_.likely_time();
+  const auto most_shift_ms = static_cast<int64_t>(kLatestExpiryMs);
+  const WallTime end =
+      expires_at(reply.expiry_ms()).value_or(now) +
+      std::chrono::milliseconds(std::clamp(reply.shifted_ms(), -most_shift_ms, most_shift_ms));
+  return std::max(end, now) - now;
+}
+
 void Engine::answered(PendingCall& pending, pb::Reply& reply) {
   const Call::Next next = pending.call->take(reply);
   if (next == Call::Next::kNothing) return;
   if (next != Call::Next::kWait) orphan_attempt(pending, /*has_failed=*/false);
   if (next == Call::Next::kFinish) {
+    if (reply.expiry_ms() != tree::kNoExpiry) pending.call->set_ttl(time_left(pending, reply));
     return finish(pending, reply.status() == pb::Reply::DONE ? Outcome::kDone : Outcome::kNo, "");
   }
   const Instant now = clock_.now();
@@ -720,7 +735,6 @@ void Engine::finish(PendingCall& pending, Outcome outcome, std::string message) 
   report_.note(pending.kind, outcome, clock_.now() - pending.began_at());
   leave_window(pending);
   sessions_.close(pending.write);
-  pending.call->fill_in_ttl(discovery_);
   std::unique_ptr<Call> call = pending_calls_.remove(pending);
   // The callback is the user's code, and so is its destructor.
   const net::Idle idle;

@@ -165,6 +165,8 @@ class Engine final : public Process, private walk::Caller {
   // Ending attempts and calls.
   void note_reply(const PendingCall::Destination& to, Instant asked_at, const pb::Reply& reply);
   bool is_from_earlier_era(const pb::Reply& reply) const;
+  // How long the value in the reply has until it expires.
+  std::chrono::milliseconds time_left(const PendingCall& pending, const pb::Reply& reply) const;
   void answered(PendingCall& pending, pb::Reply& reply);
   void rejected(PendingCall& pending, const pb::Reply& reply);
   bool has_outlived_its_id(PendingCall& pending, const pb::Reply& too_old);

@@ -267,6 +267,9 @@ bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply
   Target target{owned->branch, *leaf};
   if (!perform(write, time_.now_ms(), level_, edit, target, apply_result.result)) return false;
   const int64_t row_change = edit.row_change();
+  if (apply_result.result.expiry_ms() != tree::kNoExpiry) {
+    apply_result.result.set_total_shift_ms(hold_shift_.total_ms());
+  }
   if (!retry_records_.record(edit, write, apply_result.result)) return false;
 
   // Nothing can fail from here on, so the write takes effect.
@@ -353,13 +356,15 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   tree::Branch branch = edit.create(range);
   if (!edit.put_sorted(branch, slice.rows())) return false;
   const int64_t row_change = edit.row_change();
-  std::optional<tree::Branch> request_id_table = retry_records_.prepare_import(edit, slice);
+  const std::optional<pb::Slice> rebased = rebase_retry_records(slice, hold_shift_.total_ms());
+  const pb::Slice& records = rebased ? *rebased : slice;
+  std::optional<tree::Branch> request_id_table = retry_records_.prepare_import(edit, records);
   if (!request_id_table) return false;
   const OwnedBranch* owned =
       owned_branches_.add(edit, {.branch = branch, .epoch = slice.epoch(), .lent = slice.lent()});
   if (owned == nullptr) return false;
 
-  retry_records_.commit_import(slice, std::move(*request_id_table));
+  retry_records_.commit_import(records, std::move(*request_id_table));
   if (slice.retention_ms() != 0) {
     config_.set_retention_ms(std::min(retention_ms(), slice.retention_ms()));
   }

@@ -66,6 +66,7 @@ std::optional<std::string> shift_some(tree::Edit& edit, tree::Branch& branch, st
 void HoldShift::save(pb::SavedGroup& saved) const {
   saved.set_shift_ms(by_ms_);
   saved.set_shift_from_key(from_key_);
+  saved.set_total_shift_ms(total_ms());
   saved.set_shifted_ahead_ms(ahead_ms_);
   saved.set_shifted_at_ms(shifted_at_ms_);
 }
@@ -73,6 +74,7 @@ void HoldShift::save(pb::SavedGroup& saved) const {
 void HoldShift::restore(const pb::SavedGroup& saved) {
   by_ms_ = saved.shift_ms();
   from_key_ = saved.shift_from_key();
+  finished_ms_ = saved.total_shift_ms() - by_ms_;
   ahead_ms_ = saved.shifted_ahead_ms();
   shifted_at_ms_ = saved.shifted_at_ms();
 }
@@ -108,7 +110,7 @@ bool HoldShift::take_step(tree::Edit& edit, OwnedBranches& branches) {
     branches.find(Position{next->first})->branch = std::move(branch);
   }
   from_key_ = std::move(*rest);
-  if (from_key_.empty()) by_ms_ = 0;
+  if (from_key_.empty()) finished_ms_ += std::exchange(by_ms_, 0);
   return true;
 }
 

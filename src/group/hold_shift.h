@@ -29,6 +29,9 @@ class HoldShift {
   bool is_under_way() const { return by_ms_ != 0; }
   // The group's time just after the latest shift began. Zero if there has been none.
   uint64_t shifted_at_ms() const { return shifted_at_ms_; }
+  // The sum of all shifts, with the one that is under way. Retry records are not rewritten. Each
+  // notes this sum, and so tells how far its expiry time has fallen behind.
+  int64_t total_ms() const { return finished_ms_ + by_ms_; }
   // The group's time has leapt ahead.
   void begin_ahead(uint64_t from_ms, uint64_t to_ms);
   // The operator has set the group's time back. Holds go back only as far as they have been shifted
@@ -41,6 +44,7 @@ class HoldShift {
   // The holds from `from_key_` on are still to be moved by this. Zero if there is no shift.
   int64_t by_ms_ = 0;
   std::string from_key_;
+  int64_t finished_ms_ = 0;
   // The sum of the leaps since the time was last set back.
   uint64_t ahead_ms_ = 0;
   uint64_t shifted_at_ms_ = 0;

@@ -64,6 +64,18 @@ bool read_result(std::string_view row_value, const LoggedWrite& write, pb::Write
   return result.ParseFromArray(row_value.data(), static_cast<int>(row_value.size()));
 }
 
+std::string change_result(std::string_view row_value,
+                          absl::FunctionRef<void(pb::WriteResult&)> change) {
+  const std::string_view fingerprint = row_value.substr(0, kFingerprintBytes);
+  const std::string_view encoded = row_value.substr(fingerprint.size());
+  pb::WriteResult result;
+  if (!result.ParseFromArray(encoded.data(), static_cast<int>(encoded.size()))) {
+    return std::string(row_value);
+  }
+  change(result);
+  return std::string(fingerprint) + serialize(result);
+}
+
 bool could_be_leaf(const tree::Node& leaf) {
   std::string packed;
   tree::RowWriter(packed).add_leaf(leaf, leaf.low(), leaf.high(), tree::Direction::kForwards);

@@ -6,6 +6,8 @@
 // These functions give the format of the rows.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 #include <string_view>
 
@@ -27,6 +29,9 @@ KeyRange rows_for(const KeyRange& keys);
 std::string row_value(const LoggedWrite& write, FeatureLevel level, const pb::WriteResult& result);
 // False if the row records some other request than this one.
 bool read_result(std::string_view row_value, const LoggedWrite& write, pb::WriteResult& result);
+// The same row's value, with its result changed.
+std::string change_result(std::string_view row_value,
+                          absl::FunctionRef<void(pb::WriteResult&)> change);
 
 // Whether every row of the leaf has this format. For a salvage, which may have nothing else to go
 // by.

@@ -59,6 +59,7 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   slice.set_lent(owned.lent);
   group.time().export_to(slice);
   slice.set_shifted_at_ms(group.hold_shift().shifted_at_ms());
+  slice.set_total_shift_ms(group.hold_shift().total_ms());
   slice.set_retention_ms(group.retention_ms());
   group.sessions().export_to(*slice.mutable_sessions(), range);
   return packed;
@@ -70,6 +71,27 @@ std::optional<pb::Slice> pack_retry_records(const Group& group, tree::NodeSource
   if (!pack_rows(nodes, group.request_id_table().root, KeyRange{}, records)) return std::nullopt;
   group.sessions().export_to(*slice.mutable_sessions(), KeyRange{});
   return slice;
+}
+
+std::optional<pb::Slice> rebase_retry_records(const pb::Slice& slice, int64_t total_shift_ms) {
+  if (slice.total_shift_ms() == total_shift_ms) return std::nullopt;
+  const auto rebase = [&](pb::WriteResult& result) {
+    if (result.expiry_ms() == tree::kNoExpiry) return;
+    // Unsigned, since a peer gave two of these.
+    const auto own_ms = static_cast<uint64_t>(result.total_shift_ms());
+    result.set_total_shift_ms(
+        static_cast<int64_t>(own_ms - slice.total_shift_ms() + total_shift_ms));
+  };
+  pb::Slice rebased;
+  *rebased.mutable_sessions() = slice.sessions();
+  for (pb::Session& session : *rebased.mutable_sessions()) {
+    for (pb::Session::Record& record : *session.mutable_records()) rebase(*record.mutable_result());
+  }
+  tree::RowWriter writer(*rebased.mutable_request_id_table_rows());
+  for (tree::RowReader rows(slice.request_id_table_rows()); const auto row = rows.next();) {
+    writer.add({row->key, request_id_table::change_result(row->value, rebase), row->expiry});
+  }
+  return rebased;
 }
 
 bool has_holds(const pb::Slice& slice) {

@@ -27,6 +27,10 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
 // A slice that holds all the group's retry records, and nothing else.
 std::optional<pb::Slice> pack_retry_records(const Group& group, tree::NodeSource& nodes);
 
+// The slice's retry records alone, as a group with this total of shifts (hold_shift.h) must store
+// them. Empty if they can be stored as they are.
+std::optional<pb::Slice> rebase_retry_records(const pb::Slice& slice, int64_t total_shift_ms);
+
 // Whether any of its rows has a time to live.
 bool has_holds(const pb::Slice& slice);
 

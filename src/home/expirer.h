@@ -58,8 +58,10 @@ class Expirer {
   // True if a write must wait because its row's time has come, but the group's time, by which the
   // write will be judged, lags. The leaf is null if it is not in memory.
   bool is_about_to_end(const tree::Node* leaf, std::string_view key);
-  // A row that expired at or before this time is long overdue, and no read may see it.
+  // A row that expired at or before this time is long overdue, and no read may see it. While holds
+  // are being shifted, none may be seen, since its end may not fit the time.
   uint64_t overdue_ms() const {
+    if (leadership_.is_shifting_holds()) return UINT64_MAX;
     const uint64_t now_ms = latest_read_ms();
     return now_ms - std::min<uint64_t>(now_ms, settings_.grace / 1ms);
   }

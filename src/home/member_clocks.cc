@@ -71,6 +71,12 @@ std::optional<Leap> MemberClocks::leap() const {
   return Leap{from_unix_ms(from_ms), from_unix_ms(to_ms)};
 }
 
+uint64_t MemberClocks::rows_time_ms() const {
+  const std::optional<Leap> coming = leap();
+  if (!coming) return reached_by_majority_ms(Err::kEarly);
+  return std::max(to_unix_ms(coming->from), group_.time().now_ms());
+}
+
 bool MemberClocks::have_passed_a_leap() const {
   const std::optional<uint64_t> end_ms = next_leap_end_ms();
   return end_ms && *end_ms <= earliest_ms();

@@ -71,6 +71,9 @@ class MemberClocks {
   uint64_t hold_start_ms() const {
     return std::max(median_of(Err::kLateIfAnswering), reading().undisputed_ms);
   }
+  // The time that the ends of holds count from, unless they are being shifted. It is the majority's
+  // time, less any leap that has yet to be logged. Zero if too few members have been heard lately.
+  uint64_t rows_time_ms() const;
   bool are_disputed() const { return reading().is_disputed; }
   // The latest ticket (raft/read_index.h) that all the members whose clocks count have answered.
   raft::ReadTicket answered_by_all() const;

@@ -26,6 +26,9 @@ bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& o
   counters_.lookups++;
   pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
   walk::look_up(*leaf, continuation.key(), reply);
+  if (reply.expiry_ms() != tree::kNoExpiry) {
+    reply.set_rows_time_ms(leadership_.clocks().rows_time_ms());
+  }
   if (planted(Bug::kExpireByOwnClock) &&
       tree::has_expired(reply.expiry_ms(), to_unix_ms(clock_.wall()))) {
     reply.set_status(pb::Reply::NO);

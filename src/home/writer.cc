@@ -228,7 +228,11 @@ void Writer::answer(const pb::Continuation& continuation, group::ApplyResult& ap
   if (apply_result.result.has_value()) {
     reply.mutable_value()->swap(*apply_result.result.mutable_value());
   }
-  reply.set_expiry_ms(apply_result.result.expiry_ms());
+  if (const pb::WriteResult& result = apply_result.result; result.expiry_ms() != tree::kNoExpiry) {
+    reply.set_expiry_ms(result.expiry_ms());
+    reply.set_rows_time_ms(leadership_.clocks().rows_time_ms());
+    reply.set_shifted_ms(leadership_.group().hold_shift().total_ms() - result.total_shift_ms());
+  }
   if (apply_result.status != pb::Reply::LEAF_CHANGED) return;
   RT_REACHED("home: a write met a newer leaf than its caller had read");
   const tree::Node* leaf = tree::descend(leadership_.nodes(), owned.branch, at);

@@ -136,6 +136,9 @@ bool MirrorReader::fill_in(Checks::Read& read, const tree::Node* leaf, pb::Reply
   reply.set_era(raw(least_era_for(continuation, transport_.era())));
   if (is_lookup(continuation)) {
     look_up(*leaf, continuation.key(), reply);
+    if (reply.expiry_ms() != tree::kNoExpiry) {
+      reply.set_rows_time_ms(ranges_.find(position_of(continuation))->rows_time_ms);
+    }
     return true;
   }
   ChunkWriter sweep(continuation, *reply.mutable_chunk());

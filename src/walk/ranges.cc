@@ -105,6 +105,7 @@ Range* Ranges::take_update(const pb::Update& update, uint64_t check, Era era) {
   if (check > range->confirmed_by || update.offer().feed() != mirror.feed()) {
     range->confirmed_by = check;
     range->overdue_ms = update.overdue_ms();
+    range->rows_time_ms = update.rows_time_ms();
     range->era = era;
   }
 

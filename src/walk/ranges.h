@@ -73,9 +73,10 @@ struct Range {
   // that cannot say so, and so reads no longer keep it from being forgotten.
   bool is_in_doubt = false;
 
-  // The latest check that has confirmed the mirror, and the time and era that came with it.
+  // The latest check that has confirmed the mirror, and the times and era that came with it.
   uint64_t confirmed_by = 0;
   uint64_t overdue_ms = 0;
+  uint64_t rows_time_ms = 0;
   Era era{};
   // For checks.h: the open check that lists the range, its place there, and the leaves it asks for.
   uint64_t listed_in = 0;

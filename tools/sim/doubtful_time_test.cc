@@ -604,7 +604,7 @@ TEST_F(DoubtfulTime, KnownIssueAFollowedJumpBackAndItsReturnLengthenAHold) {
   EXPECT_KNOWN_ISSUE("holds-are-late-around-leaps", alice.get("seat").outcome == Outcome::kNo);
 }
 
-TEST_F(DoubtfulTime, KnownIssueTheTimeLeftIsMisstatedJustAfterALeap) {
+TEST_F(DoubtfulTime, TheTimeLeftIsRightJustAfterALeap) {
   ASSERT_TRUE(hold(1h).ok());
   set_clocks(2h);
   cluster.wait(kJumpWait - 1s);
@@ -614,7 +614,7 @@ TEST_F(DoubtfulTime, KnownIssueTheTimeLeftIsMisstatedJustAfterALeap) {
     ASSERT_TRUE(found.ttl);
     worst = std::max(worst, std::chrono::abs(*found.ttl - (hold_ends_at - cluster.now())));
   }
-  EXPECT_KNOWN_ISSUE("time-left-is-wrong-at-a-leap", worst < 1s);
+  EXPECT_LT(worst, 1s);
 }
 
 // The servers see just what they would after a power cut of two hours.
