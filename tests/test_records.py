@@ -45,6 +45,22 @@ def test_a_key_may_look_like_a_flag(cluster):
     assert cluster("get", "--", "--help").stdout == "-v\n"
 
 
+@pytest.mark.parametrize("words", [
+    "put seat -h", "put seat --help", "insert seat -hannah", "insert -h ann", "delete -hall/1",
+    "delete -h --if-value ann", "get --help=1", "put put -h", "put seat ann -- -h",
+    "put seat ann -- --version", "explain get -hall/1", "backup -h.backup"])
+def test_a_word_that_looks_like_a_request_for_help_is_never_done(cluster, words):
+    result = cluster(*words.split(), expect=BAD_INPUT)
+    assert result.stdout == "" and "Put -- before" in result.stderr
+
+
+@pytest.mark.parametrize("words", [
+    "--help", "put --help", "get -h", "-h put", "explain --help", "explain get --help",
+    "--timeout 1 put --help", "scan --limit 1 --help"])
+def test_help_can_be_asked_for(words):
+    assert "Usage" in roamtree(*words.split()).stdout
+
+
 def test_any_bytes_can_be_given_escaped(cluster, key):
     every_byte = escape(bytes(range(256)))
     cluster("put", "--escaped", key + every_byte, every_byte)

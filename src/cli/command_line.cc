@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <iostream>
 
 #include "base/keys.h"
@@ -60,6 +61,18 @@ std::vector<std::string> arguments_for(const CLI::App& app, int argc, const char
   return arguments;
 }
 
+// A key, a value or a path may look like a request for help, which exits with the code for done. So
+// a command that takes any of those gives help only if `words`, last first, hold nothing else for
+// it.
+bool asks_only_for_help(const CLI::App& app, const std::vector<std::string>& words) {
+  if (!app.get_subcommands().empty()) return asks_only_for_help(*app.get_subcommands()[0], words);
+  const auto operands = app.get_options(std::mem_fn(&CLI::Option::get_positional));
+  if (operands.empty()) return true;
+  if (operands.front()->count() > 0) return false;
+  const bool ends_in_help = words[0] == "-h" || words[0] == "--help";
+  return words.at(ends_in_help ? 1 : 0) == app.get_name();
+}
+
 // CLI11 runs the chosen command as the last step of parsing.
 void parse_and_run(int argc, const char* const* argv) {
   ClusterFlags cluster;
@@ -75,6 +88,10 @@ void parse_and_run(int argc, const char* const* argv) {
   try {
     app.parse(arguments_for(app, argc, argv));
   } catch (const CLI::Success& help_or_version) {
+    if (!asks_only_for_help(app, arguments_for(app, argc, argv))) {
+      throw usage(app,
+                  "Nothing was done. Put -- before a key or a value that begins with a hyphen");
+    }
     app.exit(help_or_version);
     return;
   } catch (const CLI::ExtrasError&) {
