@@ -254,6 +254,38 @@ def test_ctrl_c_ends_a_call(call):
                 program.kill()
 
 
+@pytest.mark.parametrize("error", [KeyboardInterrupt, RuntimeError])
+def test_an_exception_while_results_are_handed_out_loses_none(cluster, key, error):
+    """A signal's handler may raise at any step. Here each step of the first results has its turn."""
+    index = roamtree.AsyncClient(cluster.addresses, timeout=TIMEOUT_S)
+
+    def raise_at_the_step(frame, event, _):
+        nonlocal steps_left
+        if frame.f_code.co_name != "_deliver":
+            return None
+        frame.f_trace_opcodes = True
+        steps_left -= event == "opcode"
+        if steps_left == 0:
+            raise error
+        return raise_at_the_step
+
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        loop.set_exception_handler(lambda *_: None)
+        loop.run_until_complete(index.put(key, "ann"))
+        for steps_left in range(1, 150):
+            calls = [loop.create_task(index.get(key)) for _ in range(20)]
+            waiting = loop.create_task(asyncio.wait(calls, timeout=TIMEOUT_S))
+            sys.settrace(raise_at_the_step)
+            try:
+                loop.run_until_complete(waiting)
+            except KeyboardInterrupt:
+                loop.run_until_complete(waiting)
+            finally:
+                sys.settrace(None)
+            assert steps_left == 0
+            assert [call.done() and call.result() for call in calls] == [b"ann"] * 20
+
+
 def test_forks_with_calls_in_flight(cluster, key):
     blocking = roamtree.Client(cluster.addresses, timeout=TIMEOUT_S)
     index = roamtree.AsyncClient(cluster.addresses, timeout=TIMEOUT_S)

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import os
 import weakref
+from collections import deque
 from collections.abc import AsyncIterator, Iterable
 from typing import Self
 
@@ -26,13 +27,25 @@ class Completions:
         self.queue = _native.new_queue()
         self.tags = itertools.count()
         self.futures: dict[int, asyncio.Future[Result]] = {}
+        # Results that have left the queue, and have yet to reach their futures.
+        self.taken: deque[Result] = deque()
         loop.add_reader(_native.fileno(self.queue), self._deliver)
 
     def _deliver(self) -> None:
-        for result in _native.take(self.queue, 0):
-            future = self.futures.pop(result[0], None)
-            if future is not None and not future.cancelled():
-                future.set_result(result)
+        # A signal's handler may raise between any two steps of Python, as at Ctrl-C. So a batch goes
+        # to `taken` within one native call, and a result stays there until it has been handed over.
+        try:
+            self.taken.extend(itertools.chain.from_iterable(map(_native.take, [self.queue], [0])))
+            while self.taken:
+                result = self.taken[0]
+                future = self.futures.get(result[0])
+                if future is not None and not future.done():
+                    future.set_result(result)
+                self.futures.pop(result[0], None)
+                self.taken.popleft()
+        except BaseException:
+            self.loop.call_soon(self._deliver)
+            raise
 
 
 # By the id() of the loop, since a reference from here would keep alive a loop that nobody closed.
