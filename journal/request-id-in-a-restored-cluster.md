@@ -25,8 +25,8 @@ Barring every date up to the latest used one lets a single ID from a fast clock 
 ## Cost
 
 - One read of each branch in `backup`, and one write to each in `restore`, one after another. Their time was not measured. `restore` now needs every key's home, and not only those of its rows.
-- The file grows by at most 530 bytes. **`restore` of 0.3.0 refuses it,** as going on past its end, and stores nothing. The new program restores it to an older cluster too, and says that it can bar nothing there.
-  Backups of clusters below level 3 are as they were. A file that is cut exactly before its dates passes for one of those, with all its rows.
+- The file grows by at most 530 bytes. **`restore` of 0.3.0 refuses it,** and stores nothing. The new program restores it to an older cluster too, and says that it can bar nothing there.
+  Backups of clusters below level 3 are as they were. A file that was cut exactly before its dates [at first passed for one of those](a-cut-backup-passes-as-whole.md).
 - The retry learns no result. An ID that was not run but has a barred date is *unknown* too, also in a cluster that is restored from its own backup of the last ten minutes.
   If a caller dated its IDs ahead, those dates are barred when they come. The library's own IDs take another date.
 - A `read-write` client can bar dates up to ten minutes ahead, for all keys. It could already delete them all.

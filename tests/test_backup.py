@@ -115,9 +115,10 @@ def test_with_tls_a_reader_may_back_up_but_only_a_writer_restore(locked, key, tm
 
 @pytest.mark.parametrize("damage, words", [
     (lambda saved: saved[:-12], "cut short"),
+    (lambda saved: saved[:saved.rindex(b"dates\n")], "cut short"),
     (lambda saved: saved[:-100] + bytes([saved[-100] ^ 1]) + saved[-99:], "damaged"),
-    (lambda saved: saved[:16] + b"\2" + saved[17:], "newer"),
-], ids=["truncated", "flipped", "newer"])
+    (lambda saved: saved[:16] + b"\3" + saved[17:], "newer"),
+], ids=["truncated", "cut before its dates", "flipped", "newer"])
 def test_an_unsound_backup_stores_nothing(cluster, key, tmp_path, damage, words):
     cluster("load", "-", stdin=lines((f"{key}{n}".encode(), bytes(10_000)) for n in range(200)))
     file = tmp_path / "backup"

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "base/serialize.h"
 #include "cli/backup_file.h"
@@ -77,9 +78,10 @@ class Output {
   net::Descriptor file_;
 };
 
-pb::DateSet find_used_dates(Client& client) {
+// Empty if the cluster's feature level is too low to tell.
+std::optional<pb::DateSet> find_used_dates(Client& client) {
   const Result result = RequestDates::find_used(client);
-  if (result.outcome == Outcome::kNo) return {};
+  if (result.outcome == Outcome::kNo) return std::nullopt;
   if (!result.ok()) throw Failure(result.outcome, result.message);
   pb::DateSet found;
   found.ParseFromString(result.value.value_or(""));
@@ -106,14 +108,20 @@ void bar_dates(Client& client, const pb::DateSet& dates) {
 
 uint64_t write_rows(Client& client, BackupWriter::Sink sink) {
   ProgressLine progress;
-  BackupWriter writer(std::move(sink));
+  const bool has_dates = find_used_dates(client).has_value();
+  BackupWriter writer(std::move(sink), has_dates);
   uint64_t count = 0;
   for_each_row(client, {}, [&](const Row& row) {
     writer.add(row);
     if (++count % kRowsPerProgress == 0) progress.show(fmt::format("Copied {} rows", count));
   });
   // After the scan, so that they cover every write that it saw.
-  writer.finish(find_used_dates(client));
+  const std::optional<pb::DateSet> dates = find_used_dates(client);
+  if (dates.has_value() != has_dates) {
+    throw Failure(Outcome::kRefused,
+                  "The cluster's feature level changed during the backup; run it again.");
+  }
+  writer.finish(dates.value_or(pb::DateSet()));
   return count;
 }
 

@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "base/check.h"
 #include "cli/failure.h"
 #include "client/call.h"
 
@@ -11,7 +12,8 @@ namespace roamtree::cli {
 namespace {
 
 constexpr std::string_view kMagic = "roamtree backup\n";
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersionWithoutDates = 1;
+constexpr uint32_t kVersionWithDates = 2;
 constexpr std::string_view kDatesMark = "dates\n";
 constexpr size_t kIntervalBytes = 2 * sizeof(uint64_t);
 // A block ends with the first row that takes it past this.
@@ -26,7 +28,7 @@ std::string bytes_of(Number number) {
   return bytes;
 }
 
-std::string header() { return std::string(kMagic) + bytes_of(kVersion); }
+std::string header(uint32_t version) { return std::string(kMagic) + bytes_of(version); }
 
 // Each checksum seeds the next, so a block that is lost, repeated or out of place is noticed too.
 uint64_t checksum_of(std::string_view bytes, uint64_t previous) {
@@ -39,9 +41,12 @@ bool is_storable(const tree::Row& row) {
 
 }  // namespace
 
-BackupWriter::BackupWriter(Sink sink)
-    : sink_(std::move(sink)), checksum_(checksum_of(header(), 0)), rows_(block_) {
-  sink_(header());
+BackupWriter::BackupWriter(Sink sink, bool has_dates)
+    : sink_(std::move(sink)),
+      version_(has_dates ? kVersionWithDates : kVersionWithoutDates),
+      checksum_(checksum_of(header(version_), 0)),
+      rows_(block_) {
+  sink_(header(version_));
 }
 
 void BackupWriter::add(const Row& row) {
@@ -51,14 +56,14 @@ void BackupWriter::add(const Row& row) {
 
 void BackupWriter::finish(const pb::DateSet& used_dates) {
   if (!block_.empty()) sink_(close_block());
-  // An empty block marks the end of the rows. An older backup ends with it, so the dates go out in
-  // the same write.
-  std::string end = close_block();
+  // An empty block marks the end of the rows.
+  sink_(close_block());
+  RT_CHECK(version_ == kVersionWithDates || used_dates.intervals().empty());
+  if (version_ == kVersionWithoutDates) return;
   for (const pb::DateSet::Interval& interval : used_dates.intervals()) {
     block_ += bytes_of(interval.first_ms()) + bytes_of(interval.last_ms());
   }
-  if (!block_.empty()) end += std::string(kDatesMark) + close_block();
-  sink_(end);
+  sink_(std::string(kDatesMark) + close_block());
 }
 
 std::string BackupWriter::close_block() {
@@ -70,17 +75,19 @@ std::string BackupWriter::close_block() {
 }
 
 BackupReader::BackupReader(std::istream& input, std::string name, std::ostream* copy)
-    : input_(input), name_(std::move(name)), copy_(copy), checksum_(checksum_of(header(), 0)) {
+    : input_(input), name_(std::move(name)), copy_(copy) {
   // A byte at a time, to tell a short file of another kind from a backup that is cut short.
   for (const char expected : kMagic) {
     if (read(1)[0] == expected) continue;
     throw bad_input("{} is not a backup; if it came from dump, give it to load.", name_);
   }
-  if (const auto version = tree::load<uint32_t>(read(sizeof kVersion).data());
-      version != kVersion) {
-    throw bad_input("{} is in backup format {}, and this program reads {}; use a newer roamtree.",
-                    name_, version, kVersion);
+  version_ = tree::load<uint32_t>(read(sizeof version_).data());
+  if (version_ != kVersionWithoutDates && version_ != kVersionWithDates) {
+    throw bad_input(
+        "{} is in backup format {}, and this program reads up to {}; use a newer roamtree.", name_,
+        version_, kVersionWithDates);
   }
+  checksum_ = checksum_of(header(version_), 0);
 }
 
 std::optional<Row> BackupReader::next() {
@@ -93,7 +100,8 @@ std::optional<Row> BackupReader::next() {
     read_block();
     rows_ = tree::RowReader(block_);
     ended_ = block_.empty();
-    if (ended_ && has_more()) read_used_dates();
+    // Some programs after 0.3.0 wrote dates under the first version.
+    if (ended_ && (version_ == kVersionWithDates || has_more())) read_used_dates();
   }
   return std::nullopt;
 }

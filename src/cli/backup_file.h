@@ -21,10 +21,12 @@ class BackupWriter {
  public:
   using Sink = std::function<void(std::string_view)>;
 
-  explicit BackupWriter(Sink sink);
+  // The header says whether dates will follow the rows, so that a cut before them is noticed.
+  explicit BackupWriter(Sink sink, bool has_dates = false);
 
   void add(const Row& row);
-  // Writes the end mark, without which the output is not a valid backup.
+  // Writes the end mark, without which the output is not a valid backup. There may be dates only
+  // if the header has said so.
   void finish(const pb::DateSet& used_dates = {});
 
  private:
@@ -32,6 +34,7 @@ class BackupWriter {
   std::string close_block();
 
   const Sink sink_;
+  const uint32_t version_;
   uint64_t checksum_;
   std::string block_;
   std::optional<tree::RowWriter> rows_;
@@ -60,6 +63,7 @@ class BackupReader {
   std::istream& input_;
   const std::string name_;
   std::ostream* const copy_;
+  uint32_t version_ = 0;
   uint64_t offset_ = 0;
   uint64_t checksum_ = 0;
   std::string block_;

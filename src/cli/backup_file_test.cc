@@ -15,7 +15,8 @@ using testing::HasSubstr;
 // The header, and then each block.
 std::vector<std::string> pieces_of(const std::vector<Row>& rows, const pb::DateSet& dates = {}) {
   std::vector<std::string> pieces;
-  BackupWriter writer([&](std::string_view bytes) { pieces.emplace_back(bytes); });
+  BackupWriter writer([&](std::string_view bytes) { pieces.emplace_back(bytes); },
+                      !dates.intervals().empty());
   for (const Row& row : rows) writer.add(row);
   writer.finish(dates);
   return pieces;
@@ -74,25 +75,21 @@ TEST(BackupFile, NoticesEveryTruncationAndEveryFlippedBit) {
   EXPECT_THAT(problem_of(whole + whole), HasSubstr("past its end"));
 }
 
-TEST(BackupFile, KeepsUsedDatesBehindWhatAnOlderBackupHolds) {
+TEST(BackupFile, KeepsUsedDatesAndNoticesEveryCut) {
   pb::DateSet dates;
   for (const uint64_t first_ms : {1'800'000'000'000, 1'900'000'000'000}) {
     pb::DateSet::Interval& interval = *dates.add_intervals();
     interval.set_first_ms(first_ms);
     interval.set_last_ms(first_ms + 7);
   }
-  const std::string older = join(pieces_of(kSeats));
   const std::string whole = join(pieces_of(kSeats, dates));
-  ASSERT_TRUE(whole.starts_with(older));
   std::istringstream input(whole);
   BackupReader reader(input, "It");
   while (reader.next()) continue;
   EXPECT_EQ(reader.used_dates().SerializeAsString(), dates.SerializeAsString());
 
-  for (size_t at = older.size(); at < whole.size(); at++) {
-    if (at > older.size()) {
-      EXPECT_THAT(problem_of(whole.substr(0, at)), HasSubstr("cut short"));
-    }
+  for (size_t at = 0; at < whole.size(); at++) {
+    EXPECT_THAT(problem_of(whole.substr(0, at)), HasSubstr("cut short"));
     std::string damaged = whole;
     damaged[at] = static_cast<char>(damaged[at] ^ 1);
     EXPECT_NE(problem_of(damaged), "") << "byte " << at;
@@ -112,7 +109,7 @@ TEST(BackupFile, NoticesAMissingBlock) {
 
 TEST(BackupFile, SaysWhatElseAFileIs) {
   EXPECT_THAT(problem_of("k\tv\n"), HasSubstr("not a backup"));
-  EXPECT_THAT(problem_of(std::string("roamtree backup\n\2\0\0\0", 20)), HasSubstr("newer"));
+  EXPECT_THAT(problem_of(std::string("roamtree backup\n\3\0\0\0", 20)), HasSubstr("newer"));
   EXPECT_THAT(problem_of(join(pieces_of({{"", "no key"}}))), HasSubstr("malformed"));
 }
 
