@@ -12,11 +12,11 @@ With no handshake in between, the process never saw the first jump end. It took 
 
 ## Fix
 
-Servers, gateways and clients that use TLS call `watch_clock_for_certificates` from their loops. To begin the ten minutes afresh after a long silence would have been simpler, but a process with few handshakes would then never accept a correction of its clock.
+Servers, gateways and clients that use TLS [watch the clock](../src/net/clock_watch.h) from their loops. To begin the ten minutes afresh after a long silence would have been simpler, but a process with few handshakes would then never accept a correction of its clock.
 
 ## Cost
 
-The ten minutes now begin with the jump, and not with the first handshake after it. A client whose loop takes no turn between two jumps still cannot tell them apart.
+The ten minutes now begin with the jump, and not with the first handshake after it. A client whose loop took no turn between two jumps [was mended later](an-idle-client-confuses-two-jumps.md).
 
 ## Tests
 

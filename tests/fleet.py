@@ -13,7 +13,8 @@ from harness import (BUILD, DONE, TIMEOUT_S, ROAMTREE, free_ports, process_state
 
 SHIM = BUILD / "tests" / "libshim.so"
 # The fields of Dials in shim.cc.
-DIALS = ("wall_error_s", "log_error", "store_error", "log_delay_ms", "disk_hung", "skipped_s")
+DIALS = ("wall_error_s", "log_error", "store_error", "log_delay_ms", "disk_hung", "skipped_s",
+         "clock_sets")
 
 
 def shimmed(**variables):

@@ -6,6 +6,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -14,6 +15,7 @@
 #include <cstdlib>
 #include <ctime>
 #include <string>
+#include <utility>
 
 namespace {
 
@@ -27,6 +29,8 @@ struct Dials {
   std::atomic<int64_t> disk_hung;
   // Added to both clocks that SystemClock reads, as if this much time had passed.
   std::atomic<int64_t> skipped_s;
+  // A change of this says that the wall clock has been set, even if it is back where it was.
+  std::atomic<int64_t> clock_sets;
 };
 
 Dials at_rest;
@@ -69,6 +73,16 @@ time_t time(time_t* copy) noexcept {
   const time_t now = real(nullptr) + dials->wall_error_s + dials->skipped_s;
   if (copy != nullptr) *copy = now;
   return now;
+}
+
+// As in Linux, this fails once after the wall clock has been set, if the timer asked for that.
+int timerfd_settime(int timer, int flags, const itimerspec* time, itimerspec* old) noexcept {
+  static const auto real = REAL(timerfd_settime);
+  thread_local int64_t sets_told = 0;
+  const int result = real(timer, flags, time, old);
+  if (result != 0 || (flags & TFD_TIMER_CANCEL_ON_SET) == 0) return result;
+  const int64_t sets = dials->clock_sets;
+  return fails_with(std::exchange(sets_told, sets) == sets ? 0 : ECANCELED) ? -1 : 0;
 }
 
 ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {

@@ -1,11 +1,15 @@
 """A brief jump of the wall clocks, beyond the dates of every certificate."""
 
+import os
+import signal
 import struct
 import subprocess
+import sys
+import time
 
 import pytest
 from fleet import DIALS, shimmed
-from harness import PATIENTLY, ROAMTREE, roamtree
+from harness import BUILD, PATIENTLY, ROAMTREE, roamtree
 from hostile import HungUp, Link, tls_context
 
 YEAR_S = 365 * 24 * 3600
@@ -48,6 +52,54 @@ def test_a_jump_that_comes_again_has_ten_minutes_of_its_own(new_fleet, tmp_path)
     link.catch_up()
     server.set_dials(skipped_s=700, wall_error_s=20 * YEAR_S)
     Link(server.address, context)
+
+
+@pytest.mark.parametrize("meanwhile, answer", [
+    ("is idle", "alice"), ("is stopped", "alice"), ("is stopped, and the jump lasts", "Refused")])
+def test_so_it_has_for_a_client_that_does_nothing_in_between(new_fleet, tmp_path, meanwhile, answer):
+    certs, dials = tmp_path / "certs", tmp_path / "dials"
+    roamtree("certs", "--dir", certs)
+    fleet = new_fleet(3, {"--credentials": certs / "server"}, switched=True,
+                      prepare=lambda fleet: setattr(fleet, "credentials", certs / "operator"))
+    fleet("insert", "seat", "alice", *PATIENTLY)
+    program = """if True:
+        import roamtree, sys
+        client = roamtree.Client(sys.argv[1], credentials=sys.argv[2])
+        for _ in sys.stdin:
+            try:
+                print(client.get("seat").decode(), flush=True)
+            except roamtree.Refused:
+                print("Refused", flush=True)"""
+
+    def set_dials(**values):
+        with dials.open("r+b") as file:
+            file.write(struct.pack(f"{len(DIALS)}q", *(values.get(dial, 0) for dial in DIALS)))
+
+    def get():
+        print(file=client.stdin, flush=True)
+        return client.stdout.readline().strip()
+
+    dials.touch()
+    set_dials()
+    with subprocess.Popen([sys.executable, "-c", program, fleet.servers[0].address, certs / "read-only"],
+                          env=shimmed(SHIM_DIALS=dials, PYTHONPATH=BUILD / "python"), text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
+        assert get() == "alice"
+        set_dials(skipped_s=2, wall_error_s=20 * YEAR_S)
+        assert get() == "alice"
+        # With no link, nothing wakes it.
+        fleet.switchboard.hang_up()
+        time.sleep(2)
+        if meanwhile == "is idle":
+            set_dials(skipped_s=700)
+            time.sleep(3)
+        client.send_signal(signal.SIGSTOP)
+        os.waitpid(client.pid, os.WUNTRACED)
+        set_dials(skipped_s=700, wall_error_s=20 * YEAR_S,
+                  clock_sets=2 if meanwhile == "is stopped" else 0)
+        client.send_signal(signal.SIGCONT)
+        fleet.switchboard.hang_up()
+        assert get() == answer
 
 
 def expired_credentials(certs):

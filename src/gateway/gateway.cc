@@ -162,13 +162,13 @@ std::optional<std::string> Gateway::listen() {
 void Gateway::run() {
   while (listener_ || (!connections_.empty() && clock_.now() < abandon_at_)) {
     wait();
+    if (tls_) clock_watch_.look(clock_.now());
     if (stopping_ && listener_) wind_down();
     if (may_accept_) accept_waiting();
     take_completions();
     if (clock_.now() >= sweep_at_) {
       drop_overdue();
       take_snapshot();
-      if (tls_) net::watch_clock_for_certificates();
     }
     serve_due();
   }

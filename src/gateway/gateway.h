@@ -33,6 +33,7 @@
 #include "gateway/login_queue.h"
 #include "gateway/strangers.h"
 #include "gateway/stream.h"
+#include "net/clock_watch.h"
 #include "net/fair_queue.h"
 #include "net/poller.h"
 #include "net/system_clock.h"
@@ -156,6 +157,7 @@ class Gateway {
   std::atomic<bool> stopping_ = false;
   // When connections are next checked for timeouts, and when a stop gives up waiting for them.
   Instant sweep_at_{};
+  net::ClockWatch clock_watch_;
   Instant abandon_at_ = kNever;
 
   absl::flat_hash_map<uint64_t, std::unique_ptr<Connection>> connections_;

@@ -17,6 +17,11 @@ milliseconds course_of(const Clock& clock) {
 
 }  // namespace
 
+CertificateTime& CertificateTime::of_process() {
+  static constinit CertificateTime time;
+  return time;
+}
+
 void CertificateTime::believe(const Clock& clock) {
   course_ = course_of(clock);
   jumped_to_ = course_.load();

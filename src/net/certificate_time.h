@@ -18,11 +18,18 @@ namespace roamtree::net {
 
 class CertificateTime {
  public:
+  // The one that all links go by.
+  static CertificateTime& of_process();
+
   // Takes the clock's present course for the right one. Call it when the process's own certificate
   // has been found good.
   void believe(const Clock& clock);
   // What the wall clock would say had it not jumped. Empty if it has not, or long enough ago.
   std::optional<WallTime> before_jump(const Clock& clock);
+  // As of the last of those calls.
+  bool is_in_jump() const { return jumped_to_.load() != course_.load(); }
+  // The jump may have ended unseen. If the clock is still off its course, that is a new jump.
+  void forget_jump() { jumped_to_ = course_.load(); }
 
  private:
   // The wall clock minus the monotonic clock. Zero until a course has been believed.

@@ -18,10 +18,9 @@ namespace {
 
 using ChainCheck = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)>;
 
-constinit CertificateTime certificate_time;
-
 int verify_peer(X509_STORE_CTX* check, void* /*argument*/) {
-  if (const std::optional<WallTime> former = certificate_time.before_jump(SystemClock())) {
+  if (const std::optional<WallTime> former =
+          CertificateTime::of_process().before_jump(SystemClock())) {
     std::time_t time = std::chrono::system_clock::to_time_t(*former);
     const X509* holder = X509_STORE_CTX_get0_cert(check);
     if (X509_cmp_time(X509_get0_notBefore(holder), &time) < 0 &&
@@ -103,12 +102,10 @@ std::optional<std::string> load_credentials(SSL_CTX& context, const std::filesys
     return refuse(kKeyFile, "it is the key of another certificate");
   }
   if (const auto fault = check_own_certificate(context)) return refuse(kCertificateFile, *fault);
-  certificate_time.believe(SystemClock());
+  CertificateTime::of_process().believe(SystemClock());
   SSL_CTX_set_cert_verify_callback(&context, verify_peer, nullptr);
   return std::nullopt;
 }
-
-void watch_clock_for_certificates() { certificate_time.before_jump(SystemClock()); }
 
 WallTime end_of_credentials(SSL_CTX& context) {
   const ChainCheck check = check_chain(context);

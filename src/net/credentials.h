@@ -31,9 +31,6 @@ std::optional<Role> role_of(const X509& certificate);
 [[nodiscard]] std::optional<std::string> load_credentials(SSL_CTX& context,
                                                           const std::filesystem::path& folder);
 
-// Call this often, so that the end of a jump of the clock is noticed without a handshake.
-void watch_clock_for_certificates();
-
 // When credentials that were loaded stop being valid: the earliest end of the holder's certificate
 // and of those that vouch for it.
 WallTime end_of_credentials(SSL_CTX& context);

@@ -23,7 +23,6 @@ constexpr int kAcceptsPerTurn = 64;
 constexpr Duration kAcceptPause = 1s;
 // How many of the oldest handshakes are compared when one must make way.
 constexpr size_t kEvictionCandidates = 32;
-constexpr Duration kClockWatchInterval = 1s;
 constexpr Instant kAtOnce{};
 
 bool is_established(const Link& link) {
@@ -148,10 +147,7 @@ void TcpNetwork::note(std::span<const epoll_event> events) {
 
 size_t TcpNetwork::deliver(Process& process) {
   if (accept_at_ != kNever && accept_at_ <= clock_.now()) accept_waiting();
-  if (settings_.tls && clock_.now() >= watch_clock_at_) {
-    watch_clock_for_certificates();
-    watch_clock_at_ = clock_.now() + kClockWatchInterval;
-  }
+  if (settings_.tls) clock_watch_.look(clock_.now());
   behind_ = false;
   handshake_time_this_turn_ = {};
   const size_t packets = read_fairly(process);
@@ -244,7 +240,8 @@ void TcpNetwork::flush() {
 
 Instant TcpNetwork::next_delivery() const {
   if (!readable_.empty() || !failed_.empty()) return kAtOnce;
-  return std::min(accept_at_, handshakes_.empty() ? kNever : handshakes_.front().deadline);
+  return std::min({accept_at_, clock_watch_.due(),
+                   handshakes_.empty() ? kNever : handshakes_.front().deadline});
 }
 
 TcpNetwork::Slot* TcpNetwork::find(LinkId link) const {

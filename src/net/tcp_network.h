@@ -22,6 +22,7 @@
 #include <vector>
 
 #include "base/network.h"
+#include "net/clock_watch.h"
 #include "net/fair_queue.h"
 #include "net/handshake_worker.h"
 #include "net/link.h"
@@ -179,7 +180,7 @@ class TcpNetwork final : public Network {
   // Links that were closed while a packet of theirs may still be in use.
   std::vector<std::unique_ptr<Slot>> closed_;
   Instant next_flush_ = kNever;
-  Instant watch_clock_at_{};
+  ClockWatch clock_watch_;
   bool behind_ = false;
   // Whether the last turn left some clients' links unread, and the least time served among them.
   bool contended_ = false;
