@@ -1,6 +1,6 @@
 # ioredis sent a failed scan again without end
 
-**Status: partly fixed.** An ioredis that names itself, as 5.9 does by default, gets the error. One that does not still repeats a scan that its program has spelt in capitals.
+**Status: partly fixed.** An ioredis that names itself, as 5.9 does by default, gets the error. One that does not gets a protocol error, unless its ready check is turned off too.
 
 ## How it showed
 
@@ -12,15 +12,39 @@ Such a scan might be phpredis's, so it fails by closing the connection. ioredis 
 
 ## Fix
 
-A connection that [has named its library](half-a-reply-shifts-node-redis.md) gets the error. That costs nothing.
+A connection that [has named its library](half-a-reply-shifts-node-redis.md) gets the error.
 
-An ioredis with no name sends only what a PHP program can send too. Its `info` in small letters is a strong hint, but a wrong guess would give that program other keys' values, which is worse than a client that waits. For the same reason the fix of L7 stays.
+An ioredis with no name sends only what a PHP program can send too. Its ready check, `info` in small letters, is only a hint, so what follows from it must be safe for every client.
+If a scan is rejected on such a connection, the gateway sends a page whose first key is malformed, and then closes. ioredis fails the command, and does not send it again. phpredis and redis-py throw, and keep their place.
+node-redis 4 carries an unfinished page over to its next connection, so the page's length is written in a way that it reads as too great ever to be filled.
+
+## Cost
+
+That ioredis reports a protocol error, and the reason is only in the error's `buffer`. Its commands that were waiting behind the scan fail too, and are not run.
+A node-redis 4 that has not named itself, and whose program has sent `info` in small letters, gets no more answers after a rejected scan. It gets no wrong one.
+
+## What was rejected
+
+These were reasoned through, and not run.
+
+| For a connection with no hint at all | Why not |
+|---|---|
+| The same page | Every nameless node-redis 4 would hang |
+| An error in place of a key, in a page that is whole | phpredis throws, but others take the error for a key |
+| Begin the scan again at a forgotten cursor | A scan must have no duplicates |
+| Cursors that survive a restart | [They do not fit in 64 bits](scan-cursors.md), or make a scan a write. `--long-cursors` gives them to those who can use them. A scan can also be rejected for its options |
 
 ## Tests
 
-`test_ioredis_is_told_that_a_scan_in_capitals_failed[named]` fails without the fix. Its case `[nameless]` is expected to fail.
+`test_ioredis_is_told_that_a_scan_in_capitals_failed` fails without the fix in its cases `named` and `nameless`. Its case `silent` is expected to fail.
+`test_node_redis_gets_no_wrong_value_if_it_is_taken_for_ioredis` and `test_nor_do_phpredis_and_redis_py` try a wrong guess.
+
+## Replaced tests
+
+The case `nameless` was expected to fail, and asked for the error's own text, which no reply that is safe for phpredis can give. It now asks for a protocol error, and for right answers afterwards.
+`gateway_fuzz` allows that one page as the last bytes of a connection that has sent `info`.
 
 ## Known issue
 
-If ioredis does not send `CLIENT SETINFO` (it is old, or `disableClientInfo` is set), and the program writes `call('SCAN', ...)` in capitals, then a scan that cannot succeed is sent again twice a second for ever, and that client's other commands wait.
-That takes a cursor that the gateway has forgotten, as after a restart. No answer is wrong. Use `scan()` or `scanStream()`, or let ioredis name itself.
+If ioredis sends neither `CLIENT SETINFO` (it is old, or `disableClientInfo` is set) nor its ready check (`enableReadyCheck` is false), and the program writes `call('SCAN', ...)` in capitals, then a scan that cannot succeed is sent again twice a second for ever, and that client's other commands wait.
+That takes a cursor that the gateway has forgotten, as after a restart. No answer is wrong. Use `scan()` or `scanStream()`, or leave either option at its default.

@@ -27,6 +27,9 @@ These were run with phpredis 5.3.7, against a small server that sends the bytes 
 The last way needs to know what is late, and a client never tells its timeout. One that has given up sends exactly what one that is waiting sends: nothing, or another command, as in any pipeline. A guess such as 250 ms would break
 other clients' connections at each fail-over, and still miss shorter timeouts. And a reply that left in time can be delayed on the network, or by a pause of the gateway, where no rule of the gateway reaches.
 
+A later review, by reading, found no gap in this. Take two runs in which the gateway answers the first of two `rawCommand()`s at once, and in one of which the network holds that reply past the timeout. The gateway has done the same in both before it hears any more.
+The reply must be one that `rawCommand()` accepts, and in the second run the next call reads those very bytes.
+
 ## Tests
 
 `test_phpredis_keeps_its_place_after_its_read_timeout[keep]` is expected to fail. Its case `[close]` shows that the remedy works.

@@ -100,6 +100,14 @@ bool is_another_library(std::string_view name) {
   return std::ranges::any_of(kLibraries, [&](auto library) { return name.starts_with(library); });
 }
 
+// After a close, ioredis would send a rejected scan again for ever, but it gives up at a protocol
+// error. This page ends in one, and is safe if the client is another after all. phpredis reads its
+// length as 1, and throws at the key. node-redis 4, which would carry the unfinished page over to
+// its next connection, reads a length that no later replies can fill.
+std::string malformed_page(std::string_view error) {
+  return fmt::format("*2\r\n$1\r\n1\r\n*1xxxxxxxx\r\n?{}", error.substr(1));
+}
+
 // phpredis does not understand an error in reply to a scan. It ends the scan as if that were
 // complete, and takes the error's text for the next command's reply. It does not name itself, but
 // it speaks only RESP2, and always sends a scan in this form.
@@ -164,6 +172,7 @@ Job plan_next_command(Arguments& arguments, Context& context) {
 
 Job plan(Words words, Context& context) {
   const bool fails_by_closing = may_be_a_scan_of_phpredis(words, context);
+  context.may_be_ioredis |= words.size() == 1 && words.front() == "info";
   Arguments arguments(std::move(words));
   try {
     Job job = plan_next_command(arguments, context);
@@ -173,7 +182,9 @@ Job plan(Words words, Context& context) {
         context.overlap == Overlap::kNone || (context.overlap == Overlap::kReads && job.is_write());
     return job;
   } catch (const Rejection& rejection) {
-    return {.reply = reply::error(rejection.what()), .fails_by_closing = fails_by_closing};
+    Job job{.reply = reply::error(rejection.what()), .fails_by_closing = fails_by_closing};
+    if (fails_by_closing && context.may_be_ioredis) job.malformed_reply = malformed_page(job.reply);
+    return job;
   }
 }
 

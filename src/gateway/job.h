@@ -48,6 +48,8 @@ struct Job {
   bool runs_alone = false;
   // Whether an error must end the connection, since the client might not take it for one.
   bool fails_by_closing = false;
+  // What is then sent in place of the error.
+  std::string malformed_reply;
 
   bool is_write() const { return !calls.empty() && calls.front().is_write(); }
 };

@@ -136,6 +136,7 @@ bool Pipeline::take_replies(std::string& output) {
     const Entry& entry = entries_.front();
     if (entry.job.fails_by_closing && entry.job.reply.starts_with('-')) {
       // Not a byte of it is sent. Some clients carry half a reply over to their next connection.
+      output += entry.job.malformed_reply;
       broken_off_ = true;
       refuse_waiting("a scan has failed");
       discard_replies();
