@@ -37,6 +37,7 @@ MemberClocks::Reading MemberClocks::read() const {
   const uint64_t own_ms = to_unix_ms(clock_.wall());
   const uint64_t believed_ms = std::max(own_ms, reading.earliest_ms);
   const uint64_t furthest_ms = times.empty() ? 0 : times.back();
+  if (times.size() == 2) reading.later_of_two_ms = furthest_ms;
   if (leap()) reading.earliest_ms = 0;
   for (const PeerId member : replica_.members()) {
     if (transport_.silence_of(member) >= kReadingLife) continue;
@@ -165,6 +166,11 @@ uint64_t MemberClocks::latest_ms(Duration tolerance) const {
   const std::chrono::milliseconds lead = reading().lead;
   const WallTime own = clock_.wall() - (lead.count() > tolerance / 1ms ? lead : 0ms);
   return std::max({to_unix_ms(own), earliest_ms(), reading().undisputed_ms});
+}
+
+uint64_t MemberClocks::unsettled_ms(Duration most) const {
+  const uint64_t later_ms = reading().later_of_two_ms;
+  return later_ms <= earliest_ms() + most / 1ms ? later_ms : 0;
 }
 
 uint64_t MemberClocks::median_of(Err side) const {

@@ -64,6 +64,9 @@ class MemberClocks {
   // another member's. It is then corrected by as much. Never below `earliest_ms`, nor below a clock
   // that is too little ahead for a dispute.
   uint64_t latest_ms(Duration tolerance) const;
+  // While only two clocks are heard, either may be the right one. This is the later, if it is ahead
+  // by no more than `most`, and otherwise zero.
+  uint64_t unsettled_ms(Duration most) const;
   // A best guess that one wrong clock cannot spoil, and that errs by being late.
   uint64_t median_ms() const { return median_of(Err::kLate); }
   // The same, from the members that answer this home. A time to live counts
@@ -100,6 +103,8 @@ class MemberClocks {
     bool is_disputed = false;
     // What another member's clock has reached, if that is ahead, but too little for a dispute.
     uint64_t undisputed_ms = 0;
+    // Zero unless exactly two clocks are heard.
+    uint64_t later_of_two_ms = 0;
   };
 
   const Reading& reading() const { return reading_ ? *reading_ : reading_.emplace(read()); }

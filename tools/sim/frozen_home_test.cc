@@ -171,5 +171,45 @@ TEST_P(BrieflyFrozenHome, LetsNoWriteFindAHoldThatEndedInThePause) {
   EXPECT_EQ(call_after(250ms, insert).outcome, Outcome::kDone);
 }
 
+// No third clock can say which of the two is right. The parameter is whether the home is the one
+// that pauses.
+class FrozenBesideADeadMember : public testing::TestWithParam<bool> {
+ protected:
+  Result call_after(std::chrono::milliseconds pause, const check::Call& call) {
+    Cluster cluster{{.servers = 3}};
+    found(cluster);
+    SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+    SimulatedServer& home = cluster.home_of("seat");
+    std::vector<SimulatedServer*> others;
+    for (SimulatedServer& server : cluster.servers()) {
+      if (&server != &home) others.push_back(&server);
+    }
+    others[0]->kill();
+    cluster.wait(5s);
+    EXPECT_TRUE(alice.put("seat", "alice", {.ttl = pause + 300ms}).ok());
+    const Instant ended = cluster.now() + pause + 300ms;
+    Host& paused = GetParam() ? home.host() : others[1]->host();
+    paused.freeze();
+    cluster.wait(pause);
+    cluster.set_wall_error(paused, -pause);
+    paused.resume();
+    cluster.wait(ended + (call.kind == check::Kind::kGet ? 110ms : 10ms) - cluster.now());
+    return alice.call(call);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(WhicheverOfTheTwo, FrozenBesideADeadMember, testing::Bool());
+
+TEST_P(FrozenBesideADeadMember, ShowsNoHoldThatHasEnded) {
+  for (const auto pause : {200ms, 900ms}) {
+    EXPECT_EQ(call_after(pause, kLookUp).outcome, Outcome::kNo) << pause / 1ms;
+  }
+}
+
+TEST_P(FrozenBesideADeadMember, LetsNoWriteFindOne) {
+  const check::Call insert{.kind = check::Kind::kInsert, .key = "seat", .value = "bob"};
+  EXPECT_EQ(call_after(200ms, insert).outcome, Outcome::kDone);
+}
+
 }  // namespace
 }  // namespace roamtree::sim
