@@ -93,6 +93,22 @@ TEST(Status, SaysWhenOnlyFullServersCouldReplaceThoseThatAreDown) {
   EXPECT_THAT(summarise(repaired, answers).notes, says_so);
 }
 
+TEST(Status, SaysWhenAServerLacksTheMemoryForMoreReplicasOrHasTooMany) {
+  const pb::Directory directory = balance::found_cluster(1, balance::make_servers(6, 1, 3), 4);
+  const auto notes_with = [&](uint32_t capacity) {
+    std::map<PeerId, pb::ServerStatus> answers;
+    for (const pb::Directory::Server& listed : directory.servers()) {
+      answers[server_id(listed.address())].set_replica_capacity(capacity);
+    }
+    answers.erase(answers.begin());
+    return summarise(directory, answers).notes;
+  };
+  EXPECT_THAT(notes_with(13), testing::Not(Contains(HasSubstr("--memory-mib"))));
+  EXPECT_THAT(notes_with(12), Contains(HasSubstr("cannot all be replaced")));
+  EXPECT_THAT(notes_with(12), testing::Not(Contains(HasSubstr("too many replicas"))));
+  EXPECT_THAT(notes_with(11), Contains(HasSubstr("too many replicas")));
+}
+
 TEST_F(StatusTest, CountsEachKeyOnceAndNoneOfGroupZeros) {
   pb::ServerStatus::Counter& counter = *answer(5).add_counters();
   counter.set_name("cpu_seconds");

@@ -73,7 +73,8 @@ class Summary {
                   bool has_majority);
   bool has_forgotten_a_removal(const pb::Directory::Group& listed, const pb::ReplicaReport& best);
   void explain_missing_commits(GroupId id, const pb::ReplicaReport& best);
-  void find_irreplaceable_members(pb::Directory directory);
+  void find_lack_of_room(pb::Directory directory,
+                         const std::map<PeerId, pb::ServerStatus>& answers);
   void write_notes();
   void write_notes_on_time();
   Addresses awaited_for_upgrade() const;
@@ -100,6 +101,7 @@ class Summary {
   std::vector<GroupId> changing_;
   // Members that are down or draining, and whose place only full servers could take.
   std::set<std::string> irreplaceable_;
+  Addresses overfull_;
   std::map<GroupId, std::vector<ClusterStatus::QuarantinedCopy>> quarantined_;
   std::vector<GroupId> damaged_;
   // Groups that may lack commits, keyed by the members that have lost entries, or by the only
@@ -118,7 +120,7 @@ Summary::Summary(const pb::Directory& directory,
     add_server(listed, answer == answers.end() ? nullptr : &answer->second);
   }
   for (const pb::Directory::Group& listed : directory.groups()) add_group(listed);
-  find_irreplaceable_members(directory);
+  find_lack_of_room(directory, answers);
   write_notes();
   write_notes_on_time();
 }
@@ -333,10 +335,17 @@ void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaRe
   (members.empty() && !leavers.empty() ? held_up_[leavers] : leaderless_[members]).push_back(id);
 }
 
-void Summary::find_irreplaceable_members(pb::Directory directory) {
+void Summary::find_lack_of_room(pb::Directory directory,
+                                const std::map<PeerId, pb::ServerStatus>& answers) {
   if (!balance::is_well_formed(directory)) return;
-  const balance::Layout layout(directory, balance::Settings().groups_per_server,
-                               [&](PeerId server) { return is_up(raw(server)); });
+  balance::Capacities capacities;
+  for (const auto& [server, answer] : answers) capacities[server] = answer.replica_capacity();
+  const balance::Layout layout(
+      directory, balance::Settings().groups_per_server,
+      [&](PeerId server) { return is_up(raw(server)); }, capacities);
+  for (const PeerId server : layout.emptiest_first()) {
+    if (layout.is_overfull(server)) overfull_.push_back(address_of(raw(server)));
+  }
   for (const pb::Directory::Group& group : directory.groups()) {
     for (const PeerId member : balance::members_of(group)) {
       const bool is_wanted = is_up(raw(member)) && !layout.is_draining(member);
@@ -435,8 +444,15 @@ void Summary::write_notes() {
   if (!irreplaceable_.empty()) {
     note(
         "The replicas on {} cannot all be replaced: each server that could take them holds three "
-        "times its share. Start what is down, or add servers to the same zone.",
+        "times its share, or all that its --memory-mib allows. Start what is down, or add servers "
+        "to the same zone.",
         in_words({irreplaceable_.begin(), irreplaceable_.end()}));
+  }
+  if (!overfull_.empty()) {
+    note(
+        "There are too many replicas on {}: over three times a server's share, or more than its "
+        "--memory-mib allows. Add servers to the same zone.",
+        in_words(overfull_));
   }
   if (!changing_.empty()) note("A replica is being moved in {}.", groups_in_words(changing_));
   if (!status_.groups.empty() && status_.groups.front().leader.empty()) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "balance/layout.h"
 #include "base/probes.h"
 
 namespace roamtree::balance {
@@ -23,6 +22,7 @@ void ClusterView::hear(const pb::Report& report, const pb::Directory& directory,
                     .signal = flow::Signal::from(report.signal()),
                     .load = sane(report.load().load()),
                     .work = sane(report.load().work()),
+                    .replica_capacity = report.replica_capacity(),
                     .reported_at = now};
   alive_at_[from] = now;
   for (const pb::Silence& silence : report.silences()) {
@@ -53,6 +53,12 @@ void ClusterView::advance(const pb::Directory& directory, Instant now) {
   now_ = now;
   absl::erase_if(present_,
                  [&](const auto& entry) { return now - entry.second.reported_at > freshness(); });
+}
+
+Capacities ClusterView::capacities() const {
+  Capacities capacities;
+  for (const auto& [id, server] : present_) capacities[id] = server.replica_capacity;
+  return capacities;
 }
 
 Duration ClusterView::silence_of(PeerId server) const {

@@ -7,6 +7,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "balance/layout.h"
 #include "balance/settings.h"
 #include "base/clock.h"
 #include "base/ids.h"
@@ -22,6 +23,7 @@ class ClusterView {
     flow::Signal signal;
     float load = 0;
     float work = 0;
+    uint32_t replica_capacity = 0;
     Instant reported_at{};
   };
   struct Group {
@@ -46,6 +48,7 @@ class ClusterView {
   // The servers that have reported lately, whether or not the directory lists them.
   const absl::btree_map<PeerId, Server>& present() const { return present_; }
   bool is_present(PeerId server) const { return present_.contains(server); }
+  Capacities capacities() const;
   // How long it is since the server reported, or since a leader said that the server was keeping
   // up.
   Duration silence_of(PeerId server) const;

@@ -1,7 +1,6 @@
 #include "balance/layout.h"
 
 #include <algorithm>
-#include <limits>
 #include <map>
 #include <set>
 #include <string>
@@ -13,12 +12,11 @@ namespace roamtree::balance {
 namespace {
 
 // A server is full at this many times its share, or the mean if that is more. So a cluster may
-// shrink as far as it likes. Only a zone with far fewer servers than the others comes near the
-// limit.
+// shrink as far as its memory allows. Only a zone with far fewer servers than the others comes near
+// the limit.
 constexpr int kMostShares = 3;
 // New groups fill it no further than this, which leaves room for repairs.
 constexpr int kMostSharesByGrowth = 2;
-constexpr int kNoLimit = std::numeric_limits<int>::max();
 
 bool anybody(PeerId /*server*/) { return true; }
 
@@ -173,7 +171,8 @@ FailureDomains failure_domains(const pb::Directory& directory) {
   return domains;
 }
 
-Layout::Layout(pb::Directory& directory, size_t groups_per_server, Filter present)
+Layout::Layout(pb::Directory& directory, size_t groups_per_server, Filter present,
+               const Capacities& capacities)
     : directory_(directory), groups_per_server_(static_cast<int>(groups_per_server)) {
   const FailureDomains domains = failure_domains(directory);
   for (const pb::Directory::Server& listed : directory.servers()) {
@@ -181,10 +180,21 @@ Layout::Layout(pb::Directory& directory, size_t groups_per_server, Filter presen
     Server& server = servers_[id];
     server.domain = domains.at(id);
     server.draining = listed.draining();
-    server.usable = !listed.draining() && present(id);
+    server.present = present(id);
+    server.usable = server.present && !server.draining;
+    if (capacities.contains(id)) server.capacity = capacities.at(id);
     if (server.usable) usable_.push_back(id);
   }
   for (const pb::Directory::Group& group : directory.groups()) count(group, +1);
+}
+
+bool Layout::has_memory_for(PeerId id, int more_replicas) const {
+  const Server& server = servers_.at(id);
+  return server.capacity == 0 || server.replicas + more_replicas <= int64_t{server.capacity};
+}
+
+bool Layout::is_overfull(PeerId server) const {
+  return replicas_on(server) > kMostShares * share_or_mean() || !has_memory_for(server, 0);
 }
 
 std::vector<PeerId> Layout::emptiest_first() const {
@@ -200,16 +210,23 @@ int Layout::share_or_mean() const {
 }
 
 int Layout::most_replicas_in_place_of(const pb::Directory::Group& group, PeerId member) const {
-  if (GroupId{group.id()} == kTopGroup) return kNoLimit;
   const Members others = members_except(group, member);
   // The member and those that could stand in its place, whether or not they are up.
   int servers = 0;
   int replicas = 0;
+  int up = 0;
+  int lost = 0;
   for (const auto& [id, server] : servers_) {
     if (id != member && ((!server.usable && server.replicas == 0) || !can_join(id, others)))
       continue;
     servers++;
     replicas += server.replicas;
+    up += server.usable ? 1 : 0;
+    lost += server.present ? 0 : 1;
+  }
+  // Where most of a zone is lost, its survivors get no more than a multiple of the exact mean.
+  if (up != 0 && lost > up) {
+    return kMostShares * kReplicas * directory_.groups_size() / static_cast<int>(usable_.size());
   }
   // It must stay possible to replace the only server of a zone, and those of a zone that an older
   // program has filled beyond the limit. So there the others may carry one server's replicas.
@@ -219,13 +236,18 @@ int Layout::most_replicas_in_place_of(const pb::Directory::Group& group, PeerId 
 }
 
 bool Layout::lacks_room_for(const pb::Directory::Group& group, PeerId member) const {
-  const Members others = members_except(group, member);
+  return successor_of(group, member, anybody, /*must_move=*/false) == kNobody &&
+         successor_of(group, member, anybody, /*must_move=*/true) != kNobody;
+}
+
+PeerId Layout::successor_of(const pb::Directory::Group& group, PeerId member, Filter free,
+                            bool must_move) const {
+  const bool is_exempt = must_move || GroupId{group.id()} == kTopGroup;
   const int most = most_replicas_in_place_of(group, member);
-  const auto is_other = [&](PeerId server) { return server != member; };
-  const auto has_room = [&](PeerId server) {
-    return server != member && replicas_on(server) < most;
-  };
-  return best_host(others, 1, has_room) == kNobody && best_host(others, 1, is_other) != kNobody;
+  return best_host(members_except(group, member), 1, [&](PeerId server) {
+    const bool has_room = replicas_on(server) < most && has_memory_for(server, 1);
+    return server != member && (is_exempt || has_room) && free(server);
+  });
 }
 
 bool Layout::is_misplaced(const pb::Directory::Group& group, PeerId member) const {
@@ -238,10 +260,7 @@ bool Layout::is_misplaced(const pb::Directory::Group& group, PeerId member) cons
 
 std::optional<Layout::Move> Layout::move_from(pb::Directory::Group& group, PeerId member,
                                               Filter free, bool must_move) const {
-  const int most = must_move ? kNoLimit : most_replicas_in_place_of(group, member);
-  const PeerId host = best_host(members_except(group, member), 1, [&](PeerId server) {
-    return server != member && replicas_on(server) < most && free(server);
-  });
+  const PeerId host = successor_of(group, member, free, must_move);
   if (host == kNobody) return std::nullopt;
   return Move{&group, member, host};
 }
@@ -299,7 +318,8 @@ void Layout::grow() {
     const int batch = std::min(missing, groups_per_server_);
     const auto has_room = [&](PeerId server) {
       const int awaited = awaited_by_domain[servers_.at(server).domain];
-      return replicas_on(server) + awaited + batch <= kMostSharesByGrowth * share_or_mean();
+      return replicas_on(server) + awaited + batch <= kMostSharesByGrowth * share_or_mean() &&
+             has_memory_for(server, awaited + batch);
     };
     Members members = {std::ranges::min(usable_, {}, [&](PeerId server) {
       return std::pair(!has_room(server), servers_.at(server).leads);

@@ -3,9 +3,9 @@
 // Every choice weighs the same things in the same order: replicas of a group stay apart; servers
 // hold equally many; and a server has few distinct peers, so that its replication batches well.
 // Where zones are very unequal, the first of those would give a few servers every group. So a
-// server that holds three times its share is *full*, and is given no more, and the cluster has
-// fewer groups. Group 0 holds no records and counts toward nobody's share. See
-// journal/placement.md.
+// server that holds three times its share, or all that it has memory for, is *full*, and is given
+// no more, and the cluster has fewer groups. Group 0 holds no records and counts toward nobody's
+// share. See journal/placement.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -49,6 +49,9 @@ pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server>
 // heard of, and must not take new groups for those if they return, so some IDs are skipped.
 pb::Directory directory_for_rescue(pb::Directory newest_known);
 
+// How many replicas each server has memory for. One that is left out, or has zero, has not said.
+using Capacities = absl::flat_hash_map<PeerId, uint32_t>;
+
 class Layout {
  public:
   using Filter = absl::FunctionRef<bool(PeerId)>;
@@ -59,10 +62,14 @@ class Layout {
   };
 
   // Edits go straight into `directory`. Only servers that are `present` are given anything.
-  Layout(pb::Directory& directory, size_t groups_per_server, Filter present);
+  Layout(pb::Directory& directory, size_t groups_per_server, Filter present,
+         const Capacities& capacities = {});
 
   int replicas_on(PeerId server) const { return servers_.at(server).replicas; }
   bool is_draining(PeerId server) const { return servers_.at(server).draining; }
+  bool has_memory_for(PeerId server, int more_replicas) const;
+  // Whether the server holds over three times its share, or more than it has memory for.
+  bool is_overfull(PeerId server) const;
   // The servers that are present and not draining, those with the fewest replicas first.
   std::vector<PeerId> emptiest_first() const;
 
@@ -74,7 +81,8 @@ class Layout {
                                 bool must_move = false) const;
   // Whether some usable server could take over a member's replica, but all that could are full.
   bool lacks_room_for(const pb::Directory::Group& group, PeerId member) const;
-  // The best replica for `taker` to take from a server that holds at least two more.
+  // The best replica for `taker` to take from a server that holds at least two more. The caller
+  // checks that it has the memory.
   std::optional<Move> move_to(PeerId taker) const;
 
   // The old member stays on as `leaving`; the new one takes its place in the order.
@@ -90,7 +98,10 @@ class Layout {
     // As in FailureDomains.
     int domain = 0;
     bool draining = false;
+    bool present = false;
     bool usable = false;
+    // As in Capacities.
+    uint32_t capacity = 0;
     int replicas = 0;
     int leads = 0;
     // How many groups it shares with each peer.
@@ -99,6 +110,9 @@ class Layout {
 
   int share_or_mean() const;
   int most_replicas_in_place_of(const pb::Directory::Group& group, PeerId member) const;
+  // The server for `move_from`, or kNobody.
+  PeerId successor_of(const pb::Directory::Group& group, PeerId member, Filter free,
+                      bool must_move) const;
   bool are_apart(PeerId a, PeerId b) const;
   bool can_join(PeerId server, const Members& others) const;
   int ties_between(PeerId server, const Members& others) const;

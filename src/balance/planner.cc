@@ -16,9 +16,9 @@ namespace {
 // Whether the live servers could take over from all the live ones that are draining, without any
 // becoming more than full.
 bool has_room_for_drains(pb::Directory directory, const std::set<PeerId>& dead,
-                         const Settings& settings) {
+                         const Capacities& capacities, const Settings& settings) {
   const auto is_live = [&](PeerId server) { return !dead.contains(server); };
-  Layout layout(directory, settings.groups_per_server, is_live);
+  Layout layout(directory, settings.groups_per_server, is_live, capacities);
   for (pb::Directory::Group& group : *directory.mutable_groups()) {
     for (const PeerId member : members_of(group)) {
       if (!layout.is_draining(member) || !is_live(member)) continue;
@@ -31,7 +31,8 @@ bool has_room_for_drains(pb::Directory directory, const std::set<PeerId>& dead,
 
 // Why a server cannot be drained, or "". The `dead` servers are listed, but will take no replica.
 std::string objection_to_drain(const std::string& address, pb::Directory directory,
-                               const std::set<PeerId>& dead, const Settings& settings) {
+                               const std::set<PeerId>& dead, const Capacities& capacities,
+                               const Settings& settings) {
   const auto count_live_machines = [&] {
     std::set<std::string_view> machines;
     for (const pb::Directory::Server& each : directory.servers()) {
@@ -54,10 +55,11 @@ std::string objection_to_drain(const std::string& address, pb::Directory directo
     return fmt::format("Draining {} would leave fewer than three machines; add a server first.",
                        address);
   }
-  if (!needs_room || has_room_for_drains(directory, dead, settings)) return "";
+  if (!needs_room || has_room_for_drains(directory, dead, capacities, settings)) return "";
   return fmt::format(
       "Draining {} would give the servers that can take its place over three times their share of "
-      "replicas. Add a server to its zone first. To give up the whole zone, stop its servers and "
+      "replicas, or more than they have memory for. Add a server to its zone first. To give up the "
+      "whole zone, stop its servers and "
       "then drain them.",
       address);
 }
@@ -87,9 +89,10 @@ std::set<PeerId> find_dead(const pb::Directory& directory, const ClusterView& cl
 }
 
 bool can_replace_all(const std::set<PeerId>& lost, pb::Directory& directory,
-                     const Settings& settings, Layout::Filter usable) {
+                     const Capacities& capacities, const Settings& settings,
+                     Layout::Filter usable) {
   if (lost.empty()) return true;
-  const Layout layout(directory, settings.groups_per_server, usable);
+  const Layout layout(directory, settings.groups_per_server, usable, capacities);
   for (pb::Directory::Group& group : *directory.mutable_groups()) {
     for (const PeerId member : members_of(group)) {
       if (lost.contains(member) && !layout.move_from(group, member, usable)) return false;
@@ -168,7 +171,8 @@ pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& d
 pb::Verdict Planner::drain(const std::string& address, const pb::Directory& directory) {
   pb::Verdict verdict;
   verdict.set_reason(objection_to_drain(address, directory,
-                                        find_dead(directory, cluster_view_, settings_), settings_));
+                                        find_dead(directory, cluster_view_, settings_),
+                                        cluster_view_.capacities(), settings_));
   if (!verdict.reason().empty()) {
     verdict.set_kind(pb::Verdict::REFUSED);
   } else if (find_server(directory, server_id(address))->draining()) {
@@ -201,10 +205,12 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
       return cluster_view_.is_present(server) && !stalls_.is_on_probation(server);
     };
     // A server on probation is still better than none.
-    const bool can_choose = can_replace_all(lost, next, settings_, is_trusted);
-    Layout layout(next, settings_.groups_per_server, [&](PeerId server) {
+    const Capacities capacities = cluster_view_.capacities();
+    const bool can_choose = can_replace_all(lost, next, capacities, settings_, is_trusted);
+    const auto is_candidate = [&](PeerId server) {
       return can_choose ? is_trusted(server) : cluster_view_.is_present(server);
-    });
+    };
+    Layout layout(next, settings_.groups_per_server, is_candidate, capacities);
     Transfers transfers(settings_, cluster_view_, stalls_, next);
     replace_members(next, layout, lost, transfers);
     layout.grow();
@@ -270,7 +276,8 @@ void Planner::raise_feature_level(pb::Directory& next) const {
 void Planner::mark_draining(pb::Directory& next) {
   for (const std::string& address : std::exchange(to_drain_, {})) {
     const std::set<PeerId> dead = find_dead(next, cluster_view_, settings_);
-    if (!objection_to_drain(address, next, dead, settings_).empty()) continue;
+    if (!objection_to_drain(address, next, dead, cluster_view_.capacities(), settings_).empty())
+      continue;
     std::ranges::find(*next.mutable_servers(), address, &pb::Directory::Server::address)
         ->set_draining(true);
   }
@@ -380,9 +387,12 @@ void Planner::replace_members(pb::Directory& next, Layout& layout, const std::se
 }
 
 void Planner::even_out_replicas(const pb::Directory& next, Layout& layout, Transfers& transfers) {
-  const std::vector<PeerId> takers = layout.emptiest_first();
-  if (takers.empty() || known_even_ == std::pair(next.version(), takers)) return;
-  const int most = layout.replicas_on(takers.back());
+  const std::vector<PeerId> usable = layout.emptiest_first();
+  if (usable.empty()) return;
+  const int most = layout.replicas_on(usable.back());
+  std::vector<PeerId> takers = usable;
+  std::erase_if(takers, [&](PeerId server) { return !layout.has_memory_for(server, 1); });
+  if (known_even_ == std::tuple(next.version(), usable, takers)) return;
   // Of the servers that can take a replica, only the emptiest do. Otherwise replicas would reach
   // those servers by way of others.
   std::optional<int> fewest;
@@ -397,7 +407,7 @@ void Planner::even_out_replicas(const pb::Directory& next, Layout& layout, Trans
     layout.apply(*move);
     transfers.begin(*move->group, taker);
   }
-  if (!fewest) known_even_ = {next.version(), takers};
+  if (!fewest) known_even_ = {next.version(), usable, takers};
 }
 
 }  // namespace roamtree::balance

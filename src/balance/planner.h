@@ -10,7 +10,7 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "balance/cluster_view.h"
@@ -60,10 +60,10 @@ class Planner {
   std::set<std::string> to_drain_;
   // Since when each group that is not founded has had all its members up, and no leader.
   std::map<GroupId, Instant> leaderless_since_;
-  // The last directory version, and set of present servers, for which no move would even out the
-  // replicas. It is cached because, where zones are unequal, finding that out means trying every
-  // server with every group.
-  std::pair<uint64_t, std::vector<PeerId>> known_even_;
+  // The last directory version, set of present servers and set of those with memory to spare, for
+  // which no move would even out the replicas. It is cached because, where zones are unequal,
+  // finding that out means trying every server with every group.
+  std::tuple<uint64_t, std::vector<PeerId>, std::vector<PeerId>> known_even_;
 };
 
 }  // namespace roamtree::balance

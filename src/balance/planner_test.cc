@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "balance/testing.h"
-#include "base/known_issue.h"
 
 namespace roamtree::balance {
 namespace {
@@ -68,6 +67,11 @@ class PlannerTest : public testing::Test {
     return planner->drain(find_server(directory, server)->address(), directory).kind();
   }
 
+  // What `--memory-mib 192` allows.
+  void give_the_least_memory(const std::vector<pb::Directory::Server>& servers) {
+    for (const auto& server : servers) capacities[server_id(server.address())] = kLeastCapacity;
+  }
+
   // The fullest server's pages over the mean.
   double imbalance() const {
     std::map<PeerId, double> held;
@@ -87,6 +91,7 @@ class PlannerTest : public testing::Test {
     for (const auto& [id, server] : up) {
       *reports[id].mutable_server() = server;
       reports[id].set_directory_version(directory.version());
+      reports[id].set_replica_capacity(capacities[id]);
       *reports[id].mutable_silences() = last_advice[id].silences();
     }
     for (const auto& listed : directory.groups()) step_group(listed, reports);
@@ -151,6 +156,7 @@ class PlannerTest : public testing::Test {
   }
 
   static constexpr uint64_t kSlicePages = 512;
+  static constexpr int kLeastCapacity = 37;
   Settings settings;
   Random random{1};
   Instant now{};
@@ -158,6 +164,7 @@ class PlannerTest : public testing::Test {
   pb::Directory directory;
   std::map<PeerId, pb::Directory::Server> up;
   std::map<PeerId, pb::PlannerAdvice> last_advice;
+  Capacities capacities;
   std::set<PeerId> unheard;
   std::map<uint32_t, Group> groups;
   std::deque<std::map<PeerId, pb::Report>> on_their_way;
@@ -426,10 +433,11 @@ TEST_F(PlannerTest, ANewServerTakesThePlaceOfOneThatIsMoreThanFull) {
   }
 }
 
-// The planner cannot tell such losses from the replacements above.
+// The directory does not tell such losses from the replacements above, so memory is the limit.
 TEST_F(PlannerTest, TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup) {
   auto servers = make_servers(45, 1, 2);
   for (int place = 0; place < 4; place++) servers[place].set_zone("small");
+  give_the_least_memory(servers);
   start(servers);
   settings.groups_per_server = 1;
   copy_time = 1s;
@@ -438,7 +446,78 @@ TEST_F(PlannerTest, TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup) 
     run_for(2min);
   }
   const int held = Shares(directory).replicas.at(server_id(servers[0].address()));
-  EXPECT_KNOWN_ISSUE("H21", held < directory.groups_size() / 2);
+  EXPECT_LT(held, directory.groups_size() / 2);
+}
+
+// Twenty-four servers in three zones, each with memory for three times its share and no more.
+class LittleMemory : public PlannerTest {
+ protected:
+  void SetUp() override {
+    const auto servers = make_servers(24, 1, 3);
+    give_the_least_memory(servers);
+    start(servers);
+    for (const auto& server : servers) {
+      if (server.zone() == "z0") zone.push_back(server_id(server.address()));
+    }
+  }
+  int most_held() const { return range_of(Shares(directory).replicas).second; }
+  int held_by(PeerId server) const { return Shares(directory).replicas[server]; }
+
+  std::vector<PeerId> zone;
+};
+
+TEST_F(LittleMemory, LimitsTheLastServerOfAZoneThatDiesInTurnUntilItHasMore) {
+  for (const PeerId server : zone | std::views::drop(1)) {
+    stop(server);
+    run_for(3min);
+  }
+  EXPECT_EQ(most_held(), kLeastCapacity);
+
+  for (auto server : make_servers(2, 1, 1)) {
+    server.set_address("new " + server.address());
+    server.set_machine("new " + server.machine());
+    give_the_least_memory({server});
+    run(server);
+  }
+  run_until([&] {
+    return std::ranges::none_of(zone | std::views::drop(1),
+                                [&](PeerId server) { return holds_anything(server); });
+  });
+  EXPECT_LE(most_held(), kLeastCapacity);
+}
+
+TEST_F(LittleMemory, RefusesTheDrainsThatWouldExceedIt) {
+  for (const PeerId server : zone | std::views::drop(1)) {
+    drain(server);
+    run_for(3min);
+    EXPECT_EQ(drain(server), holds_anything(server) ? pb::Verdict::REFUSED : pb::Verdict::DONE);
+  }
+  EXPECT_EQ(std::ranges::count_if(zone, [&](PeerId server) { return holds_anything(server); }), 3);
+  EXPECT_LE(most_held(), kLeastCapacity);
+}
+
+TEST_F(LittleMemory, LimitsWhatANewServerTakesFromOneThatHasMore) {
+  capacities[zone[0]] = capacities[zone[1]] = 1000;
+  std::optional<pb::Directory::Server> small;
+  for (const PeerId server : zone | std::views::drop(1) | std::views::reverse) {
+    const pb::Directory::Server stopped = stop(server);
+    if (!small) small = stopped;
+    run_for(3min);
+  }
+  ASSERT_EQ(held_by(zone[0]), directory.groups_size() - 1);
+  run(*small);
+  settle();
+  EXPECT_EQ(held_by(zone.back()), kLeastCapacity);
+}
+
+TEST_F(PlannerTest, TheSurvivorsOfAZoneThatIsMostlyLostGetNoMoreThanThreeTimesTheMean) {
+  auto servers = make_servers(45, 1, 2);
+  for (int place = 0; place < 4; place++) servers[place].set_zone("small");
+  start(servers);
+  for (int place = 1; place < 4; place++) stop(server_id(servers[place].address()));
+  run_for(5min);
+  // It had that many, which is over three times the mean already.
+  EXPECT_EQ(Shares(directory).replicas.at(server_id(servers[0].address())), 24);
 }
 
 // That server has had every group since the cluster was founded.

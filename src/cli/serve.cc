@@ -130,7 +130,8 @@ server::ServerSettings server_settings(const ServeRequest& request) {
   settings.replica.trust_disk = request.trust_disk;
   if (request.lend_above) settings.home.comfortable_load = static_cast<float>(*request.lend_above);
   if (request.node_bytes) settings.home.node_bytes = *request.node_bytes;
-  if (request.memory_mib) server::fit_in_memory(size_t{*request.memory_mib} << 20, settings);
+  server::fit_in_memory(
+      request.memory_mib ? size_t{*request.memory_mib} << 20 : server::kUsualMemoryBytes, settings);
   if (request.cache_mib) settings.replica.cache_bytes = size_t{*request.cache_mib} << 20;
   if (request.demote_after) settings.replica.raft.demote_after = *request.demote_after;
   if (request.clock_jump_wait_s) {

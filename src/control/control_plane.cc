@@ -131,6 +131,7 @@ void ControlPlane::tick(Instant due) {
 pb::ServerStatus ControlPlane::status(const pb::StatusQuery& query) const {
   pb::ServerStatus status;
   *status.mutable_server() = settings_.self();
+  status.set_replica_capacity(settings_.replica_capacity);
   status.set_directory_version(directory_.get().version());
   for (replica::Replica* replica : host_.replicas()) {
     pb::ReplicaReport& report = *status.add_replicas() = describe(*replica);

@@ -137,6 +137,7 @@ pb::Report Reporter::compose() const {
   *report.mutable_server() = settings_.self();
   report.mutable_server()->set_draining(is_draining_);
   report.set_directory_version(directory_.get().version());
+  report.set_replica_capacity(settings_.replica_capacity);
   *report.mutable_silences() = silences_;
   transport_.meter().signal().state_with_rates(*report.mutable_signal());
   if (load_meter_ != nullptr) *report.mutable_load() = load_meter_->describe();

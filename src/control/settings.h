@@ -25,6 +25,8 @@ struct ControlSettings {
   // The highest feature level that this server offers. While it is held back, the cluster can
   // return to an older program.
   FeatureLevel feature_level = kNewestFeatureLevel;
+  // How many replicas this server has memory for (server/memory.h). Zero sets no limit.
+  uint32_t replica_capacity = 0;
 
   // How often the control plane looks over its replicas and repeats unanswered questions.
   Duration tick = 50ms;

@@ -7,11 +7,13 @@ namespace {
 
 // Code, stacks, the allocator's slack, and what a dozen idle groups take.
 constexpr size_t kFixedBytes = 64 << 20;
+constexpr size_t kReplicasInTheBudget = 12;
+// What any other replica takes besides the tail of its log, as measured just after it is copied in.
+constexpr size_t kReplicaBytes = 2 << 20;
+// The operator is asked to give a server a third more than its budget.
+constexpr size_t kHeadroomDivisor = 3;
 
-}  // namespace
-
-void fit_in_memory(size_t bytes, ServerSettings& settings) {
-  RT_CHECK(bytes >= kLeastMemoryBytes);
+void scale_bounds(size_t bytes, ServerSettings& settings) {
   replica::Settings& replica = settings.replica;
   if (bytes >= kUsualMemoryBytes) {
     // A cached node's bytes are about three quarters of its allocation.
@@ -28,6 +30,17 @@ void fit_in_memory(size_t bytes, ServerSettings& settings) {
         &settings.walker.checks.max_waiting_bytes, &settings.transport.max_backlog_bytes}) {
     *bound = *bound * (bytes - kFixedBytes) / (kUsualMemoryBytes - kFixedBytes);
   }
+}
+
+}  // namespace
+
+void fit_in_memory(size_t bytes, ServerSettings& settings) {
+  RT_CHECK(bytes >= kLeastMemoryBytes);
+  scale_bounds(bytes, settings);
+  const size_t in_headroom =
+      bytes / kHeadroomDivisor / (kReplicaBytes + settings.replica.tail_bytes);
+  settings.control_plane.replica_capacity =
+      static_cast<uint32_t>(kReplicasInTheBudget + in_headroom);
 }
 
 }  // namespace roamtree::server

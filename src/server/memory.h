@@ -16,7 +16,7 @@ inline constexpr size_t kUsualMemoryBytes = size_t{1} << 30;
 inline constexpr size_t kLeastMemoryBytes = 192 << 20;
 
 // Below the usual budget, every bound shrinks in proportion. Anything above it goes to the node
-// cache.
+// cache. This also sets how many replicas the planner may give the server.
 void fit_in_memory(size_t bytes, ServerSettings& settings);
 
 }  // namespace roamtree::server
