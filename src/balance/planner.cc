@@ -158,11 +158,13 @@ Planner::Planner(const Settings& settings, Random& random, Instant now)
 pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& directory,
                                 Instant now) {
   cluster_view_.hear(report, directory, now);
+  if (report.has_stalls()) stalls_.inherit(report.stalls(), directory, now);
   pb::PlannerAdvice planner_advice = data_balancer_.advise(report);
   const PeerId reporter = server_id(report.server().address());
   offers_.advise(reporter, planner_advice);
   if (const auto* top = find_group(directory, kTopGroup); top != nullptr && names(*top, reporter)) {
     cluster_view_.add_silences(directory, planner_advice);
+    if (cluster_view_.is_complete()) *planner_advice.mutable_stalls() = stalls_.describe();
   }
   planner_advice.set_directory_version(directory.version());
   return planner_advice;

@@ -14,6 +14,8 @@ constexpr int kMostSetbacks = 3;
 // A server must have been heard for this fraction of a stall. One that is restarted over and over
 // is seldom heard, but one that has just come back from a long absence deserves time to catch up.
 constexpr int kHeardShareDivisor = 4;
+// In milliseconds, this fits in 32 bits.
+constexpr Duration kLongestDescribed = 1000h;
 
 }  // namespace
 
@@ -48,6 +50,8 @@ void StallDetector::update(const pb::Directory& directory) {
   });
 
   given_up_.clear();
+  // What was inherited may be out of date, and the leaders must have time to say so.
+  if (!cluster_view_.is_complete()) return;
   const Duration timeout =
       settings_.repair_after * (is_trouble_widespread(directory) ? settings_.outage_multiplier : 1);
   // A server that has died still counts as heard for its first few missed reports.
@@ -80,6 +84,84 @@ void StallDetector::observe(const pb::Directory::Group& group, const ClusterView
     if (!replica.observe(progress)) continue;
     servers_[member].advanced_at = cluster_view_.now();
     servers_[member].has_failed = false;
+  }
+}
+
+// A shorter stall is an ordinary lag. A server that has never been heard for long has just died.
+std::set<PeerId> StallDetector::servers_to_describe() const {
+  std::set<PeerId> chosen;
+  for (const auto& [id, server] : servers_) {
+    if (is_on_probation(id)) chosen.insert(id);
+  }
+  for (const auto& [group, replicas] : replicas_) {
+    for (const auto& [member, replica] : replicas) {
+      const bool answers = cluster_view_.is_heard(member) ||
+                           replica.heard_for >= settings_.repair_after / kHeardShareDivisor;
+      if (answers && replica.stalled_for > 2 * cluster_view_.period()) chosen.insert(member);
+    }
+  }
+  return chosen;
+}
+
+// All the replicas of a server are described. The next planner would otherwise take its first sight
+// of an idle one for progress.
+pb::Stalls StallDetector::describe() const {
+  const auto in_ms = [&](Duration length) {
+    return static_cast<uint32_t>(std::clamp(length, Duration{}, kLongestDescribed) / 1ms);
+  };
+  pb::Stalls stalls;
+  std::map<PeerId, pb::Stalls::Server*> described;
+  for (const PeerId id : servers_to_describe()) {
+    pb::Stalls::Server& out = *(described[id] = stalls.add_servers());
+    const Server server = servers_.contains(id) ? servers_.at(id) : Server();
+    out.set_server(raw(id));
+    out.set_idle_ms(in_ms(cluster_view_.now() - server.advanced_at));
+    out.set_probation_left_ms(in_ms(server.probation_ends - cluster_view_.now()));
+    out.set_has_failed(server.has_failed);
+  }
+  for (const auto& [group, replicas] : replicas_) {
+    for (const auto& [member, replica] : replicas) {
+      if (!described.contains(member)) continue;
+      pb::Stalls::Replica& out = *described.at(member)->add_replicas();
+      out.set_group(raw(group));
+      out.set_last_match(replica.last.first);
+      out.set_last_chunks(replica.last.second);
+      out.set_furthest_match(replica.furthest.first);
+      out.set_furthest_chunks(replica.furthest.second);
+      out.set_setbacks(std::min(replica.setbacks, kMostSetbacks + 1));
+      out.set_stalled_ms(in_ms(replica.stalled_for));
+      out.set_heard_ms(in_ms(replica.heard_for));
+      out.set_stalled_under(raw(replica.stalled_under));
+    }
+  }
+  return stalls;
+}
+
+void StallDetector::inherit(const pb::Stalls& stalls, const pb::Directory& directory, Instant now) {
+  const Instant made_at = now - 1ms * stalls.age_ms();
+  if (cluster_view_.is_complete() || (inherited_from_ && made_at <= *inherited_from_)) return;
+  if (inherited_from_) {
+    servers_.clear();
+    replicas_.clear();
+  }
+  inherited_from_ = made_at;
+  for (const pb::Stalls::Server& server : stalls.servers()) {
+    const PeerId id{server.server()};
+    if (find_server(directory, id) == nullptr) continue;
+    servers_[id] = {.advanced_at = made_at - 1ms * server.idle_ms(),
+                    .probation_ends = made_at + 1ms * server.probation_left_ms(),
+                    .has_failed = server.has_failed()};
+    for (const pb::Stalls::Replica& replica : server.replicas()) {
+      const pb::Directory::Group* group = find_group(directory, GroupId{replica.group()});
+      if (group == nullptr || !names(*group, id)) continue;
+      replicas_[GroupId{replica.group()}][id] = {
+          .last = {replica.last_match(), replica.last_chunks()},
+          .furthest = {replica.furthest_match(), replica.furthest_chunks()},
+          .setbacks = static_cast<int>(std::min<uint32_t>(replica.setbacks(), kMostSetbacks + 1)),
+          .stalled_for = 1ms * replica.stalled_ms(),
+          .heard_for = 1ms * replica.heard_ms(),
+          .stalled_under = PeerId{replica.stalled_under()}};
+    }
   }
 }
 

@@ -17,11 +17,13 @@
 //  - Members are measured against what is committed. A group that commits nothing blames nobody.
 //  - If over a third of the servers are in trouble at once, the wait is as long as in an outage.
 //
-// Servers that are silent are left to the planner's own rule. Like the cluster view, this starts
-// empty under each new planner.
+// Servers that are silent are left to the planner's own rule. What is known of the others that are
+// in trouble passes from one planner to the next, by way of the members of group 0 (pb::Stalls).
+// Otherwise, restarting the planner's server every so often would put their repair off for good.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -40,6 +42,11 @@ class StallDetector {
   bool is_on_probation(PeerId server) const;
   // Whether the group's leader may be the reason why its newcomer gets no copy.
   bool must_change_leader(const pb::Directory::Group& group) const;
+
+  // What the next planner needs to carry on.
+  pb::Stalls describe() const;
+  // Carries on from the latest description that arrives before the cluster view is complete.
+  void inherit(const pb::Stalls& stalls, const pb::Directory& directory, Instant now);
 
  private:
   struct Replica {
@@ -68,12 +75,15 @@ class StallDetector {
   };
 
   void observe(const pb::Directory::Group& group, const ClusterView::Group& led, Duration passed);
+  std::set<PeerId> servers_to_describe() const;
   bool is_trouble_widespread(const pb::Directory& directory) const;
   void give_up(const pb::Directory::Group& group, PeerId member, const Replica& replica);
 
   const Settings& settings_;
   const ClusterView& cluster_view_;
   Instant updated_at_;
+  // When the inherited description was made.
+  std::optional<Instant> inherited_from_;
   std::map<GroupId, std::map<PeerId, Replica>> replicas_;
   std::map<PeerId, Server> servers_;
   std::set<std::pair<GroupId, PeerId>> given_up_;

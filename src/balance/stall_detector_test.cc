@@ -19,10 +19,10 @@ class StallDetectorTest : public testing::Test {
       committed++;
       for (const pb::Directory::Server& server : directory.servers()) {
         if (server_id(server.address()) != silent)
-          cluster_view.hear(report_of(server, script), directory, now);
+          cluster_view->hear(report_of(server, script), directory, now);
       }
-      cluster_view.advance(directory, now);
-      detector.update(directory);
+      cluster_view->advance(directory, now);
+      detector->update(directory);
     }
   }
 
@@ -54,6 +54,13 @@ class StallDetectorTest : public testing::Test {
     };
   }
 
+  // The new planner is told these, in this order.
+  void change_planner(const std::vector<pb::Stalls>& told) {
+    cluster_view.emplace(settings, now);
+    detector.emplace(settings, *cluster_view);
+    for (const pb::Stalls& stalls : told) detector->inherit(stalls, directory, now);
+  }
+
   static pb::Directory founded() {
     pb::Directory directory = found_cluster(1, make_servers(6), 4);
     for (pb::Directory::Group& group : *directory.mutable_groups()) group.set_founded(true);
@@ -66,26 +73,26 @@ class StallDetectorTest : public testing::Test {
   pb::Directory directory = founded();
   const PeerId victim{find_group(directory, kFirstGroup)->members(2)};
   PeerId silent = kNobody;
-  ClusterView cluster_view{settings, now};
-  StallDetector detector{settings, cluster_view};
+  std::optional<ClusterView> cluster_view{std::in_place, settings, now};
+  std::optional<StallDetector> detector{std::in_place, settings, *cluster_view};
 };
 
 TEST_F(StallDetectorTest, GivesUpOnlyTheReplicaOfAServerThatGetsOnElsewhere) {
   run_for(29s, victim_at([] { return 0; }));
-  EXPECT_FALSE(detector.is_on_probation(victim));
+  EXPECT_FALSE(detector->is_on_probation(victim));
   run_for(2s, victim_at([] { return 0; }));
   for (const pb::Directory::Group& group : directory.groups()) {
     const GroupId id{group.id()};
-    EXPECT_EQ(detector.must_replace(id, victim), id == kFirstGroup);
+    EXPECT_EQ(detector->must_replace(id, victim), id == kFirstGroup);
   }
 }
 
 TEST_F(StallDetectorTest, ToleratesACopyThatBeginsAgainButNotForEver) {
   const Script copying_for_a_minute = victim_at([this] { return committed % 300; });
   run_for(4min, copying_for_a_minute);
-  EXPECT_FALSE(detector.is_on_probation(victim));
+  EXPECT_FALSE(detector->is_on_probation(victim));
   run_for(2min, copying_for_a_minute);
-  EXPECT_TRUE(detector.is_on_probation(victim));
+  EXPECT_TRUE(detector->is_on_probation(victim));
 }
 
 TEST_F(StallDetectorTest, GivesAServerThatWasAwayTimeToCatchUp) {
@@ -93,7 +100,7 @@ TEST_F(StallDetectorTest, GivesAServerThatWasAwayTimeToCatchUp) {
   run_for(2min, victim_at([] { return 0; }));
   silent = kNobody;
   run_for(5s, victim_at([] { return 0; }));
-  EXPECT_FALSE(detector.is_on_probation(victim));
+  EXPECT_FALSE(detector->is_on_probation(victim));
 }
 
 TEST_F(StallDetectorTest, PutsNoServerOnProbationForDyingHoweverShortTheWait) {
@@ -103,14 +110,14 @@ TEST_F(StallDetectorTest, PutsNoServerOnProbationForDyingHoweverShortTheWait) {
   run_for(10s, victim_at([] { return 0; }));
   silent = kNobody;
   run_for(400ms, victim_at([] { return 0; }));
-  EXPECT_FALSE(detector.is_on_probation(victim));
+  EXPECT_FALSE(detector->is_on_probation(victim));
 }
 
 TEST_F(StallDetectorTest, HoldsNothingAgainstAMemberOfAGroupThatNobodyLeads) {
   run_for(31s, victim_at([] { return 0; }));
   silent = PeerId{find_group(directory, kFirstGroup)->members(0)};
   run_for(6min, victim_at([] { return 0; }));
-  EXPECT_FALSE(detector.is_on_probation(victim));
+  EXPECT_FALSE(detector->is_on_probation(victim));
 }
 
 TEST_F(StallDetectorTest, WaitsTenTimesAsLongWhileManyServersStall) {
@@ -120,9 +127,43 @@ TEST_F(StallDetectorTest, WaitsTenTimesAsLongWhileManyServersStall) {
     progress.set_match(0);
   };
   run_for(299s, last_members_stall);
-  EXPECT_FALSE(detector.must_replace(kFirstGroup, victim));
+  EXPECT_FALSE(detector->must_replace(kFirstGroup, victim));
   run_for(2s, last_members_stall);
-  EXPECT_TRUE(detector.must_replace(kFirstGroup, victim));
+  EXPECT_TRUE(detector->must_replace(kFirstGroup, victim));
+}
+
+TEST_F(StallDetectorTest, ANewPlannerCarriesOnTheCountAndTheProbation) {
+  for (int planner = 0; planner < 14; planner++) {
+    run_for(2s, victim_at([] { return 0; }));
+    EXPECT_FALSE(detector->is_on_probation(victim));
+    change_planner({detector->describe()});
+  }
+  run_for(3s, victim_at([] { return 0; }));
+  EXPECT_TRUE(detector->must_replace(kFirstGroup, victim));
+
+  change_planner({detector->describe()});
+  run_for(4min, [](GroupId, pb::MemberProgress&) {});
+  EXPECT_TRUE(detector->is_on_probation(victim));
+  run_for(61s, [](GroupId, pb::MemberProgress&) {});
+  EXPECT_TRUE(detector->describe().servers().empty());
+}
+
+TEST_F(StallDetectorTest, ANewPlannerHoldsNoStallAgainstAServerThatHasRecovered) {
+  run_for(29'800ms, victim_at([] { return 0; }));
+  pb::Stalls old = detector->describe();
+  old.set_age_ms(10'000);
+  // The stall has ended unseen, and a new leader at first knows nothing of the member.
+  change_planner({old});
+  run_for(600ms, victim_at([] { return 0; }));
+  run_for(2s, [](GroupId, pb::MemberProgress&) {});
+  EXPECT_FALSE(detector->is_on_probation(victim));
+
+  // A member of group 0 that was cut off tells of it during a later one.
+  for (const auto& told : {std::vector{old, pb::Stalls()}, std::vector{pb::Stalls(), old}}) {
+    change_planner(told);
+    run_for(20s, victim_at([] { return 0; }));
+    EXPECT_FALSE(detector->is_on_probation(victim));
+  }
 }
 
 }  // namespace

@@ -110,6 +110,10 @@ void Reporter::receive(const pb::PlannerAdvice& planner_advice) {
   }
   planner_advice_ = planner_advice;
   silences_ = planner_advice.silences();
+  if (planner_advice.has_stalls()) {
+    stalls_ = planner_advice.stalls();
+    stalls_heard_at_ = clock_.now();
+  }
   planner_advice_ends_ = clock_.now() + period() * settings_.placement.missed_reports;
 }
 
@@ -139,6 +143,11 @@ pb::Report Reporter::compose() const {
   report.set_directory_version(directory_.get().version());
   report.set_replica_capacity(settings_.replica_capacity);
   *report.mutable_silences() = silences_;
+  const Duration age = clock_.now() - stalls_heard_at_;
+  if (stalls_ && !planner_advice_.has_stalls() && age < settings_.placement.probation) {
+    *report.mutable_stalls() = *stalls_;
+    report.mutable_stalls()->set_age_ms(age / 1ms);
+  }
   transport_.meter().signal().state_with_rates(*report.mutable_signal());
   if (load_meter_ != nullptr) *report.mutable_load() = load_meter_->describe();
   for (replica::Replica* replica : host_.replicas()) {

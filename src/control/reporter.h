@@ -5,6 +5,8 @@
 // member of group 0, and the answer comes back the same way.
 #pragma once
 
+#include <optional>
+
 #include "balance/load_meter.h"
 #include "control/planner_runner.h"
 #include "net/transport.h"
@@ -60,6 +62,8 @@ class Reporter {
   bool is_draining_ = false;
   // From the last advice, however old, for the next planner.
   google::protobuf::RepeatedPtrField<pb::Silence> silences_;
+  std::optional<pb::Stalls> stalls_;
+  Instant stalls_heard_at_{};
   // The reports sent since the server that they now go to last answered directly.
   int unanswered_ = 0;
   // The reports sent since any planner last answered directly.

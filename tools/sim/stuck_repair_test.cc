@@ -73,7 +73,6 @@ TEST(StuckRepair, NotBehindAPlannerThatKeepsCrashing) {
   }
 }
 
-// How long a replica has stalled is not passed from one planner to the next.
 TEST(StuckRepair, OfAHungDiskNotBehindAPlannerThatKeepsCrashing) {
   Cluster cluster({.servers = 5});
   found(cluster);
@@ -90,10 +89,39 @@ TEST(StuckRepair, OfAHungDiskNotBehindAPlannerThatKeepsCrashing) {
     crashing.kill();
     crashing.start();
   }
-  EXPECT_KNOWN_ISSUE("restarts-put-off-repair", !names(cluster.listing_of(kFirstGroup), hung.id()));
+  EXPECT_FALSE(names(cluster.listing_of(kFirstGroup), hung.id()));
   ASSERT_TRUE(alice.put("seat", "sold").ok());
   cluster.wait(2min);
   EXPECT_FALSE(names(cluster.listing_of(kFirstGroup), hung.id()));
+}
+
+// Nor is it given replicas again by a planner that did not see it fail.
+TEST(StuckRepair, OfAHungDiskEndsAndLastsHoweverOftenThePlannerCrashes) {
+  for (const Duration period : {2s, 4s, 10s, 25s}) {
+    SCOPED_TRACE(period / 1s);
+    Cluster cluster({.servers = 6});
+    found(cluster);
+    SimulatedServer& hung = *std::ranges::find_if(cluster.servers(), [&](SimulatedServer& server) {
+      return names(cluster.listing_of(kFirstGroup), server.id()) &&
+             !names(cluster.listing_of(kTopGroup), server.id());
+    });
+    hung.set_disk_behaviour({.hung = true});
+    cluster.add_client().put("seat", "sold");
+    const auto is_a_member = [&] {
+      return std::ranges::any_of(cluster.directory().groups(), [&](const auto& listed) {
+        return std::ranges::count(listed.members(), raw(hung.id())) != 0;
+      });
+    };
+    for (Duration passed{}; passed < 3min; passed += period) {
+      cluster.wait(period);
+      if (passed >= 2min) {
+        ASSERT_FALSE(is_a_member());
+      }
+      SimulatedServer& planner = cluster.leader_of(kTopGroup);
+      planner.kill();
+      planner.start();
+    }
+  }
 }
 
 TEST(StuckDrain, WaitsForADemotedMemberOnlyUntilThatIsReplaced) {
