@@ -86,6 +86,12 @@ const ClusterView::Group* ClusterView::led(GroupId id) const {
   return group != nullptr && now_ - group->reported_at <= freshness() ? group : nullptr;
 }
 
+bool ClusterView::is_open_to_moves(const pb::Directory::Group& group) const {
+  const Group* heard = led(GroupId{group.id()});
+  return GroupId{group.id()} != kTopGroup && group.founded() && group.leaving().empty() &&
+         heard != nullptr && is_present(heard->leader) && heard->report.voters_size() != 1;
+}
+
 const ClusterView::Group* ClusterView::last_heard(GroupId id) const {
   const auto group = groups_.find(id);
   return group == groups_.end() ? nullptr : &group->second;

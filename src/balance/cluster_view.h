@@ -57,6 +57,9 @@ class ClusterView {
   void add_silences(const pb::Directory& directory, pb::PlannerAdvice& planner_advice) const;
   // Null unless the group has a leader that reported lately.
   const Group* led(GroupId group) const;
+  // Whether keys may be sent to the group. One that is copying itself to a new member has enough to
+  // do, and one with a single voter, as after a rescue, would refuse them.
+  bool is_open_to_moves(const pb::Directory::Group& group) const;
   // The last report, however old; null if there was none.
   const Group* last_heard(GroupId group) const;
 

@@ -63,11 +63,7 @@ std::vector<DataBalancer::Sized> DataBalancer::measure(const pb::Directory& dire
     if (id == kTopGroup || !group.founded() || heard == nullptr) continue;
     total_pages += heard->report.pages();
     measured++;
-    // A group that is copying itself to a new member has enough to do.
-    if (cluster_view_.led(id) && cluster_view_.is_present(heard->leader) &&
-        group.leaving().empty()) {
-      open.push_back({id, heard->report.pages()});
-    }
+    if (cluster_view_.is_open_to_moves(group)) open.push_back({id, heard->report.pages()});
   }
   mean_pages_ = measured == 0 ? 0 : total_pages / measured;
   std::ranges::stable_sort(open, {}, &Sized::pages);

@@ -51,11 +51,8 @@ absl::btree_map<PeerId, float> compare_speeds(const ClusterView& cluster_view) {
 std::vector<Offer> list_groups(const ClusterView& cluster_view, const pb::Directory& directory) {
   std::map<PeerId, Offer> by_server;
   for (const pb::Directory::Group& group : directory.groups()) {
+    if (!cluster_view.is_open_to_moves(group)) continue;
     const ClusterView::Group* led = cluster_view.led(GroupId{group.id()});
-    if (GroupId{group.id()} == kTopGroup || !group.founded() || !group.leaving().empty() ||
-        led == nullptr || !cluster_view.is_present(led->leader)) {
-      continue;
-    }
     Offer& offer = by_server[led->leader];
     offer.set_server(raw(led->leader));
     if (offer.groups_size() < kMostGroupsOffered) offer.add_groups(group.id());

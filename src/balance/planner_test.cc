@@ -622,6 +622,36 @@ TEST_F(PlannerTest, SpreadsOneFullGroupWithoutMovingAnythingTwice) {
   }
 }
 
+// As after a rescue, while it waits its turn for a second copy.
+TEST(Planner, SendsNoKeysToAGroupWithOneVoter) {
+  const Settings settings;
+  Random random(1);
+  Instant now{};
+  Planner planner(settings, random, now);
+  pb::Directory directory = found_cluster(1, make_servers(3), 1);
+  for (pb::Directory::Group& group : *directory.mutable_groups()) group.set_founded(true);
+  constexpr uint32_t kLone = 2;
+  std::set<uint32_t> targets;
+  for (; now < Instant(5s); now += settings.report_period) {
+    for (const pb::Directory::Group& group : directory.groups()) {
+      pb::Report report;
+      *report.mutable_server() = *find_server(directory, PeerId{group.members(0)});
+      pb::ReplicaReport& led = *report.add_groups();
+      led.set_group(group.id());
+      led.set_pages(group.id() == kLone ? 0 : group.id() * 1000);
+      *led.mutable_voters() = group.members();
+      if (group.id() == kLone) led.mutable_voters()->Truncate(1);
+      const pb::PlannerAdvice advice = planner.hear(report, directory, now);
+      targets.insert(advice.light_groups().begin(), advice.light_groups().end());
+      for (const auto& order : advice.orders()) targets.insert(order.to_group());
+      for (const auto& offer : advice.offers())
+        targets.insert(offer.groups().begin(), offer.groups().end());
+    }
+    planner.plan(directory, now);
+  }
+  EXPECT_EQ(targets, std::set<uint32_t>({1, 3}));
+}
+
 TEST_F(PlannerTest, LeavesSmallDifferencesAlone) {
   start(make_servers(3));
   groups[1].pages = 30;

@@ -361,6 +361,91 @@ TEST(Rescue, OneThatWasCommittedWinsThemFromItsSource) {
   story.expect_to_last({{"n", "new"}});
 }
 
+// A group is rescued from its leader's copy, and its other members get none for as long as the
+// story likes. The seat is in a sound group.
+class OneCopy : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(story.alice.put("seat", "alice").ok()); }
+
+  void lose_the_majority_and_rescue() {
+    story.lose_all_but(survivor, revived);
+    story.leave_behind(survivor, revived);
+    ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
+  }
+  void expect_the_seat_to_move_only_once_there_is_a_second_copy() {
+    cluster.wait(2s);
+    EXPECT_EQ(cluster.owner_of("seat"), sound);
+    EXPECT_EQ(story.alice.get("seat").value, "alice");
+    story.lag->disarm();
+    story.expect_to_last({{"seat", "alice"}});
+    EXPECT_EQ(cluster.move({"s", "t"}, revived), "");
+  }
+
+  Disaster story{6};
+  Cluster& cluster = story.cluster;
+  const GroupId sound = cluster.owner_of("seat");
+  const GroupId revived = story.stranger_to(sound);
+  SimulatedServer& survivor = cluster.leader_of(revived);
+};
+
+TEST_F(OneCopy, TakesNoKeysFromASoundGroup) {
+  lose_the_majority_and_rescue();
+  Trap& offers = cluster.intercept(is_offer);
+  ASSERT_TRUE(cluster.begin_move({"s", "t"}, revived));
+  cluster.wait(1s);
+  EXPECT_EQ(offers.caught(), 0);
+  offers.release();
+  expect_the_seat_to_move_only_once_there_is_a_second_copy();
+}
+
+TEST_F(OneCopy, RefusesASliceThatItAgreedToBeforeTheRescue) {
+  const auto is_answer = [](const Message& message) { return message.move().has_agree(); };
+  Trap& early = cluster.intercept(is_answer);
+  ASSERT_TRUE(cluster.begin_move({"s", "t"}, revived));
+  ASSERT_TRUE(cluster.wait_for(early));
+  cluster.wait(3s);
+  early.disarm();
+  lose_the_majority_and_rescue();
+
+  Trap& late = cluster.intercept(is_answer);
+  Trap& offers = cluster.intercept(is_offer);
+  ASSERT_TRUE(cluster.begin_move({"s", "t"}, revived));
+  ASSERT_TRUE(cluster.wait_for(late));
+  early.release();
+  ASSERT_TRUE(cluster.wait_for(offers));
+  offers.release();
+  late.disarm();
+  expect_the_seat_to_move_only_once_there_is_a_second_copy();
+}
+
+// Its routes are only hints, and the next rescue learns them again from the groups.
+TEST(Rescue, LosesNoKeysThatMovedWhileGroupZeroHadOneCopy) {
+  Disaster story(9);
+  Cluster& cluster = story.cluster;
+  ASSERT_TRUE(story.alice.put("seat", "alice").ok());
+  const pb::Directory::Group top = cluster.listing_of(kTopGroup);
+  const GroupId source = cluster.owner_of("seat");
+  const std::vector<GroupId> groups = cluster.data_groups();
+  const GroupId target = *std::ranges::find_if(groups, [&](GroupId group) {
+    const PeerId leader{cluster.listing_of(group).members(0)};
+    return !names(top, leader) && !names(cluster.listing_of(source), leader);
+  });
+  SimulatedServer& survivor = story.last_member_of(kTopGroup);
+  story.lose_all_but(survivor, kTopGroup);
+  story.leave_behind(survivor, kTopGroup);
+  ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
+  ASSERT_EQ(cluster.move({"s", "t"}, target), "");
+
+  survivor.cut_power();
+  survivor.drive = {};
+  story.lag->disarm();
+  survivor.start();
+  cluster.wait(5s);
+  const admin::AdminResult second = story.rescue();
+  ASSERT_EQ(second.outcome, Outcome::kDone) << second.message;
+  EXPECT_EQ(cluster.add_client().get("seat").value, "alice");
+}
+
 TEST(Rescue, GroupZeroRelearnsTheRoutesAndServersThatItsLastCopyMissed) {
   Disaster story(6);
   SimulatedServer& survivor = story.last_member_of(kTopGroup);

@@ -26,6 +26,7 @@
 //     the number and outcome of the latest: a repeated offer gets the same answer, and an older one
 //     none.
 //   - The source drops its branch only when the target has logged the rows and group 0 the route.
+//     The rows are then on at least two disks, since a target with one voter takes none.
 //   - Each move raises the epoch of its keys, and a route replaces only routes of a lower epoch. So
 //     routes may arrive late, twice or out of order.
 //

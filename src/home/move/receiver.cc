@@ -56,7 +56,7 @@ void Receiver::turn() {
 }
 
 bool Receiver::agrees_to(const pb::Burden& burden) {
-  if (!leadership_.replica().voters_without_room().empty()) return false;
+  if (commits_on_one_disk() || !leadership_.replica().voters_without_room().empty()) return false;
   if (is_ahead_of(burden.source_time_ms())) {
     RT_REACHED("time: a group that was ahead declined a slice");
     return false;
@@ -71,6 +71,12 @@ bool Receiver::agrees_to(const pb::Burden& burden) {
     }
   }
   return meter_.agrees_to(burden);
+}
+
+// That is so from a rescue until the group has a second voter. The source drops what is adopted, so
+// losing that disk would then lose rows that were safe where they were.
+bool Receiver::commits_on_one_disk() const {
+  return leadership_.replica().status().membership.quorum() < 2;
 }
 
 // Whether this group's time is so far ahead of the source's clocks that the slice's rows would
@@ -115,9 +121,13 @@ void Receiver::receive_offer(const ReturnPath& path, pb::Slice& slice) {
     }
     if (leadership_.is_shifting_holds()) return;
     pb::Command command;
-    // The group's time may have changed since it agreed. The refusal must be logged, since only
-    // that lets the source take the keys back.
-    if (leadership_.group().level() >= kTimeLimitOnAdoption && group::has_holds(slice)) {
+    // Its voters or its time may have changed since it agreed. The refusal must be logged, since
+    // only that lets the source take the keys back.
+    const bool can_refuse = leadership_.group().level() >= kTimeLimitOnAdoption;
+    if (commits_on_one_disk()) {
+      if (!can_refuse) return;
+      command.mutable_adopt()->set_time_limit_ms(kPassedLimitMs);
+    } else if (can_refuse && group::has_holds(slice)) {
       // An entry with no stamp would be judged by a time that may be long past.
       if (leadership_.clocks().earliest_ms() == 0) return;
       command.mutable_adopt()->set_time_limit_ms(time_limit_for(slice));

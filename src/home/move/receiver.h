@@ -39,6 +39,7 @@ class Receiver {
   };
 
   bool agrees_to(const pb::Burden& burden);
+  bool commits_on_one_disk() const;
   bool is_ahead_of(uint64_t source_ms) const;
   bool is_behind(uint64_t source_ms) const;
   uint64_t time_limit_for(const pb::Slice& slice) const;
