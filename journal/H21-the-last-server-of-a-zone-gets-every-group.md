@@ -1,6 +1,6 @@
 # H21: the last server of a zone was given a replica of every group
 
-**Status: partly fixed.** Neither repair, nor a drain, nor founding or growth now piles a cluster's groups on a few servers. What is left concerns a zone that an older program has overfilled already.
+**Status: fixed.** No server is given more replicas than it has memory for, however its zone shrinks, and `status` says what waits for room.
 
 ## How it showed
 
@@ -14,19 +14,24 @@ A server's share was a cost, and never a limit, while the zone is a hard rule.
 
 A server's *share* is 12 replicas by default, or the mean of the usable servers if that is more. All of this is in `balance/layout.cc`, but for the drain.
 
-- **Repair** gives no server over three shares. The other groups stay at two replicas, as for a lost zone, and `status` says why. Group 0 is exempt, and so is a rescued group with one voter.
+- **Memory** bounds all that follows. Each server reports how many replicas it has memory for (`server/memory.cc`): the twelve that its budget counts, and as many more as fit in the third that it is to be given beyond its budget.
+  Each of those is taken to need 2 MiB and the tail of its log. That makes 37 with `--memory-mib 192`, 68 with the default, and 239 with 4,096.
+- **Repair** gives no server over three shares, nor over three times the mean while most of its zone is lost. The other groups stay at two replicas, as for a lost zone, and `status` says why. Group 0 is exempt, and so is a rescued group with one voter.
 - **A drain** of a live server is refused when it is asked for, if it could not end within that limit. One of a dead server is accepted, and waits like a repair.
 - **Founding and growth** make no group that would give a server over two shares. That leaves room to repair the loss of a third of a zone.
-- It must stay possible to replace a server. So in a zone of two, and in one that is beyond the limit even with all its servers up, the others may carry one server's replicas beyond it.
+- It must stay possible to replace a server. So in a zone of two, and in one that is beyond the limit even with all its servers up, the others may carry one server's replicas beyond three shares, as far as their memory allows.
+  `status` names a server that holds over three shares, or more than it has memory for.
 
 The limit counts replicas and not bytes. With exactly three zones each holds all the data, however few its servers and its groups; only the check of free space ([H1](H1-a-copy-fills-the-disk.md)) guards their disks.
-The 2 MiB or so that each replica takes beyond `--memory-mib` are bounded now, but still not counted in it.
+A server with an older program reports no limit of memory, and an older planner heeds none. Nothing is taken from a server that is started again with less memory.
 
 ## Cost
 
 - Some groups stay at two replicas where they would have had a third on an overloaded server.
 - If one of three zones has under a sixth of the servers, the cluster has fewer groups: 24 for each server of that zone. Some servers of the other zones then hold less, or nothing.
 - A large cluster can no longer go from three zones to two by draining live servers alone. The last of the zone's must be stopped first, and their groups have two replicas meanwhile.
+- A cluster can shrink only as far as its memory allows: with the default, to about a fifth of its greatest size. A server that an older program has filled beyond its memory must be replaced by a larger one, or by several.
+- One field in a report and one in a status. Nothing is stored.
 
 ## Tests
 
@@ -37,6 +42,12 @@ Somebody else read that change, and found it as strict: the zones must still be 
 It repeats the counts of silence, and reports a newcomer as in step while a voter is down. Real servers do both, though a real newcomer first needs time for its copy. No check or limit was changed.
 With the fix taken out, seven tests failed: three of `UnevenZones`, the three others named above, and `…KeepsZonesApart…`.
 
+`LittleMemory.*` and `Status.SaysWhenAServerLacksTheMemory…` test the limit of memory, and `PlannerTest.TheSurvivorsOfAZoneThatIsMostlyLost…` that of the mean.
+
+## Replaced tests
+
+`PlannerTest.TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup` was expected to fail, and must now pass. Its case and its limit are the same, but its servers now report the memory of the original case, 192 MiB. They had reported none.
+
 ## Attempts to break it
 
 The first fix limited repair alone, to three times the mean. A review found that a new server could then not take the place of one in a small zone, which was over the limit from the start.
@@ -44,14 +55,12 @@ The mending of that lifted the limit for a zone with as many servers up as lost,
 The present rule looks at how full the zone is, and not at how many have died. `PlannerTest.ANewServerTakesThePlaceOf…` hold it to the first find, and `UnevenZones.…OfThoseLostInTurn` to the second.
 
 In a zone that is overfull already, the directory does not tell a loss from a replacement. Refusing both would leave groups at two replicas until the zone had been enlarged, which is worse.
-`PlannerTest.TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup` is expected to fail.
+So both are allowed, within the server's memory.
 
 ## Attempt to break it
 
 A tester killed seven of a zone of eight in turn, in a new cluster, and the last was given all 97 groups, where the limit was about 52. Killed all at once, they left it 55.
-Dead servers that hold nothing are not counted, so a zone that has shrunk to two has no limit. That is not mended.
+Dead servers that hold nothing are not counted, so a zone that has shrunk to two had no limit. That led to the limit of memory.
 
-## Known issue
-
-If the servers of a zone of up to about nine die or are drained one at a time with none added, the last can be given a replica of every group, whatever its memory, and `status` says nothing of it.
-So can the last of a zone that an older release has overfilled. No data is lost by that. Replace a zone's dead servers, and add its new ones before draining the old.
+That case was run again on 24 real servers with `--memory-mib 192` and a million keys. The last server stopped at 37 groups and group 0, in 66 MiB, and `status` said why the others waited.
+Two new servers in that zone then made the cluster healthy, and `verify` found it sound.

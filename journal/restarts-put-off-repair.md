@@ -1,6 +1,6 @@
 # A server that kept restarting put off the repair of another for good
 
-**Status: partly fixed.** A dead server is now replaced however often the planner changes. A replica that has stalled on a server which still answers is not.
+**Status: fixed.** A dead server is replaced however often the planner changes, and so is a replica that has stalled on a server which still answers.
 
 ## How it showed
 
@@ -9,17 +9,21 @@ The first member of group 0 is handed that group again after each start. If it c
 
 ## Cause
 
-Only the planner counted a server's silence, and each new one counted from zero.
+Only the planner counted a server's silence, and each new one counted from zero. The same went for a replica's stall, as on a hung or full disk, and for its server's probation.
 
 ## Fix
 
 The planner tells the members of group 0 for how long each server has been silent, and they repeat that in their reports. A new planner takes up the count from there (`balance/cluster_view.h`).
 Time in which no planner listened still does not count, and a new one still waits until every server has had time to report.
 
+What it knows of stalls goes the same way (`balance/stall_detector.h`): for each server in trouble, its probation and the progress of all its replicas. A new planner carries on from the latest account that reaches it in its first five report periods.
+It gives up no replica before those are over, so that the leaders can first tell of a stall that has ended. An account that is over five minutes old is not passed on.
+
 ## Cost
 
 One field in a report and one in its answer, of about 14 bytes for each silent server. Older programs ignore both, and count from zero. Nothing is stored.
 A member that was cut off may repeat the count of an earlier silence. A server that is silent again may then be replaced sooner than it would have been, which costs copies but no data.
+Stalls take one more field in each, of about 25 bytes for each replica of a server in trouble. Only the members of group 0 are sent it. If all three restart at once, both counts begin again.
 
 ## Tests
 
@@ -28,13 +32,9 @@ It is now `…ThatNoPlannerWasThereToHear`: 29 s under five planners, with ten m
 Somebody else read that change. It still forbids counting time in which no planner listened, but it allows 39 s where the old test allowed 35, and left out a planner that is told no count.
 So the old test is back for that case, with its own limits, as `…ThatItNeitherHeardNorWasToldOf`. The two together are as strict.
 
-A stall is judged from each replica's progress, setbacks and leader. None of that is passed on. `StuckRepair.OfAHungDiskNotBehindAPlannerThatKeepsCrashing` is expected to fail.
+`StuckRepair.OfAHungDiskNotBehindAPlannerThatKeepsCrashing` was expected to fail, and now passes with the same case. `…OfAHungDiskEndsAndLasts…` kills each planner after 2 to 25 s, and requires that the server is not given replicas again.
+`StallDetectorTest.ANewPlanner…` test the count, and accounts that are out of date.
 
 ## Attempt to break it
 
 A tester killed the planner every 10 s, and every 2 s. A dead server was replaced in 35 and 47 s. One that was away twice for about 20 s was not replaced, which is right.
-
-## Known issue
-
-While the server that leads group 0 restarts at least every 30 s, another server whose disk is hung or full is not replaced, and its groups have two working replicas. That takes two lasting faults at once.
-Stop the server that keeps restarting, or stop or drain the one with the bad disk.
