@@ -95,7 +95,8 @@ ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {
   return real(file, bytes, size, offset);
 }
 
-// A read fails once for each file that has a companion named FILE.fails-once.
+// A read fails once for each file that has a companion named FILE.fails-once, and always at the
+// page N of a quarantined store that has a companion named FILE.bad-N, or at any if N is "all".
 ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
   static const auto real = REAL(pread);
   std::string path(PATH_MAX, '\0');
@@ -103,6 +104,14 @@ ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
   const ssize_t length = readlink(link.c_str(), path.data(), path.size());
   path.resize(length > 0 ? length : 0);
   if (path.ends_with(".segment") && unlink((path + ".fails-once").c_str()) == 0) {
+    errno = EIO;
+    return -1;
+  }
+  const auto is_bad = [&](const std::string& page) {
+    return access((path + ".bad-" + page).c_str(), F_OK) == 0;
+  };
+  if (path.find("/quarantine/") != std::string::npos && path.ends_with(".lmdb") &&
+      (is_bad("all") || is_bad(std::to_string(offset / 4096)))) {
     errno = EIO;
     return -1;
   }

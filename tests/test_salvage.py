@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from harness import BAD_INPUT, PATIENTLY, wait_until
+from harness import BAD_INPUT, PATIENTLY, UNKNOWN, wait_until
 from test_disk_faults import committed_entries
 
 # So few that they stay in one group.
@@ -71,6 +71,29 @@ def test_the_last_copy_loses_only_its_damaged_leaf(new_fleet):
     assert rows_of(fleet) == {**kept, "k-logged": "after the checkpoint"}
     fleet("verify", *PATIENTLY)
     assert list(last.disk.glob("orphans/*.lmdb"))
+
+
+def test_a_copy_that_cannot_be_read_is_not_an_empty_one(new_fleet):
+    fleet = checkpointed_fleet(new_fleet)
+    last, *lost = fleet.servers
+    fleet.kill(*fleet.servers)
+    rot(last, "k00500")
+    last.start()
+    await_quarantine(fleet)
+    fleet.await_status(lambda status: any(s["replicas"] == len(status["groups"]) for s in status["servers"]))
+    [copy] = last.disk.glob("quarantine/*.lmdb")
+    outage = copy.with_suffix(".lmdb.bad-all")
+    outage.touch()
+    rescue = ["rescue", "--lost", ",".join(map(str, lost)), "--accept-data-loss"]
+    assert f"Cannot read {copy}" in fleet(*rescue, "--timeout", 5, expect=UNKNOWN).stderr
+
+    # A bad sector is damage, and holds nothing up.
+    outage.unlink()
+    copy.with_suffix(f".lmdb.bad-{copy.read_bytes().rindex(ROWS['k00250'].encode()) // 4096}").touch()
+    ranges = re.findall(r'LOST: .* from "(\w+)" to "(\w+)"', fleet(*rescue, *PATIENTLY).stdout)
+    kept = {key: value for key, value in ROWS.items() if not any(low <= key < high for low, high in ranges)}
+    assert len(kept) > len(ROWS) - 200
+    assert rows_of(fleet) == kept
 
 
 def test_three_copies_damaged_in_different_places_lose_nothing(new_fleet):

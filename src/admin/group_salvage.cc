@@ -65,8 +65,7 @@ void GroupSalvage::surveyed(const ClusterStatus::Group& group) {
     is_done_ = true;
     if (!is_installing()) {
       source_ = "by another rescue, which names what it has lost";
-      lost_.clear();
-      not_current_.clear();
+      forget_losses();
     }
   }
   const auto silent = std::ranges::find_if(participants_, [&](const std::string& server) {
@@ -100,6 +99,11 @@ bool GroupSalvage::receive(PeerId from, const pb::SalvageAnswer& answer) {
   const auto copy = std::ranges::find_if(copies_, [&](const Copy& each) {
     return server_id(each.listed.server) == from && each.listed.slot == answer.slot();
   });
+  if (!is_done_ && copy != copies_.end() && !answer.read_error().empty()) {
+    copy->answer.reset();
+    copy->read_error = answer.read_error();
+    return false;
+  }
   if (is_done_ || answer.busy() || copy == copies_.end()) return answer.busy();
   // Every answer describes its copy. Its rows or entries are of use only if that is the copy which
   // was asked for them: a server that restarts forgets the entries that its copy had taken.
@@ -115,6 +119,7 @@ bool GroupSalvage::receive(PeerId from, const pb::SalvageAnswer& answer) {
       const KeyRange range{answer.rows().range().low(), answer.rows().range().high()};
       const KeyRanges wanted = intersection_of(lost_, {range});
       not_current_ = union_of(not_current_, difference_of(wanted, current_in(*copy, *ranked[0])));
+      note_rows_from(*copy, wanted);
       *request_to(*ranked.front()).mutable_fill() = answer.rows();
     }
     return false;
@@ -122,6 +127,15 @@ bool GroupSalvage::receive(PeerId from, const pb::SalvageAnswer& answer) {
   copy->answer = std::move(description);
   take_next_step();
   return true;
+}
+
+std::string GroupSalvage::read_error() const {
+  for (const Copy& copy : copies_) {
+    if (copy.answer || copy.read_error.empty()) continue;
+    return fmt::format("A copy of group {} on {} may be needed. {}", raw(group_),
+                       copy.listed.server, copy.read_error);
+  }
+  return "";
 }
 
 bool GroupSalvage::have_all_answered() const {
@@ -151,7 +165,8 @@ std::vector<const GroupSalvage::Copy*> GroupSalvage::ranking() const {
     // A copy that takes entries and ends beyond the path is on a branch that was never committed.
     const bool is_astray =
         path && copy->answer->takes_entries() && copy->usable_end() > path->end();
-    return std::tuple(!is_astray, copy->usable_end(), !copy->answer->may_hold_old_nodes());
+    return std::tuple(!is_astray, copy->usable_end(), !copy->answer->may_hold_old_nodes(),
+                      copy->answer->nodes_add_up());
   });
   return ranked;
 }
@@ -172,7 +187,7 @@ void GroupSalvage::take_next_step() {
   lost_.clear();
 }
 
-// One copy at the end is enough if it lacks no rows. Otherwise the others may have them up to date.
+// One copy at the end is enough if it is whole. Otherwise the others may have better rows.
 std::optional<std::pair<const GroupSalvage::Copy*, LogRun>> GroupSalvage::next_entries() const {
   const std::optional<LogPath> path = choose_path();
   if (!path) return std::nullopt;
@@ -181,7 +196,7 @@ std::optional<std::pair<const GroupSalvage::Copy*, LogRun>> GroupSalvage::next_e
     const std::optional<LogEnd> checkpoint = checkpoint_of(*copy.answer);
     if (!checkpoint || !path->passes(*checkpoint)) continue;
     const std::optional<LogRun> next = path->next_for(applied_runs(*copy.answer));
-    if (!next && copy.answer->lost().empty() && !copy.answer->may_hold_old_nodes()) return {};
+    if (!next && copy.answer->lost().empty() && copy.answer->nodes_add_up()) return {};
     if (next && (!best || next->before > best->second.before)) best = {&copy, *next};
   }
   return best;
@@ -223,9 +238,7 @@ void GroupSalvage::begin_again() {
   source_ = fmt::format("on {}, {}", server,
                         group_ == kTopGroup ? "from what the other groups hold"
                                             : "with NONE OF ITS KEYS, since no copy is left");
-  lost_.clear();
-  not_current_.clear();
-  judged_base_.reset();
+  forget_losses();
   if (!is_trial_) install_on(server).set_blank(true);
 }
 
@@ -233,6 +246,17 @@ KeyRanges GroupSalvage::current_in(const Copy& donor, const Copy& base) {
   if (donor.usable_end() != base.usable_end() || donor.answer->may_hold_old_nodes()) return {};
   return difference_of(routing::to_ranges(donor.answer->sound()),
                        routing::to_ranges(donor.answer->filled()));
+}
+
+void GroupSalvage::note_rows_from(const Copy& copy, const KeyRanges& keys) {
+  if (!copy.answer->nodes_add_up()) unchecked_ = union_of(unchecked_, keys);
+  const KeyRanges doubtful = routing::to_ranges(copy.answer->doubtful());
+  doubtful_ = union_of(doubtful_, intersection_of(doubtful, keys));
+}
+
+void GroupSalvage::forget_losses() {
+  lost_ = not_current_ = unchecked_ = doubtful_ = {};
+  judged_base_.reset();
 }
 
 void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
@@ -246,6 +270,7 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
   lost_ = routing::to_ranges(base.answer->lost());
   if (std::exchange(judged_base_, base.listed) != base.listed) {
     not_current_ = lost_;
+    unchecked_ = doubtful_ = {};
     for (const Copy* donor : ranked) {
       not_current_ = difference_of(not_current_, current_in(*donor, base));
     }
@@ -255,8 +280,13 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
       not_current_ = union_of(lost_, routing::to_ranges(base.answer->sound()));
     }
   }
+  note_rows_from(base, difference_of(routing::to_ranges(base.answer->sound()),
+                                     routing::to_ranges(base.answer->filled())));
+  // A row that the log has written is kept even if its leaf is lost.
+  doubtful_ = union_of(doubtful_, routing::to_ranges(base.answer->doubtful()));
   for (const Copy* donor : ranked) {
     const KeyRanges offered = intersection_of(lost_, routing::to_ranges(donor->answer->sound()));
+    note_rows_from(*donor, offered);
     if (!offered.empty() && !is_trial_) {
       *request_to(*donor).mutable_read() = routing::to_routes({offered.front()})[0];
       return;

@@ -46,7 +46,9 @@ class GroupSalvage {
   bool is_installing() const { return is_installing_; }
   // A server whose silence holds the salvage up, or "".
   const std::string& awaited() const { return awaited_; }
-  // The next three are valid once it is installing or done. The source is a phrase such as "on
+  // A sentence about a copy that cannot be read, and holds the salvage up, or "".
+  std::string read_error() const;
+  // The methods below are valid once it is installing or done. The source is a phrase such as "on
   // ADDR, from a damaged copy".
   const std::string& source() const { return source_; }
   // The keys that the group holds and that no copy has.
@@ -54,11 +56,17 @@ class GroupSalvage {
   // The keys that came from a copy that was behind, or may hold old nodes. They may lack their
   // latest writes.
   KeyRanges stale() const { return difference_of(not_current_, lost_); }
+  // Of the other keys, those that came from a copy whose nodes do not add up, since some are lost.
+  // Nothing shows that their leaves are old, and nothing could.
+  KeyRanges unchecked() const { return difference_of(unchecked_, union_of(not_current_, lost_)); }
+  // The keys whose last writes may have had other results in the group (control/replay_doubts.h).
+  const KeyRanges& doubtful() const { return doubtful_; }
 
  private:
   struct Copy {
     ClusterStatus::QuarantinedCopy listed;
     std::optional<pb::SalvageAnswer> answer;
+    std::string read_error;
 
     ClusterStatus::LogEnd usable_end() const { return {answer->last_term(), answer->last_index()}; }
   };
@@ -77,6 +85,8 @@ class GroupSalvage {
   void begin_again();
   // The keys that `donor` is sure to have as they were at the end of the base's log.
   static KeyRanges current_in(const Copy& donor, const Copy& base);
+  void note_rows_from(const Copy& copy, const KeyRanges& keys);
+  void forget_losses();
   void complete(const std::vector<const Copy*>& ranked);
   pb::SalvageRequest& request_to(const std::string& server, uint32_t slot = 0) const;
   pb::SalvageRequest& request_to(const Copy& copy) const;
@@ -104,6 +114,8 @@ class GroupSalvage {
   // which that was worked out.
   KeyRanges not_current_;
   std::optional<ClusterStatus::QuarantinedCopy> judged_base_;
+  KeyRanges unchecked_;
+  KeyRanges doubtful_;
 };
 
 }  // namespace roamtree::admin

@@ -75,6 +75,22 @@ std::optional<WallTime> time_of_most_clocks(const ClusterStatus& status, WallTim
   return 2 * close > times.size() ? std::optional(median) : std::nullopt;
 }
 
+std::vector<std::string> doubts_of(const GroupSalvage& salvage) {
+  std::vector<std::string> lines;
+  for (const KeyRange& range : salvage.unchecked()) {
+    lines.push_back(fmt::format(
+        "UNCHECKED: the keys {} come from a copy that is too damaged to show whether its disk "
+        "has dropped a write.",
+        in_words(range)));
+  }
+  for (const KeyRange& range : salvage.doubtful()) {
+    lines.push_back(fmt::format(
+        "DOUBTFUL: the keys {} may show a recent write that had failed, or lack one that had not.",
+        in_words(range)));
+  }
+  return lines;
+}
+
 // The sound copy that a group is revived from.
 struct Survivor {
   std::string server;
@@ -121,6 +137,9 @@ class RescueTask final : public AdminTask {
   AdminResult give_up() const override {
     if (ownership_ && !ownership_->is_done()) return {Outcome::kRefused, kOwnershipUnknown};
     for (const GroupSalvage& salvage : std::views::values(salvages_)) {
+      if (const std::string error = salvage.read_error(); !error.empty()) {
+        return {request_.accept_data_loss ? Outcome::kUnknown : Outcome::kRefused, error};
+      }
       if (salvage.awaited().empty()) continue;
       return {
           request_.accept_data_loss ? Outcome::kUnknown : Outcome::kRefused,
@@ -252,6 +271,7 @@ class RescueTask final : public AdminTask {
         lines += fmt::format("    The keys {} would come from a copy that may be out of date.\n",
                              in_words(range));
       }
+      for (const std::string& line : doubts_of(salvage)) lines += "    " + line + '\n';
     }
     return lines;
   }
@@ -269,6 +289,7 @@ class RescueTask final : public AdminTask {
         lines.push_back(fmt::format("STALE: the keys {} came from a copy that may be out of date.",
                                     in_words(range)));
       }
+      std::ranges::move(doubts_of(salvage), std::back_inserter(lines));
     }
     for (const KeyRange& range : unclaimed_) {
       lines.push_back(fmt::format("LOST: all keys {}.", in_words(range)));

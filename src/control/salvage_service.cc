@@ -102,25 +102,17 @@ class SalvageService::Salvage {
 
   pb::SalvageAnswer serve(const pb::SalvageRequest& request) {
     if (remains_.store == nullptr) examine();
-    pb::SalvageAnswer answer;
-    if (group_ && request.has_add_entries()) add_entries(request.add_entries());
-    if (group_ && request.has_drop_entries_after()) {
-      replace_entries({.before_entries = position_of(request.drop_entries_after())});
-    }
-    answer.set_takes_entries(true);
-    if (request.has_read_entries()) {
-      answer.set_entries(first_entries_of(request.read_entries(), remains_.runs));
-    }
-    if (group_ && request.has_fill() && !group_->fill(request.fill())) group_.reset();
-    if (group_ && request.has_read()) read({request.read().low(), request.read().high()}, answer);
-    list_entries(answer);
-    if (!group_) return answer;
-    answer.set_may_hold_old_nodes(remains_.store->may_hold_old_nodes);
-    answer.set_last_term(raw(end_.term));
-    answer.set_last_index(raw(end_.index));
-    *answer.mutable_sound() = routing::to_routes(group_->sound());
-    *answer.mutable_lost() = routing::to_routes(group_->lost());
-    *answer.mutable_filled() = routing::to_routes(group_->filled());
+    pb::SalvageAnswer answer = take_step(request);
+    const store::DamagedStore& store = *remains_.store;
+    const store::Status status = store.status.ok() ? store.read_error : store.status;
+    if (status.ok()) return answer;
+    // A file that cannot be read is not an empty one. The next request begins anew, as it would
+    // after a restart.
+    group_.reset();
+    remains_ = {};
+    answer.Clear();
+    answer.set_busy(true);
+    answer.set_read_error(status.sentence);
     return answer;
   }
 
@@ -149,6 +141,31 @@ class SalvageService::Salvage {
   }
 
  private:
+  pb::SalvageAnswer take_step(const pb::SalvageRequest& request) {
+    pb::SalvageAnswer answer;
+    if (group_ && request.has_add_entries()) add_entries(request.add_entries());
+    if (group_ && request.has_drop_entries_after()) {
+      replace_entries({.before_entries = position_of(request.drop_entries_after())});
+    }
+    answer.set_takes_entries(true);
+    if (request.has_read_entries()) {
+      answer.set_entries(first_entries_of(request.read_entries(), remains_.runs));
+    }
+    if (group_ && request.has_fill() && !group_->fill(request.fill())) group_.reset();
+    if (group_ && request.has_read()) read({request.read().low(), request.read().high()}, answer);
+    list_entries(answer);
+    if (!group_) return answer;
+    answer.set_may_hold_old_nodes(remains_.store->may_hold_old_nodes);
+    answer.set_nodes_add_up(remains_.store->nodes_add_up);
+    answer.set_last_term(raw(end_.term));
+    answer.set_last_index(raw(end_.index));
+    *answer.mutable_sound() = routing::to_routes(group_->sound());
+    *answer.mutable_lost() = routing::to_routes(group_->lost());
+    *answer.mutable_filled() = routing::to_routes(group_->filled());
+    *answer.mutable_doubtful() = routing::to_routes(group_->doubtful());
+    return answer;
+  }
+
   void examine() {
     remains_ = replica::QuarantinedData::read(quarantine_, id_, cluster_);
     replay();

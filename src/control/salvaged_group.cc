@@ -87,10 +87,12 @@ bool SalvagedGroup::repair_branches() {
     tree::Workspace nodes(*this, counters(), state_.config().node_bytes());
     const std::optional<tree::Branch> rebuilt = branches[index].rebuild(read_node, nodes);
     if (!rebuilt) return false;
+    const uint64_t pages_before = group::restore_branch(*saved[index]).summary.pages;
     group::save_branch(*rebuilt, *saved[index]);
     commit(nodes.changes());
     if (saved[index] == &state_.request_id_table()) {
       has_lost_retry_records_ = !branches[index].lost().empty();
+      doubts_.note_repaired_table(branches[index].lost(), pages_before, rebuilt->summary.pages);
       continue;
     }
     for (const KeyRange& range : branches[index].lost()) append(lost_, range);
@@ -109,14 +111,15 @@ bool SalvagedGroup::replay(const Commands& commands) {
       const uint64_t last_sent = group.owned_branches().partner(GroupId{seal.target()}).last_sent;
       if (is_ended_later(next, commands.end(), seal.target(), last_sent)) {
         seal.set_max_pages(UINT64_MAX);
-      } else if (!make_seal_safe(seal)) {
-        continue;
+      } else {
+        doubts_.note_unsure_seal(seal);
+        if (!make_seal_safe(seal)) continue;
       }
     }
     if (command.has_write() && was_repaired_) {
-      if (conflicts.contains(index) || depends_on_a_lost_row(group, command.write())) continue;
-      command.mutable_write()->mutable_write()->clear_leaf();
+      if (conflicts.contains(index) || !make_write_safe(group, *command.mutable_write())) continue;
     }
+    if (command.has_adopt()) doubts_.check_adoption(group, command.adopt().slice());
     if (!apply(group, command)) return false;
     // Repaired branches may need more steps to shift their holds than were logged.
     while (was_repaired_ && command.has_shift_holds() && group.hold_shift().is_under_way()) {
@@ -139,6 +142,17 @@ bool SalvagedGroup::make_seal_safe(pb::Command::Seal& seal) const {
   return !has_lost_retry_records_ && intersection_of(lost_, {{seal.low(), seal.high()}}).empty();
 }
 
+bool SalvagedGroup::make_write_safe(const group::Group& group, pb::Command::KeyWrite& logged) {
+  const group::OwnedBranch* owned = group.owned_branches().find(Position{logged.key()});
+  if (owned == nullptr || owned->sealed_for) return true;
+  const bool is_skipped = depends_on_a_lost_row(group, logged);
+  if (contains_key(lost_, logged.key())) doubts_.note_write_to_lost_key(logged, is_skipped);
+  if (is_skipped) return false;
+  doubts_.check_write(group, logged);
+  logged.mutable_write()->clear_leaf();
+  return true;
+}
+
 bool SalvagedGroup::apply(group::Group& group, const pb::Command& command) {
   const std::optional<group::Effect> effect = group.apply(command);
   if (effect) commit(effect->changes);
@@ -149,10 +163,9 @@ bool SalvagedGroup::apply(group::Group& group, const pb::Command& command) {
 // caller was told that it had failed.
 bool SalvagedGroup::depends_on_a_lost_row(const group::Group& group,
                                           const pb::Command::KeyWrite& logged) {
-  const pb::Write& write = logged.write();
-  const bool is_conditional =
-      write.kind() == pb::Write::INSERT || write.has_if_value() || write.if_present();
-  if (!is_conditional || !contains_key(lost_, logged.key())) return false;
+  if (!is_conditional(group::LoggedWrite::of(logged)) || !contains_key(lost_, logged.key())) {
+    return false;
+  }
   const Position at{logged.key()};
   const tree::Node* leaf = tree::descend(*this, group.owned_branches().find(at)->branch, at);
   return leaf == nullptr || !leaf->find(logged.key());

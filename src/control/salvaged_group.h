@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "base/key_ranges.h"
+#include "control/replay_doubts.h"
 #include "group/group.h"
 #include "proto/salvage.pb.h"
 #include "store/quarantine.h"
@@ -48,6 +49,7 @@ class SalvagedGroup final : private tree::NodeSource {
   const KeyRanges& filled() const { return filled_; }
   // The keys that the group owns and has not lost.
   KeyRanges sound() const { return difference_of(held(), lost_); }
+  KeyRanges doubtful() const { return doubts_.keys(); }
 
   // About `bytes` of rows, from the start of a sound range.
   std::optional<pb::SalvagedRows> rows_in(const KeyRange& range, size_t bytes);
@@ -70,6 +72,8 @@ class SalvagedGroup final : private tree::NodeSource {
   bool replay(const Commands& commands);
   // Returns false if the seal must be left out.
   bool make_seal_safe(pb::Command::Seal& seal) const;
+  // Returns false if the write must be left out.
+  bool make_write_safe(const group::Group& group, pb::Command::KeyWrite& logged);
   bool apply(group::Group& group, const pb::Command& command);
   bool depends_on_a_lost_row(const group::Group& group, const pb::Command::KeyWrite& logged);
   // Appends the IDs of `top` and all the nodes below it. Returns the number of rows that they hold.
@@ -84,6 +88,7 @@ class SalvagedGroup final : private tree::NodeSource {
   // differ from the other replicas' too.
   bool was_repaired_ = false;
   bool has_lost_retry_records_ = false;
+  ReplayDoubts doubts_;
   absl::flat_hash_map<NodeId, tree::NodeRef> changed_;
   // Keeps alive the nodes that `get` has returned since the last commit.
   absl::flat_hash_map<NodeId, tree::NodeRef> pinned_;

@@ -71,7 +71,7 @@ store::QuarantineId QuarantinedReplicas::choose_slot(GroupId group) {
     if (!copies_.contains(id)) return id;
     if (worth(id) <= worth(least_valuable)) least_valuable = id;
   }
-  if (copies_[least_valuable].is_foreign) remove(least_valuable, Fate::kLeaveToOperator);
+  if (copies_[least_valuable].must_be_kept) remove(least_valuable, Fate::kLeaveToOperator);
   return least_valuable;
 }
 
@@ -79,8 +79,9 @@ void QuarantinedReplicas::read(store::QuarantineId id) {
   const auto found = std::make_shared<Copy>(copies_[id]);
   auto work = [&quarantine = quarantine_, id, cluster = cluster_, found] {
     const QuarantinedData data = QuarantinedData::read(quarantine, id, cluster);
-    *found = {found->serial,   /*is_read=*/true, data.end, data.checkpoint.raft.last.index,
-              data.is_foreign, data.end_is_sure};
+    const bool must_be_kept = data.is_foreign || !data.store->read_error.ok();
+    *found = {found->serial, /*is_read=*/true, data.end, data.checkpoint.raft.last.index,
+              must_be_kept,  data.end_is_sure};
     return data.store->status;
   };
   quarantine_.run(id.group, std::move(work), lifetime_.guard([this, id, found](const auto& status) {
@@ -95,7 +96,7 @@ void QuarantinedReplicas::release_replaced(GroupId group, raft::LogPosition end)
     const auto found = copies_.find(id);
     if (found == copies_.end()) continue;
     const Copy& copy = found->second;
-    const bool is_replaced = !copy.is_foreign && end >= copy.end && end.index >= copy.end.index &&
+    const bool is_replaced = !copy.must_be_kept && end >= copy.end && end.index >= copy.end.index &&
                              era_of(raw(end.term)) == era_of(raw(copy.end.term));
     if (is_replaced) RT_REACHED("replica: a damaged replica was deleted once it was replaced");
     remove(id, is_replaced ? Fate::kDelete : Fate::kLeaveToOperator);

@@ -56,7 +56,9 @@ class QuarantinedReplicas {
     raft::LogPosition end;
     // The last index in the copy's checkpoint.
     raft::Index committed{};
-    bool is_foreign = false;
+    // Its store is another group's or cluster's, or could not be read. Nobody knows what it is
+    // worth.
+    bool must_be_kept = false;
     bool end_is_sure = false;
   };
 

@@ -70,6 +70,9 @@ Status File::read(uint64_t offset, size_t size, std::string& bytes) const {
     const ssize_t count =
         ::pread(descriptor_, &bytes[done], size - done, static_cast<off_t>(offset + done));
     if (count < 0 && errno == EINTR) continue;
+    if (count < 0 && failed_reads_ != nullptr) {
+      failed_reads_->insert((offset + done) / kBlockBytes * kBlockBytes);
+    }
     if (count <= 0) {
       return {Status::kDamaged,
               fmt::format("{} is damaged: it cannot be read at byte {}.", path_.string(), offset)};

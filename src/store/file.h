@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -28,6 +29,7 @@ class File {
   File& operator=(File&& other) noexcept {
     std::swap(descriptor_, other.descriptor_);
     std::swap(path_, other.path_);
+    std::swap(failed_reads_, other.failed_reads_);
     return *this;
   }
   ~File();
@@ -37,6 +39,8 @@ class File {
 
   // Returns kDamaged if `size` bytes cannot be read.
   Status read(uint64_t offset, size_t size, std::string& bytes) const;
+  // From now on, the offset of each block that the disk fails to read is added to `blocks`.
+  void note_failed_reads_in(std::set<uint64_t>& blocks) { failed_reads_ = &blocks; }
   Status write(uint64_t offset, std::string_view bytes) const;
   Status truncate(uint64_t size) const;
   Status sync() const;
@@ -47,6 +51,7 @@ class File {
  private:
   int descriptor_ = -1;
   Path path_;
+  std::set<uint64_t>* failed_reads_ = nullptr;
 };
 
 // A read is tried this often before its bytes count as unreadable.

@@ -37,9 +37,14 @@ class DamagedStore {
 
   // kFatal if the disk did not give up the files, so that nothing can be said of what they hold.
   Status status;
+  // Not ok once reads have failed that may succeed later, here or in `read`. What seems to be lost
+  // may then be there, and the store must be opened again.
+  mutable Status read_error;
   // Each of these two is empty if it is damaged too.
   std::string note;
   std::optional<Checkpoint> checkpoint;
+  // The nodes add up to the checkpoint's digest, which is the only proof that each is the latest.
+  bool nodes_add_up = false;
   // The nodes do not add up to the checkpoint, and the reason may not only be that some are lost.
   // So any of them could be an older version, which a write that the disk dropped has left there.
   bool may_hold_old_nodes = false;

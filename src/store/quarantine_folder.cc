@@ -21,10 +21,12 @@ constexpr std::string_view kStoreSuffix = ".lmdb";
 constexpr std::string_view kNoteSuffix = ".entries";
 // Bounds the memory and the length of each sync, while a store is written.
 constexpr size_t kNodesPerCommit = 1024;
+// More than a few bad sectors would explain. The disk may be away as a whole, and come back.
+constexpr size_t kMostUnreadableBlocks = 16;
 
 class DamagedFile final : public DamagedStore {
  public:
-  explicit DamagedFile(const Path& path) {
+  explicit DamagedFile(const Path& path) : path_(path) {
     const Result<bool> found = is_there(path);
     status = found.status;
     if (!found.value) return;
@@ -32,13 +34,16 @@ class DamagedFile final : public DamagedStore {
     status = opened.status;
     if (!opened.ok()) return;
     file_ = std::move(opened.value);
-    if (lmdb::lacks_meta_page_of_last_commit(file_)) index_best_guess();
-    if (checkpoint) return;
-    // Without its record, nothing says what a checkpoint's nodes are for.
-    for (const lmdb::Commit commit : {lmdb::Commit::kLast, lmdb::Commit::kBeforeLast}) {
-      if (index_commit(commit)) return;
+    // With reading ahead, one bad sector could fail the reads of its neighbours.
+    ::posix_fadvise(file_.descriptor(), 0, 0, POSIX_FADV_RANDOM);
+    file_.note_failed_reads_in(unreadable_);
+    for (int attempt = 0; attempt < kReadAttempts; ++attempt) {
+      unreadable_.clear();
+      index_latest();
+      if (unreadable_.size() > kMostUnreadableBlocks) break;
+      if (unreadable_.empty() || has_bad_sectors_only()) return;
     }
-    index_best_guess();
+    note_read_error();
   }
 
   std::vector<NodeId> ids() const override {
@@ -49,7 +54,12 @@ class DamagedFile final : public DamagedStore {
 
   tree::NodeRef read(NodeId id) const override {
     const auto found = places_.find(id);
-    return found == places_.end() ? tree::NodeRef() : read(found->second);
+    if (found == places_.end()) return {};
+    for (int attempt = 0; attempt < kReadAttempts && read_error.ok(); ++attempt) {
+      if (tree::NodeRef node = read(found->second)) return node;
+    }
+    note_read_error();
+    return {};
   }
 
  private:
@@ -70,6 +80,34 @@ class DamagedFile final : public DamagedStore {
   // Which of two versions of a node counts.
   enum class Prefer { kLaterVersion, kFirstFound };
 
+  void index_latest() {
+    checkpoint.reset();
+    nodes_add_up = may_hold_old_nodes = false;
+    if (lmdb::lacks_meta_page_of_last_commit(file_)) index_best_guess();
+    if (checkpoint) return;
+    // Without its record, nothing says what a checkpoint's nodes are for.
+    for (const lmdb::Commit commit : {lmdb::Commit::kLast, lmdb::Commit::kBeforeLast}) {
+      if (index_commit(commit)) return;
+    }
+    index_best_guess();
+  }
+
+  // Whether the blocks that could not be read fail again, while another one can be read.
+  bool has_bad_sectors_only() const {
+    const auto can_read = [&](uint64_t offset) { return !bytes_at({offset, 1}).empty(); };
+    uint64_t other = 0;
+    while (unreadable_.contains(other)) other += kBlockBytes;
+    return std::ranges::none_of(std::set(unreadable_), can_read) && can_read(other);
+  }
+
+  void note_read_error() const {
+    read_error = {
+        Status::kDamaged,
+        fmt::format("Cannot read {}; check the disk. If the file stays unreadable, put in "
+                    "its place a copy made with `dd bs=4096 conv=noerror,sync`.",
+                    path_.string())};
+  }
+
   // A write that the disk dropped leaves a page as it was, and so may bring back a node that is
   // sound, and old. That is suspected unless the damage that shows explains why nodes are missing.
   bool index_commit(lmdb::Commit commit) {
@@ -80,7 +118,8 @@ class DamagedFile final : public DamagedStore {
     if (!checkpoint) return false;
     const bool loss_is_explained = places_.size() < checkpoint->node_count && !found.has_rivals &&
                                    (tree_is_damaged || found.has_unreadable_nodes);
-    may_hold_old_nodes = !loss_is_explained && !nodes_add_up();
+    nodes_add_up = !loss_is_explained && matches_digest();
+    may_hold_old_nodes = !loss_is_explained && !nodes_add_up;
     return true;
   }
 
@@ -94,7 +133,8 @@ class DamagedFile final : public DamagedStore {
     std::optional<uint64_t> plausible;
     for (const uint64_t root : lmdb::guess_free_lists(file_)) {
       const Findings found = index_by(root);
-      if (nodes_add_up()) return;
+      nodes_add_up = matches_digest();
+      if (nodes_add_up) return;
       if (!plausible && checkpoint && !found.has_rivals) plausible = root;
     }
     checkpoint.reset();
@@ -137,7 +177,7 @@ class DamagedFile final : public DamagedStore {
     }
   }
 
-  bool nodes_add_up() const {
+  bool matches_digest() const {
     if (!checkpoint) return false;
     Checkpoint found;
     for (const auto& [id, place] : places_) {
@@ -154,6 +194,9 @@ class DamagedFile final : public DamagedStore {
     return file_.read(place.offset, size, bytes).ok() ? bytes : "";
   }
 
+  const Path path_;
+  // The offsets of the blocks whose reads have failed.
+  std::set<uint64_t> unreadable_;
   File file_;
   absl::btree_map<NodeId, Place> places_;
 };

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/bound.h"
-#include "base/known_issue.h"
+#include "group/request_id_table.h"
 #include "home/group_state_machine.h"
 #include "sim/damage_story.h"
 
@@ -355,6 +355,8 @@ TEST(Salvage, BringsACopyUpToDateAgainAfterItsServerRestarts) {
   site.cluster.wait(1s);
   for (const size_t server : {0, 1}) site.servers[server].kill();
   for (const size_t server : {0, 1}) site.rot(site.servers[server], "k100");
+  // A whole copy would be the base, and nobody would ask it for rows.
+  site.rot(site.servers[2], "k010");
   site.start_all();
   bool has_restarted = false;
   site.cluster.intercept([&](const Message& message) {
@@ -451,15 +453,190 @@ void make_a_leaf_old(DamagedSite& site) {
 TEST(Salvage, NamesAnOldLeafInACopyThatHasLostAnotherToo) {
   DamagedSite site;
   make_a_leaf_old(site);
-  site.rot(site.servers[0], "k010");
+  const KeyRange leaf = site.rot(site.servers[0], "k010");
   // Nothing is left of it to add to the digest.
   store::Drive::Store& store = site.servers[0].drive.stores[kFirstGroup];
   store.nodes.erase(store.rotten.value());
   site.start_the_last();
+  const std::string named = fmt::format(R"(UNCHECKED: the keys from "{}" to the end)", leaf.high);
+  EXPECT_THAT(site.rescue(/*accept_data_loss=*/false).message, HasSubstr(named));
   const admin::AdminResult result = site.rescue();
   ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
   ASSERT_EQ(site.alice.get("k100").value, "old");
-  EXPECT_KNOWN_ISSUE("salvage-gives-wrong-rows", result.message.find("STALE") != std::string::npos);
+  EXPECT_THAT(result.message, HasSubstr(named));
+}
+
+// The first copy has lost only an inner node, and so no row. But only the third adds up.
+TEST(Salvage, PrefersACopyThatAddsUpToOneThatCannotBeChecked) {
+  DamagedSite site;
+  make_a_leaf_old(site);
+  site.rot(site.servers[0], "k010", /*level=*/1);
+  store::Drive::Store& store = site.servers[0].drive.stores[kFirstGroup];
+  store.nodes.erase(store.rotten.value());
+  site.servers[1].drive = {};
+  site.servers[2].drive.stores[kFirstGroup].rotten = NodeId{1};
+  site.start_all();
+  EXPECT_THAT(site.rescue().message, testing::Not(HasSubstr("UNCHECKED")));
+  site.expect_every_row();
+}
+
+std::string doubt_of(const std::string& key) {
+  return fmt::format(R"(DOUBTFUL: the keys from "{}" to)", key);
+}
+
+WriteOptions with_new_id(DamagedSite& site) {
+  WriteOptions options;
+  options.request_id = site.cluster.new_request_id();
+  return options;
+}
+
+// Only the first server is left, and of its request ID table no leaf.
+std::string rescue_without_retry_records(DamagedSite& site) {
+  site.cluster.wait(1s);
+  site.kill_all();
+  for (auto& [group, store] : site.servers[0].drive.stores) {
+    const size_t lost = absl::erase_if(store.nodes, [](const auto& each) {
+      const tree::Node& node = *each.second;
+      return node.is_leaf() && node.count() > 0 && group::request_id_table::could_be_leaf(node);
+    });
+    if (lost > 0) store.rotten = NodeId{1};
+  }
+  site.start_the_last();
+  return site.rescue().message;
+}
+
+TEST(Salvage, NamesAKeyWhoseRetryHasLostItsRecord) {
+  DamagedSite site;
+  const WriteOptions options = with_new_id(site);
+  ASSERT_TRUE(site.alice.put("k010", "earlier", options).ok());
+  site.put("k010", "later");
+  site.cluster.wait(2s);
+  site.stop_checkpoints();
+  ASSERT_TRUE(site.alice.put("k010", "earlier", options).ok());
+  site.put("k020", "beyond doubt");
+  const std::string message = rescue_without_retry_records(site);
+  EXPECT_THAT(message, HasSubstr(doubt_of("k010")));
+  EXPECT_THAT(message, testing::Not(HasSubstr(doubt_of("k020"))));
+}
+
+// Has the leader of the first group log a command, whether or not a home would.
+void propose(DamagedSite& site, const pb::Command& command) {
+  ASSERT_TRUE(site.alice.get("k000").ok());
+  replica::Host& host = site.cluster.leader_of(kFirstGroup).process().replicas();
+  ASSERT_TRUE(host.find(kFirstGroup)->propose(command.SerializeAsString()));
+}
+
+class SalvageOfAFullTable : public testing::Test {
+ protected:
+  static ClusterSettings settings() {
+    ClusterSettings settings = Site::settings_for(1, 500ms);
+    settings.server.home.request_id_table_bytes = 20 * tree::kPageBytes;
+    return settings;
+  }
+
+  SalvageOfAFullTable() {
+    site.fill(20);
+    for (int count = 0; site.alice.put("k001", "old", with_new_id(site)).ok(); count++) {
+      RT_CHECK(count < 1000);
+    }
+    site.stop_checkpoints();
+    EXPECT_EQ(site.alice.get("k000").value, "old");
+    site.cluster.wait(5s);
+  }
+
+  DamagedSite site{settings()};
+};
+
+TEST_F(SalvageOfAFullTable, NamesAWriteThatWasRefusedForIt) {
+  ASSERT_EQ(site.alice.put("k010", "refused", with_new_id(site)).outcome, Outcome::kRefused);
+  const std::string message = rescue_without_retry_records(site);
+  ASSERT_EQ(site.alice.get("k010").value, "refused");
+  EXPECT_THAT(message, HasSubstr(doubt_of("k010")));
+}
+
+TEST_F(SalvageOfAFullTable, NamesTheKeysOfASliceThatWasRefusedForIt) {
+  const GroupId source = site.cluster.data_groups().back();
+  ASSERT_EQ(site.cluster.move({"m", "n"}, source), "");
+  ASSERT_TRUE(site.alice.put("m1", "before the move", with_new_id(site)).ok());
+  ASSERT_NE(site.cluster.move({"m", "n"}, kFirstGroup), "");
+  site.put("m1", "after the refusal");
+  const std::string message = rescue_without_retry_records(site);
+  EXPECT_EQ(site.alice.get("m1").value, "before the move");
+  EXPECT_THAT(message, HasSubstr(doubt_of("m")));
+}
+
+// The seal's range has lost a leaf, so nothing says whether it was small enough.
+TEST(Salvage, NamesAWriteThatASealMayHaveShutOut) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  site.cluster.intercept([](const Message& message) { return message.move().has_offer(); });
+  pb::Command seal;
+  seal.mutable_seal()->set_target(raw(site.cluster.data_groups().back()));
+  seal.mutable_seal()->set_low("k010");
+  seal.mutable_seal()->set_high("k190");
+  seal.mutable_seal()->set_max_pages(1000);
+  propose(site, seal);
+  site.alice.begin({.kind = check::Kind::kPut, .key = "k020", .value = "shut out"});
+  site.cluster.wait(30s);
+  site.kill_all();
+  site.rot(site.servers[0], "k100");
+  site.start_the_last();
+  const std::string message = site.rescue().message;
+  ASSERT_EQ(site.alice.get("k020").value, "shut out");
+  EXPECT_THAT(message, HasSubstr(doubt_of("k020")));
+}
+
+TEST(Salvage, NamesAConditionalWriteToARowThatALoadMayNotHaveReached) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  ASSERT_TRUE(site.alice.load({{"k010a", "loaded"}}).ok());
+  site.alice.insert("k010a", "inserted");
+  site.cluster.wait(1s);
+  site.kill_all();
+  site.rot(site.servers[0], "k100");
+  site.start_the_last();
+  EXPECT_THAT(site.rescue().message, HasSubstr(doubt_of("k010a")));
+}
+
+TEST(Salvage, DoesNotTakeAnUnreadableCopyForAnEmptyOne) {
+  DamagedSite site;
+  site.kill_all();
+  site.forget(site.rot(site.servers[0], "k100"));
+  site.start_the_last();
+  site.cluster.wait(2s);
+  site.servers[0].set_disk_behaviour({.quarantine_is_unreadable = true});
+  const admin::AdminResult result = site.rescue();
+  EXPECT_EQ(result.outcome, Outcome::kUnknown);
+  EXPECT_THAT(result.message, HasSubstr("failed to read"));
+  site.servers[0].set_disk_behaviour({});
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  site.expect_to_last();
+}
+
+TEST(Salvage, OutlastsReadErrorsAfterTheCopiesWereExamined) {
+  DamagedSite site;
+  site.kill_all();
+  site.rot(site.servers[0], "k010");
+  site.rot(site.servers[1], "k100");
+  site.rot(site.servers[2], "k190");
+  site.start_all();
+  const auto set_unreadable = [&](bool is_unreadable) {
+    for (SimulatedServer& server : site.servers) {
+      server.set_disk_behaviour({.quarantine_is_unreadable = is_unreadable});
+    }
+  };
+  bool has_failed = false;
+  site.cluster.intercept([&](const Message& message) {
+    if (message.control().salvage_request().has_read() && !std::exchange(has_failed, true)) {
+      set_unreadable(true);
+      site.cluster.world().scheduler.after(2s, [&] { set_unreadable(false); });
+    }
+    return false;
+  });
+  const admin::AdminResult result = site.rescue();
+  ASSERT_EQ(result.outcome, Outcome::kDone);
+  EXPECT_THAT(result.message, testing::Not(HasSubstr("LOST")));
+  site.expect_to_last();
 }
 
 TEST(Salvage, NamesTheKeysOfACopyThatMayHoldAnOldLeaf) {

@@ -50,6 +50,8 @@ struct DiskBehaviour {
   bool nearly_full = false;
   // The chance that a sync fails with kFatal. Any part of what it covered may then be on the drive.
   double sync_failure_chance = 0;
+  // Every read of a quarantined store fails for as long as this is set.
+  bool quarantine_is_unreadable = false;
   // If set, is called as each write to the log is handed to the disk.
   std::function<void()> on_log_write;
 };

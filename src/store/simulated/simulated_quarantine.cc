@@ -7,13 +7,17 @@ namespace {
 
 class RottenStore final : public DamagedStore {
  public:
-  explicit RottenStore(const Drive::Quarantined& kept) : nodes_(kept.store.nodes) {
+  RottenStore(const Drive::Quarantined& kept, const DiskBehaviour& behaviour)
+      : behaviour_(behaviour), nodes_(kept.store.nodes) {
     note = kept.note;
+    if (fails()) return;
     if (kept.store.rotten) nodes_.erase(*kept.store.rotten);
     if (kept.store.rotten != kNoNode) checkpoint = kept.store.checkpoint;
     Checkpoint found;
     for (const auto& [id, node] : kept.store.nodes)
       Fingerprint::of(id, node->bytes()).add_to(found);
+    nodes_add_up =
+        checkpoint && nodes_.size() == found.node_count && same_nodes(found, *checkpoint);
     may_hold_old_nodes =
         checkpoint && found.node_count >= checkpoint->node_count && !same_nodes(found, *checkpoint);
   }
@@ -26,10 +30,18 @@ class RottenStore final : public DamagedStore {
 
   tree::NodeRef read(NodeId id) const override {
     const auto found = nodes_.find(id);
-    return found == nodes_.end() ? tree::NodeRef() : found->second;
+    return found == nodes_.end() || fails() ? tree::NodeRef() : found->second;
   }
 
  private:
+  bool fails() const {
+    if (behaviour_.quarantine_is_unreadable) {
+      read_error = {Status::kDamaged, "The simulated disk failed to read."};
+    }
+    return !read_error.ok();
+  }
+
+  const DiskBehaviour& behaviour_;
   absl::btree_map<NodeId, tree::NodeRef> nodes_;
 };
 
@@ -81,8 +93,8 @@ class SimulatedQuarantine final : public Quarantine {
 
   std::unique_ptr<DamagedStore> open(QuarantineId id) override {
     const auto found = drive_.quarantine.find(id);
-    return std::make_unique<RottenStore>(found == drive_.quarantine.end() ? Drive::Quarantined{}
-                                                                          : found->second);
+    return std::make_unique<RottenStore>(
+        found == drive_.quarantine.end() ? Drive::Quarantined{} : found->second, device_.behaviour);
   }
 
   Status write_store(GroupId group, std::span<const NodeId> ids, ReadNode read,
