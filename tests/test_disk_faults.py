@@ -315,19 +315,30 @@ def mount_small_disk():
         subprocess.run(["umount", path], check=True)
 
 
+def fill_up(server):
+    """As another program would. Returns the file that has taken all the room."""
+    ballast = server.disk / "ballast"
+    with pytest.raises(OSError), ballast.open("ab", buffering=0) as file:
+        while True:
+            file.write(bytes(1 << 20))
+    return ballast
+
+
 def test_a_full_disk(mount_small_disk, new_fleet):
     fleet = new_fleet(prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk))
     server = fleet.servers[0]
-    ballast = server.disk / "ballast"
     with under_load(fleet) as load:
-        with pytest.raises(OSError), ballast.open("wb", buffering=0) as file:
-            while True:
-                file.write(bytes(1 << 20))
-        assert_stops_with(server, "make room on the disk")
+        ballast = fill_up(server)
+        # More than the room that its log holds.
+        fleet("load", "-", *PATIENTLY, stdin="".join(f"b{number:05}\t{'v' * 4000}\n" for number in range(15_000)))
+        wait_until(lambda: "The disk is full; make room" in server.log())
         load.await_progress()
+        fleet.assert_none_has_ended(fleet.servers)
+        server.kill()
         server.start()
-        assert_stops_with(server, "make room on the disk")
+        wait_until(lambda: "make room" in server.log())
+        load.await_progress()
+        fleet.assert_none_has_ended(fleet.servers)
         ballast.unlink()
-        server.start()
         fleet.await_health()
         assert "damaged" not in server.log()

@@ -2,8 +2,9 @@
 
 import itertools
 
-from harness import DONE, PATIENTLY
-from test_disk_faults import mount_small_disk  # noqa: F401 (a fixture)
+from harness import DONE, PATIENTLY, REFUSED, UNKNOWN, wait_until
+from load import under_load
+from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
 
 
 def rows(numbers):
@@ -29,3 +30,28 @@ def test_writes_are_refused_before_the_disks_are_full(mount_small_disk, new_flee
     assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"
     fleet("delete", "a-seat", *PATIENTLY)
     fleet.assert_none_has_ended(fleet.servers)
+
+
+def test_disks_that_another_program_fills_serve_reads_and_deletes(mount_small_disk, new_fleet):
+    fleet = new_fleet(prepare=lambda fleet: [mount_small_disk(server.disk) for server in fleet.servers])
+    for seat in ("a-seat", "b-seat"):
+        fleet("put", seat, "alice", *PATIENTLY)
+    with under_load(fleet):
+        ballasts = [fill_up(server) for server in fleet.servers]
+        fleet.await_status(lambda status: any(outage["cause"] == "disks_full" for outage in status["outages"]))
+        fleet("delete", "b-seat", *PATIENTLY)
+        wait_until(lambda: all("waits for room" in server.log() for server in fleet.servers))
+        assert fleet("put", "c-seat", "bob", "--timeout", 2, expect=None).returncode in (REFUSED, UNKNOWN)
+        assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"
+        fleet.assert_none_has_ended(fleet.servers)
+
+        fleet.kill(*fleet.servers)
+        for server in fleet.servers:
+            fill_up(server)
+            server.start()
+        assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"
+        for ballast in ballasts:
+            ballast.unlink()
+        fleet("put", "c-seat", "bob", *PATIENTLY)
+        fleet.assert_none_has_ended(fleet.servers)
+        assert not any("damaged" in server.log() for server in fleet.servers)

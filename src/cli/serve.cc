@@ -181,9 +181,10 @@ void serve(const ServeRequest& request) {
   net::EventLoop loop(looping);
   if (const auto problem = loop.network().listen(request.listen)) throw bad_input("{}", *problem);
   const std::string page = start_monitor(monitor, request);
-  const auto disk = store::open_directory(request.directory,
-                                          [&loop](store::Task task) { loop.post(std::move(task)); },
-                                          {.token_folder = store::usual_token_folder()});
+  const auto disk = store::open_directory(
+      request.directory, [&loop](store::Task task) { loop.post(std::move(task)); },
+      {.held_segment_bytes = store::LogSettings().max_segment_bytes,
+       .token_folder = store::usual_token_folder()});
   if (!disk.ok()) throw failure_of(disk.status);
 
   server::ServerSettings settings = server_settings(request);

@@ -119,6 +119,7 @@ Instant ControlPlane::turn() {
 }
 
 void ControlPlane::tick(Instant due) {
+  identity_.tick();
   gossip_.tick(reporter_.directory_is_current());
   founding_.tick();
   if (!directory_.known()) return;

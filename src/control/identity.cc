@@ -99,17 +99,28 @@ void Identity::write(pb::Identity identity, std::function<void()> saved) {
 void Identity::write_next() {
   if (writing_ || !waiting_) return;
   writing_ = true;
-  Write next = *std::exchange(waiting_, std::nullopt);
-  auto written = [this, saved = std::move(next.saved)](const store::Status& status) {
+  send(*std::exchange(waiting_, std::nullopt));
+}
+
+void Identity::tick() {
+  if (refused_) send(*std::exchange(refused_, std::nullopt));
+}
+
+void Identity::send(Write write) {
+  auto written = [this, write](const store::Status& status) {
+    if (status.code == store::Status::kNoRoom) {
+      refused_ = write;
+      return;
+    }
     if (!status.ok()) {
       fatal_error_ = status;
       return;
     }
     writing_ = false;
-    if (saved) saved();
+    if (write.saved) write.saved();
     write_next();
   };
-  disk_.save_identity(std::move(next.bytes), lifetime_.guard(std::move(written)));
+  disk_.save_identity(std::move(write.bytes), lifetime_.guard(std::move(written)));
 }
 
 }  // namespace roamtree::control

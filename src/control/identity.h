@@ -43,6 +43,8 @@ class Identity {
   void add_founders(std::set<std::string> founders);
 
   bool is_saving() const { return writing_; }
+  // Repeats a write for which the disk had no room, if there is one.
+  void tick();
 
   const store::Status& fatal_error() const { return fatal_error_; }
 
@@ -54,6 +56,7 @@ class Identity {
 
   void write(pb::Identity identity, std::function<void()> saved);
   void write_next();
+  void send(Write write);
 
   store::Disk& disk_;
   const std::string address_;
@@ -64,6 +67,7 @@ class Identity {
   std::set<std::string> founders_;
   bool writing_ = false;
   std::optional<Write> waiting_;
+  std::optional<Write> refused_;
   store::Status fatal_error_;
   store::Lifetime lifetime_;
 };

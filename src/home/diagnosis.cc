@@ -111,6 +111,11 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
                  "Write less, or check the disks of {0} and of {1}.",
                  followers_of(replica, transport));
     case pb::Outage::DISKS_FULL:
+      if (!replica.full_voters().empty()) {
+        return say("no room is left on the disks of {1}",
+                   "Make room on those disks, or enlarge them. Only reads are still served.",
+                   addresses_of(replica.full_voters(), transport));
+      }
       return say("too little room is left on the disks of {1}",
                  "Make room on those disks, enlarge them, or delete keys. Reads, deletes and "
                  "writes that add nothing are still served.",

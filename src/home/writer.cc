@@ -106,7 +106,7 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
     }
   }
   if (!leadership_.replica().voters_without_room().empty() &&
-      may_grow_the_data(continuation, leaf)) {
+      (may_grow_the_data(continuation, leaf) || !leadership_.replica().full_voters().empty())) {
     RT_REACHED("home: a write was refused for lack of room on the disks");
     responder_.reject(continuation, pb::Reply::OVERLOADED);
     return true;

@@ -19,6 +19,11 @@ size_t unsaved_bytes_of(const Replica& replica) {
   return replica.nodes().dirty_bytes() + replica.uncheckpointed_bytes();
 }
 
+// One that waits for room keeps no other waiting: another store may have unused pages.
+bool is_storing_checkpoint(const Replica* replica) {
+  return replica->is_checkpointing() && !replica->checkpoint_lacks_room();
+}
+
 }  // namespace
 
 Instant CheckpointScheduler::run(std::span<Replica* const> replicas, bool all_open, Instant now) {
@@ -94,7 +99,7 @@ void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, 
   const auto priority = [&](const Replica& replica) {
     return std::pair(pins_log(replica), unsaved_bytes_of(replica));
   };
-  for (size_t running = std::ranges::count_if(replicas, &Replica::is_checkpointing);
+  for (size_t running = std::ranges::count_if(replicas, is_storing_checkpoint);
        running < settings.max_concurrent_checkpoints; ++running) {
     Replica* next = nullptr;
     for (Replica* replica : replicas) {
@@ -115,6 +120,7 @@ size_t CheckpointScheduler::while_room_lasts(size_t bound) const {
 void CheckpointScheduler::note_stall(std::span<Replica* const> replicas) {
   stalled_since_ = kNever;
   for (const Replica* replica : replicas) {
+    if (replica->checkpoint_lacks_room() && !under_backpressure_) continue;
     stalled_since_ = std::min(stalled_since_, replica->checkpointing_since());
   }
 }
@@ -130,8 +136,9 @@ bool CheckpointScheduler::pins_log(const Replica& replica, size_t slack) const {
          while_room_lasts(context_.settings.max_log_bytes) + slack;
 }
 
-// An idle group's vote, and entries that cannot be applied yet, belong in no checkpoint. The only
-// way to free their part of the shared log is to write them again at its end.
+// An idle group's vote, and entries that cannot be applied yet, belong in no checkpoint, and on a
+// full disk none may fit. The only way to free their part of the shared log is to write them again
+// at its end.
 void CheckpointScheduler::rewrite_pinned_records(std::span<Replica* const> replicas) {
   if (context_.log.size_bytes() <= while_room_lasts(context_.settings.max_log_bytes)) return;
   // Without this slack, one group's rewrite could make another's necessary, for ever.
@@ -140,9 +147,10 @@ void CheckpointScheduler::rewrite_pinned_records(std::span<Replica* const> repli
     slack += replica->bytes_to_rewrite() + 2 * store::kBlockBytes;
   }
   for (Replica* replica : replicas) {
-    if (!pins_log(*replica, slack) || replica->can_checkpoint() || replica->is_checkpointing()) {
+    if (!pins_log(*replica, slack) || replica->can_checkpoint() || is_storing_checkpoint(replica)) {
       continue;
     }
+    if (!context_.room.lets_rewrite(replica->bytes_to_rewrite())) continue;
     RT_REACHED("replica: a group's records were moved to free the log");
     replica->rewrite_log();
   }

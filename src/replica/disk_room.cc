@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMeasureInterval = 50ms;
 // Each checkpoint needs new pages before it frees the old ones.
 constexpr uint64_t kLeastUnusedBytes = 4 << 20;
+// Enough for 2,000 small batches.
+constexpr uint64_t kLogBytesKeptForReads = 8 << 20;
 // A voter's word outlasts a few lost messages.
 constexpr Duration kLackLasts = 8 * GroupRoom::kRepeatInterval;
 
@@ -23,7 +25,8 @@ DiskRoom::Claim::Claim(DiskRoom& owner, uint64_t bytes, Instant until)
 
 DiskRoom::Claim::~Claim() { std::erase(room.claims_, this); }
 
-void DiskRoom::measure(uint64_t dirty_bytes, Instant now) {
+void DiskRoom::measure(uint64_t dirty_bytes, uint64_t log_room_bytes, Instant now) {
+  log_room_bytes_ = log_room_bytes;
   if (now < measure_at_) return;
   measure_at_ = now + kMeasureInterval;
   const bool was_within_reserve = space_.free_bytes < space_.reserve_bytes();
@@ -32,6 +35,15 @@ void DiskRoom::measure(uint64_t dirty_bytes, Instant now) {
   if (was_within_reserve || space_.free_bytes >= space_.reserve_bytes()) return;
   spdlog::warn("The disk has only {} MiB free, of a reserve of {} MiB; make room on it.",
                space_.free_bytes >> 20, space_.reserve_bytes() >> 20);
+}
+
+bool DiskRoom::is_full() const {
+  return space_.free_bytes + log_room_bytes_ < kLogBytesKeptForReads;
+}
+
+bool DiskRoom::lets_rewrite(uint64_t bytes) const {
+  constexpr uint64_t kShareDivisor = 8;
+  return bytes <= (space_.free_bytes + log_room_bytes_) / kShareDivisor;
 }
 
 bool DiskRoom::lets_grow(uint64_t unused_bytes) const {

@@ -1,7 +1,8 @@
 // Keeps one full disk from becoming several.
 //
-// A server that cannot write stops. Servers hold much the same data, so they would stop together,
-// and then nothing could be read or deleted. Each therefore keeps a *reserve* (store::Space):
+// A server that cannot write is of no use. Servers hold much the same data, so they would fill up
+// together, and then nothing could be read or deleted. Each therefore keeps a *reserve*
+// (store::Space):
 //
 //  - It takes a snapshot only if that fits, and one large snapshot at a time, since each is built
 //    beside the store that it replaces. A replica that the server has already may use half the
@@ -10,6 +11,11 @@
 //    that the log and the stores reuse their space, and tells the other voters of its groups.
 //  - A leader refuses to let its group grow while every majority includes a voter that lacks room.
 //    One such voter among three stops nothing, and is left to fill up and be replaced.
+//
+// Another program may take the reserve too. Whatever then finds no room waits, and is tried again.
+// The log carries on in room that it holds (store/direct_log_files.h). When little of that is left
+// the server is *full*, and a leader that depends on it refuses every write. The rest is for what
+// reads depend on: elections, and the erasure of holds that have ended.
 #pragma once
 
 #include <cstdint>
@@ -38,11 +44,19 @@ class DiskRoom {
     Instant has_turn_until;
   };
 
+  // How often work that has found no room is tried again. A checkpoint costs far more than the
+  // rest.
+  static constexpr Duration kRetryInterval = 100ms;
+  static constexpr Duration kCheckpointRetryInterval = 1s;
+
   explicit DiskRoom(store::Disk& disk) : disk_(disk) {}
 
   // Looks at the disk, if that is due. `dirty_bytes` have yet to be written to it.
-  void measure(uint64_t dirty_bytes, Instant now);
-  bool is_short() const { return is_short_; }
+  void measure(uint64_t dirty_bytes, uint64_t log_room_bytes, Instant now);
+  bool is_short() const { return is_short_ || is_full(); }
+  bool is_full() const;
+  // Whether the log can easily spare this much.
+  bool lets_rewrite(uint64_t bytes) const;
   // Whether a store may take more data, if it has `unused_bytes` beyond what it is sure to need.
   bool lets_grow(uint64_t unused_bytes) const;
 
@@ -57,6 +71,7 @@ class DiskRoom {
   store::Disk& disk_;
   std::vector<const Claim*> claims_;
   store::Space space_;
+  uint64_t log_room_bytes_ = 0;
   bool is_short_ = false;
   Instant measure_at_{};
 };

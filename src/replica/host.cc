@@ -9,6 +9,12 @@
 #include "base/probes.h"
 
 namespace roamtree::replica {
+namespace {
+
+// A disk that has had room for this long is warned of again.
+constexpr Duration kRoomWarningPause = 10s;
+
+}  // namespace
 
 Host::Host(const Settings& settings, const Clock& clock, Random& random, store::Disk& disk,
            net::Transport& transport, MachineFactory make_machine, store::Status refusal)
@@ -230,7 +236,7 @@ void Host::continue_opening(GroupId group, Slot& slot) {
   }
   // A server whose identity is damaged cannot tell whose its files are until its peers have said.
   const uint64_t cluster = context_.transport.cluster();
-  if (!slot.opened || cluster == 0 || quarantined_.is_busy(group)) return;
+  if (!slot.opened || slot.lacks_room() || cluster == 0 || quarantined_.is_busy(group)) return;
   if (slot.origin.log.discard_if_foreign(context_.log_owner())) {
     spdlog::warn("The log of group {} is damaged: another server wrote it.", raw(group));
   }
@@ -283,12 +289,13 @@ Instant Host::flush() {
   if (!failure_.ok()) return kNever;
   const Instant now = context_.clock.now();
   if (context_.transport.required_feature_level() >= kSpareRecords) disk_.keep_spare_records();
-  context_.room.measure(context_.cache.dirty_bytes(), now);
+  context_.room.measure(context_.cache.dirty_bytes(), context_.log.room_bytes(), now);
   for (Replica* replica : open_) replica->flush(now);
   // A server that does not know its cluster cannot tell which stores have vanished.
   const bool may_release_log =
       context_.transport.cluster() != 0 && has_started() && !quarantined_.is_busy();
-  Instant deadline = scrubber_.run(open_, now);
+  Instant deadline = retry_for_room(now);
+  deadline = std::min(deadline, scrubber_.run(open_, now));
   deadline = std::min(deadline, checkpoint_scheduler_.run(open_, may_release_log, now));
   if (!std::exchange(had_head_start_, false)) {
     flush_log(now);
@@ -300,6 +307,24 @@ Instant Host::flush() {
   context_.cache.end_turn(now);
   for (const Replica* replica : open_) deadline = std::min(deadline, replica->deadline(now));
   return deadline;
+}
+
+// Returns when to call again.
+Instant Host::retry_for_room(Instant now) {
+  const bool lacks_store =
+      open_.size() < slots_.size() &&
+      std::ranges::any_of(slots_, [](const auto& each) { return each.second.lacks_room(); });
+  if (!lacks_store && !context_.log.lacks_room()) return kNever;
+  if (now < retry_at_) return retry_at_;
+  if (now > retry_at_ + kRoomWarningPause) spdlog::warn("The disk is full; make room on it.");
+  context_.log.retry();
+  for (auto& [group, slot] : slots_) {
+    if (!slot.lacks_room()) continue;
+    slot.opened.reset();
+    slot.origin.store.reset();
+    open_store(group, slot);
+  }
+  return retry_at_ = now + DiskRoom::kRetryInterval;
 }
 
 void Host::flush_log(Instant now) {

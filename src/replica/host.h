@@ -101,6 +101,7 @@ class Host {
   struct Slot {
     const raft::Hint& hint() const { return replica != nullptr ? replica->hint() : origin.hint; }
     void set_hint(raft::Hint hint);
+    bool lacks_room() const { return opened && opened->status.code == store::Status::kNoRoom; }
 
     // An earlier replica's records have yet to be made void.
     bool must_forget = false;
@@ -119,6 +120,7 @@ class Host {
   void flush_log(Instant now);
   void log_synced(const store::Status& status);
   void save_token();
+  Instant retry_for_room(Instant now);
   void open_store(GroupId group, Slot& slot);
   void continue_opening(GroupId group, Slot& slot);
   void keep_if_vanished(GroupId group);
@@ -145,6 +147,7 @@ class Host {
   std::map<GroupId, Slot> slots_;
   // What the log said at the start of the groups that had no store.
   std::map<GroupId, ReplayedLog> vanished_;
+  Instant retry_at_ = Instant::min();
   bool had_head_start_ = false;
   // When the log's batch in flight, if any, was sent.
   Instant batch_sent_at_ = context_.clock.now();

@@ -111,6 +111,7 @@ void Replica::receive(PeerId from, pb::ReplicaMessage& message) {
     return report({store::Status::kDamaged, "A rescue has carried on from another server's copy."});
   }
   if (message.has_raft()) return raft_.receive(from, message.raft(), context_.clock.now());
+  if (message.is_full()) room_for_any_write_.note_lack(from, raft_, context_.clock.now());
   if (message.lacks_room()) return room_.note_lack(from, raft_, context_.clock.now());
   snapshots_.receive(from, message, context_.clock.now());
 }
@@ -169,18 +170,27 @@ void Replica::flush(Instant now) {
   snapshots_due_ = snapshots_.is_idle() ? kNever : snapshots_.flush(now);
   pager_.start_loads(now);
   if (checkpoint_waits_) checkpoint();
-  if (context_.room.is_short()) announce_lack_of_room(now);
+  if (now >= repeat_checkpoint_at_) store_checkpoint();
+  if (context_.room.is_short() || checkpoint_lacks_room_) announce_lack_of_room(now);
 }
 
 void Replica::announce_lack_of_room(Instant now) {
   const uint64_t unused = store_->unused_bytes();
   const uint64_t spare = unused - std::min<uint64_t>(unused, pager_.dirty_bytes());
-  if (now < announce_lack_at_ || context_.room.lets_grow(spare)) return;
+  if (!context_.room.is_full() && !checkpoint_lacks_room_ && context_.room.lets_grow(spare)) return;
+  // With many more dirty nodes nothing would be applied, and reads would wait.
+  const bool is_full =
+      context_.room.is_full() || (checkpoint_lacks_room_ && !has_room_for_background_changes());
+  if (std::exchange(announced_full_, is_full) == is_full && now < announce_lack_at_) return;
   announce_lack_at_ = now + GroupRoom::kRepeatInterval;
   const PeerId self = context_.transport.self();
   room_.note_lack(self, raft_, now);
+  if (is_full) room_for_any_write_.note_lack(self, raft_, now);
   for (const PeerId voter : members()) {
-    if (voter != self) context_.message_to(voter, group_).set_lacks_room(true);
+    if (voter == self) continue;
+    pb::ReplicaMessage& message = context_.message_to(voter, group_);
+    message.set_lacks_room(true);
+    message.set_is_full(is_full);
   }
 }
 
@@ -222,7 +232,7 @@ void Replica::warn_if_superseded() {
 
 Instant Replica::deadline(Instant now) const {
   if (can_apply() || can_report_syncs() || !error_.ok()) return now;
-  return std::min(raft_.deadline(), snapshots_due_);
+  return std::min({raft_.deadline(), snapshots_due_, repeat_checkpoint_at_});
 }
 
 ReplayedLog Replica::log_after_checkpoint() const {
@@ -300,11 +310,26 @@ void Replica::checkpoint() {
                               .cluster = context_.transport.cluster(),
                               .group = group_};
   changes.blob = checkpoint.blob(machine_->feature_level());
-  store_->checkpoint(std::move(changes), [this, index = applied_](const auto& stored) {
+  checkpoint_changes_ = std::move(changes);
+  checkpoint_index_ = applied_;
+  store_checkpoint();
+}
+
+void Replica::store_checkpoint() {
+  repeat_checkpoint_at_ = kNever;
+  store_->checkpoint(checkpoint_changes_, [this](const auto& stored) {
+    if (stored.status.code == store::Status::kNoRoom) {
+      if (!std::exchange(checkpoint_lacks_room_, true)) {
+        spdlog::warn("A checkpoint of group {} waits for room on the disk.", raw(group_));
+      }
+      repeat_checkpoint_at_ = context_.clock.now() + DiskRoom::kCheckpointRetryInterval;
+      return;
+    }
     if (!stored.ok()) return report(stored.status);
-    checkpointing_ = false;
+    checkpointing_ = checkpoint_lacks_room_ = false;
+    checkpoint_changes_ = {};
     pager_.checkpointed();
-    note_checkpoint(index, stored.value.node_bytes, /*named=*/true);
+    note_checkpoint(checkpoint_index_, stored.value.node_bytes, /*named=*/true);
   });
 }
 

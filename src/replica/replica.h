@@ -122,6 +122,10 @@ class Replica {
   std::vector<PeerId> voters_without_room() const {
     return room_.obstacles(raft_, context_.clock.now());
   }
+  // Those of them for whose disks it must take no write at all.
+  std::vector<PeerId> full_voters() const {
+    return room_for_any_write_.obstacles(raft_, context_.clock.now());
+  }
   bool is_transferring() const { return raft_.is_transferring(); }
   // Gives up the lease at once. Refused unless `to` is a live, recovered voter.
   bool transfer_leadership(PeerId to);
@@ -163,6 +167,8 @@ class Replica {
   size_t checkpointed_bytes() const;
   bool is_checkpointing() const { return checkpointing_; }
   Instant checkpointing_since() const { return checkpointing_ ? checkpoint_began_ : kNever; }
+  // The running checkpoint has found no room on the disk, and is repeated until it does.
+  bool checkpoint_lacks_room() const { return checkpoint_lacks_room_; }
   bool can_checkpoint() const;
   Instant checkpoint_due() const { return checkpoint_due_; }
   // If a command is half applied, the checkpoint begins when that is done.
@@ -195,6 +201,7 @@ class Replica {
   void poll(Instant now);
   void warn_if_superseded();
   void announce_lack_of_room(Instant now);
+  void store_checkpoint();
   void note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool named);
   void begin_installation(Instant now);
   void finish_installation();
@@ -218,7 +225,9 @@ class Replica {
   std::optional<uint64_t> stalled_at_;
   Backpressure backpressure_;
   GroupRoom room_;
+  GroupRoom room_for_any_write_;
   Instant announce_lack_at_{};
+  bool announced_full_ = false;
   bool was_superseded_ = false;
 
   LogIndex checkpointed_{};
@@ -229,6 +238,11 @@ class Replica {
   bool checkpointing_ = false;
   // The checkpoint has yet to begin.
   bool checkpoint_waits_ = false;
+  // What the running checkpoint holds, in case it must be repeated.
+  store::Changes checkpoint_changes_;
+  LogIndex checkpoint_index_{};
+  bool checkpoint_lacks_room_ = false;
+  Instant repeat_checkpoint_at_ = kNever;
   Instant checkpoint_began_{};
   Instant checkpoint_due_{};
 

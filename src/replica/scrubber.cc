@@ -45,7 +45,8 @@ void Scrubber::end_step(Replica& replica, const store::ScrubStep& step, Instant 
   Progress& progress = progress_.at(replica.group());
   progress.checked_at = std::exchange(progress.pass_began_at, kNever);
   progress.next_pass_at = now + settings.pause;
-  if (replica.log_pin() == progress.log_pin) {
+  if (replica.log_pin() == progress.log_pin &&
+      context_.room.lets_rewrite(replica.bytes_to_rewrite())) {
     RT_REACHED("replica: records that had lain unread were written again");
     replica.rewrite_log();
   }

@@ -1,8 +1,10 @@
 #include "store/direct_log_files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <memory>
 
 #include <fmt/format.h>
@@ -11,6 +13,7 @@ namespace roamtree::store {
 namespace {
 
 constexpr std::string_view kSuffix = ".segment";
+constexpr int kHeldFiles = 2;
 // Zeros are written and synced this much at a time, so that a commit never queues behind more.
 constexpr size_t kReserveStepBytes = 256 << 10;
 
@@ -72,9 +75,12 @@ void DirectLogFiles::write(FileId file, uint64_t offset, std::string bytes, bool
                            Done<Status> done) {
   auto work = [=, this, bytes = std::move(bytes)] { return write_now(file, offset, bytes, sync); };
   committer_.run(completion_queue_.make_task(std::move(work), std::move(done)));
+  if (held_segment_bytes_ > 0 && std::exchange(last_written_, file) != file) {
+    preparer_.run([this] { hold_room(); });
+  }
 }
 
-void DirectLogFiles::reserve(FileId file, uint64_t size, Done<Status> done) {
+void DirectLogFiles::reserve(FileId file, uint64_t size, Done<Result<uint64_t>> done) {
   preparer_.run(
       completion_queue_.make_task([=, this] { return reserve_now(file, size); }, std::move(done)));
 }
@@ -105,7 +111,7 @@ Result<File> DirectLogFiles::open_for_writing(FileId file, bool sync) const {
   const int flags = O_WRONLY | O_DIRECT | (sync ? O_DSYNC : 0);
   if (Result<File> existing = File::open(path_of(file), flags); existing.ok()) return existing;
   Result<File> created = File::open(path_of(file), flags | O_CREAT);
-  if (created.ok()) created.status = sync_directory(directory_);
+  created.status = created.ok() ? sync_directory(directory_) : waiting_for_room(created.status);
   return created;
 }
 
@@ -115,13 +121,60 @@ Status DirectLogFiles::write_now(FileId file, uint64_t offset, std::string_view 
     if (!opened.ok()) return opened.status;
     tail_ = std::move(opened.value);
     tail_is_ = {file, sync};
+    tail_bytes_ = tail_.size();
+  }
+  if (const uint64_t end = offset + bytes.size(); end > tail_bytes_) {
+    if (Status status = tail_.allocate(end); !status.ok()) return status;
+    tail_bytes_ = end;
   }
   return write_aligned(tail_, offset, bytes);
 }
 
-// fallocate would not do: the first write to each of its blocks changes the file's metadata.
-Status DirectLogFiles::reserve_now(FileId file, uint64_t size) const {
+Result<uint64_t> DirectLogFiles::reserve_now(FileId file, uint64_t size) {
+  Status status = extend(file, size);
+  for (int number = 0; number < kHeldFiles && status.code == Status::kNoRoom; ++number) {
+    if (!is_held(number) || ::rename(path_of_held(number).c_str(), path_of(file).c_str()) != 0) {
+      continue;
+    }
+    size = held_segment_bytes_;
+    status = sync_directory(directory_);
+    if (status.ok()) status = extend(file, size);
+    held_bytes_ -= std::min<uint64_t>(held_bytes_, size);
+  }
+  if (!status.ok()) return status;
+  return size;
+}
+
+Path DirectLogFiles::path_of_held(int number) const {
+  return directory_ / fmt::format("{}.room", number);
+}
+
+// A copy of the data directory has these files, but not their room.
+bool DirectLogFiles::is_held(int number) const {
+  constexpr uint64_t kStatBlockBytes = 512;
+  struct stat about {};
+  return held_segment_bytes_ > 0 && ::stat(path_of_held(number).c_str(), &about) == 0 &&
+         about.st_size == 0 && about.st_blocks * kStatBlockBytes >= held_segment_bytes_;
+}
+
+// Nothing depends on this, so it reports no failure.
+void DirectLogFiles::hold_room() {
+  uint64_t held = 0;
+  for (int number = 0; number < kHeldFiles; ++number) {
+    const Space space = space_at(directory_);
+    if (!is_held(number) && space.free_bytes > space.reserve_bytes() + held_segment_bytes_) {
+      const auto [opened, file] = File::open(path_of_held(number), O_WRONLY | O_CREAT);
+      if (opened.ok()) file.allocate(held_segment_bytes_);
+    }
+    if (is_held(number)) held += held_segment_bytes_;
+  }
+  held_bytes_ = held;
+}
+
+// To allocate would not be enough: the first write to each such block changes the file's metadata.
+Status DirectLogFiles::extend(FileId file, uint64_t size) const {
   auto [status, segment] = open_for_writing(file, /*sync=*/true);
+  if (status.ok()) status = segment.allocate(size);
   if (!status.ok()) return status;
   const std::string zeros(kReserveStepBytes, '\0');
   uint64_t offset = segment.size() / kBlockBytes * kBlockBytes;

@@ -1,7 +1,12 @@
 // The log's real files. They are written past the page cache, with O_DIRECT and O_DSYNC, so a
 // commit is one system call on a thread that does nothing else (journal/shared-log.md).
+//
+// A file's room is allocated before it is written, so a full disk fails no write and no sync. Free
+// space is any program's to take. So two empty files hold room of their own, and become segments
+// once no other can be made. The log needs two, since it frees one only while it writes another.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <string>
 
@@ -13,10 +18,12 @@ namespace roamtree::store {
 
 class DirectLogFiles final : public LogFiles {
  public:
-  DirectLogFiles(Path directory, Path operators_folder, const CompletionQueue& completion_queue)
+  DirectLogFiles(Path directory, Path operators_folder, const CompletionQueue& completion_queue,
+                 uint64_t held_segment_bytes)
       : directory_(std::move(directory)),
         operators_folder_(std::move(operators_folder)),
-        completion_queue_(completion_queue) {}
+        completion_queue_(completion_queue),
+        held_segment_bytes_(held_segment_bytes) {}
 
   Result<std::vector<FileId>> list() override;
   Result<uint64_t> settle(FileId file) override;
@@ -24,7 +31,8 @@ class DirectLogFiles final : public LogFiles {
   Status cut(FileId file, uint64_t size) override;
   void write(FileId file, uint64_t offset, std::string bytes, bool sync,
              Done<Status> done) override;
-  void reserve(FileId file, uint64_t size, Done<Status> done) override;
+  void reserve(FileId file, uint64_t size, Done<Result<uint64_t>> done) override;
+  uint64_t held_bytes() const override { return held_bytes_; }
   void remove(FileId file, Done<Status> done) override;
   void set_aside(FileId file, Done<Status> done) override;
 
@@ -32,17 +40,27 @@ class DirectLogFiles final : public LogFiles {
   Path path_of(FileId file) const;
   Result<File> open_for_writing(FileId file, bool sync) const;
   Status write_now(FileId file, uint64_t offset, std::string_view bytes, bool sync);
-  Status reserve_now(FileId file, uint64_t size) const;
+  Result<uint64_t> reserve_now(FileId file, uint64_t size);
+  Status extend(FileId file, uint64_t size) const;
+  Path path_of_held(int number) const;
+  bool is_held(int number) const;
+  void hold_room();
   Status set_aside_now(FileId file) const;
 
   const Path directory_;
   const Path operators_folder_;
   const CompletionQueue& completion_queue_;
+  const uint64_t held_segment_bytes_;
+  std::atomic<uint64_t> held_bytes_ = 0;
+  // Used only by the loop's thread.
+  std::optional<FileId> last_written_;
 
   // Used only by the committing thread: the file that it last wrote, and whether that was opened
   // with O_DSYNC.
   File tail_;
   std::optional<std::pair<FileId, bool>> tail_is_;
+  // The tail has at least this much room.
+  uint64_t tail_bytes_ = 0;
 
   Workers committer_{"log-commit", 1, ThreadPriority::kPrompt};
   Workers preparer_{"log-prepare", 1, ThreadPriority::kBackground};

@@ -34,7 +34,7 @@ class Directory final : public Disk {
         clock_note_(settings.token_folder, lock_, ".clock"),
         completion_queue_(std::move(post)),
         log_files_(path_ / kLogFolder, path_ / QuarantineFolder::kOperatorsFolder,
-                   completion_queue_),
+                   completion_queue_, settings.held_segment_bytes),
         quarantine_(path_, stores_),
         stores_(path_ / kNodesFolder, completion_queue_, settings) {}
 
@@ -99,7 +99,7 @@ class Directory final : public Disk {
 
   Status write_identity(const char* name, std::string_view bytes) const {
     auto [status, draft] = write_file(path_ / kIdentityDraft, seal(bytes));
-    if (status.ok()) status = draft.sync();
+    status = status.ok() ? draft.sync() : waiting_for_room(status);
     return status.ok() ? rename_file(path_ / kIdentityDraft, path_ / name) : status;
   }
 

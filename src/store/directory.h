@@ -19,6 +19,9 @@ struct DirectorySettings {
   size_t write_threads = 2;
   // Address space for each store. It grows when it must.
   uint64_t first_map_bytes = 256 << 20;
+  // The size of each of the two files that hold room for the log (store/direct_log_files.h). If it
+  // is zero, none is held.
+  uint64_t held_segment_bytes = 0;
   // The folder for the restart token (store/token_file.h). If it is empty, none is kept.
   std::filesystem::path token_folder;
 };

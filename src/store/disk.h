@@ -53,10 +53,15 @@ class LogFiles {
   virtual Status cut(FileId file, uint64_t size) = 0;
 
   // Creates or extends the file if it must. With `sync`, the bytes are durable when it is done.
+  // Only a write that would extend the file may return kNoRoom.
   virtual void write(FileId file, uint64_t offset, std::string bytes, bool sync,
                      Done<Status> done) = 0;
   // Creates the file if it must, and durably extends it with zeros to `size`. Delays no write.
-  virtual void reserve(FileId file, uint64_t size, Done<Status> done) = 0;
+  // On a full disk it uses the room that is held, and may then discard what the file had in it and
+  // make it larger than `size`. Returns its size, or kNoRoom.
+  virtual void reserve(FileId file, uint64_t size, Done<Result<uint64_t>> done) = 0;
+  // The room that is held for the day on which another program fills the disk.
+  virtual uint64_t held_bytes() const = 0;
   // The file may be back after a crash.
   virtual void remove(FileId file, Done<Status> done) = 0;
   // Like `remove`, but leaves the file where only the operator will look at it.
@@ -72,7 +77,8 @@ class Disk {
   // Reads the identity, a small blob that says whose disk this is. Returns nothing if none was ever
   // written, and kDamaged if it fails its checksum.
   virtual Result<std::optional<std::string>> load_identity() = 0;
-  // Replaces the identity atomically and durably. Calls take effect in order.
+  // Replaces the identity atomically and durably. Calls take effect in order. May return kNoRoom,
+  // and either identity may then be the one that is stored.
   virtual void save_identity(std::string bytes, Done<Status> done) = 0;
 
   // A few bytes that are kept for this disk in the machine's memory, and not on the disk. They
@@ -87,7 +93,8 @@ class Disk {
   // The groups that have a node store here, in ascending order.
   virtual Result<std::vector<GroupId>> list_stores() = 0;
   // Opens and verifies a group's store, or creates an empty one. Use it once `done` says ok. A
-  // group has one NodeStore at a time; the work of an earlier one ends before this begins.
+  // group has one NodeStore at a time; the work of an earlier one ends before this begins. Returns
+  // kNoRoom if there is none for an empty one.
   virtual std::unique_ptr<NodeStore> open_store(GroupId group, Done<Result<Checkpoint>> done) = 0;
   // Durably deletes a store, if there is one, whose NodeStore is gone. An open_store may follow at
   // once, and finds it empty.

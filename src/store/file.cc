@@ -45,6 +45,11 @@ Status cannot(std::string_view verb, const Path& path, int error) {
           !is_wrong_directory(error), is_lack_of_room(error)};
 }
 
+Status waiting_for_room(Status status) {
+  if (status.lacks_room) status.code = Status::kNoRoom;
+  return status;
+}
+
 Result<File> File::open(const Path& path, int flags) {
   File file;
   file.path_ = path;
@@ -89,6 +94,15 @@ Status File::write(uint64_t offset, std::string_view bytes) const {
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) return cannot("write", path_, errno);
     done += count;
+  }
+  return {};
+}
+
+// Any other error is left for the write to meet.
+Status File::allocate(uint64_t size) const {
+  while (::fallocate(descriptor_, FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size)) != 0) {
+    if (errno == ENOSPC || errno == EDQUOT) return waiting_for_room(cannot("extend", path_, errno));
+    if (errno != EINTR) break;
   }
   return {};
 }

@@ -18,6 +18,8 @@ using Path = std::filesystem::path;
 
 // "Cannot VERB PATH: the reason; what to do." as kFatal.
 Status cannot(std::string_view verb, const Path& path, int error);
+// Turns a failure for lack of room into kNoRoom. It must not be the failure of a sync.
+Status waiting_for_room(Status status);
 
 class File {
  public:
@@ -42,6 +44,9 @@ class File {
   // From now on, the offset of each block that the disk fails to read is added to `blocks`.
   void note_failed_reads_in(std::set<uint64_t>& blocks) { failed_reads_ = &blocks; }
   Status write(uint64_t offset, std::string_view bytes) const;
+  // Has the file system set aside room for the first `size` bytes, if it can do that. The file's
+  // size and contents stay as they are. May return kNoRoom.
+  Status allocate(uint64_t size) const;
   Status truncate(uint64_t size) const;
   Status sync() const;
   // Makes the file durable, and forgets the cached copy. A sync that failed in an earlier process

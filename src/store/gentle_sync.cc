@@ -18,8 +18,11 @@ constexpr unsigned kWriteAndWait =
     SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
 
 thread_local bool at_once = false;
+thread_local uint64_t syncs_begun = 0;
 
 }  // namespace
+
+uint64_t roamtree::store::lmdb_syncs_begun() { return syncs_begun; }
 
 roamtree::store::SyncAtOnce::SyncAtOnce() { at_once = true; }
 roamtree::store::SyncAtOnce::~SyncAtOnce() { at_once = false; }
@@ -28,6 +31,7 @@ roamtree::store::SyncAtOnce::~SyncAtOnce() { at_once = false; }
 extern "C" int __real_fdatasync(int file);
 
 extern "C" int __wrap_fdatasync(int file) {
+  ++syncs_begun;
   if (at_once) return __real_fdatasync(file);
   struct stat about {};
   if (::fstat(file, &about) != 0) return -1;

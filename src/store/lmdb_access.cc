@@ -1,6 +1,7 @@
 #include "store/lmdb_access.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -33,6 +34,18 @@ constexpr size_t kPageHeaderBytes = sizeof(lmdb::PageHeader);
 
 MDB_val value_of(std::string_view bytes) { return {bytes.size(), const_cast<char*>(bytes.data())}; }
 
+// Makes LMDB's lock file, and returns 0 or an errno. It is written out because on a full disk the
+// first touch of a sparse one would be a SIGBUS. If there is no room for that, it is a link to
+// `memory`, which takes none.
+int make_lock_file(const Path& lock, int memory) {
+  ::unlink(lock.c_str());
+  const Status written = write_file(lock, std::string(kLockFileBytes, '\0')).status;
+  if (!written.lacks_room) return written.ok() ? 0 : errno;
+  ::unlink(lock.c_str());
+  const std::string target = fmt::format("/proc/self/fd/{}", memory);
+  return memory >= 0 && ::symlink(target.c_str(), lock.c_str()) == 0 ? 0 : ENOSPC;
+}
+
 // A poisoned environment cannot be closed: its lock is on some thread's list of robust mutexes.
 // Its file is left as it is, since it may be the last copy of its nodes.
 void leak_environment(MDB_env* environment) {
@@ -53,10 +66,10 @@ Lmdb::~Lmdb() {
 }
 
 int Lmdb::open(const Path& path, uint64_t map_bytes) {
-  // No other process comes here, so the lock file needs no name once it is mapped. It is written
-  // out first because on a full disk the first touch of a sparse one would be a SIGBUS.
+  // No other process comes here, so the lock file needs no name once it is mapped.
   const Path lock = path.string() + "-lock";
-  int error = write_file(lock, std::string(kLockFileBytes, '\0')).ok() ? 0 : errno;
+  const int memory = ::memfd_create("lmdb-lock", MFD_CLOEXEC);
+  int error = make_lock_file(lock, memory);
   map_bytes_ = map_bytes;
   if (error == 0) error = mdb_env_create(&environment_);
   if (error == 0) {
@@ -65,6 +78,7 @@ int Lmdb::open(const Path& path, uint64_t map_bytes) {
     error = mdb_env_open(environment_, path.c_str(), kFlags, 0600);
   }
   ::unlink(lock.c_str());
+  if (memory >= 0) ::close(memory);
   if (error != 0) return error;
   MDB_stat about{};
   mdb_env_stat(environment_, &about);

@@ -59,28 +59,46 @@ void Log::write_batch() {
   const uint64_t position = raw(gathering_at_);
   // Recovery believes the release in any intact block, also of a torn batch. So a batch never
   // states one that depends on its own records.
-  const LogPosition released = std::exchange(safely_released_, released_);
-  std::string blocks = encode_batch(gathering_, position, raw(released), last_checksum_);
+  in_flight_release_ = std::exchange(safely_released_, released_);
+  std::string blocks = encode_batch(gathering_, position, raw(in_flight_release_), last_checksum_);
   gathering_.clear();
   gathering_at_ = LogPosition{position + blocks.size()};
   in_flight_bytes_ = blocks.size();
   flush_wanted_ = false;
-
-  const Segments::Place place = segments_.place(position, blocks.size());
   if (before_write_) before_write_();
-  files_.write(
-      place.file, place.offset, std::move(blocks), !planted(Bug::kSkipSync),
-      lifetime_.guard([this, released](const Status& status) { batch_written(status, released); }));
+  send_batch(std::move(blocks));
 }
 
-void Log::batch_written(const Status& status, LogPosition released) {
+void Log::send_batch(std::string blocks) {
+  const Segments::Place place =
+      segments_.place(raw(gathering_at_) - in_flight_bytes_, in_flight_bytes_);
+  if (place.growth_bytes > 0) in_flight_blocks_ = blocks;
+  auto written = [this, place](const Status& status) {
+    if (status.code != Status::kNoRoom) return batch_written(status);
+    // Somebody has cut the file short or removed it.
+    if (place.growth_bytes == 0) return fail({Status::kFatal, status.sentence, status.may_pass});
+    is_batch_refused_ = true;
+    segments_.take_back(place);
+  };
+  files_.write(place.file, place.offset, std::move(blocks), !planted(Bug::kSkipSync),
+               lifetime_.guard(std::move(written)));
+}
+
+void Log::retry() {
+  if (failed_) return;
+  segments_.retry();
+  if (std::exchange(is_batch_refused_, false)) send_batch(std::exchange(in_flight_blocks_, {}));
+}
+
+void Log::batch_written(const Status& status) {
+  std::string().swap(in_flight_blocks_);
   if (!status.ok()) return fail(status);
   if (failed_) return;
   durable_ = gathering_at_;
   durable_checksum_ = last_checksum_;
   in_flight_bytes_ = 0;
   // Only now that the release is on the disk can recovery tell a reused segment from a lost one.
-  segments_.release_before(raw(released));
+  segments_.release_before(raw(in_flight_release_));
   if (flush_wanted_) write_batch();
   synced_(status);
 }

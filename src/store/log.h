@@ -4,6 +4,9 @@
 // to the disk while the next one gathers. After any crash or damage, what is replayed is a run of
 // whole batches with none missing in between, and it begins no later than the last release.
 //
+// A batch for which the disk has no room stays in flight, as on a disk that hangs, until a `retry`
+// finds some.
+//
 // Every call is made on the loop's thread, and only `recover` blocks.
 #pragma once
 
@@ -57,6 +60,11 @@ class Log {
   void flush();
   bool is_gathering() const { return !gathering_.empty(); }
   bool is_writing() const { return in_flight_bytes_ > 0; }
+  // While this is true, call `retry` from time to time.
+  bool lacks_room() const { return is_batch_refused_ || segments_.lacks_room(); }
+  void retry();
+  // How much more can be appended if the file system gives the log nothing more.
+  uint64_t room_bytes() const { return segments_.room_bytes(raw(gathering_at_)); }
 
   // The position of the next append.
   LogPosition end() const { return gathering_at_; }
@@ -81,7 +89,8 @@ class Log {
 
  private:
   void write_batch();
-  void batch_written(const Status& status, LogPosition released);
+  void send_batch(std::string blocks);
+  void batch_written(const Status& status);
   void fail(const Status& status);
 
   LogFiles& files_;
@@ -98,6 +107,11 @@ class Log {
   uint64_t durable_checksum_ = 0;
   uint64_t last_checksum_ = 0;
   uint64_t in_flight_bytes_ = 0;
+  // The release that the batch in flight states.
+  LogPosition in_flight_release_{};
+  // A copy of that batch, if it must extend its file.
+  std::string in_flight_blocks_;
+  bool is_batch_refused_ = false;
   bool flush_wanted_ = false;
   bool failed_ = false;
   Lifetime lifetime_;

@@ -456,10 +456,25 @@ TEST(Log, AFullDiskIsFatal) {
   EXPECT_EQ(machine.failures, 1);
 }
 
+TEST(Log, ABatchWaitsForRoomAndIsThenDurable) {
+  Machine machine;
+  machine.drive.stores[kFirstGroup].checkpoint.node_bytes = 1;
+  machine.disk->behaviour() = {.capacity_bytes = 1, .held_log_bytes = 0};
+  const LogPosition position = machine.commit("waits");
+  EXPECT_FALSE(machine.log->is_durable(position));
+  EXPECT_TRUE(machine.log->lacks_room());
+  machine.disk->behaviour() = {};
+  machine.log->retry();
+  machine.commit("later");
+  EXPECT_TRUE(machine.log->is_durable(position));
+  EXPECT_EQ(machine.failures, 0);
+}
+
 // Appends numbered records, releases some, and crashes, again and again. Each restart must replay
 // consecutive numbers, from the last release or before to the last durable record or beyond.
-testing::AssertionResult survives_crashes(uint64_t seed) {
+testing::AssertionResult survives_crashes(uint64_t seed, bool disk_fills = false) {
   Machine machine(seed);
+  if (disk_fills) machine.drive.stores[kFirstGroup].checkpoint.node_bytes = 1;
   Random& random = machine.random;
   size_t needed = 0;
   size_t next = 0;
@@ -472,6 +487,11 @@ testing::AssertionResult survives_crashes(uint64_t seed) {
         const std::string padding(random.below(random.chance(0.2) ? 20'000 : 100), ' ');
         waiting.push_back(machine.log->append(kGroup, std::to_string(next++) + padding));
         machine.log->flush();
+      }
+      if (disk_fills && random.chance(0.2)) {
+        machine.disk->behaviour().capacity_bytes = random.below(2);
+        machine.disk->behaviour().held_log_bytes = random.chance(0.2) ? 1 << 20 : 0;
+        machine.log->retry();
       }
       machine.tasks.step();
       for (; !waiting.empty() && machine.log->is_durable(waiting.front()); waiting.pop_front()) {
@@ -499,6 +519,12 @@ testing::AssertionResult survives_crashes(uint64_t seed) {
 
 TEST(Log, CrashesLoseNothingDurableAndNeverLookLikeDamage) {
   for (uint64_t seed = 0; seed < 500; ++seed) ASSERT_TRUE(survives_crashes(seed)) << seed;
+}
+
+TEST(Log, NorDoCrashesOnADiskThatIsFullFromTimeToTime) {
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    ASSERT_TRUE(survives_crashes(seed, /*disk_fills=*/true)) << seed;
+  }
 }
 
 #ifdef ROAMTREE_PLANTED_BUGS

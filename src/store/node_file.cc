@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "store/bytes.h"
+#include "store/gentle_sync.h"
 #include "store/node_file_copy.h"
 #include "store/node_keys.h"
 #include "store/record_pieces.h"
@@ -123,6 +124,13 @@ tree::NodeRef NodeFile::read_at_once(NodeId id) {
 }
 
 Result<Checkpoint> NodeFile::commit(const Changes& changes, bool with_spare_record) {
+  Result<Checkpoint> committed = commit_if_room(changes, with_spare_record);
+  if (committed.status.code != Status::kNoRoom) return committed;
+  committed.status.code = Status::kFatal;
+  return fail(committed.status);
+}
+
+Result<Checkpoint> NodeFile::commit_if_room(const Changes& changes, bool with_spare_record) {
   for (const auto& held : copies_) {
     if (const std::shared_ptr<Copy> copy = held.lock()) copy->preserve(changes);
   }
@@ -132,7 +140,13 @@ Result<Checkpoint> NodeFile::commit(const Changes& changes, bool with_spare_reco
     if (!failure_.ok()) return failure_;
     staged_ = std::move(staged);
   }
-  if (Status status = write(changes, with_spare_record); !status.ok()) return fail(status);
+  const Status status = write(changes, with_spare_record);
+  if (status.code == Status::kNoRoom) {
+    const std::lock_guard lock(mutex_);
+    staged_.reset();
+    return status;
+  }
+  if (!status.ok()) return fail(status);
   if (changes.written.size() > kMaxKeptBuffers) free_buffers();
   find_pages(staged_->changed);
   unused_bytes_ = lmdb_.unused_bytes();
@@ -169,11 +183,16 @@ NodeFile::Staged NodeFile::stage(const Changes& changes) const {
 Status NodeFile::write(const Changes& changes, bool with_spare_record) {
   const RecordPieces record =
       split_record(encode_checkpoint(staged_->checkpoint), with_spare_record);
-  const std::vector<std::string> old_keys = std::exchange(record_keys_, keys_of(record));
-  const lmdb::Edits edits = edits_for(changes, record, old_keys);
+  const lmdb::Edits edits = edits_for(changes, record, record_keys_);
   // The guard is enough for reads. A write that believed a bad page could hang, or spoil the heap.
-  const std::string_view flaw = old_keys.empty() ? "" : lmdb::audit_ahead_of(edits, lmdb_.file());
-  return flaw.empty() ? lmdb_status(make(edits), "write", path_) : damaged(flaw);
+  const std::string_view flaw =
+      record_keys_.empty() ? "" : lmdb::audit_ahead_of(edits, lmdb_.file());
+  if (!flaw.empty()) return damaged(flaw);
+  const uint64_t syncs_before = lmdb_syncs_begun();
+  Status status = lmdb_status(make(edits), "write", path_);
+  if (status.ok()) record_keys_ = keys_of(record);
+  // Until its sync, a commit has written only to pages that the last one does not use.
+  return lmdb_syncs_begun() == syncs_before ? waiting_for_room(status) : status;
 }
 
 int NodeFile::make(const lmdb::Edits& edits) {

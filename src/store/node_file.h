@@ -48,6 +48,8 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   // As in NodeStore. Only between commits, on the thread that makes them.
   Result<ScrubStep> scrub(size_t bytes);
   Result<Checkpoint> commit(const Changes& changes, bool with_spare_record = false);
+  // The same, but may return kNoRoom, which is not final.
+  Result<Checkpoint> commit_if_room(const Changes& changes, bool with_spare_record);
   // Only between commits, on the thread that makes them.
   Result<std::shared_ptr<Copy>> begin_copy();
   // As in NodeStore. Never blocks.

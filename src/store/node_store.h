@@ -102,7 +102,7 @@ class NodeStore {
   virtual void scrub(size_t bytes, Done<Result<ScrubStep>> done) = 0;
 
   // Writes the next checkpoint atomically. It is durable when `done` is called. Calls take effect
-  // in order.
+  // in order. After kNoRoom the store serves on, and the next call must repeat these changes.
   virtual void checkpoint(Changes changes, Done<Result<Checkpoint>> done) = 0;
 
   // Begins a copy of the last checkpoint done before this call, or of a later one: `done` says

@@ -39,10 +39,22 @@ Segments::Place Segments::place(uint64_t position, uint64_t bytes) {
     live_.back().start = position;
   }
   Segment& tail = live_.back();
-  const Place place{tail.file, position - tail.start};
-  tail.file_bytes = std::max(tail.file_bytes, place.offset + bytes);
+  const uint64_t offset = position - tail.start;
+  const Place place{tail.file, offset, std::max(tail.file_bytes, offset + bytes) - tail.file_bytes};
+  tail.file_bytes += place.growth_bytes;
   if (place.offset + bytes > tail.file_bytes / 2) prepare_spare();
   return place;
+}
+
+void Segments::retry() {
+  if (std::exchange(lacks_room_, false)) prepare_spare();
+}
+
+uint64_t Segments::room_bytes(uint64_t position) const {
+  uint64_t bytes = files_.held_bytes() + (spare_ ? spare_->file_bytes : 0);
+  for (const Segment& segment : free_) bytes += segment.file_bytes;
+  if (live_.empty()) return bytes;
+  return bytes + std::max(position, live_.back().start + live_.back().file_bytes) - position;
 }
 
 void Segments::release_before(uint64_t position) {
@@ -71,7 +83,7 @@ Done<Status> Segments::reporter() {
 }
 
 void Segments::prepare_spare() {
-  if (spare_ || preparing_) return;
+  if (spare_ || preparing_ || lacks_room_) return;
   Segment segment;
   if (free_.empty()) {
     segment = new_segment();
@@ -86,15 +98,21 @@ void Segments::prepare_spare() {
   }
 
   const uint64_t wanted = std::min(next_bytes_, settings_.max_segment_bytes);
-  segment.file_bytes = (wanted + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
   next_bytes_ = 2 * wanted;
   preparing_ = true;
-  files_.reserve(segment.file, segment.file_bytes,
-                 lifetime_.guard([this, segment](const Status& status) {
-                   if (!status.ok()) return failed_(status);
-                   preparing_ = false;
-                   spare_ = segment;
-                 }));
+  auto reserved = [this, file = segment.file](const Result<uint64_t>& size) {
+    lacks_room_ = size.status.code == Status::kNoRoom;
+    if (!size.ok() && !lacks_room_) return failed_(size.status);
+    preparing_ = false;
+    if (size.ok()) {
+      spare_ = {.file = file, .file_bytes = size.value};
+    } else {
+      // Any other free file is tried first.
+      free_.insert(free_.begin(), {.file = file});
+    }
+  };
+  files_.reserve(segment.file, (wanted + kBlockBytes - 1) / kBlockBytes * kBlockBytes,
+                 lifetime_.guard(std::move(reserved)));
 }
 
 Segment Segments::new_segment() {

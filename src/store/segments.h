@@ -2,7 +2,8 @@
 //
 // A sync into a file that already has its space costs no journal commit, so a spare file is always
 // made ready ahead of need, from a released one if there is one. A batch lies in one file, and
-// never waits for a spare: without one, the current file grows.
+// never waits for a spare: without one, the current file grows. If the disk has no room for a
+// spare, none is asked for again until `retry`.
 #pragma once
 
 #include <cstdint>
@@ -39,6 +40,8 @@ class Segments {
   struct Place {
     FileId file;
     uint64_t offset;
+    // By how much the write extends the file.
+    uint64_t growth_bytes;
   };
 
   Segments(LogFiles& files, const LogSettings& settings, std::function<void(const Status&)> failed);
@@ -47,6 +50,12 @@ class Segments {
   void adopt(const std::vector<Segment>& live, const std::vector<Segment>& free);
   // Where to write the batch at `position`, which is the log's end.
   Place place(uint64_t position, uint64_t bytes);
+  // The disk had no room for the last batch that was placed, and nothing of it was written.
+  void take_back(const Place& place) { live_.back().file_bytes -= place.growth_bytes; }
+  bool lacks_room() const { return lacks_room_; }
+  void retry();
+  // How much can be written from `position` on, in files that have their room already.
+  uint64_t room_bytes(uint64_t position) const;
   // Frees the segments that lie wholly below `position`.
   void release_before(uint64_t position);
 
@@ -66,6 +75,7 @@ class Segments {
   std::vector<FileId> to_set_aside_;
   std::optional<Segment> spare_;
   bool preparing_ = false;
+  bool lacks_room_ = false;
   uint64_t next_bytes_;
   FileId next_file_{};
   Lifetime lifetime_;

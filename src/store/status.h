@@ -16,6 +16,9 @@ struct Status {
     kDamaged,
     // A copy of a node store cannot go on: it has no room, or a chunk was bad. Begin another.
     kAbandoned,
+    // The disk had no room, and no sync has failed. What is stored is as it was, and the same call
+    // may be made again later. Only the calls that say so return this.
+    kNoRoom,
     // The disk refused a write or a sync, or holds a newer format. The server must stop: after a
     // failed sync nobody knows what the disk holds, and a retry would only seem to succeed.
     kFatal,
@@ -26,7 +29,7 @@ struct Status {
   std::string sentence;
   // With kFatal: the fault is the disk's or the machine's, so the same start may succeed later.
   bool may_pass = false;
-  // With kFatal: the disk had no room.
+  // With kFatal or kNoRoom: the disk had no room.
   bool lacks_room = false;
 
   bool ok() const { return code == kOk; }

@@ -55,7 +55,12 @@ class ThreadedStores::Slot {
 
   // A new store is a draft until it is complete, so an empty or partial one is always damage.
   Result<Checkpoint> open() {
-    if (::access(path_.c_str(), F_OK) != 0 && errno == ENOENT) return install(*begin_draft(), {});
+    if (::access(path_.c_str(), F_OK) != 0 && errno == ENOENT) {
+      // The next attempt begins another draft, so even a failed sync of this one does no harm.
+      Result<Checkpoint> created = install(*begin_draft(), {});
+      created.status = waiting_for_room(created.status);
+      return created;
+    }
     auto opened = std::make_shared<NodeFile>(path_, settings_);
     Result<Checkpoint> checkpoint = opened->open();
     replace(std::move(opened));
@@ -82,7 +87,7 @@ class ThreadedStores::Slot {
 
   // If this fails, the next draft or the next start tries again.
   Result<Checkpoint> commit(const Changes& changes) {
-    return file()->commit(changes, stores_.keeps_spare_records());
+    return file()->commit_if_room(changes, stores_.keeps_spare_records());
   }
 
   void discard_draft() const { remove_file(draft_path_); }

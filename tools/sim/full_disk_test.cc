@@ -1,5 +1,4 @@
 // A full disk must not spread (replica/disk_room.h).
-#include "base/known_issue.h"
 #include "sim/damage_story.h"
 
 namespace roamtree::sim {
@@ -54,7 +53,7 @@ TEST_F(FullDisks, ThatAnotherProgramHasFilledStillServeReads) {
   }
   alice.put("k001", "new");
   cluster.wait(3s);
-  EXPECT_KNOWN_ISSUE("disks-filled-by-another-program", exits == 0 && alice.get("k002").ok());
+  EXPECT_TRUE(exits == 0 && alice.get("k002").ok());
 
   for (SimulatedServer& server : servers) {
     server.set_disk_behaviour({});
@@ -62,6 +61,56 @@ TEST_F(FullDisks, ThatAnotherProgramHasFilledStillServeReads) {
   }
   start_all();
   put("k001", "new");
+  expect_every_row();
+}
+
+TEST_F(FullDisks, ThatAnotherProgramHasFilledServeDeletesAndOutlastRestarts) {
+  for (SimulatedServer& server : servers) server.set_disk_behaviour({.capacity_bytes = 100});
+  expect_growth_to_be_refused();
+  for (SimulatedServer& server : servers) {
+    const std::string key = rows.begin()->first;
+    ASSERT_TRUE(alice.erase(key).ok());
+    rows.erase(key);
+    server.kill();
+    server.start();
+    cluster.wait(1min);
+  }
+  kill_all();
+  start_all();
+  EXPECT_EQ(alice.get("k010").value, "old");
+
+  for (SimulatedServer& server : servers) server.set_disk_behaviour({});
+  put("new", "value");
+  expect_every_row();
+}
+
+TEST_F(FullDisks, KeepTheLastOfTheLogForReads) {
+  ASSERT_TRUE(alice.put("hold", "value", {.ttl = 10min}).ok());
+  put("large", std::string(16'000, 'v'));
+  for (SimulatedServer& server : servers) server.set_disk_behaviour({.capacity_bytes = 100});
+  Result last;
+  for (int count = 0; count < 5000 && (last = alice.put("large", rows["large"])).ok();) count++;
+  EXPECT_EQ(last.outcome, Outcome::kRefused);
+  EXPECT_THAT(last.message, testing::HasSubstr("Only reads"));
+  cluster.home_of("hold").kill();
+  cluster.wait(11min);
+  EXPECT_EQ(alice.get("hold").outcome, Outcome::kNo);
+  EXPECT_EQ(alice.get("k002").value, "old");
+
+  for (SimulatedServer& server : servers) {
+    server.set_disk_behaviour({});
+    if (!server.running()) server.start();
+  }
+  put("new", "value");
+  expect_every_row();
+}
+
+TEST_F(FullDisks, OneThatHoldsNoRoomWaitsWhileTheOthersServe) {
+  SimulatedServer& full = cluster.home_of("new");
+  full.set_disk_behaviour({.capacity_bytes = 1, .held_log_bytes = 0});
+  for (int row = 0; row < 500; row++) put(fmt::format("m{:03}", row), std::string(10'000, 'v'));
+  EXPECT_TRUE(full.process().replicas().log().is_writing());
+  full.set_disk_behaviour({});
   expect_every_row();
 }
 

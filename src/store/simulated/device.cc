@@ -52,6 +52,16 @@ Status Device::take_space() const {
   return is_full ? Status{Status::kFatal, "The simulated disk is full."} : Status{};
 }
 
+Status Device::find_room() const {
+  if (behaviour.full || take_space().ok()) return {};
+  return {Status::kNoRoom, "The simulated disk is full.", /*may_pass=*/true, /*lacks_room=*/true};
+}
+
+Status Device::commit_if_room(Task change) {
+  const Status room = find_room();
+  return room.ok() ? commit(std::move(change)) : room;
+}
+
 Status Device::sync() {
   if (!random.chance(behaviour.sync_failure_chance)) return {};
   return {Status::kFatal, "The simulated disk failed to sync."};

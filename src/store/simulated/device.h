@@ -29,9 +29,12 @@ class Device {
 
   Space space() const;
   Status take_space() const;
+  // kNoRoom if the disk is at its capacity.
+  Status find_room() const;
   Status sync();
   // Makes an atomic change that needs space and a sync. If the sync fails, it may have happened.
   Status commit(Task change);
+  Status commit_if_room(Task change);
 
   Drive& drive;
   Random& random;

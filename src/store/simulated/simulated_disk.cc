@@ -58,6 +58,7 @@ class SimulatedLogFiles final : public LogFiles {
     device_.run([=, this, bytes = std::move(bytes), done = std::move(done)]() mutable -> Task {
       const bool grows = offset + bytes.size() > files_[file].durable.size();
       if (grows && device_.behaviour.full) return report(std::move(done), device_.take_space());
+      if (grows && !device_.find_room().ok()) return report(std::move(done), device_.find_room());
       std::set<uint64_t>& bad = files_[file].unreadable;
       bad.erase(bad.lower_bound(offset), bad.lower_bound(offset + bytes.size()));
       files_[file].unsynced.push_back({offset, std::move(bytes)});
@@ -67,13 +68,23 @@ class SimulatedLogFiles final : public LogFiles {
     });
   }
 
-  void reserve(FileId file, uint64_t size, Done<Status> done) override {
+  void reserve(FileId file, uint64_t size, Done<Result<uint64_t>> done) override {
     device_.run([=, this, done = std::move(done)]() mutable {
       std::string& bytes = files_[file].durable;
       const auto extend = [&] { bytes.resize(std::max<size_t>(bytes.size(), size)); };
-      return report(std::move(done), device_.commit(extend));
+      Result<uint64_t> reserved = size;
+      reserved.status = device_.commit_if_room(extend);
+      uint64_t& held = device_.behaviour.held_log_bytes;
+      if (reserved.status.code == Status::kNoRoom && held >= size) {
+        held -= size;
+        extend();
+        reserved.status = {};
+      }
+      return report(std::move(done), reserved);
     });
   }
+
+  uint64_t held_bytes() const override { return device_.behaviour.held_log_bytes; }
 
   void remove(FileId file, Done<Status> done) override {
     device_.run([=, this, done = std::move(done)]() mutable {
@@ -132,7 +143,7 @@ void SimulatedDisk::save_identity(std::string bytes, Done<Status> done) {
       device.drive.identity = std::move(bytes);
       device.drive.identity_rotten = false;
     };
-    return report(std::move(done), device.commit(replace));
+    return report(std::move(done), device.commit_if_room(replace));
   });
 }
 

@@ -45,7 +45,10 @@ struct DiskBehaviour {
   // Whatever needs new space fails with kFatal.
   bool full = false;
   // If not zero, the disk is also full once its node stores and their drafts take more than this.
+  // The calls that can then return kNoRoom do so.
   uint64_t capacity_bytes = 0;
+  // What is left of the room that is held for the log.
+  uint64_t held_log_bytes = 32 << 20;
   // The disk says that it has no room left, though writes still succeed.
   bool nearly_full = false;
   // The chance that a sync fails with kFatal. Any part of what it covered may then be on the drive.

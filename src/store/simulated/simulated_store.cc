@@ -195,7 +195,7 @@ class Store final : public NodeStore {
                           auto& stores = device.drive.stores;
                           Result<Checkpoint> opened = contents(device.drive, group).checkpoint;
                           if (!stores.contains(group)) {
-                            opened.status = device.commit([&] { stores[group] = {}; });
+                            opened.status = device.commit_if_room([&] { stores[group] = {}; });
                           } else if (stores[group].rotten) {
                             opened = damaged(group);
                           }
@@ -246,7 +246,7 @@ class Store final : public NodeStore {
         raw(group_), [&device = device_, group = group_, changes = std::move(changes),
                       done = lifetime_.guard(std::move(done))]() mutable {
           const Status status =
-              device.commit([&] { apply(device.drive.stores[group], std::move(changes)); });
+              device.commit_if_room([&] { apply(device.drive.stores[group], std::move(changes)); });
           Result<Checkpoint> written = contents(device.drive, group).checkpoint;
           written.status = status;
           return report<Result<Checkpoint>>(std::move(done), written);
