@@ -25,3 +25,5 @@ One small record for each checkpoint, which on an idle server is one more sync.
 ## Replaced tests
 
 `Salvage.ALostServerKeepsItsCopyOfAGroupThatHasMovedAway` needs log entries that no checkpoint holds, and had them only because the last checkpoint was not logged. It now makes one. Its checks are the same.
+Somebody who did not write the change has read it, and finds it as strict. It adds a restart and a wait before the fault, and changes no fault, limit, seed or assertion.
+The restart cannot make the lost server's copy easier to keep, and the survivor's one orphan is now required for a stated reason, and not by accident.

@@ -1,21 +1,46 @@
-# A server stops, reads included, when another program fills its disk
+# A server stopped, reads included, when another program filled its disk
 
-**Status: open.** Nothing is lost, and one such server costs nothing, since its peers serve on. No fix was attempted.
+**Status: fixed.** Work that finds no room now waits for it, and the log goes on in room that the server holds. Reads carry on, and so do deletes for some thousands of commits. Writes resume by themselves.
 
 ## How it showed
 
-With no room left on any of three disks, the next write stopped the servers, and no key could be read until room was made.
+Found by a review. With no room left on any of three disks, the next write stopped the servers, and no key could be read until room was made.
 
 ## Cause
 
-A server cannot vote or acknowledge without writing, so it stops at the first write that fails. [The reserve](H9-writes-fill-every-disk.md) keeps roamtree's own data from filling a disk, but it is only free space, which any program may take.
-A file that held the reserve, and was given back when a write failed, would last only until that program wrote again. The cure is a file system or a quota of the server's own.
+A server stopped at the first write that failed. [The reserve](H9-writes-fill-every-disk.md) keeps roamtree's own data from filling a disk, but it is only free space, which any program may take.
+
+## Fix
+
+No failed sync is ever repeated. A lack of room is met before the sync, and only then does the work wait:
+
+| Work | How it learns that there is no room | Meanwhile |
+|---|---|---|
+| A batch that extends a segment, or a new segment | `fallocate` fails, before anything is written | The log takes one of two files that hold 16 MiB each, by renaming it. No room is ever given back, so no other program can take it. With none left the batch waits, as on a disk that hangs |
+| A checkpoint | LMDB fails before it has begun its sync. It has then written only to free pages | The store serves on, and the same checkpoint is tried every second. Its entries are written again at the log's end, so that segments can be reused |
+| The identity, or a new empty store | Its draft cannot be written | It is tried again |
+| LMDB's lock file, at a start | It cannot be written | A link to memory stands in for it |
+
+When less than 8 MiB is left for its log, or its checkpoints have left too many dirty nodes, a server tells the other voters that it is *full*. A leader that cannot commit without such a server refuses every write.
+The rest is kept for elections and the erasure of ended holds, on which reads depend. See [disk_room.h](../src/replica/disk_room.h).
+
+## What remains
+
+- Those 8 MiB are 2,000 commits. A group that erases many holds can use them up, if its entries have grown too large to be written again. Its disks then count as hung, and its reads stop until there is room.
+- So can other groups on the same server, which do not depend on it and go on writing.
+- A server still stops if the write or the sync itself reports the lack of room, as on a file system that copies on write. It does so too if it must set a damaged replica aside on a full disk, or finds no inode.
+- Under a quota that `statvfs` does not show, no write is refused beforehand, and a checkpoint may stop the server as before.
+
+## Cost
+
+Each server holds 32 MiB more of its disk, in `log/0.room` and `log/1.room`, which older programs ignore. Each checkpoint's list of changes is copied once. A replica's message has a new field.
+A server with a full disk no longer exits, so it is not demoted as a dead one would be. It is replaced after 30 s, like one whose disk hangs.
 
 ## Tests
 
-`FullDisks.ThatAnotherProgramHasFilledStillServeReads` is expected to fail. It also checks that every row is there once there is room. `test_a_full_disk` shows that one such server stops nothing.
+`FullDisks.ThatAnotherProgramHasFilled*`, `FullDisks.KeepTheLastOfTheLogForReads`, `FullDisks.OneThatHoldsNoRoomWaitsWhileTheOthersServe`, `Log.ABatchWaitsForRoomAndIsThenDurable` and `Log.NorDoCrashesOnADiskThatIsFullFromTimeToTime`.
+`test_disks_that_another_program_fills_serve_reads_and_deletes` fills three small file systems under load, and restarts every server on them. `test_failing_disks` still shows that a write which fails for lack of room stops the server.
 
-## Known issue
+## Replaced tests
 
-A server whose disk another program fills exits with code 5, and if that happens to two of a group's servers, its keys can be neither read nor written. No data is lost; make room and start them again.
-Give each data directory a file system of its own.
+`test_a_full_disk` expected the server to exit, and to exit again at a start. That was this bug. It now expects the server to stay up and to warn, both times, and to recover with no restart. The load, the fault and the checks of the history are the same.

@@ -23,7 +23,7 @@ The other entries were read through. An erasure of ended holds and a purge also 
 
 ## Cost
 
-A salvage may hold a whole scattered load's leaves in memory at once, as it did before H6. [Its remaining limits](salvage-gives-wrong-rows.md#what-is-left) list what the log cannot tell.
+A salvage may hold a whole scattered load's leaves in memory at once, as it did before H6. What the log cannot tell [is named](salvage-gives-wrong-rows.md#what-cannot-be-known-and-is-named).
 
 ## Tests
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 
+#include "base/known_issue.h"
 #include "group/testing.h"
 
 namespace roamtree::group {
@@ -160,6 +161,29 @@ TEST_P(GroupTimeTest, AResetFreesAGroupThatIsFullOfRecordsOfTheWrongTime) {
   EXPECT_EQ(full.write("k", put(kStartMs)).status, pb::Reply::DONE);
   purge_at(full, kStartMs + kDayMs);
   EXPECT_EQ(full.write("k", first).status, pb::Reply::ID_TOO_OLD);
+}
+
+TEST(GroupTime, AResetFreesAGroupThatRecordsOfTheWrongTimeHaveMovedTo) {
+  pb::Config config;
+  config.set_node_bytes(256);
+  config.set_retention_ms(kRetentionMs);
+  config.set_request_id_table_bytes(256 << 10);
+  TestGroup ahead(kFirstGroup, config);
+  TestGroup right(GroupId{2}, config);
+  uint64_t serial = 0;
+  const auto put = [&](TestGroup& group, const std::string& key) {
+    return group.write(key, caller_write(pb::Write::PUT, "value", ++serial, group.clock_ms)).status;
+  };
+  ahead.clock_ms = kStartMs + kDayMs;
+  for (const std::string key : {"k", "l"}) {
+    while (put(ahead, key) == pb::Reply::DONE) ASSERT_LT(serial, 10'000);
+    ahead.move({key, key + "."}, right);
+  }
+  purge_at(right, kStartMs + 2 * kRetentionMs);
+  ASSERT_EQ(put(right, "k"), pb::Reply::OVERLOADED);
+
+  reset_time(right, right.clock_ms);
+  EXPECT_KNOWN_ISSUE("moved-records-of-a-wrong-time", put(right, "k") == pb::Reply::DONE);
 }
 
 TEST_P(GroupTimeTest, WhatWasRunBeforeTheUpgradeIsNotRunAgain) {
