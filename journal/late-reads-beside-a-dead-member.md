@@ -24,4 +24,4 @@ A greater difference is a wrong clock, as before: with a member down, [nothing e
 
 ## Tests
 
-`FrozenBesideADeadMember.*` fails without the fix.
+`FrozenBesideADeadMember.*` fails without the fix, in three of its four cases. On real processes, with either of the two paused with its clocks for 250 ms, holds were read up to 260 ms late before the fix, and 100 ms after it.

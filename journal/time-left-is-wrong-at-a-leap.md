@@ -29,4 +29,5 @@ An `expires_at` that was read before a leap, as in a backup, still names the old
 
 ## Tests
 
-`DoubtfulTime.TheTimeLeftIsRightJustAfterALeap` was the expected failure. `TimeLeft.*` and `TimeLeftAtARelay.*` cover each policy, mirrors, relays, writes that lose, scans, and a retry after leaps, a move and a restart. All fail without the fix.
+`DoubtfulTime.TheTimeLeftIsRightJustAfterALeap` was the expected failure. `TimeLeft.*` and `TimeLeftAtARelay.*` cover each policy, mirrors, relays, writes that lose, scans, and a retry after leaps, a move and a restart.
+`test_a_gateway_tells_the_time_left_while_jumps_are_followed` follows three jumps on real processes. All fail without the fix.

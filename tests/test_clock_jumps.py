@@ -86,3 +86,18 @@ def test_the_way_back_from_a_jump_that_was_followed(new_fleet):
         fleet("get", key, *PATIENTLY, expect=NO)
     fleet.await_health()
     fleet("verify", *PATIENTLY)
+
+
+def test_a_gateway_tells_the_time_left_while_jumps_are_followed(new_fleet, new_gateway):
+    fleet = new_fleet(flags={"--clock-jump-wait": 1})
+    wire = new_gateway(fleet).wire()
+    began = time.monotonic()
+    fleet("insert", "hold", "alice", "--ttl", HOUR_S, *PATIENTLY)
+    for error_s in 1000, 2000, DAY_S:
+        set_two_clocks(fleet, error_s)
+        end = time.monotonic() + 3
+        while time.monotonic() < end:
+            left_s = wire("PTTL", "hold") / 1000
+            assert HOUR_S - (time.monotonic() - began) - 30 < left_s < HOUR_S + 30
+    fleet.await_status(lambda status: any(
+        group["next_expiry_ms"] / 1000 > time.time() + DAY_S for group in status["groups"]))
