@@ -8,6 +8,7 @@ import functools
 import itertools
 import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -276,3 +277,26 @@ def test_the_old_program_is_shut_out_afterwards(fleet):
         outdated.program = NEW
         outdated.start()
     await_newest_level(fleet)
+
+
+@pytest.mark.skipif(not PREVIOUS.exists(), reason=f"{PREVIOUS} is missing")
+@pytest.mark.parametrize("upgraded", [2, 3])
+def test_a_hold_taken_after_a_correction_in_the_middle_of_an_upgrade(new_fleet, upgraded):
+    wait_s = 8
+    fleet = new_fleet(flags={"--clock-jump-wait": wait_s, "--feature-level": 2}, program=PREVIOUS)
+    fleet.program = NEW
+    for server in fleet.servers[:upgraded]:
+        server.stop()
+        server.program = NEW
+        server.start()
+        fleet.await_health()
+    # Only a home that runs the new program knows of the danger.
+    for server in fleet.servers[upgraded:]:
+        server.stop()
+        fleet("put", "plain", "bob", *PATIENTLY)
+    for server in fleet.servers:
+        server.set_dials(wall_error_s=HOUR_S)
+    fleet("insert", "seat", "alice", "--ttl", HOUR_S // 2, *PATIENTLY)
+    wait_until(lambda: "jumped" not in fleet("status", expect=None).stdout)
+    time.sleep(1)
+    assert fleet("get", "seat", *PATIENTLY).stdout == "alice\n"

@@ -44,6 +44,13 @@ struct ClockDoubts {
   ClockStanding standing = ClockStanding::kConfirmed;
   // Those that some group may not have allowed for yet.
   std::vector<Leap> leaps;
+  // How far the system's wall clock is ahead of it, or behind if negative. It may leap by this.
+  std::chrono::milliseconds ignored_jump{};
+  // The most time that it has lost by being taken from other clocks. It regains that unnoticed if
+  // the jump ends, so a hold that it dates is given as much more.
+  std::chrono::milliseconds most_lag{};
+  // False for a server whose program is too old to tell of any of these.
+  bool are_told = true;
 };
 
 class Clock {

@@ -28,8 +28,10 @@ constexpr Duration kLongestSettling = 2s;
 constexpr Duration kWaitForSecondWitness = 500ms;
 // A confirmed clock is compared with the others again this often.
 constexpr Duration kRecheckInterval = 1s;
-// A longer round trip was probably held up on one of its ways.
-constexpr milliseconds kLongestEvenRoundTrip = 200ms;
+// A longer round trip cannot show that two clocks agree.
+constexpr milliseconds kLongestCloseRoundTrip = 200ms;
+// Stamps and echoes are in whole milliseconds.
+constexpr milliseconds kRounding = 2ms;
 // A group that is beyond a leap may be about to be set back, by a home that has not heard of it.
 constexpr milliseconds kLeastLeapLife = 10s;
 
@@ -47,10 +49,21 @@ bool agrees_with(const std::vector<WallTime>& others, WallTime own) {
   return std::ranges::any_of(others, is_close) && is_close(median_of(others, own));
 }
 
-// Its earliest time would lose a packet's delay, and again at each restart that copies this clock.
-WallTime likeliest_time_of(const GuardedClock::Witness& witness) {
-  const milliseconds round_trip = witness.latest - witness.earliest;
-  return witness.earliest + std::clamp(round_trip, 0ms, kLongestEvenRoundTrip) / 2;
+// Bounds on the time by a witness's clock, had no clock lost any by being taken from another.
+struct TimeBounds {
+  WallTime at_least;
+  WallTime at_most;
+};
+
+// A round trip leaves that in doubt by its length. But clocks mostly jump alike, and if the round
+// trip bears that out, this server's own clock less the witness's jump tells the time exactly.
+TimeBounds bounds_from(const GuardedClock::Witness& witness, WallTime system) {
+  const WallTime exact = system - witness.doubts.ignored_jump;
+  const bool have_jumped_alike = witness.latest - witness.earliest <= kLongestCloseRoundTrip &&
+                                 witness.earliest - kRounding <= exact &&
+                                 exact <= witness.latest + kRounding;
+  if (have_jumped_alike) return {exact, exact + witness.doubts.most_lag};
+  return {witness.earliest, witness.latest + witness.doubts.most_lag};
 }
 
 // One other server may be the only wrong one, so it outvotes a confirmed clock only if it is
@@ -68,6 +81,26 @@ bool has_fallen_behind(const std::vector<GuardedClock::Witness>& witnesses, Wall
     if (witness.is_confirmed) earliest.push_back(witness.earliest);
   }
   return earliest.size() >= 2 && own + kLargestStep < median_of(earliest, own);
+}
+
+// The leaps by which a witness's clock has come to `time`, or will if it follows its jump.
+std::vector<Leap> leaps_to(WallTime time, const GuardedClock::Witness& witness) {
+  const auto is_there_after = [&](milliseconds jump) {
+    return witness.earliest + jump - kLargestStep < time &&
+           time < witness.latest + jump + kLargestStep;
+  };
+  std::vector<Leap> leaps = witness.doubts.leaps;
+  if (is_there_after(0ms)) return leaps;
+  const milliseconds jump = witness.doubts.ignored_jump;
+  if (jump <= 0ms || !is_there_after(jump)) return {};
+  leaps.push_back({time - jump, time});
+  return leaps;
+}
+
+uint64_t length_ms_of(const std::vector<Leap>& leaps) {
+  uint64_t sum_ms = 0;
+  for (const Leap& leap : leaps) sum_ms += to_unix_ms(leap.to) - to_unix_ms(leap.from);
+  return sum_ms;
 }
 
 // One group may have logged a wrong time, so only a clock that is behind them all counts as slow.
@@ -90,9 +123,15 @@ GuardedClock::GuardedClock(const Clock& system, Duration timeout)
 
 void GuardedClock::resume(std::string_view note) {
   Reading last{};
-  if (timeout_ == 0s || !store::take(note, last) || last.at > followed_.at) return;
+  uint64_t has_counted = 0;
+  milliseconds most_lag{};
+  if (timeout_ == 0s || !store::take(note, last) || !store::take(note, has_counted) ||
+      !store::take(note, most_lag) || last.at > followed_.at) {
+    return;
+  }
   followed_ = last;
-  has_resumed_ = true;
+  has_counted_ = has_counted != 0;
+  most_lag_ = most_lag;
   for (Leap leap{}; leaps_.size() < kMostLeaps && store::take(note, leap);) leaps_.push_back(leap);
   started_at_ = wall();
 }
@@ -101,6 +140,8 @@ void GuardedClock::save_note() const {
   if (!save_note_) return;
   std::string note;
   store::put(note, followed_);
+  store::put(note, uint64_t{has_counted_});
+  store::put(note, most_lag_);
   for (const Leap& leap : leaps_) store::put(note, leap);
   save_note_(note);
 }
@@ -125,7 +166,15 @@ WallTime GuardedClock::wall() const {
   return reading.wall;
 }
 
-ClockDoubts GuardedClock::doubts() const { return {standing_, leaps_}; }
+// This follows no jump, so the doubts are those of the time that was told last.
+ClockDoubts GuardedClock::doubts() const {
+  ClockDoubts doubts{.standing = standing_, .leaps = leaps_, .most_lag = most_lag_};
+  if (jumped_at_) {
+    const Reading reading = read_both();
+    doubts.ignored_jump = reading.wall - expected_at(reading.at);
+  }
+  return doubts;
+}
 
 milliseconds GuardedClock::ignored_jump() const {
   const WallTime guarded = wall();
@@ -171,50 +220,68 @@ void GuardedClock::settle(const TimeSources& sources) {
   first_heard_at_ = std::min(first_heard_at_, now());
   if (!sources.is_leaderless) settle_by_ = std::min(settle_by_, now() + kLongestSettling);
   std::vector<WallTime> earliest;
-  std::vector<WallTime> likeliest;
   std::vector<WallTime> latest;
+  std::vector<WallTime> at_least;
+  std::vector<WallTime> at_most;
   for (const Witness& witness : sources.witnesses) {
     if (!witness.is_confirmed) continue;
     earliest.push_back(witness.earliest);
-    likeliest.push_back(likeliest_time_of(witness));
     latest.push_back(witness.latest);
+    const TimeBounds bounds = bounds_from(witness, system_.wall());
+    at_least.push_back(bounds.at_least);
+    at_most.push_back(bounds.at_most);
   }
   const WallTime own = wall();
   if (own > median_of(latest, own) + kLargestStep) {
     const Duration waited = now() - first_heard_at_;
     if (earliest.size() < 2 && !sources.has_heard_all && waited < kWaitForSecondWitness) return;
-    take_time(median_of(likeliest, own));
+    take_time(median_of(at_least, own), median_of(at_most, own));
   } else if (sources.has_heard_all && earliest.size() >= 2 &&
              earliest.size() == sources.witnesses.size() &&
              own + kLargestStep < std::ranges::min(earliest)) {
-    take_time(std::ranges::min(likeliest));
+    take_time(std::ranges::min(at_least), std::ranges::min(at_most));
   } else if (!sources.has_heard_all && !agrees_with(earliest, own) && now() < settle_by_) {
     return;
-  } else if (!has_resumed_) {
-    note_skip_at_reboot(sources.witnesses, own);
   }
+  if (!has_counted_) note_leaps_at_reboot(sources.witnesses, own);
   standing_ = ClockStanding::kUnconfirmed;
-}
-
-// Only the servers that kept running have measured it, and the next home may be none of those.
-void GuardedClock::note_skip_at_reboot(const std::vector<Witness>& witnesses, WallTime own) {
-  uint64_t skipped_ms = 0;
-  for (const Witness& witness : witnesses) skipped_ms = std::max(skipped_ms, witness.skipped_ms);
-  if (skipped_ms == 0 || skipped_ms > to_unix_ms(own)) return;
-  note_leap(from_unix_ms(to_unix_ms(own) - skipped_ms), own);
+  has_counted_ = true;
   save_note();
 }
 
-void GuardedClock::take_time(WallTime time) {
+// Only the witnesses can know of those, and the next home may be none of them. One that has itself
+// restarted has not measured this clock. But if its own has jumped to the time that this one tells,
+// the safe guess is that both jumped.
+void GuardedClock::note_leaps_at_reboot(const std::vector<Witness>& witnesses, WallTime started) {
+  const WallTime own = wall();
+  uint64_t skipped_ms = 0;
+  std::vector<Leap> longest;
+  for (const Witness& witness : witnesses) {
+    skipped_ms = std::max(skipped_ms, witness.skipped_ms);
+    std::vector<Leap> leaps = leaps_to(own, witness);
+    if (length_ms_of(leaps) > length_ms_of(longest)) longest = std::move(leaps);
+  }
+  if (skipped_ms != 0 && skipped_ms <= to_unix_ms(started)) {
+    const WallTime from = from_unix_ms(to_unix_ms(started) - skipped_ms);
+    if (from + kLargestStep < own) longest = {{from, own}};
+  }
+  for (const Leap& leap : longest) note_leap(leap.from, leap.to);
+}
+
+// The lower bound is taken, since a step ahead would end holds early.
+void GuardedClock::take_time(WallTime at_least, WallTime at_most) {
   const Reading reading = read_both();
   spdlog::warn(
       "The wall clock is {:+} s from the other servers'. It is ignored unless that lasts {} s.",
-      in_seconds(reading.wall - time), in_seconds(timeout_));
-  // A clock that has carried on from a note has counted before, so its step ahead is a leap.
-  if (has_resumed_ || time < expected_at(reading.at)) note_leap(expected_at(reading.at), time);
-  followed_ = {reading.at, time};
+      in_seconds(reading.wall - at_least), in_seconds(timeout_));
+  // A clock that has counted before has dated holds, so its step ahead is a leap.
+  if (has_counted_ || at_least < expected_at(reading.at)) {
+    note_leap(expected_at(reading.at), at_least);
+  }
+  followed_ = {reading.at, at_least};
+  // To regain more than a step is a leap.
+  most_lag_ = std::clamp(at_most - at_least, 0ms, kLargestStep);
   jumped_at_ = reading.at;
-  save_note();
 }
 
 // A leap back undoes as much of the leaps ahead that it crosses.
@@ -262,6 +329,7 @@ void GuardedClock::follow(const Reading& reading) const {
   }
   followed_ = reading;
   jumped_at_.reset();
+  most_lag_ = 0ms;
   save_note();
 }
 

@@ -17,7 +17,8 @@
 // being ignored. An earlier time ends no hold, so the word of one server is enough, provided that
 // others have agreed with that server. A later time would end holds, so it is taken only if every
 // server with which this one shares a group tells it. If nobody was running, the system's clock is
-// believed, though not before a group needs it: the others may only be out of reach.
+// believed, though not before a group needs it: the others may only be out of reach. A clock
+// cannot know what it skipped in a reboot, so it takes the witnesses' word for that.
 //
 // See group/group_time.h for what depends on the wall clock. For one thread only.
 #pragma once
@@ -43,6 +44,7 @@ class GuardedClock final : public Clock {
     bool is_confirmed = false;
     // How much this server's clock has skipped since the witness heard its earlier process.
     uint64_t skipped_ms = 0;
+    ClockDoubts doubts;
   };
   // What a server knows of the time apart from its own clock.
   struct TimeSources {
@@ -97,8 +99,8 @@ class GuardedClock final : public Clock {
   void note_leap(WallTime from, WallTime to) const;
   void save_note() const;
   void settle(const TimeSources& sources);
-  void note_skip_at_reboot(const std::vector<Witness>& witnesses, WallTime own);
-  void take_time(WallTime time);
+  void note_leaps_at_reboot(const std::vector<Witness>& witnesses, WallTime started);
+  void take_time(WallTime at_least, WallTime at_most);
 
   const Clock& system_;
   const Duration timeout_;
@@ -106,12 +108,15 @@ class GuardedClock final : public Clock {
   mutable Reading followed_;
   // When the jump that is being ignored was first seen.
   mutable std::optional<Instant> jumped_at_;
+  // See ClockDoubts. Zero unless a jump is being ignored.
+  mutable std::chrono::milliseconds most_lag_{};
   // Oldest first. Each is kept for some seconds, and until all this server's groups have logged a
   // time beyond it.
   mutable std::vector<Leap> leaps_;
   mutable ClockStanding standing_;
   WallTime started_at_;
-  bool has_resumed_ = false;
+  // Whether this clock has settled since the machine booted, in this process or an earlier one.
+  bool has_counted_ = false;
   std::function<void(std::string_view)> save_note_;
   Instant first_heard_at_ = kNever;
   Instant settle_by_ = kNever;

@@ -4,8 +4,6 @@
 
 #include <utility>
 
-#include "base/known_issue.h"
-
 namespace roamtree::control {
 namespace {
 
@@ -103,6 +101,7 @@ TEST_F(GuardedClockTest, TheNextProcessTellsOfALeapUntilItTakesAnEarlierTime) {
 TEST_F(GuardedClockTest, ALaterTimeThatTheNextProcessTakesIsALeap) {
   std::string note;
   clock.keep_notes([&](std::string_view latest) { note = latest; });
+  show({.witnesses = {{system.wall(), system.wall(), true}}, .has_heard_all = true});
   error_after(1s);
   system.error = 30s;
   GuardedClock next{system, 10min};
@@ -150,15 +149,61 @@ TEST_F(GuardedClockTest, OneOtherClockExcusesAJumpOnlyIfItIsConfirmed) {
 }
 
 // The witnesses' packets take 40 ms to come, and none to go.
-TEST_F(GuardedClockTest, KnownIssueAnUnevenPathSkewsTheTimeThatIsTakenAtAStart) {
+TEST_F(GuardedClockTest, AnUnevenPathSkewsNoTimeThatIsTakenFromClocksThatJumpedAlike) {
   system.error = -1h;
   GuardedClock started{system, 10min};
-  const GuardedClock::Witness witness{system.right_time() - 40ms, system.right_time(), true};
+  GuardedClock::Witness witness{system.right_time() - 40ms, system.right_time(), true};
+  witness.doubts.ignored_jump = -1h;
   started.compare_with_others([&] {
     return GuardedClock::TimeSources{.witnesses = {witness, witness}, .has_heard_all = true};
   });
-  ASSERT_GE(started.wall(), system.right_time() - 20ms);
-  EXPECT_KNOWN_ISSUE("restarts-in-a-jump-lose-time", started.wall() == system.right_time());
+  EXPECT_EQ(started.wall(), system.right_time());
+  EXPECT_EQ(started.doubts().most_lag, 0ms);
+}
+
+TEST_F(GuardedClockTest, AnyOtherTimeThatIsTakenIsNotAheadAndTellsOfItsLagUntilTheJumpEnds) {
+  system.error = -1h;
+  GuardedClock started{system, 10min};
+  std::string note;
+  started.keep_notes([&](std::string_view latest) { note = latest; });
+  GuardedClock::Witness witness{system.right_time(), system.right_time() + 40ms, true};
+  witness.doubts.most_lag = 30ms;
+  started.compare_with_others([&] {
+    return GuardedClock::TimeSources{.witnesses = {witness, witness}, .has_heard_all = true};
+  });
+  GuardedClock next{system, 10min};
+  next.resume(note);
+  EXPECT_EQ(next.wall(), system.right_time());
+  EXPECT_EQ(next.doubts().most_lag, 70ms);
+  system.error = 0ms;
+  next.wall();
+  EXPECT_EQ(next.doubts().most_lag, 0ms);
+}
+
+// The first witness has just started too, and the one that kept running is out of reach.
+TEST_F(GuardedClockTest, WaitsForAWitnessForAsLongAsNoGroupHasALeader) {
+  system.error = 2h;
+  GuardedClock started{system, 10min};
+  const auto show_for_a_minute = [&](milliseconds witness_error, bool is_confirmed) {
+    for (int second = 0; second < 60; second++) {
+      system.elapsed += 1s;
+      const WallTime time = system.right_time() + witness_error;
+      started.compare_with_others([&] {
+        return GuardedClock::TimeSources{.witnesses = {{time, time, is_confirmed}},
+                                         .is_leaderless = true};
+      });
+    }
+  };
+  show_for_a_minute(2h, false);
+  EXPECT_EQ(started.doubts().standing, ClockStanding::kStarting);
+  show_for_a_minute(0h, true);
+  EXPECT_EQ(started.wall(), system.right_time());
+}
+
+TEST_F(GuardedClockTest, TellsOfWhatAWitnessSawItSkipInAReboot) {
+  const WallTime time = system.wall();
+  show({.witnesses = {{time, time, true, 30'000}}, .has_heard_all = true});
+  EXPECT_EQ(clock.doubts().leaps, (std::vector<Leap>{{time - 30s, time}}));
 }
 
 TEST_F(GuardedClockTest, FollowsAJumpToTheOthersTime) {

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/check.h"
@@ -12,6 +13,7 @@
 #include "group/perform.h"
 #include "group/slice.h"
 #include "group/top.h"
+#include "tree/rows.h"
 #include "walk/continuation.h"
 
 namespace roamtree::group {
@@ -28,6 +30,13 @@ constexpr uint64_t kForgottenVersions = uint64_t{1} << 40;
 
 pb::Reply::Status status_of(const pb::WriteResult& result) {
   return result.done() ? pb::Reply::DONE : pb::Reply::NO;
+}
+
+bool has_hold_beyond(std::string_view packed, uint64_t now_ms) {
+  for (tree::RowReader rows(packed); const std::optional<tree::Row> row = rows.next();) {
+    if (row->expiry != tree::kNoExpiry && !tree::has_expired(row->expiry, now_ms)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -86,6 +95,8 @@ bool Group::knows(const pb::Command& command) {
 
 template <typename Run>
 bool Group::transact(uint64_t time_ms, tree::Changes& changes, Run run) {
+  const bool could_go_back = hold_shift_.can_go_back();
+  const bool had_holds = could_go_back && has_holds();
   const uint64_t time_before = time_.advance(time_ms);
   tree::Edit edit(nodes_, counters_,
                   has_begun() ? config_.node_bytes() : tree::kDefaultNodeLimitBytes, level_);
@@ -97,6 +108,7 @@ bool Group::transact(uint64_t time_ms, tree::Changes& changes, Run run) {
     time_.undo_advance(time_before);
     return false;
   }
+  if (could_go_back) hold_shift_.note_advance(time_ms - std::min(time_ms, time_before), had_holds);
   changes = edit.finish();
   counters_ = changes.counters;
   return true;
@@ -139,6 +151,13 @@ const tree::Node* Group::leaf_for(const LoggedWrite& write, const tree::Branch& 
   return tree::descend(nodes_, branch, at);
 }
 
+bool Group::has_holds() const {
+  return earliest_expiry_ms_ != tree::kNoExpiry ||
+         std::ranges::any_of(owned_branches_.all(), [](const auto& entry) {
+           return entry.second.branch.summary.earliest_expiry != tree::kNoExpiry;
+         });
+}
+
 bool Group::has_old_records(uint64_t now_ms) const {
   return retry_records_.has_old(now_ms, time_.horizon_at(now_ms));
 }
@@ -171,7 +190,7 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
     case pb::Command::kFeatureLevel:
       return raise_level(FeatureLevel{command.feature_level()});
     case pb::Command::kResetTime:
-      return reset_time(command.time_ms(), edit);
+      return reset_time(command.time_ms(), command.reset_time().stood_still_ms(), edit);
     case pb::Command::kLeap:
       return leap(command.leap());
     case pb::Command::kShiftHolds:
@@ -209,7 +228,8 @@ bool Group::raise_level(FeatureLevel level) {
 }
 
 bool Group::leap(const pb::Command::Leap& leap) {
-  time_.advance(leap.from_ms());
+  const uint64_t before_ms = time_.advance(leap.from_ms());
+  hold_shift_.note_advance(time_.now_ms() - before_ms, has_holds());
   const uint64_t from_ms = time_.advance(leap.to_ms());
   hold_shift_.begin_ahead(from_ms, time_.now_ms());
   clock_leads_.Clear();
@@ -219,7 +239,7 @@ bool Group::leap(const pb::Command::Leap& leap) {
 // Records that were dated by the wrong time are normally kept until that time really comes, which
 // may be in a year, because dropping them means refusing every ID with their dates. They are
 // dropped only if they take so much room that new records might not fit.
-bool Group::reset_time(uint64_t now_ms, tree::Edit& edit) {
+bool Group::reset_time(uint64_t now_ms, uint64_t stood_still_ms, tree::Edit& edit) {
   if (!time_.can_go_back_to(now_ms)) return true;
   const auto is_too_full = [](Usage usage) {
     return usage.used > usage.limit / kWrongRecordsDivisor;
@@ -231,7 +251,7 @@ bool Group::reset_time(uint64_t now_ms, tree::Edit& edit) {
     RT_REACHED("time: a reset dropped all retry records");
     time_.bar_all_used();
   }
-  hold_shift_.begin_back(time_.now_ms(), now_ms);
+  hold_shift_.begin_back(time_.now_ms() + stood_still_ms, now_ms);
   time_.reset(now_ms);
   return true;
 }
@@ -274,6 +294,10 @@ bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply
 
   // Nothing can fail from here on, so the write takes effect.
   time_.note_used(request_date_ms(write));
+  if (write.kind == pb::Write::LOAD && hold_shift_.can_go_back() &&
+      has_hold_beyond(write.value, time_.now_ms())) {
+    hold_shift_.forget_leaps();
+  }
   if (write.kind == pb::Write::BAR_DATES) {
     time_.bar_restored({std::string(write.key), owned->branch.range.high}, write.value);
   }

@@ -100,6 +100,8 @@ class Group {
   Usage new_session_usage() const { return retry_records_.new_session_usage(); }
   Usage request_id_table_usage() const { return retry_records_.request_id_table_usage(); }
   const GroupTime& time() const { return time_; }
+  // Whether any branch has a row with a time to live, though it be sealed.
+  bool has_holds() const;
   const HoldShift& hold_shift() const { return hold_shift_; }
   // As last logged. A leap of the time clears them.
   const pb::ClockLeads& clock_leads() const { return clock_leads_; }
@@ -135,7 +137,7 @@ class Group {
   bool begin(const pb::Config& config, tree::Edit& edit);
   bool raise_level(FeatureLevel level);
   bool leap(const pb::Command::Leap& leap);
-  bool reset_time(uint64_t now_ms, tree::Edit& edit);
+  bool reset_time(uint64_t now_ms, uint64_t stood_still_ms, tree::Edit& edit);
   bool write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
   bool seal(const pb::Command::Seal& seal, tree::Edit& edit);
   bool adopt(const pb::Command::Adopt& adoption, tree::Edit& edit);

@@ -15,6 +15,8 @@ constexpr size_t kLeavesPerStep = 32;
 // A time that a home logs lags its members' clocks by the delay of a packet. Holds go back by this
 // much less than the time does, so that the lag cannot shorten them.
 constexpr uint64_t kResetMarginMs = 500;
+// An advance up to this is no gap. Less the margin, it hides no more than a step of a clock does.
+constexpr uint64_t kLongestAdvanceMs = 1500;
 
 // A loaded row may have any expiry time, and none may become permanent, or too late for a backup
 // of it to be loaded.
@@ -68,6 +70,8 @@ void HoldShift::save(pb::SavedGroup& saved) const {
   saved.set_shift_from_key(from_key_);
   saved.set_total_shift_ms(total_ms());
   saved.set_shifted_ahead_ms(ahead_ms_);
+  saved.set_shifted_since_gap_ms(since_gap_ms_);
+  saved.set_gaps_since_shift_ms(gaps_ms_);
   saved.set_shifted_at_ms(shifted_at_ms_);
 }
 
@@ -76,6 +80,8 @@ void HoldShift::restore(const pb::SavedGroup& saved) {
   from_key_ = saved.shift_from_key();
   finished_ms_ = saved.total_shift_ms() - by_ms_;
   ahead_ms_ = saved.shifted_ahead_ms();
+  since_gap_ms_ = saved.shifted_since_gap_ms();
+  gaps_ms_ = saved.gaps_since_shift_ms();
   shifted_at_ms_ = saved.shifted_at_ms();
 }
 
@@ -83,15 +89,29 @@ void HoldShift::begin_ahead(uint64_t from_ms, uint64_t to_ms) {
   RT_REACHED("time: a group's time leapt");
   by_ms_ = static_cast<int64_t>(std::min(to_ms - from_ms, kLatestExpiryMs));
   ahead_ms_ = std::min(ahead_ms_ + by_ms_, kLatestExpiryMs);
+  since_gap_ms_ = std::min(since_gap_ms_ + by_ms_, kLatestExpiryMs);
   shifted_at_ms_ = to_ms;
+}
+
+void HoldShift::note_advance(uint64_t by_ms, bool had_holds) {
+  if (!had_holds) {
+    since_gap_ms_ = ahead_ms_;
+    gaps_ms_ = 0;
+  } else if (can_go_back() && by_ms > kLongestAdvanceMs) {
+    since_gap_ms_ = 0;
+    gaps_ms_ += by_ms;
+  }
 }
 
 void HoldShift::begin_back(uint64_t from_ms, uint64_t to_ms) {
   const uint64_t back_ms = from_ms - std::min(from_ms, to_ms + kResetMarginMs);
-  const uint64_t ahead_ms = std::exchange(ahead_ms_, 0);
   // A reset that is far smaller than the leaps, and stops short of them, mends some later error.
-  const bool undoes_leaps = to_ms < shifted_at_ms_ || back_ms >= ahead_ms / 2;
-  by_ms_ = undoes_leaps ? -static_cast<int64_t>(std::min(back_ms, ahead_ms)) : 0;
+  const bool undoes_leaps = to_ms < shifted_at_ms_ || back_ms >= ahead_ms_ / 2;
+  const uint64_t beyond_gaps_ms = back_ms - std::min(back_ms, gaps_ms_);
+  const uint64_t undone_ms =
+      std::max(std::min(back_ms, since_gap_ms_), std::min(beyond_gaps_ms, ahead_ms_));
+  forget_leaps();
+  by_ms_ = undoes_leaps ? -static_cast<int64_t>(undone_ms) : 0;
   shifted_at_ms_ = is_under_way() ? to_ms : std::min(shifted_at_ms_, to_ms);
 }
 

@@ -10,6 +10,12 @@
 // (home/leadership.h).
 // Sealed branches are shifted too, since they may be taken back, and each offer of one states the
 // time that its rows fit.
+//
+// A reset takes back only what leaps have added. If the time went ahead unnoticed, the holds from
+// before have the right ends as they are. That can have happened in any *gap* between two logged
+// times, since all the members may have rebooted in it. So a reset is taken to mend the gaps before
+// it undoes an earlier leap. To keep gaps rare, the home logs the time often while a reset could
+// move holds (home/leap_follower.h).
 #pragma once
 
 #include <cstdint>
@@ -34,8 +40,13 @@ class HoldShift {
   int64_t total_ms() const { return finished_ms_ + by_ms_; }
   // The group's time has leapt ahead.
   void begin_ahead(uint64_t from_ms, uint64_t to_ms);
-  // The operator has set the group's time back. Holds go back only as far as they have been shifted
-  // ahead: if the time went ahead unnoticed, their ends are right as they are.
+  // Whether a reset may move holds.
+  bool can_go_back() const { return ahead_ms_ != 0; }
+  // The group's time has advanced by this much at once, and not by a leap.
+  void note_advance(uint64_t by_ms, bool had_holds);
+  // Holds have been stored with the ends that a caller gave, which no leap has moved.
+  void forget_leaps() { ahead_ms_ = since_gap_ms_ = gaps_ms_ = 0; }
+  // The operator has set the group's time back.
   void begin_back(uint64_t from_ms, uint64_t to_ms);
   // Returns false, having changed nothing, if a node is missing.
   [[nodiscard]] bool take_step(tree::Edit& edit, OwnedBranches& branches);
@@ -47,6 +58,9 @@ class HoldShift {
   int64_t finished_ms_ = 0;
   // The sum of the leaps since the time was last set back.
   uint64_t ahead_ms_ = 0;
+  // The sum of those that came after the latest gap, and of the gaps since the first.
+  uint64_t since_gap_ms_ = 0;
+  uint64_t gaps_ms_ = 0;
   uint64_t shifted_at_ms_ = 0;
 };
 

@@ -142,6 +142,14 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
               std::max(from_unix_ms(obstacle.end_ms) - transport.median_wall_clock(), 0ms))
               .count());
     case pb::Outage::CLOCKS_DISAGREE:
+      if (group_of(replica).level() < kShiftedHolds) {
+        return say(
+            "the clocks of the group's members have jumped ahead or disagree, so a write with a "
+            "time to live might end too early, or far too late",
+            "Correct any clock that is wrong, and start any member that is down. If the clocks "
+            "have jumped to the right time, finish the upgrade, and then run `roamtree "
+            "reset-time`.");
+      }
       return say(
           "the clocks of the group's members disagree, so a write with a time to live might end "
           "far too late",

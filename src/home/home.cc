@@ -187,7 +187,7 @@ void Home::reset_time() {
   const std::chrono::milliseconds ahead = leadership_.time_ahead();
   if (ahead == 0ms || leadership_.is_shifting_holds()) return;
   pb::Command command;
-  command.mutable_reset_time();
+  command.mutable_reset_time()->set_stood_still_ms(leadership_.stood_still_ms(now));
   if (!leadership_.propose(command)) return;
   spdlog::warn("The operator is setting group {}'s time back by {} s.", raw(id()), ahead / 1s);
 }

@@ -26,6 +26,8 @@ std::optional<replica::LogIndex> Leadership::propose(pb::Command& command) {
   const std::optional<replica::LogIndex> index =
       replica_.propose(serialize(command), command.has_feature_level() ? kUpgrade : kCommand);
   if (index && (command.has_leap() || command.has_reset_time())) time_set_at_ = *index;
+  // The holds of a slice have not been here for all of the standstill.
+  if (index && command.has_adopt()) standstill_.reset();
   return index;
 }
 
@@ -53,6 +55,22 @@ bool Leadership::hand_over() {
   return std::ranges::any_of(members, [this](const raft::MemberStatus& member) {
     return member.up_to_date && replica_.transfer_leadership(member.id);
   });
+}
+
+uint64_t Leadership::stood_still_ms(Instant now) const {
+  if (!standstill_ || standstill_->time_ms != group_.time().now_ms()) return 0;
+  const Duration length = std::max(now - standstill_->since, Duration{});
+  return static_cast<uint64_t>(length * (1 - replica_.drift_margin()) / 1ms);
+}
+
+void Leadership::watch_for_standstill(Instant now) {
+  const uint64_t logged_ms = group_.time().now_ms();
+  if (standstill_ && (standstill_->time_ms != logged_ms || clocks_.earliest_ms() >= logged_ms)) {
+    standstill_.reset();
+  }
+  if (!standstill_ && group_.level() >= kShiftedHolds && time_ahead() != 0ms) {
+    standstill_ = {logged_ms, now};
+  }
 }
 
 std::chrono::milliseconds Leadership::time_ahead() const {

@@ -74,6 +74,12 @@ class Leadership {
   // How far the group's time is ahead of its members' clocks. Zero unless that is more than
   // `most_time_ahead`.
   std::chrono::milliseconds time_ahead() const;
+  // While the group's time is ahead it stands still, and its holds do not age. This is for how long
+  // it has surely done so in this term. A new hold counts from as much later, and the leap or reset
+  // that ends the standstill takes as much from every hold.
+  uint64_t stood_still_ms(Instant now) const;
+  // Call this often, once the home can serve.
+  void watch_for_standstill(Instant now);
   // Whether the group's time is so far ahead that holds (rows with a time to live) are refused,
   // since each would last that much too long.
   bool refuses_holds() const {
@@ -92,6 +98,11 @@ class Leadership {
   MemberClocks clocks_;
   // The latest leap or reset of the group's time.
   replica::LogIndex time_set_at_{};
+  struct Standstill {
+    uint64_t time_ms = 0;
+    Instant since;
+  };
+  std::optional<Standstill> standstill_;
 
   struct Batch {
     replica::LogIndex index{};

@@ -1,5 +1,8 @@
 // Logs each leap and lead of the members' clocks (member_clocks.h), and the steps by which the
 // group then moves the ends of its holds (group/hold_shift.h).
+//
+// While a group's time may soon go back or stand still, this also logs the time twice a second.
+// Otherwise the time for which the group had been idle would not count towards its holds.
 #pragma once
 
 #include "home/leadership.h"
@@ -16,6 +19,7 @@ class LeapFollower {
  private:
   void look_at_clocks(Instant now);
   void look_at_leads(Instant now);
+  bool is_time_due() const;
   bool log(pb::Command& command);
 
   Leadership& leadership_;

@@ -1,6 +1,7 @@
 #include "home/member_clocks.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace roamtree::home {
 namespace {
@@ -39,15 +40,45 @@ MemberClocks::Reading MemberClocks::read() const {
   const uint64_t furthest_ms = times.empty() ? 0 : times.back();
   if (times.size() == 2) reading.later_of_two_ms = furthest_ms;
   if (leap()) reading.earliest_ms = 0;
+  absl::InlinedVector<uint64_t, 4> lags_ms;
   for (const PeerId member : replica_.members()) {
-    if (transport_.silence_of(member) >= kReadingLife) continue;
+    if (member != transport_.self() && transport_.silence_of(member) >= kReadingLife) continue;
     reading.lead = std::max(reading.lead, transport_.clock_lead_over(member));
+    const ClockDoubts doubts = transport_.clock_doubts_of(member);
+    if (doubts.standing != ClockStanding::kStarting) lags_ms.push_back(doubts.most_lag.count());
   }
+  // Of two clocks, the later one dates a hold.
+  std::ranges::sort(lags_ms);
+  if (!lags_ms.empty()) reading.lag_ms = lags_ms[(lags_ms.size() - 1) / 2];
   if (furthest_ms <= believed_ms + kMostUndisputedLeadMs && furthest_ms > own_ms) {
     reading.undisputed_ms = furthest_ms;
   }
-  reading.is_disputed = furthest_ms > believed_ms + kMostUndisputedLeadMs;
+  reading.is_disputed = furthest_ms > believed_ms + kMostUndisputedLeadMs ||
+                        (group_.level() < kShiftedHolds && furthest_after_jump_ms() != 0);
   return reading;
+}
+
+uint64_t MemberClocks::furthest_after_jump_ms() const {
+  uint64_t furthest_ms = 0;
+  for (const PeerId member : replica_.members()) {
+    const std::optional<uint64_t> told_ms = read_clock(member, Err::kLate);
+    const std::chrono::milliseconds jump = transport_.clock_doubts_of(member).ignored_jump;
+    if (told_ms && jump > 0ms) furthest_ms = std::max(furthest_ms, *told_ms + jump.count());
+  }
+  return furthest_ms;
+}
+
+// A member that is silent, or whose program tells of no jumps, may have made the same jump.
+bool MemberClocks::may_leap_unlogged_beyond(uint64_t time_ms) const {
+  const uint64_t limit_ms = time_ms + kLeastLeapMs;
+  if (group_.level() >= kShiftedHolds || furthest_after_jump_ms() <= limit_ms) return false;
+  const auto stays = [&](PeerId member) {
+    const std::optional<uint64_t> told_ms = read_clock(member, Err::kLate);
+    const ClockDoubts doubts = transport_.clock_doubts_of(member);
+    return told_ms && doubts.are_told &&
+           *told_ms + std::max(doubts.ignored_jump, 0ms).count() <= limit_ms;
+  };
+  return std::cmp_less(std::ranges::count_if(replica_.members(), stays), majority());
 }
 
 raft::ReadTicket MemberClocks::answered_by_all() const {
@@ -76,6 +107,12 @@ uint64_t MemberClocks::rows_time_ms() const {
   const std::optional<Leap> coming = leap();
   if (!coming) return reached_by_majority_ms(Err::kEarly);
   return std::max(to_unix_ms(coming->from), group_.time().now_ms());
+}
+
+bool MemberClocks::may_go_back() const {
+  return std::ranges::any_of(replica_.members(), [&](PeerId member) {
+    return transport_.clock_doubts_of(member).ignored_jump < 0ms;
+  });
 }
 
 bool MemberClocks::have_passed_a_leap() const {

@@ -27,6 +27,10 @@
 // skipped. Much later, a second such clock may return from a partition, start, or join the group.
 // So the group logs each member's *lead* over the majority's time, and that counts as skipped too.
 //
+// Below the feature level kShiftedHolds a group cannot log a leap. A hold that is dated while its
+// members ignore a jump ahead would then end early if they follow the jump, and late if it counted
+// from the later time and they do not. So no hold is taken until the jump is over or followed.
+//
 // The clock of a member that has only just started is left out.
 //
 // See group/group_time.h for the whole story of a group's time.
@@ -72,11 +76,13 @@ class MemberClocks {
   // The same, from the members that answer this home. A time to live counts
   // from this, so that no row expires too soon.
   uint64_t hold_start_ms() const {
-    return std::max(median_of(Err::kLateIfAnswering), reading().undisputed_ms);
+    return std::max(median_of(Err::kLateIfAnswering), reading().undisputed_ms) + reading().lag_ms;
   }
   // The time that the ends of holds count from, unless they are being shifted. It is the majority's
   // time, less any leap that has yet to be logged. Zero if too few members have been heard lately.
   uint64_t rows_time_ms() const;
+  // Whether the majority's time may leap beyond `time_ms` with no shift of the group's holds.
+  bool may_leap_unlogged_beyond(uint64_t time_ms) const;
   bool are_disputed() const { return reading().is_disputed; }
   // The latest ticket (raft/read_index.h) that all the members whose clocks count have answered.
   raft::ReadTicket answered_by_all() const;
@@ -85,6 +91,8 @@ class MemberClocks {
   bool are_fresh() const;
   // The leap that the group's time must make to reach the members' clocks, if any.
   std::optional<Leap> leap() const;
+  // Whether any member is ignoring a jump back.
+  bool may_go_back() const;
   // Whether the group's time could now pass a leap of some member's clock, and has not yet.
   bool have_passed_a_leap() const;
   // The leads that the group should log, if round trips prove the logged ones wrong. Valid only
@@ -105,6 +113,8 @@ class MemberClocks {
     uint64_t undisputed_ms = 0;
     // Zero unless exactly two clocks are heard.
     uint64_t later_of_two_ms = 0;
+    // The most that the median clock has lost by being taken from others (ClockDoubts).
+    uint64_t lag_ms = 0;
   };
 
   const Reading& reading() const { return reading_ ? *reading_ : reading_.emplace(read()); }
@@ -119,6 +129,9 @@ class MemberClocks {
   uint64_t leapt_ms(PeerId member) const;
   // How much of `told_ms`, which a member's clock says, is no time that has passed for the group.
   uint64_t skipped_ms(PeerId member, uint64_t told_ms) const;
+  // The latest that any member's clock would say if it followed the jump ahead that it is ignoring.
+  // Zero if none is ignoring one.
+  uint64_t furthest_after_jump_ms() const;
   size_t majority() const { return replica_.members().size() / 2 + 1; }
   // Empty unless the member has been heard lately, and its clock counts.
   std::optional<uint64_t> read_clock(PeerId member, Err side) const;

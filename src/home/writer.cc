@@ -77,12 +77,16 @@ bool Writer::depends_on_time(const pb::Continuation& write) const {
 
 bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
   if (!may_log(continuation, owned)) return false;
-  const uint64_t ttl_from_ms =
+  uint64_t ttl_from_ms =
       continuation.write().ttl_ms() != 0 ? leadership_.clocks().hold_start_ms() : 0;
-  if (ttl_from_ms > leadership_.time_ms() + kMostHoldExcessMs) {
+  if (ttl_from_ms > leadership_.time_ms() + kMostHoldExcessMs ||
+      (ttl_from_ms != 0 && leadership_.clocks().may_leap_unlogged_beyond(ttl_from_ms))) {
     outages_.note_refusal(leadership_.replica(), continuation, pb::Outage::CLOCKS_DISAGREE, now);
     responder_.reject(continuation, pb::Reply::UNAVAILABLE);
     return true;
+  }
+  if (const uint64_t still_ms = ttl_from_ms != 0 ? leadership_.stood_still_ms(now) : 0) {
+    ttl_from_ms = std::max(ttl_from_ms, leadership_.group().time().now_ms() + still_ms);
   }
 
   // A node that is missing now loads while the entry is being replicated.

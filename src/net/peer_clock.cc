@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/features.h"
+
 namespace roamtree::net {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr Duration kEchoLife = 100ms;
 // A peer's clock may drift by one part in this many, and step by a second, across its restart.
 constexpr int kDriftDivisor = 8;
 constexpr Duration kLargestStep = 1s;
+// A peer's word on a jump is cut to this, so that sums of times cannot overflow.
+constexpr std::chrono::milliseconds kLargestJump = std::chrono::years(1000);
 
 }  // namespace
 
@@ -23,6 +27,8 @@ void PeerClock::add_stamp(pb::Packet& packet, const Clock& local) {
     packet.add_leaps_ms(to_unix_ms(leap.from));
     packet.add_leaps_ms(to_unix_ms(leap.to));
   }
+  packet.set_ignored_jump_ms(doubts.ignored_jump.count());
+  packet.set_clock_lag_ms(doubts.most_lag.count());
   packet.set_clock_standing(static_cast<uint32_t>(doubts.standing));
 }
 
@@ -36,11 +42,13 @@ void PeerClock::read_stamps(const pb::Packet& packet, Instant now, const Clock& 
   wall_when_heard_ = from_unix_ms(packet.wall_ms());
   read_doubts(packet);
   if (packet.echoed_wall_ms() == 0) return;
+  const uint64_t now_ms = to_unix_ms(local.wall());
+  // An echo of a time that is yet to come is of an earlier process, or from before a step back.
+  if (packet.echoed_wall_ms() > now_ms + kEchoLife / 1ms) return;
   local_skip_ms_ = packet.skipped_at_restart_ms();
   last_echo_ = from_unix_ms(packet.echoed_wall_ms());
   // When the peer read its clock, this server's clock had already passed the echo.
   local_lead_ = last_echo_ - *wall_when_heard_;
-  const uint64_t now_ms = to_unix_ms(local.wall());
   if (doubts_.standing != ClockStanding::kStarting) {
     last_counted_ = {now, from_unix_ms(now_ms - local_lead_.count())};
   }
@@ -52,6 +60,10 @@ void PeerClock::read_doubts(const pb::Packet& packet) {
   const bool was_starting = doubts_.standing == ClockStanding::kStarting;
   doubts_.standing = static_cast<ClockStanding>(
       std::min(packet.clock_standing(), static_cast<uint32_t>(ClockStanding::kStarting)));
+  doubts_.ignored_jump =
+      std::clamp(std::chrono::milliseconds(packet.ignored_jump_ms()), -kLargestJump, kLargestJump);
+  doubts_.most_lag = std::chrono::milliseconds(packet.clock_lag_ms());
+  doubts_.are_told = FeatureLevel{packet.feature_level()} >= kShiftedHolds;
   if (was_starting && doubts_.standing != ClockStanding::kStarting) {
     if (const std::optional<Leap> leap = measure_restart()) leap_at_restart_ = leap;
   }

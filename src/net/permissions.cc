@@ -29,7 +29,8 @@ constexpr Permission kPermissions[] = {
     {kServer, "Packet", "replies replication moves feature_level recipient padding"},
     // A client that could state an era could stop every group.
     {kServer, "Packet", "era"},
-    {kServer, "Packet", "leaps_ms skipped_at_restart_ms clock_standing"},
+    {kServer, "Packet",
+     "leaps_ms ignored_jump_ms clock_lag_ms skipped_at_restart_ms clock_standing"},
 
     {kReadOnly, "ControlMessage", "directory_query route_query"},
     {kOperator, "ControlMessage", "init_request drain_request status_query audit_query rescue"},

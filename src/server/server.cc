@@ -189,13 +189,15 @@ control::GuardedClock::TimeSources Server::time_sources() const {
   for (const PeerId server : directory_.servers()) {
     const std::optional<WallTime> time = transport_.wall_clock_of(server);
     if (!time || server == transport_.self()) continue;
-    const ClockStanding standing = transport_.clock_doubts_of(server).standing;
+    const ClockDoubts doubts = transport_.clock_doubts_of(server);
+    const ClockStanding standing = doubts.standing;
     if (standing != ClockStanding::kStarting) sources.servers.push_back(*time);
     if (!has_answered(server)) continue;
     sources.witnesses.push_back({.earliest = *time,
                                  .latest = clock_.wall() - transport_.clock_lead_over(server),
                                  .is_confirmed = standing == ClockStanding::kConfirmed,
-                                 .skipped_ms = transport_.skip_measured_by_ms(server)});
+                                 .skipped_ms = transport_.skip_measured_by_ms(server),
+                                 .doubts = doubts});
   }
   sources.has_heard_all = sources.is_leaderless = !replicas_.replicas().empty();
   for (const replica::Replica* replica : replicas_.replicas()) {

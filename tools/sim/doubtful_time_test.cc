@@ -14,6 +14,13 @@ constexpr auto kJumpWait = 30s;
 
 class DoubtfulTime : public testing::Test {
  protected:
+  explicit DoubtfulTime(FeatureLevel level = kNewestFeatureLevel) : cluster(three_at(level)) {}
+
+  static ClusterSettings three_at(FeatureLevel level) {
+    ClusterSettings settings{.servers = 3, .server = {.clock_jump_wait = kJumpWait}};
+    settings.server.control_plane.feature_level = level;
+    return settings;
+  }
   void SetUp() override {
     found(cluster);
     ASSERT_TRUE(alice.put("other", "v").ok());
@@ -67,7 +74,7 @@ class DoubtfulTime : public testing::Test {
     EXPECT_EQ(alice.insert("brief", "bob", {.timeout = 1s}).outcome, Outcome::kDone);
   }
 
-  Cluster cluster{{.servers = 3, .server = {.clock_jump_wait = kJumpWait}}};
+  Cluster cluster;
   SimulatedClient& alice = cluster.add_client();
   Instant hold_ends_at;
 };
@@ -166,6 +173,37 @@ TEST_F(DoubtfulTime, SoDoesOneTakenAfterManyRestartsInAJumpBack) {
   ASSERT_TRUE(hold(3s).ok());
   set_clocks(0s);
   expect_the_hold_to_end_on_time();
+}
+
+// All of the delay is on the way to the server that starts, or all on the way from it.
+TEST_F(DoubtfulTime, RestartsInUnlikeJumpsOverUnevenPathsEndNoHoldEarly) {
+  for (const bool is_way_in_slow : {true, false}) {
+    const Instant old_hold_ends_at = cluster.now() + 50s;
+    ASSERT_TRUE(alice.put("old", "alice", {.ttl = 50s}).ok());
+    for (size_t number = 0; number < 3; number++) {
+      cluster.set_wall_error(cluster.servers()[number].host(), -1h - number * 1min);
+    }
+    for (size_t restarts = 0; restarts < 9; restarts++) {
+      SimulatedServer& starts = cluster.servers()[restarts % 3];
+      for (SimulatedServer& other : cluster.servers()) {
+        Host& from = is_way_in_slow ? other.host() : starts.host();
+        Host& to = is_way_in_slow ? starts.host() : other.host();
+        cluster.world().fabric.set_lag(from, to, 60ms);
+      }
+      restart(starts);
+      cluster.wait(3s);
+      cluster.world().fabric.clear_lags();
+    }
+    ASSERT_TRUE(alice.put("other", "w").ok());
+    const Duration old_hold_has = alice.get("old").ttl.value();
+    EXPECT_GE(old_hold_has, old_hold_ends_at - cluster.now() - 20ms);
+    ASSERT_TRUE(hold(3s).ok());
+    set_clocks(0s);
+    cluster.wait(hold_ends_at - 10ms - cluster.now());
+    EXPECT_EQ(alice.insert("seat", "bob").value, "alice");
+    cluster.wait(1200ms);
+    EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
+  }
 }
 
 TEST_F(DoubtfulTime, OneClockThatJumpsAheadChangesNothing) {
@@ -325,6 +363,22 @@ TEST_F(DoubtfulTime, AClockThatIsPutRightAsAnotherMemberDiesLengthensNoHold) {
   expect_the_hold_to_end_on_time();
 }
 
+// The group's time is then old, and the lead that it logged would cover all that has passed since.
+TEST_F(DoubtfulTime, NorDoesOneThatIsPutRightByARebootWhileAnotherIsDead) {
+  ASSERT_TRUE(hold(kJumpWait + 30s).ok());
+  SimulatedServer& fast = follower(0);
+  SimulatedServer& dies = follower(1);
+  cluster.set_wall_error(fast.host(), 2h);
+  cluster.wait(kJumpWait + 2s);
+  dies.kill();
+  cluster.wait(6s);
+  stop(fast);
+  cluster.wait(3s);
+  cluster.set_wall_error(fast.host(), 0s);
+  fast.start();
+  expect_the_hold_to_end_on_time();
+}
+
 // The group is idle, and its logged time lies within what both clocks skip.
 TEST_F(DoubtfulTime, ClocksThatAreCorrectedOneAtATimeLengthenNoHold) {
   ASSERT_TRUE(hold(3 * kJumpWait).ok());
@@ -456,8 +510,8 @@ TEST_F(DoubtfulTime, TwoThatAreDownWhileTheThirdFollowsAJumpEndNoHold) {
   expect_the_hold_to_end_on_time();
 }
 
-// The second process carries on from the first one's note, and so takes no word of a leap.
-TEST_F(DoubtfulTime, KnownIssueNorDoTwoThatThenRestartBeforeTheyHaveHeardOfIt) {
+// The second process carries on from the first one's note, and must still take word of a leap.
+TEST_F(DoubtfulTime, NorDoTwoThatThenRestartBeforeTheyHaveHeardOfIt) {
   ASSERT_TRUE(hold(kJumpWait + 30s).ok());
   const std::array down = {&cluster.home_of("seat"), &follower(0)};
   SimulatedServer& third = follower(1);
@@ -476,9 +530,32 @@ TEST_F(DoubtfulTime, KnownIssueNorDoTwoThatThenRestartBeforeTheyHaveHeardOfIt) {
   cluster.heal();
   for (SimulatedServer* server : down) server->start();
   cluster.wait(6s);
-  const Result seat = cluster.add_client().get("seat");
-  ASSERT_TRUE(seat.ok() || seat.outcome == Outcome::kNo) << seat.message;
-  EXPECT_KNOWN_ISSUE("two-restarts-forget-a-measured-jump", seat.ok());
+  EXPECT_EQ(cluster.add_client().get("seat").value, "alice");
+}
+
+// The third has then forgotten the others' clocks, and knows only of its own jump.
+TEST_F(DoubtfulTime, NorDoTwoThatFindTheThirdRestarted) {
+  Duration error{};
+  for (const Duration lasts : {Duration(3s), Duration(kJumpWait + 2s)}) {
+    ASSERT_TRUE(hold(kJumpWait + 30s).ok());
+    for (const size_t number : {1, 2}) stop(cluster.servers()[number]);
+    cluster.wait(1s);
+    set_clocks(error += 2h);
+    cluster.wait(lasts);
+    cluster.servers()[0].kill();
+    for (SimulatedServer& server : cluster.servers()) server.start();
+    expect_the_hold_to_end_on_time();
+  }
+}
+
+// The jump is less than the third allows for the drift of clocks that it has not heard for so long.
+TEST_F(DoubtfulTime, NorDoTwoThatAreDownForLongAcrossASmallJump) {
+  ASSERT_TRUE(hold(80s).ok());
+  for (const size_t number : {1, 2}) stop(cluster.servers()[number]);
+  set_clocks(5s);
+  cluster.wait(60s);
+  for (const size_t number : {1, 2}) cluster.servers()[number].start();
+  expect_the_hold_to_end_on_time();
 }
 
 // The processes carry on from their notes, so the hold is dated by the wrong time.
@@ -543,6 +620,76 @@ TEST(SlowSinceTheFounding, TwoThatAreCorrectedByAJointRestartEndNoHold) {
   }
 }
 
+// The group can log no leap.
+class BeforeTheUpgradeIsFinished : public DoubtfulTime {
+ protected:
+  BeforeTheUpgradeIsFinished() : DoubtfulTime(FeatureLevel{raw(kShiftedHolds) - 1}) {}
+
+  // The hold is asked for until it is confirmed.
+  void expect_a_hold_to_outlast_the_leap() {
+    const Instant limit = cluster.now() + kJumpWait + 5s;
+    while (!hold(kJumpWait + 5s).ok()) ASSERT_LT(cluster.now(), limit);
+    cluster.wait(hold_ends_at - 100ms - cluster.now());
+    EXPECT_EQ(alice.insert("seat", "bob").value, "alice");
+    cluster.wait(3200ms);
+    EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
+  }
+};
+
+TEST_F(BeforeTheUpgradeIsFinished, AHoldTakenAfterACorrectionDoesNotEndEarly) {
+  cluster.skip_ahead(1h);
+  expect_a_hold_to_outlast_the_leap();
+}
+
+TEST_F(BeforeTheUpgradeIsFinished, NorDoesOneTakenBeforeTheHomeHasHeardOfTheSecondJump) {
+  Host& second = follower(1).host();
+  cluster.set_wall_error(follower(0).host(), 50s);
+  cluster.wait(1s);
+  cluster.world().fabric.set_lag(second, cluster.home_of("seat").host(), 40ms);
+  cluster.set_wall_error(second, 50s);
+  expect_a_hold_to_outlast_the_leap();
+}
+
+TEST_F(BeforeTheUpgradeIsFinished, NorDoesOneTakenWhenOneClockHasFollowedAndTheNextHasNot) {
+  cluster.set_wall_error(follower(0).host(), 1h);
+  cluster.wait(kJumpWait + 1s);
+  cluster.set_wall_error(follower(1).host(), 1h);
+  expect_a_hold_to_outlast_the_leap();
+}
+
+TEST_F(BeforeTheUpgradeIsFinished, NorDoesOneTakenWhileTheSecondCorrectedClockIsOutOfReach) {
+  SimulatedServer& away = follower(1);
+  cluster.isolate({&away.host()});
+  for (SimulatedServer* server : {&follower(0), &away}) cluster.set_wall_error(server->host(), 1h);
+  cluster.wait(1500ms);
+  const Result refused = hold(1h);
+  EXPECT_FALSE(refused.ok());
+  EXPECT_NE(refused.message.find("finish the upgrade"), std::string::npos) << refused.message;
+  cluster.heal();
+  expect_a_hold_to_outlast_the_leap();
+}
+
+TEST_F(BeforeTheUpgradeIsFinished, ABriefJumpMakesNoHoldLateAndStopsNoOtherWrite) {
+  ASSERT_TRUE(hold(10s).ok());
+  set_clocks(50s);
+  EXPECT_EQ(alice.insert("brief", "alice", {.timeout = 1s, .ttl = 2s}).outcome, Outcome::kRefused);
+  EXPECT_TRUE(alice.put("other", "w").ok());
+  EXPECT_EQ(alice.insert("seat", "bob").value, "alice");
+  set_clocks(0s);
+  expect_a_hold_to_end_on_time();
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(BeforeTheUpgradeIsFinished, OneClockThatJumpsAheadChangesNothing) {
+  for (SimulatedServer& server : cluster.servers()) {
+    cluster.set_wall_error(server.host(), 1h);
+    expect_a_hold_to_last_its_time();
+    ASSERT_TRUE(alice.erase("brief").ok());
+    cluster.set_wall_error(server.host(), 0s);
+    cluster.wait(200ms);
+  }
+}
+
 // All reboot with clocks that are a minute ahead, which nothing measures, and are then reset.
 class ResetAfterAWrongStart : public DoubtfulTime {
  protected:
@@ -582,18 +729,42 @@ TEST_F(ResetAfterAWrongStart, TakesNoEarlierCorrectionBack) {
   expect_the_hold_to_end_on_time();
 }
 
-TEST_F(ResetAfterAWrongStart, KnownIssueTakesBackOneOfAboutItsOwnSize) {
+TEST_F(ResetAfterAWrongStart, NorOneOfAboutItsOwnSize) {
   correct_the_clocks_by(60s);
   ASSERT_TRUE(hold(75s).ok());
   start_ahead();
   reset();
-  cluster.wait(hold_ends_at - 1s - cluster.now());
-  const Result found = alice.get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("a-reset-shortens-holds", found.value == "alice");
+  expect_the_hold_to_end_on_time();
 }
 
-TEST_F(DoubtfulTime, KnownIssueAFollowedJumpBackAndItsReturnLengthenAHold) {
+// The power cut might have hidden an error, so it does not count towards the hold.
+TEST_F(DoubtfulTime, AResetTakesBackAJumpThoughAllHaveRebootedSince) {
+  ASSERT_TRUE(hold(kJumpWait + 40s).ok());
+  set_clocks(2h);
+  cluster.wait(kJumpWait + 10s);
+  for (SimulatedServer& server : cluster.servers()) stop(server);
+  cluster.wait(3s);
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  cluster.wait(10s);
+  set_clocks(0s);
+  ASSERT_EQ(cluster.reset_time(), "");
+  cluster.wait(hold_ends_at - 100ms - cluster.now());
+  EXPECT_EQ(alice.get("seat").value, "alice");
+  cluster.wait(6s);
+  EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
+}
+
+TEST_F(DoubtfulTime, AResetLeavesTheEndOfARowThatWasLoadedAfterTheJump) {
+  set_clocks(60s);
+  cluster.wait(kJumpWait + 2s);
+  const WallTime end = cluster.right_time() + 1h;
+  ASSERT_TRUE(alice.load({{"seat", "alice", end}}).ok());
+  set_clocks(0s);
+  ASSERT_EQ(cluster.reset_time(), "");
+  EXPECT_EQ(alice.get("seat").expires_at, end);
+}
+
+TEST_F(DoubtfulTime, AFollowedJumpBackAndItsReturnLengthenNoHold) {
   ASSERT_TRUE(hold(kJumpWait + 20s).ok());
   set_clocks(-1h);
   cluster.wait(kJumpWait + 2s);
@@ -601,6 +772,37 @@ TEST_F(DoubtfulTime, KnownIssueAFollowedJumpBackAndItsReturnLengthenAHold) {
   cluster.wait(hold_ends_at - 100ms - cluster.now());
   ASSERT_EQ(alice.get("seat").value, "alice");
   cluster.wait(1s);
+  EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
+}
+
+// The home allows for drift of a tenth of the standstill.
+TEST_F(DoubtfulTime, HoldsFromBeforeAndDuringAStandstillKeepTheirTimeWhenItEnds) {
+  for (const bool ends_by_reset : {false, true}) {
+    set_clocks(ends_by_reset ? 2min : 0min);
+    cluster.wait(kJumpWait + 1s);
+    const Instant old_hold_ends_at = cluster.now() + kJumpWait + 20s;
+    ASSERT_TRUE(alice.put("old", "alice", {.ttl = kJumpWait + 20s}).ok());
+    set_clocks(ends_by_reset ? 0min : -8min);
+    cluster.wait(kJumpWait + 5s);
+    ASSERT_TRUE(hold(20s).ok());
+    cluster.wait(4s);
+    set_clocks(0s);
+    if (ends_by_reset) {
+      ASSERT_EQ(cluster.reset_time(), "");
+    }
+    for (const auto& [key, end] : {std::pair("old", old_hold_ends_at), {"seat", hold_ends_at}}) {
+      cluster.wait(end - 20ms - cluster.now());
+      EXPECT_EQ(alice.get(key).value, "alice") << key << ends_by_reset;
+      cluster.wait(2200ms);
+      EXPECT_EQ(alice.get(key).outcome, Outcome::kNo) << key << ends_by_reset;
+    }
+  }
+}
+
+TEST_F(DoubtfulTime, KnownIssueAHoldEndsWhileItsGroupsTimeStandsStill) {
+  ASSERT_TRUE(hold(kJumpWait + 5s).ok());
+  set_clocks(-1h);
+  cluster.wait(kJumpWait + 10s);
   EXPECT_KNOWN_ISSUE("holds-are-late-around-leaps", alice.get("seat").outcome == Outcome::kNo);
 }
 
