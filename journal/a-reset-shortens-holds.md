@@ -1,6 +1,6 @@
 # `reset-time` shortened holds by taking back a true correction from long before
 
-**Status: partly fixed.** A reset moves holds back only if it goes back beyond the end of the latest leap, or by at least half the sum of the leaps.
+**Status: fixed.** A reset is taken to mend first whatever error may have come in unmeasured, and takes back a leap only with what is left.
 
 ## How it showed
 
@@ -14,15 +14,18 @@ A group remembers by how much it has moved its holds ahead, so that a reset can 
 
 A reset that is far smaller than the leaps, and stops short of them, is taken to mend some other error ([`hold_shift.cc`](../src/group/hold_shift.cc)). The tester's case also no longer arises if only the processes restart.
 
+That left a wrong start of about the size of the old correction. An error can come in unmeasured wherever the group's time advances by over 1.5 s at once, since all its members may have rebooted meanwhile.
+So the group adds up those *gaps* while it has holds, and a reset takes back a leap from before a gap only by as much as it exceeds them. To keep idleness from making gaps, the home logs the time twice a second.
+
+A row that is loaded after a leap has the end that its caller gave, and a reset moved that back too. Such a load now makes the group forget its leaps.
+
 ## Cost
 
-After a large true correction, a later small jump that was followed, and is reset after more than its own length, leaves holds too long by that jump.
+- After a large true correction, a later small jump that was followed, and is reset after more than its own length, leaves holds too long by that jump.
+- A reset leaves holds too long by the outages since the leap, and by the whole leap if holds have been loaded into the group since. The group cannot tell a true outage from a wrong start, nor one row's date from another's, so it takes the safe side.
+- From a leap until the next reset, an idle group that has holds logs two entries a second. Two more numbers in its saved state, from feature level 3.
 
 ## Tests
 
-Without the fix, `ResetAfterAWrongStart.TakesNoEarlierCorrectionBack` loses its hold. `KnownIssueTakesBackOneOfAboutItsOwnSize` is expected to fail.
-
-## Known issue
-
-If most of a group's machines reboot with clocks that are ahead, `roamtree reset-time` should give the holds that are left their time again. It does not if the group has followed a true correction ahead since its last reset,
-and that was at most twice as large: those holds still end early, by up to the error. This needs the unlikely wrong start too, so correct a clock before you start its server.
+Without the first fix, `ResetAfterAWrongStart.TakesNoEarlierCorrectionBack` lost its hold. `NorOneOfAboutItsOwnSize` does without the gaps, and `DoubtfulTime.AResetLeavesTheEndOfARowThatWasLoadedAfterTheJump` fails without the rule for loads.
+`AResetTakesBackAJumpThoughAllHaveRebootedSince` bounds the cost, and fails if an idle group logs no time.

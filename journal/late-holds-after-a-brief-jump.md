@@ -13,11 +13,11 @@ The first fix of [L9](L9-hold-after-a-correction.md). A server cannot tell a bri
 
 ## Fix
 
-That rule is gone, with the field in packets that it needed. The choice between the two times is now made when the jump is followed or ends, and no longer when the hold is taken.
+That rule is gone. The choice between the two times is now made when the jump is followed or ends, and no longer when the hold is taken.
 
 ## Cost
 
-That of [the leap](wrong-clocks-end-holds.md#cost). A group that is still below feature level 3 logs no leap, and so has L9 as release 0.3.0 had.
+That of [the leap](wrong-clocks-end-holds.md#cost). A group that is still below feature level 3 logs no leap, and so [refuses holds](L9-hold-after-a-correction.md#cost) while a jump ahead is ignored.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Each restart during a jump of the clocks lost a packet's delay, and holds then ended early by the sum
 
-**Status: partly fixed.** A starting server now takes a witness's time as of the middle of the round trip. What is left is half the difference between the delays there and back.
+**Status: fixed.** A starting server takes a time that cannot be ahead, and tells how much it may have lost. Holds are given that much more.
 
 ## How it showed
 
@@ -13,19 +13,25 @@ When the clocks came back, all stepped ahead by the sum, which was too little to
 
 ## Fix
 
-It adds half the round trip, and at most 100 ms, as a time daemon does ([`guarded_clock.cc`](../src/control/guarded_clock.cc)). Whether to take the others' time at all is still decided by what the round trip proves.
-In one run of the tester's case on a busy machine, the hold was then gone after 3.08 s, but was still dated 68 ms early.
+The first fix added half the round trip. No exchange of packets can tell on which way the delay lay, so that could err to either side, and the errors still added up.
+
+Clocks mostly jump alike. If the round trip bears that out, a server now takes its own clock less the witness's jump, which loses nothing ([`guarded_clock.cc`](../src/control/guarded_clock.cc)).
+Otherwise it takes the witness's stamp, which is never ahead, so no standing hold is shortened. Its *lag* is then at most the round trip plus the witness's own lag. Packets and the note of the clocks carry that bound
+until the jump ends, and the home adds the median member's to each new hold. A lag of over a second ends as a leap, so the bound stops there.
+
+The new story found a second cause. A server that started with a slow clock took the echo of its earlier process's stamp for an answer, and so measured a round trip of less than nothing. An echo of a time that is yet to come is now ignored.
+
 A process that restarts with no reboot takes no time from others, since it [carries on from a note](wrong-clocks-end-holds.md#if-only-the-processes-restart).
 
 ## Cost
 
-The time that is taken may now also be ahead, by up to half a round trip.
+If clocks have jumped by different amounts, each reboot during the jump may lengthen holds by a round trip. Clocks whose jumps differ by less than a round trip count as having jumped alike, and then differ by that much, as right ones may.
+One more field in packets between servers, which is absent while all is well.
 
 ## Tests
 
-Without the fix, `DoubtfulTime.SoDoesOneTakenAfterManyRestartsInAJumpBack` loses its hold. `GuardedClockTest.KnownIssueAnUnevenPathSkewsTheTimeThatIsTakenAtAStart` is expected to fail.
+Without the first fix, `DoubtfulTime.SoDoesOneTakenAfterManyRestartsInAJumpBack` lost its hold. `RestartsInUnlikeJumpsOverUnevenPathsEndNoHoldEarly` loses its own with that fix, without the lag, and with the old echo.
 
-## Known issue
+## Replaced tests
 
-A server that reboots while its clock is wrong takes the time from the others, and no exchange of packets can tell on which way of a round trip the delay lay. So each such start may put its time off by up to half a round trip,
-and a hold that spans it, or the end of the jump, may end early by that much. The errors of many starts can add up. Correct the clocks before a rolling restart.
+`GuardedClockTest.KnownIssueAnUnevenPathSkews…` is now `AnUnevenPathSkewsNoTime…`, whose witness tells of its jump as a real one does. `AnyOtherTimeThatIsTaken…` covers a witness whose jump is another.

@@ -1,6 +1,6 @@
 # A jump that the one running server had measured still ended holds early
 
-**Status: partly fixed.** A server that measures a leap across a peer's reboot tells that peer, which then tells of it as its own. So every home knows of it.
+**Status: fixed.** A server that measures a leap across a peer's reboot tells that peer, which then tells of it as its own. So every home knows of it.
 
 ## How it showed
 
@@ -21,22 +21,27 @@ A process that has carried on from its note, and then takes the others' later ti
 
 A home reads the clocks again after each entry of an earlier term. The tester's joint restart then ended no hold early in 12 runs, where it had in 6 of 8.
 
+The note of the clocks says whether the clock has counted since the boot. Until it has, each process takes the witnesses' word, however often it is restarted.
+
+A witness that has itself restarted has measured nothing of its peers, but knows its own jump. So a rebooted clock that tells the time to which a witness's has jumped takes that jump as its own.
+That also covers a jump that is too small to measure across a long absence.
+
 ## Cost
 
 One more field in packets between servers, which is absent while all is well. If the third machine was paused with its clocks while the two rebooted, holds last longer by the pause.
-A peer allows for drift of an eighth of the time for which it did not hear a server, so a smaller jump across a reboot is [not measured](wrong-clocks-end-holds.md#known-issue).
+They last longer by up to the outage if the third alone had a slow clock, and it was corrected meanwhile.
+A peer allows for drift of an eighth of the time for which it did not hear a server, so a smaller jump that only the rebooted clocks make across a reboot is [not measured](wrong-clocks-end-holds.md#known-issue).
 
 ## Tests
 
 Without the fix, `DoubtfulTime.TwoThatAreDownWhileTheThirdFollowsAJumpEndNoHold` loses its hold. So does `SlowSinceTheFounding.TwoThatAreCorrectedByAJointRestartEndNoHold` without the second reading.
-`DoubtfulTime.KnownIssueNorDoTwoThatThenRestart…` is expected to fail.
+`DoubtfulTime.NorDoTwoThatThenRestart…` fails without the word in the note, and the two stories after it if a witness's own jump is not taken.
+
+## Replaced tests
+
+`GuardedClockTest.ALaterTimeThatTheNextProcessTakesIsALeap` now lets the first process's clock count before the restart, since only such a clock can have dated a hold. What it expects is unchanged.
 
 ## Attempt to break it
 
 Another tester saw no hold end early in 20 runs of the two first cases. But the seat was sold again in 2 runs of 3 if each rebooted process was restarted once before it had heard from the third server.
-It had saved a note before its clock had settled, and a process that carries on from a note ignores what the third tells it. The fix to try is to save no such note.
-
-## Known issue
-
-If two of a group's servers reboot across a jump of the clocks, and each is restarted again before it has reached the third, holds end early by the jump, and their seats can be sold again.
-That takes a jump and four restarts in a row. Correct a clock before you start its server.
+It had saved a note before its clock had settled, and a process that carried on from a note ignored what the third told it. That is fixed above.

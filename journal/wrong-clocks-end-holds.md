@@ -31,8 +31,8 @@ A time of the group's own that never leaps would need no rewriting. But every ro
 
 - While a group rewrites its holds, the calls that take or meet a hold wait, and so do loads. Other calls are served. With two million holds on three servers, 170,000 in a group, the longest wait was 1.7 s on one overloaded machine. It grows with a group's holds, and was not measured with more than fit in memory.
 - A hold's `expires_at` changes at a leap. The recorded result of a retry, and a backup from before the leap, keep the old time. A restored row ends at the time in its backup.
-- Holds last longer where the measure errs: by the pause, if most of a group's machines are paused with their clocks; by up to the error, if the clocks had been set back behind the group's logged time, or one is put right while another member is down;
-  and after a reset, by half a second and the time for which the group had logged nothing.
+- Holds last longer where the measure errs: by the pause, if most of a group's machines are paused with their clocks; by [part of the time](holds-are-late-around-leaps.md) for which the clocks were behind the group's logged time; by up to the error, if one is put right while another member is down;
+  and after a reset, by a second and [the outages since the leap](a-reset-shortens-holds.md#cost).
 - No keys move to a group whose time is over a second ahead of their own group's. That bound was 10 s.
 - Three new kinds of entry, from feature level 3, and one new field in packets between servers, which is absent while all is well.
 
@@ -75,8 +75,8 @@ Somebody who wrote none of these changes read them. Each replaced demand was for
 
 That story, `SoDoesOneTakenBeforeTheHomeHasHeard…` and `AfterALargeCorrectionHoldsAreRefused…` had also changed: they now require a hold that keeps its time, where they required a refusal or a later date.
 The same reader undid the parts of the fix one at a time. Each of the three stories of moves, and that of the partition, fails without its own part and with any other of those four undone it passes. With no leap logged, 21 stories fail.
-Three stories guard less than their names say. Each still passes with its own rule undone: `AClockThatIsPutRightAsAnotherMemberDies…` (a lead that was put right), `TwoThatStartAheadOutOfTheThirdsReach…` (the wait for a leader)
-and `SoItDoesIfTheyAreCorrectedByARestart` (the measure across a restart). None of the stories of wrong times guards the first two rules. `TwoThatAreDownWhileTheThirdFollowsAJump…` guards the third.
+Three stories each passed with their own rule undone, so other tests now guard those rules, and each was seen to fail without its own: `NorDoesOneThatIsPutRightByAReboot…` (a lead that was put right),
+`GuardedClockTest.WaitsForAWitnessForAsLongAsNoGroupHasALeader` (the wait for a leader), and `PeerClockTest.MeasuresWhatAPeersClockSkipsInAReboot` with `GuardedClockTest.TellsOfWhatAWitnessSawItSkipInAReboot` (the measure across a restart).
 
 ## Attempt to break it
 
@@ -88,4 +88,4 @@ Nobody but their author has yet tried to break those fixes, or the note of the c
 ## Known issue
 
 If most of a group's machines reboot together with clocks that are ahead, and reach no server that kept running, they cannot tell that from a longer outage. The same holds for a restart where no restart token can be kept. Their holds then end early by the error, and those seats can be sold again.
-Steps of up to a second also count as time that has passed (across a reboot, an eighth of the time that the server was away more), and so does any jump that is followed below feature level 3 or with `--clock-jump-wait 0`. This is unlikely with a time daemon that sets the clock before the server starts, so correct a clock before you start its server.
+Steps of up to a second also count as time that has passed (across a reboot, an eighth of the time that the server was away more), and so does any jump with `--clock-jump-wait 0`. Below feature level 3, a jump that is followed ends the holds from before it early, so finish an upgrade before you correct the clocks. This is unlikely with a time daemon that sets the clock before the server starts, so correct a clock before you start its server.
