@@ -104,6 +104,8 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
   const bool may_call = settings.password.empty() || stream.find(kPassword) != stream.npos;
   const std::vector<Words> commands =
       read_commands(stream, stream.size(), stream.size() + (1 << 20));
+  const bool has_password = !settings.password.empty();
+  bool has_failed_a_call = false;
   SharedState shared_state(std::move(settings), random);
   std::vector<std::pair<Ticket, Call>> calls;
   Conversation conversation(shared_state, 1, [&](Ticket ticket, Call call) {
@@ -120,7 +122,9 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
       stream.remove_prefix(std::min(piece_bytes, stream.size()));
     } else if (!calls.empty()) {
       std::swap(random.pick(calls), calls.back());
-      conversation.complete(calls.back().first, make_result(calls.back().second, random));
+      Result result = make_result(calls.back().second, random);
+      has_failed_a_call |= !result.ok() && result.outcome != Outcome::kNo;
+      conversation.complete(calls.back().first, std::move(result));
       calls.pop_back();
     }
     conversation.advance(random.chance(0.5) ? 1 : SIZE_MAX);
@@ -140,6 +144,9 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
     // Only a scan in capitals that has failed may end the connection with no reply.
     RT_CHECK(replies < shared_state.counters.commands);
     RT_CHECK(commands.at(replies).front().ends_with("SCAN"));
+    // The gateway's word is not enough. Such a scan fails only with a call, or behind one.
+    const bool is_plain = commands.at(replies) == Words{"SCAN", "0"} && !has_password;
+    RT_CHECK(!is_plain || has_failed_a_call);
     return;
   }
   const bool had_fault = output.find("-ERR Protocol error") != output.npos;

@@ -265,6 +265,25 @@ TEST_F(DoubtfulTime, ARollingRestartDuringAJumpBackDatesNoHoldInThePast) {
   expect_a_hold_to_last_its_time();
 }
 
+// The machines stay up, so each process carries on from the last one's reading of the clocks.
+TEST_F(DoubtfulTime, ARollingRestartOfTheProcessesAloneIsHarmlessInEitherJump) {
+  ASSERT_TRUE(alice.insert("kept", "alice", {.ttl = 1h}).ok());
+  for (const Duration error : {2h, -2h}) {
+    set_clocks(error);
+    for (SimulatedServer& server : cluster.servers()) {
+      cluster.wait(3s);
+      server.kill();
+      server.start();
+    }
+    cluster.wait(3s);
+    EXPECT_EQ(alice.get("kept").value, "alice");
+    ASSERT_TRUE(hold(3s).ok());
+    expect_the_hold_to_end_on_time();
+    set_clocks(0s);
+    cluster.wait(1s);
+  }
+}
+
 TEST_F(DoubtfulTime, ServersThatStartDoNotTakeTheTimeOfOneWrongClock) {
   ASSERT_TRUE(hold(1h).ok());
   for (const Duration error : {2h, -2h}) {
