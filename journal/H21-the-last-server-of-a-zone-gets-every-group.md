@@ -42,7 +42,7 @@ Somebody else read that change, and found it as strict: the zones must still be 
 It repeats the counts of silence, and reports a newcomer as in step while a voter is down. Real servers do both, though a real newcomer first needs time for its copy. No check or limit was changed.
 With the fix taken out, seven tests failed: three of `UnevenZones`, the three others named above, and `…KeepsZonesApart…`.
 
-`LittleMemory.*` and `Status.SaysWhenAServerLacksTheMemory…` test the limit of memory, and `PlannerTest.TheSurvivorsOfAZoneThatIsMostlyLost…` that of the mean.
+`LittleMemory.*` and `Status.SaysWhenAServerLacksTheMemory…` test the limit of memory, and `PlannerTest.TheSurvivorsOfAZoneThatIsMostlyLost…` that of the mean. All five fail with those limits taken out, and so does the replaced test below.
 
 ## Replaced tests
 

@@ -29,6 +29,10 @@ That costs a reading of the clock in each turn that has operations. `LoadMeterTe
 So it cures the worst runs, and not the usual one. No further defect was found in the trace. A saturated home takes a turn of 30 to 60 ms for each step: to see the surge, to try the plan, to ask, and to seal.
 Calls queue meanwhile. Making that quicker is work on speed, and was not attempted.
 
+Seeds 1 to 6 were traced again later, and five were late. Every home spread its range in the first or second round in which it was saturated, and had sealed the slices 32 to 59 ms after that.
+In the four that took a second round, that round measured less than the first (1.5 to 2.1 times what the home can do, after 2.3 to 2.9). The plan goes by the latest, so it moved too little, and slices had to move again.
+Why it measures less was not found. But the seed that it affected least was still late, at 68 ms, and so was one of the two that planned at once. So a better estimate alone would probably not meet the limit, and nothing was changed.
+
 ## Tests
 
 - `PlanOfASurge.*` are the last two, with the cases and limits of 2d7bd97. Each must now pass on 12 seeds, where it ran on one. For a while their limits were expected failures, as `PlanOfTwoSurges` and `PlanOfAHotRange`.

@@ -22,3 +22,6 @@ Sixteen more runs in `scripts/test`.
 ## Tests
 
 `tools/sim/check-planted-bugs`. With no bug planted, the first 400 seeds of `slow-clock` pass.
+
+Somebody who did not write that change has checked it, and found it as strict. The promises that count, the seeds and the limit of runs are the same, and the seed must still pass in the same kind of run without the bug.
+That kind excuses no hold, where an ordinary run excuses all once a clock has been wrong. With the bug planted, 32 of the first 64 seeds broke a promise, and all 64 passed without it. None of 448 ordinary runs caught it.

@@ -36,6 +36,9 @@ The test of the cursor also requires the error's text for `SCAN` from a library 
 Somebody who did not write that change has checked it. The two cases of `ConversationTest` compare the whole output, and are as strict as before or stricter. So is the test of the cursor, which would notice a gateway that had crashed.
 **`gateway_fuzz` had become less strict.** It excused a missing reply to any scan in capitals, even one that had succeeded, and could take a later error for the failed scan's reply. It now requires that the scan has failed, and that nothing follows it.
 
+A third reader checked that tightening. It rejects all that the version before it did, and both catch a planted bug that drops a scan's reply. But it took the gateway's word that the scan had failed, and so both missed one that ends the connection after a scan that succeeded.
+The fuzzer now also requires that a plain `SCAN 0` ends it only if some call has failed. That caught the bug within 10,000 inputs, and passed 1.6 million without it.
+
 ## Attempt to break it
 
 A tester made 320 scans of phpredis fail, in five forms and with four timeouts. All threw, and no later answer was wrong. node-redis 3, 4 and 5 kept their place.

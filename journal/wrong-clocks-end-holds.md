@@ -55,6 +55,8 @@ The next process goes on guarding from there. That costs ten small writes a seco
 
 Without the note, `DoubtfulTime.ProcessesThatAllRestartDuringAJumpEndNoHold`, the story after it and `test_so_is_one_in_which_every_process_restarts` lose their hold.
 The older stories in which a server starts with a wrong clock now drop the note, so that they still test a start that has nothing else to go by.
+Somebody else checked that. Those stories give their servers just what they had before there was a note, and none of their checks changed. They also pass with the note kept, and no other older story of the clocks needs it to pass.
+But none of them then tested a rolling restart of the processes alone, so `DoubtfulTime.ARollingRestartOfTheProcessesAlone…` now does.
 
 ## Tests
 
