@@ -185,6 +185,25 @@ def test_phpredis_keeps_its_place_after_its_read_timeout(new_cluster, new_gatewa
     promise(sold == "false", "SET NX on a taken seat got the late reply to the command before")
 
 
+@pytest.mark.parametrize("call", ["mget(['seat'])", "pipeline()->mget(['seat'])->exec()"])
+def test_phpredis_throws_if_its_mget_is_refused(new_cluster, new_gateway, call):
+    cluster = new_cluster()
+    cluster("put", "seat", "ann", *PATIENTLY)
+    gateway = new_gateway(cluster, "--timeout", 1)
+    cluster.kill(0, 1, 2)
+    program = f"""
+        $redis = new Redis();
+        $redis->connect('127.0.0.1', {gateway.port});
+        try {{
+            var_export($redis->{call});
+        }} catch (RedisException $error) {{
+            echo 'threw ', $redis->echo('in step');
+        }}"""
+    output = subprocess.check_output(["php", "-r", program], text=True, timeout=TIMEOUT_S)
+    assert output == "threw in step"
+    assert "REFUSED" in str(gateway.wire()("mget", "seat"))
+
+
 def test_redis_py_notices_that_a_scan_failed(gateway, key):
     client = gateway.redis()
     with pytest.raises(redis.ConnectionError):

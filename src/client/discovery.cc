@@ -15,6 +15,10 @@ namespace {
 // Calls wait for the first answer, but not for later ones.
 constexpr Duration kFirstDiscoveryPause = 100ms;
 constexpr Duration kRefreshPause = 500ms;
+// How long a new client waits for any answer before it dials again. At first that is longer than a
+// dial may take with TLS, and it doubles for the sake of slow links.
+constexpr Duration kFirstSilence = 4s;
+constexpr Duration kLongestSilence = 32s;
 // A routine query costs one small packet each way. The pause is shorter than it takes to replace a
 // server.
 constexpr Duration kRoutinePause = 1s;
@@ -115,6 +119,7 @@ Instant Discovery::turn() {
     wanted_ = true;
     ask(directory_.any_server(random_), now);
   }
+  if (!directory_.known()) hang_up_if_silent(now);
   const bool calls_wait = !directory_.known() || is_awaited_;
   const Duration pause = calls_wait ? kFirstDiscoveryPause : kRefreshPause;
   const bool waiting = last_asked_ != kNobody && now < asked_at_ + pause;
@@ -123,6 +128,20 @@ Instant Discovery::turn() {
 
   ask(choose_server(), now);
   return now + pause;
+}
+
+// A given address may stand for several servers, and have led to one that is paused.
+void Discovery::hang_up_if_silent(Instant now) {
+  if (hang_up_at_ != kNever && now < hang_up_at_) return;
+  if (hang_up_at_ != kNever) {
+    for (const std::string& address : addresses_) {
+      const PeerId server = transport_.introduce(address);
+      if (transport_.silence_of(server) < kFirstSilence) continue;
+      if (transport_.arriving_bytes(server) == 0) transport_.hang_up(server);
+    }
+  }
+  silence_allowed_ = std::clamp(2 * silence_allowed_, kFirstSilence, kLongestSilence);
+  hang_up_at_ = now + silence_allowed_;
 }
 
 PeerId Discovery::choose_server() {

@@ -62,6 +62,7 @@ class Discovery {
  private:
   bool has_gone_back_to(const pb::Directory& offered);
   void take_time(WallTime told, PeerId from);
+  void hang_up_if_silent(Instant now);
   PeerId choose_server();
   void ask(PeerId server, Instant now);
   void remember_former_servers(const std::vector<PeerId>& servers);
@@ -90,6 +91,9 @@ class Discovery {
   // When each server was last asked, and when one last answered promptly.
   std::map<PeerId, Instant> asked_at_of_;
   Instant promptly_answered_at_{};
+  // Until the first directory comes.
+  Instant hang_up_at_ = kNever;
+  Duration silence_allowed_{};
   WallTime time_when_answered_{};
   Instant answered_at_{};
   // How far a home was ahead of this wall clock, when one told its time in the present dispute.

@@ -127,6 +127,12 @@ bool may_be_a_scan_of_phpredis(const Words& words, const Context& context) {
          absl::SimpleAtoi(words[options - 1], &unsigned_cursor);
 }
 
+// Its mget() returns false for a refusal, where its other calls throw. That reads as absent keys.
+bool may_be_an_mget_of_phpredis(const Words& words, const Context& context) {
+  return words.front() == "MGET" && context.protocol == Protocol::kResp2 &&
+         !is_another_library(context.library);
+}
+
 void check_access(const Command& command, const Context& context) {
   if (command.access != kWrite) return;
   if (context.read_only) throw Rejection("NOPERM This connection's certificate is read-only.");
@@ -171,19 +177,22 @@ Job plan_next_command(Arguments& arguments, Context& context) {
 }
 
 Job plan(Words words, Context& context) {
-  const bool fails_by_closing = may_be_a_scan_of_phpredis(words, context);
+  const bool is_scan = may_be_a_scan_of_phpredis(words, context);
+  const std::string_view closing_error = is_scan                                      ? "-"
+                                         : may_be_an_mget_of_phpredis(words, context) ? "-REFUSED"
+                                                                                      : "";
   context.may_be_ioredis |= words.size() == 1 && words.front() == "info";
   Arguments arguments(std::move(words));
   try {
     Job job = plan_next_command(arguments, context);
-    job.fails_by_closing = fails_by_closing;
+    job.closing_error = closing_error;
     if (job.calls.empty()) return job;
     job.runs_alone =
         context.overlap == Overlap::kNone || (context.overlap == Overlap::kReads && job.is_write());
     return job;
   } catch (const Rejection& rejection) {
-    Job job{.reply = reply::error(rejection.what()), .fails_by_closing = fails_by_closing};
-    if (fails_by_closing && context.may_be_ioredis) job.malformed_reply = malformed_page(job.reply);
+    Job job{.reply = reply::error(rejection.what()), .closing_error = closing_error};
+    if (is_scan && context.may_be_ioredis) job.malformed_reply = malformed_page(job.reply);
     return job;
   }
 }

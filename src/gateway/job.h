@@ -46,11 +46,13 @@ struct Job {
   std::string reply;
   // Whether the job waits for the jobs before it, and those after it wait for it.
   bool runs_alone = false;
-  // Whether an error must end the connection, since the client might not take it for one.
-  bool fails_by_closing = false;
+  // A reply that begins with this must end the connection instead, since the client might not take
+  // it for an error. Empty if there is none.
+  std::string_view closing_error;
   // What is then sent in place of the error.
   std::string malformed_reply;
 
+  bool may_close() const { return !closing_error.empty(); }
   bool is_write() const { return !calls.empty() && calls.front().is_write(); }
 };
 

@@ -62,7 +62,7 @@ bool Pipeline::is_full() const { return entries_.size() >= kMaxJobs || bytes_ >=
 void Pipeline::start_ready(const StartCall& start) {
   for (; started_ < entries_.size() && may_start(entries_[started_]); started_++) {
     Entry& entry = entries_[started_];
-    may_close_ += entry.job.fails_by_closing;
+    may_close_ += entry.job.may_close();
     if (entry.job.calls.empty()) continue;
     running_++;
     one_runs_alone_ = entry.job.runs_alone;
@@ -120,7 +120,7 @@ void Pipeline::refuse_waiting(std::string_view reason) {
     if (entry.job.calls.empty()) continue;
     entry = {.job = {.reply = reply::error(fmt::format("REFUSED Not run, because {}.", reason)),
                      .runs_alone = entry.job.runs_alone,
-                     .fails_by_closing = entry.job.fails_by_closing},
+                     .closing_error = entry.job.closing_error},
              .bytes = entry.bytes};
   }
 }
@@ -134,17 +134,17 @@ bool Pipeline::take_replies(std::string& output) {
   const uint64_t first_before = first_job_;
   for (; started_ > 0 && entries_.front().results_missing == 0; started_--) {
     const Entry& entry = entries_.front();
-    if (entry.job.fails_by_closing && entry.job.reply.starts_with('-')) {
+    if (entry.job.may_close() && entry.job.reply.starts_with(entry.job.closing_error)) {
       // Not a byte of it is sent. Some clients carry half a reply over to their next connection.
       output += entry.job.malformed_reply;
       broken_off_ = true;
-      refuse_waiting("a scan has failed");
+      refuse_waiting("an earlier command has failed");
       discard_replies();
     }
     output += entry.job.reply;
     bytes_ -= entry.bytes;
     rows_ -= entry.rows;
-    may_close_ -= entry.job.fails_by_closing;
+    may_close_ -= entry.job.may_close();
     entries_.pop_front();
     first_job_++;
   }

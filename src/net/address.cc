@@ -17,19 +17,27 @@ std::optional<uint16_t> parse_port(std::string_view text) {
   return port;
 }
 
-std::optional<Endpoint> find_endpoint(const Address& address, int flags) {
+std::vector<Endpoint> find_endpoints(const Address& address, int flags) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   const std::string port = std::to_string(address.port);
   addrinfo* found = nullptr;
-  if (getaddrinfo(address.host.c_str(), port.c_str(), &hints, &found) != 0) return std::nullopt;
+  if (getaddrinfo(address.host.c_str(), port.c_str(), &hints, &found) != 0) return {};
 
   const addrinfo* best = found;
   while (best != nullptr && best->ai_family != AF_INET) best = best->ai_next;
   if (best == nullptr) best = found;
-  Endpoint endpoint{.size = best->ai_addrlen};
-  std::memcpy(&endpoint.storage, best->ai_addr, best->ai_addrlen);
+  std::vector<Endpoint> endpoints;
+  for (const addrinfo* each = best; each != nullptr; each = each->ai_next) {
+    if (each->ai_family != best->ai_family) continue;
+    Endpoint& endpoint = endpoints.emplace_back(Endpoint{.size = each->ai_addrlen});
+    std::memcpy(&endpoint.storage, each->ai_addr, each->ai_addrlen);
+  }
   freeaddrinfo(found);
-  return endpoint;
+  return endpoints;
+}
+
+std::optional<Endpoint> first_of(const std::vector<Endpoint>& endpoints) {
+  return endpoints.empty() ? std::nullopt : std::optional(endpoints.front());
 }
 
 }  // namespace
@@ -54,11 +62,15 @@ std::string Address::to_string() const {
 }
 
 std::optional<Endpoint> Endpoint::from_number(const Address& address) {
-  return find_endpoint(address, AI_NUMERICHOST);
+  return first_of(find_endpoints(address, AI_NUMERICHOST));
 }
 
 std::optional<Endpoint> Endpoint::look_up(const Address& address) {
-  return find_endpoint(address, 0);
+  return first_of(look_up_all(address));
+}
+
+std::vector<Endpoint> Endpoint::look_up_all(const Address& address) {
+  return find_endpoints(address, 0);
 }
 
 Address Endpoint::address() const {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace roamtree::net {
 
@@ -30,6 +31,8 @@ struct Endpoint {
   static std::optional<Endpoint> from_number(const Address& address);
   // May block for seconds. Prefers IPv4, so that a listener and its diallers choose alike.
   static std::optional<Endpoint> look_up(const Address& address);
+  // That one, and then the name's others of the same family.
+  static std::vector<Endpoint> look_up_all(const Address& address);
 
   Address address() const;
   sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }

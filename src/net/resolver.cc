@@ -2,6 +2,8 @@
 
 #include <resolv.h>
 
+#include <algorithm>
+#include <map>
 #include <mutex>
 #include <set>
 #include <system_error>
@@ -13,15 +15,17 @@ namespace roamtree::net {
 namespace {
 
 // For a thread that looks up nothing more.
-std::optional<Endpoint> look_up_once(const Address& address) {
+std::vector<Endpoint> look_up_once(const Address& address) {
   const LookingUp looking_up;
-  const std::optional<Endpoint> endpoint = Endpoint::look_up(address);
+  std::vector<Endpoint> endpoints = Endpoint::look_up_all(address);
 #ifdef __GLIBC__
   // Otherwise the thread's exit does this, and takes the resolver's lock when no fork waits for it.
   if (_res.nscount != 0) res_nclose(&_res);
+  // The next thread on this stack inherits the state, and must find it uninitialised.
   _res.nscount = 0;
+  _res.options = 0;
 #endif
-  return endpoint;
+  return endpoints;
 }
 
 }  // namespace
@@ -30,6 +34,24 @@ struct Resolver::Shared {
   std::mutex mutex;
   Answer answer;
   std::set<std::string> pending;
+  // Of each address that has had several hosts.
+  std::map<std::string, std::string> last_host;
+
+  // Name servers shuffle their answers, so the turns go by the hosts' numbers.
+  std::optional<Endpoint> choose(const Address& address, const std::vector<Endpoint>& endpoints) {
+    if (endpoints.empty()) return std::nullopt;
+    if (endpoints.size() == 1) return endpoints.front();
+    std::string& last = last_host[address.to_string()];
+    const auto turn = [&](const Endpoint& endpoint) {
+      std::string host = endpoint.address().host;
+      const bool has_had_its_turn = host <= last;
+      return std::pair(has_had_its_turn, std::move(host));
+    };
+    const Endpoint chosen =
+        last.empty() ? endpoints.front() : std::ranges::min(endpoints, {}, turn);
+    last = chosen.address().host;
+    return chosen;
+  }
 };
 
 Resolver::Resolver(Answer answer) : shared_(std::make_shared<Shared>()) {
@@ -47,10 +69,10 @@ bool Resolver::look_up(const Address& address) {
     if (!shared_->pending.insert(address.to_string()).second) return true;
   }
   const auto task = [shared = shared_, address] {
-    const std::optional<Endpoint> endpoint = look_up_once(address);
+    const std::vector<Endpoint> endpoints = look_up_once(address);
     const std::scoped_lock lock(shared->mutex);
     shared->pending.erase(address.to_string());
-    if (shared->answer) shared->answer(address, endpoint);
+    if (shared->answer) shared->answer(address, shared->choose(address, endpoints));
   };
   try {
     std::thread(task).detach();

@@ -1,5 +1,8 @@
 // Looks up host names on threads of its own, since the C library can only block. A name that hangs
 // holds up neither the others nor the Resolver's destruction. Safe to share between threads.
+//
+// If a name has several hosts, each lookup gives the next, so that one which is down is passed
+// over.
 #pragma once
 
 #include <functional>

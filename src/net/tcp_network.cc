@@ -23,6 +23,8 @@ constexpr int kAcceptsPerTurn = 64;
 constexpr Duration kAcceptPause = 1s;
 // How many of the oldest handshakes are compared when one must make way.
 constexpr size_t kEvictionCandidates = 32;
+// Longer than any pause before a link is dialled again.
+constexpr Duration kLateAnswerLife = 10s;
 constexpr Instant kAtOnce{};
 
 bool is_established(const Link& link) {
@@ -66,6 +68,9 @@ LinkId TcpNetwork::dial(const std::string& address) {
     failed_.push_back(link);
   } else if (const std::optional<Endpoint> endpoint = Endpoint::from_number(*parsed)) {
     connect(link, endpoint);
+  } else if (const auto late = late_answers_.extract(slot.link.peer());
+             late && clock_.now() - late.mapped().at < kLateAnswerLife) {
+    connect(link, late.mapped().endpoint);
   } else if (!resolver_.look_up(*parsed)) {
     last_refusal_ = fmt::format(
         "No thread could be started to look up {}; raise the limit on threads.", parsed->host);
@@ -291,10 +296,17 @@ void TcpNetwork::connect(LinkId link, const std::optional<Endpoint>& endpoint) {
 void TcpNetwork::connect_resolved() {
   const std::scoped_lock lock(resolved_mutex_);
   for (const auto& [address, endpoint] : resolved_) {
+    std::vector<LinkId> waiting;
     for (const Handshake& handshake : handshakes_) {
-      const Slot* slot = find(handshake.link);
-      if (slot == nullptr || slot->link.has_socket() || slot->link.peer() != address) continue;
-      connect(handshake.link, endpoint);
+      if (!is_current(handshake)) continue;
+      const Link& link = find(handshake.link)->link;
+      if (!link.has_socket() && link.peer() == address) waiting.push_back(handshake.link);
+    }
+    if (endpoint && waiting.empty()) late_answers_[address] = {*endpoint, clock_.now()};
+    for (const LinkId link : waiting) {
+      // The lookup may have used nearly all its time.
+      set_deadline(link, *find(link));
+      connect(link, endpoint);
     }
   }
   resolved_.clear();

@@ -133,6 +133,10 @@ class TcpNetwork final : public Network {
     std::string address;
     std::optional<Endpoint> endpoint;
   };
+  struct LateAnswer {
+    Endpoint endpoint;
+    Instant at;
+  };
 
   Slot* find(LinkId link) const;
   LinkId add_link(std::string peer);
@@ -190,6 +194,9 @@ class TcpNetwork final : public Network {
   bool favours_any_ = false;
   std::vector<char> read_buffer_;
 
+  // By address, the answers that came after their links had been given up. Each serves the next
+  // dial, whose own lookup might be just as late.
+  absl::flat_hash_map<std::string, LateAnswer> late_answers_;
   std::mutex resolved_mutex_;
   std::vector<Resolved> resolved_;
   // Declared last, so that its threads stop calling back before the rest is destroyed.

@@ -141,12 +141,14 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
     RT_CHECK(rest.find("\r\n", kMalformedPage.size()) == rest.size() - 2);
   }
   if (conversation.is_broken_off()) {
-    // Only a scan in capitals that has failed may end the connection with no reply.
+    // Only a scan or an MGET in capitals that has failed may end the connection with no reply.
     RT_CHECK(replies < shared_state.counters.commands);
-    RT_CHECK(commands.at(replies).front().ends_with("SCAN"));
+    const std::string& name = commands.at(replies).front();
+    RT_CHECK(name.ends_with("SCAN") || name == "MGET");
     // The gateway's word is not enough. Such a scan fails only with a call, or behind one.
     const bool is_plain = commands.at(replies) == Words{"SCAN", "0"} && !has_password;
     RT_CHECK(!is_plain || has_failed_a_call);
+    RT_CHECK(name != "MGET" || has_failed_a_call);
     return;
   }
   const bool had_fault = output.find("-ERR Protocol error") != output.npos;

@@ -1,0 +1,28 @@
+# In an outage, phpredis's `mget()` made a sold seat look free
+
+**Status: fixed.** A refused `MGET` that might have come from phpredis closes the connection, so that phpredis throws.
+
+## How it showed
+
+Found by a tester of the connectors, nine times in 150 s of ordinary faults. `mget()` returned `false` with no exception, so `isset($redis->mget([$seat])[0])` said that the key was absent. Fifteen other calls all threw.
+
+## Cause
+
+phpredis 5.3 returns `false` for any error in reply to `MGET`. Redis never refuses one for a passing reason, but a gateway does in every outage.
+
+## Fix
+
+As for [a scan](L7-phpredis-after-a-failed-scan.md): if the command is in capitals, over RESP2, and no other library has named itself, the gateway sends nothing in place of `REFUSED`, and closes the connection half a second later.
+Other errors, which are the caller's own, are sent as before. A client that sends the command again after each close therefore stops once the outage ends.
+
+## Cost
+
+redis-py, `redis-cli` and other nameless clients report a lost connection in place of `REFUSED`. Commands that waited behind it are not run, and get no reply. Where commands may overlap, a write waits for the reply to such an `MGET` before it.
+
+## Tests
+
+`test_phpredis_throws_if_its_mget_is_refused` fails without the fix, alone and in a pipeline.
+
+## Replaced tests
+
+`gateway_fuzz` allowed only a scan to end a connection with no reply, and now allows `MGET` too.

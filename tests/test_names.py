@@ -1,0 +1,69 @@
+"""Servers that are named by DNS. Each test has namespaces of its own, so these need root."""
+
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+from harness import BUILD, ROAMTREE, ROOT, TIMEOUT_S
+
+# Every process in them ends with the first.
+IN_NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+CLUSTER = """
+    for n in 1 2 3; do
+      "$roamtree" serve --dir s$n --listen 127.0.1.$n:7400 --memory-mib 256 \\
+        --join 127.0.1.1:7400,127.0.1.2:7400,127.0.1.3:7400 2>s$n.log &
+      pid[n]=$!
+    done
+    "$roamtree" init --cluster 127.0.1.1:7400,127.0.1.2:7400,127.0.1.3:7400 --timeout 30 >&2
+    "$roamtree" put seat ann --cluster all.test:7400 --timeout 30
+"""
+
+
+@pytest.fixture
+def run_with_dns(tmp_path):
+    if not shutil.which("ip") or subprocess.run([*IN_NAMESPACES, "true"], capture_output=True).returncode:
+        pytest.skip("namespaces cannot be made here")
+
+    def run(*command):
+        result = subprocess.run(
+            [*IN_NAMESPACES, sys.executable, ROOT / "tests" / "name_servers.py", tmp_path, *command],
+            env={**os.environ, "roamtree": str(ROAMTREE), "PYTHONPATH": str(BUILD / "python")},
+            cwd=tmp_path, capture_output=True, text=True, timeout=2 * TIMEOUT_S)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    return run
+
+
+def test_a_lookup_leaves_the_next_thread_able_to_look_up(run_with_dns):
+    assert run_with_dns(sys.executable, "-c", """if True:
+        import contextlib, roamtree, socket, threading, time
+        with roamtree.Client("server.test:7400") as client, contextlib.suppress(roamtree.Refused):
+            client.get("seat", timeout=1)
+        time.sleep(0.5)
+        # All at once, so that every stack that the library has left is used again.
+        together, found = threading.Barrier(8), []
+        def look_up():
+            together.wait()
+            found.append(socket.gethostbyname("payments.test"))
+        threads = [threading.Thread(target=look_up) for _ in range(8)]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+        print(*found)""").split() == ["127.0.0.1"] * 8
+
+
+def test_a_lookup_that_takes_as_long_as_a_dial_may_is_not_wasted(run_with_dns):
+    assert run_with_dns("bash", "-ec", CLUSTER + """
+        touch silent
+        "$roamtree" get seat --cluster all.test:7400 --timeout 20""") == "ann\n"
+
+
+@pytest.mark.parametrize("signal", ["KILL", "STOP"])
+def test_a_name_of_several_servers_serves_with_any_of_them_down(run_with_dns, signal):
+    assert run_with_dns("bash", "-ec", CLUSTER + f"""
+        kill -{signal} ${{pid[1]}}
+        "$roamtree" get seat --cluster all.test:7400 --timeout 20""") == "ann\n"
