@@ -49,6 +49,11 @@ constexpr const char* kWarningOnDisputes =
 is gone for good. Keys with no owner would begin again, empty.
 Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
 
+constexpr const char* kWarningOnGoingBack =
+    R"(THIS CAN LOSE ACKNOWLEDGED WRITES. Some groups have stopped, since their disks are older than
+those of others. They would carry on from those disks, and what those lack is gone for good.
+Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
+
 constexpr const char* kWarningOnFinishing =
     R"(THIS CAN LOSE ACKNOWLEDGED WRITES. An earlier rescue is not finished. Keys that it has left with
 no owner would begin again, empty.
@@ -218,6 +223,7 @@ class RescueTask final : public AdminTask {
     if (!revives_any() && std::ranges::none_of(status.groups, &ClusterStatus::Group::frozen)) {
       if (!status.all_groups_led()) return kNothingToRescue;
       ownership_.emplace(context_);
+      has_group_gone_back_ = std::ranges::any_of(status.groups, &ClusterStatus::Group::went_back);
     }
     return "";
   }
@@ -226,10 +232,12 @@ class RescueTask final : public AdminTask {
   bool has_found_disputes(const ClusterStatus& status) {
     ownership_->surveyed(status);
     if (!ownership_->is_done()) return false;
-    if (ownership_->disputes().empty()) {
+    if (ownership_->disputes().empty() && !has_group_gone_back_) {
       finish(Outcome::kBadInput, kNothingToRescue);
     } else if (!request_.accept_data_loss) {
-      finish(Outcome::kBadInput, fmt::format(kWarningOnDisputes, ownership_->disputes()));
+      const std::string disputes = ownership_->disputes();
+      finish(Outcome::kBadInput,
+             disputes.empty() ? kWarningOnGoingBack : fmt::format(kWarningOnDisputes, disputes));
     }
     return !result();
   }
@@ -294,7 +302,26 @@ class RescueTask final : public AdminTask {
     for (const KeyRange& range : unclaimed_) {
       lines.push_back(fmt::format("LOST: all keys {}.", in_words(range)));
     }
+    for (const auto& [group, range] : overruled_) {
+      lines.push_back(
+          fmt::format("LOST: what only group {} had of the keys {}; another group keeps them.",
+                      raw(group), in_words(range)));
+    }
     return lines;
+  }
+
+  // A group that was neither revived nor giving these keys away may have served them until now.
+  void note_overruled_claims() {
+    for (const auto& [group, answer] : frozen_) {
+      if (answer.state().revived()) continue;
+      KeyRanges served;
+      for (const pb::RescueAnswer::Claim& claim : answer.claims()) {
+        if (!claim.has_move()) append(served, {claim.low(), claim.high()});
+      }
+      const KeyRanges given_up = routing::to_ranges(settlements_->at(group).given_up());
+      for (const KeyRange& range : intersection_of(served, given_up))
+        overruled_.emplace_back(group, range);
+    }
   }
 
   std::string describe_losses() const {
@@ -339,6 +366,7 @@ class RescueTask final : public AdminTask {
     if (std::exchange(were_all_frozen_, all_frozen) && all_frozen) {
       settlements_ = balance::settle(frozen_);
       unclaimed_ = routing::to_ranges(settlements_->at(kFirstGroup).emptied());
+      note_overruled_claims();
       announce_losses();
     }
   }
@@ -390,6 +418,7 @@ class RescueTask final : public AdminTask {
   std::optional<Era> era_;
   // Only if there is nothing else to rescue.
   std::optional<OwnershipCheck> ownership_;
+  bool has_group_gone_back_ = false;
   std::map<GroupId, Survivor> survivors_;
   std::map<GroupId, GroupSalvage> salvages_;
   std::map<GroupId, pb::RescueAnswer> frozen_;
@@ -398,6 +427,7 @@ class RescueTask final : public AdminTask {
   std::optional<std::map<GroupId, pb::Settlement>> settlements_;
   // The keys that no group held.
   KeyRanges unclaimed_;
+  std::vector<std::pair<GroupId, KeyRange>> overruled_;
   std::set<std::string> announced_;
 };
 

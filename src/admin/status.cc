@@ -115,7 +115,9 @@ bool ClusterStatus::all_groups_led() const {
   });
 }
 
-bool ClusterStatus::serving() const { return all_groups_led() && outages.empty(); }
+bool ClusterStatus::serving() const {
+  return all_groups_led() && outages.empty() && std::ranges::none_of(groups, &Group::went_back);
+}
 
 bool ClusterStatus::healthy() const {
   return serving() && under_replicated.empty() && refusing_own_date.empty() &&

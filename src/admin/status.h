@@ -105,6 +105,8 @@ struct ClusterStatus {
     std::vector<std::string> outdated;
     // A rescue has stopped its moves, and has not finished.
     bool frozen = false;
+    // It is from before one of its moves, and has stopped until a rescue.
+    bool went_back = false;
 
     bool names(const std::string& server) const;
     LogEnd quarantined_end() const;

@@ -232,6 +232,7 @@ void Summary::add_group(const pb::Directory::Group& listed) {
     if (!balance::names(listed, PeerId{voter})) group.former_voters.push_back(address_of(voter));
   }
   group.frozen = report.rescue().frozen();
+  group.went_back = report.rescue().went_back();
   find_best_copy(group);
   find_damaged_copies(listed, group);
   if (group.needs_salvage()) return damaged_.push_back(group.id);
@@ -436,6 +437,11 @@ void Summary::write_notes() {
   for (const auto& [wait, groups] : recovering_) note("{}", in_words(wait, groups));
   if (std::ranges::any_of(status_.groups, &ClusterStatus::Group::frozen)) {
     note("A rescue is not finished. Unless `roamtree rescue` is still running, run it again.");
+  }
+  if (std::ranges::any_of(status_.groups, &ClusterStatus::Group::went_back)) {
+    note(
+        "Some disks are older than others, so groups may disagree about who holds which keys. "
+        "Unless you have later copies of them, run `roamtree rescue`.");
   }
   if (const Addresses awaited = awaited_for_upgrade(); !awaited.empty()) {
     note("The cluster stays at feature level {} until {} can offer a higher one.",

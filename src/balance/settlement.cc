@@ -13,7 +13,8 @@ using Testimony = std::map<GroupId, pb::RescueAnswer>;
 struct Claimant {
   GroupId group;
   uint64_t epoch = 0;
-  // The group was not revived, so all that it says was committed, and it has forgotten nothing.
+  // The group was not revived and did not go back, so all that it says was committed, and it has
+  // forgotten nothing.
   bool is_sound = false;
   // The group has sealed the keys, and the move's target says that it adopted them.
   bool has_successor = false;
@@ -43,7 +44,7 @@ Stretches divide(const Testimony& frozen) {
     for (const pb::RescueAnswer::Claim& claim : answer.claims()) {
       const Claimant claimant{.group = group,
                               .epoch = claim.epoch(),
-                              .is_sound = !answer.state().revived(),
+                              .is_sound = !answer.state().revived() && !answer.state().went_back(),
                               .has_successor = was_adopted(group, claim, frozen)};
       for (auto each = stretches.find(claim.low());
            each != stretches.end() && (claim.high().empty() || each->first < claim.high());

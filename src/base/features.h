@@ -56,6 +56,9 @@ inline constexpr FeatureLevel kMirrors{2};
 // A group whose time has gone ahead since it agreed to a move refuses the slice, if that has holds.
 inline constexpr FeatureLevel kTimeLimitOnAdoption{3};
 
+// A group stops if it has gone back to before one of its moves (home/move/history_check.h).
+inline constexpr FeatureLevel kForgottenMoves{3};
+
 // A group moves the ends of its holds when its time leaps (group/hold_shift.h).
 inline constexpr FeatureLevel kShiftedHolds{3};
 

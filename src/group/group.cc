@@ -73,7 +73,7 @@ std::string Group::save() const {
   owned_branches_.save(saved);
   retry_records_.save(saved);
   *saved.mutable_directory() = directory_;
-  if (rescue_.era() != 0) *saved.mutable_rescue() = rescue_;
+  if (rescue_.era() != 0 || rescue_.went_back()) *saved.mutable_rescue() = rescue_;
   return serialize(saved);
 }
 
@@ -169,11 +169,17 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
     case pb::Command::kBegin:
       return begin(command.begin(), edit);
     case pb::Command::kSeal:
-      return rescue_.frozen() || seal(command.seal(), edit);
+      return is_frozen() || seal(command.seal(), edit);
     case pb::Command::kAdopt:
-      return rescue_.frozen() || adopt(command.adopt(), edit);
+      return is_frozen() || adopt(command.adopt(), edit);
     case pb::Command::kEndMove:
-      return rescue_.frozen() || end_move(command.end_move(), edit);
+      return is_frozen() || end_move(command.end_move(), edit);
+    case pb::Command::kForgottenMove:
+      if (has_forgotten(GroupId{command.forgotten_move().target()},
+                        command.forgotten_move().number())) {
+        rescue_.set_went_back(true);
+      }
+      return true;
     case pb::Command::kRescue:
       return take_rescue_step(command.rescue(), edit);
     case pb::Command::kPurge:
@@ -356,8 +362,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   const GroupId source{adoption.source()};
   const pb::Slice& slice = adoption.slice();
   if (slice.number() <= owned_branches_.partner(source).last_received.number()) return true;
-  // The move is from before a rescue, whose settlement has ended it.
-  if (era_of(slice.number()) < Era{rescue_.era()}) return true;
+  if (is_from_before_rescue(slice.number())) return true;
   pb::MoveOutcome outcome;
   outcome.set_number(slice.number());
   const KeyRange range{slice.low(), slice.high()};
@@ -464,6 +469,7 @@ bool Group::take_rescue_step(const pb::Rescue& step, tree::Edit& edit) {
   if (step.has_settle() && !settle(step.settle(), edit)) return false;
   rescue_.set_era(std::max(rescue_.era(), step.era()));
   rescue_.set_frozen(!step.has_settle());
+  if (step.has_settle()) rescue_.set_went_back(false);
   if (!step.has_freeze()) rescue_.set_revived(step.has_revive());
   if (step.revive().has_directory()) {
     directory_ = step.revive().directory();

@@ -20,6 +20,7 @@
 #include <optional>
 #include <string>
 
+#include "base/era.h"
 #include "base/features.h"
 #include "group/group_time.h"
 #include "group/hold_shift.h"
@@ -124,6 +125,15 @@ class Group {
   // logged.
   const pb::Directory& directory() const { return directory_; }
   const pb::RescueState& rescue() const { return rescue_; }
+  // Whether no branch may come or go until a rescue's settlement.
+  bool is_frozen() const { return rescue_.frozen() || rescue_.went_back(); }
+  bool may_hold_others_keys() const { return rescue_.revived() || rescue_.went_back(); }
+  // A rescue's settlement has ended such a move.
+  bool is_from_before_rescue(uint64_t move) const { return era_of(move) < Era{rescue_.era()}; }
+  // Whether this group does not know that it sent that move.
+  bool has_forgotten(GroupId target, uint64_t move) const {
+    return move > owned_branches_.partner(target).last_sent && !is_from_before_rescue(move);
+  }
   // Whether this step of a rescue comes next, so that applying it would change anything.
   bool awaits(const pb::Rescue& step) const;
 

@@ -27,6 +27,7 @@ std::optional<Obstacle> diagnose_whole_group(const replica::Replica& replica,
   }
   if (replica.leads() ? !serves : replica.leader() == kNobody) return {{pb::Outage::NO_LEADER}};
   if (group.rescue().revived()) return {{pb::Outage::RESCUE_UNFINISHED}};
+  if (group.rescue().went_back()) return {{pb::Outage::WENT_BACK}};
   if (holds_keys_from_before(era, group)) return {{pb::Outage::GIVEN_UP}};
   if (group.time().now_ms() >= to_unix_ms(cluster_time) + group.retention_ms()) {
     return {{.cause = pb::Outage::TIME_AHEAD, .reads = false}};
@@ -169,6 +170,10 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
     case pb::Outage::RESCUE_UNFINISHED:
       return say("a rescue has revived the group and has not finished",
                  "Unless `roamtree rescue` is still running, run it again.");
+    case pb::Outage::WENT_BACK:
+      return say("the group's disks are from before it moved some keys to another group",
+                 "If you have later copies of those disks, start their servers with those. "
+                 "Otherwise run `roamtree rescue`.");
     case pb::Outage::GIVEN_UP:
       return say("the copies on {0} and {1} are from before a rescue, which gave them up",
                  "Let them reach the servers that have the group now, or stop them. If those are "

@@ -255,6 +255,67 @@ TEST_P(OneGroupRestored, IsNoticedByVerifyAndMendedByARescue) {
 
 INSTANTIATE_TEST_SUITE_P(Source, OneGroupRestored, testing::Bool());
 
+// The source of a move is restored from copies that are older than the target's.
+class SourceRestored : public GoingBack {
+ protected:
+  void SetUp() override {
+    fill(50);
+    target = group_other_than({kFirstGroup}, cluster);
+    std::vector<store::Drive> backups;
+    for (SimulatedServer& server : servers) backups.push_back(server.drive);
+    ASSERT_EQ(cluster.move({"k020", "k021"}, target), "");
+    put("k020-seat", "alice");
+    cluster.wait(2s);
+    kill_all();
+    for (size_t i = 0; i < servers.size(); i++) {
+      servers[i].drive.log = backups[i].log;
+      for (const GroupId restored : {kTopGroup, kFirstGroup}) {
+        servers[i].drive.stores[restored] = backups[i].stores[restored];
+      }
+    }
+  }
+  void keep_target_leaderless() {
+    cluster.intercept([this](const Message& message) {
+      return GroupId{message.replication().group()} == target;
+    });
+  }
+
+  GroupId target = kTopGroup;
+};
+
+TEST_F(SourceRestored, StopsAndSellsNoSeatAgain) {
+  start_all();
+  expect_refusal("Some disks are older than others");
+  EXPECT_FALSE(bob.insert("k020-seat", "bob").ok());
+  EXPECT_FALSE(cluster.status().healthy());
+  kill_all();
+  start_all();
+  expect_refusal("Some disks are older than others");
+
+  const admin::AdminResult rescued = cluster.rescue({{}, /*accept_data_loss=*/true});
+  ASSERT_EQ(rescued.outcome, Outcome::kDone);
+  EXPECT_THAT(rescued.message, HasSubstr("LOST: what only group 1 had of the keys from \"k020\""));
+  expect_every_row();
+}
+
+TEST_F(SourceRestored, DoesNotUseTheNumberOfThatMoveAgain) {
+  cluster.intercept([](const Message& message) { return message.move().has_ask_last_received(); });
+  start_all();
+  cluster.wait(5s);
+  cluster.begin_move({"k030", "k031"}, target);
+  cluster.wait(2s);
+  ASSERT_EQ(cluster.rescue({{}, /*accept_data_loss=*/true}).outcome, Outcome::kDone);
+  expect_every_row();
+}
+
+TEST_F(SourceRestored, KnownIssueServesTheMovedKeysUntilTheTargetAnswers) {
+  keep_target_leaderless();
+  start_all();
+  cluster.wait(5s);
+  EXPECT_KNOWN_ISSUE("disks-of-different-ages",
+                     !cluster.add_client().insert("k020-seat", "bob").ok());
+}
+
 TEST_F(GoingBack, ACheckOfOwnershipThatGetsNoAnswerIsNotTakenForAllWell) {
   cluster.intercept([](const Message& message) { return message.control().has_ownership_query(); });
   const admin::AdminResult rescued = cluster.rescue({});

@@ -79,8 +79,8 @@ void Mover::receive(const pb::MoveMessage& message) {
 }
 
 Instant Mover::turn(Instant now) {
-  // A rescue has frozen the group, and its settlement will end every move.
-  if (leadership_.group().rescue().frozen()) {
+  // A rescue's settlement will end every move.
+  if (leadership_.group().is_frozen()) {
     moves_.clear();
     resumed_ = false;
     return kNever;

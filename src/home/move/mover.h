@@ -45,6 +45,8 @@
 //   - While the target has no leader, the sealed keys are unavailable, and are reported as an
 //     outage. The source cannot time out and unseal them, since the target may have adopted them.
 //     If either group is lost for good, the settlement of a rescue ends the move.
+//   - If the source is restored from copies older than a move, it stops
+//   (home/move/history_check.h).
 //   - While group 0 has no leader, the move waits at step 4, and the target serves the keys.
 #pragma once
 

@@ -25,11 +25,10 @@ bool is_same(const pb::Route& a, const pb::Route& b) {
 }  // namespace
 
 void Receiver::receive(PeerId from, pb::MoveMessage& message) {
-  if (!leadership_.group().has_begun() || !leadership_.can_serve() ||
-      leadership_.group().rescue().frozen()) {
-    return;
-  }
+  if (!leadership_.group().has_begun() || !leadership_.can_serve()) return;
   const ReturnPath path{message.sender(), from};
+  if (message.has_ask_last_received()) answer(path);
+  if (leadership_.group().is_frozen()) return;
   if (leadership_.group().id() == kTopGroup) {
     if (message.has_record()) record(path, message.record());
   } else if (message.has_ask()) {
@@ -156,7 +155,14 @@ void Receiver::record(const ReturnPath& path, const pb::Route& route) {
 }
 
 pb::MoveMessage& Receiver::answer(const ReturnPath& path) {
-  return move_channel_.answer(leadership_.replica(), path);
+  const group::Group& group = leadership_.group();
+  pb::MoveMessage& message = move_channel_.answer(leadership_.replica(), path);
+  if (group.id() != kTopGroup && group.level() >= kForgottenMoves) {
+    const uint64_t number =
+        group.owned_branches().partner(GroupId{path.asker.group()}).last_received.number();
+    message.set_last_received(group.is_from_before_rescue(number) ? 0 : number);
+  }
+  return message;
 }
 
 }  // namespace roamtree::home
