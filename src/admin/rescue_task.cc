@@ -221,7 +221,7 @@ class RescueTask final : public AdminTask {
       }
     }
     if (!revives_any() && std::ranges::none_of(status.groups, &ClusterStatus::Group::frozen)) {
-      if (!status.all_groups_led()) return kNothingToRescue;
+      if (!status.all_owners_led()) return kNothingToRescue;
       ownership_.emplace(context_);
       has_group_gone_back_ = std::ranges::any_of(status.groups, &ClusterStatus::Group::went_back);
     }

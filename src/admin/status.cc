@@ -115,12 +115,20 @@ bool ClusterStatus::all_groups_led() const {
   });
 }
 
+// Only the first two groups hold anything before they are founded.
+bool ClusterStatus::all_owners_led() const {
+  return !groups.empty() && std::ranges::all_of(groups, [](const Group& group) {
+    if (!group.founded && group.id > kFirstGroup && group.branches == 0) return true;
+    return group.founded && !group.leader.empty() && !group.frozen;
+  });
+}
+
 bool ClusterStatus::serving() const {
-  return all_groups_led() && outages.empty() && std::ranges::none_of(groups, &Group::went_back);
+  return all_owners_led() && outages.empty() && std::ranges::none_of(groups, &Group::went_back);
 }
 
 bool ClusterStatus::healthy() const {
-  return serving() && under_replicated.empty() && refusing_own_date.empty() &&
+  return serving() && all_groups_led() && under_replicated.empty() && refusing_own_date.empty() &&
          std::ranges::all_of(groups, [](const Group& group) { return group.leaving.empty(); });
 }
 

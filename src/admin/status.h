@@ -141,6 +141,8 @@ struct ClusterStatus {
 
   // Every group is founded and has a leader, and no rescue is under way.
   bool all_groups_led() const;
+  // Leaves out new groups that are still starting, and so hold no keys.
+  bool all_owners_led() const;
   // All groups are led, and there is no outage.
   bool serving() const;
   // The cluster is serving, every group has three healthy replicas, and none is changing its

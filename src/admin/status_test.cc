@@ -44,6 +44,26 @@ class StatusTest : public testing::Test {
   std::map<PeerId, pb::ServerStatus> answers;
 };
 
+TEST_F(StatusTest, ANewGroupThatWaitsForAMemberKeepsNoKeyFromBeingServed) {
+  pb::Directory::Group& added = *directory.add_groups();
+  added.set_id(directory.groups_size() - 1);
+  *added.mutable_members() = directory.groups(1).members();
+  EXPECT_TRUE(summarise(directory, answers).serving());
+  EXPECT_FALSE(summarise(directory, answers).healthy());
+}
+
+TEST_F(StatusTest, IsNotHealthyWhileTwoVotersShareAMachine) {
+  const auto& members = directory.groups(1).members();
+  for (pb::Directory::Server& server : *directory.mutable_servers()) {
+    const uint64_t id = raw(server_id(server.address()));
+    if (id == members[0] || id == members[1]) server.set_machine("shared");
+  }
+  const ClusterStatus status = summarise(directory, answers);
+  EXPECT_TRUE(status.serving());
+  EXPECT_FALSE(status.healthy());
+  EXPECT_THAT(status.notes, Contains(HasSubstr("share a machine")));
+}
+
 // All three members wait for the former member, which has deleted its replica and never answers.
 TEST_F(StatusTest, SaysThatAGroupHasStoppedIfItsBestLogNamesAServerThatHasLeft) {
   const pb::Directory::Group& listed = directory.groups(1);

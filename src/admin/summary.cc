@@ -67,6 +67,9 @@ class Summary {
 
   void add_server(const pb::Directory::Server& listed, const pb::ServerStatus* answer);
   void add_group(const pb::Directory::Group& listed);
+  size_t count_machines(const std::set<PeerId>& servers) const;
+  void find_needed_servers(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
+                           const std::set<PeerId>& healthy);
   void find_best_copy(ClusterStatus::Group& group);
   void find_damaged_copies(const pb::Directory::Group& listed, ClusterStatus::Group& group);
   void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
@@ -99,6 +102,8 @@ class Summary {
   std::map<std::string, std::vector<GroupId>> demoted_;
   std::map<std::string, std::vector<GroupId>> superseded_;
   std::vector<GroupId> changing_;
+  std::vector<GroupId> on_few_machines_;
+  std::set<std::string> short_of_room_;
   // Members that are down or draining, and whose place only full servers could take.
   std::set<std::string> irreplaceable_;
   Addresses overfull_;
@@ -213,13 +218,11 @@ void Summary::add_group(const pb::Directory::Group& listed) {
     }
   }
   group.healthy_replicas = healthy.size();
-  if (healthy.size() < balance::kReplicas) status_.under_replicated.push_back(group.id);
-  const size_t majority = std::max(report.voters_size(), balance::kReplicas) / 2 + 1;
-  for (const auto& [server, replica] : replicas) {
-    if (balance::names(listed, server) && healthy.size() - healthy.count(server) < majority) {
-      status_.servers[places_.at(server)].safe_to_stop = false;
-    }
+  if (count_machines(healthy) < balance::kReplicas) {
+    status_.under_replicated.push_back(group.id);
+    if (healthy.size() >= balance::kReplicas) on_few_machines_.push_back(group.id);
   }
+  find_needed_servers(listed, report, healthy);
   group.has_majority =
       report.serving() || healthy.size() > static_cast<size_t>(report.voters_size() / 2);
   const auto has_stopped = [&](const auto& each) {
@@ -238,6 +241,30 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   if (group.needs_salvage()) return damaged_.push_back(group.id);
   if (group.may_lack_commits) return explain_missing_commits(group.id, report);
   find_waits(listed, report, group.has_majority);
+}
+
+size_t Summary::count_machines(const std::set<PeerId>& servers) const {
+  std::set<std::string_view> machines;
+  for (const PeerId server : servers) machines.insert(status_.servers[places_.at(server)].machine);
+  return machines.size();
+}
+
+// A voter that is short of room does not count, unless the group cannot grow as it is.
+void Summary::find_needed_servers(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
+                                  const std::set<PeerId>& healthy) {
+  const GroupId id{listed.id()};
+  const size_t majority = std::max(best.voters_size(), balance::kReplicas) / 2 + 1;
+  std::set<PeerId> with_room = healthy;
+  for (const uint64_t voter : best.short_of_room()) {
+    with_room.erase(PeerId{voter});
+    short_of_room_.insert(address_of(voter));
+  }
+  const std::set<PeerId>& counted = with_room.size() < majority ? healthy : with_room;
+  for (const auto& [server, replica] : replicas_[id]) {
+    if (balance::names(listed, server) && counted.size() - counted.count(server) < majority) {
+      status_.servers[places_.at(server)].safe_to_stop = false;
+    }
+  }
 }
 
 // A server deletes its replica only once its removal is committed. If the best of all the members'
@@ -422,6 +449,18 @@ void Summary::write_notes() {
         "{} has been waiting for seconds, most likely for its disk, so it does not count in {}. "
         "Check its machine, and stop no other member.",
         server, groups_in_words(groups));
+  }
+  if (!short_of_room_.empty()) {
+    note(
+        "There is too little room on the disk of {}. Make room there before you stop another "
+        "server.",
+        in_words({short_of_room_.begin(), short_of_room_.end()}));
+  }
+  if (!on_few_machines_.empty()) {
+    note(
+        "Two members share a machine in {}, so writes may be lost with it. Unless one is being "
+        "moved, add a server on another machine.",
+        groups_in_words(on_few_machines_));
   }
   for (const auto& [server, groups] : demoted_) {
     note("{} was silent, and has no vote in {} until it has caught up.", server,

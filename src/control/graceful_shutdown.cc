@@ -101,10 +101,15 @@ void GracefulShutdown::receive(PeerId from, const pb::Spared& spared) {
 }
 
 // Whether the group keeps a healthy majority without `leaver`. If two members want to leave, the
-// one that asked first may.
+// one that asked first may. A voter that is short of room does not count, unless the group cannot
+// grow as it is.
 bool GracefulShutdown::can_spare(const replica::Replica& replica, PeerId leaver) const {
   const replica::Status status = replica.status();
+  const std::vector<PeerId> short_of_room = replica.voters_without_room().empty()
+                                                ? replica.voters_short_of_room()
+                                                : std::vector<PeerId>{};
   return status.membership.is_quorum([&](PeerId voter) {
+    if (std::ranges::count(short_of_room, voter) != 0) return false;
     const auto member = std::ranges::find(status.members, voter, &raft::MemberStatus::id);
     return member != status.members.end() && member->up_to_date &&
            std::pair(leaving_since(voter), voter) > std::pair(leaving_since(leaver), leaver);

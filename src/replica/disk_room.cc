@@ -70,19 +70,24 @@ void GroupRoom::note_lack(PeerId voter, const raft::Raft& raft, Instant now) {
   });
 }
 
-std::vector<PeerId> GroupRoom::obstacles(const raft::Raft& raft, Instant now) const {
-  std::vector<PeerId> lacking;
+std::vector<PeerId> GroupRoom::lacking(const raft::Raft& raft, Instant now) const {
+  std::vector<PeerId> voters;
   for (const auto& [voter, until] : lacks_until_) {
-    if (now < until && raft.membership().is_voter(voter)) lacking.push_back(voter);
+    if (now < until && raft.membership().is_voter(voter)) voters.push_back(voter);
   }
-  if (lacking.empty() || !raft.is_leader()) return {};
+  return voters;
+}
+
+std::vector<PeerId> GroupRoom::obstacles(const raft::Raft& raft, Instant now) const {
+  std::vector<PeerId> voters = lacking(raft, now);
+  if (voters.empty() || !raft.is_leader()) return {};
   const auto has_room = [&](const raft::MemberStatus& member) {
     return raft.membership().is_voter(member.id) && member.live &&
-           std::ranges::count(lacking, member.id) == 0;
+           std::ranges::count(voters, member.id) == 0;
   };
   const size_t with_room = std::ranges::count_if(raft.members(now), has_room);
-  if (2 * with_room > raft.membership().voters.size()) lacking.clear();
-  return lacking;
+  if (2 * with_room > raft.membership().voters.size()) voters.clear();
+  return voters;
 }
 
 }  // namespace roamtree::replica

@@ -83,6 +83,7 @@ class GroupRoom {
   static constexpr Duration kRepeatInterval = 200ms;
 
   void note_lack(PeerId voter, const raft::Raft& raft, Instant now);
+  std::vector<PeerId> lacking(const raft::Raft& raft, Instant now) const;
   // On a leader: those voters, if the group cannot commit without them, and otherwise none.
   std::vector<PeerId> obstacles(const raft::Raft& raft, Instant now) const;
 

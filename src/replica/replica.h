@@ -126,6 +126,10 @@ class Replica {
   std::vector<PeerId> full_voters() const {
     return room_for_any_write_.obstacles(raft_, context_.clock.now());
   }
+  // The voters that lack room, whether or not the group can do without them.
+  std::vector<PeerId> voters_short_of_room() const {
+    return room_.lacking(raft_, context_.clock.now());
+  }
   bool is_transferring() const { return raft_.is_transferring(); }
   // Gives up the lease at once. Refused unless `to` is a live, recovered voter.
   bool transfer_leadership(PeerId to);

@@ -24,6 +24,19 @@ class FullDisks : public testing::Test, public Site {
   }
 };
 
+TEST_F(FullDisks, OneMakesTheOtherServersUnsafeToStop) {
+  servers[0].set_disk_behaviour({.capacity_bytes = bytes_on(servers[0]) + 50'000});
+  const auto is_safe = [&](int server) { return cluster.status().servers[server].safe_to_stop; };
+  for (int row = 0; row < 200 && is_safe(1); row++) {
+    put(fmt::format("m{:03}", row), std::string(500, 'v'));
+    cluster.wait(200ms);
+  }
+  EXPECT_THAT(cluster.status().notes, testing::Contains(testing::HasSubstr("too little room")));
+  EXPECT_TRUE(is_safe(0));
+  EXPECT_FALSE(is_safe(1));
+  EXPECT_FALSE(is_safe(2));
+}
+
 TEST_F(FullDisks, RefuseGrowthAndServeTheRest) {
   const std::string value(500, 'v');
   for (SimulatedServer& server : servers) {
