@@ -688,6 +688,15 @@ TEST_F(BeforeTheUpgradeIsFinished, NorDoesOneTakenWhileTheSecondCorrectedClockIs
   expect_a_hold_to_outlast_the_leap();
 }
 
+TEST_F(BeforeTheUpgradeIsFinished, KnownIssueAHoldFromBeforeAJumpThatIsFollowedEndsEarly) {
+  ASSERT_TRUE(hold(1h).ok());
+  set_clocks(2h);
+  cluster.wait(kJumpWait + 2s);
+  const Result found = alice.get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("wrong-clocks", found.value == "alice");
+}
+
 TEST_F(BeforeTheUpgradeIsFinished, ABriefJumpMakesNoHoldLateAndStopsNoOtherWrite) {
   ASSERT_TRUE(hold(10s).ok());
   set_clocks(50s);
