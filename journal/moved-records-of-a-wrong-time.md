@@ -1,23 +1,31 @@
-# Retry records of a wrong time that have moved can fill a group, and `reset-time` leaves them
+# Retry records of a wrong time that had moved could fill a group, and `reset-time` left them
 
-**Status: open.** Nothing is lost, and no answer is wrong. A fix was designed and not built.
+**Status: fixed.** From feature level 3, `reset-time` also has a group whose time is right drop the records that are dated too far ahead, and no others.
 
 ## How it showed
 
 Found by a review, and shown in a unit test. A group whose time was a day ahead gave keys to one whose time was right. Their retry records filled that group's request ID table, and a reset of the time changed nothing.
+With the usual bounds that takes 1 to 2 GiB of such records in one group.
 
 ## Cause
 
-A record is kept until ten minutes after its date, and travels with its key. `reset-time` drops records only in a group that is ahead, where all of them are wrong.
+A record is kept until ten minutes after its date, and travels with its key. `reset-time` dropped records only in a group that was ahead, where all of them are wrong.
 
-To drop all the records of a group whose time is right would break promise 3: a retry of a write from a moment ago would lose its result. So only those of a wrong date may go.
-The table is sorted by key, and its inner nodes know only the earliest expiry below them. Finding those records therefore takes a pass over up to 2 GiB, in logged steps, and a new kind of entry. A session may hold dates of both kinds.
+## Fix
+
+To drop all the records of a group whose time is right would break promise 3. So its home logs a `PurgeAhead`, if the table is over a quarter full and an ID from over ten minutes ahead has been used.
+That begins a pass over the table, of which each later purge takes 16 leaves. It drops the records of such IDs, and bars their dates, so none is run again. The pass is part of the group's state, and outlasts a change of leader.
+
+The sessions of a wrong time stay, since one session may hold results of both times. They stop no write: if they take the room, the library gives its writes request IDs.
+
+## Cost
+
+A new kind of entry, and a field in the checkpoint, from level 3. A retry under a dropped ID is *unknown*. The command does not wait for the pass, which takes at least six minutes for a full table.
 
 ## Tests
 
-`GroupTime.AResetFreesAGroupThatRecordsOfTheWrongTimeHaveMovedTo` is expected to fail.
+`WrongTimeAndASmallTable.AResetFreesAGroupThatItsRecordsHaveMovedTo`, and `GroupTime.APassDropsOnlyTheRecordsOfAWrongTimeAndBarsTheirDates`.
 
-## Known issue
+## Replaced tests
 
-If most clocks were far ahead for a long while, the retry records of that time stay until it really comes in any group that their keys move to afterwards. Enough of them would make that group refuse writes under request IDs of your own, and `status` would say that it has no room for retry records.
-That takes 1 to 2 GiB of them in one group, from millions of such writes under the wrong time, so it is very unlikely. Run `reset-time` as soon as the clocks are right. Writes with no ID of your own carry on unless the group's sessions are full as well.
+The second of those was `GroupTime.AResetFreesAGroupThatRecordsOfTheWrongTimeHaveMovedTo`, and was expected to fail. It applies the new entry in place of a reset, and checks more.

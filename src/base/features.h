@@ -88,6 +88,9 @@ inline constexpr FeatureLevel kUnseededFingerprints{3};
 // A node store holds its checkpoint's record twice. An older program would take that for damage.
 inline constexpr FeatureLevel kSpareRecords{3};
 
+// A group whose time is right can drop the retry records of a wrong time (group/retry_records.h).
+inline constexpr FeatureLevel kPurgeAhead{3};
+
 // Homes say which keys they hold, and a rescue names the copy that it means to revive. With TLS, an
 // older server would refuse either request.
 inline constexpr FeatureLevel kCheckedRescue{3};

@@ -162,6 +162,12 @@ bool Group::has_old_records(uint64_t now_ms) const {
   return retry_records_.has_old(now_ms, time_.horizon_at(now_ms));
 }
 
+bool Group::may_be_filled_by_records_ahead() const {
+  const Usage usage = request_id_table_usage();
+  return level_ >= kPurgeAhead && !retry_records_.is_in_pass() && time_.has_used_dates_ahead() &&
+         usage.used > usage.limit / kWrongRecordsDivisor;
+}
+
 bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply_result) {
   switch (command.body_case()) {
     case pb::Command::kWrite:
@@ -184,6 +190,9 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       return take_rescue_step(command.rescue(), edit);
     case pb::Command::kPurge:
       return purge(edit);
+    case pb::Command::kPurgeAhead:
+      if (may_be_filled_by_records_ahead()) retry_records_.begin_pass();
+      return true;
     case pb::Command::kExpire:
       return expire(command.expire(), edit);
     case pb::Command::kRoute:
@@ -420,7 +429,9 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
 }
 
 bool Group::purge(tree::Edit& edit) {
-  if (!retry_records_.purge(edit, time_.now_ms(), time_.horizon_ms())) return false;
+  std::vector<uint64_t> dropped_ahead;
+  if (!retry_records_.purge(edit, time_.now_ms(), time_.horizon_ms(), dropped_ahead)) return false;
+  time_.bar_dropped(dropped_ahead);
   time_.drop_old_bars();
   return true;
 }

@@ -112,6 +112,8 @@ class Group {
   uint32_t node_bytes() const { return config_.node_bytes(); }
   // Whether a purge at `now_ms` would drop any retry records.
   bool has_old_records(uint64_t now_ms) const;
+  // Whether to log a Command::PurgeAhead, if the operator says that the group's time is right.
+  bool may_be_filled_by_records_ahead() const;
   // The earliest expiry time among the rows that are not sealed.
   uint64_t earliest_expiry_ms() const { return earliest_expiry_ms_; }
 

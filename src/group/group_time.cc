@@ -43,6 +43,20 @@ void GroupTime::reset(uint64_t now_ms) {
   bar(KeyRange{}, std::move(forgotten));
 }
 
+// A pass calls this many times. One bar takes them all, or it would crowd out the others.
+void GroupTime::bar_dropped(const std::vector<uint64_t>& dates_ms) {
+  if (dates_ms.empty()) return;
+  DateSet dates;
+  for (const uint64_t date_ms : dates_ms) dates.add(date_ms, date_ms, max_intervals());
+  const auto for_all_keys = std::ranges::find(bars_, KeyRange{}, &Bar::keys);
+  if (for_all_keys == bars_.end()) return bar(KeyRange{}, std::move(dates));
+  for_all_keys->dates.add(dates, max_intervals());
+}
+
+bool GroupTime::has_used_dates_ahead() const {
+  return used_.has_any_after(now_ms_ + kMostFutureMs);
+}
+
 bool GroupTime::is_too_old(std::string_view key, uint64_t date_ms) const {
   const auto forbids = [&](const Bar& bar) {
     return bar.dates.contains(date_ms) && bar.keys.contains(key);

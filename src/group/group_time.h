@@ -83,6 +83,10 @@ class GroupTime {
   void reset(uint64_t now_ms);
   // Bars every used date for every key. Call it when the group has dropped all its retry records.
   void bar_all_used() { bar(KeyRange{}, used_); }
+  // Bars these dates for every key.
+  void bar_dropped(const std::vector<uint64_t>& dates_ms);
+  // Whether an ID has been run, here or in a slice's source, that would be too far ahead now.
+  bool has_used_dates_ahead() const;
 
   // Whether an ID of this date may have been run on this key, and its record purged.
   bool is_too_old(std::string_view key, uint64_t date_ms) const;

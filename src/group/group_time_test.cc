@@ -4,7 +4,6 @@
 #include <array>
 #include <map>
 
-#include "base/known_issue.h"
 #include "group/testing.h"
 
 namespace roamtree::group {
@@ -163,7 +162,7 @@ TEST_P(GroupTimeTest, AResetFreesAGroupThatIsFullOfRecordsOfTheWrongTime) {
   EXPECT_EQ(full.write("k", first).status, pb::Reply::ID_TOO_OLD);
 }
 
-TEST(GroupTime, AResetFreesAGroupThatRecordsOfTheWrongTimeHaveMovedTo) {
+TEST(GroupTime, APassDropsOnlyTheRecordsOfAWrongTimeAndBarsTheirDates) {
   pb::Config config;
   config.set_node_bytes(256);
   config.set_retention_ms(kRetentionMs);
@@ -175,15 +174,29 @@ TEST(GroupTime, AResetFreesAGroupThatRecordsOfTheWrongTimeHaveMovedTo) {
     return group.write(key, caller_write(pb::Write::PUT, "value", ++serial, group.clock_ms)).status;
   };
   ahead.clock_ms = kStartMs + kDayMs;
+  const pb::Write wrong = caller_write(pb::Write::PUT, "wrong", ++serial, ahead.clock_ms);
+  ahead.write("k", wrong);
+  ahead.move({"x", "y"}, right);
+  const pb::Write recent = caller_write(pb::Write::INSERT, "recent", ++serial, right.clock_ms);
+  right.write("x", recent);
   for (const std::string key : {"k", "l"}) {
     while (put(ahead, key) == pb::Reply::DONE) ASSERT_LT(serial, 10'000);
     ahead.move({key, key + "."}, right);
   }
-  purge_at(right, kStartMs + 2 * kRetentionMs);
+  right.purge();
   ASSERT_EQ(put(right, "k"), pb::Reply::OVERLOADED);
 
-  reset_time(right, right.clock_ms);
-  EXPECT_KNOWN_ISSUE("moved-records-of-a-wrong-time", put(right, "k") == pb::Reply::DONE);
+  pb::Command command;
+  command.mutable_purge_ahead();
+  right.apply(command);
+  for (int step = 0; right->has_old_records(right.clock_ms); step++) {
+    ASSERT_LT(step, 100);
+    right.purge();
+  }
+  EXPECT_EQ(put(right, "k"), pb::Reply::DONE);
+  EXPECT_EQ(right.write("x", recent).status, pb::Reply::DONE) << "A right record was dropped.";
+  purge_at(right, kStartMs + kDayMs);
+  EXPECT_EQ(right.write("k", wrong).status, pb::Reply::ID_TOO_OLD);
 }
 
 TEST_P(GroupTimeTest, WhatWasRunBeforeTheUpgradeIsNotRunAgain) {

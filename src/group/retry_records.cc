@@ -20,6 +20,7 @@ constexpr uint64_t kKnownSessionsDivisor = 4;
 constexpr uint64_t kOldestWritesDivisor = 8;
 // Bounds the time that one purge takes to apply.
 const Bound kRequestIdTableRowsPerPurge{"retry records in a purge", 2000, /*least=*/1};
+constexpr size_t kLeavesPerStepOfPass = 16;
 // A slice that did not fit in a packet could be neither adopted nor refused, and would stay sealed.
 // So a slice's sessions may take at most their bound divided by this, which is usually 4 MiB.
 constexpr size_t kSlicesPerSessionBound = 8;
@@ -41,11 +42,13 @@ bool has_room_in_request_id_table(Usage request_id_table, uint64_t value_bytes) 
 void RetryRecords::save(pb::SavedGroup& saved) const {
   sessions_.export_to(*saved.mutable_sessions(), KeyRange{});
   save_branch(table_, *saved.mutable_request_id_table());
+  if (pass_from_) saved.set_purge_ahead_from(*pass_from_);
 }
 
 void RetryRecords::restore(const pb::SavedGroup& saved) {
   sessions_.import_from(saved.sessions());
   table_ = restore_branch(saved.request_id_table());
+  if (saved.has_purge_ahead_from()) pass_from_ = saved.purge_ahead_from();
 }
 
 Usage RetryRecords::session_usage() const {
@@ -181,13 +184,43 @@ bool RetryRecords::forget(tree::Edit& edit, std::span<const KeyRange> ranges) {
 }
 
 bool RetryRecords::has_old(uint64_t now_ms, uint64_t horizon_ms) const {
-  return table_.summary.has_expired_rows(now_ms) || sessions_.any_idle_since(horizon_ms);
+  return is_in_pass() || table_.summary.has_expired_rows(now_ms) ||
+         sessions_.any_idle_since(horizon_ms);
 }
 
-bool RetryRecords::purge(tree::Edit& edit, uint64_t now_ms, uint64_t horizon_ms) {
+std::optional<std::string> RetryRecords::take_step_of_pass(tree::Edit& edit, tree::Branch& table,
+                                                           uint64_t now_ms,
+                                                           std::vector<uint64_t>& dropped) const {
+  std::vector<std::string> row_keys;
+  std::string from = pass_from_.value_or("");
+  for (size_t count = 0; count < kLeavesPerStepOfPass && (count == 0 || !from.empty()); ++count) {
+    const tree::Node* leaf = tree::descend(edit, table, Position{from});
+    if (leaf == nullptr) return std::nullopt;
+    for (size_t index = 0; index < leaf->count(); ++index) {
+      std::string row_key = leaf->key_at(index);
+      const uint64_t date_ms = request_id_table::date_of(row_key);
+      if (date_ms <= now_ms + kMostFutureMs) continue;
+      dropped.push_back(date_ms);
+      row_keys.push_back(std::move(row_key));
+    }
+    from = leaf->high();
+  }
+  for (const std::string& row_key : row_keys) {
+    if (!edit.erase(table, row_key)) return std::nullopt;
+  }
+  return from;
+}
+
+bool RetryRecords::purge(tree::Edit& edit, uint64_t now_ms, uint64_t horizon_ms,
+                         std::vector<uint64_t>& dropped_ahead) {
   tree::Branch table = table_;
   const auto erased = edit.erase_expired(table, now_ms, kRequestIdTableRowsPerPurge.value());
   if (!erased) return false;
+  if (is_in_pass()) {
+    const std::optional<std::string> next = take_step_of_pass(edit, table, now_ms, dropped_ahead);
+    if (!next) return false;
+    pass_from_ = next->empty() ? std::nullopt : next;
+  }
   kRequestIdTableRowsPerPurge.note_use(*erased);
   RT_REACHED("home: old retry records were purged");
   table_ = std::move(table);

@@ -53,7 +53,9 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/features.h"
 #include "group/sessions.h"
@@ -141,8 +143,15 @@ class RetryRecords {
   // Age. The two times are the group's (group_time.h).
 
   bool has_old(uint64_t now_ms, uint64_t horizon_ms) const;
-  // Drops every idle session, and a bounded number of the table's expired rows.
-  [[nodiscard]] bool purge(tree::Edit& edit, uint64_t now_ms, uint64_t horizon_ms);
+  // Drops every idle session, and a bounded number of the table's expired rows. During a pass it
+  // also drops some rows that are dated too far ahead, and adds their dates to `dropped_ahead`. The
+  // caller must bar those, to keep invariant 1.
+  [[nodiscard]] bool purge(tree::Edit& edit, uint64_t now_ms, uint64_t horizon_ms,
+                           std::vector<uint64_t>& dropped_ahead);
+  // Records of a wrong time move with their keys, and would stay until that time comes. Inner nodes
+  // know only the earliest expiry below them, so it takes a pass over every leaf to find them.
+  void begin_pass() { pass_from_ = ""; }
+  bool is_in_pass() const { return pass_from_.has_value(); }
   // Drops every record. The caller must bar their dates, to keep invariant 1.
   [[nodiscard]] bool clear(tree::Edit& edit);
 
@@ -154,11 +163,16 @@ class RetryRecords {
     uint64_t bytes = 0;
   };
   Claim claim_of(const LoggedWrite& write) const;
+  // Returns where the next step begins, which is "" at the end.
+  std::optional<std::string> take_step_of_pass(tree::Edit& edit, tree::Branch& table,
+                                               uint64_t now_ms,
+                                               std::vector<uint64_t>& dropped) const;
 
   const pb::Config& config_;
   const FeatureLevel& level_;
   Sessions sessions_;
   tree::Branch table_;
+  std::optional<std::string> pass_from_;
 };
 
 }  // namespace roamtree::group

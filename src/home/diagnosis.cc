@@ -160,7 +160,7 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
           "the group has no room for more retry records: {1}% is used of the room for "
           "callers' own request IDs, and {2}% of that for clients' sessions",
           "Make fewer writes with request IDs of your own, or start fewer clients. Records "
-          "are dropped after {3} s.",
+          "are dropped after {3} s. If the clocks have been far ahead, run `roamtree reset-time`.",
           percent_used(group.request_id_table_usage()), percent_used(group.new_session_usage()),
           group.retention_ms() / 1000);
     case pb::Outage::NO_OWNER:

@@ -186,6 +186,11 @@ void Home::reset_time() {
   leadership_.refresh_clocks(now);
   if (leadership_.group().level() < kResettableTime || !leadership_.can_serve(now)) return;
   const std::chrono::milliseconds ahead = leadership_.time_ahead();
+  if (ahead == 0ms && leadership_.group().may_be_filled_by_records_ahead()) {
+    pb::Command purge;
+    purge.mutable_purge_ahead();
+    leadership_.propose(purge);
+  }
   if (ahead == 0ms || leadership_.is_shifting_holds()) return;
   pb::Command command;
   command.mutable_reset_time()->set_stood_still_ms(leadership_.stood_still_ms(now));

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/request_id.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -22,6 +23,9 @@ ClusterSettings six_that_ignore_jumps() {
 // Two members of the group that holds "seat" get the wrong time. Another group has neither.
 class WrongTime : public testing::Test {
  protected:
+  explicit WrongTime(const ClusterSettings& settings = six_that_ignore_jumps())
+      : cluster(settings) {}
+
   void SetUp() override {
     found(cluster);
     cluster.wait(2s);
@@ -71,7 +75,7 @@ class WrongTime : public testing::Test {
     EXPECT_EQ(alice.get(key).outcome, Outcome::kNo);
   }
 
-  Cluster cluster{six_that_ignore_jumps()};
+  Cluster cluster;
   SimulatedClient& alice = cluster.add_client();
   SimulatedClient& bob = cluster.add_client();
   std::vector<PeerId> wrong;
@@ -202,6 +206,37 @@ TEST_F(WrongTime, TheOperatorSetsItBackAndNothingReturnsOrRunsTwice) {
   EXPECT_EQ(bob.get("hold").outcome, Outcome::kNo);
   EXPECT_EQ(bob.insert("seat", "alice", once).outcome, Outcome::kUnknown);
   EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
+}
+
+class WrongTimeAndASmallTable : public WrongTime {
+ protected:
+  WrongTimeAndASmallTable() : WrongTime(settings()) {}
+
+  static ClusterSettings settings() {
+    ClusterSettings settings = six_that_ignore_jumps();
+    settings.server.home.request_id_table_bytes = 8 * tree::kPageBytes;
+    settings.server.home.node_bytes = 1000;
+    return settings;
+  }
+};
+
+TEST_F(WrongTimeAndASmallTable, AResetFreesAGroupThatItsRecordsHaveMovedTo) {
+  give_a_hold_to_the_innocent_group();
+  set_clocks_ahead_for_a_while();
+  const auto put_ahead = [&](const std::string& key) {
+    const WallTime date = cluster.right_time() + 24h;
+    return alice.put(key, "v",
+                     {.request_id = client::make_request_id(date, cluster.world().random)});
+  };
+  ASSERT_TRUE(put_ahead("s").ok());
+  for (int count = 0; put_ahead("s1").ok(); count++) ASSERT_LT(count, 2000);
+  ASSERT_EQ(cluster.move({"s", "x"}, innocent), "");
+  ASSERT_FALSE(bob.put("x1", "value", {.request_id = cluster.new_request_id()}).ok());
+
+  set_clocks(0s);
+  ASSERT_EQ(cluster.reset_time(), "");
+  ASSERT_EQ(cluster.owner_of("x1"), innocent);
+  EXPECT_TRUE(bob.put("x1", "value", {.request_id = cluster.new_request_id()}).ok());
 }
 
 TEST_F(WrongTime, TheOperatorHasEveryServerFollowACorrectionAtOnce) {
