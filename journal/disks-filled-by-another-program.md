@@ -18,7 +18,8 @@ No failed sync is ever repeated. A lack of room is met before the sync, and only
 |---|---|---|
 | A batch that extends a segment, or a new segment | `fallocate` fails, before anything is written | The log takes one of two files that hold 16 MiB each, by renaming it. No room is ever given back, so no other program can take it. With none left the batch waits, as on a disk that hangs |
 | A checkpoint | LMDB fails before it has begun its sync. It has then written only to free pages | The store serves on, and the same checkpoint is tried every second. Its entries are written again at the log's end, so that segments can be reused |
-| The identity, or a new empty store | Its draft cannot be written | It is tried again |
+| The identity | Its draft cannot be written | Each of its two copies is overwritten in turn, while the other is sound, in room that it holds. Failing that, it is tried again |
+| A new empty store | Its draft cannot be written | It is tried again |
 | LMDB's lock file, at a start | It cannot be written | A link to memory stands in for it |
 
 When less than 8 MiB is left for its log, or its checkpoints have left too many dirty nodes, a server tells the other voters that it is *full*. A leader that cannot commit without such a server refuses every write.
@@ -29,17 +30,24 @@ The rest is kept for elections and the erasure of ended holds, on which reads de
 - Those 8 MiB are 2,000 commits. A group that erases many holds can use them up, if its entries have grown too large to be written again. Its disks then count as hung, and its reads stop until there is room.
 - So can other groups on the same server, which do not depend on it and go on writing.
 - A server still stops if the write or the sync itself reports the lack of room, as on a file system that copies on write. It does so too if it must set a damaged replica aside on a full disk, or finds no inode.
+- An identity that an older program saved has no spare. If the disk fills during an upgrade, its server may therefore be unable to save the higher feature level. The groups that it leads stay at the old level, and change no members, until there is room.
 - Under a quota that `statvfs` does not show, no write is refused beforehand, and a checkpoint may stop the server as before.
 
 ## Cost
 
 Each server holds 32 MiB more of its disk, in `log/0.room` and `log/1.room`, which older programs ignore. Each checkpoint's list of changes is copied once. A replica's message has a new field.
-A server with a full disk no longer exits, so it is not demoted as a dead one would be. It is replaced after 30 s, like one whose disk hangs.
+A server with a full disk no longer exits, so it is not demoted as a dead one would be. Once its log has no room it is replaced after 30 s, like one whose disk hangs.
+Until then it stores all that it is sent, and only its own log tells of the full disk.
 
 ## Tests
 
 `FullDisks.ThatAnotherProgramHasFilled*`, `FullDisks.KeepTheLastOfTheLogForReads`, `FullDisks.OneThatHoldsNoRoomWaitsWhileTheOthersServe`, `Log.ABatchWaitsForRoomAndIsThenDurable` and `Log.NorDoCrashesOnADiskThatIsFullFromTimeToTime`.
 `test_disks_that_another_program_fills_serve_reads_and_deletes` fills three small file systems under load, and restarts every server on them. `test_failing_disks` still shows that a write which fails for lack of room stops the server.
+
+## Attempt to break it
+
+A tester found that a full server changed no group's members, and deleted no replica, for as long as it could not save its identity. A dead server was then never replaced, and a drain never ended.
+A save that waits for room no longer holds those up, and the identity is now written in place. `FullDisks.OneThatLeadsCanBeDrained` fails without the former.
 
 ## Replaced tests
 

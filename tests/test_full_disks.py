@@ -32,6 +32,16 @@ def test_writes_are_refused_before_the_disks_are_full(mount_small_disk, new_flee
     fleet.assert_none_has_ended(fleet.servers)
 
 
+def test_a_server_with_a_full_disk_can_be_drained(mount_small_disk, new_fleet):
+    fleet = new_fleet(4, prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk))
+    full = fleet.servers[0]
+    fleet("put", "a-seat", "alice", *PATIENTLY)
+    fleet.await_health()
+    fill_up(full)
+    fleet("drain", full.address, *PATIENTLY)
+    assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"
+
+
 def test_disks_that_another_program_fills_serve_reads_and_deletes(mount_small_disk, new_fleet):
     fleet = new_fleet(prepare=lambda fleet: [mount_small_disk(server.disk) for server in fleet.servers])
     for seat in ("a-seat", "b-seat"):

@@ -113,13 +113,14 @@ Instant ControlPlane::turn() {
   if (now >= tick_at_) {
     const Instant due = std::exchange(tick_at_, now + settings_.tick);
     if (fatal_error().ok()) tick(due);
+    // This comes last, so that the others do not find a save under way at every tick.
+    identity_.tick();
   }
   last_turn_ = now;
   return std::min(tick_at_, graceful_shutdown_.turn());
 }
 
 void ControlPlane::tick(Instant due) {
-  identity_.tick();
   gossip_.tick(reporter_.directory_is_current());
   founding_.tick();
   if (!directory_.known()) return;

@@ -96,20 +96,17 @@ void Identity::write(pb::Identity identity, std::function<void()> saved) {
   write_next();
 }
 
+void Identity::tick() { write_next(); }
+
 void Identity::write_next() {
   if (writing_ || !waiting_) return;
   writing_ = true;
-  send(*std::exchange(waiting_, std::nullopt));
-}
-
-void Identity::tick() {
-  if (refused_) send(*std::exchange(refused_, std::nullopt));
-}
-
-void Identity::send(Write write) {
+  Write write = *std::exchange(waiting_, std::nullopt);
   auto written = [this, write](const store::Status& status) {
+    // The wait may be long, and does not count as a save that is under way.
     if (status.code == store::Status::kNoRoom) {
-      refused_ = write;
+      writing_ = false;
+      if (!waiting_) waiting_ = write;
       return;
     }
     if (!status.ok()) {

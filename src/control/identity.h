@@ -56,7 +56,6 @@ class Identity {
 
   void write(pb::Identity identity, std::function<void()> saved);
   void write_next();
-  void send(Write write);
 
   store::Disk& disk_;
   const std::string address_;
@@ -67,7 +66,6 @@ class Identity {
   std::set<std::string> founders_;
   bool writing_ = false;
   std::optional<Write> waiting_;
-  std::optional<Write> refused_;
   store::Status fatal_error_;
   store::Lifetime lifetime_;
 };

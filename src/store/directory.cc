@@ -99,8 +99,28 @@ class Directory final : public Disk {
 
   Status write_identity(const char* name, std::string_view bytes) const {
     auto [status, draft] = write_file(path_ / kIdentityDraft, seal(bytes));
-    status = status.ok() ? draft.sync() : waiting_for_room(status);
+    if (status.lacks_room) return overwrite_identity(name, seal(bytes), waiting_for_room(status));
+    if (status.ok()) hold_room_for_identity(draft);
+    if (status.ok()) status = draft.sync();
     return status.ok() ? rename_file(path_ / kIdentityDraft, path_ / name) : status;
+  }
+
+  // For a disk with no room for a draft. A crash may tear this copy, so the other must be sound.
+  Status overwrite_identity(const char* name, std::string_view sealed, Status no_room) const {
+    const bool is_spare = std::string_view(name) == kSpareIdentityFile;
+    if (!read_identity(is_spare ? kIdentityFile : kSpareIdentityFile).value) return no_room;
+    auto [status, file] = File::open(path_ / name, O_WRONLY);
+    if (!status.ok() || !file.allocate(sealed.size()).ok()) return no_room;
+    status = file.write(0, sealed);
+    if (!status.ok()) return waiting_for_room(status);
+    if (file.size() > sealed.size()) status = file.truncate(sealed.size());
+    hold_room_for_identity(file);
+    return status.ok() ? file.sync() : status;
+  }
+
+  // So that a longer one can be written over it. Nothing depends on this.
+  static void hold_room_for_identity(const File& file) {
+    file.allocate(2 * file.size() + kBlockBytes);
   }
 
   // The order matters: on destruction the threads end first, and the lock is released last.

@@ -127,6 +127,18 @@ TEST_F(FullDisks, OneThatHoldsNoRoomWaitsWhileTheOthersServe) {
   expect_every_row();
 }
 
+// Such a server cannot save the directory that names the newcomers.
+TEST_F(FullDisks, OneThatLeadsCanBeDrained) {
+  cluster.add_server();
+  cluster.wait(10s);
+  ASSERT_EQ(cluster.wait_until_healthy(10min), "");
+  SimulatedServer& full = cluster.home_of("k001");
+  full.set_disk_behaviour({.capacity_bytes = 100});
+  EXPECT_EQ(cluster.drain(full), "");
+  cluster.wait(1s);
+  EXPECT_THAT(full.drive.stores, testing::IsEmpty());
+}
+
 TEST_F(FullDisks, OneAmongThreeStopsNoWrite) {
   for (SimulatedServer& server : servers) {
     server.set_disk_behaviour({.nearly_full = true});
