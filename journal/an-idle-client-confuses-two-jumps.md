@@ -5,6 +5,7 @@
 ## How it showed
 
 The fix for [a second jump](second-jump-gets-no-allowance.md) admitted it as a limit. A Python client's clock jumped by twenty years, was right for over ten minutes, and made the same jump again. The client had been idle in between, or stopped. Its next call was refused.
+A tester of the connectors saw the same in an idle gateway that had `--credentials` but no `--tls`, since that is such a client.
 
 ## Cause
 

@@ -15,6 +15,7 @@ A reply held the time at which the row ends, and the client subtracted its own e
 
 - A home sends its members' time with each hold that it shows, and with each check of a mirror. A leap that it has yet to log is left out. A mirror, in a client or a relay, passes on the time that came with its rows.
 - That time was read during the attempt. The client keeps its own estimate if that fits, and otherwise takes the latest time that does. The error is then at most the attempt's length, and makes the `ttl` too short.
+- If the home hears only two clocks and they differ, it sends both. The client takes the earlier only if its own clock sides with that, so with a wrong clock of its own it errs towards too short.
 - While a group shifts its holds, reads that meet one wait, as writes already did. Mirrors send such reads to the home.
 - A retry record notes the sum of its group's shifts, so the home can say how far holds have moved since. A move to another group converts that sum. The retry still gets the first attempt's `expires_at`, and a `ttl` that is right.
 
@@ -31,3 +32,7 @@ An `expires_at` that was read before a leap, as in a backup, still names the old
 
 `DoubtfulTime.TheTimeLeftIsRightJustAfterALeap` was the expected failure. `TimeLeft.*` and `TimeLeftAtARelay.*` cover each policy, mirrors, relays, writes that lose, scans, and a retry after leaps, a move and a restart.
 `test_a_gateway_tells_the_time_left_while_jumps_are_followed` follows three jumps on real processes. All fail without the fix.
+
+## Attempt to break it
+
+A tester found a fault in the first version of the fix. With one member down, it sent the earlier of the two clocks that were left, so one that was an hour slow made each `ttl` an hour too long. That is mended as told above, and `TimeLeftBesideADeadMember.*` shows it.

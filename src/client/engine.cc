@@ -521,7 +521,13 @@ std::chrono::milliseconds Engine::time_left(const PendingCall& pending,
                                             const pb::Reply& reply) const {
   const Instant asked_at =
       reply.call() == pending.on_wire() ? pending.awaited_since : pending.started_at;
-  const std::optional<WallTime> told = expires_at(reply.rows_time_ms());
+  std::optional<WallTime> told = expires_at(reply.rows_time_ms());
+  // This machine's clock is the third vote. If it sides with neither, too short is the safe side.
+  const std::optional<WallTime> earlier = expires_at(reply.earlier_rows_time_ms());
+  if (told && earlier) {
+    const auto off_by = std::chrono::abs(clock_.wall() - *earlier);
+    if (off_by < std::chrono::abs(clock_.wall() - *told) / 4) told = earlier;
+  }
   const WallTime now =
       told ? discovery_.likely_time_after(*told, asked_at) : discovery_.likely_time();
   const auto most_shift_ms = static_cast<int64_t>(kLatestExpiryMs);

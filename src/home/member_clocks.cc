@@ -103,10 +103,18 @@ std::optional<Leap> MemberClocks::leap() const {
   return Leap{from_unix_ms(from_ms), from_unix_ms(to_ms)};
 }
 
-uint64_t MemberClocks::rows_time_ms() const {
+std::pair<uint64_t, uint64_t> MemberClocks::rows_times_ms() const {
+  const auto times = read_clocks(Err::kEarly);
+  if (times.size() < majority()) return {};
   const std::optional<Leap> coming = leap();
-  if (!coming) return reached_by_majority_ms(Err::kEarly);
-  return std::max(to_unix_ms(coming->from), group_.time().now_ms());
+  const uint64_t time_ms = coming ? std::max(to_unix_ms(coming->from), group_.time().now_ms())
+                                  : times[times.size() - majority()];
+  // A third clock outvotes a wrong one.
+  if (times.size() != 2) return {0, time_ms};
+  const auto without_leaps = read_clocks(Err::kEarlyWithoutLeaps);
+  const uint64_t later_ms = without_leaps.empty() ? 0 : without_leaps.back();
+  if (later_ms <= time_ms + kLeadSlackMs) return {0, time_ms};
+  return {time_ms, later_ms};
 }
 
 bool MemberClocks::may_go_back() const {

@@ -39,6 +39,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
+#include <utility>
 
 #include "base/clock.h"
 #include "group/group.h"
@@ -80,7 +81,13 @@ class MemberClocks {
   }
   // The time that the ends of holds count from, unless they are being shifted. It is the majority's
   // time, less any leap that has yet to be logged. Zero if too few members have been heard lately.
-  uint64_t rows_time_ms() const;
+  // Of two clocks that differ, either may be right, so both are told.
+  template <typename ReplyOrUpdate>
+  void tell_rows_time(ReplyOrUpdate& message) const {
+    const auto [earlier_ms, time_ms] = rows_times_ms();
+    message.set_rows_time_ms(time_ms);
+    message.set_earlier_rows_time_ms(earlier_ms);
+  }
   // Whether the majority's time may leap beyond `time_ms` with no shift of the group's holds.
   bool may_leap_unlogged_beyond(uint64_t time_ms) const;
   bool are_disputed() const { return reading().is_disputed; }
@@ -119,6 +126,7 @@ class MemberClocks {
 
   const Reading& reading() const { return reading_ ? *reading_ : reading_.emplace(read()); }
   Reading read() const;
+  std::pair<uint64_t, uint64_t> rows_times_ms() const;
   bool is_from_before_a_reset() const { return group_.time().now_ms() < reading().logged_ms; }
   uint64_t median_of(Err side) const;
   uint64_t reached_by_majority_ms(Err side) const;

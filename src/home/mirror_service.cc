@@ -101,7 +101,7 @@ void MirrorService::answer_item(const pb::Check::Item& item, Answer& answer, Ins
     describe(*feed, spared_reads_.per_second(now), *update->mutable_offer());
     if (!planted(Bug::kMirrorOverdueRows)) update->set_overdue_ms(expirer_.overdue_ms());
     if (leadership_.group().earliest_expiry_ms() != tree::kNoExpiry) {
-      update->set_rows_time_ms(leadership_.clocks().rows_time_ms());
+      leadership_.clocks().tell_rows_time(*update);
     }
     if (item.feed() == feed->id && feed->reaches_back_to(item.version()) &&
         !kMostAnswerBytes.is_exceeded_by(answer.bytes + feed->version() - item.version())) {

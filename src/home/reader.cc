@@ -27,7 +27,7 @@ bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& o
   pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
   walk::look_up(*leaf, continuation.key(), reply);
   if (reply.expiry_ms() != tree::kNoExpiry) {
-    reply.set_rows_time_ms(leadership_.clocks().rows_time_ms());
+    leadership_.clocks().tell_rows_time(reply);
   }
   if (planted(Bug::kExpireByOwnClock) &&
       tree::has_expired(reply.expiry_ms(), to_unix_ms(clock_.wall()))) {

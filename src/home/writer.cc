@@ -234,7 +234,7 @@ void Writer::answer(const pb::Continuation& continuation, group::ApplyResult& ap
   }
   if (const pb::WriteResult& result = apply_result.result; result.expiry_ms() != tree::kNoExpiry) {
     reply.set_expiry_ms(result.expiry_ms());
-    reply.set_rows_time_ms(leadership_.clocks().rows_time_ms());
+    leadership_.clocks().tell_rows_time(reply);
     reply.set_shifted_ms(leadership_.group().hold_shift().total_ms() - result.total_shift_ms());
   }
   if (apply_result.status != pb::Reply::LEAF_CHANGED) return;

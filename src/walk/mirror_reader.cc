@@ -137,7 +137,9 @@ bool MirrorReader::fill_in(Checks::Read& read, const tree::Node* leaf, pb::Reply
   if (is_lookup(continuation)) {
     look_up(*leaf, continuation.key(), reply);
     if (reply.expiry_ms() != tree::kNoExpiry) {
-      reply.set_rows_time_ms(ranges_.find(position_of(continuation))->rows_time_ms);
+      const Range& range = *ranges_.find(position_of(continuation));
+      reply.set_rows_time_ms(range.rows_time_ms);
+      reply.set_earlier_rows_time_ms(range.earlier_rows_time_ms);
     }
     return true;
   }

@@ -106,6 +106,7 @@ Range* Ranges::take_update(const pb::Update& update, uint64_t check, Era era) {
     range->confirmed_by = check;
     range->overdue_ms = update.overdue_ms();
     range->rows_time_ms = update.rows_time_ms();
+    range->earlier_rows_time_ms = update.earlier_rows_time_ms();
     range->era = era;
   }
 

@@ -77,6 +77,7 @@ struct Range {
   uint64_t confirmed_by = 0;
   uint64_t overdue_ms = 0;
   uint64_t rows_time_ms = 0;
+  uint64_t earlier_rows_time_ms = 0;
   Era era{};
   // For checks.h: the open check that lists the range, its place there, and the leaves it asks for.
   uint64_t listed_in = 0;

@@ -128,6 +128,43 @@ TEST_F(TimeLeft, IsRightForARetryAfterLeapsMovesAndRestarts) {
   expect_the_same_again("after a restart");
 }
 
+// The parameters are the error of one of the two clocks that are left, and whether it is the
+// home's.
+class TimeLeftBesideADeadMember : public testing::TestWithParam<std::tuple<int, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(OneWrongClock, TimeLeftBesideADeadMember,
+                         testing::Combine(testing::Values(-3600, -5, 5, 3600), testing::Bool()));
+
+TEST_P(TimeLeftBesideADeadMember, IsRightOrElseTooShort) {
+  const auto [error_s, is_the_homes] = GetParam();
+  Cluster cluster(eager_to_mirror());
+  found(cluster);
+  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+  SimulatedClient& mirroring = cluster.add_client();
+  SimulatedClient& lost = cluster.add_client(Policy::kRoute);
+  cluster.set_wall_error(lost.host(), 24h);
+  const Instant ends_at = cluster.now() + 2h;
+  ASSERT_TRUE(alice.insert("seat", "alice", {.ttl = 2h}).ok());
+  SimulatedServer& home = cluster.home_of("seat");
+  std::vector<SimulatedServer*> others;
+  for (SimulatedServer& server : cluster.servers()) {
+    if (&server != &home) others.push_back(&server);
+  }
+  cluster.set_wall_error(is_the_homes ? home.host() : others[0]->host(), error_s * 1s);
+  cluster.wait(2s);
+  others[1]->kill();
+  cluster.wait(12s);
+
+  const auto excess_ms = [&](const Result& found) {
+    return (found.ttl.value() - (ends_at - cluster.now())) / 1ms;
+  };
+  ASSERT_TRUE(comes_to_mirror(mirroring, "seat"));
+  EXPECT_LT(std::abs(excess_ms(mirroring.get("seat"))), kMostErrorMs);
+  EXPECT_LT(std::abs(excess_ms(alice.get("seat"))), kMostErrorMs);
+  EXPECT_LT(std::abs(excess_ms(alice.insert("seat", "bob"))), kMostErrorMs);
+  EXPECT_LT(excess_ms(lost.get("seat")), kMostErrorMs);
+}
+
 // A backup is such a scan, and its restore would end the holds early by the jump.
 TEST_F(TimeLeft, NoReadShowsAHoldThatIsStillToBeShifted) {
   const WallTime end = cluster.right_time() + 1h;
