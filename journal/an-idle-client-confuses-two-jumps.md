@@ -15,13 +15,14 @@ A process looked at its clock only when its loop took a turn. By its two clocks 
 
 [`ClockWatch`](../src/net/clock_watch.h) wakes the loop once a second during a jump. It also holds a timer that Linux cancels when the clock is set. If the loop comes late and finds it cancelled, the ten minutes begin afresh.
 That covers a stopped process, and a client without a thread of its own. Servers and gateways use it too.
+The child of a fork has no loop before its first call, so it begins the ten minutes afresh then. A tester found that case in the first version of the fix.
 
 ## Cost
 
 During a jump only: a turn each second, and one descriptor for each loop. If there is none to spare, a loop that takes no turn is as it was.
-A correction is believed up to ten minutes later if the clock is set again, by any amount, while a loop is not running.
+A correction is believed up to ten minutes later if the clock is set again, by any amount, while a loop is not running, and once in each child that was forked during it.
 
 ## Tests
 
-`test_so_it_has_for_a_client_that_does_nothing_in_between` fails without the fix, for an idle client and for a stopped one. Its third case shows that a jump which lasts is still believed.
+`test_so_it_has_for_a_client_that_does_nothing_in_between` fails without the fix, for an idle client, a stopped one and a forked one. Its last case shows that a jump which lasts is still believed.
 No test sets the machine's real clock, so the timer's cancellation is imitated by `tests/shim.cc`, after `timerfd_create(2)`.

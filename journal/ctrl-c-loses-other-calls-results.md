@@ -13,12 +13,13 @@ The batch, of up to 1,024 results, was held only by a `for` loop.
 
 ## Fix
 
-A batch goes to a list within one native call, where no handler can run. A result leaves the list only after its future has it, and after an exception the rest are handed out at the loop's next step.
+A batch goes to a list within one native call, where no handler can run. A result leaves the list only after its future has it, and a descriptor stays readable until all are out, so the loop resumes after any number of exceptions.
+The first version scheduled one callback instead, and a tester showed that a second exception could cancel that.
 
 ## Cost
 
-A few more steps of Python for each result, which were not measured. An exception inside asyncio's own code, as it schedules a task, can still strand that one task, as it can with any library.
+One more descriptor for each event loop, two system calls for each batch, and a few steps of Python for each result, which were not measured. An exception inside asyncio's own code, as it schedules a task, can still strand that one task, as it can with any library.
 
 ## Tests
 
-`test_an_exception_while_results_are_handed_out_loses_none` raises at each of the first 149 steps in turn, and fails without the fix.
+`test_an_exception_while_results_are_handed_out_loses_none` raises at each of the first 149 steps in turn, and fails without the fix. `test_nor_does_a_second_as_the_delivery_resumes` fails with its first version.

@@ -22,6 +22,7 @@ node-redis 4 carries an unfinished page over to its next connection, so the page
 
 That ioredis reports a protocol error, and the reason is only in the error's `buffer`. Its commands that were waiting behind the scan fail too, and are not run.
 A node-redis 4 that has not named itself, and whose program has sent `info` in small letters, gets no more answers after a rejected scan. It gets no wrong one.
+If a PHP program has sent that too, `rawCommand('SCAN', ...)` takes the page for an empty one, and its next two calls throw. The page's cursor is 1, which no later scan accepts, so the scan never seems complete.
 
 ## What was rejected
 

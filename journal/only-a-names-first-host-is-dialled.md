@@ -16,7 +16,7 @@ Each lookup of such a name gives the next of its addresses, among those of the f
 
 ## Cost
 
-If a server's own name has addresses at which it does not listen, some dials to it fail before one succeeds. A new client of a cluster that is silent for 4 s connects again.
+If a server's own name has addresses at which it does not listen, some dials to it fail before one succeeds. With TLS and three such addresses that dropped packets, a tester saw service return 3 s after a cut and 6 s after a restart of all, against 0.5 s before. A new client of a cluster that is silent for 4 s connects again.
 
 ## Tests
 

@@ -286,6 +286,27 @@ def test_an_exception_while_results_are_handed_out_loses_none(cluster, key, erro
             assert [call.done() and call.result() for call in calls] == [b"ann"] * 20
 
 
+def test_nor_does_a_second_as_the_delivery_resumes(cluster, key):
+    index = roamtree.AsyncClient(cluster.addresses, timeout=TIMEOUT_S)
+    points = [("c_call", "set_result"), ("call", "_deliver")]
+
+    def raise_at_each_point(frame, event, function):
+        name = function.__name__ if event == "c_call" else frame.f_code.co_name
+        if points[:1] == [(event, name)] and frame.f_code.co_name == "_deliver":
+            del points[0]
+            raise KeyboardInterrupt
+
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        call = loop.create_task(index.get(key))
+        waiting = loop.create_task(asyncio.wait([call], timeout=TIMEOUT_S))
+        while not waiting.done():
+            sys.setprofile(raise_at_each_point)
+            with contextlib.suppress(KeyboardInterrupt):
+                loop.run_until_complete(waiting)
+            sys.setprofile(None)
+        assert not points and call.done()
+
+
 def test_forks_with_calls_in_flight(cluster, key):
     blocking = roamtree.Client(cluster.addresses, timeout=TIMEOUT_S)
     index = roamtree.AsyncClient(cluster.addresses, timeout=TIMEOUT_S)

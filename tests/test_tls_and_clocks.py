@@ -55,7 +55,8 @@ def test_a_jump_that_comes_again_has_ten_minutes_of_its_own(new_fleet, tmp_path)
 
 
 @pytest.mark.parametrize("meanwhile, answer", [
-    ("is idle", "alice"), ("is stopped", "alice"), ("is stopped, and the jump lasts", "Refused")])
+    ("is idle", "alice"), ("is stopped", "alice"), ("has forked", "alice"),
+    ("is stopped, and the jump lasts", "Refused")])
 def test_so_it_has_for_a_client_that_does_nothing_in_between(new_fleet, tmp_path, meanwhile, answer):
     certs, dials = tmp_path / "certs", tmp_path / "dials"
     roamtree("certs", "--dir", certs)
@@ -63,9 +64,14 @@ def test_so_it_has_for_a_client_that_does_nothing_in_between(new_fleet, tmp_path
                       prepare=lambda fleet: setattr(fleet, "credentials", certs / "operator"))
     fleet("insert", "seat", "alice", *PATIENTLY)
     program = """if True:
-        import roamtree, sys
+        import os, roamtree, sys
         client = roamtree.Client(sys.argv[1], credentials=sys.argv[2])
-        for _ in sys.stdin:
+        for line in sys.stdin:
+            if line == "fork\\n":
+                if os.fork():
+                    os.wait()
+                    break
+                continue
             try:
                 print(client.get("seat").decode(), flush=True)
             except roamtree.Refused:
@@ -87,6 +93,8 @@ def test_so_it_has_for_a_client_that_does_nothing_in_between(new_fleet, tmp_path
         assert get() == "alice"
         set_dials(skipped_s=2, wall_error_s=20 * YEAR_S)
         assert get() == "alice"
+        if meanwhile == "has forked":
+            print("fork", file=client.stdin, flush=True)
         # With no link, nothing wakes it.
         fleet.switchboard.hang_up()
         time.sleep(2)

@@ -107,8 +107,9 @@ std::pair<uint64_t, uint64_t> MemberClocks::rows_times_ms() const {
   const auto times = read_clocks(Err::kEarly);
   if (times.size() < majority()) return {};
   const std::optional<Leap> coming = leap();
-  const uint64_t time_ms = coming ? std::max(to_unix_ms(coming->from), group_.time().now_ms())
-                                  : times[times.size() - majority()];
+  // Clocks that are behind the group's time may return at any moment.
+  const uint64_t time_ms = std::max(
+      group_.time().now_ms(), coming ? to_unix_ms(coming->from) : times[times.size() - majority()]);
   // A third clock outvotes a wrong one.
   if (times.size() != 2) return {0, time_ms};
   const auto without_leaps = read_clocks(Err::kEarlyWithoutLeaps);

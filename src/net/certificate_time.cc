@@ -32,6 +32,7 @@ std::optional<WallTime> CertificateTime::before_jump(const Clock& clock) {
   const milliseconds jump = course_of(clock) - former;
   if (former != 0ms && std::chrono::abs(jump) > kLargestStep) {
     const Instant now = clock.now();
+    seen_at_ = now;
     if (std::chrono::abs(former + jump - jumped_to_.load()) > kLargestStep) {
       jumped_at_ = now;
       jumped_to_ = former + jump;

@@ -28,8 +28,11 @@ class CertificateTime {
   std::optional<WallTime> before_jump(const Clock& clock);
   // As of the last of those calls.
   bool is_in_jump() const { return jumped_to_.load() != course_.load(); }
-  // The jump may have ended unseen. If the clock is still off its course, that is a new jump.
-  void forget_jump() { jumped_to_ = course_.load(); }
+  // The jump may have ended unseen, unless the clock has been looked at since `since`. If the clock
+  // is still off its course, that is then a new jump.
+  void forget_jump_unless_seen(Instant since) {
+    if (seen_at_.load() < since) jumped_to_ = course_.load();
+  }
 
  private:
   // The wall clock minus the monotonic clock. Zero until a course has been believed.
@@ -37,6 +40,7 @@ class CertificateTime {
   // The course that the latest jump led to, and when that was first seen.
   std::atomic<std::chrono::milliseconds> jumped_to_{};
   std::atomic<Instant> jumped_at_{};
+  std::atomic<Instant> seen_at_{};
 };
 
 }  // namespace roamtree::net

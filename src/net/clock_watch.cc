@@ -19,8 +19,9 @@ void ClockWatch::look(Instant now) {
   CertificateTime& time = CertificateTime::of_process();
   if (now >= look_at_) {
     // A loop that looks on time sees each step, and a small one must not prolong the jump.
-    const bool is_late = now >= look_at_ + kLookInterval;
-    if (timer_ && was_clock_set() && is_late) time.forget_jump();
+    // A new loop, as in the child of a fork, has no timer to ask.
+    if (look_at_ == Instant{} || (timer_ && was_clock_set()))
+      time.forget_jump_unless_seen(now - 2 * kLookInterval);
     time.before_jump(SystemClock());
     look_at_ = now + kLookInterval;
   }

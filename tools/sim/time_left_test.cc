@@ -86,6 +86,12 @@ TEST_F(TimeLeft, IsRightAtALeapForAWriteThatLoses) {
   EXPECT_LT(worst_error_ms_at_a_leap(rival), kMostErrorMs);
 }
 
+TEST_F(TimeLeft, IsNotOverstatedByClocksThatHaveGoneBack) {
+  for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), -1h);
+  cluster.wait(kJumpWait + 2s);
+  EXPECT_LT(alice.get("seat").ttl.value() / 1s, 1h / 1s + 1);
+}
+
 class TimeLeftAtARelay : public TimeLeft {
  protected:
   TimeLeftAtARelay() : TimeLeft(/*at_relay=*/true) {}

@@ -6,7 +6,7 @@ import os
 import weakref
 from collections import deque
 from collections.abc import AsyncIterator, Iterable
-from typing import Self
+from typing import Any, Self
 
 from . import _native
 from ._calls import (Arguments, BaseClient, Data, Loadable, Operation, Pages, RequestId, Write,
@@ -14,12 +14,15 @@ from ._calls import (Arguments, BaseClient, Data, Loadable, Operation, Pages, Re
 from ._results import (Entry, Explanation, Result, Row, entry_of, explanation_of,
                        raise_unless_answered, rows_of, value_of)
 
+# Some type checkers do not know its eventfd functions.
+_linux: Any = os
+
 
 class Completions:
     """The calls in flight on one event loop, whose results come in batches through one descriptor.
 
-    Only the loop's reader keeps this alive, so it goes, with its descriptor, when the loop closes.
-    Nothing ever removes the reader: after fork(), that would remove it from the parent's loop too.
+    Only the loop's readers keep this alive, so it goes, with its descriptors, when the loop closes.
+    Nothing ever removes a reader: after fork(), that would remove it from the parent's loop too.
     """
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
@@ -29,23 +32,25 @@ class Completions:
         self.futures: dict[int, asyncio.Future[Result]] = {}
         # Results that have left the queue, and have yet to reach their futures.
         self.taken: deque[Result] = deque()
+        # Readable from the start of a delivery to its end, so the loop resumes one that was cut off.
+        self.unfinished = _linux.eventfd(0, _linux.EFD_CLOEXEC | _linux.EFD_NONBLOCK)
+        weakref.finalize(self, os.close, self.unfinished).atexit = False
+        loop.add_reader(self.unfinished, self._deliver)
         loop.add_reader(_native.fileno(self.queue), self._deliver)
 
     def _deliver(self) -> None:
         # A signal's handler may raise between any two steps of Python, as at Ctrl-C. So a batch goes
         # to `taken` within one native call, and a result stays there until it has been handed over.
-        try:
-            self.taken.extend(itertools.chain.from_iterable(map(_native.take, [self.queue], [0])))
-            while self.taken:
-                result = self.taken[0]
-                future = self.futures.get(result[0])
-                if future is not None and not future.done():
-                    future.set_result(result)
-                self.futures.pop(result[0], None)
-                self.taken.popleft()
-        except BaseException:
-            self.loop.call_soon(self._deliver)
-            raise
+        _linux.eventfd_write(self.unfinished, 1)
+        self.taken.extend(itertools.chain.from_iterable(map(_native.take, [self.queue], [0])))
+        while self.taken:
+            result = self.taken[0]
+            future = self.futures.get(result[0])
+            if future is not None and not future.done():
+                future.set_result(result)
+            self.futures.pop(result[0], None)
+            self.taken.popleft()
+        _linux.eventfd_read(self.unfinished)
 
 
 # By the id() of the loop, since a reference from here would keep alive a loop that nobody closed.
