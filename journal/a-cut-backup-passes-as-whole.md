@@ -27,3 +27,7 @@ A backup of a cluster at feature level 3 has format version 2, in which the date
 
 That unit test was `KeepsUsedDatesBehindWhatAnOlderBackupHolds`. It required a backup with dates to begin with a whole older one, which is this bug, and excused that one cut. It now excuses none, and damages every byte.
 `BackupFile.SaysWhatElseAFileIs` and `test_an_unsound_backup_stores_nothing[newer]` took version 2 for their example of a newer format, and now take 3.
+
+## Attempt to break it
+
+A tester tried it on real processes. A backup cut at every byte was refused (three files). Files written by four programs from clusters of three releases were restored or refused as documented, and backups during a rolling upgrade all restored. The rise of the level inside one backup was not hit.

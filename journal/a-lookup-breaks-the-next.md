@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `test_a_lookup_leaves_the_next_thread_able_to_look_up` fails without the fix. It runs real name servers in a namespace of its own, and is skipped without root.
+
+## Attempt to break it
+
+A tester tried it on real processes. The three reproductions (cut, restarts, host's own thread) pass. With TLS, eight changes of address under a lagging DNS failed none of 13,275 write-and-read pairs.

@@ -21,3 +21,7 @@ One dial may go to an address that is 10 s old. A dial by name can take twice as
 ## Tests
 
 `test_a_lookup_that_takes_as_long_as_a_dial_may_is_not_wasted` fails without the fix.
+
+## Attempt to break it
+
+A tester tried it on real processes. Both reproductions (plain with timeout 1, TLS with 3) pass, with their rolling restarts.

@@ -23,3 +23,7 @@ A command that takes a key, a value or a path gives help only if `-h` or `--help
 ## Tests
 
 All twelve cases of `test_a_word_that_looks_like_a_request_for_help_is_never_done` fail without the fix. `test_help_can_be_asked_for` shows what still works.
+
+## Attempt to break it
+
+A tester tried it on real processes. 32 odd words were tried as keys, values and conditions, with and without `--`. Only a lone `-h` or `--help` exited 0 with nothing done, as documented. `scan -hall` and `dump -h.tsv`, which take no operand, still print help.

@@ -26,3 +26,7 @@ A correction is believed up to ten minutes later if the clock is set again, by a
 
 `test_so_it_has_for_a_client_that_does_nothing_in_between` fails without the fix, for an idle client, a stopped one and a forked one. Its last case shows that a jump which lasts is still believed.
 No test sets the machine's real clock, so the timer's cancellation is imitated by `tests/shim.cc`, after `timerfd_create(2)`.
+
+## Attempt to break it
+
+A tester tried it on real processes. An idle Python client, and an idle gateway with credentials but no `--tls`, were served in a second jump, with the ten minutes skipped. A worker forked in the first jump that made no call before the second was refused. That is mended as told above.

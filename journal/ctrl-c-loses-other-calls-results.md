@@ -23,3 +23,7 @@ One more descriptor for each event loop, two system calls for each batch, and a 
 ## Tests
 
 `test_an_exception_while_results_are_handed_out_loses_none` raises at each of the first 149 steps in turn, and fails without the fix. `test_nor_does_a_second_as_the_delivery_resumes` fails with its first version.
+
+## Attempt to break it
+
+A tester tried it on real processes. With real signals, one exception in each of 494 batches of 500 calls lost none. Two in quick succession stranded calls in 3 of 514 batches. That is mended as told above, and none of 1,163 such batches then lost one.

@@ -15,7 +15,7 @@ Such a scan might be phpredis's, so it fails by closing the connection. ioredis 
 A connection that [has named its library](half-a-reply-shifts-node-redis.md) gets the error.
 
 An ioredis with no name sends only what a PHP program can send too. Its ready check, `info` in small letters, is only a hint, so what follows from it must be safe for every client.
-If a scan is rejected on such a connection, the gateway sends a page whose first key is malformed, and then closes. ioredis fails the command, and does not send it again. phpredis and redis-py throw, and keep their place.
+If a scan is rejected on such a connection, the gateway sends a page whose first key is malformed, and then closes. ioredis fails the command, and does not send it again. phpredis's `scan()` and redis-py throw, and keep their place.
 node-redis 4 carries an unfinished page over to its next connection, so the page's length is written in a way that it reads as too great ever to be filled.
 
 ## Cost
@@ -38,14 +38,20 @@ These were reasoned through, and not run.
 ## Tests
 
 `test_ioredis_is_told_that_a_scan_in_capitals_failed` fails without the fix in its cases `named` and `nameless`. Its case `silent` is expected to fail.
-`test_node_redis_gets_no_wrong_value_if_it_is_taken_for_ioredis` and `test_nor_do_phpredis_and_redis_py` try a wrong guess.
+`test_node_redis_gets_no_wrong_value_if_it_is_taken_for_ioredis` and `test_nor_do_phpredis_and_redis_py` try a wrong guess. `test_phpredis_throws_at_once_at_a_raw_scan_that_fails[after info]` is expected to fail.
 
 ## Replaced tests
 
 The case `nameless` was expected to fail, and asked for the error's own text, which no reply that is safe for phpredis can give. It now asks for a protocol error, and for right answers afterwards.
 `gateway_fuzz` allows that one page as the last bytes of a connection that has sent `info`.
 
+## Attempt to break it
+
+A tester tried it on real processes. Nameless ioredis 5 and 6 ended the scan and gave no wrong value in 24 cases (pipelines, bursts, HSCAN). phpredis gave no wrong value in 28 cases, though `rawCommand('SCAN')` takes the page for an empty one, and a pipeline with it waits out the socket's timeout.
+
 ## Known issue
 
 If ioredis sends neither `CLIENT SETINFO` (it is old, or `disableClientInfo` is set) nor its ready check (`enableReadyCheck` is false), and the program writes `call('SCAN', ...)` in capitals, then a scan that cannot succeed is sent again twice a second for ever, and that client's other commands wait.
 That takes a cursor that the gateway has forgotten, as after a restart. No answer is wrong. Use `scan()` or `scanStream()`, or leave either option at its default.
+
+If a PHP program has sent `rawCommand('info')` in small letters, a `rawCommand('SCAN', ...)` that is rejected returns an empty page, and the next two calls throw in its place. The scan never seems complete. Use `info()` or `scan()`.

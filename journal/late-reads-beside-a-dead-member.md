@@ -25,3 +25,7 @@ A greater difference is a wrong clock, as before: with a member down, [nothing e
 ## Tests
 
 `FrozenBesideADeadMember.*` fails without the fix, in three of its four cases. On real processes, with either of the two paused with its clocks for 250 ms, holds were read up to 260 ms late before the fix, and 100 ms after it.
+
+## Attempt to break it
+
+A tester tried it on real processes. With a member dead and the home's or the peer's clock off by 200 or 800 ms (five runs), none of 335 reads near a hold's end was late or early. All 200 extensions and 560 scans succeeded; the longest took 0.93 s.

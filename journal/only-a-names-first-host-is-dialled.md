@@ -21,3 +21,7 @@ If a server's own name has addresses at which it does not listen, some dials to 
 ## Tests
 
 `test_a_name_of_several_servers_serves_with_any_of_them_down` fails without the fix, for a dead server and for a paused one.
+
+## Attempt to break it
+
+A tester tried it on real processes. The reproduction passes. Where servers' names also had three addresses that drop packets, no call failed, but service returned after 3 to 6 s where it had taken 0.5 s.

@@ -26,3 +26,7 @@ redis-py, `redis-cli` and other nameless clients report a lost connection in pla
 ## Replaced tests
 
 `gateway_fuzz` allowed only a scan to end a connection with no reply, and now allows `MGET` too.
+
+## Attempt to break it
+
+A tester tried it on real processes. In an outage all 16 cases (alone, six pipelines, RedisArray; two read timeouts) threw within a second and stayed in step. Before the fix ten returned false.

@@ -35,5 +35,7 @@ An `expires_at` that was read before a leap, as in a backup, still names the old
 
 ## Attempt to break it
 
-A tester found a fault in the first version of the fix. With one member down, it sent the earlier of the two clocks that were left, so one that was an hour slow made each `ttl` an hour too long. That is mended as told above, and `TimeLeftBesideADeadMember.*` shows it.
+A tester ran real processes. Over 21 followed jumps, 14 with a kill, pause or cut, none of about 116,000 ttls (four policies, losing inserts, PTTL) was off by more than a few seconds, and a retry's ttl matched. None of 13,164 scans over six more jumps showed an unshifted hold after a shifted one.
+
+That tester found a fault in the first version of the fix. With one member down, it sent the earlier of the two clocks that were left, so one that was an hour slow made each `ttl` an hour too long. That is mended as told above, and `TimeLeftBesideADeadMember.*` shows it.
 The same tester saw a `ttl` an hour too long while all clocks were an hour behind their group's time. It now counts from the group's time there, which is the least that the hold can have left (`TimeLeft.IsNotOverstatedByClocksThatHaveGoneBack`).

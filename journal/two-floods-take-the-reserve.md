@@ -26,3 +26,7 @@ The field that servers pass on is now a number and not a flag, of the same size.
 
 Both cases of `test_nor_has_one_that_a_greater_flood_makes_look_modest` fail without the fix. `RecentDemand.AFloodBesideAGreaterOne…` and `TransportTest.EachPriorityBelowTheTop…` test the steps.
 `TransportTest.OnlyAModestCallerMayAddToAQueueBetweenServers` now gives its modest caller the top priority, and checks what it did.
+
+## Attempt to break it
+
+A tester tried it on real processes. Under six mixes of floods from two to four hosts (stranger, read-only, read-write, operator; steady and paced), no call of four honest library clients failed. The slowest took 4.3 s on a heavily loaded machine. Refusals that the library retried were not counted.

@@ -268,6 +268,28 @@ def test_nor_do_phpredis_and_redis_py(gateway, key):
     assert scan == "threw" and first in ("threw", "'ann'") and second == "'ann'"
 
 
+@pytest.mark.parametrize("calls", [
+    pytest.param("$redis->rawCommand('info'); $redis->rawCommand('SCAN', '12345');", id="after info",
+                 marks=known_issue("ioredis-repeats-a-failed-scan")),
+    pytest.param("$redis->pipeline()->get('a')->rawCommand('SCAN', '12345')->get('b')->exec();",
+                 id="in a pipeline",
+                 marks=known_issue("a-failed-scan-stalls-a-php-pipeline", always=False))])
+def test_phpredis_throws_at_once_at_a_raw_scan_that_fails(gateway, calls):
+    program = f"""
+        $redis = new Redis();
+        $redis->connect('127.0.0.1', {gateway.port});
+        try {{
+            {calls}
+        }} catch (RedisException $error) {{
+            echo 'threw';
+        }}"""
+    began = time.monotonic()
+    output = subprocess.check_output(["php", "-d", "default_socket_timeout=5", "-r", program],
+                                     text=True, timeout=TIMEOUT_S)
+    promise(output == "threw", "the scan gave an empty page")
+    promise(time.monotonic() - began < 5, "it waited out its timeout")
+
+
 @pytest.mark.parametrize("naming, error", [
     ("named", "ERR invalid cursor"), ("nameless", "Protocol error"),
     pytest.param("silent", "", marks=known_issue("ioredis-repeats-a-failed-scan"))])
