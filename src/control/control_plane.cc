@@ -23,7 +23,7 @@ ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, 
       replica_reconciler_(settings_, clock, host, directory, graceful_shutdown_,
                           slow_server_detector_),
       planner_(settings_, clock, random, host, directory, gossip_),
-      reporter_(settings_, clock, transport, host, directory, planner_) {}
+      reporter_(settings_, clock, transport, host, directory, identity_, planner_) {}
 
 void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
   if (!fatal_error().ok()) return;

@@ -128,12 +128,7 @@ void Gossip::adopt(const pb::Directory& directory) {
       // the new level is written on it.
       return identity_.save(directory, [this, directory] { use(directory); });
     }
-    // The saved directory is all that tells the next process here that it has been drained.
-    const pb::Directory::Server* listed = balance::find_server(directory_.get(), transport_.self());
-    if (listed != nullptr) is_draining_ = listed->draining();
-    if (!is_draining_ || balance::find_server(directory, transport_.self()) != nullptr) {
-      identity_.save(directory);
-    }
+    identity_.save(directory);
     use(directory);
   }
 }

@@ -78,8 +78,6 @@ class Gossip {
   std::map<std::string, Instant> heard_;
   // The first directory is on its way to the disk.
   bool joining_ = false;
-  // As of the last directory that listed this server.
-  bool is_draining_ = false;
   Instant may_ask_at_{};
   Instant gossip_at_{};
   size_t next_contact_ = 0;

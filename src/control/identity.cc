@@ -61,6 +61,8 @@ std::optional<pb::Directory> Identity::load() {
     claimed_ = true;
     format_ = identity->format();
     era_ = Era{identity->era()};
+    is_draining_ = identity->draining();
+    note_draining(identity->directory());
     return std::move(*identity->mutable_directory());
   } else if (identity) {
     founders_ = {identity->founders().begin(), identity->founders().end()};
@@ -75,9 +77,16 @@ void Identity::save(const pb::Directory& directory, std::function<void()> saved)
   pb::Identity identity;
   *identity.mutable_directory() = directory;
   identity.set_era(raw(era_));
+  note_draining(directory);
+  identity.set_draining(is_draining_);
   claimed_ = true;
   format_ = std::max(format_, format_for(FeatureLevel{directory.feature_level()}));
   write(std::move(identity), std::move(saved));
+}
+
+void Identity::note_draining(const pb::Directory& directory) {
+  const pb::Directory::Server* listed = balance::find_server(directory, server_id(address_));
+  if (listed != nullptr) is_draining_ = listed->draining();
 }
 
 void Identity::add_founders(std::set<std::string> founders) {

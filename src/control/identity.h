@@ -34,6 +34,9 @@ class Identity {
   // The latest era that the server knows to be established (home/eras.h). Each save includes it.
   Era era() const { return era_; }
   void set_era(Era era) { era_ = era; }
+  // As of the last directory that listed this server. The planner forgets a drained server that has
+  // stopped, and would take it for a new one if it did not say so.
+  bool is_draining() const { return is_draining_; }
 
   // The founders' addresses that are on the disk (control/founding.h). They mean nothing once the
   // disk is claimed.
@@ -54,6 +57,7 @@ class Identity {
     std::function<void()> saved;
   };
 
+  void note_draining(const pb::Directory& directory);
   void write(pb::Identity identity, std::function<void()> saved);
   void write_next();
 
@@ -62,6 +66,7 @@ class Identity {
   // Rises with the cluster's feature level, so that older programs refuse the disk.
   uint32_t format_ = format_for(kFirstFeatureLevel);
   Era era_{};
+  bool is_draining_ = false;
   bool claimed_ = false;
   std::set<std::string> founders_;
   bool writing_ = false;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "balance/key_sample.h"
-#include "balance/layout.h"
 #include "base/probes.h"
 #include "home/group_state_machine.h"
 
@@ -74,27 +73,21 @@ void add_landmarks(const replica::Host& host, pb::Activity& activity) {
 }
 
 Reporter::Reporter(const ControlSettings& settings, const Clock& clock, net::Transport& transport,
-                   replica::Host& host, routing::Directory& directory, PlannerRunner& local_planner)
+                   replica::Host& host, routing::Directory& directory, const Identity& identity,
+                   PlannerRunner& local_planner)
     : settings_(settings),
       clock_(clock),
       transport_(transport),
       host_(host),
       directory_(directory),
-      local_planner_(local_planner) {
-  note_draining();
-}
-
-void Reporter::note_draining() {
-  const pb::Directory::Server* listed = balance::find_server(directory_.get(), transport_.self());
-  if (listed != nullptr) is_draining_ = listed->draining();
-}
+      identity_(identity),
+      local_planner_(local_planner) {}
 
 void Reporter::tick() {
   const Instant now = clock_.now();
   if (now >= planner_advice_ends_) planner_advice_.Clear();
   if (now < report_at_) return;
   report_at_ = now + period();
-  note_draining();
   if (local_planner_.is_planner()) return receive(local_planner_.hear(compose()).planner_advice());
   send(compose());
 }
@@ -140,7 +133,7 @@ bool Reporter::directory_is_current() const {
 pb::Report Reporter::compose() const {
   pb::Report report;
   *report.mutable_server() = settings_.self();
-  report.mutable_server()->set_draining(is_draining_);
+  report.mutable_server()->set_draining(identity_.is_draining());
   report.set_directory_version(directory_.get().version());
   report.set_replica_capacity(settings_.replica_capacity);
   *report.mutable_silences() = silences_;

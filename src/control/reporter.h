@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "balance/load_meter.h"
+#include "control/identity.h"
 #include "control/planner_runner.h"
 #include "net/transport.h"
 #include "replica/host.h"
@@ -25,7 +26,8 @@ void add_landmarks(const replica::Host& host, pb::Activity& activity);
 class Reporter {
  public:
   Reporter(const ControlSettings& settings, const Clock& clock, net::Transport& transport,
-           replica::Host& host, routing::Directory& directory, PlannerRunner& local_planner);
+           replica::Host& host, routing::Directory& directory, const Identity& identity,
+           PlannerRunner& local_planner);
 
   void tick();
   // Keeps the advice, or forwards it if it is for another server.
@@ -42,7 +44,6 @@ class Reporter {
   bool directory_is_current() const;
 
  private:
-  void note_draining();
   pb::Report compose() const;
   void send(pb::Report report);
   void send_indirectly(pb::Report report, PeerId planner);
@@ -53,13 +54,11 @@ class Reporter {
   net::Transport& transport_;
   replica::Host& host_;
   routing::Directory& directory_;
+  const Identity& identity_;
   PlannerRunner& local_planner_;
 
   const balance::LoadMeter* load_meter_ = nullptr;
   Instant report_at_{};
-  // As of the last directory that listed this server. The planner forgets a drained server that has
-  // stopped, and would take it for a new one if it did not say so.
-  bool is_draining_ = false;
   // From the last advice, however old, for the next planner.
   google::protobuf::RepeatedPtrField<pb::Silence> silences_;
   std::optional<pb::Stalls> stalls_;

@@ -204,7 +204,7 @@ TEST(DrainedServer, IsGivenNothingWhenItStartsTwiceAfterAnUpgrade) {
   reports.disarm();
   drained.start();
   cluster.wait(10s);
-  EXPECT_KNOWN_ISSUE("a-drained-server-comes-back", !is_in_a_group(drained, cluster));
+  EXPECT_FALSE(is_in_a_group(drained, cluster));
 }
 
 TEST(StuckDrain, IsRefusedIfOnlyTwoLiveMachinesWouldBeLeft) {
