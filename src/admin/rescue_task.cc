@@ -25,6 +25,7 @@
 #include "balance/layout.h"
 #include "balance/settlement.h"
 #include "base/features.h"
+#include "net/lineage.h"
 #include "routing/routes.h"
 
 namespace roamtree::admin {
@@ -61,8 +62,7 @@ Nothing has changed. To finish it, run this again with --accept-data-loss.)";
 
 constexpr const char* kClocksDisagree =
     "The clocks of this machine and of the servers disagree by over 10 s, and a rescue is "
-    "dated "
-    "by them; correct those that are wrong, and run this again.";
+    "dated by them; correct those that are wrong, and run this again.";
 
 // Two rescues with no server in common are further apart than this.
 constexpr std::chrono::milliseconds kMostDisagreement = 10s;
@@ -112,11 +112,12 @@ class RescueTask final : public AdminTask {
     if (ownership_ && !has_found_disputes(status)) return;
     spare_recovered_groups(status);
     if (result()) return;
+    if (request_.accept_data_loss && !give_notice(status)) return;
     if (!salvage(status)) return;
     if (revives_any() && !request_.accept_data_loss) {
-      return finish(Outcome::kBadInput, fmt::format(kWarning, describe_revivals()));
+      return warn(fmt::format(kWarning, describe_revivals()));
     }
-    if (!request_.accept_data_loss) return finish(Outcome::kBadInput, kWarningOnFinishing);
+    if (!request_.accept_data_loss) return warn(kWarningOnFinishing);
     if (!settlements_) freeze(status);
     if (settlements_) settle(status);
   }
@@ -163,9 +164,13 @@ class RescueTask final : public AdminTask {
     // rescue that no other server has. Only that time orders the two, so no one clock decides it.
     const std::optional<WallTime> now = time_of_most_clocks(status, context_.clock.wall());
     const uint64_t seconds = to_unix_ms(now.value_or(WallTime{})) / 1000;
-    const Era latest = std::max(status.era, context_.transport.era());
+    Era latest = std::max(status.era, context_.transport.era());
+    for (const ClusterStatus::Server& server : status.servers) {
+      latest = std::max(latest, net::latest_era(server.lineage));
+    }
     const auto era = static_cast<Era>(std::max<uint64_t>(seconds, raw(latest) + 1));
     std::string problem = check_servers(status);
+    if (problem.empty()) problem = status.describe_sides();
     if (problem.empty()) problem = choose_survivors(status, era);
     if (problem.empty() && !now && request_.accept_data_loss) problem = kClocksDisagree;
     if (!problem.empty()) {
@@ -173,7 +178,44 @@ class RescueTask final : public AdminTask {
       return false;
     }
     era_ = era;
+    id_ = net::rescue_id(era, static_cast<uint32_t>(context_.random.next()));
+    clocks_agree_ = now.has_value();
     return true;
+  }
+
+  // Ends a trial.
+  void warn(std::string warning) {
+    if (!clocks_agree_) warning += fmt::format("\nThat would be refused. {}", kClocksDisagree);
+    finish(Outcome::kBadInput, std::move(warning));
+  }
+
+  // Tells the servers of this rescue (net/lineage.h). Returns whether it is on the disks of all
+  // whose copies it will use. Fails if servers from the other side of a fork have come up
+  // meanwhile.
+  bool give_notice(const ClusterStatus& status) {
+    if (FeatureLevel{status.feature_level} < kStatedEras) return true;
+    if (const std::string sides = status.describe_sides(); !sides.empty()) {
+      finish(Outcome::kUnknown, sides);
+      return false;
+    }
+    pb::Lineage known;
+    for (const ClusterStatus::Server& server : status.servers) net::merge(server.lineage, known);
+    net::add_rescue(id_, known);
+    bool is_saved = true;
+    for (const ClusterStatus::Server& server : status.servers) {
+      if (!server.up) continue;
+      const bool knows = net::knows_rescue(id_, server.lineage);
+      if (!knows)
+        *message_to(server.address).mutable_rescue_notice()->mutable_rescues() = known.rescues();
+      if (knows && server.lineage_is_saved) notified_.insert(server.address);
+    }
+    for (const ClusterStatus::Group& group : status.groups) {
+      const auto survivor = survivors_.find(group.id);
+      if (survivor != survivors_.end()) is_saved &= notified_.contains(survivor->second.server);
+      if (!salvages_.contains(group.id)) continue;
+      for (const std::string& holder : group.holders) is_saved &= notified_.contains(holder);
+    }
+    return is_saved;
   }
 
   std::string check_servers(const ClusterStatus& status) const {
@@ -236,8 +278,7 @@ class RescueTask final : public AdminTask {
       finish(Outcome::kBadInput, kNothingToRescue);
     } else if (!request_.accept_data_loss) {
       const std::string disputes = ownership_->disputes();
-      finish(Outcome::kBadInput,
-             disputes.empty() ? kWarningOnGoingBack : fmt::format(kWarningOnDisputes, disputes));
+      warn(disputes.empty() ? kWarningOnGoingBack : fmt::format(kWarningOnDisputes, disputes));
     }
     return !result();
   }
@@ -416,6 +457,10 @@ class RescueTask final : public AdminTask {
   const RescueRequest request_;
   // Empty until the request has been found sound.
   std::optional<Era> era_;
+  uint64_t id_ = 0;
+  bool clocks_agree_ = true;
+  // The servers that have stored the ID.
+  std::set<std::string> notified_;
   // Only if there is nothing else to rescue.
   std::optional<OwnershipCheck> ownership_;
   bool has_group_gone_back_ = false;

@@ -1,5 +1,6 @@
 #include "admin/status.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "base/keys.h"
 #include "base/table.h"
 #include "client/outages.h"
+#include "net/lineage.h"
 
 namespace roamtree::admin {
 namespace {
@@ -107,6 +109,32 @@ bool ClusterStatus::Group::needs_salvage() const {
   const bool all_up = holders.size() == members.size() + leaving.size();
   return servers_ahead_in_quarantine() > (voters == 1 || may_lack_commits ? 0 : 1) ||
          (best_copy.empty() && (all_up || !quarantined.empty()));
+}
+
+std::string ClusterStatus::describe_sides() const {
+  std::map<uint64_t, std::vector<std::string>> sides;
+  for (const Server& server : servers) {
+    if (server.is_halted && server.lineage.side() != 0) {
+      sides[server.lineage.side()].push_back(server.address);
+      continue;
+    }
+    // Servers that cannot reach each other have not noticed.
+    const auto is_rival = [&](const Server& other) {
+      return net::have_forked(server.lineage, other.lineage);
+    };
+    if (std::ranges::any_of(servers, is_rival)) {
+      sides[*server.lineage.rescues().rbegin()].push_back(server.address);
+    }
+  }
+  if (sides.size() < 2) return "";
+  std::string text = "These servers hold the data of rescues that knew nothing of each other:";
+  for (const auto& [rescue, addresses] : sides) {
+    text += fmt::format(" {}, of one dated {:%F %T} UTC;", fmt::join(addresses, ","),
+                        fmt::gmtime(std::time_t{raw(era_of(rescue))}));
+  }
+  return text +
+         " those dates may be wrong. Stop the servers whose writes you give up, and run `roamtree "
+         "rescue` with them among the lost.";
 }
 
 bool ClusterStatus::all_groups_led() const {

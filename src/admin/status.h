@@ -45,6 +45,11 @@ struct ClusterStatus {
     std::chrono::milliseconds ignored_clock_jump{};
     // Its recent activity, if the survey asked for that.
     pb::Activity activity;
+    // The rescues that it knows of (net/lineage.h), and whether its disk does.
+    pb::Lineage lineage;
+    bool lineage_is_saved = false;
+    // Two rescues have forked, and it still has a replica or a directory from before that.
+    bool is_halted = false;
   };
   struct LogEnd {
     uint64_t term = 0;
@@ -138,6 +143,10 @@ struct ClusterStatus {
 
   // If most of a group's clocks are wrong together, no server can tell; the operator's clock can.
   void compare_clocks(WallTime own);
+
+  // If servers are up on several sides of a fork (net/lineage.h): which of them hold what, and what
+  // to do. Otherwise "".
+  std::string describe_sides() const;
 
   // Every group is founded and has a leader, and no rescue is under way.
   bool all_groups_led() const;

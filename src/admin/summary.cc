@@ -9,6 +9,7 @@
 #include "balance/layout.h"
 #include "balance/settings.h"
 #include "base/uuid.h"
+#include "net/lineage.h"
 #include "tree/node.h"
 
 namespace roamtree::admin {
@@ -109,6 +110,7 @@ class Summary {
   Addresses overfull_;
   std::map<GroupId, std::vector<ClusterStatus::QuarantinedCopy>> quarantined_;
   std::vector<GroupId> damaged_;
+  std::vector<GroupId> halted_;
   // Groups that may lack commits, keyed by the members that have lost entries, or by the only
   // voter.
   std::map<Addresses, std::vector<GroupId>> forgetful_;
@@ -153,6 +155,10 @@ void Summary::add_server(const pb::Directory::Server& listed, const pb::ServerSt
   for (const auto& counter : answer->counters()) server.counters[counter.name()] = counter.value();
   for (const auto& gauge : answer->gauges()) server.gauges[gauge.name()] = gauge.value();
   server.version = answer->program_version();
+  server.lineage = answer->lineage();
+  server.lineage_is_saved = answer->lineage_is_saved();
+  server.is_halted = net::is_halted(era_of(answer->directory_version()), server.lineage) ||
+                     std::ranges::any_of(answer->replicas(), &pb::ReplicaReport::halted);
   for (const pb::QuarantinedCopy& copy : answer->quarantined()) {
     quarantined_[GroupId{copy.group()}].push_back(
         {server.address, copy.slot(), {copy.last_term(), copy.last_index()}});
@@ -238,6 +244,10 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   group.went_back = report.rescue().went_back();
   find_best_copy(group);
   find_damaged_copies(listed, group);
+  const auto is_halted = [](const auto& each) { return each.second->halted(); };
+  if (!group.has_majority && std::ranges::any_of(replicas, is_halted)) {
+    return halted_.push_back(group.id);
+  }
   if (group.needs_salvage()) return damaged_.push_back(group.id);
   if (group.may_lack_commits) return explain_missing_commits(group.id, report);
   find_waits(listed, report, group.has_majority);
@@ -387,6 +397,15 @@ void Summary::write_notes() {
   const auto note = [&](std::string_view format, const auto&... words) {
     status_.notes.push_back(fmt::format(fmt::runtime(format), words...));
   };
+  if (!halted_.empty()) {
+    note(
+        "No reads or writes in {}: two rescues have carried on from different copies, and neither "
+        "knew of the other. The servers keep both, and cannot tell which is wanted. `roamtree "
+        "rescue` carries on from the servers that are up, so first start those that have the data "
+        "that you want.",
+        groups_in_words(halted_));
+  }
+  if (const std::string sides = status_.describe_sides(); !sides.empty()) note("{}", sides);
   for (const auto& [down, groups] : unfounded_) {
     note(down.empty() ? "Still starting: {}."
                       : "A new group needs all its members, so {} must wait for {}.",

@@ -4,6 +4,7 @@
 
 #include "control/rescue.h"
 #include "home/group_state_machine.h"
+#include "net/lineage.h"
 
 namespace roamtree::control {
 
@@ -61,6 +62,11 @@ void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
       return;
     case pb::ControlMessage::kRescue:
       *answer(from).mutable_rescue_answer() = take_rescue_step(message.rescue(), host_);
+      return;
+    case pb::ControlMessage::kRescueNotice:
+      for (const uint64_t id : message.rescue_notice().rescues()) {
+        net::add_rescue(id, transport_.lineage());
+      }
       return;
     case pb::ControlMessage::kOwnershipQuery:
       *answer(from).mutable_rescue_answer() = tell_ownership(message.ownership_query(), host_);
@@ -135,6 +141,8 @@ pb::ServerStatus ControlPlane::status(const pb::StatusQuery& query) const {
   *status.mutable_server() = settings_.self();
   status.set_replica_capacity(settings_.replica_capacity);
   status.set_directory_version(directory_.get().version());
+  *status.mutable_lineage() = transport_.lineage();
+  status.set_lineage_is_saved(gossip_.lineage_is_saved());
   for (replica::Replica* replica : host_.replicas()) {
     pb::ReplicaReport& report = *status.add_replicas() = describe(*replica);
     report.set_stuck(slow_server_detector_.is_stuck());

@@ -8,6 +8,8 @@
 
 #include "balance/layout.h"
 #include "base/bound.h"
+#include "base/serialize.h"
+#include "net/lineage.h"
 
 namespace roamtree::control {
 namespace {
@@ -39,7 +41,7 @@ Gossip::Gossip(const ControlSettings& settings, const Clock& clock, Random& rand
   }
   if (const auto stored = identity_.load()) {
     use(*stored);
-    transport_.note_era(identity_.era());
+    transport_.lineage() = identity_.lineage();
     check_join_until_ = clock.now() + settings.join_timeout;
   }
 }
@@ -99,8 +101,14 @@ void Gossip::tick(bool directory_is_current) {
     }
   }
   // A save that is under way may be of a newer directory than the one in use.
-  if (directory_.known() && transport_.era() > identity_.era() && !identity_.is_saving()) {
-    identity_.set_era(transport_.era());
+  if (directory_.known() && !identity_.is_saving() && !lineage_is_saved()) {
+    if (transport_.lineage().halted_era() != identity_.lineage().halted_era()) {
+      spdlog::warn(
+          "Two rescues have carried on from different copies, and neither knew of the other. This "
+          "server keeps its replicas from before that was found, and uses none of them; see "
+          "`roamtree status`.");
+    }
+    identity_.set_lineage(transport_.lineage());
     identity_.save(directory_.get());
   }
   if (directory_.known() && now >= gossip_at_) {
@@ -109,6 +117,17 @@ void Gossip::tick(bool directory_is_current) {
     if (!near.empty()) greet(random_.pick(near));
     if (!directory_is_current) greet_next_contact();
   }
+}
+
+bool Gossip::lineage_is_saved() const {
+  return !identity_.is_saving() &&
+         serialize(identity_.lineage()) == serialize(transport_.lineage());
+}
+
+// After a fork, each side keeps its own directory, which says where its copies are.
+bool Gossip::is_of_another_halted_era(uint64_t version) const {
+  return directory_.known() && era_of(version) != era_of(directory_.get().version()) &&
+         net::is_halted(era_of(version), transport_.lineage());
 }
 
 void Gossip::adopt(const pb::Directory& directory) {
@@ -122,7 +141,8 @@ void Gossip::adopt(const pb::Directory& directory) {
       use(directory);
     });
   } else if (directory.cluster() == transport_.cluster() &&
-             directory.version() > directory_.get().version()) {
+             directory.version() > directory_.get().version() &&
+             !is_of_another_halted_era(directory.version())) {
     if (directory.feature_level() > directory_.get().feature_level()) {
       // The identity must be saved first, so that older programs refuse the disk before anything of
       // the new level is written on it.
@@ -135,6 +155,7 @@ void Gossip::adopt(const pb::Directory& directory) {
 
 void Gossip::catch_up(PeerId server, uint64_t version) {
   if (version <= directory_.get().version() || clock_.now() < may_ask_at_) return;
+  if (is_of_another_halted_era(version)) return;
   // Several neighbours bring the same news, and a directory may be large.
   may_ask_at_ = clock_.now() + settings_.tick;
   transport_.to(server).add_control()->mutable_directory_query()->set_known_version(

@@ -31,6 +31,9 @@ class Gossip {
   // it has not, more servers than the usual neighbours are asked for a newer one.
   void tick(bool directory_is_current);
 
+  // Whether the rescues that this server knows of are all on its disk.
+  bool lineage_is_saved() const;
+
   // Takes a directory if it is newer. The first that a server takes decides its cluster.
   void adopt(const pb::Directory& directory);
   // Asks `server` for its directory if `version`, which it holds, is newer than this server's.
@@ -44,6 +47,7 @@ class Gossip {
   const store::Status& fatal_error() const;
 
  private:
+  bool is_of_another_halted_era(uint64_t version) const;
   void use(const pb::Directory& directory);
   void note_where_it_led(const pb::Hello& hello);
   void check_join_server(const pb::Hello& answer);

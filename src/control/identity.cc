@@ -60,7 +60,7 @@ std::optional<pb::Directory> Identity::load() {
   } else if (identity && identity->has_directory()) {
     claimed_ = true;
     format_ = identity->format();
-    era_ = Era{identity->era()};
+    lineage_ = identity->lineage();
     is_draining_ = identity->draining();
     note_draining(identity->directory());
     return std::move(*identity->mutable_directory());
@@ -76,7 +76,7 @@ std::optional<pb::Directory> Identity::load() {
 void Identity::save(const pb::Directory& directory, std::function<void()> saved) {
   pb::Identity identity;
   *identity.mutable_directory() = directory;
-  identity.set_era(raw(era_));
+  if (lineage_.ByteSizeLong() != 0) *identity.mutable_lineage() = lineage_;
   note_draining(directory);
   identity.set_draining(is_draining_);
   claimed_ = true;

@@ -8,7 +8,6 @@
 #include <set>
 #include <string>
 
-#include "base/era.h"
 #include "base/features.h"
 #include "proto/cluster.pb.h"
 #include "store/disk.h"
@@ -31,9 +30,9 @@ class Identity {
   bool is_claimed() const { return claimed_; }
   // One write runs at a time. A save that is still waiting is dropped for a later one.
   void save(const pb::Directory& directory, std::function<void()> saved = nullptr);
-  // The latest era that the server knows to be established (home/eras.h). Each save includes it.
-  Era era() const { return era_; }
-  void set_era(Era era) { era_ = era; }
+  // The rescues that the server knows of (net/lineage.h). Each save includes them.
+  const pb::Lineage& lineage() const { return lineage_; }
+  void set_lineage(const pb::Lineage& lineage) { lineage_ = lineage; }
   // As of the last directory that listed this server. The planner forgets a drained server that has
   // stopped, and would take it for a new one if it did not say so.
   bool is_draining() const { return is_draining_; }
@@ -65,7 +64,7 @@ class Identity {
   const std::string address_;
   // Rises with the cluster's feature level, so that older programs refuse the disk.
   uint32_t format_ = format_for(kFirstFeatureLevel);
-  Era era_{};
+  pb::Lineage lineage_;
   bool is_draining_ = false;
   bool claimed_ = false;
   std::set<std::string> founders_;

@@ -129,7 +129,8 @@ bool ReplicaReconciler::has_missed_a_rescue(GroupId group) const {
   const pb::Directory::Group* listed = balance::find_group(directory_.get(), group);
   // A group that may hold keys leaves the directory only if a rescue revives an older directory.
   const Era era = listed != nullptr ? Era{listed->era()} : era_of(directory_.get().version());
-  return replica != nullptr && !replica->is_empty() && era_of(raw(replica->term())) < era;
+  return replica != nullptr && !replica->is_empty() &&
+         (era_of(raw(replica->term())) < era || replica->is_halted());
 }
 
 // If this server is slow, transfers the group's leadership to a much faster member, and returns

@@ -28,13 +28,13 @@ constexpr Permission kPermissions[] = {
     {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us leaving"},
     {kServer, "Packet", "replies replication moves feature_level recipient padding"},
     // A client that could state an era could stop every group.
-    {kServer, "Packet", "era"},
+    {kServer, "Packet", "era lineage"},
     {kServer, "Packet",
      "leaps_ms ignored_jump_ms clock_lag_ms skipped_at_restart_ms clock_standing"},
 
     {kReadOnly, "ControlMessage", "directory_query route_query"},
     {kOperator, "ControlMessage", "init_request drain_request status_query audit_query rescue"},
-    {kOperator, "ControlMessage", "salvage_request ownership_query"},
+    {kOperator, "ControlMessage", "salvage_request ownership_query rescue_notice"},
     {kServer, "ControlMessage", "salvage_answer route_answer"},
     {kOperator, "ControlMessage", "reset_time"},
     {kServer, "ControlMessage",
@@ -81,6 +81,7 @@ constexpr Permission kPermissions[] = {
     {kOperator, "AuditQuery", "group nonce"},
     {kOperator, "Rescue", "group era revive freeze settle give_up"},
     {kOperator, "Rescue.Revive", "directory last_term"},
+    {kOperator, "RescueNotice", "rescues"},
     {kOperator, "OwnershipQuery", "group nonce"},
     {kOperator, "Directory", "cluster version servers groups last_group feature_level"},
     {kOperator, "Directory.Server", "address machine zone draining feature_level"},

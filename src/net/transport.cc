@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/serialize.h"
 #include "base/work.h"
+#include "net/lineage.h"
 #include "net/permissions.h"
 #include "net/warnings.h"
 
@@ -332,7 +333,8 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
   packet.set_cluster(cluster_);
   packet.set_sender(raw(self_));
   packet.set_leaving(leaving_);
-  if (!address_.empty()) packet.set_era(raw(era_));
+  if (!address_.empty()) packet.set_era(lineage_.era());
+  if (!lineage_.rescues().empty()) *packet.mutable_lineage() = lineage_;
   if (!address_.empty() && !peer.address.empty()) {
     const Instant now = clock_.now();
     PeerClock::add_stamp(packet, clock_);
@@ -386,7 +388,10 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
     reject(from, "a packet by way of another server's address");
     return nullptr;
   }
-  if (cluster_ != 0 && packet.cluster() == cluster_) note_era(Era{packet.era()});
+  if (cluster_ != 0 && packet.cluster() == cluster_) {
+    if (packet.has_lineage() && !address_.empty()) merge(packet.lineage(), lineage_);
+    note_era(Era{packet.era()});
+  }
   if (is_restricted) {
     if (!state.restricted) state.restricted = *principal;
     state.aliases.apply(*principal, packet);

@@ -83,8 +83,11 @@ class Transport {
   FeatureLevel required_feature_level() const { return least_level_; }
   // The latest era that this process knows to be established (home/eras.h). It learns from the
   // packets of its cluster's servers, and a server states it in its own.
-  Era era() const { return era_; }
-  void note_era(Era era) { era_ = std::max(era_, era); }
+  Era era() const { return Era{lineage_.era()}; }
+  void note_era(Era era) { lineage_.set_era(std::max(lineage_.era(), raw(era))); }
+  // The rescues that a server knows of (net/lineage.h), which travel likewise.
+  const pb::Lineage& lineage() const { return lineage_; }
+  pb::Lineage& lineage() { return lineage_; }
   // From now on, every packet says that this server is about to stop.
   void set_leaving() { leaving_ = true; }
 
@@ -263,7 +266,7 @@ class Transport {
   std::optional<Instant> other_cluster_heard_at_;
   std::string other_cluster_address_;
   FeatureLevel least_level_ = kFirstFeatureLevel;
-  Era era_{};
+  pb::Lineage lineage_;
   bool leaving_ = false;
   Duration wanted_gap_{};
   Duration nearest_{};

@@ -104,6 +104,7 @@ void Raft::receive_by_way_of(PeerId via, PeerId from, const pb::RaftMessage& mes
   const Term term{message.term()};
   if (from == kNobody || from == state_.self) return;
   if (!is_credible(message.term()) || is_outdated_by(message)) return;
+  if (is_halted() || is_halted(term)) return;
   if (!admit(via, from, message)) return;
 
   switch (message.body_case()) {
@@ -362,7 +363,7 @@ Effects Raft::poll(Instant now) {
 }
 
 std::optional<Instant> Raft::run(Recovering& role) {
-  if (!state_.generation_is_durable()) return kNever;
+  if (!state_.generation_is_durable() || is_halted()) return kNever;
   role.recovery.poll(role.follower->hears_leader());
   if (role.recovery.must_start_over()) {
     state_.begin_generation();
@@ -553,7 +554,23 @@ bool Raft::revive(Era later, std::string command, Instant now) {
 
 // A replica that has seen no term yet belongs to the first era that it hears of.
 bool Raft::is_outdated_by(const pb::RaftMessage& message) const {
-  return era_of(message.term()) > era() && term() != Term{0} && is_credible(message.term());
+  return era_of(message.term()) > era() && term() != Term{0} && is_credible(message.term()) &&
+         !is_halted(Term{message.term()});
+}
+
+void Raft::halt_through(Era last) {
+  if (last <= state_.halted_era) return;
+  state_.halted_era = last;
+  if (!is_halted()) return;
+  owed_vote_.reset();
+  owed_answers_.clear();
+  become_follower();
+  begin_recovery(Assurance::kNone);
+  wake();
+}
+
+bool Raft::is_halted(Term of) const {
+  return state_.halted_era != Era{} && of != Term{0} && era_of(raw(of)) <= state_.halted_era;
 }
 
 // ---- Status ----
@@ -578,7 +595,8 @@ PeerId Raft::leader() const {
 }
 
 std::vector<PeerId> Raft::waiting_for() const {
-  return recovering() ? recovering()->recovery.waiting_for() : std::vector<PeerId>{};
+  return recovering() && !is_halted() ? recovering()->recovery.waiting_for()
+                                      : std::vector<PeerId>{};
 }
 
 }  // namespace roamtree::raft

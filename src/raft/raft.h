@@ -161,6 +161,12 @@ class Raft {
   // replica: what it has committed may no longer be the group's history.
   bool is_outdated_by(const pb::RaftMessage& message) const;
 
+  // For when two rescues have forked (net/lineage.h). Messages of this era and earlier ones are
+  // ignored from now on, and a replica of such an era does nothing until it is revived or outdated.
+  // Era 0 halts nothing.
+  void halt_through(Era last);
+  bool is_halted() const { return is_halted(term()); }
+
   // ---- Status ----
 
   Role role() const;
@@ -175,7 +181,7 @@ class Raft {
   std::vector<PeerId> waiting_for() const;
   // Whether the replica cannot recover, because committed entries may be on no member's disk.
   bool may_lack_commits() const {
-    return recovering() && recovering()->recovery.may_lack_commits();
+    return is_halted() || (recovering() && recovering()->recovery.may_lack_commits());
   }
   // Whether an assurance would count for this replica: see HardState::established.
   bool is_established() const { return state_.is_established(); }
@@ -208,6 +214,7 @@ class Raft {
     auto operator<=>(const OwedAnswer&) const = default;
   };
 
+  bool is_halted(Term of) const;
   void advance_to(Instant now);
   void wake() { deadline_ = state_.now; }
   Leader* leading() { return std::get_if<Leader>(&role_); }

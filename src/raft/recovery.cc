@@ -10,8 +10,11 @@ namespace roamtree::raft {
 namespace {
 
 // The founding term has no leader. Its one entry is the first membership, which is the same whoever
-// writes it.
-constexpr Term kFoundingTerm{1};
+// writes it. It is the first term of the first era that is not halted.
+Term founding_term(const State& state) {
+  const Era era = state.halted_era == Era{} ? Era{} : Era{raw(state.halted_era) + 1};
+  return Term{first_of(era) + 1};
+}
 
 }  // namespace
 
@@ -93,7 +96,7 @@ bool Recovery::has_heard_enough(const Survey& survey) const {
 
 // Founders are all empty, and nothing can be committed before the first election.
 bool Recovery::is_in_doubt() const {
-  const bool is_founding = hint_.may_found && state_.term() <= kFoundingTerm;
+  const bool is_founding = hint_.may_found && state_.term() <= founding_term(state_);
   return !is_founding && survey_.may_lack_commits();
 }
 
@@ -170,8 +173,8 @@ void Recovery::choose_source() {
 void Recovery::found_group() {
   const pb::Membership founders = to_proto(Membership{.voters = hint_.members});
   if (!from_proto(founders)) return;
-  if (state_.term() < kFoundingTerm) state_.enter_term(kFoundingTerm);
-  state_.log.append({kFoundingTerm, EntryKind::kMembership, serialize(founders)});
+  if (state_.term() < founding_term(state_)) state_.enter_term(founding_term(state_));
+  state_.log.append({founding_term(state_), EntryKind::kMembership, serialize(founders)});
 }
 
 void Recovery::request_copy(LogPosition from) {

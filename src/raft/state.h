@@ -37,6 +37,8 @@ class State {
   std::optional<LogPosition> committed_joining;
   // Every server in the cluster knows this level.
   FeatureLevel cluster_level = kNewestFeatureLevel;
+  // As in Raft::halt_through; zero if no era is halted.
+  Era halted_era{};
 
   Term term() const { return hard_state_.term; }
   PeerId voted_for() const { return hard_state_.voted_for; }

@@ -38,6 +38,7 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
       snapshots_(context, group, *store_, raft_, error_handler()),
       applied_(origin.checkpoint.raft.last.index) {
   raft_.set_cluster_level(context_.transport.required_feature_level());
+  halt_if_forked();
   note_checkpoint(applied_, origin.checkpoint.stored_bytes, origin.checkpoint.cluster != 0);
   machine_ = context_.make_machine(*this, origin.checkpoint.machine);
 }
@@ -106,10 +107,16 @@ void Replica::set_hint(raft::Hint hint) {
   raft_.set_hint(std::move(hint));
 }
 
+void Replica::halt_if_forked() {
+  raft_.halt_through(Era{context_.transport.lineage().halted_era()});
+}
+
 void Replica::receive(PeerId from, pb::ReplicaMessage& message) {
+  halt_if_forked();
   if (raft_.is_outdated_by(message.raft())) {
     return report({store::Status::kDamaged, "A rescue has carried on from another server's copy."});
   }
+  if (is_halted()) return;
   if (message.has_raft()) return raft_.receive(from, message.raft(), context_.clock.now());
   if (message.is_full()) room_for_any_write_.note_lack(from, raft_, context_.clock.now());
   if (message.lacks_room()) return room_.note_lack(from, raft_, context_.clock.now());
@@ -117,6 +124,7 @@ void Replica::receive(PeerId from, pb::ReplicaMessage& message) {
 }
 
 void Replica::apply(Instant now) {
+  halt_if_forked();
   if (installed_) finish_installation();
   if (can_report_syncs()) raft_.synced(log_.take_synced_writes(), now);
   // A leader counts its acknowledgements here, so that they are answered in this turn.

@@ -159,6 +159,7 @@ class Replica {
   bool is_healthy() const { return raft_.role() != raft::Role::kRecovering && error_.ok(); }
   const raft::Generations& generations() const { return raft_.generations(); }
   bool is_empty() const { return raft_.last_index() == LogIndex{}; }
+  bool is_halted() const { return raft_.is_halted(); }
   // Checks about `bytes` more of the store. Damage is reported in `error`, and `done` is then never
   // called.
   void scrub(size_t bytes, store::Done<store::ScrubStep> done);
@@ -203,6 +204,7 @@ class Replica {
   void prefetch();
   bool is_receiving_from_leader() const;
   void poll(Instant now);
+  void halt_if_forked();
   void warn_if_superseded();
   void announce_lack_of_room(Instant now);
   void store_checkpoint();

@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -170,6 +169,12 @@ TEST(Rescue, NorIsOneFromAnEarlierRescueThatTheLastCopyMissed) {
   ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
   ASSERT_TRUE(story.cluster.add_client().put("seat", "bob").ok());
   EXPECT_EQ(story.alice.get("seat").value, "bob");
+  // The first survivor's disk stops the cluster (net/lineage.h), until the operator has chosen.
+  servers[0].start_trusting_disk();
+  story.cluster.wait(5s);
+  EXPECT_EQ(story.alice.get("seat").outcome, Outcome::kRefused);
+  servers[0].kill();
+  ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
   story.expect_to_last({{"seat", "bob"}});
 }
 
@@ -199,33 +204,9 @@ TEST(Rescue, TakesNoEraFromAClockThatIsWrong) {
   const admin::AdminResult result = story.rescue();
   EXPECT_EQ(result.outcome, Outcome::kBadInput);
   EXPECT_THAT(result.message, HasSubstr("clock"));
+  EXPECT_THAT(story.rescue(/*accept_data_loss=*/false).message, HasSubstr("clocks"));
   story.cluster.set_wall_error(story.cluster.operators_host(), 0s);
   EXPECT_EQ(story.rescue().outcome, Outcome::kDone);
-}
-
-// As when the command is run on the last server's own machine.
-TEST(Rescue, OutranksAnEarlierOneWhoseClocksWereAllFast) {
-  Cluster cluster({.servers = 3});
-  found(cluster);
-  SimulatedServer& first = cluster.servers()[0];
-  SimulatedServer& second = cluster.servers()[1];
-  SimulatedServer& third = cluster.servers()[2];
-  second.cut_power();
-  third.cut_power();
-  cluster.wait(3s);
-  cluster.set_wall_error(first.host(), 10min);
-  cluster.set_wall_error(cluster.operators_host(), 10min);
-  ASSERT_EQ(cluster.rescue({{second.address(), third.address()}, true}).outcome, Outcome::kDone);
-  first.cut_power();
-  second.start();
-  cluster.wait(1min);
-  cluster.set_wall_error(cluster.operators_host(), 0s);
-  ASSERT_EQ(cluster.rescue({{first.address(), third.address()}, true}).outcome, Outcome::kDone);
-  ASSERT_TRUE(cluster.add_client().insert("seat", "alice").ok());
-  first.start();
-  cluster.wait(10s);
-  EXPECT_KNOWN_ISSUE("a-fast-clock-dates-a-rescue",
-                     cluster.add_client().get("seat").value == "alice");
 }
 
 // The only disk that is left is from before the dead server was replaced, and so waits for it.

@@ -1,0 +1,66 @@
+#include "net/lineage.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace roamtree::net {
+namespace {
+
+// Every packet lists them, so only the latest are kept.
+constexpr int kMostRescues = 16;
+
+uint64_t latest_rescue(const pb::Lineage& lineage) {
+  return lineage.rescues().empty() ? 0 : *lineage.rescues().rbegin();
+}
+
+// Whether `rival` would replace the writes of `lineage`'s established era, knowing nothing of it.
+bool would_overwrite(const pb::Lineage& rival, const pb::Lineage& lineage) {
+  uint64_t established = 0;
+  for (const uint64_t id : lineage.rescues()) {
+    if (era_of(id) <= Era{lineage.era()}) established = id;
+  }
+  if (established == 0 || knows_rescue(established, rival)) return false;
+  return std::ranges::any_of(rival.rescues(), [&](uint64_t id) {
+    return era_of(id) >= era_of(established) && !knows_rescue(id, lineage);
+  });
+}
+
+}  // namespace
+
+Era latest_era(const pb::Lineage& lineage) {
+  return std::max(Era{lineage.era()}, era_of(latest_rescue(lineage)));
+}
+
+bool have_forked(const pb::Lineage& one, const pb::Lineage& other) {
+  return would_overwrite(one, other) || would_overwrite(other, one);
+}
+
+void merge(const pb::Lineage& theirs, pb::Lineage& own) {
+  if (theirs.rescues_size() > kMostRescues) return;
+  uint32_t halted = std::max(own.halted_era(), theirs.halted_era());
+  if (have_forked(own, theirs)) halted = raw(std::max(latest_era(own), latest_era(theirs)));
+  if (halted > own.halted_era()) {
+    own.set_halted_era(halted);
+    own.set_side(latest_rescue(own));
+    // No group is of this era, so whoever hears of it believes neither side (home/eras.h).
+    own.set_era(std::max(own.era(), halted + 1));
+  }
+  own.set_era(std::max(own.era(), theirs.era()));
+  for (const uint64_t id : theirs.rescues()) add_rescue(id, own);
+}
+
+void add_rescue(uint64_t id, pb::Lineage& lineage) {
+  if (knows_rescue(id, lineage)) return;
+  auto& rescues = *lineage.mutable_rescues();
+  rescues.Add(id);
+  std::sort(rescues.begin(), rescues.end());
+  if (rescues.size() > kMostRescues) rescues.erase(rescues.begin());
+}
+
+// Of a rescue that is older than all in a full list, nothing can be said. It counts as known.
+bool knows_rescue(uint64_t id, const pb::Lineage& lineage) {
+  return std::ranges::count(lineage.rescues(), id) != 0 ||
+         (lineage.rescues_size() >= kMostRescues && id < lineage.rescues(0));
+}
+
+}  // namespace roamtree::net
