@@ -1,6 +1,6 @@
 # After a rescue from a machine with a fast clock, a copy that the next rescue gave up overwrote the live ones
 
-**Status: partly fixed.** A rescue takes its era from the median of the operator's and the servers' clocks. It refuses to act unless most of those agree to within 10 s.
+**Status: fixed.** Servers now notice that two rescues knew nothing of each other. They then stop, keep both copies, and `status` asks the operator to choose. No clock decides between the two.
 
 ## How it showed
 
@@ -9,22 +9,39 @@ and after the `--trust-disk` that `status` advised, 100 sales were gone. In a va
 
 ## Cause
 
-If no running server has seen both rescues, only the time orders them, and that came from the operator's clock alone.
+A later era replaces every copy from an earlier one. If no running server has seen both rescues, only the time orders their eras.
+
+A first fix took that time from the median of the operator's and the servers' clocks, and refused to act unless most agree to within 10 s. But a command that is run on the last server's own machine gives that one clock both votes.
+
+## Fix
+
+Nothing can order two such rescues: exchange which came first, and which clock was wrong, and every disk holds the same. But the servers can tell that neither descends from the other, and take the safe side in both cases.
+[`net/lineage.h`](../src/net/lineage.h) has the rules, which hold from feature level 3.
+
+- Each rescue has a random ID. It tells the servers that, with the IDs of all the rescues that they know of, and changes nothing until the servers whose copies it uses have stored them.
+- Every packet from a server lists those IDs. If one server has an established rescue that the other lacks, and the other has one that would outrank it, that is a *fork*. It is found before the rest of the packet is read.
+- Every replica of either side then halts, also after a restart or with `--trust-disk`. None is set aside, and each side keeps its own directory.
+- `status` says which servers hold which rescue's data. `rescue` refuses while both sides are up. Once one is stopped, it revives the other's groups in an era above both, and the side that was given up rejoins as after any rescue.
+
+A trial `rescue` now also says if the real one would refuse the clocks.
 
 ## Cost
 
-With one server left and two clocks that disagree, the operator must correct one first. If most clocks are wrong alike, the order can still be wrong, as for [holds](wrong-clocks-end-holds.md): nothing that runs knows better.
+**If the survivor of a first rescue returns with its disk, after a second rescue that knew nothing of it, the whole cluster stops** until the operator stops that server and runs `rescue` again. With right clocks it used to carry on.
+To go by the clocks whenever they seem right is this bug. Rescues of which one server has seen both are not affected.
+
+A rescue takes one more round of questions. Once a cluster has been rescued, each packet from a server is 11 bytes longer, and 8 more for each of its last 16 rescues. There is one new request, and new fields in the identity and the status.
+
+## Limits
+
+- Until a packet has passed between the two sides, each serves its own data. That is [L13](L13-lost-servers-serve-after-a-rescue.md), and a client that meets both believes the higher era.
+- A fork is not noticed if a rescue was made below level 3, or if a server's identity is damaged in both copies and it rejoins before it meets its own side. Nor is it if all of a side's servers crash in the tenth of a second after its rescue has ended, before they store that it has. The clocks then decide, as before, and the copies that lose are kept in `orphans`.
 
 ## Tests
 
-`Rescue.TakesNoEraFromAClockThatIsWrong` fails without the fix. `Rescue.OutranksAnEarlierOneWhoseClocksWereAllFast` is expected to fail.
+`Fork.*` has the fast clock, the variant with one era, a first rescue that was cut short, either choice, a side that has grown, and a second rescue that did know of the first. `Rescue.TakesNoEraFromAClockThatIsWrong` holds the check of the clocks and the trial's warning.
 
-## Attempt to break it
+## Replaced tests
 
-A tester saw the first case refused. But a clock that was 50 s fast passed the first limit, of a minute, which is now 10 s. And a command that is run on the last server's own machine gives that one clock both votes.
-No fix is known for that: the second rescue has met nothing that the first one touched, so it has only the time to go by.
-
-## Known issue
-
-If a rescue is run while most of the clocks that it sees are ahead, and within that error its survivor is lost and a second rescue uses another disk, the first survivor can overwrite the second's data when it returns.
-That takes two rescues with no server in common. Check the clocks before a rescue, and empty the disks of the servers that it gave up.
+- `Rescue.OutranksAnEarlierOneWhoseClocksWereAllFast` was expected to fail, and asked that the second rescue win with no operator, which nothing can do. `Fork.AFastClockDoesNotLetTheFirstRescueOverwriteTheSecond` tells the same story, and requires a refusal, and then the second rescue's sale.
+- `Rescue.NorIsOneFromAnEarlierRescueThatTheLastCopyMissed` brings back the first survivor's disk. It now requires the stop, and runs one more rescue before its last checks, which are the same.

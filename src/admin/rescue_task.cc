@@ -164,10 +164,7 @@ class RescueTask final : public AdminTask {
     // rescue that no other server has. Only that time orders the two, so no one clock decides it.
     const std::optional<WallTime> now = time_of_most_clocks(status, context_.clock.wall());
     const uint64_t seconds = to_unix_ms(now.value_or(WallTime{})) / 1000;
-    Era latest = std::max(status.era, context_.transport.era());
-    for (const ClusterStatus::Server& server : status.servers) {
-      latest = std::max(latest, net::latest_era(server.lineage));
-    }
+    const Era latest = std::max(status.era, context_.transport.era());
     const auto era = static_cast<Era>(std::max<uint64_t>(seconds, raw(latest) + 1));
     std::string problem = check_servers(status);
     if (problem.empty()) problem = status.describe_sides();
