@@ -1,6 +1,6 @@
 # A drained server that started again was given replicas
 
-**Status: partly fixed.** It now stays drained for as long as it keeps its directory, but for one case.
+**Status: fixed.** It now stays drained for as long as it keeps its directory.
 
 ## How it showed
 
@@ -13,11 +13,11 @@ The planner forgets a drained server after 30 s of silence, and then took it for
 
 ## Fix
 
-A server's own copy of the directory still lists it as draining. It now says so in its reports, and the planner admits it as draining.
+A server keeps in its identity that it is draining. It says so in its reports, and the planner admits it as draining.
 
 ## Cost
 
-To use a drained server again, its directory must be deleted, as the guide has always said. The report uses a field that it already had, and which an older planner ignores.
+To use a drained server again, its directory must be deleted, as the guide has always said. It then joins 30 s after the drained one stopped, at the earliest. The report uses a field that it already had, and which an older planner ignores.
 A server that was down throughout its drain never learnt of it, and still comes back as a new one.
 
 ## Tests
@@ -34,10 +34,8 @@ Neither was changed. Both are in [the guarantees](../docs/guarantees.md), and ne
 
 ## Attempt to break it
 
-A tester started it twice in quick succession, and it was given replicas. It had saved a directory that did not list it, before it could tell the planner. A draining server now keeps the last one that does, and the story has that case too.
+A tester started it twice in quick succession, and it was given replicas. It had saved a directory that did not list it, before it could tell the planner. It then kept the last one that does, but another tester showed that a rise of the feature level still made it save a newer one.
+So the identity now has a field of its own for this, and directories are saved as on any server. `DrainedServer.IsGivenNothingWhenItStartsTwiceAfterAnUpgrade` failed before that.
 
-It still saves such a directory if the feature level has risen meanwhile, as another tester showed in 2 runs of 2, and by reading also if the era has. `DrainedServer.IsGivenNothingWhenItStartsTwiceAfterAnUpgrade` is expected to fail.
-
-## Known issue
-
-A drained server that starts again after the cluster has been upgraded or rescued, and is restarted before the planner has heard from it, is given replicas as a new one. No data is lost. Run `status` before you destroy a drained server that has run since.
+A third tester swapped the drained server's disk within 30 s. The new disk joined under the old entry, and so stayed drained for good. An empty server now waits to join until that entry has been forgotten, and logs why.
+`DrainedServer.IsANewServerIfItsDiskIsReplacedAtOnce` fails without that.

@@ -124,6 +124,24 @@ bool Gossip::lineage_is_saved() const {
          serialize(identity_.lineage()) == serialize(transport_.lineage());
 }
 
+// A new disk is a new server, and would be taken for the drained one that had its address. The
+// planner forgets that one after a silence.
+bool Gossip::must_wait_to_join(const pb::Directory& directory) {
+  const pb::Directory::Server* listed = balance::find_server(directory, transport_.self());
+  const auto names_it = [&](const auto& group) { return balance::names(group, transport_.self()); };
+  if (identity_.is_claimed() || listed == nullptr || !listed->draining() ||
+      std::ranges::any_of(directory.groups(), names_it)) {
+    return false;
+  }
+  if (!std::exchange(has_logged_wait_, true)) {
+    spdlog::info(
+        "A server at this address has just been drained. This new one joins once the cluster has "
+        "forgotten that one, which takes {} s.",
+        settings_.placement.forget_drained_after / 1s);
+  }
+  return true;
+}
+
 // After a fork, each side keeps its own directory, which says where its copies are.
 bool Gossip::is_of_another_halted_era(uint64_t version) const {
   return directory_.known() && era_of(version) != era_of(directory_.get().version()) &&
@@ -135,7 +153,7 @@ void Gossip::adopt(const pb::Directory& directory) {
     fatal_error_ = {store::Status::kFatal,
                     "This cluster uses features of a newer roamtree; upgrade this server."};
   } else if (!directory_.known()) {
-    if (std::exchange(joining_, true)) return;
+    if (must_wait_to_join(directory) || std::exchange(joining_, true)) return;
     identity_.save(directory, [this, directory] {
       spdlog::info("Joined cluster {:016x}.", directory.cluster());
       use(directory);

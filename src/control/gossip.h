@@ -47,6 +47,7 @@ class Gossip {
   const store::Status& fatal_error() const;
 
  private:
+  bool must_wait_to_join(const pb::Directory& directory);
   bool is_of_another_halted_era(uint64_t version) const;
   void use(const pb::Directory& directory);
   void note_where_it_led(const pb::Hello& hello);
@@ -82,6 +83,7 @@ class Gossip {
   std::map<std::string, Instant> heard_;
   // The first directory is on its way to the disk.
   bool joining_ = false;
+  bool has_logged_wait_ = false;
   Instant may_ask_at_{};
   Instant gossip_at_{};
   size_t next_contact_ = 0;

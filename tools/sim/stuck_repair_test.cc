@@ -178,6 +178,18 @@ TEST(DrainedServer, IsGivenNothingWhenItStartsAgainUnlessItsDiskIsNew) {
   EXPECT_TRUE(is_in_a_group(drained, cluster));
 }
 
+TEST(DrainedServer, IsANewServerIfItsDiskIsReplacedAtOnce) {
+  Cluster cluster({.servers = 4});
+  found(cluster);
+  SimulatedServer& drained = cluster.servers()[3];
+  ASSERT_EQ(cluster.drain(drained), "");
+  drained.cut_power();
+  drained.drive = {};
+  drained.start();
+  cluster.wait(45s);
+  EXPECT_TRUE(is_in_a_group(drained, cluster));
+}
+
 TEST(DrainedServer, IsGivenNothingWhenItStartsTwiceAfterAnUpgrade) {
   ClusterSettings settings{.servers = 4};
   settings.server.control_plane.feature_level = FeatureLevel{2};
