@@ -9,6 +9,16 @@ namespace {
 
 // Two clones draw alike once in this many times, and a group has room for 2^31 starts.
 constexpr uint64_t kLongestStep = uint64_t{1} << 32;
+// Two that go by the time must also start within 16 ms of each other.
+constexpr uint64_t kStepsPerTick = uint64_t{1} << 24;
+
+// A time that no era could hold is ignored, since it might leave no room above it.
+Generation generation_at(WallTime time) {
+  const uint64_t ms = to_unix_ms(time);
+  if (ms / 1000 > UINT32_MAX) return kNoGeneration;
+  constexpr uint64_t kPerSecond = raw(first_generation_of(Era{1}));
+  return Generation{ms / 1000 * kPerSecond + ms % 1000 * (kPerSecond / 1000)};
+}
 
 }  // namespace
 
@@ -23,10 +33,12 @@ Generation Generations::of(PeerId peer) const {
   return found == latest_.end() ? floor_ : found->second;
 }
 
-Generation Generations::draw_next(Random& random) const {
+Generation Generations::draw_next(Random& random, WallTime now) const {
   Generation highest = floor_;
   for (const auto& [peer, generation] : latest_) highest = std::max(highest, generation);
-  return Generation{raw(highest) + 1 + random.below(kLongestStep)};
+  const uint64_t step = 1 + random.below(kLongestStep);
+  const Generation of_time = generation_at(now);
+  return Generation{of_time > highest ? raw(of_time) + step % kStepsPerTick : raw(highest) + step};
 }
 
 bool Generations::raise(PeerId peer, Generation generation) {

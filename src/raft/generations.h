@@ -16,6 +16,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/era.h"
 #include "base/ids.h"
 #include "base/random.h"
@@ -34,9 +35,8 @@ inline constexpr size_t kMaxGenerations = 64;
 // No group has this many starts. Accepting such a generation would leave no room above it.
 constexpr bool is_credible(Generation generation) { return raw(generation) < uint64_t{1} << 63; }
 
-// The generation of a replica that begins an era with no table. Eras count seconds, so this is
-// above all earlier generations unless the group has had a start every two seconds since its last
-// rescue.
+// The generation of a replica that begins an era with no table. Eras count seconds, so this is on
+// the same scale as a generation that is drawn from the time.
 constexpr Generation first_generation_of(Era era) { return Generation{first_of(era) / 4}; }
 
 class Generations {
@@ -47,8 +47,9 @@ class Generations {
   Generation of(PeerId peer) const;
   bool empty() const { return *this == Generations{}; }
   // Draws a generation above all that this table has ever held. The step is random, so that two
-  // clones of one disk do not draw the same.
-  Generation draw_next(Random& random) const;
+  // clones of one disk do not draw the same. It is also above the time, so that it outranks earlier
+  // starts that the table has lost. A wrong time can cost a wait, but never a write.
+  Generation draw_next(Random& random, WallTime now = {}) const;
 
   // Each returns whether the table changed.
   bool raise(PeerId peer, Generation generation);

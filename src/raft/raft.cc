@@ -21,7 +21,7 @@ bool is_credible(uint64_t term) { return term - first_of(era_of(term)) < kMaxTer
 }  // namespace
 
 Raft::Raft(Start start, const Settings& settings, Random& random, Instant now)
-    : state_(start.self, std::move(start.saved), settings, random, now),
+    : state_(start.self, std::move(start.saved), settings, random, now, start.wall),
       hint_(std::move(start.hint)),
       role_(std::in_place_type<Follower>, state_),
       deadline_(now) {
@@ -165,6 +165,8 @@ void Raft::on_relayed(PeerId from, const pb::RaftMessage::Relayed& relayed) {
 bool Raft::admit(PeerId via, PeerId from, const pb::RaftMessage& message) {
   const Generation generation{message.generation()};
   if (!is_credible(generation)) return false;
+  // A rescue has given the sender up, whatever its generation, and all that it knows of others.
+  if (message.term() != 0 && era_of(message.term()) < era()) return turn_away(via, from, message);
   if (message.has_generations()) {
     const std::optional<Generations> theirs = from_proto(message.generations());
     if (!theirs) return false;
@@ -177,8 +179,10 @@ bool Raft::admit(PeerId via, PeerId from, const pb::RaftMessage& message) {
     if (!claims || claims->has_floor()) return false;
     state_.learn_claims(*claims);
   }
-  if (!state_.is_superseded(from, generation)) return true;
+  return !state_.is_superseded(from, generation) || turn_away(via, from, message);
+}
 
+bool Raft::turn_away(PeerId via, PeerId from, const pb::RaftMessage& message) {
   RT_REACHED("raft: ignored a superseded process");
   // Either reply carries the generations, and so tells the sender.
   if (message.has_question()) {

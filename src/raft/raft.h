@@ -42,6 +42,8 @@ struct Start {
   // replica then waits until somebody has got as far, rather than let the group forget them.
   // Without this, an empty replica may have lost anything.
   std::optional<LogPosition> lost_log_end;
+  // Only for drawing generations (raft/generations.h).
+  WallTime wall{};
 };
 
 enum class Role { kRecovering, kFollower, kCandidate, kLeader };
@@ -233,6 +235,8 @@ class Raft {
   void on_relayed(PeerId from, const pb::RaftMessage::Relayed& relayed);
   // Notes the generations that a message tells of. Returns whether to act on the rest of it.
   bool admit(PeerId via, PeerId from, const pb::RaftMessage& message);
+  // Answers a sender that is not admitted. Returns false.
+  bool turn_away(PeerId via, PeerId from, const pb::RaftMessage& message);
   void on_append(PeerId from, Term term, const pb::RaftMessage::Append& append);
   void on_vote_request(PeerId from, Term term, const pb::RaftMessage::VoteRequest& request);
   bool knows_of_removal(PeerId candidate, const pb::RaftMessage::VoteRequest& request) const;

@@ -14,7 +14,8 @@ constexpr int kHeartbeatsPerTelling = 16;
 
 }  // namespace
 
-State::State(PeerId id, Saved saved, const Settings& chosen, Random& chance, Instant start)
+State::State(PeerId id, Saved saved, const Settings& chosen, Random& chance, Instant start,
+             WallTime wall)
     : self(id),
       settings(chosen),
       random(chance),
@@ -23,6 +24,8 @@ State::State(PeerId id, Saved saved, const Settings& chosen, Random& chance, Ins
       // Whatever the last incarnation promised has been forgotten.
       promised_until(start + chosen.lease),
       incarnation(chance.next()),
+      started_(start),
+      started_by_wall_(wall),
       hard_state_(std::move(saved.hard_state)),
       generation_(generations().of(self)) {
   RT_CHECK(self != kNobody);
@@ -65,7 +68,8 @@ void State::note_later_process() {
 void State::supersede_earlier_eras() { learn(Generations::at_start_of(era_of(raw(term())))); }
 
 void State::begin_generation() {
-  generation_ = generations().draw_next(random);
+  const auto since_start = std::chrono::floor<std::chrono::milliseconds>(now - started_);
+  generation_ = generations().draw_next(random, started_by_wall_ + since_start);
   learn(self, generation_);
   generation_write_ = next_write();
   hard_state_write_ = next_write();

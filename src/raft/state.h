@@ -16,7 +16,8 @@ namespace roamtree::raft {
 
 class State {
  public:
-  State(PeerId id, Saved saved, const Settings& chosen, Random& chance, Instant start);
+  State(PeerId id, Saved saved, const Settings& chosen, Random& chance, Instant start,
+        WallTime wall = {});
 
   const PeerId self;
   const Settings settings;
@@ -103,6 +104,8 @@ class State {
   void attach_generations();
   void wrap_for_relay(Outgoing& outgoing) const;
 
+  const Instant started_;
+  const WallTime started_by_wall_;
   HardState hard_state_;
   Generation generation_;
   WriteId generation_write_{};

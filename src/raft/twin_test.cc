@@ -296,26 +296,71 @@ TEST_F(GlimpsedTwin, IsNoReasonToDoubtTwoDisksBeforeAnUpgradeIsComplete) {
   EXPECT_TRUE(catches_up(A) && catches_up(B) && catches_up(C));
 }
 
-// A known limit, with no twin at all. Starts that B has forgotten look like another machine's.
-TEST_F(Twin, IsImaginedFromStartsThatOnlyADemotedMemberSawUntilTheNextRestart) {
-  group.isolate(C);
-  ASSERT_TRUE(group.run_until([&] { return raft(B).membership().is_learner(C); }));
-  ASSERT_TRUE(group.commit("precious"));
-  const Saved yesterday = group[B].disk;
-  group.heal();
-  group.separate(A, C);
-  group.separate(A, B);
-  for (int start = 0; start < 5; ++start) {
-    group.restart_with(B, group[B].disk);
-    group.run_for(100ms);
+// Generations go by the time, if the servers have clocks.
+class DatedStarts : public Twin {
+ protected:
+  DatedStarts() {
+    for (PeerId id : {A, B, C}) group[id].wall_at_zero = from_unix_ms(1'800'000'000'000);
   }
-  group.heal();
-  group.isolate(C);
-  group.restart_with(B, yesterday);
-  ASSERT_TRUE(catches_up(B));
+  // Only C, which is demoted, sees these starts of B, and B then forgets them.
+  void forget_starts_then_restart_the_other_voter(Duration step_of_clock) {
+    group.isolate(C);
+    ASSERT_TRUE(group.run_until([&] { return raft(B).membership().is_learner(C); }));
+    ASSERT_TRUE(group.commit("precious"));
+    const Saved yesterday = group[B].disk;
+    group.run_for(10s);
+    group.heal();
+    group.separate(A, C);
+    group.separate(A, B);
+    for (int start = 0; start < 5; ++start) {
+      group.restart_with(B, group[B].disk);
+      group.run_for(100ms);
+    }
+    group.heal();
+    group.isolate(C);
+    *group[B].wall_at_zero += std::chrono::floor<std::chrono::milliseconds>(step_of_clock);
+    group.restart_with(B, yesterday);
+    ASSERT_TRUE(catches_up(B));
 
-  group.heal();
-  group.restart_with(A, group[A].disk);
+    group.heal();
+    group.restart_with(A, group[A].disk);
+  }
+};
+
+TEST_F(DatedStarts, ThatWereForgottenAreNotTakenForAnotherMachines) {
+  ASSERT_NO_FATAL_FAILURE(forget_starts_then_restart_the_other_voter(0s));
+  EXPECT_FALSE(group.run_until([&] { return raft(B).is_superseded(); }, 5s));
+  expect_write_survives(B);
+}
+
+// Programs of feature level 0 drop the tables. C was upgraded last, and still has its own.
+TEST_F(DatedStarts, FromBeforeARollBackSupersedeNobodyAfterTheNextUpgrade) {
+  ASSERT_TRUE(group.commit("precious"));
+  for (PeerId id : {A, B, A, B, A, B}) {
+    group.restart_with(id, group[id].disk);
+    ASSERT_TRUE(catches_up(id));
+  }
+  group.run_for(2s);
+  const HardState remembered = group[C].disk.hard_state;
+  for (PeerId id : {A, B, C}) group[id].crash();
+  group.run_for(1min);
+  for (PeerId id : {A, B, C}) {
+    group[id].disk.hard_state.generations = group[id].disk.hard_state.claims = {};
+    group.start(id);
+  }
+  ASSERT_TRUE(catches_up(A) && catches_up(B) && catches_up(C));
+  Saved disk = group[C].disk;
+  disk.hard_state.generations.merge(remembered.generations);
+  disk.hard_state.claims.merge(remembered.claims);
+  group.restart_with(C, disk);
+  group.run_for(1s);
+  EXPECT_TRUE(catches_up(A) && catches_up(B) && catches_up(C));
+  expect_write_survives(B);
+}
+
+// A known limit. With its clock set back, B's starts look just like those of a later machine.
+TEST_F(DatedStarts, AreStillTakenForAnotherMachinesIfTheClockWentBack) {
+  ASSERT_NO_FATAL_FAILURE(forget_starts_then_restart_the_other_voter(-1h));
   ASSERT_TRUE(group.run_until([&] { return raft(B).is_superseded(); }));
   EXPECT_KNOWN_ISSUE("H4", group.await_leader(10s));
   group.restart_with(B, group[B].disk);

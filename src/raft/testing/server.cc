@@ -12,7 +12,11 @@ Instant Server::true_time(Instant shown) const {
 
 void Server::start(Instant now, Assurance assurance) {
   RT_CHECK(!raft);
-  raft = std::make_unique<Raft>(Start{id, disk, hint, assurance}, settings_, random_, clock(now));
+  Start start{id, disk, hint, assurance};
+  if (wall_at_zero) {
+    start.wall = *wall_at_zero + std::chrono::floor<std::chrono::milliseconds>(now - Instant{});
+  }
+  raft = std::make_unique<Raft>(std::move(start), settings_, random_, clock(now));
   applied = disk.snapshot.last.index;
 }
 

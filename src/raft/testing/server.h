@@ -19,6 +19,8 @@ class Server {
   Saved disk;
   Hint hint;
   Duration sync_time = 1ms;
+  // What its wall clock said when the story began. Without one, generations do not go by the time.
+  std::optional<WallTime> wall_at_zero;
   double clock_rate = 1;
   bool paused = false;
   // Null while the server is down.
