@@ -1,12 +1,22 @@
 # Two bad disks, of which one looks current, lose a write in silence
 
-**Status: cannot be fixed.** With three copies and commits on two, a write that was on two disks is gone if both go back. The group [stops](L2-two-empty-disks-set-a-group-back.md) if it can tell.
+**Status: partly fixed.** An old copy that is put back in place with no reboot is now recognised. The rest cannot be fixed. With three copies and commits on two, a write that was on two disks is gone if both go back. The group [stops](L2-two-empty-disks-set-a-group-back.md) if it can tell.
 It cannot if one of the two is an old copy that no running member can distinguish from the current disk.
 
-## Why no fix is possible
+## What was fixed
 
-Say that C is away, A and B commit a write, A loses its disk, and B is restored from a copy taken just before the write. Every byte on the three disks is then what it would be had there been no write, and A alone had lost its disk.
-That second case must serve with no operator, so the first does too. Only a fourth copy, or a counter kept outside the three machines, could tell them apart.
+A review found a gap in the argument below: it speaks of the disks, but the machine's memory holds the [restart token](H10-restart-waits-for-a-dead-server.md). A token that did not match the log was just ignored.
+It now says how long the log was. If a start finds a shorter one, the replicas that the token vouched for are known to be old, and with a second bad disk their group stops. That covers a file system that is rolled back to a snapshot, or files that are copied back over the old ones.
+
+A longer log proves nothing, since a process that could keep no token may have written it. Nor does the token of a process that had not recovered, so the right volume can still follow a wrong one.
+A reboot erases the token, a new directory has another, and the start that finds the old disk replaces it a moment before that verdict is on the disk. A kill in that moment is as a reboot.
+
+The cost is eight bytes in the token. And if all of a group's disks are put back so, on purpose, it now waits for `rescue`, where it used to go back in silence.
+
+## Why the rest cannot be fixed
+
+Say that C is away, A and B commit a write, A loses its disk, and B reboots on a copy taken just before the write. Every byte on the three disks and in memory is then what it would be had there been no write, A had lost its disk, and B had rebooted.
+That second case must serve with no operator, so the first does too. Only a fourth copy, or a counter that outlives both a reboot and a restore, could tell them apart.
 
 | Case | Why it is the same |
 |---|---|
@@ -19,8 +29,12 @@ That second case must serve with no operator, so the first does too. Only a four
 
 ## Tests
 
-`GoingBack.AnOldCopyThatLooksCurrentAndAnEmptyDiskLoseAWrite` is expected to fail.
+`GoingBack.AnOldCopyThatIsPutBackWithNoRebootIsRecognised` is the story that used to be expected to fail. `GoingBack.AnOldCopyThatLooksCurrentAndAnEmptyDiskLoseAWrite` adds the reboot, and still is.
+
+## Replaced tests
+
+`OneGroupRestored.IsNoticedByVerifyAndMendedByARescue` needs old disks that nothing recognises, so its servers now lose their power where they were killed. Its checks are the same.
 
 ## Known issue
 
-If one of a group's disks is restored from a copy taken since its server last started, while a second is lost or restored too, writes that were only on those two are gone and nothing reports it. A disk that lies about syncs, a clone of a running server, and `--trust-disk` on an old copy beside a silent member can do the same. Replace or restore one disk at a time, and wait for `healthy`.
+If one of a group's disks is restored from a copy taken since its server last started, with a reboot or into a new directory, while a second is lost or restored too, writes that were only on those two are gone and nothing reports it. A disk that lies about syncs, a clone of a running server, and `--trust-disk` on an old copy beside a silent member can do the same. Replace or restore one disk at a time, and wait for `healthy`.

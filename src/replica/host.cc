@@ -34,9 +34,7 @@ Host::Host(const Settings& settings, const Clock& clock, Random& random, store::
   for (const GroupId group : stores) slots_[group].found_on_disk = true;
   replay_log();
   if (!failure_.ok()) return;
-  for (const GroupId group : token_.load()) {
-    if (holds(group)) slots_.at(group).origin.has_token = true;
-  }
+  load_token();
   save_token();
   // The disk may finish a batch even if this process is killed as soon as it has handed that over.
   context_.log.before_each_write([this] { token_.save(vouched_); });
@@ -174,8 +172,9 @@ void Host::restore(GroupId group, Era era, store::Quarantine::Work write_store) 
   // The restored replica will ask nobody, so it must begin above every generation that any server
   // has heard from this address. That includes the lost servers, which may return.
   raft::Generations generations = find(group)->generations();
-  generations.raise(context_.transport.self(), std::max(generations.draw_next(context_.random),
-                                                        raft::first_generation_of(era)));
+  generations.raise(context_.transport.self(),
+                    std::max(generations.draw_next(context_.random, context_.clock.wall()),
+                             raft::first_generation_of(era)));
   close(group);
   destroy_store(group);
   create(group, std::move(members), /*may_found=*/false);
@@ -331,6 +330,22 @@ void Host::flush_log(Instant now) {
   if (!context_.log.is_writing()) batch_sent_at_ = now;
   context_.log.flush();
   save_token();
+}
+
+void Host::load_token() {
+  const RestartToken::Verdict verdict = token_.load();
+  for (const GroupId group : verdict.current) {
+    if (holds(group)) slots_.at(group).origin.has_token = true;
+  }
+  bool is_old = false;
+  for (const GroupId group : verdict.old) {
+    if (!holds(group)) continue;
+    is_old |= std::exchange(slots_.at(group).origin.log.hard_state.established, false);
+  }
+  if (!is_old) return;
+  spdlog::warn(
+      "This data directory is older than the one that the last process here left. Its replicas "
+      "will catch up from their peers.");
 }
 
 // Called before a replica hears of a sync, and before a turn's messages leave.

@@ -119,6 +119,7 @@ class Host {
   void replay_log();
   void flush_log(Instant now);
   void log_synced(const store::Status& status);
+  void load_token();
   void save_token();
   Instant retry_for_room(Instant now);
   void open_store(GroupId group, Slot& slot);

@@ -6,22 +6,27 @@
 
 namespace roamtree::replica {
 
-std::vector<GroupId> RestartToken::load() const {
+RestartToken::Verdict RestartToken::load() const {
   const std::string token = disk_.load_restart_token();
   std::string_view rest = token;
+  store::LogPosition end{};
   PeerId server = kNobody;
   uint64_t durable = 0;
   uint64_t in_flight = 0;
-  if (!store::take(rest, server) || server != self_) return {};
+  if (!store::take(rest, end) || !store::take(rest, server) || server != self_) return {};
   if (!store::take(rest, durable) || !store::take(rest, in_flight)) return {};
-  if (log_.durable_checksum() != durable && log_.durable_checksum() != in_flight) return {};
   std::vector<GroupId> groups;
   for (GroupId group{}; store::take(rest, group);) groups.push_back(group);
-  return groups;
+  if (log_.durable_checksum() == durable || log_.durable_checksum() == in_flight) {
+    return {.current = std::move(groups)};
+  }
+  // A longer log may be from a process that could not write this token.
+  return log_.durable() < end ? Verdict{.old = std::move(groups)} : Verdict{};
 }
 
 void RestartToken::save(const std::vector<GroupId>& groups) {
   bytes_.clear();
+  store::put(bytes_, log_.durable());
   store::put(bytes_, self_);
   store::put(bytes_, log_.durable_checksum());
   store::put(bytes_, log_.last_checksum());

@@ -4,7 +4,8 @@
 // leaves, the server notes there how far its log is durable, and which of its replicas have all
 // their promises in that log. If the next process finds that very log, those replicas have
 // forgotten nothing, and may do without some answers (raft/recovery.h). An old copy has another
-// checksum, and a reboot erases the token.
+// checksum, and a reboot erases the token. If the log is shorter than the token says, the disk is
+// known to be old, even if no other server could tell.
 #pragma once
 
 #include <cstdint>
@@ -22,8 +23,14 @@ class RestartToken {
   RestartToken(store::Disk& disk, const store::Log& log, PeerId self)
       : disk_(disk), log_(log), self_(self) {}
 
-  // The groups that the last process vouched for, if it left the log that has just been recovered.
-  std::vector<GroupId> load() const;
+  // The groups that the last process vouched for, judged by the log that has just been recovered.
+  struct Verdict {
+    // That is the log which the process left.
+    std::vector<GroupId> current;
+    // That log is shorter, so these replicas may have forgotten what they promised.
+    std::vector<GroupId> old;
+  };
+  Verdict load() const;
   // Vouches for these groups, with the log as it is now. This is cheap if neither has changed.
   void save(const std::vector<GroupId>& groups);
 

@@ -206,11 +206,29 @@ TEST_F(GoingBack, ADamagedCopyThatIsLongerThanItsReplacementIsLeftToTheOperator)
   expect_every_row();
 }
 
+// As when a file system is rolled back to a snapshot. The restart token tells of a longer log.
+TEST_F(GoingBack, AnOldCopyThatIsPutBackWithNoRebootIsRecognised) {
+  fill(1);
+  const store::Drive backup = b.drive;
+  sell_without(c);
+  kill_all();
+  a.drive = {};
+  const store::Drive current = std::exchange(b.drive, backup);
+  start_all();
+  expect_refusal("empty, damaged or old");
+
+  b.kill();
+  b.drive = current;
+  b.start();
+  expect_every_row();
+}
+
 // No fix is known, or possible with three copies: journal/two-bad-disks-that-look-current.md.
 TEST_F(GoingBack, AnOldCopyThatLooksCurrentAndAnEmptyDiskLoseAWrite) {
   fill(1);
   const store::Drive backup = b.drive;
   sell_without(c);
+  b.cut_power();
   kill_all();
   a.drive = {};
   b.drive = backup;
@@ -232,8 +250,8 @@ TEST_P(OneGroupRestored, IsNoticedByVerifyAndMendedByARescue) {
   ASSERT_EQ(cluster.move({"k020", "k021"}, target), "");
   put("k020", "new");
   cluster.wait(2s);
-  kill_all();
   for (size_t i = 0; i < servers.size(); i++) {
+    servers[i].cut_power();
     servers[i].drive.log = backups[i].log;
     servers[i].drive.stores[restored] = backups[i].stores[restored];
   }
