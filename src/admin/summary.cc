@@ -76,6 +76,8 @@ class Summary {
   void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
                   bool has_majority);
   bool has_forgotten_a_removal(const pb::Directory::Group& listed, const pb::ReplicaReport& best);
+  Addresses awaited_former_voters(const pb::Directory::Group& listed,
+                                  const pb::ReplicaReport& best);
   void explain_missing_commits(GroupId id, const pb::ReplicaReport& best);
   void find_lack_of_room(pb::Directory directory,
                          const std::map<PeerId, pb::ServerStatus>& answers);
@@ -115,6 +117,8 @@ class Summary {
   // voter.
   std::map<Addresses, std::vector<GroupId>> forgetful_;
   std::map<std::string, std::vector<GroupId>> lone_voters_;
+  // Groups whose best log is from before these servers, which are down, were replaced.
+  std::map<Addresses, std::vector<GroupId>> awaiting_former_;
 };
 
 Summary::Summary(const pb::Directory& directory,
@@ -250,6 +254,10 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   }
   if (group.needs_salvage()) return damaged_.push_back(group.id);
   if (group.may_lack_commits) return explain_missing_commits(group.id, report);
+  if (const Addresses dead = awaited_former_voters(listed, report);
+      !group.has_majority && !dead.empty()) {
+    return awaiting_former_[dead].push_back(group.id);
+  }
   find_waits(listed, report, group.has_majority);
 }
 
@@ -291,6 +299,24 @@ bool Summary::has_forgotten_a_removal(const pb::Directory::Group& listed,
          std::ranges::all_of(listed.leaving(), has_replica) &&
          std::ranges::any_of(replicas, [](const auto& each) { return each.second->refilling(); }) &&
          std::ranges::any_of(best.voters(), has_left);
+}
+
+// The directory drops a voter only once its removal is committed. If the best of all the members'
+// logs lacks that, their disks are old or empty, so nobody should vouch for one.
+Addresses Summary::awaited_former_voters(const pb::Directory::Group& listed,
+                                         const pb::ReplicaReport& best) {
+  const Replicas& replicas = replicas_[GroupId{listed.id()}];
+  const auto has_replica = [&](uint64_t server) { return replicas.contains(PeerId{server}); };
+  if (!std::ranges::all_of(listed.members(), has_replica) ||
+      !std::ranges::all_of(listed.leaving(), has_replica)) {
+    return {};
+  }
+  Addresses dead;
+  for (const uint64_t voter : best.voters()) {
+    if (!balance::names(listed, PeerId{voter}) && !is_up(voter)) dead.push_back(address_of(voter));
+  }
+  std::ranges::sort(dead);
+  return dead;
 }
 
 void Summary::explain_missing_commits(GroupId id, const pb::ReplicaReport& best) {
@@ -441,6 +467,16 @@ void Summary::write_notes() {
         "one, start it with the right one, which loses nothing. Otherwise run `roamtree rescue`, "
         "which says what it would do before it changes anything.",
         groups_in_words(groups), in_words(servers));
+  }
+  for (const auto& [dead, groups] : awaiting_former_) {
+    note(
+        "No reads or writes in {}: every member's copy is empty, or from before {} was replaced, "
+        "so "
+        "acknowledged writes may be on none. Do not vouch for those disks. If a server has started "
+        "without its volume, or on an old one, start it with the right one, which loses nothing. "
+        "Otherwise run `roamtree rescue --lost {}`, which says what it would do before it changes "
+        "anything.",
+        groups_in_words(groups), in_words(dead), fmt::format("{}", fmt::join(dead, ",")));
   }
   for (const auto& [server, groups] : lone_voters_) {
     note(

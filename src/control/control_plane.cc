@@ -7,6 +7,13 @@
 #include "net/lineage.h"
 
 namespace roamtree::control {
+namespace {
+
+// If a leader's majority is far away, each lease ends shortly before the next heartbeat's answer
+// renews it. Requests just wait for that, so a status does not show it.
+constexpr Duration kLongestGapInLease = 2 * raft::Settings{}.heartbeat;
+
+}  // namespace
 
 ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, Random& random,
                            store::Disk& disk, net::Transport& transport, replica::Host& host,
@@ -145,6 +152,7 @@ pb::ServerStatus ControlPlane::status(const pb::StatusQuery& query) const {
   status.set_lineage_is_saved(gossip_.lineage_is_saved());
   for (replica::Replica* replica : host_.replicas()) {
     pb::ReplicaReport& report = *status.add_replicas() = describe(*replica);
+    report.set_serving(replica->can_serve(clock_.now() - kLongestGapInLease));
     report.set_stuck(slow_server_detector_.is_stuck());
   }
   if (describer_) describer_(query, status);

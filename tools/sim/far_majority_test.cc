@@ -105,6 +105,18 @@ TEST_F(FarServers, KeepUpWithAClientThatIsNearThem) {
   expect_every_policy_to_keep_up();
 }
 
+TEST_F(FarServers, AreShownWithTheirLeadersThoughEachLeaseEndsBeforeTheNextBegins) {
+  ASSERT_NO_FATAL_FAILURE(begin());
+  set_round_trip_between_all(240ms);
+  cluster.wait(10s);
+  SimulatedClient& client = cluster.add_client();
+  for (int look = 0; look < 30; look++, cluster.wait(7ms)) {
+    ASSERT_EQ(client.get("seat").value, "taken");
+    const admin::ClusterStatus status = cluster.status();
+    ASSERT_TRUE(status.serving()) << status.to_text();
+  }
+}
+
 // The home has a near peer in another group, so it does not count as slow, and keeps the lead.
 class FarFromItsMajority : public FarServers {
  protected:

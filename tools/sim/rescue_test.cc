@@ -134,6 +134,28 @@ TEST(Rescue, FromABackupIsNotDisturbedByServersThatRememberLaterStarts) {
   story.expect_to_last({{"seat", "alice"}});
 }
 
+// Those starts were dated by a clock that was far ahead.
+TEST(Rescue, NorByOnesThatRememberStartsInTheFuture) {
+  Disaster story(3);
+  SimulatedServer& survivor = story.last_member_of(kFirstGroup);
+  ASSERT_TRUE(story.alice.put("seat", "alice").ok());
+  story.cluster.wait(1s);
+  const store::Drive backup = survivor.drive;
+  survivor.cut_power();
+  story.cluster.set_wall_error(survivor.host(), 24h);
+  survivor.start();
+  ASSERT_EQ(story.cluster.wait_until_healthy(), "");
+  story.lose_all_but(survivor, kFirstGroup);
+  survivor.cut_power();
+  story.cluster.set_wall_error(survivor.host(), 0s);
+  survivor.drive = backup;
+  survivor.start();
+  story.cluster.wait(2s);
+
+  ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
+  story.expect_to_last({{"seat", "alice"}});
+}
+
 TEST(Rescue, AClientsCopyOfAForgottenLeafIsNeverTakenForCurrent) {
   Disaster story(3);
   SimulatedServer& survivor = story.last_member_of(kFirstGroup);
@@ -239,6 +261,9 @@ TEST(Rescue, RevivesAGroupThatWaitsForAFormerMemberWhichIsDead) {
     if (&server != &dead) server.start();
   }
   cluster.wait(5s);
+  const std::string advice = cluster.status().to_text();
+  EXPECT_THAT(advice, HasSubstr("`roamtree rescue --lost " + dead.address() + "`"));
+  EXPECT_THAT(advice, testing::Not(HasSubstr("with --trust-disk")));
   const admin::AdminResult result = cluster.rescue({{dead.address()}, true});
   ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
   EXPECT_EQ(cluster.add_client().get("seat").value, "alice");

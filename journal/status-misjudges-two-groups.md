@@ -1,0 +1,30 @@
+# `status` showed serving groups as leaderless, and advised `--trust-disk` for a disk that was known to be old
+
+**Status: fixed.** Two separate mistakes in what `status` says. No group served wrongly.
+
+## How it showed
+
+Testers noticed both in passing.
+
+- With over 210 ms of round trip between the servers, reads succeeded, while `status` showed some groups with no leader, and other ones each time.
+- A group's only disk with data was from before a dead member had been replaced. `status` advised `--trust-disk`, which changed nothing, and did not mention `rescue --lost`, which works.
+
+## Cause
+
+A server reported a leader only while its lease was live. A lease lasts 270 ms from a heartbeat's sending, and those are 60 ms apart. With a far majority each lease ends before the next is granted, and requests just wait for that.
+
+The note for a replica that waits for a dead server always offered the flag. It has no effect beside two empty disks. Beside a second old disk it has, and the group goes back.
+
+## Fix
+
+A status counts a leader whose lease ended less than two heartbeats ago. The planner's reports still need a live lease.
+
+If all of a group's members are up, and the best of their logs still has a dead voter that the directory has dropped, every one of their disks is old or empty. `status` now says so, and advises the right volume or else `rescue --lost`.
+
+## Cost
+
+`status` shows a deposed leader for up to 120 ms longer. With a round trip of 270 ms or more no lease is ever live, so the group really does not serve, and `status` reports that outage.
+
+## Tests
+
+`FarServers.AreShownWithTheirLeadersThoughEachLeaseEndsBeforeTheNextBegins`, and two more checks in `Rescue.RevivesAGroupThatWaitsForAFormerMemberWhichIsDead`.
