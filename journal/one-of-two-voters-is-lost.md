@@ -12,8 +12,11 @@ Only a leader gives a vote back, and electing one takes both voters.
 
 ## Why no fix is possible
 
-Suppose that the voter A and the demoted member C carried on without the voter B. They commit a write, C goes down, A's disk goes back to an older copy, and B starts.
-To A and B that is an ordinary restart beside a demoted member, which must need no operator. So they would serve, and lose the write with only one old disk. [Demotion](demotion.md#what-it-costs) compares the two choices.
+Suppose that the voter A and the demoted member C carried on without the voter B. They cannot tell whether B is dead or only cut off, so let it be cut off. They commit a write, C goes down, A reboots on an older copy of its disk, and the cut heals.
+To A and B that is an ordinary reboot of A beside a demoted member, which must need no operator. So they would serve, and lose the write with only one old disk. [Demotion](demotion.md#what-it-costs) compares the two choices.
+
+B must keep running in that story. If it restarted too, both would [wait for C](L13-lost-servers-serve-after-a-rescue.md), and lose nothing. So could B stop vouching once it has been alone for some seconds, and A and C carry on after a longer time?
+That would stop every group in which one voter is down for those seconds while the third member is dead, which is the commoner wait again. And a B that was frozen with its clock would not know that it had been alone.
 
 ## Tests
 

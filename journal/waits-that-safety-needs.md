@@ -23,9 +23,10 @@ With no reboot, the first and the last two end by themselves, since B's or A's t
 A token shows that a disk is current, and not what happened while its process was down. It could hold the time too, and a rescue could be made to last longer than a restart that counts as brief.
 But a service manager restarts a killed server within seconds, so servers that were stopped for a rescue, and are cut off from it, would then serve beside it. Today they wait.
 
-## What would end them all
+## What would end them
 
-Four copies, with quorums of three. Any two quorums then share two members, of which one is sound. That needs a fourth failure domain, a third more disk, and a third sync for each write.
+Four copies, with quorums of three, would end those that guard against an old disk. Any two quorums then share two members, of which one is sound. That needs a fourth failure domain, a third more disk, and a third sync for each write.
+No number of copies ends the third and the fourth, for as long as a rescue may carry on from one of them.
 
 ## Tests
 
