@@ -1,5 +1,4 @@
 // Repairs and drains that must end, or be refused. The timers are production's.
-#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
