@@ -101,6 +101,8 @@ class Summary {
   std::map<Addresses, std::vector<GroupId>> held_up_;
   // Groups that have no leader because one of only two voters is down, keyed by that voter.
   std::map<std::string, std::vector<GroupId>> one_of_two_down_;
+  // The same, where the other voter may lack commits.
+  std::map<std::string, std::vector<GroupId>> last_voter_down_;
   std::map<std::string, std::vector<GroupId>> stuck_;
   std::map<std::string, std::vector<GroupId>> demoted_;
   std::map<std::string, std::vector<GroupId>> superseded_;
@@ -392,7 +394,13 @@ void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaRe
   if (has_majority) return electing_.push_back(id);
   if (const Addresses voters = those_down(best.voters());
       best.voters_size() == 2 && voters.size() == 1) {
-    return one_of_two_down_[voters.front()].push_back(id);
+    const auto has_every_commit = [&](const auto& each) {
+      const pb::ReplicaReport& its = *each.second;
+      return std::ranges::count(best.voters(), raw(each.first)) != 0 && !its.refilling() &&
+             its.last_term() == best.last_term() && its.last_index() == best.last_index();
+    };
+    const bool is_spare = std::ranges::any_of(replicas_[id], has_every_commit);
+    return (is_spare ? one_of_two_down_ : last_voter_down_)[voters.front()].push_back(id);
   }
   const Addresses members = those_down(listed.members());
   const Addresses leavers = those_down(awaited_leavers);
@@ -497,6 +505,15 @@ void Summary::write_notes() {
         "No leader, so no reads or writes, in {0}, for want of {1}, one of only two voters there. "
         "If it is gone for good, start a server with an empty disk at its address, which loses "
         "nothing; or see `roamtree rescue --help`.",
+        groups_in_words(groups), down);
+  }
+  for (const auto& [down, groups] : last_voter_down_) {
+    note(
+        "No leader, so no reads or writes, in {0}, for want of {1}. The other voter's copy there "
+        "is "
+        "not known to be whole, so {1} may have the only copy of acknowledged writes. Start it "
+        "with "
+        "its disk. Only if that is gone for good, see `roamtree rescue --help`.",
         groups_in_words(groups), down);
   }
   for (const auto& [server, groups] : stuck_) {

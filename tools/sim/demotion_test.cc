@@ -186,6 +186,18 @@ TEST_F(Demoted, StatusDoesNotOfferToTrustItsDisk) {
   b.start();
 }
 
+TEST_F(Demoted, StatusDoesNotOfferToWipeTheOnlyVoterThatHasADisk) {
+  a.cut_power();
+  b.cut_power();
+  a.drive = {};
+  a.start();
+  c.host().resume();
+  cluster.wait(3s);
+  EXPECT_THAT(cluster.status().notes, Not(Contains(HasSubstr("empty disk at its address"))));
+  b.start();
+  EXPECT_EQ(cluster.wait_until_healthy(), "");
+}
+
 TEST(Blackout, TwoOfThreeServeIfTheThirdNeverReturns) {
   Cluster cluster({.servers = 3});
   found(cluster);

@@ -1,13 +1,14 @@
-# `status` showed serving groups as leaderless, and advised `--trust-disk` for a disk that was known to be old
+# `status` showed serving groups as leaderless, and gave advice that could lose writes
 
-**Status: fixed.** Two separate mistakes in what `status` says. No group served wrongly.
+**Status: fixed.** Three separate mistakes in what `status` says. No group served wrongly.
 
 ## How it showed
 
-Testers noticed both in passing.
+Testers noticed these.
 
 - With over 210 ms of round trip between the servers, reads succeeded, while `status` showed some groups with no leader, and other ones each time.
 - A group's only disk with data was from before a dead member had been replaced. `status` advised `--trust-disk`, which changed nothing, and did not mention `rescue --lost`, which works.
+- One of two voters was down, and the other had an empty disk. `status` said that an empty disk for the first "loses nothing". It had the only copy of 100 sales.
 
 ## Cause
 
@@ -15,11 +16,15 @@ A server reported a leader only while its lease was live. A lease lasts 270 ms f
 
 The note for a replica that waits for a dead server always offered the flag. It has no effect beside two empty disks. Beside a second old disk it has, and the group goes back.
 
+The note for one of two voters never looked at the other.
+
 ## Fix
 
 A status counts a leader whose lease ended less than two heartbeats ago. The planner's reports still need a live lease.
 
 If all of a group's members are up, and the best of their logs still has a dead voter that the directory has dropped, every one of their disks is old or empty. `status` now says so, and advises the right volume or else `rescue --lost`.
+
+An empty disk for one of two voters is advised only if the other has the best log, and is not known to have lost anything.
 
 ## Cost
 
@@ -27,4 +32,4 @@ If all of a group's members are up, and the best of their logs still has a dead 
 
 ## Tests
 
-`FarServers.AreShownWithTheirLeadersThoughEachLeaseEndsBeforeTheNextBegins`, and two more checks in `Rescue.RevivesAGroupThatWaitsForAFormerMemberWhichIsDead`.
+`FarServers.AreShownWithTheirLeadersThoughEachLeaseEndsBeforeTheNextBegins`, `Demoted.StatusDoesNotOfferToWipeTheOnlyVoterThatHasADisk`, and two more checks in `Rescue.RevivesAGroupThatWaitsForAFormerMemberWhichIsDead`.
