@@ -33,7 +33,7 @@ That second case must serve with no operator, so the first does too. Only a four
 
 ## Replaced tests
 
-`OneGroupRestored.IsNoticedByVerifyAndMendedByARescue` needs old disks that nothing recognises, so its servers now lose their power where they were killed. Its checks are the same.
+`OneGroupRestored.*` and `SourceRestored.*` need old disks that no token gives away, so their servers now lose their power where they were killed. Their checks are the same.
 
 ## Known issue
 

@@ -284,8 +284,8 @@ class SourceRestored : public GoingBack {
     ASSERT_EQ(cluster.move({"k020", "k021"}, target), "");
     put("k020-seat", "alice");
     cluster.wait(2s);
-    kill_all();
     for (size_t i = 0; i < servers.size(); i++) {
+      servers[i].cut_power();
       servers[i].drive.log = backups[i].log;
       for (const GroupId restored : {kTopGroup, kFirstGroup}) {
         servers[i].drive.stores[restored] = backups[i].stores[restored];
