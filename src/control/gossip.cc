@@ -101,7 +101,7 @@ void Gossip::tick(bool directory_is_current) {
     }
   }
   // A save that is under way may be of a newer directory than the one in use.
-  if (directory_.known() && !identity_.is_saving() && !lineage_is_saved()) {
+  if (directory_.known() && !identity_.is_saving() && has_lineage_changed()) {
     if (transport_.lineage().halted_era() != identity_.lineage().halted_era()) {
       spdlog::warn(
           "Two rescues have carried on from different copies, and neither knew of the other. This "
@@ -119,9 +119,10 @@ void Gossip::tick(bool directory_is_current) {
   }
 }
 
-bool Gossip::lineage_is_saved() const {
-  return !identity_.is_saving() &&
-         serialize(identity_.lineage()) == serialize(transport_.lineage());
+bool Gossip::lineage_is_saved() const { return identity_.is_saved() && !has_lineage_changed(); }
+
+bool Gossip::has_lineage_changed() const {
+  return serialize(identity_.lineage()) != serialize(transport_.lineage());
 }
 
 // A new disk is a new server, and would be taken for the drained one that had its address. The

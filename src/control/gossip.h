@@ -47,6 +47,7 @@ class Gossip {
   const store::Status& fatal_error() const;
 
  private:
+  bool has_lineage_changed() const;
   bool must_wait_to_join(const pb::Directory& directory);
   bool is_of_another_halted_era(uint64_t version) const;
   void use(const pb::Directory& directory);

@@ -45,6 +45,8 @@ class Identity {
   void add_founders(std::set<std::string> founders);
 
   bool is_saving() const { return writing_; }
+  // Whether no save is under way, or waiting for room on the disk.
+  bool is_saved() const { return !writing_ && !waiting_; }
   // Repeats a write for which the disk had no room, if there is one.
   void tick();
 
