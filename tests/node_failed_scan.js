@@ -1,10 +1,9 @@
 // Sends a scan in capitals with a cursor that the gateway never made, and then looks up the keys
 // named. It prints a line for each. Run by test_gateway_clients.py:
 //
-//   node node_failed_scan.js MODULE PORT named|nameless|silent|posing KEY...
+//   node node_failed_scan.js MODULE PORT named|nameless KEY...
 const [path, port, naming, ...keys] = process.argv.slice(2);
-const options = {disableClientInfo: naming != 'named', enableReadyCheck: naming != 'silent'};
-// A silent ioredis does not send `info`, and a posing node-redis does.
+const options = {disableClientInfo: naming == 'nameless'};
 // A client that sends the scan on this many connections would go on for ever.
 const MOST_CONNECTIONS = 10;
 
@@ -19,10 +18,6 @@ async function main() {
     process.exit();
   });
   if (!isIoredis) await redis.connect();
-  if (naming == 'posing') {
-    await redis.sendCommand(['info']);
-    setTimeout(() => process.exit(), 5000);
-  }
   const scan = isIoredis ? redis.call('SCAN', '12345') : redis.scan(12345);
   console.log(await scan.then(() => 'ended', error => `threw ${error.message}`));
   for (const key of keys) console.log(await redis.get(key));

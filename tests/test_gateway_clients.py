@@ -234,43 +234,8 @@ def test_node_redis_notices_that_a_scan_failed_and_keeps_its_place(gateway, key,
     assert ending.startswith("threw") and error in ending and is_right
 
 
-def test_node_redis_gets_no_wrong_value_if_it_is_taken_for_ioredis(gateway, key):
-    keys = [f"{key}{number}" for number in range(4)]
-    gateway.wire().pipeline(*(("SET", each, each) for each in keys))
-    ending, *values = subprocess.check_output(
-        ["node", ROOT / "tests" / "node_failed_scan.js", NODE_MODULES / "redis4", str(gateway.port),
-         "posing", *keys], text=True, timeout=TIMEOUT_S).splitlines()
-    assert ending.startswith("threw") and values == keys[:len(values)]
-
-
-def test_nor_do_phpredis_and_redis_py(gateway, key):
-    client = gateway.redis(single_connection_client=True)
-    client.set(key, "ann")
-    client.execute_command("info")
-    with pytest.raises((redis.RedisError, ValueError)):
-        client.scan(12345)
-    assert client.get(key) in ("ann", b"ann")
-    program = """
-        $redis = new Redis();
-        $redis->connect('127.0.0.1', (int)$argv[1]);
-        $redis->rawCommand('info');
-        $cursor = 12345;
-        $get = fn() => $redis->get($argv[2]);
-        foreach ([fn() => $redis->scan($cursor), $get, $get] as $call) {
-            try {
-                echo var_export($call(), true), ' ';
-            } catch (RedisException $error) {
-                echo 'threw ';
-            }
-        }"""
-    scan, first, second = subprocess.check_output(
-        ["php", "-r", program, str(gateway.port), key], text=True, timeout=TIMEOUT_S).split()
-    assert scan == "threw" and first in ("threw", "'ann'") and second == "'ann'"
-
-
 @pytest.mark.parametrize("calls", [
-    pytest.param("$redis->rawCommand('info'); $redis->rawCommand('SCAN', '12345');", id="after info",
-                 marks=known_issue("ioredis-repeats-a-failed-scan")),
+    pytest.param("$redis->rawCommand('info'); $redis->rawCommand('SCAN', '12345');", id="after info"),
     pytest.param("$redis->pipeline()->get('a')->rawCommand('SCAN', '12345')->get('b')->exec();",
                  id="in a pipeline",
                  marks=known_issue("a-failed-scan-stalls-a-php-pipeline", always=False))])
@@ -290,13 +255,12 @@ def test_phpredis_throws_at_once_at_a_raw_scan_that_fails(gateway, calls):
     promise(time.monotonic() - began < 5, "it waited out its timeout")
 
 
-@pytest.mark.parametrize("naming, error", [
-    ("named", "ERR invalid cursor"), ("nameless", "Protocol error"),
-    pytest.param("silent", "", marks=known_issue("ioredis-repeats-a-failed-scan"))])
-def test_ioredis_is_told_that_a_scan_in_capitals_failed(gateway, key, naming, error):
+@pytest.mark.parametrize("naming", [
+    "named", pytest.param("nameless", marks=known_issue("ioredis-repeats-a-failed-scan"))])
+def test_ioredis_is_told_that_a_scan_in_capitals_failed(gateway, key, naming):
     ending, is_right = after_a_failed_scan(gateway, key, "ioredis5", naming)
     promise(ending != "reconnects for ever", "ioredis sends the failed scan again without end")
-    assert ending.startswith(f"threw {error}") and is_right
+    assert ending.startswith("threw ERR invalid cursor") and is_right
 
 
 @pytest.mark.parametrize("version, least_node", [(5, 12), (6, 20)])

@@ -100,14 +100,6 @@ bool is_another_library(std::string_view name) {
   return std::ranges::any_of(kLibraries, [&](auto library) { return name.starts_with(library); });
 }
 
-// After a close, ioredis would send a rejected scan again for ever, but it gives up at a protocol
-// error. This page ends in one, and is safe if the client is another after all. phpredis reads its
-// length as 1, and throws at the key. node-redis 4, which would carry the unfinished page over to
-// its next connection, reads a length that no later replies can fill.
-std::string malformed_page(std::string_view error) {
-  return fmt::format("*2\r\n$1\r\n1\r\n*1xxxxxxxx\r\n?{}", error.substr(1));
-}
-
 // phpredis does not understand an error in reply to a scan. It ends the scan as if that were
 // complete, and takes the error's text for the next command's reply. It does not name itself, but
 // it speaks only RESP2, and always sends a scan in this form.
@@ -177,11 +169,9 @@ Job plan_next_command(Arguments& arguments, Context& context) {
 }
 
 Job plan(Words words, Context& context) {
-  const bool is_scan = may_be_a_scan_of_phpredis(words, context);
-  const std::string_view closing_error = is_scan                                      ? "-"
+  const std::string_view closing_error = may_be_a_scan_of_phpredis(words, context)    ? "-"
                                          : may_be_an_mget_of_phpredis(words, context) ? "-REFUSED"
                                                                                       : "";
-  context.may_be_ioredis |= words.size() == 1 && words.front() == "info";
   Arguments arguments(std::move(words));
   try {
     Job job = plan_next_command(arguments, context);
@@ -191,9 +181,7 @@ Job plan(Words words, Context& context) {
         context.overlap == Overlap::kNone || (context.overlap == Overlap::kReads && job.is_write());
     return job;
   } catch (const Rejection& rejection) {
-    Job job{.reply = reply::error(rejection.what()), .closing_error = closing_error};
-    if (is_scan && context.may_be_ioredis) job.malformed_reply = malformed_page(job.reply);
-    return job;
+    return {.reply = reply::error(rejection.what()), .closing_error = closing_error};
   }
 }
 

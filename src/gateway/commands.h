@@ -48,8 +48,6 @@ struct Context {
   std::string name;
   // The client's library, if it has named itself with CLIENT SETINFO.
   std::string library;
-  // It has sent `info` in small letters, as ioredis does on each connection.
-  bool may_be_ioredis = false;
 
   bool authenticated = shared_state.settings.password.empty();
   int wrong_passwords = 0;

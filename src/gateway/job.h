@@ -49,8 +49,6 @@ struct Job {
   // A reply that begins with this must end the connection instead, since the client might not take
   // it for an error. Empty if there is none.
   std::string_view closing_error;
-  // What is then sent in place of the error.
-  std::string malformed_reply;
 
   bool may_close() const { return !closing_error.empty(); }
   bool is_write() const { return !calls.empty() && calls.front().is_write(); }

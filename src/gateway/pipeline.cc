@@ -136,7 +136,6 @@ bool Pipeline::take_replies(std::string& output) {
     const Entry& entry = entries_.front();
     if (entry.job.may_close() && entry.job.reply.starts_with(entry.job.closing_error)) {
       // Not a byte of it is sent. Some clients carry half a reply over to their next connection.
-      output += entry.job.malformed_reply;
       broken_off_ = true;
       refuse_waiting("an earlier command has failed");
       discard_replies();

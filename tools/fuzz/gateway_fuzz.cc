@@ -16,8 +16,6 @@ namespace {
 
 constexpr size_t kSmallCommandBytes = 300;
 constexpr std::string_view kPassword = "sesame";
-// In place of no reply, a client that may be ioredis gets this and the error's text.
-constexpr std::string_view kMalformedPage = "*2\r\n$1\r\n1\r\n*1xxxxxxxx\r\n?";
 constexpr auto kWords = std::to_array<const char*>({"0",
                                                     "1",
                                                     "3",
@@ -133,13 +131,7 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
   }
 
   size_t replies = 0;
-  std::string_view rest = output;
-  for (; !rest.empty() && !rest.starts_with(kMalformedPage); replies++) skip_reply(rest);
-  if (!rest.empty()) {
-    RT_CHECK(conversation.is_broken_off());
-    RT_CHECK(std::ranges::count(commands, Words{"info"}) > 0);
-    RT_CHECK(rest.find("\r\n", kMalformedPage.size()) == rest.size() - 2);
-  }
+  for (std::string_view rest = output; !rest.empty(); replies++) skip_reply(rest);
   if (conversation.is_broken_off()) {
     // Only a scan or an MGET in capitals that has failed may end the connection with no reply.
     RT_CHECK(replies < shared_state.counters.commands);
