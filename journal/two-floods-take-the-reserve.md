@@ -25,7 +25,7 @@ The field that servers pass on is now a number and not a flag, of the same size.
 ## Tests
 
 Both cases of `test_nor_has_one_that_a_greater_flood_makes_look_modest` fail without the fix. `RecentDemand.AFloodBesideAGreaterOne…` and `TransportTest.EachPriorityBelowTheTop…` test the steps.
-`TransportTest.OnlyAModestCallerMayAddToAQueueBetweenServers` now gives its modest caller the top priority, and checks what it did.
+`TransportTest.OnlyAModestCallerMayAddToAQueueBetweenServers` now gives its modest caller the top priority. Somebody else showed that it then passed without that priority's exemption, so it now tries a far longer queue.
 
 ## Attempt to break it
 

@@ -83,6 +83,7 @@ TEST_F(TransportTest, OnlyAModestCallerMayAddToAQueueBetweenServers) {
   EXPECT_FALSE(transport.would_clog(server, greedy));
   network.unread_bytes = 1 << 20;
   EXPECT_TRUE(transport.would_clog(server, greedy));
+  network.unread_bytes = 1 << 30;
   EXPECT_FALSE(transport.would_clog(server, modest));
 
   // Now the queue is in the kernel, and shows in a late echo.
