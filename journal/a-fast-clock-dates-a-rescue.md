@@ -19,7 +19,7 @@ Nothing can order two such rescues: exchange which came first, and which clock w
 [`net/lineage.h`](../src/net/lineage.h) has the rules, which hold from feature level 3.
 
 - Each rescue has a random ID. It tells the servers that, with the IDs of all the rescues that they know of, and changes nothing until the servers whose copies it uses have stored them.
-- Every packet from a server lists those IDs. If one server has an established rescue that the other lacks, and the other has one that would outrank it, that is a *fork*. It is found before the rest of the packet is read.
+- Every packet from a server lists those IDs. If each of two servers has a rescue that the other lacks, and one of those is established, that is a *fork*. It is found before the rest of the packet is read.
 - Every replica of either side then halts, also after a restart or with `--trust-disk`. None is set aside, and each side keeps its own directory.
 - `status` says which servers hold which rescue's data. `rescue` refuses while both sides are up. Once one is stopped, it revives the other's groups in an era above both, and the side that was given up rejoins as after any rescue.
 
@@ -35,11 +35,17 @@ A rescue takes one more round of questions. Once a cluster has been rescued, eac
 ## Limits
 
 - Until a packet has passed between the two sides, each serves its own data. That is [L13](L13-lost-servers-serve-after-a-rescue.md), and a client that meets both believes the higher era.
-- A fork is not noticed if a rescue was made below level 3, or if a server's identity is damaged in both copies and it rejoins before it meets its own side. Nor is it if all of a side's servers crash in the tenth of a second after its rescue has ended, before they store that it has. The clocks then decide, as before, and the copies that lose are kept in `orphans`.
+- A fork is not noticed if a rescue was made below level 3, or if a server's identity is damaged in both copies and it rejoins before it meets its own side. Nor is it if the first rescue was cut short, and its survivor first meets a server that saw the second begin but not end; that copy then serves only after one more rescue. The clocks then decide, as before, and the copies that lose are kept in `orphans`.
 
 ## Tests
 
-`Fork.*` has the fast clock, the variant with one era, a first rescue that was cut short, either choice, a side that has grown, and a second rescue that did know of the first. `Rescue.TakesNoEraFromAClockThatIsWrong` holds the check of the clocks and the trial's warning.
+`Fork.*` has the fast clock, the variant with one era, a first rescue that was cut short, either choice, a side that has grown, and a second rescue that did know of the first. `test_two_rescues_that_knew_nothing_of_each_other` keeps the lower era on real processes. `Rescue.TakesNoEraFromAClockThatIsWrong` holds the check of the clocks and the trial's warning.
+
+## Attempt to break it
+
+A tester read the first version, and found two ways to lose the second rescue's writes. A rescue could know of an unfinished one with a higher era, and still take a lower one; it now takes a higher one, and gives up if it hears of one later.
+And only the lower era's being established made a fork, so the first survivor could learn the second's ID from a server that had seen only its beginning. Either one's now does.
+`Fork.IsAvoidedByARescueThatHearsOfAnUnfinishedOne` and `IsNotHiddenByAServerThatSawTheSecondRescueBegin` tell those stories.
 
 ## Replaced tests
 

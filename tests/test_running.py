@@ -139,6 +139,43 @@ def test_a_client_says_that_a_server_is_too_new():
     assert f"wire version {NEWER}" in result.stderr and "upgrade" in result.stderr
 
 
+def test_two_rescues_that_knew_nothing_of_each_other(new_fleet):
+    fleet = new_fleet()
+    first, second, third = fleet.servers
+
+    def await_replicas(servers):
+        fleet.await_status(lambda status: servers == sum(
+            s["replicas"] == len(status["groups"]) for s in status["servers"]))
+
+    def rescue(*lost, **options):
+        await_replicas(3 - len(lost))
+        return fleet("rescue", "--lost", ",".join(map(str, lost)), "--accept-data-loss",
+                     "--timeout", TIMEOUT_S, **options)
+
+    fleet("put", "aisle", "old")
+    fleet("verify", "--timeout", TIMEOUT_S)
+    fleet.kill(first, second, third)
+    first.start()
+    rescue(second, third)
+    fleet("insert", "seat", "alice")
+    first.kill()
+    second.start()
+    rescue(first, third)
+    fleet("insert", "seat", "bob")
+
+    first.start("--trust-disk")
+    fleet.await_status(lambda status: "knew nothing of each other" in " ".join(status["notes"]))
+    fleet("get", "seat", "--timeout", 1, expect=REFUSED)
+    assert "Stop the servers" in rescue(third, expect=BAD_INPUT).stderr
+    # The copy with the lower era has been kept too.
+    second.kill()
+    rescue(second, third)
+    second.start()
+    third.start()
+    fleet.await_health()
+    assert fleet("dump").stdout == "aisle\told\nseat\talice\n"
+
+
 def test_a_rescue_of_a_lost_majority(new_fleet):
     fleet = new_fleet()
     first, second, survivor = fleet.servers

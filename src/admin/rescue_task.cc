@@ -64,6 +64,9 @@ constexpr const char* kClocksDisagree =
     "The clocks of this machine and of the servers disagree by over 10 s, and a rescue is "
     "dated by them; correct those that are wrong, and run this again.";
 
+constexpr const char* kOutranked =
+    "Another rescue outranks this one. Unless that one is still running, run this again.";
+
 // Two rescues with no server in common are further apart than this.
 constexpr std::chrono::milliseconds kMostDisagreement = 10s;
 
@@ -164,7 +167,13 @@ class RescueTask final : public AdminTask {
     // rescue that no other server has. Only that time orders the two, so no one clock decides it.
     const std::optional<WallTime> now = time_of_most_clocks(status, context_.clock.wall());
     const uint64_t seconds = to_unix_ms(now.value_or(WallTime{})) / 1000;
-    const Era latest = std::max(status.era, context_.transport.era());
+    Era latest = std::max(status.era, context_.transport.era());
+    // A server that is down may have entered an era of which the others have only had notice.
+    if (!std::ranges::all_of(status.servers, &ClusterStatus::Server::up)) {
+      for (const ClusterStatus::Server& server : status.servers) {
+        latest = std::max(latest, net::latest_era(server.lineage));
+      }
+    }
     const auto era = static_cast<Era>(std::max<uint64_t>(seconds, raw(latest) + 1));
     std::string problem = check_servers(status);
     if (problem.empty()) problem = status.describe_sides();
@@ -197,6 +206,10 @@ class RescueTask final : public AdminTask {
     }
     pb::Lineage known;
     for (const ClusterStatus::Server& server : status.servers) net::merge(server.lineage, known);
+    if (!settlements_ && net::latest_era(known) > *era_) {
+      finish(Outcome::kUnknown, kOutranked);
+      return false;
+    }
     net::add_rescue(id_, known);
     bool is_saved = true;
     for (const ClusterStatus::Server& server : status.servers) {

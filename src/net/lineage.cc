@@ -13,16 +13,18 @@ uint64_t latest_rescue(const pb::Lineage& lineage) {
   return lineage.rescues().empty() ? 0 : *lineage.rescues().rbegin();
 }
 
-// Whether `rival` would replace the writes of `lineage`'s established era, knowing nothing of it.
-bool would_overwrite(const pb::Lineage& rival, const pb::Lineage& lineage) {
-  uint64_t established = 0;
-  for (const uint64_t id : lineage.rescues()) {
-    if (era_of(id) <= Era{lineage.era()}) established = id;
-  }
-  if (established == 0 || knows_rescue(established, rival)) return false;
-  return std::ranges::any_of(rival.rescues(), [&](uint64_t id) {
-    return era_of(id) >= era_of(established) && !knows_rescue(id, lineage);
+// Whether `lineage` has a rescue of this era, or an earlier one, that `other` has not heard of.
+bool has_news_for(const pb::Lineage& other, const pb::Lineage& lineage, Era through) {
+  return std::ranges::any_of(lineage.rescues(), [&](uint64_t id) {
+    return era_of(id) <= through && !knows_rescue(id, other);
   });
+}
+
+// Two rescues that are both still running may have reached the servers in different orders. That
+// is no fork.
+bool has_left_behind(const pb::Lineage& other, const pb::Lineage& lineage) {
+  return has_news_for(other, lineage, Era{lineage.era()}) &&
+         has_news_for(lineage, other, latest_era(other));
 }
 
 }  // namespace
@@ -32,7 +34,7 @@ Era latest_era(const pb::Lineage& lineage) {
 }
 
 bool have_forked(const pb::Lineage& one, const pb::Lineage& other) {
-  return would_overwrite(one, other) || would_overwrite(other, one);
+  return has_left_behind(one, other) || has_left_behind(other, one);
 }
 
 void merge(const pb::Lineage& theirs, pb::Lineage& own) {

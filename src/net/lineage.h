@@ -9,8 +9,8 @@
 //     that any of them knows of. The servers whose copies it will use must have stored that.
 //  2. A server states its *lineage* in every packet, and merges each that it receives into its own,
 //     before it looks at the rest of the packet.
-//  3. Two lineages have forked if one has an established rescue that the other lacks, and the other
-//     has one that would outrank it, and that the first lacks. The merged lineage then *halts* all
+//  3. Two lineages have forked if each has a rescue that the other lacks, and one of those is
+//     established. The merged lineage then *halts* all
 //     eras up to the latest of both, for good, and remembers on which *side* its server was.
 //  4. A replica of a halted era does nothing, and is not discarded (raft::Raft::halt_through). No
 //     server takes the directory of another halted era than its own.

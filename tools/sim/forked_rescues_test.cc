@@ -169,6 +169,53 @@ TEST_F(Fork, EachSideKeepsItsDirectory) {
   EXPECT_EQ(cluster.add_client().get("aisle").value, "old");
 }
 
+// The third server has heard of the first rescue, but not that its era has been entered.
+TEST_F(Fork, IsAvoidedByARescueThatHearsOfAnUnfinishedOne) {
+  cluster.set_wall_error(first.host(), 10min);
+  Trap& held = cluster.intercept([](const Message& message) {
+    return message.control().rescue().has_settle() || is_replication(message);
+  });
+  ASSERT_EQ(rescue_from(first, 10min).outcome, Outcome::kUnknown);
+  third.start();
+  cluster.wait(3s);
+  first.cut_power();
+  cluster.wait(1s);
+  held.disarm();
+  second.start();
+  cluster.wait(3s);
+  ASSERT_EQ(cluster.rescue({{first.address()}, true}).outcome, Outcome::kDone);
+  ASSERT_TRUE(cluster.add_client().insert("seat", "alice").ok());
+  first.start_trusting_disk();
+  cluster.wait(10s);
+  EXPECT_EQ(cluster.add_client().get("seat").value, "alice");
+}
+
+// To hear of a rescue afterwards, from a server that did not see it end, is not to descend from it.
+TEST_F(Fork, IsNotHiddenByAServerThatSawTheSecondRescueBegin) {
+  ASSERT_NO_FATAL_FAILURE(rescue_first(10min));
+  first.cut_power();
+  cluster.set_wall_error(first.host(), 0s);
+  Trap& copies = cluster.intercept([&](const Message& message) {
+    if (message.control().rescue().has_settle()) cluster.isolate({&third.host()});
+    return is_replication(message);
+  });
+  third.drive = {};
+  second.start();
+  third.start();
+  cluster.wait(3s);
+  ASSERT_EQ(cluster.rescue({{first.address()}, true}).outcome, Outcome::kDone);
+  copies.disarm();
+  ASSERT_TRUE(cluster.add_client().insert("seat", "alice").ok());
+  cluster.wait(1s);
+  second.cut_power();
+  cluster.heal();
+  first.start_trusting_disk();
+  cluster.wait(5s);
+  second.start();
+  expect_both_to_stop();
+  expect_to_keep(second, "alice");
+}
+
 // The second rescue's survivor had heard of the first, so the first was given up knowingly.
 TEST_F(Fork, IsNoneIfTheSecondRescueKnewOfTheFirst) {
   ASSERT_NO_FATAL_FAILURE(rescue_first(10min));
