@@ -27,7 +27,7 @@ A trial `rescue` now also says if the real one would refuse the clocks.
 
 ## Cost
 
-**If the survivor of a first rescue returns with its disk, after a second rescue that knew nothing of it, the whole cluster stops** until the operator stops that server and runs `rescue` again. With right clocks it used to carry on.
+**If the survivor of a first rescue returns with its disk, after a second rescue that knew nothing of it, the whole cluster stops** until the operator stops that server and runs `rescue` again. With right clocks it used to carry on. That holds also if the first rescue got no further than storing its ID there.
 To go by the clocks whenever they seem right is this bug. Rescues of which one server has seen both are not affected.
 
 A rescue takes one more round of questions. Once a cluster has been rescued, each packet from a server is 11 bytes longer, and 8 more for each of its last 16 rescues. There is one new request, and new fields in the identity and the status.
@@ -35,7 +35,7 @@ A rescue takes one more round of questions. Once a cluster has been rescued, eac
 ## Limits
 
 - Until a packet has passed between the two sides, each serves its own data. That is [L13](L13-lost-servers-serve-after-a-rescue.md), and a client that meets both believes the higher era.
-- A fork is not noticed if a rescue was made below level 3, or if a server's identity is damaged in both copies and it rejoins before it meets its own side. Nor is it if the first rescue was cut short, and its survivor first meets a server that saw the second begin but not end; that copy then serves only after one more rescue. The clocks then decide, as before, and the copies that lose are kept in `orphans`.
+- A fork is not noticed if a rescue was made below level 3, or if a server's identity is damaged in both copies and it rejoins before it meets its own side. The clocks then decide, as before, and the copies that lose are kept in `orphans`.
 
 ## Tests
 
@@ -44,8 +44,8 @@ A rescue takes one more round of questions. Once a cluster has been rescued, eac
 ## Attempt to break it
 
 A tester read the first version, and found two ways to lose the second rescue's writes. A rescue could know of an unfinished one with a higher era, and still take a lower one; it now takes a higher one, and gives up if it hears of one later.
-And only the lower era's being established made a fork, so the first survivor could learn the second's ID from a server that had seen only its beginning. Either one's now does.
-`Fork.IsAvoidedByARescueThatHearsOfAnUnfinishedOne` and `IsNotHiddenByAServerThatSawTheSecondRescueBegin` tell those stories.
+And only the lower era's being established made a fork, so the first survivor could learn the second's ID from a server that had seen only its beginning. Either one's now does, and if neither is, the lower is forgotten.
+`Fork.IsAvoidedByARescueThatHearsOfAnUnfinishedOne` and `HiddenFork.*` tell those stories. A draft of that mending could refuse every rescue until a fast clock's time had come, which `Fork.ANoticeFromAFastClockDoesNotStopTheNextRescue` guards against.
 
 ## Replaced tests
 

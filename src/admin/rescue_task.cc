@@ -168,11 +168,11 @@ class RescueTask final : public AdminTask {
     const std::optional<WallTime> now = time_of_most_clocks(status, context_.clock.wall());
     const uint64_t seconds = to_unix_ms(now.value_or(WallTime{})) / 1000;
     Era latest = std::max(status.era, context_.transport.era());
-    // A server that is down may have entered an era of which the others have only had notice.
-    if (!std::ranges::all_of(status.servers, &ClusterStatus::Server::up)) {
-      for (const ClusterStatus::Server& server : status.servers) {
-        latest = std::max(latest, net::latest_era(server.lineage));
-      }
+    // A rescue of this very second may share its era, unless a server that is down has entered it.
+    const bool all_up = std::ranges::all_of(status.servers, &ClusterStatus::Server::up);
+    for (const ClusterStatus::Server& server : status.servers) {
+      const Era noticed = net::latest_era(server.lineage);
+      if (!all_up || raw(noticed) != seconds) latest = std::max(latest, noticed);
     }
     const auto era = static_cast<Era>(std::max<uint64_t>(seconds, raw(latest) + 1));
     std::string problem = check_servers(status);

@@ -40,7 +40,10 @@ bool have_forked(const pb::Lineage& one, const pb::Lineage& other) {
 void merge(const pb::Lineage& theirs, pb::Lineage& own) {
   if (theirs.rescues_size() > kMostRescues) return;
   uint32_t halted = std::max(own.halted_era(), theirs.halted_era());
-  if (have_forked(own, theirs)) halted = raw(std::max(latest_era(own), latest_era(theirs)));
+  const bool forked = have_forked(own, theirs);
+  const bool each_has_news =
+      has_news_for(own, theirs, latest_era(theirs)) && has_news_for(theirs, own, latest_era(own));
+  if (forked) halted = raw(std::max(latest_era(own), latest_era(theirs)));
   if (halted > own.halted_era()) {
     own.set_halted_era(halted);
     own.set_side(latest_rescue(own));
@@ -48,6 +51,11 @@ void merge(const pb::Lineage& theirs, pb::Lineage& own) {
     own.set_era(std::max(own.era(), halted + 1));
   }
   own.set_era(std::max(own.era(), theirs.era()));
+  if (!forked && each_has_news) {
+    // Neither rescue is known to have ended. The higher must not come to seem the other's heir.
+    if (latest_rescue(theirs) > latest_rescue(own)) *own.mutable_rescues() = theirs.rescues();
+    return;
+  }
   for (const uint64_t id : theirs.rescues()) add_rescue(id, own);
 }
 

@@ -10,8 +10,9 @@
 //  2. A server states its *lineage* in every packet, and merges each that it receives into its own,
 //     before it looks at the rest of the packet.
 //  3. Two lineages have forked if each has a rescue that the other lacks, and one of those is
-//     established. The merged lineage then *halts* all
-//     eras up to the latest of both, for good, and remembers on which *side* its server was.
+//     established. The merged lineage then *halts* all eras up to the latest of both, for good,
+//     and remembers on which *side* its server was. If neither is established, the lower is
+//     forgotten, so that a server which has seen it end still finds the fork.
 //  4. A replica of a halted era does nothing, and is not discarded (raft::Raft::halt_through). No
 //     server takes the directory of another halted era than its own.
 //  5. The operator stops the servers of one side, and rescues the other, in an era above both.

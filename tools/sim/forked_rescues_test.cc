@@ -191,8 +191,16 @@ TEST_F(Fork, IsAvoidedByARescueThatHearsOfAnUnfinishedOne) {
 }
 
 // To hear of a rescue afterwards, from a server that did not see it end, is not to descend from it.
-TEST_F(Fork, IsNotHiddenByAServerThatSawTheSecondRescueBegin) {
-  ASSERT_NO_FATAL_FAILURE(rescue_first(10min));
+// The parameter says whether the first rescue was cut short.
+class HiddenFork : public Fork, public testing::WithParamInterface<bool> {};
+
+TEST_P(HiddenFork, IsFoundThoughAServerThatSawTheSecondRescueBeginIsMetFirst) {
+  cluster.set_wall_error(first.host(), 10min);
+  Trap& settling = cluster.intercept(
+      [](const Message& message) { return GetParam() && message.control().rescue().has_settle(); });
+  ASSERT_EQ(rescue_from(first, 10min).outcome, GetParam() ? Outcome::kUnknown : Outcome::kDone);
+  settling.disarm();
+  cluster.wait(1s);
   first.cut_power();
   cluster.set_wall_error(first.host(), 0s);
   Trap& copies = cluster.intercept([&](const Message& message) {
@@ -214,6 +222,24 @@ TEST_F(Fork, IsNotHiddenByAServerThatSawTheSecondRescueBegin) {
   second.start();
   expect_both_to_stop();
   expect_to_keep(second, "alice");
+}
+
+INSTANTIATE_TEST_SUITE_P(CutShort, HiddenFork, testing::Bool());
+
+TEST_F(Fork, ANoticeFromAFastClockDoesNotStopTheNextRescue) {
+  second.drive = third.drive = {};
+  second.start();
+  third.start();
+  for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 1h);
+  cluster.set_wall_error(cluster.operators_host(), 1h);
+  cluster.wait(5s);
+  Trap& steps =
+      cluster.intercept([](const Message& message) { return message.control().has_rescue(); });
+  ASSERT_EQ(cluster.rescue({{}, true}).outcome, Outcome::kUnknown);
+  steps.disarm();
+  for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 0s);
+  cluster.set_wall_error(cluster.operators_host(), 0s);
+  EXPECT_EQ(cluster.rescue({{}, true}).outcome, Outcome::kDone);
 }
 
 // The second rescue's survivor had heard of the first, so the first was given up knowingly.
