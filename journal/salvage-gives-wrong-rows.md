@@ -1,7 +1,7 @@
 # A salvage kept old rows, lost sound ones, and let a failed write win
 
 **Status: fixed.** These were the admitted limits of [a salvage](damage.md), and of files that a server cannot place. Five are gone. Where the right row is on no disk, or cannot be told from a wrong one, a rescue now names the key.
-Two limits remain that come from formats which are already released.
+One limit remains, in a format that is already released, and no fix for it is possible.
 
 ## How it showed, and the fixes
 
@@ -25,6 +25,7 @@ A review asked for these to be named at least. All but the first used to be kept
 | `UNCHECKED` | Every key that comes from a copy which has lost a node, since one of its leaves may be old. A copy whose nodes add up is now preferred, and is brought up to date for that | The digest is one sum, and the lost node's term in it is unknown, so some value of that term fits any set of the other nodes | `NamesAnOldLeafInACopyThatHasLostAnotherToo`, `PrefersACopyThatAddsUpToOneThatCannotBeChecked` |
 | `DOUBTFUL` | A key with a logged write whose retry record lay in a lost node, or whose first attempt was left out for a lost row | Nothing says whether it was a retry | `NamesAKeyWhoseRetryHasLostItsRecord` |
 | `DOUBTFUL` | A key that was written behind a seal whose result is unknown, or while the retry records were near their bound, or conditionally after a load | The log holds no results, and the lost nodes decided these. The replay [errs towards keeping writes](salvage-replays-on-another-tree.md) | `NamesAWriteThatASealMayHaveShutOut`, `NamesAWriteThatWasRefusedForIt`, `NamesAConditionalWriteToARowThatALoadMayNotHaveReached` |
+| `DOUBTFUL` | A key with a versioned write that an older program logged | That program logged a failure only with a later write | `NamesAVersionedWriteThatAnOlderProgramLogged` |
 | `DOUBTFUL` | The keys of a slice that the group may have refused for want of room | This was a tester's lead, and it is real. The replay adopts the slice, and if its source is revived too, the slice's old rows win over the source's newer ones. A group that did adopt it, beside a source whose copy is behind, has the same log | `NamesTheKeysOfASliceThatWasRefusedForIt` |
 
 See [replay_doubts.h](../src/control/replay_doubts.h). `UNCHECKED` is kept apart from `STALE` because nearly every salvage has such keys, and they would hide those for which there is evidence.
@@ -33,7 +34,6 @@ Two such copies are not compared with each other, which would often show that bo
 ## What is left
 
 - **Rows that look like retry records**, below two damaged inner nodes: every row of a leaf has an expiry, and a key that ends in two zero bytes and sixteen more. Their keys are named as lost, as before.
-- **Versioned writes that an older program logged** are still judged by the failures that it logged, for the half minute until they are in a checkpoint.
 - **Another cluster's store of feature level 0** is believed. That format names no cluster, so two clusters at the same addresses that were sent the same entries, but for a value, have stores which differ in that value alone.
   A server cannot tell which is its own. To refuse both is to refuse every store at an upgrade, and a rescue would then have nothing better to go by.
 

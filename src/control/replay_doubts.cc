@@ -63,6 +63,8 @@ void ReplayDoubts::check_write(const group::Group& group, const pb::Command::Key
 
 bool ReplayDoubts::may_have_another_result(const group::Group& group,
                                            const group::LoggedWrite& write) const {
+  // An older program logged it, and may not have got to logging that its leaf had changed.
+  if (write.leaf_version != nullptr) return true;
   // The load may have stopped before this row.
   if (is_conditional(write) && loaded_.contains(std::string(write.key))) return true;
   // It is a retry, and the first attempt has left no record here.

@@ -586,6 +586,28 @@ TEST(Salvage, NamesAWriteThatASealMayHaveShutOut) {
   EXPECT_THAT(message, HasSubstr(doubt_of("k020")));
 }
 
+TEST(Salvage, NamesAVersionedWriteThatAnOlderProgramLogged) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  pb::Command command;
+  command.mutable_write()->set_key("k010");
+  pb::Write& write = *command.mutable_write()->mutable_write();
+  write.set_value("failed");
+  write.mutable_leaf()->set_version(1);
+  write.mutable_session_id()->set_session(1);
+  write.mutable_session_id()->set_sequence(1);
+  write.mutable_session_id()->set_created_ms(to_unix_ms(site.cluster.right_time()));
+  propose(site, command);
+  site.cluster.wait(1s);
+  ASSERT_EQ(site.alice.get("k010").value, "old");
+  site.kill_all();
+  site.rot(site.servers[0], "k100");
+  site.start_the_last();
+  const std::string message = site.rescue().message;
+  ASSERT_EQ(site.alice.get("k010").value, "failed");
+  EXPECT_THAT(message, HasSubstr(doubt_of("k010")));
+}
+
 TEST(Salvage, NamesAConditionalWriteToARowThatALoadMayNotHaveReached) {
   DamagedSite site;
   site.stop_checkpoints();
