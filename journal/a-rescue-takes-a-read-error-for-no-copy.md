@@ -29,3 +29,7 @@ An older command waits for such a copy with no end. The file is read with no rea
 ## Tests
 
 `Salvage.DoesNotTakeAnUnreadableCopyForAnEmptyOne`, `Salvage.OutlastsReadErrorsAfterTheCopiesWereExamined`, and on real processes `test_a_copy_that_cannot_be_read_is_not_an_empty_one`.
+
+## Attempt to break it
+
+In twelve of a tester's rescues, reads of the quarantined stores failed in bursts for several seconds. Each ended with a sound tree, and with no row lost outside the named ranges.

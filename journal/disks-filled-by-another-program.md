@@ -46,9 +46,15 @@ Until then it stores all that it is sent, and only its own log tells of the full
 
 ## Attempt to break it
 
-A tester found that a full server changed no group's members, and deleted no replica, for as long as it could not save its identity. A dead server was then never replaced, and a drain never ended.
+A tester filled ext4 and tmpfs disks under recorded load, with kills, power cuts, room that came and went, no held room, and roll-backs to 0.2.0. Eight runs and about six million calls gave no wrong answer and no damage.
+
+While servers with full disks were restarted every few seconds, `status` at times said healthy though writes were refused. Only a leader counted the 2 s of that outage, so each new one began again.
+Followers now count them too, and full disks are reported at once (`FullDisks.AreStillAnOutageAfterRestarts`).
+
+The tester also found that a full server changed no group's members, and deleted no replica, for as long as it could not save its identity. A dead server was then never replaced, and a drain never ended.
 A save that waits for room no longer holds those up, and the identity is now written in place. `FullDisks.OneThatLeadsCanBeDrained` fails without the former.
 
 ## Replaced tests
 
-`test_a_full_disk` expected the server to exit, and to exit again at a start. That was this bug. It now expects the server to stay up and to warn, both times, and to recover with no restart. The load, the fault and the checks of the history are the same.
+`test_a_full_disk` expected the server to exit, and to exit again at a start. That was this bug. It now expects the server to stay up and to warn, both times, and to recover with no restart. The fault and the checks of the history and for damage are the same.
+A load of 60 MB was added, to use up the held room. The warning does not name the directory, so that is no longer checked. The tester read this test and `FullDisks.ThatAnotherProgramHasFilledStillServeReads`, and found both as strict.

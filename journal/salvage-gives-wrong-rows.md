@@ -50,6 +50,10 @@ Group IDs jump by 1,000 at each rescue of group 0. After one, a new group that i
 
 `Salvage.BringsACopyUpToDateAgainAfterItsServerRestarts` restarts a server that is asked for rows. Its copy was whole, and is now chosen as the base, so nobody asked. The story therefore damages another leaf of that copy. Its assertions are as they were.
 
+A tester read the last two, and found both as strict. `UNCHECKED` is a weaker warning than `STALE`, but it names the row.
+
 ## Attempt to break it
 
 A tester found that a copy which had been brought up to date [fell back when its server restarted](a-rescue-takes-silence-for-no-copy.md), which is fixed. Old pages caused no unnamed difference. The other three fixes were not tried separately.
+
+After the keys were named, thirty rescues of one to three copies with flipped bytes, zeroed pages or lost meta pages were compared with a model of conditional writes and loads. No row outside the named ranges was wrong or missing. Dropped writes were not tried.

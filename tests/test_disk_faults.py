@@ -342,3 +342,5 @@ def test_a_full_disk(mount_small_disk, new_fleet):
         ballast.unlink()
         fleet.await_health()
         assert "damaged" not in server.log()
+        load.survive_kill([server])
+        assert "damaged" not in server.log()

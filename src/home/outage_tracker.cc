@@ -124,7 +124,11 @@ bool OutageTracker::has_obstacle_for(GroupId group, const pb::Continuation& oper
 }
 
 const replica::Replica* OutageTracker::reporter_of(GroupId group, const Episode& episode) const {
-  if (episode.last_seen - episode.first_seen < settings_.threshold) return nullptr;
+  // Full disks do not pass by themselves, and may have been full since before this server started.
+  if (episode.last_seen - episode.first_seen < settings_.threshold &&
+      episode.obstacle.cause != pb::Outage::DISKS_FULL) {
+    return nullptr;
+  }
   const replica::Replica* replica = replicas_.find(group);
   // A follower's state may be out of date.
   const bool knows =

@@ -80,7 +80,10 @@ std::vector<PeerId> GroupRoom::lacking(const raft::Raft& raft, Instant now) cons
 
 std::vector<PeerId> GroupRoom::obstacles(const raft::Raft& raft, Instant now) const {
   std::vector<PeerId> voters = lacking(raft, now);
-  if (voters.empty() || !raft.is_leader()) return {};
+  // A follower does not know who is live. It looks too, so that it knows at once if it is elected.
+  if (voters.empty() || !raft.is_leader()) {
+    return 2 * voters.size() >= raft.membership().voters.size() ? voters : std::vector<PeerId>();
+  }
   const auto has_room = [&](const raft::MemberStatus& member) {
     return raft.membership().is_voter(member.id) && member.live &&
            std::ranges::count(voters, member.id) == 0;

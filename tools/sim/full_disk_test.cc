@@ -139,6 +139,23 @@ TEST_F(FullDisks, OneThatLeadsCanBeDrained) {
   EXPECT_THAT(full.drive.stores, testing::IsEmpty());
 }
 
+TEST_F(FullDisks, AreStillAnOutageAfterRestarts) {
+  for (SimulatedServer& server : servers) server.set_disk_behaviour({.nearly_full = true});
+  expect_growth_to_be_refused();
+  for (const bool all : {false, true}) {
+    for (SimulatedServer& server : servers) {
+      if (!all && &server != &cluster.home_of("new")) continue;
+      server.kill();
+      server.start();
+      if (!all) break;
+    }
+    for (int look = 0; look < 100; look++) {
+      cluster.wait(100ms);
+      ASSERT_THAT(cluster.status().to_text(), testing::HasSubstr("NOT SERVING")) << look;
+    }
+  }
+}
+
 TEST_F(FullDisks, OneAmongThreeStopsNoWrite) {
   for (SimulatedServer& server : servers) {
     server.set_disk_behaviour({.nearly_full = true});
