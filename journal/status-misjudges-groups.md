@@ -24,7 +24,7 @@ A status counts a leader whose lease ended less than two heartbeats ago. The pla
 
 If all of a group's members are up, and the best of their logs still has a dead voter that the directory has dropped, every one of their disks is old or empty. `status` now says so, and advises the right volume or else `rescue --lost`.
 
-An empty disk for one of two voters is advised only if the other has the best log, and is not known to have lost anything.
+An empty disk for one of two voters is advised only if the other has the best log, and is not known to have lost anything. A tester then lost sales by following it beside a disk that was old and looked current, so the note now names that condition.
 
 ## Cost
 
@@ -33,3 +33,5 @@ An empty disk for one of two voters is advised only if the other has the best lo
 ## Tests
 
 `FarServers.AreShownWithTheirLeadersThoughEachLeaseEndsBeforeTheNextBegins`, `Demoted.StatusDoesNotOfferToWipeTheOnlyVoterThatHasADisk`, and two more checks in `Rescue.RevivesAGroupThatWaitsForAFormerMemberWhichIsDead`.
+
+`Demoted.StatusDoesNotOfferToTrustItsDisk` has one more check, for that condition.

@@ -504,7 +504,8 @@ void Summary::write_notes() {
     note(
         "No leader, so no reads or writes, in {0}, for want of {1}, one of only two voters there. "
         "If it is gone for good, start a server with an empty disk at its address, which loses "
-        "nothing; or see `roamtree rescue --help`.",
+        "nothing if the other voter's disk is the one it last ran with; or see `roamtree rescue "
+        "--help`.",
         groups_in_words(groups), down);
   }
   for (const auto& [down, groups] : last_voter_down_) {

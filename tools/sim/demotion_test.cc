@@ -183,6 +183,7 @@ TEST_F(Demoted, StatusDoesNotOfferToTrustItsDisk) {
   c.start();
   cluster.wait(3s);
   EXPECT_THAT(cluster.status().notes, Not(Contains(HasSubstr("--trust-disk"))));
+  EXPECT_THAT(cluster.status().notes, Contains(HasSubstr("if the other voter's disk is the one")));
   b.start();
 }
 
