@@ -47,6 +47,8 @@ With the fix taken out, seven tests failed: three of `UnevenZones`, the three ot
 ## Replaced tests
 
 `PlannerTest.TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup` was expected to fail, and must now pass. Its case and its limit are the same, but its servers now report the memory of the original case, 192 MiB. They had reported none.
+A review found that it is therefore not as strict. Its limit of 48 groups is the same, but it passes only with the least memory, which allows 37.
+With the default memory, which allows 68, the last server is given 68 of the 96 groups, and if none is reported, all 96. So it tests the limit of memory alone.
 
 ## Attempts to break it
 
@@ -64,3 +66,6 @@ Dead servers that hold nothing are not counted, so a zone that has shrunk to two
 
 That case was run again on 24 real servers with `--memory-mib 192` and a million keys. The last server stopped at 37 groups and group 0, in 66 MiB, and `status` said why the others waited.
 Two new servers in that zone then made the cluster healthy, and `verify` found it sound.
+
+Another tester used 15 real servers of 192 MiB in three zones. One zone was drained to two, a further drain was refused, and the next server was killed.
+The last stopped at 37 groups and group 0, also after it was wiped, and a new server made the cluster healthy.

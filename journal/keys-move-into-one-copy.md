@@ -26,3 +26,8 @@ A revived group takes no share of the data or of a surge until it has a second v
 ## Tests
 
 `OneCopy.*` and `Planner.SendsNoKeysToAGroupWithOneVoter` fail without the fix. The original case, on real servers, now loses none of 1,209 seats. `Rescue.LosesNoKeysThatMovedWhileGroupZeroHadOneCopy` shows that group 0 needs none.
+
+## Attempt to break it
+
+A tester ran the original case once more, on real servers: groups with one copy took no keys, and none of 1,203 seats was lost. The rest was only read.
+A slice that the survivor had logged just before the loss may still be adopted on one disk; that was not tried.

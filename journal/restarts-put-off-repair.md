@@ -38,3 +38,5 @@ So the old test is back for that case, with its own limits, as `…ThatItNeither
 ## Attempt to break it
 
 A tester killed the planner every 10 s, and every 2 s. A dead server was replaced in 35 and 47 s. One that was away twice for about 20 s was not replaced, which is right.
+
+Another froze one disk of a real cluster under recorded load, and restarted the planner's server twice meanwhile. The server was replaced within 38 s (one run). The inheritance of old accounts was only read.
