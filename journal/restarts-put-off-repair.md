@@ -19,11 +19,19 @@ Time in which no planner listened still does not count, and a new one still wait
 What it knows of stalls goes the same way (`balance/stall_detector.h`): for each server in trouble, its probation and the progress of all its replicas. A new planner carries on from the latest account that reaches it in its first five report periods.
 It gives up no replica before those are over, so that the leaders can first tell of a stall that has ended. An account that is over five minutes old is not passed on.
 
+That left two ways to lose a verdict. The first made `…OfAHungDiskEndsAndLasts…` fail for about two seeds in ten, and the second was found by reading.
+
+- The planner replaced a replica in the same step in which it gave it up, and told the members of group 0 only at their next reports. If it crashed in between, the replacement was logged, but the probation was lost, and the stalled replica was gone.
+  The hung server was then given a new replica, and kept those of idle groups. Now the planner waits two report periods between a verdict and acting on it.
+- A planner passed nothing on in its first five periods, and a server that restarts forgets the account. So a row of brief planners could leave nobody with it.
+  Now a new planner at once hands out the account that it inherited, with its age, and each member keeps the latest.
+
 ## Cost
 
 One field in a report and one in its answer, of about 14 bytes for each silent server. Older programs ignore both, and count from zero. Nothing is stored.
 A member that was cut off may repeat the count of an earlier silence. A server that is silent again may then be replaced sooner than it would have been, which costs copies but no data.
 Stalls take one more field in each, of about 25 bytes for each replica of a server in trouble. Only the members of group 0 are sent it. If all three restart at once, both counts begin again.
+A stalled replica is replaced 0.4 s later than it was.
 
 ## Tests
 
@@ -34,6 +42,8 @@ So the old test is back for that case, with its own limits, as `…ThatItNeither
 
 `StuckRepair.OfAHungDiskNotBehindAPlannerThatKeepsCrashing` was expected to fail, and now passes with the same case. `…OfAHungDiskEndsAndLasts…` kills each planner after 2 to 25 s, and requires that the server is not given replicas again.
 `StallDetectorTest.ANewPlanner…` test the count, and accounts that are out of date.
+`StallDetectorTest.PassesAVerdictOnBeforeActingOnIt` fails without the wait, and `StuckRepair.OfAHungDiskLastsThroughARowOfBriefPlanners` if the inherited account is not handed out.
+`…OfAHungDiskEndsAndLasts…` is unchanged, and passes with each `ROAMTREE_STORY_SEED` from 1 to 40.
 
 ## Attempt to break it
 

@@ -164,7 +164,9 @@ pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& d
   offers_.advise(reporter, planner_advice);
   if (const auto* top = find_group(directory, kTopGroup); top != nullptr && names(*top, reporter)) {
     cluster_view_.add_silences(directory, planner_advice);
-    if (cluster_view_.is_complete()) *planner_advice.mutable_stalls() = stalls_.describe();
+    // The last planner's server has restarted and knows nothing, and this one may not last either.
+    auto stalls = cluster_view_.is_complete() ? stalls_.describe() : stalls_.inherited(now);
+    if (stalls) *planner_advice.mutable_stalls() = std::move(*stalls);
   }
   planner_advice.set_directory_version(directory.version());
   return planner_advice;

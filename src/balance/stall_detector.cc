@@ -14,6 +14,8 @@ constexpr int kMostSetbacks = 3;
 // A server must have been heard for this fraction of a stall. One that is restarted over and over
 // is seldom heard, but one that has just come back from a long absence deserves time to catch up.
 constexpr int kHeardShareDivisor = 4;
+// Each member of group 0 has reported, and been answered, within this many report periods.
+constexpr int kPeriodsToPassOn = 2;
 // In milliseconds, this fits in 32 bits.
 constexpr Duration kLongestDescribed = 1000h;
 
@@ -137,6 +139,13 @@ pb::Stalls StallDetector::describe() const {
   return stalls;
 }
 
+std::optional<pb::Stalls> StallDetector::inherited(Instant now) const {
+  if (!inherited_from_) return std::nullopt;
+  pb::Stalls stalls = inherited_;
+  stalls.set_age_ms(std::min(now - *inherited_from_, kLongestDescribed) / 1ms);
+  return stalls;
+}
+
 void StallDetector::inherit(const pb::Stalls& stalls, const pb::Directory& directory, Instant now) {
   const Instant made_at = now - 1ms * stalls.age_ms();
   if (cluster_view_.is_complete() || (inherited_from_ && made_at <= *inherited_from_)) return;
@@ -144,6 +153,7 @@ void StallDetector::inherit(const pb::Stalls& stalls, const pb::Directory& direc
     servers_.clear();
     replicas_.clear();
   }
+  inherited_ = stalls;
   inherited_from_ = made_at;
   for (const pb::Stalls::Server& server : stalls.servers()) {
     const PeerId id{server.server()};
@@ -187,16 +197,20 @@ void StallDetector::give_up(const pb::Directory::Group& group, PeerId member,
   RT_REACHED("planner: a replica stalled on a server that answers");
   given_up_.emplace(GroupId{group.id()}, member);
   Server& server = servers_[member];
-  server.probation_ends = cluster_view_.now() + settings_.probation;
+  const Instant now = cluster_view_.now();
   // A newcomer that gets no copy may have its leader to blame.
-  if (group.leaving().empty() &&
-      cluster_view_.now() - server.advanced_at >= replica.stalled_for / 2) {
-    server.has_failed = true;
+  const bool has_failed =
+      server.has_failed ||
+      (group.leaving().empty() && now - server.advanced_at >= replica.stalled_for / 2);
+  if (!is_on_probation(member) || has_failed != server.has_failed) {
+    server.may_replace_at = now + kPeriodsToPassOn * cluster_view_.period();
   }
+  server.probation_ends = now + settings_.probation;
+  server.has_failed = has_failed;
 }
 
 bool StallDetector::must_replace(GroupId group, PeerId member) const {
-  return is_on_probation(member) &&
+  return is_on_probation(member) && cluster_view_.now() >= servers_.at(member).may_replace_at &&
          (servers_.at(member).has_failed || given_up_.contains({group, member}));
 }
 

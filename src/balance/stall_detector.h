@@ -20,6 +20,7 @@
 // Servers that are silent are left to the planner's own rule. What is known of the others that are
 // in trouble passes from one planner to the next, by way of the members of group 0 (pb::Stalls).
 // Otherwise, restarting the planner's server every so often would put their repair off for good.
+// A verdict is passed on before it is acted on, since replacing the replica removes the evidence.
 #pragma once
 
 #include <map>
@@ -45,6 +46,8 @@ class StallDetector {
 
   // What the next planner needs to carry on.
   pb::Stalls describe() const;
+  // The description that was inherited, with its present age.
+  std::optional<pb::Stalls> inherited(Instant now) const;
   // Carries on from the latest description that arrives before the cluster view is complete.
   void inherit(const pb::Stalls& stalls, const pb::Directory& directory, Instant now);
 
@@ -72,6 +75,8 @@ class StallDetector {
     Instant probation_ends{};
     // The server has stored nothing since well before one of its replicas was given up.
     bool has_failed = false;
+    // By then the members of group 0 have been told of the last change in the verdict.
+    Instant may_replace_at{};
   };
 
   void observe(const pb::Directory::Group& group, const ClusterView::Group& led, Duration passed);
@@ -82,7 +87,8 @@ class StallDetector {
   const Settings& settings_;
   const ClusterView& cluster_view_;
   Instant updated_at_;
-  // When the inherited description was made.
+  // The inherited description, and when it was made.
+  pb::Stalls inherited_;
   std::optional<Instant> inherited_from_;
   std::map<GroupId, std::map<PeerId, Replica>> replicas_;
   std::map<PeerId, Server> servers_;

@@ -148,6 +148,17 @@ TEST_F(StallDetectorTest, ANewPlannerCarriesOnTheCountAndTheProbation) {
   EXPECT_TRUE(detector->describe().servers().empty());
 }
 
+TEST_F(StallDetectorTest, PassesAVerdictOnBeforeActingOnIt) {
+  pb::Stalls told;
+  for (int period = 0; period < 200 && !detector->must_replace(kFirstGroup, victim); period++) {
+    told = detector->describe();
+    run_for(settings.report_period, victim_at([] { return 0; }));
+  }
+  ASSERT_TRUE(detector->must_replace(kFirstGroup, victim));
+  change_planner({told});
+  EXPECT_TRUE(detector->is_on_probation(victim));
+}
+
 TEST_F(StallDetectorTest, ANewPlannerHoldsNoStallAgainstAServerThatHasRecovered) {
   run_for(29'800ms, victim_at([] { return 0; }));
   pb::Stalls old = detector->describe();

@@ -105,9 +105,13 @@ void Reporter::receive(const pb::PlannerAdvice& planner_advice) {
   }
   planner_advice_ = planner_advice;
   silences_ = planner_advice.silences();
-  if (planner_advice.has_stalls()) {
+  const Instant described_at = clock_.now() - 1ms * planner_advice.stalls().age_ms();
+  if (planner_advice.has_stalls() && (!stalls_ || described_at >= stalls_described_at_)) {
     stalls_ = planner_advice.stalls();
-    stalls_heard_at_ = clock_.now();
+    stalls_described_at_ = described_at;
+  } else {
+    // The planner knows less than this server, whose reports must go on telling it.
+    planner_advice_.clear_stalls();
   }
   planner_advice_ends_ = clock_.now() + period() * settings_.placement.missed_reports;
 }
@@ -138,7 +142,7 @@ pb::Report Reporter::compose() const {
   report.set_directory_version(directory_.get().version());
   report.set_replica_capacity(settings_.replica_capacity);
   *report.mutable_silences() = silences_;
-  const Duration age = clock_.now() - stalls_heard_at_;
+  const Duration age = clock_.now() - stalls_described_at_;
   if (stalls_ && !planner_advice_.has_stalls() && age < settings_.placement.probation) {
     *report.mutable_stalls() = *stalls_;
     report.mutable_stalls()->set_age_ms(age / 1ms);

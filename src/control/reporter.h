@@ -62,7 +62,7 @@ class Reporter {
   // From the last advice, however old, for the next planner.
   google::protobuf::RepeatedPtrField<pb::Silence> silences_;
   std::optional<pb::Stalls> stalls_;
-  Instant stalls_heard_at_{};
+  Instant stalls_described_at_{};
   // The reports sent since the server that they now go to last answered directly.
   int unanswered_ = 0;
   // The reports sent since any planner last answered directly.

@@ -123,6 +123,29 @@ TEST(StuckRepair, OfAHungDiskEndsAndLastsHoweverOftenThePlannerCrashes) {
   }
 }
 
+// Hardly any of these planners lasts for long enough to have heard from every server.
+TEST(StuckRepair, OfAHungDiskLastsThroughARowOfBriefPlanners) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    SCOPED_TRACE(seed);
+    Cluster cluster({.seed = seed, .servers = 6});
+    found(cluster);
+    SimulatedServer& hung = cluster.server(PeerId{cluster.listing_of(kFirstGroup).members(2)});
+    hung.set_disk_behaviour({.hung = true});
+    ASSERT_TRUE(cluster.add_client().put("seat", "sold").ok());
+    cluster.wait(1min);
+    ASSERT_FALSE(is_in_a_group(hung, cluster));
+    for (int crash = 0; crash < 40; crash++) {
+      SimulatedServer& planner = cluster.leader_of(kTopGroup);
+      planner.kill();
+      planner.start();
+      cluster.leader_of(kTopGroup);
+      cluster.wait(800ms);
+    }
+    cluster.wait(10s);
+    EXPECT_FALSE(is_in_a_group(hung, cluster));
+  }
+}
+
 TEST(StuckDrain, WaitsForADemotedMemberOnlyUntilThatIsReplaced) {
   Cluster cluster({.servers = 5});
   found(cluster);
