@@ -28,6 +28,8 @@ constexpr Duration kLongestSettling = 2s;
 constexpr Duration kWaitForSecondWitness = 500ms;
 // A confirmed clock is compared with the others again this often.
 constexpr Duration kRecheckInterval = 1s;
+// One that awaits word of its leaps looks this often, since an election follows that word.
+constexpr milliseconds kAskInterval = 5ms;
 // A longer round trip cannot show that two clocks agree.
 constexpr milliseconds kLongestCloseRoundTrip = 200ms;
 // Stamps and echoes are in whole milliseconds.
@@ -123,14 +125,15 @@ GuardedClock::GuardedClock(const Clock& system, Duration timeout)
 
 void GuardedClock::resume(std::string_view note) {
   Reading last{};
-  uint64_t has_counted = 0;
+  uint64_t knows_its_leaps = 0;
   milliseconds most_lag{};
-  if (timeout_ == 0s || !store::take(note, last) || !store::take(note, has_counted) ||
+  if (timeout_ == 0s || !store::take(note, last) || !store::take(note, knows_its_leaps) ||
       !store::take(note, most_lag) || last.at > followed_.at) {
     return;
   }
   followed_ = last;
-  has_counted_ = has_counted != 0;
+  has_resumed_ = true;
+  knows_its_leaps_ = knows_its_leaps != 0;
   most_lag_ = most_lag;
   for (Leap leap{}; leaps_.size() < kMostLeaps && store::take(note, leap);) leaps_.push_back(leap);
   started_at_ = wall();
@@ -140,7 +143,7 @@ void GuardedClock::save_note() const {
   if (!save_note_) return;
   std::string note;
   store::put(note, followed_);
-  store::put(note, uint64_t{has_counted_});
+  store::put(note, uint64_t{knows_its_leaps_});
   store::put(note, most_lag_);
   for (const Leap& leap : leaps_) store::put(note, leap);
   save_note_(note);
@@ -187,16 +190,17 @@ void GuardedClock::follow_jump() {
 
 void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   if (timeout_ == 0s) return;
-  const bool is_quiet = standing_ == ClockStanding::kConfirmed && !jumped_at_;
+  const bool is_quiet = standing_ == ClockStanding::kConfirmed && !jumped_at_ && knows_its_leaps_;
   const Instant due = compare_at_ + (is_quiet ? kRecheckInterval : Duration{});
   if (standing_ != ClockStanding::kStarting && now() < due) return;
-  compare_at_ = now() + kCheckInterval;
+  compare_at_ = now() + (knows_its_leaps_ ? kCheckInterval : kAskInterval);
   const TimeSources sources = ask();
   std::erase_if(leaps_, [&](const Leap& leap) {
     return followed_.wall >= leap.to + kLeastLeapLife &&
            std::ranges::all_of(sources.groups, [&](WallTime logged) { return logged >= leap.to; });
   });
   if (standing_ == ClockStanding::kStarting) settle(sources);
+  if (standing_ != ClockStanding::kStarting && !knows_its_leaps_) take_witnesses_leaps(sources);
   if (jumped_at_) {
     const Reading reading = read_both();
     const WallTime former = expected_at(reading.at);
@@ -240,32 +244,41 @@ void GuardedClock::settle(const TimeSources& sources) {
              earliest.size() == sources.witnesses.size() &&
              own + kLargestStep < std::ranges::min(earliest)) {
     take_time(std::ranges::min(at_least), std::ranges::min(at_most));
-  } else if (!sources.has_heard_all && !agrees_with(earliest, own) && now() < settle_by_) {
+  } else if (!sources.has_heard_all && now() < settle_by_ &&
+             (!agrees_with(earliest, own) || (!knows_its_leaps_ && sources.awaits_a_member))) {
     return;
   }
-  if (!has_counted_) note_leaps_at_reboot(sources.witnesses, own);
+  if (!knows_its_leaps_) note_skip_at_reboot(sources.witnesses, own);
   standing_ = ClockStanding::kUnconfirmed;
-  has_counted_ = true;
   save_note();
 }
 
-// Only the witnesses can know of those, and the next home may be none of them. One that has itself
-// restarted has not measured this clock. But if its own has jumped to the time that this one tells,
-// the safe guess is that both jumped.
-void GuardedClock::note_leaps_at_reboot(const std::vector<Witness>& witnesses, WallTime started) {
-  const WallTime own = wall();
+// Only the servers that kept running have measured it, and the next home may be none of those.
+void GuardedClock::note_skip_at_reboot(const std::vector<Witness>& witnesses, WallTime started) {
   uint64_t skipped_ms = 0;
-  std::vector<Leap> longest;
-  for (const Witness& witness : witnesses) {
-    skipped_ms = std::max(skipped_ms, witness.skipped_ms);
+  for (const Witness& witness : witnesses) skipped_ms = std::max(skipped_ms, witness.skipped_ms);
+  if (skipped_ms == 0 || skipped_ms > to_unix_ms(started)) return;
+  const WallTime from = from_unix_ms(to_unix_ms(started) - skipped_ms);
+  const WallTime own = wall();
+  if (from + kLargestStep < own && length_ms_of(leaps_) < skipped_ms / 2) note_leap(from, own);
+}
+
+// A member that has itself restarted, or is heard late, has not measured this clock. But if its own
+// has jumped to the time that this one tells, the safe guess is that both jumped. That goes only
+// for a jump from a time at which this clock can have been: not from before all that it has logged.
+void GuardedClock::take_witnesses_leaps(const TimeSources& sources) {
+  const WallTime own = wall();
+  const WallTime logged = sources.groups.empty() ? own : std::ranges::min(sources.groups);
+  for (const Witness& witness : sources.witnesses) {
+    if (!witness.shares_a_group) continue;
     std::vector<Leap> leaps = leaps_to(own, witness);
-    if (length_ms_of(leaps) > length_ms_of(longest)) longest = std::move(leaps);
+    std::erase_if(leaps, [&](const Leap& leap) { return leap.from + kLargestStep < logged; });
+    if (length_ms_of(leaps) <= length_ms_of(leaps_) + kLargestStep / 1ms) continue;
+    leaps_.clear();
+    for (const Leap& leap : leaps) note_leap(leap.from, leap.to);
   }
-  if (skipped_ms != 0 && skipped_ms <= to_unix_ms(started)) {
-    const WallTime from = from_unix_ms(to_unix_ms(started) - skipped_ms);
-    if (from + kLargestStep < own) longest = {{from, own}};
-  }
-  for (const Leap& leap : longest) note_leap(leap.from, leap.to);
+  knows_its_leaps_ = !sources.awaits_a_member;
+  if (knows_its_leaps_) save_note();
 }
 
 // The lower bound is taken, since a step ahead would end holds early.
@@ -274,8 +287,8 @@ void GuardedClock::take_time(WallTime at_least, WallTime at_most) {
   spdlog::warn(
       "The wall clock is {:+} s from the other servers'. It is ignored unless that lasts {} s.",
       in_seconds(reading.wall - at_least), in_seconds(timeout_));
-  // A clock that has counted before has dated holds, so its step ahead is a leap.
-  if (has_counted_ || at_least < expected_at(reading.at)) {
+  // A clock that has carried on from a note may have dated holds, so its step ahead is a leap.
+  if (has_resumed_ || at_least < expected_at(reading.at)) {
     note_leap(expected_at(reading.at), at_least);
   }
   followed_ = {reading.at, at_least};

@@ -45,6 +45,7 @@ class GuardedClock final : public Clock {
     // How much this server's clock has skipped since the witness heard its earlier process.
     uint64_t skipped_ms = 0;
     ClockDoubts doubts;
+    bool shares_a_group = false;
   };
   // What a server knows of the time apart from its own clock.
   struct TimeSources {
@@ -57,6 +58,9 @@ class GuardedClock final : public Clock {
     bool has_heard_all = false;
     // Whether it has groups, and knows of a leader for none of them.
     bool is_leaderless = false;
+    // Whether one of its groups has no leader, and a member that is not among the witnesses. That
+    // member may be the only one that knows of a leap.
+    bool awaits_a_member = false;
   };
 
   // With a timeout of zero, nothing is guarded and this is the system's clock.
@@ -99,7 +103,8 @@ class GuardedClock final : public Clock {
   void note_leap(WallTime from, WallTime to) const;
   void save_note() const;
   void settle(const TimeSources& sources);
-  void note_leaps_at_reboot(const std::vector<Witness>& witnesses, WallTime started);
+  void note_skip_at_reboot(const std::vector<Witness>& witnesses, WallTime started);
+  void take_witnesses_leaps(const TimeSources& sources);
   void take_time(WallTime at_least, WallTime at_most);
 
   const Clock& system_;
@@ -115,8 +120,10 @@ class GuardedClock final : public Clock {
   mutable std::vector<Leap> leaps_;
   mutable ClockStanding standing_;
   WallTime started_at_;
-  // Whether this clock has settled since the machine booted, in this process or an earlier one.
-  bool has_counted_ = false;
+  bool has_resumed_ = false;
+  // Whether the witnesses have said what this clock skipped in the machine's last reboot, to this
+  // process or an earlier one.
+  bool knows_its_leaps_ = false;
   std::function<void(std::string_view)> save_note_;
   Instant first_heard_at_ = kNever;
   Instant settle_by_ = kNever;

@@ -101,7 +101,6 @@ TEST_F(GuardedClockTest, TheNextProcessTellsOfALeapUntilItTakesAnEarlierTime) {
 TEST_F(GuardedClockTest, ALaterTimeThatTheNextProcessTakesIsALeap) {
   std::string note;
   clock.keep_notes([&](std::string_view latest) { note = latest; });
-  show({.witnesses = {{system.wall(), system.wall(), true}}, .has_heard_all = true});
   error_after(1s);
   system.error = 30s;
   GuardedClock next{system, 10min};

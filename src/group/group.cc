@@ -95,9 +95,12 @@ bool Group::knows(const pb::Command& command) {
 
 template <typename Run>
 bool Group::transact(uint64_t time_ms, tree::Changes& changes, Run run) {
-  const bool could_go_back = hold_shift_.can_go_back();
-  const bool had_holds = could_go_back && has_holds();
   const uint64_t time_before = time_.advance(time_ms);
+  std::optional<HoldShift> shift_before;
+  if (hold_shift_.can_go_back()) {
+    shift_before = hold_shift_;
+    hold_shift_.note_advance(time_.now_ms() - time_before, has_holds());
+  }
   tree::Edit edit(nodes_, counters_,
                   has_begun() ? config_.node_bytes() : tree::kDefaultNodeLimitBytes, level_);
   if (!stops_loads_) edit.never_stop_loads();
@@ -106,9 +109,9 @@ bool Group::transact(uint64_t time_ms, tree::Changes& changes, Run run) {
   if (!run(edit)) {
     RT_REACHED("home: an entry waited for a node");
     time_.undo_advance(time_before);
+    if (shift_before) hold_shift_ = std::move(*shift_before);
     return false;
   }
-  if (could_go_back) hold_shift_.note_advance(time_ms - std::min(time_ms, time_before), had_holds);
   changes = edit.finish();
   counters_ = changes.counters;
   return true;
@@ -407,6 +410,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
     config_.set_retention_ms(std::min(retention_ms(), slice.retention_ms()));
   }
   time_.import_from(slice);
+  if (group::has_holds(slice)) hold_shift_.import_from(slice);
   rows_ += row_change;
   *outcome.mutable_route() = routing::make_route(owned->branch.range, {id_, owned->epoch});
   owned_branches_.note_received(source, outcome);

@@ -103,6 +103,18 @@ void HoldShift::note_advance(uint64_t by_ms, bool had_holds) {
   }
 }
 
+void HoldShift::export_to(pb::Slice& slice) const {
+  slice.set_shifted_ahead_ms(ahead_ms_);
+  slice.set_shifted_since_gap_ms(since_gap_ms_);
+  slice.set_gaps_since_shift_ms(gaps_ms_);
+}
+
+void HoldShift::import_from(const pb::Slice& slice) {
+  ahead_ms_ = std::min(ahead_ms_, slice.shifted_ahead_ms());
+  since_gap_ms_ = std::min({since_gap_ms_, slice.shifted_since_gap_ms(), ahead_ms_});
+  gaps_ms_ = can_go_back() ? std::max(gaps_ms_, slice.gaps_since_shift_ms()) : 0;
+}
+
 void HoldShift::begin_back(uint64_t from_ms, uint64_t to_ms) {
   const uint64_t back_ms = from_ms - std::min(from_ms, to_ms + kResetMarginMs);
   // A reset that is far smaller than the leaps, and stops short of them, mends some later error.

@@ -46,6 +46,10 @@ class HoldShift {
   void note_advance(uint64_t by_ms, bool had_holds);
   // Holds have been stored with the ends that a caller gave, which no leap has moved.
   void forget_leaps() { ahead_ms_ = since_gap_ms_ = gaps_ms_ = 0; }
+  // A slice says how far a reset may move its holds back. The group that adopts those holds then
+  // moves none further than that.
+  void export_to(pb::Slice& slice) const;
+  void import_from(const pb::Slice& slice);
   // The operator has set the group's time back.
   void begin_back(uint64_t from_ms, uint64_t to_ms);
   // Returns false, having changed nothing, if a node is missing.

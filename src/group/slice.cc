@@ -60,6 +60,7 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   group.time().export_to(slice);
   slice.set_shifted_at_ms(group.hold_shift().shifted_at_ms());
   slice.set_total_shift_ms(group.hold_shift().total_ms());
+  group.hold_shift().export_to(slice);
   slice.set_retention_ms(group.retention_ms());
   group.sessions().export_to(*slice.mutable_sessions(), range);
   return packed;

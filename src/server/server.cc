@@ -186,6 +186,11 @@ control::GuardedClock::TimeSources Server::time_sources() const {
     return server == transport_.self() ||
            transport_.has_answered_since(server, clock_.started_at());
   };
+  const auto shares_a_group = [&](PeerId server) {
+    return std::ranges::any_of(replicas_.replicas(), [&](const replica::Replica* replica) {
+      return std::ranges::count(replica->members(), server) != 0;
+    });
+  };
   for (const PeerId server : directory_.servers()) {
     const std::optional<WallTime> time = transport_.wall_clock_of(server);
     if (!time || server == transport_.self()) continue;
@@ -197,11 +202,14 @@ control::GuardedClock::TimeSources Server::time_sources() const {
                                  .latest = clock_.wall() - transport_.clock_lead_over(server),
                                  .is_confirmed = standing == ClockStanding::kConfirmed,
                                  .skipped_ms = transport_.skip_measured_by_ms(server),
-                                 .doubts = doubts});
+                                 .doubts = doubts,
+                                 .shares_a_group = shares_a_group(server)});
   }
   sources.has_heard_all = sources.is_leaderless = !replicas_.replicas().empty();
   for (const replica::Replica* replica : replicas_.replicas()) {
-    sources.has_heard_all &= std::ranges::all_of(replica->members(), has_answered);
+    const bool has_heard_all = std::ranges::all_of(replica->members(), has_answered);
+    sources.has_heard_all &= has_heard_all;
+    sources.awaits_a_member |= !has_heard_all && replica->leader() == kNobody;
     sources.is_leaderless &= replica->leader() == kNobody;
     const uint64_t time_ms = home::group_of(*replica).time().now_ms();
     if (time_ms != 0) sources.groups.push_back(from_unix_ms(time_ms));

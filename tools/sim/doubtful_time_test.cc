@@ -577,6 +577,53 @@ TEST_F(DoubtfulTime, NorDoTwoThatAreDownForLongAcrossASmallJump) {
   expect_the_hold_to_end_on_time();
 }
 
+// Its jump begins before the time that the others had logged, so they cannot have made it too.
+TEST_F(DoubtfulTime, OneThatBootsSlowAfterAPowerCutLengthensNoHold) {
+  ASSERT_TRUE(hold(60s).ok());
+  cluster.wait(20s);
+  for (SimulatedServer& server : cluster.servers()) stop(server);
+  cluster.set_wall_error(cluster.servers()[0].host(), -1h);
+  cluster.servers()[0].start();
+  cluster.wait(2s);
+  set_clocks(0s);
+  cluster.wait(1s);
+  for (const size_t number : {1, 2}) cluster.servers()[number].start();
+  expect_the_hold_to_end_on_time();
+}
+
+// The servers outside the group have forgotten the leap, and answer the two first.
+TEST(TwoThatRebootAcrossALeap, TakeWordOfItFromTheThirdThoughOthersAnswerFirst) {
+  for (const Duration delay : {Duration(500ms), Duration(6s)}) {
+    Cluster cluster({.servers = 8, .server = {.clock_jump_wait = 3s}});
+    found(cluster);
+    cluster.wait(2s);
+    ASSERT_TRUE(cluster.add_client().insert("seat", "alice", {.ttl = 10min}).ok());
+    const auto listing = cluster.listing_of(cluster.owner_of("seat"));
+    std::vector<SimulatedServer*> two;
+    for (const uint64_t member : listing.members()) two.push_back(&cluster.server(PeerId{member}));
+    SimulatedServer& third = *two.back();
+    two.pop_back();
+    for (SimulatedServer* server : two) {
+      server->kill();
+      server->clock_note.clear();
+    }
+    for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 1h);
+    cluster.wait(16s);
+    for (SimulatedServer& server : cluster.servers()) {
+      if (!server.running()) continue;
+      server.kill();
+      server.start();
+      cluster.wait(1500ms);
+    }
+    cluster.isolate({&third.host()});
+    for (SimulatedServer* server : two) server->start();
+    cluster.wait(delay);
+    cluster.heal();
+    cluster.wait(8s);
+    EXPECT_EQ(cluster.add_client().get("seat").value, "alice") << delay / 1ms;
+  }
+}
+
 // The processes carry on from their notes, so the hold is dated by the wrong time.
 TEST_F(DoubtfulTime, KnownIssueAHoldTakenAfterAWrongStartIsCorrectedByARestartEndsOnTime) {
   for (SimulatedServer& server : cluster.servers()) stop(server);
@@ -790,6 +837,22 @@ TEST_F(DoubtfulTime, AResetLeavesTheEndOfARowThatWasLoadedAfterTheJump) {
   set_clocks(0s);
   ASSERT_EQ(cluster.reset_time(), "");
   EXPECT_EQ(alice.get("seat").expires_at, end);
+}
+
+// Large enough that its branch is not given back as a sliver.
+TEST(AReset, LeavesTheEndOfALoadedRowThatHasMovedToAnotherGroup) {
+  Cluster cluster({.servers = 6, .server = {.clock_jump_wait = 3s}});
+  found(cluster);
+  SimulatedClient& alice = cluster.add_client();
+  for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 5min);
+  cluster.wait(16s);
+  const WallTime end = cluster.right_time() + 1h;
+  ASSERT_TRUE(alice.load({{"x hold", std::string(2000, 'a'), end}}).ok());
+  const std::vector<GroupId> groups = cluster.data_groups();
+  ASSERT_EQ(cluster.move({"x", "y"}, groups[groups[0] == cluster.owner_of("x hold") ? 1 : 0]), "");
+  for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 0s);
+  ASSERT_EQ(cluster.reset_time(), "");
+  EXPECT_EQ(alice.get("x hold").expires_at, end);
 }
 
 TEST_F(DoubtfulTime, AFollowedJumpBackAndItsReturnLengthenNoHold) {
