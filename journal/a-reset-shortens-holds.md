@@ -19,13 +19,16 @@ So the group adds up those *gaps* while it has holds, and a reset takes back a l
 
 A row that is loaded after a leap has the end that its caller gave, and a reset moved that back too. Such a load now makes the group forget its leaps.
 
+A tester then moved such holds to another group, where the reset shortened them by the whole leap. So a slice now says how far a reset may move its holds, and the group that adopts them moves none further.
+
 ## Cost
 
 - After a large true correction, a later small jump that was followed, and is reset after more than its own length, leaves holds too long by that jump.
-- A reset leaves holds too long by the outages since the leap, and by the whole leap if holds have been loaded into the group since. The group cannot tell a true outage from a wrong start, nor one row's date from another's, so it takes the safe side.
-- From a leap until the next reset, an idle group that has holds logs two entries a second. Two more numbers in its saved state, from feature level 3.
+- A reset leaves holds too long by the outages since the leap, and by the whole leap if holds have been loaded since into the group, or into one from which it took holds. The group cannot tell a true outage from a wrong start, nor one row's date from another's, so it takes the safe side.
+- From a leap until the next reset, an idle group that has holds logs two entries a second. Two more numbers in its saved state and three in a slice, from feature level 3.
 
 ## Tests
 
 Without the first fix, `ResetAfterAWrongStart.TakesNoEarlierCorrectionBack` lost its hold. `NorOneOfAboutItsOwnSize` does without the gaps, and `DoubtfulTime.AResetLeavesTheEndOfARowThatWasLoadedAfterTheJump` fails without the rule for loads.
+`AReset.LeavesTheEndOfALoadedRowThatHasMoved…` tests the slice.
 `AResetTakesBackAJumpThoughAllHaveRebootedSince` bounds the cost, and fails if an idle group logs no time.

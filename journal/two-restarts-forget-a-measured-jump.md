@@ -21,15 +21,18 @@ A process that has carried on from its note, and then takes the others' later ti
 
 A home reads the clocks again after each entry of an earlier term. The tester's joint restart then ended no hold early in 12 runs, where it had in 6 of 8.
 
-The note of the clocks says whether the clock has counted since the boot. Until it has, each process takes the witnesses' word, however often it is restarted.
+The note of the clocks says whether the witnesses have had their say since the boot. Until they have, each process takes their word, however often it is restarted.
+They have had it once each of the server's groups has a leader, or all its members have answered.
 
-A witness that has itself restarted has measured nothing of its peers, but knows its own jump. So a rebooted clock that tells the time to which a witness's has jumped takes that jump as its own.
+A witness that has itself restarted has measured nothing of its peers, but knows its own jump. So a rebooted clock that tells the time to which a fellow member's has jumped takes that jump as its own,
+unless it begins before all the times that its own groups have logged.
 That also covers a jump that is too small to measure across a long absence.
 
 ## Cost
 
 One more field in packets between servers, which is absent while all is well. If the third machine was paused with its clocks while the two rebooted, holds last longer by the pause.
-They last longer by up to the outage if the third alone had a slow clock, and it was corrected meanwhile.
+If the third alone had a slow clock that was corrected meanwhile, and the group had been idle for longer than that error,
+they last longer by up to the error. A rebooted clock counts up to 2 s later if one of its groups has no leader and a silent member.
 A peer allows for drift of an eighth of the time for which it did not hear a server, so a smaller jump that only the rebooted clocks make across a reboot is [not measured](wrong-clocks-end-holds.md#known-issue).
 
 ## Tests
@@ -37,11 +40,10 @@ A peer allows for drift of an eighth of the time for which it did not hear a ser
 Without the fix, `DoubtfulTime.TwoThatAreDownWhileTheThirdFollowsAJumpEndNoHold` loses its hold. So does `SlowSinceTheFounding.TwoThatAreCorrectedByAJointRestartEndNoHold` without the second reading.
 `DoubtfulTime.NorDoTwoThatThenRestart…` fails without the word in the note, and the two stories after it if a witness's own jump is not taken.
 
-## Replaced tests
-
-`GuardedClockTest.ALaterTimeThatTheNextProcessTakesIsALeap` now lets the first process's clock count before the restart, since only such a clock can have dated a hold. What it expects is unchanged.
-
 ## Attempt to break it
 
 Another tester saw no hold end early in 20 runs of the two first cases. But the seat was sold again in 2 runs of 3 if each rebooted process was restarted once before it had heard from the third server.
 It had saved a note before its clock had settled, and a process that carried on from a note ignored what the third told it. That is fixed above.
+
+A third tester found two faults in that fix. In a cluster of eight, a rebooted clock settled on the word of a server outside its group, and ignored the member that knew of the leap, so a seat was sold twice.
+And it took the leap of any server that had booted slow, so holds were 23 s late. `TwoThatRebootAcrossALeap.…` and `DoubtfulTime.OneThatBootsSlowAfterAPowerCut…` test the fixes of those.
