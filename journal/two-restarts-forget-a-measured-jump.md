@@ -25,12 +25,12 @@ The note of the clocks says whether the witnesses have had their say since the b
 They have had it once each of the server's groups has a leader, or all its members have answered.
 
 A witness that has itself restarted has measured nothing of its peers, but knows its own jump. So a rebooted clock that tells the time to which a fellow member's has jumped takes that jump as its own,
-unless it begins before all the times that its own groups have logged.
+and says that it is only *presumed*. A home ignores a presumed leap that begins before its group's logged time.
 That also covers a jump that is too small to measure across a long absence.
 
 ## Cost
 
-One more field in packets between servers, which is absent while all is well. If the third machine was paused with its clocks while the two rebooted, holds last longer by the pause.
+Two more fields in packets between servers, which are absent while all is well. If the third machine was paused with its clocks while the two rebooted, holds last longer by the pause.
 If the third alone had a slow clock that was corrected meanwhile, and the group had been idle for longer than that error,
 they last longer by up to the error. A rebooted clock counts up to 2 s later if one of its groups has no leader and a silent member.
 A peer allows for drift of an eighth of the time for which it did not hear a server, so a smaller jump that only the rebooted clocks make across a reboot is [not measured](wrong-clocks-end-holds.md#known-issue).

@@ -32,6 +32,8 @@ enum class ClockStanding {
 struct Leap {
   WallTime from;
   WallTime to;
+  // The clock was not measured across a reboot, and is only presumed to have leapt as another did.
+  bool is_presumed = false;
 
   bool operator==(const Leap&) const = default;
 };

@@ -37,6 +37,13 @@ constexpr milliseconds kRounding = 2ms;
 // A group that is beyond a leap may be about to be set back, by a home that has not heard of it.
 constexpr milliseconds kLeastLeapLife = 10s;
 
+// A leap as a note holds it, with no padding.
+struct NotedLeap {
+  WallTime from;
+  WallTime to;
+  uint64_t is_presumed = 0;
+};
+
 int64_t in_seconds(auto length) { return std::chrono::round<std::chrono::seconds>(length).count(); }
 
 // This server's own clock is the one in question, so it only breaks a tie.
@@ -135,7 +142,9 @@ void GuardedClock::resume(std::string_view note) {
   has_resumed_ = true;
   knows_its_leaps_ = knows_its_leaps != 0;
   most_lag_ = most_lag;
-  for (Leap leap{}; leaps_.size() < kMostLeaps && store::take(note, leap);) leaps_.push_back(leap);
+  for (NotedLeap noted{}; leaps_.size() < kMostLeaps && store::take(note, noted);) {
+    leaps_.push_back({noted.from, noted.to, noted.is_presumed != 0});
+  }
   started_at_ = wall();
 }
 
@@ -145,7 +154,9 @@ void GuardedClock::save_note() const {
   store::put(note, followed_);
   store::put(note, uint64_t{knows_its_leaps_});
   store::put(note, most_lag_);
-  for (const Leap& leap : leaps_) store::put(note, leap);
+  for (const Leap& leap : leaps_) {
+    store::put(note, NotedLeap{leap.from, leap.to, uint64_t{leap.is_presumed}});
+  }
   save_note_(note);
 }
 
@@ -196,7 +207,7 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   compare_at_ = now() + (knows_its_leaps_ ? kCheckInterval : kAskInterval);
   const TimeSources sources = ask();
   std::erase_if(leaps_, [&](const Leap& leap) {
-    return followed_.wall >= leap.to + kLeastLeapLife &&
+    return followed_.wall >= leap.to + kLeastLeapLife && !sources.has_group_without_time &&
            std::ranges::all_of(sources.groups, [&](WallTime logged) { return logged >= leap.to; });
   });
   if (standing_ == ClockStanding::kStarting) settle(sources);
@@ -264,18 +275,19 @@ void GuardedClock::note_skip_at_reboot(const std::vector<Witness>& witnesses, Wa
 }
 
 // A member that has itself restarted, or is heard late, has not measured this clock. But if its own
-// has jumped to the time that this one tells, the safe guess is that both jumped. That goes only
-// for a jump from a time at which this clock can have been: not from before all that it has logged.
+// has jumped to the time that this one tells, the safe guess is that both jumped. Each home judges
+// that guess by its group's logged time (home/member_clocks.h).
 void GuardedClock::take_witnesses_leaps(const TimeSources& sources) {
   const WallTime own = wall();
-  const WallTime logged = sources.groups.empty() ? own : std::ranges::min(sources.groups);
   for (const Witness& witness : sources.witnesses) {
     if (!witness.shares_a_group) continue;
     std::vector<Leap> leaps = leaps_to(own, witness);
-    std::erase_if(leaps, [&](const Leap& leap) { return leap.from + kLargestStep < logged; });
     if (length_ms_of(leaps) <= length_ms_of(leaps_) + kLargestStep / 1ms) continue;
-    leaps_.clear();
-    for (const Leap& leap : leaps) note_leap(leap.from, leap.to);
+    std::erase_if(leaps_, [](const Leap& leap) { return leap.is_presumed; });
+    while (!leaps.empty() && leaps_.size() < kMostLeaps) {
+      leaps_.insert(leaps_.begin(), {leaps.back().from, leaps.back().to, /*is_presumed=*/true});
+      leaps.pop_back();
+    }
   }
   knows_its_leaps_ = !sources.awaits_a_member;
   if (knows_its_leaps_) save_note();

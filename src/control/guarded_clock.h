@@ -53,6 +53,8 @@ class GuardedClock final : public Clock {
     std::vector<WallTime> servers;
     // The latest time logged by each of its groups that has logged one.
     std::vector<WallTime> groups;
+    // Whether any has not, as far as this server has applied its log.
+    bool has_group_without_time = false;
     std::vector<Witness> witnesses;
     // Whether it has groups, and all their other members are among the witnesses.
     bool has_heard_all = false;

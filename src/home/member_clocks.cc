@@ -129,11 +129,19 @@ bool MemberClocks::have_passed_a_leap() const {
   return end_ms && *end_ms <= earliest_ms();
 }
 
+std::vector<Leap> MemberClocks::leaps_of(PeerId member) const {
+  std::vector<Leap> leaps = transport_.clock_doubts_of(member).leaps;
+  std::erase_if(leaps, [&](const Leap& leap) {
+    return leap.is_presumed && to_unix_ms(leap.from) + kLeastLeapMs < group_.time().now_ms();
+  });
+  return leaps;
+}
+
 std::optional<uint64_t> MemberClocks::next_leap_end_ms() const {
   if (group_.level() < kShiftedHolds) return std::nullopt;
   std::optional<uint64_t> next_ms;
   for (const PeerId member : replica_.members()) {
-    for (const Leap& leap : transport_.clock_doubts_of(member).leaps) {
+    for (const Leap& leap : leaps_of(member)) {
       const uint64_t end_ms = to_unix_ms(leap.to);
       if (end_ms > group_.time().now_ms()) next_ms = std::min(end_ms, next_ms.value_or(end_ms));
     }
@@ -149,7 +157,7 @@ const pb::ClockLeads::Lead& MemberClocks::logged_lead(PeerId member) const {
 
 uint64_t MemberClocks::leapt_ms(PeerId member) const {
   uint64_t sum_ms = 0;
-  for (const Leap& leap : transport_.clock_doubts_of(member).leaps) {
+  for (const Leap& leap : leaps_of(member)) {
     const uint64_t from_ms = to_unix_ms(leap.from);
     if (from_ms >= logged_lead(member).at_ms()) sum_ms += excess(to_unix_ms(leap.to), from_ms);
   }
@@ -160,7 +168,7 @@ uint64_t MemberClocks::skipped_ms(PeerId member, uint64_t told_ms) const {
   const uint64_t logged_ms = group_.time().now_ms();
   const uint64_t beyond_ms = excess(told_ms, logged_ms);
   uint64_t skipped = 0;
-  for (const Leap& leap : transport_.clock_doubts_of(member).leaps) {
+  for (const Leap& leap : leaps_of(member)) {
     const uint64_t length_ms =
         excess(std::min(told_ms, to_unix_ms(leap.to)), std::max(logged_ms, to_unix_ms(leap.from)));
     skipped += std::min(length_ms, beyond_ms - skipped);

@@ -40,6 +40,7 @@
 
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/clock.h"
 #include "group/group.h"
@@ -130,6 +131,9 @@ class MemberClocks {
   bool is_from_before_a_reset() const { return group_.time().now_ms() < reading().logged_ms; }
   uint64_t median_of(Err side) const;
   uint64_t reached_by_majority_ms(Err side) const;
+  // A member's leaps, but for those that are only presumed and begin before the group's logged
+  // time. Its clock had passed that before it rebooted, so only the other clock can have leapt.
+  std::vector<Leap> leaps_of(PeerId member) const;
   // The earliest end of a member's leap beyond the group's logged time.
   std::optional<uint64_t> next_leap_end_ms() const;
   const pb::ClockLeads::Lead& logged_lead(PeerId member) const;

@@ -23,10 +23,13 @@ void PeerClock::add_stamp(pb::Packet& packet, const Clock& local) {
   packet.set_wall_ms(to_unix_ms(local.wall()));
   const ClockDoubts doubts = local.doubts();
   packet.clear_leaps_ms();
+  uint32_t presumed = 0;
   for (const Leap& leap : doubts.leaps) {
+    presumed |= uint32_t{leap.is_presumed} << (packet.leaps_ms_size() / 2);
     packet.add_leaps_ms(to_unix_ms(leap.from));
     packet.add_leaps_ms(to_unix_ms(leap.to));
   }
+  packet.set_presumed_leaps(presumed);
   packet.set_ignored_jump_ms(doubts.ignored_jump.count());
   packet.set_clock_lag_ms(doubts.most_lag.count());
   packet.set_clock_standing(static_cast<uint32_t>(doubts.standing));
@@ -75,8 +78,9 @@ void PeerClock::read_doubts(const pb::Packet& packet) {
   doubts_.leaps.clear();
   const int count = std::min<int>(packet.leaps_ms_size() / 2, kMostLeaps);
   for (int index = 0; index < count; index++) {
-    doubts_.leaps.push_back(
-        {from_unix_ms(packet.leaps_ms(2 * index)), from_unix_ms(packet.leaps_ms(2 * index + 1))});
+    doubts_.leaps.push_back({from_unix_ms(packet.leaps_ms(2 * index)),
+                             from_unix_ms(packet.leaps_ms(2 * index + 1)),
+                             (packet.presumed_leaps() >> index & 1) != 0});
   }
   // The peer may tell of that leap itself.
   const auto is_that_leap = [&](const Leap& told) {

@@ -30,7 +30,7 @@ constexpr Permission kPermissions[] = {
     // A client that could state an era could stop every group.
     {kServer, "Packet", "era lineage"},
     {kServer, "Packet",
-     "leaps_ms ignored_jump_ms clock_lag_ms skipped_at_restart_ms clock_standing"},
+     "leaps_ms presumed_leaps ignored_jump_ms clock_lag_ms skipped_at_restart_ms clock_standing"},
 
     {kReadOnly, "ControlMessage", "directory_query route_query"},
     {kOperator, "ControlMessage", "init_request drain_request status_query audit_query rescue"},

@@ -212,6 +212,7 @@ control::GuardedClock::TimeSources Server::time_sources() const {
     sources.awaits_a_member |= !has_heard_all && replica->leader() == kNobody;
     sources.is_leaderless &= replica->leader() == kNobody;
     const uint64_t time_ms = home::group_of(*replica).time().now_ms();
+    sources.has_group_without_time |= time_ms == 0;
     if (time_ms != 0) sources.groups.push_back(from_unix_ms(time_ms));
   }
   return sources;
