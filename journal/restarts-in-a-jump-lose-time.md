@@ -34,4 +34,4 @@ Without the first fix, `DoubtfulTime.SoDoesOneTakenAfterManyRestartsInAJumpBack`
 
 ## Replaced tests
 
-`GuardedClockTest.KnownIssueAnUnevenPathSkews…` is now `AnUnevenPathSkewsNoTime…`, whose witness tells of its jump as a real one does. `AnyOtherTimeThatIsTaken…` covers a witness whose jump is another.
+`GuardedClockTest.KnownIssueAnUnevenPathSkews…` is now `AnUnevenPathSkewsNoTime…`, whose witness tells of its jump as a real one does. The two tests after it cover witnesses that have not jumped alike. A tester who wrote none of them found the replacement as strict, but for the first of those cases, which was then added.

@@ -160,6 +160,17 @@ TEST_F(GuardedClockTest, AnUnevenPathSkewsNoTimeThatIsTakenFromClocksThatJumpedA
   EXPECT_EQ(started.doubts().most_lag, 0ms);
 }
 
+// The same path, and witnesses whose clocks have not jumped.
+TEST_F(GuardedClockTest, ItsLagCoversWhatAnUnevenPathTakesOtherwise) {
+  system.error = -1h;
+  GuardedClock started{system, 10min};
+  const GuardedClock::Witness witness{system.right_time() - 40ms, system.right_time(), true};
+  started.compare_with_others([&] {
+    return GuardedClock::TimeSources{.witnesses = {witness, witness}, .has_heard_all = true};
+  });
+  EXPECT_EQ(started.wall() + started.doubts().most_lag, system.right_time());
+}
+
 TEST_F(GuardedClockTest, AnyOtherTimeThatIsTakenIsNotAheadAndTellsOfItsLagUntilTheJumpEnds) {
   system.error = -1h;
   GuardedClock started{system, 10min};
