@@ -47,3 +47,4 @@ It had saved a note before its clock had settled, and a process that carried on 
 
 A third tester found two faults in that fix. In a cluster of eight, a rebooted clock settled on the word of a server outside its group, and ignored the member that knew of the leap, so a seat was sold twice.
 And it took the leap of any server that had booted slow, so holds were 23 s late. `TwoThatRebootAcrossALeap.…` and `DoubtfulTime.OneThatBootsSlowAfterAPowerCut…` test the fixes of those.
+The first showed one more cause: a restarted process dropped its leaps before it had opened its groups. It now keeps them for 10 s after it has heard another server.

@@ -206,7 +206,10 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   if (standing_ != ClockStanding::kStarting && now() < due) return;
   compare_at_ = now() + (knows_its_leaps_ ? kCheckInterval : kAskInterval);
   const TimeSources sources = ask();
+  // A server that has just started may not have opened all its groups.
+  const bool is_new = now() - kLeastLeapLife < first_heard_at_;
   std::erase_if(leaps_, [&](const Leap& leap) {
+    if (is_new && (has_resumed_ || leap.is_presumed)) return false;
     return followed_.wall >= leap.to + kLeastLeapLife && !sources.has_group_without_time &&
            std::ranges::all_of(sources.groups, [&](WallTime logged) { return logged >= leap.to; });
   });
@@ -289,7 +292,7 @@ void GuardedClock::take_witnesses_leaps(const TimeSources& sources) {
       leaps.pop_back();
     }
   }
-  knows_its_leaps_ = !sources.awaits_a_member;
+  knows_its_leaps_ = !sources.awaits_a_member && now() - kLongestSettling >= first_heard_at_;
   if (knows_its_leaps_) save_note();
 }
 

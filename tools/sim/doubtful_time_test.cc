@@ -620,7 +620,8 @@ TEST(TwoThatRebootAcrossALeap, TakeWordOfItFromTheThirdThoughOthersAnswerFirst) 
     cluster.wait(delay);
     cluster.heal();
     cluster.wait(8s);
-    EXPECT_EQ(cluster.add_client().get("seat").value, "alice") << delay / 1ms;
+    const Result found = cluster.add_client().get("seat");
+    EXPECT_EQ(found.value, "alice") << delay / 1ms << " ms: " << found.message;
   }
 }
 
