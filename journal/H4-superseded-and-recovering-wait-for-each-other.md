@@ -58,6 +58,8 @@ which includes a disk from before such an upgrade. At that level two live proces
 
 A tester read the latest rule, and found no hole. Four replaced machines healed with no operator.
 
+A tester attacked the latest change. Two runs under load with one server's clock wrong by up to a year at each start, old copies and 8 rounds of lost servers, and two with upgrades and roll-backs at levels 0 and 2, lost nothing and logged no superseded process. The replaced test was read, and is as strict.
+
 ## Known issue
 
 A server that learns of a later process at its address waits for members that are rebooting, and they wait for it, if that process got as far as recovering or the group has only two voters. It takes a second machine at that address, or a replaced disk together with a clock that has gone back, and a reboot within about two seconds of the news. No data is lost; `status` names the server to restart.

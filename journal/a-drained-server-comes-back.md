@@ -39,3 +39,5 @@ So the identity now has a field of its own for this, and directories are saved a
 
 A third tester swapped the drained server's disk within 30 s. The new disk joined under the old entry, and so stayed drained for good. An empty server now waits to join until that entry has been forgotten, and logs why.
 `DrainedServer.IsANewServerIfItsDiskIsReplacedAtOnce` fails without that.
+
+A tester attacked the latest change. A new disk at a drained address joined as a new server. A server that was drained on a full disk through ten power cuts, forgotten, and started three times stayed drained. Its changed test is stricter.

@@ -1,6 +1,6 @@
 # After a rescue from a machine with a fast clock, a copy that the next rescue gave up overwrote the live ones
 
-**Status: fixed.** Servers now notice that two rescues knew nothing of each other. They then stop, keep both copies, and `status` asks the operator to choose. No clock decides between the two.
+**Status: partly fixed.** From feature level 3, servers notice that two rescues knew nothing of each other. They then stop, keep both copies, and `status` asks the operator to choose. No clock decides between the two.
 
 ## How it showed
 
@@ -47,7 +47,15 @@ A tester read the first version, and found two ways to lose the second rescue's 
 And only the lower era's being established made a fork, so the first survivor could learn the second's ID from a server that had seen only its beginning. Either one's now does, and if neither is, the lower is forgotten.
 `Fork.IsAvoidedByARescueThatHearsOfAnUnfinishedOne` and `HiddenFork.*` tell those stories. A draft of that mending could refuse every rescue until a fast clock's time had come, which `Fork.ANoticeFromAFastClockDoesNotStopTheNextRescue` guards against.
 
+A tester attacked the latest change. Two ways past the first version each sold a seat twice on real processes, in 2 runs of 2, and neither does now. Then 39 losses of a majority with 222 rescues, many interrupted or concurrent, caused no false stop, and 4 real forks kept the chosen side's rows. A rescue that only stored its ID does stop a sound cluster when its server returns, as the Cost says. The two replaced tests were read: their checks of data are as strict, and they now expect the stop.
+`ForkBeforeTheUpgradeIsFinished.KnownIssueIsDecidedByTheClocks` is expected to fail: older programs neither store nor pass on the IDs.
+
 ## Replaced tests
 
 - `Rescue.OutranksAnEarlierOneWhoseClocksWereAllFast` was expected to fail, and asked that the second rescue win with no operator, which nothing can do. `Fork.AFastClockDoesNotLetTheFirstRescueOverwriteTheSecond` tells the same story, and requires a refusal, and then the second rescue's sale.
 - `Rescue.NorIsOneFromAnEarlierRescueThatTheLastCopyMissed` brings back the first survivor's disk. It now requires the stop, and runs one more rescue before its last checks, which are the same.
+
+## Known issue
+
+Below feature level 3, two rescues that have no server in common are ordered by the clocks. If the first was run with clocks that were ahead, its survivor can overwrite the second's data when it returns. So it can if both copies of its identity file are damaged.
+That takes two lost majorities and a wrong clock. Check the clocks before a rescue, and empty the disks of the servers that it gave up.

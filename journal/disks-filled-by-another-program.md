@@ -1,6 +1,6 @@
 # A server stopped, reads included, when another program filled its disk
 
-**Status: fixed.** Work that finds no room now waits for it, and the log goes on in room that the server holds. Reads carry on, and so do deletes for some thousands of commits. Writes resume by themselves.
+**Status: partly fixed.** Work that finds no room now waits for it, and the log goes on in room that the server holds. Reads carry on, and so do deletes for some thousands of commits. Writes resume by themselves.
 
 ## How it showed
 
@@ -54,7 +54,15 @@ Followers now count them too, and full disks are reported at once (`FullDisks.Ar
 The tester also found that a full server changed no group's members, and deleted no replica, for as long as it could not save its identity. A dead server was then never replaced, and a drain never ended.
 A save that waits for room no longer holds those up, and the identity is now written in place. `FullDisks.OneThatLeadsCanBeDrained` fails without the former.
 
+A tester attacked the latest change. A full server was drained, let another be drained, let a dead one be replaced, and was rescued from, with no loss. By reading, a lineage counted as saved while the identity waited for room (since mended).
+`FullDisks.KnownIssueThatHaveUsedUpTheRoom…` is expected to fail: a read of an ended hold waits for its erasure, which needs room.
+
 ## Replaced tests
 
 `test_a_full_disk` expected the server to exit, and to exit again at a start. That was this bug. It now expects the server to stay up and to warn, both times, and to recover with no restart. The fault and the checks of the history and for damage are the same.
 A load of 60 MB was added, to use up the held room. The warning does not name the directory, so that is no longer checked. The tester read this test and `FullDisks.ThatAnotherProgramHasFilledStillServeReads`, and found both as strict.
+
+## Known issue
+
+If another program keeps two of a group's disks full until the servers have used up the room that they hold, reads can stop too. On a file system that copies on write, or under a quota, a server may still exit with code 5.
+No data is lost; make room. Give each data directory a file system of its own.

@@ -33,6 +33,11 @@ A group that went back is down until the operator runs `rescue`, also if the res
 
 `SourceRestored.StopsAndSellsNoSeatAgain` and `DoesNotUseTheNumberOfThatMoveAgain` show the two faults. `KnownIssueServesTheMovedKeysUntilTheTargetAnswers` is expected to fail. The tester's case then lost no write, old or new.
 
+## Attempt to break it
+
+Another tester made seven runs of random operations under load, with 18 rescues, drains, new servers, wiped and restored disks, full restarts and upgrades. No sound group stopped, nor did any in 19 runs of the check of the promises.
+Two restores from staggered snapshots were reported as not healthy, and after the rescue no seat was missing. In one more run, groups of release 0.3.0 had really gone back. They stopped after the upgrade, and a rescue named its losses.
+
 ## Known issue
 
 If all of a group's servers are restored from copies that are older than those of other servers, it may serve keys that it had given away, and sell those seats again. That lasts until the group that took them has a leader and has answered, or until a rescue if they moved on again.

@@ -17,3 +17,7 @@ It counts machines, and a note says to add one. No server can make up for a mach
 ## Tests
 
 `StatusTest.IsNotHealthyWhileTwoVotersShareAMachine`. The tester's case now ends with "serving, with 13 of 13 groups under-replicated" and the note.
+
+## Attempt to break it
+
+Another tester found nothing. Clusters founded by 0.2.0, 0.3.0 and this release were healthy with default machine names, not healthy once two servers shared one, and healthy again with a fourth. Six servers on three machines were healthy, also after a drain within a machine.

@@ -29,3 +29,7 @@ A new kind of entry, and a field in the checkpoint, from level 3. A retry under 
 ## Replaced tests
 
 The second of those was `GroupTime.AResetFreesAGroupThatRecordsOfTheWrongTimeHaveMovedTo`, and was expected to fail. It applies the new entry in place of a reset, and checks more.
+
+## Attempt to break it
+
+A tester attacked the latest change. With 600 records of a day ahead among 36,000 large ones, the pass outlasted repeated kills. Retries of the 600 were then unknown, also a day later, none ran twice, and 600 right records kept their results. Moves during a pass were only read. The replaced test was read, and checks more.

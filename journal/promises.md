@@ -14,13 +14,22 @@ Clients of the C++ library, Python, the gateway and the command record every cal
 The rig can fail: a run that rolled every disk back failed, and so did each of 14 falsified answers.
 The two sets ran side by side, which at times kept the machine over 80% busy. That cannot make an answer wrong, but it makes the limits on time harder to meet.
 
+## The check repeated at ed80fd3
+
+A third person who wrote no fix made the fixed set and six added runs: 24.9 million calls and 906 faults. Up to nine runs shared the machine. No write was lost, and no hold ended early. In the fixed set 75 of the 76 promises held.
+
+- **I3 was broken** by the same two waits as below.
+- **G1, G25 and G27 were broken** in two added runs, by [holds that ended late](holds-are-late-around-leaps.md): by up to 7.7 s after a jump back that was followed, and by up to 0.5 s after a reset.
+- **G36 says that a server with a full disk exits.** It now [waits for room](disks-filled-by-another-program.md), so the rig required that the process lives and warns, that others are served meanwhile, and that all heals with no restart. A failed sync must still end the server.
+- An earlier run on 2759536, with two disks put back at once, broke B1 and G7, as [is known](two-bad-disks-that-look-current.md).
+
 ## The check repeated at a1a8efb
 
 Somebody else who wrote no fix made the fixed set again: 13 runs, 19,940,072 calls and 638 faults. The rig's one change was that a power cut now erases the restart token, as a reboot does. No answer was wrong, and 75 of the 76 promises that it covers held.
 
 - **I3 was broken** by two waits: [a power cut from which one server does not return](waits-that-safety-needs.md), and [the loss of one of two voters](one-of-two-voters-is-lost.md).
 - Added runs, with the faults behind the latest bugs, found that [a small jump](a-small-jump-is-followed-too-soon.md) and [restarts in a jump back](restarts-in-a-jump-lose-time.md) still ended holds early at that commit. With the later fixes the first passed, and the second was only reduced.
-- With a far majority no call was refused, but `status` showed two groups with no leader. That was not traced.
+- With a far majority no call was refused, but `status` showed two groups with no leader. That has [since been mended](status-misjudges-groups.md).
 - It did not exercise salvage, hostile callers, PHP or Node clients, or upgrades from 2d7bd97. Testers did, and their finds are in [the list of bugs](README.md#bugs).
 
 It was not repeated after the fixes that followed.

@@ -21,3 +21,7 @@ One field in a report. Beside a full disk, a stop waits for all of `--stop-wait`
 ## Tests
 
 `FullDisks.OneMakesTheOtherServersUnsafeToStop`. In the tester's case the two other servers are now unsafe to stop, and SIGTERM waits.
+
+## Attempt to break it
+
+Another tester found nothing. With one of three disks short or full (three runs), only that server was called safe, also just after restarts, and SIGTERM to another waited for `--stop-wait`. With two full, all were called safe, and stopping each cost no read or delete.

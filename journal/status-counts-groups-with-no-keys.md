@@ -17,3 +17,7 @@ Both leave out a group that is not founded and has no branch, as `verify` alread
 ## Tests
 
 `StatusTest.ANewGroupThatWaitsForAMemberKeepsNoKeyFromBeingServed`.
+
+## Attempt to break it
+
+Another tester found nothing. In four runs with four unfounded groups, `serving` agreed with real reads after the newcomer's death, after two more deaths, after a rescue and after a restart.

@@ -35,3 +35,7 @@ An empty disk for one of two voters is advised only if the other has the best lo
 `FarServers.AreShownWithTheirLeadersThoughEachLeaseEndsBeforeTheNextBegins`, `Demoted.StatusDoesNotOfferToWipeTheOnlyVoterThatHasADisk`, and two more checks in `Rescue.RevivesAGroupThatWaitsForAFormerMemberWhichIsDead`.
 
 `Demoted.StatusDoesNotOfferToTrustItsDisk` has one more check, for that condition.
+
+## Attempt to break it
+
+A tester attacked the latest change. The advice was right beside an empty and a sound voter. Beside a rebooted old copy it still said "loses nothing", and 100 sales were lost, so it now states its condition (read, not run). Eight tries to have the sound voter miss a promotion lost nothing in silence. The far leaders and the former member were only read.

@@ -35,6 +35,10 @@ That second case must serve with no operator, so the first does too. Only a four
 
 `OneGroupRestored.*` and `SourceRestored.*` need old disks that no token gives away, so their servers now lose their power where they were killed. Their checks are the same.
 
+## Attempt to break it
+
+A tester attacked the latest change. 196 quick kills under load, 93 on disks that filled, made no sound disk look old. Three disks put back in place stopped the cluster, also after a reboot, and `rescue` ended that. A log that was damaged, and then refilled by a level 0 program, was once called old at the next upgrade, with no harm. The changed tests were read, and check the same; none now restores a whole group with no reboot.
+
 ## Known issue
 
 If one of a group's disks is restored from a copy taken since its server last started, with a reboot or into a new directory, while a second is lost or restored too, writes that were only on those two are gone and nothing reports it. A disk that lies about syncs, a clone of a running server, and `--trust-disk` on an old copy beside a silent member can do the same. Replace or restore one disk at a time, and wait for `healthy`.

@@ -1,6 +1,7 @@
 // Two rescues that have no server in common, and so know nothing of each other (net/lineage.h).
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -11,6 +12,14 @@ using testing::HasSubstr;
 // The first rescue's survivor sells the seat to Bob, and is lost. The second's sells it to Alice.
 class Fork : public testing::Test {
  protected:
+  explicit Fork(FeatureLevel level = kNewestFeatureLevel) : cluster(settings_at(level)) {}
+
+  static ClusterSettings settings_at(FeatureLevel level) {
+    ClusterSettings settings{.servers = 3};
+    settings.server.control_plane.feature_level = level;
+    return settings;
+  }
+
   void SetUp() override {
     found(cluster);
     ASSERT_TRUE(cluster.add_client().put("aisle", "old").ok());
@@ -76,7 +85,7 @@ class Fork : public testing::Test {
     EXPECT_THAT(cluster.status().notes, testing::Each(testing::Not(HasSubstr("rescue"))));
   }
 
-  Cluster cluster{{.servers = 3}};
+  Cluster cluster;
   SimulatedServer& first = cluster.servers()[0];
   SimulatedServer& second = cluster.servers()[1];
   SimulatedServer& third = cluster.servers()[2];
@@ -93,6 +102,20 @@ TEST_F(Fork, AFastClockDoesNotLetTheFirstRescueOverwriteTheSecond) {
   EXPECT_EQ(refusal.outcome, Outcome::kBadInput);
   EXPECT_THAT(refusal.message, HasSubstr("Stop the servers whose writes you give up"));
   expect_to_keep(second, "alice");
+}
+
+class ForkBeforeTheUpgradeIsFinished : public Fork {
+ protected:
+  ForkBeforeTheUpgradeIsFinished() : Fork(FeatureLevel{2}) {}
+};
+
+TEST_F(ForkBeforeTheUpgradeIsFinished, KnownIssueIsDecidedByTheClocks) {
+  ASSERT_NO_FATAL_FAILURE(rescue_first(10min));
+  ASSERT_NO_FATAL_FAILURE(rescue_second());
+  first.start_trusting_disk();
+  cluster.wait(30s);
+  EXPECT_KNOWN_ISSUE("a-fast-clock-dates-a-rescue",
+                     cluster.add_client().get("seat").value != "bob");
 }
 
 TEST_F(Fork, TheOperatorMayKeepTheFirstInstead) {

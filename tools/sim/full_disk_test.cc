@@ -1,4 +1,5 @@
 // A full disk must not spread (replica/disk_room.h).
+#include "base/known_issue.h"
 #include "sim/damage_story.h"
 
 namespace roamtree::sim {
@@ -125,6 +126,24 @@ TEST_F(FullDisks, OneThatHoldsNoRoomWaitsWhileTheOthersServe) {
   EXPECT_TRUE(full.process().replicas().log().is_writing());
   full.set_disk_behaviour({});
   expect_every_row();
+}
+
+TEST_F(FullDisks, KnownIssueThatHaveUsedUpTheRoomTheyHoldStillServeReads) {
+  // Each is erased by an entry of its own.
+  for (int hold = 0; hold < 5000; hold++) {
+    ASSERT_TRUE(alice.put(fmt::format("m{:04}", hold), "held", {.ttl = 2min + hold * 20ms}).ok());
+  }
+  const std::string large(16'000, 'v');
+  put("k001", large);
+  for (SimulatedServer& server : servers) server.set_disk_behaviour({.capacity_bytes = 100});
+  for (int count = 0; count < 5000 && alice.put("k001", large).ok();) count++;
+  cluster.wait(5min);
+  const bool is_read = alice.get("m4999").outcome == Outcome::kNo;
+  for (SimulatedServer& server : servers) server.set_disk_behaviour({});
+  cluster.wait(10s);
+  put("k001", "new");
+  expect_every_row();
+  EXPECT_KNOWN_ISSUE("disks-filled-by-another-program", is_read);
 }
 
 // Such a server cannot save the directory that names the newcomers.
