@@ -141,37 +141,44 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [L25](L25-dump-makes-holds-permanent.md) | `dump` followed by `load` made every hold permanent | Fixed |
 | [L26](L26-views-that-dangle.md) | Code that was correct for 0.2.0 compiled, and read freed memory | Fixed |
 | [L27](L27-a-step-back-excuses-any-jump.md) | After the clocks were stepped back by seconds, a brief jump of two hours erased every hold | Fixed |
+| [a-cut-backup-passes-as-whole](a-cut-backup-passes-as-whole.md) | A backup that was cut just before its dates passed as whole | Fixed |
 | [a-fast-clock-dates-a-rescue](a-fast-clock-dates-a-rescue.md) | After a rescue from a machine with a fast clock, a copy that the next rescue gave up overwrote the live ones | **Partly fixed** |
 | [a-full-gateway-says-absent](a-full-gateway-says-absent.md) | A full gateway told phpredis that a sold seat was absent | Fixed |
 | [a-long-error-shifts-phpredis](a-long-error-shifts-phpredis.md) | After a long error, phpredis got other keys' values | Fixed |
 | [a-rescue-installs-twice](a-rescue-installs-twice.md) | A pause during a rescue left a group's replicas with different rows for good | Fixed |
 | [a-rescue-leaves-an-old-copy-running](a-rescue-leaves-an-old-copy-running.md) | A rescue left an old copy running, with which a lost server made a quorum | Fixed |
+| [a-rescue-takes-a-read-error-for-no-copy](a-rescue-takes-a-read-error-for-no-copy.md) | A rescue gave up every key of a copy that its disk had failed to read | Fixed |
 | [a-rescue-takes-silence-for-no-copy](a-rescue-takes-silence-for-no-copy.md) | A server that paused during a rescue had its copies given up, and all keys were lost | Fixed |
-| [a-reset-shortens-holds](a-reset-shortens-holds.md) | `reset-time` shortened holds by taking back a true correction from long before | **Partly fixed** |
+| [a-reset-shortens-holds](a-reset-shortens-holds.md) | `reset-time` shortened holds by taking back a true correction from long before | Fixed |
 | [a-second-rescue-ignores-sound-leaves](a-second-rescue-ignores-sound-leaves.md) | A second rescue gave up leaves that a quarantined copy still held | Fixed |
 | [a-small-jump-is-followed-too-soon](a-small-jump-is-followed-too-soon.md) | A small, brief jump of the clocks was followed too soon, and a seat was sold again | Fixed |
 | [a-token-vouched-for-an-old-node-store](a-token-vouched-for-an-old-node-store.md) | A restart token vouched for an old node store, and seats were sold twice | Fixed |
+| [a-value-is-taken-for-help](a-value-is-taken-for-help.md) | The command exited with code 0, and wrote nothing, if a key or a value began with `-h` | Fixed |
 | [an-interrupted-rescue-names-no-loss](an-interrupted-rescue-names-no-loss.md) | A rescue that was interrupted and repeated never named the keys that it had lost | Fixed |
+| [disks-of-different-ages](disks-of-different-ages.md) | After a restore from snapshots of different ages, two groups served the same keys, and a move dropped rows | **Partly fixed** |
 | [fingerprints-of-short-writes-collide](fingerprints-of-short-writes-collide.md) | A different write under a used request ID was confirmed, and not stored | Fixed |
 | [half-a-reply-shifts-node-redis](half-a-reply-shifts-node-redis.md) | After a failed scan, node-redis 4 returned a wrong value and then hung | Fixed |
-| [holds-are-late-around-leaps](holds-are-late-around-leaps.md) | A jump back that was followed, and its return, make holds end late | **Open** |
+| [holds-are-late-around-leaps](holds-are-late-around-leaps.md) | A jump back that was followed, and its return, make holds end late | **Partly fixed** |
+| [keys-move-into-one-copy](keys-move-into-one-copy.md) | After a rescue, keys of sound groups were moved to a group with one copy, and lost with its disk | Fixed |
 | [late-answer-sets-a-clients-time-back](late-answer-sets-a-clients-time-back.md) | A late answer set a client's time back, so that a hold seemed to have longer | Fixed |
 | [late-holds-after-a-brief-jump](late-holds-after-a-brief-jump.md) | Late holds: those that were taken during a brief jump of the clocks lasted up to a minute too long | Fixed |
+| [late-reads-beside-a-dead-member](late-reads-beside-a-dead-member.md) | With a member down, a hold was read after its end once another had been paused with its clocks | Fixed |
 | [multi-sticks-in-phpredis](multi-sticks-in-phpredis.md) | After one `MULTI`, phpredis took every later write for a "no" | Fixed |
+| [phpredis-mget-says-absent](phpredis-mget-says-absent.md) | In an outage, phpredis's `mget()` made a sold seat look free | Fixed |
 | [phpredis-read-timeout](phpredis-read-timeout.md) | After its read timeout, phpredis takes a late reply for the next command's | **Cannot be fixed** |
 | [pipelined-reads-out-of-order](pipelined-reads-out-of-order.md) | A gateway made a pipeline's reads out of order | Fixed |
 | [request-id-in-a-restored-cluster](request-id-in-a-restored-cluster.md) | A retry ran again in a cluster that was restored from a backup | Fixed |
-| [restarts-in-a-jump-lose-time](restarts-in-a-jump-lose-time.md) | Each restart during a jump of the clocks lost a packet's delay, and holds then ended early by the sum | **Partly fixed** |
-| [salvage-gives-wrong-rows](salvage-gives-wrong-rows.md) | A salvage kept old rows, lost sound ones, and let a failed write win | **Partly fixed** |
+| [restarts-in-a-jump-lose-time](restarts-in-a-jump-lose-time.md) | Each restart during a jump of the clocks lost a packet's delay, and holds then ended early by the sum | Fixed |
+| [salvage-gives-wrong-rows](salvage-gives-wrong-rows.md) | A salvage kept old rows, lost sound ones, and let a failed write win | Fixed |
 | [salvage-replays-on-another-tree](salvage-replays-on-another-tree.md) | A rescue dropped confirmed rows of sound leaves, and named none of them | Fixed |
 | [the-example-denies-a-sale](the-example-denies-a-sale.md) | The tutorial's service told a buyer that he did not hold the seat that he had bought | Fixed |
-| [time-left-is-wrong-at-a-leap](time-left-is-wrong-at-a-leap.md) | For a moment after a leap, a client misstates the time that a hold has left | **Open** |
+| [time-left-is-wrong-at-a-leap](time-left-is-wrong-at-a-leap.md) | For a moment after a leap, a client misstated the time that a hold had left | Fixed |
 | [trust-disk-asked-nobody](trust-disk-asked-nobody.md) | `--trust-disk` asked nobody, so a wrong word lost writes that a running member could have given back | Fixed |
-| [two-bad-disks-that-look-current](two-bad-disks-that-look-current.md) | Two bad disks, of which one looks current, lose a write in silence | **Cannot be fixed** |
-| [two-restarts-forget-a-measured-jump](two-restarts-forget-a-measured-jump.md) | A jump that the one running server had measured still ended holds early | **Partly fixed** |
+| [two-bad-disks-that-look-current](two-bad-disks-that-look-current.md) | Two bad disks, of which one looks current, lose a write in silence | **Partly fixed** |
+| [two-restarts-forget-a-measured-jump](two-restarts-forget-a-measured-jump.md) | A jump that the one running server had measured still ended holds early | Fixed |
 | [verify-missed-a-dispute-during-a-move](verify-missed-a-dispute-during-a-move.md) | `verify` called a tree sound although two groups held one key | Fixed |
 | [write-behind-a-failed-scan](write-behind-a-failed-scan.md) | A write behind a failed scan took effect with no reply | Fixed |
-| [wrong-clocks-end-holds](wrong-clocks-end-holds.md) | Wrong-clocks: holds ended early if most of a group's clocks stayed wrong | **Partly fixed** |
+| [wrong-clocks-end-holds](wrong-clocks-end-holds.md) | Holds ended early if most of a group's clocks stayed wrong | **Partly fixed** |
 | [H1](H1-a-copy-fills-the-disk.md) | A server that was 70% full crash-looped after a short absence, and repair filled sound servers | Fixed |
 | [H2](H2-faulty-leader-demotes-a-sound-member.md) | A faulty leader demotes a sound member, and its group then stops for good | Fixed |
 | [H3](H3-hung-disk-blocks-a-restart.md) | With one disk hung, a clean restart of another server stops writes for good | Fixed |
@@ -192,7 +199,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H18](H18-long-keys-leave-boundaries-and-branches.md) | With long keys, the top branch and the number of empty branches grew without bound | Fixed |
 | [H19](H19-drain-counts-dead-machines.md) | `drain` counts dead machines, and can then neither finish nor be undone | Fixed |
 | [H20](H20-a-crowd-never-gets-back-in.md) | With TLS, a crowd of honest clients never got back in after a cut or a restart | Fixed |
-| [H21](H21-the-last-server-of-a-zone-gets-every-group.md) | The last server of a zone was given a replica of every group | **Partly fixed** |
+| [H21](H21-the-last-server-of-a-zone-gets-every-group.md) | The last server of a zone was given a replica of every group | Fixed |
 | [H22](H22-status-takes-its-slowness-for-death.md) | From a slow machine, `status` called healthy servers dead | Fixed |
 | [H23](H23-new-clients-need-group-0.md) | After a power cut that loses a member of group 0, a new client gets no key of any group | Fixed |
 | [H24](H24-ship-policy-and-a-cut-link.md) | One cut link between servers leaves a client with the `ship` policy unserved | Fixed |
@@ -200,20 +207,30 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H26](H26-fetched-writes-starve.md) | Writes under the `fetch` policy fail when clients share a leaf across a slow network | Fixed |
 | [H27](H27-a-home-that-loses-large-packets-leads-on.md) | A home that loses large packets leads on, and its keys stay unserved | Fixed |
 | [H28](H28-a-copy-waits-beside-a-hung-disk.md) | With one disk hung, a group waits for a copy that is held to the rate limit | Fixed |
-| [a-drained-server-comes-back](a-drained-server-comes-back.md) | A drained server that started again was given replicas | **Partly fixed** |
+| [a-drained-server-comes-back](a-drained-server-comes-back.md) | A drained server that started again was given replicas | Fixed |
 | [a-hung-sender-keeps-a-copy-waiting](a-hung-sender-keeps-a-copy-waiting.md) | A server whose disk hung while it sent a copy kept the group from committing for good | Fixed |
 | [a-kill-loses-the-restart-token](a-kill-loses-the-restart-token.md) | A kill under writes sometimes lost the restart token, and the group then waited for a dead server | Fixed |
+| [a-lookup-breaks-the-next](a-lookup-breaks-the-next.md) | With DNS names, a cluster never healed after a cut, and a client's program lost its own DNS | Fixed |
 | [a-relay-that-refuses-keeps-its-clients](a-relay-that-refuses-keeps-its-clients.md) | A client kept to a relay that refused all its calls, though the home was in reach | Fixed |
+| [a-slow-lookup-is-wasted](a-slow-lookup-is-wasted.md) | With one of two name servers dead, no link was made though every lookup succeeded | Fixed |
 | [a-stopped-group-cannot-be-rescued](a-stopped-group-cannot-be-rescued.md) | After two bad disks a group waited for a server that had left, and `rescue` found nothing to do | Fixed |
+| [an-idle-client-confuses-two-jumps](an-idle-client-confuses-two-jumps.md) | With TLS, an idle client made no link when a jump of its clock came a second time | Fixed |
 | [certificates-during-a-jump](certificates-during-a-jump.md) | With TLS, a brief jump of the clock kept a process from making any link | Fixed |
-| [disks-filled-by-another-program](disks-filled-by-another-program.md) | A server stops, reads included, when another program fills its disk | **Open** |
+| [disks-filled-by-another-program](disks-filled-by-another-program.md) | A server stopped, reads included, when another program filled its disk | **Partly fixed** |
 | [failed-tls-set-up-stops-the-process](failed-tls-set-up-stops-the-process.md) | A connection whose TLS could not be set up stopped the whole process | Fixed |
+| [fingerprints-outgrow-memory](fingerprints-outgrow-memory.md) | A server that stores far more than its memory can be killed for lack of memory | **Open** |
+| [healthy-on-two-machines](healthy-on-two-machines.md) | `status` said healthy while two of a group's three voters shared a machine | Fixed |
 | [ioredis-repeats-a-failed-scan](ioredis-repeats-a-failed-scan.md) | Ioredis sent a failed scan again without end | **Partly fixed** |
 | [join-alias-leads-nowhere](join-alias-leads-nowhere.md) | A new server never joined if an alias in `--join` first led to itself | Fixed |
+| [moved-records-of-a-wrong-time](moved-records-of-a-wrong-time.md) | Retry records of a wrong time that had moved could fill a group, and `reset-time` left them | Fixed |
 | [one-of-two-voters-is-lost](one-of-two-voters-is-lost.md) | A group stops if one of its two voters dies before the demoted member has its vote back | **Cannot be fixed** |
-| [restarts-put-off-repair](restarts-put-off-repair.md) | A server that kept restarting put off the repair of another for good | **Partly fixed** |
+| [only-a-names-first-host-is-dialled](only-a-names-first-host-is-dialled.md) | A client that was given one name for all servers was refused while the first was down | Fixed |
+| [restarts-put-off-repair](restarts-put-off-repair.md) | A server that kept restarting put off the repair of another for good | Fixed |
+| [safe-to-stop-beside-a-full-disk](safe-to-stop-beside-a-full-disk.md) | `status` called a server safe to stop, and stopping it had every insert refused | Fixed |
 | [second-jump-gets-no-allowance](second-jump-gets-no-allowance.md) | With TLS, no link was made when a jump of the clock came a second time | Fixed |
 | [slow-fail-over-of-an-unknown-home](slow-fail-over-of-an-unknown-home.md) | A fail-over took up to 1.6 s if the caller did not yet know of the home | Fixed |
+| [status-counts-groups-with-no-keys](status-counts-groups-with-no-keys.md) | `status` said NOT SERVING ALL KEYS while every key was served | Fixed |
+| [status-misjudges-groups](status-misjudges-groups.md) | `status` showed serving groups as leaderless, and gave advice that could lose writes | Fixed |
 | [waits-that-safety-needs](waits-that-safety-needs.md) | Some groups wait for the operator although two of their three servers are up | **Cannot be fixed** |
 | [X1](X1-a-costly-certificate-stops-a-server.md) | A stranger stopped a server for 8 s with one TLS handshake | Fixed |
 | [X2](X2-skipped-packet-numbers-stop-a-server.md) | A read-only certificate stopped the cluster by skipping packet numbers | Fixed |
@@ -230,6 +247,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [one-client-stops-a-gateway](one-client-stops-a-gateway.md) | A read-only client could stop a gateway for a minute, or have others' connections closed | Fixed |
 | [one-link-takes-all-admission](one-link-takes-all-admission.md) | One read-only link to each server had every other client's calls refused | Fixed |
 | [strangers-crowd-out-a-gateways-clients](strangers-crowd-out-a-gateways-clients.md) | Strangers at a few addresses kept a gateway's clients out, or had them closed | Fixed |
+| [two-floods-take-the-reserve](two-floods-take-the-reserve.md) | A read-only client at two hosts had every other client's calls refused | Fixed |
 | [P1](P1-child-of-a-fork-hangs.md) | With TLS or host names, a child that was forked while the client connected hung for ever | Fixed |
 | [P2](P2-short-timeouts-never-leave-a-bad-home.md) | A client with a timeout of 200 ms never left a paused home, or a stale route | Fixed |
 | [P3](P3-retries-fill-a-narrow-link.md) | On a busy or slow link, resends drove answers to nothing, and a backup failed | Fixed |
@@ -242,6 +260,8 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [P10](P10-ship-policy-follows-a-paused-home.md) | The `ship` policy was refused for 31 s after a home was paused | Fixed |
 | [P11](P11-down-on-a-copy.md) | `down` on a copy of a directory stopped the original's servers | Fixed |
 | [P12](P12-full-standard-error.md) | The command aborted if its standard error was full or closed | Fixed |
+| [a-failed-scan-stalls-a-php-pipeline](a-failed-scan-stalls-a-php-pipeline.md) | A phpredis pipeline with a failed raw scan waits out its timeout | **Open** |
+| [ctrl-c-loses-other-calls-results](ctrl-c-loses-other-calls-results.md) | With asyncio, Ctrl-C could leave other calls waiting for ever | Fixed |
 | [S1](S1-a-surge-is-spread-late.md) | A sudden surge is sometimes spread over servers later than its tests ask | **Partly fixed** |
 | [a-losing-mirror-is-kept](a-losing-mirror-is-kept.md) | A small mirror was kept long after it had ceased to pay | Fixed |
 | [a-planted-bug-was-missed](a-planted-bug-was-missed.md) | The simulator missed a planted bug in 2,000 runs | Fixed |
