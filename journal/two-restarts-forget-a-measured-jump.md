@@ -25,7 +25,7 @@ The note of the clocks says whether the witnesses have had their say since the b
 They have had it once each of the server's groups has a leader, or all its members have answered.
 
 A witness that has itself restarted has measured nothing of its peers, but knows its own jump. So a rebooted clock that tells the time to which a fellow member's has jumped takes that jump as its own,
-and says that it is only *presumed*. A home ignores a presumed leap that begins before its group's logged time.
+and says that it is only *presumed*. A home ignores a presumed leap that begins before its group's logged time, unless the group has logged a lead of that size (`TwoThatRebootIntoAJump…`).
 That also covers a jump that is too small to measure across a long absence.
 
 ## Cost

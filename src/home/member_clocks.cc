@@ -131,6 +131,18 @@ bool MemberClocks::have_passed_a_leap() const {
 
 std::vector<Leap> MemberClocks::leaps_of(PeerId member) const {
   std::vector<Leap> leaps = transport_.clock_doubts_of(member).leaps;
+  const WallTime logged = from_unix_ms(group_.time().now_ms());
+  // The group has logged the other clock's leap as a lead, so this one has made all of it since.
+  for (Leap& leap : leaps) {
+    const std::chrono::milliseconds length = leap.to - leap.from;
+    const auto is_as_long = [&](const pb::ClockLeads::Lead& lead) {
+      return std::chrono::abs(length - std::chrono::milliseconds(lead.ms())) <= 1s;
+    };
+    if (leap.is_presumed && leap.from < logged &&
+        std::ranges::any_of(group_.clock_leads().leads(), is_as_long)) {
+      leap = {logged, logged + length, /*is_presumed=*/true};
+    }
+  }
   std::erase_if(leaps, [&](const Leap& leap) {
     return leap.is_presumed && to_unix_ms(leap.from) + kLeastLeapMs < group_.time().now_ms();
   });

@@ -577,6 +577,19 @@ TEST_F(DoubtfulTime, NorDoTwoThatAreDownForLongAcrossASmallJump) {
   expect_the_hold_to_end_on_time();
 }
 
+// The group has logged times beyond the start of the third's leap, and that clock's lead.
+TEST_F(DoubtfulTime, TwoThatRebootIntoAJumpThatTheThirdMadeEarlierEndNoHold) {
+  ASSERT_TRUE(hold(kJumpWait + 30s).ok());
+  cluster.set_wall_error(cluster.servers()[0].host(), 1h);
+  cluster.wait(kJumpWait + 3s);
+  ASSERT_TRUE(alice.put("other", "w").ok());
+  cluster.servers()[0].kill();
+  for (const size_t number : {1, 2}) stop(cluster.servers()[number]);
+  set_clocks(1h);
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  expect_the_hold_to_end_on_time();
+}
+
 // Its jump begins before the time that the others had logged, so they cannot have made it too.
 TEST_F(DoubtfulTime, OneThatBootsSlowAfterAPowerCutLengthensNoHold) {
   ASSERT_TRUE(hold(60s).ok());
