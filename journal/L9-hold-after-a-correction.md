@@ -25,7 +25,7 @@ Such a hold first waits for every member to speak. No date is right both for a b
 
 ## Cost
 
-That of [the leap](wrong-clocks-end-holds.md#cost). Below level 3, holds are refused for as long as a jump ahead is ignored, which is at most ten minutes, though it prove brief.
+That of [the leap](wrong-clocks-end-holds.md#cost). Below level 3, holds are refused for as long as a jump ahead is ignored, though it prove brief. That is at most ten minutes, unless [earlier holds remain](a-jump-ends-holds-during-an-upgrade.md).
 One clock's jump is enough for that if another member is down or runs an older program. One more field in packets between servers, which is absent while all is well.
 
 ## Tests

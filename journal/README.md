@@ -144,6 +144,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [a-cut-backup-passes-as-whole](a-cut-backup-passes-as-whole.md) | A backup that was cut just before its dates passed as whole | Fixed |
 | [a-fast-clock-dates-a-rescue](a-fast-clock-dates-a-rescue.md) | After a rescue from a machine with a fast clock, a copy that the next rescue gave up overwrote the live ones | **Partly fixed** |
 | [a-full-gateway-says-absent](a-full-gateway-says-absent.md) | A full gateway told phpredis that a sold seat was absent | Fixed |
+| [a-jump-ends-holds-during-an-upgrade](a-jump-ends-holds-during-an-upgrade.md) | Below feature level 3, a lasting jump of the clocks ended the holds from before it | **Partly fixed** |
 | [a-long-error-shifts-phpredis](a-long-error-shifts-phpredis.md) | After a long error, phpredis got other keys' values | Fixed |
 | [a-rescue-installs-twice](a-rescue-installs-twice.md) | A pause during a rescue left a group's replicas with different rows for good | Fixed |
 | [a-rescue-leaves-an-old-copy-running](a-rescue-leaves-an-old-copy-running.md) | A rescue left an old copy running, with which a lost server made a quorum | Fixed |

@@ -93,4 +93,4 @@ Nobody but their author has yet tried to break those fixes, or the note of the c
 ## Known issue
 
 If most of a group's machines reboot together with clocks that are ahead, and reach no server that kept running, they cannot tell that from a longer outage. The same holds for a restart where no restart token can be kept. Their holds then end early by the error, and those seats can be sold again.
-Steps of up to a second also count as time that has passed (across a reboot, an eighth of the time that the server was away more), and so does any jump with `--clock-jump-wait 0`. Below feature level 3, a jump that is followed ends the holds from before it early, so finish an upgrade before you correct the clocks. This is unlikely with a time daemon that sets the clock before the server starts, so correct a clock before you start its server.
+Steps of up to a second also count as time that has passed (across a reboot, an eighth of the time that the server was away more), and so does any jump with `--clock-jump-wait 0`. This is unlikely with a time daemon that sets the clock before the server starts, so correct a clock before you start its server.

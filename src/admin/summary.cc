@@ -8,6 +8,7 @@
 #include "admin/status.h"
 #include "balance/layout.h"
 #include "balance/settings.h"
+#include "base/features.h"
 #include "base/uuid.h"
 #include "net/lineage.h"
 #include "tree/node.h"
@@ -591,11 +592,13 @@ Addresses Summary::awaited_for_upgrade() const {
 void Summary::write_notes_on_time() {
   for (const ClusterStatus::Server& server : status_.servers) {
     if (server.ignored_clock_jump == 0s) continue;
+    const bool would_end_holds =
+        server.ignored_clock_jump > 0s && FeatureLevel{status_.feature_level} < kShiftedHolds;
     status_.notes.push_back(fmt::format(
         "The wall clock of {} has jumped by {:+} s, which that server ignores for a while. If "
-        "the new time is wrong, correct it now. If it is right, run `roamtree reset-time`.",
-        server.address,
-        std::chrono::round<std::chrono::seconds>(server.ignored_clock_jump).count()));
+        "the new time is wrong, correct it now. If it is right, {}run `roamtree reset-time`.",
+        server.address, std::chrono::round<std::chrono::seconds>(server.ignored_clock_jump).count(),
+        would_end_holds ? "finish the upgrade, or holds will end early, and then " : ""));
   }
   std::vector<GroupId> ahead;
   std::chrono::milliseconds furthest{};

@@ -167,6 +167,8 @@ WallTime GuardedClock::wall() const {
 
   const Reading reading = read_both();
   const WallTime expected = expected_at(reading.at);
+  if (jumped_at_ && has_unshiftable_holds_ && reading.wall > expected + kLargestStep)
+    return expected;
   if (std::chrono::abs(reading.wall - expected) > tolerance_at(reading.at)) {
     if (!jumped_at_) {
       RT_REACHED("time: a server ignored a jump of its clock");
@@ -206,6 +208,7 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   if (standing_ != ClockStanding::kStarting && now() < due) return;
   compare_at_ = now() + (knows_its_leaps_ ? kCheckInterval : kAskInterval);
   const TimeSources sources = ask();
+  has_unshiftable_holds_ = sources.has_unshiftable_holds;
   // A server that has just started may not have opened all its groups.
   const bool is_new = now() - kLeastLeapLife < first_heard_at_;
   std::erase_if(leaps_, [&](const Leap& leap) {

@@ -6,7 +6,8 @@
 // clock. It follows the jump only once the jump has lasted for `timeout`, or other sources of time
 // show it to be a correction, or the operator says so. Steps of up to a second are followed at
 // once. A jump ahead that is followed is a *leap*. Packets tell of it, so that groups do not take
-// it for time that has passed (home/member_clocks.h).
+// it for time that has passed (home/member_clocks.h). Below feature level 3 they must, so there a
+// jump ahead is never followed merely for having lasted, while this server's groups have holds.
 //
 // A restart must not end the guard, or a rolling restart would let a brief jump through. The
 // monotonic clock outlives a process, so the next one carries on from a *note* of the last reading.
@@ -63,6 +64,8 @@ class GuardedClock final : public Clock {
     // Whether one of its groups has no leader, and a member that is not among the witnesses. That
     // member may be the only one that knows of a leap.
     bool awaits_a_member = false;
+    // Whether one of its groups has holds, and is at a feature level that cannot shift them.
+    bool has_unshiftable_holds = false;
   };
 
   // With a timeout of zero, nothing is guarded and this is the system's clock.
@@ -123,6 +126,7 @@ class GuardedClock final : public Clock {
   mutable ClockStanding standing_;
   WallTime started_at_;
   bool has_resumed_ = false;
+  bool has_unshiftable_holds_ = false;
   // Whether the witnesses have said what this clock skipped in the machine's last reboot, to this
   // process or an earlier one.
   bool knows_its_leaps_ = false;

@@ -211,7 +211,9 @@ control::GuardedClock::TimeSources Server::time_sources() const {
     sources.has_heard_all &= has_heard_all;
     sources.awaits_a_member |= !has_heard_all && replica->leader() == kNobody;
     sources.is_leaderless &= replica->leader() == kNobody;
-    const uint64_t time_ms = home::group_of(*replica).time().now_ms();
+    const group::Group& group = home::group_of(*replica);
+    sources.has_unshiftable_holds |= group.level() < kShiftedHolds && group.has_holds();
+    const uint64_t time_ms = group.time().now_ms();
     sources.has_group_without_time |= time_ms == 0;
     if (time_ms != 0) sources.groups.push_back(from_unix_ms(time_ms));
   }

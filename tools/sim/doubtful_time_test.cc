@@ -749,13 +749,45 @@ TEST_F(BeforeTheUpgradeIsFinished, NorDoesOneTakenWhileTheSecondCorrectedClockIs
   expect_a_hold_to_outlast_the_leap();
 }
 
+TEST_F(BeforeTheUpgradeIsFinished, AJumpIsNotFollowedUntilTheHoldsFromBeforeItHaveEnded) {
+  for (const Duration jump : {Duration(2s), Duration(2h)}) {
+    ASSERT_TRUE(hold(3 * kJumpWait).ok());
+    cluster.skip_ahead(jump);
+    cluster.wait(kJumpWait + 2s);
+    EXPECT_TRUE(alice.put("other", "w").ok());
+    expect_the_hold_to_end_on_time();
+    cluster.wait(3s);
+  }
+  expect_a_hold_to_last_its_time();
+}
+
+TEST_F(BeforeTheUpgradeIsFinished, OrUntilItIs) {
+  ASSERT_TRUE(hold(10min).ok());
+  cluster.skip_ahead(2h);
+  cluster.wait(kJumpWait + 2s);
+  for (SimulatedServer& server : cluster.servers()) {
+    server.kill();
+    server.settings.control_plane.feature_level = kNewestFeatureLevel;
+    server.start();
+    cluster.wait(5s);
+  }
+  cluster.wait(2 * kJumpWait);
+  expect_a_hold_to_last_its_time();
+  cluster.wait(hold_ends_at - 1s - cluster.now());
+  EXPECT_EQ(alice.insert("seat", "bob").value, "alice");
+  cluster.wait(2s);
+  EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
+}
+
 TEST_F(BeforeTheUpgradeIsFinished, KnownIssueAHoldFromBeforeAJumpThatIsFollowedEndsEarly) {
   ASSERT_TRUE(hold(1h).ok());
-  set_clocks(2h);
-  cluster.wait(kJumpWait + 2s);
+  cluster.skip_ahead(2h);
+  cluster.wait(2s);
+  ASSERT_EQ(cluster.reset_time(), "");
+  cluster.wait(2s);
   const Result found = alice.get("seat");
   ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("wrong-clocks", found.value == "alice");
+  EXPECT_KNOWN_ISSUE("a-jump-ends-holds-during-an-upgrade", found.value == "alice");
 }
 
 TEST_F(BeforeTheUpgradeIsFinished, ABriefJumpMakesNoHoldLateAndStopsNoOtherWrite) {
