@@ -1,4 +1,4 @@
-roamtree_layer(raft USES roamtree_base roamtree_proto WITHOUT net store
+roamtree_layer(raft USES roamtree_base roamtree_proto WITHOUT net store TEST_SHARDS 6
                TEST_USES roamtree_raft_testing)
 
 if(ROAMTREE_TESTS)
