@@ -20,7 +20,7 @@ A third person who wrote no fix made the fixed set and six added runs: 24.9 mill
 
 - **I3 was broken** by the same two waits as below.
 - **G1, G25 and G27 were broken** in two added runs, by [holds that ended late](holds-are-late-around-leaps.md): by up to 7.7 s after a jump back that was followed, and by up to 0.5 s after a reset.
-- **G36 says that a server with a full disk exits.** It now [waits for room](disks-filled-by-another-program.md), so the rig required that the process lives and warns, that others are served meanwhile, and that all heals with no restart. A failed sync must still end the server.
+- **G36 says that a server with a full disk exits.** It now [waits for room](disks-filled-by-another-program.md), so the rig required that the process lives and warns, that others are served meanwhile, and that all heals with no restart. A failed sync must still end the server. Somebody else read that change, and found it as strict, though it no longer checks that the message names the file. The checker also skips calls that a stopping client never sent.
 - An earlier run on 2759536, with two disks put back at once, broke B1 and G7, as [is known](two-bad-disks-that-look-current.md).
 
 ## The check repeated at a1a8efb

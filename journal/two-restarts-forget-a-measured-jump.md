@@ -48,3 +48,7 @@ It had saved a note before its clock had settled, and a process that carried on 
 A third tester found two faults in that fix. In a cluster of eight, a rebooted clock settled on the word of a server outside its group, and ignored the member that knew of the leap, so a seat was sold twice.
 And it took the leap of any server that had booted slow, so holds were 23 s late. `TwoThatRebootAcrossALeap.…` and `DoubtfulTime.OneThatBootsSlowAfterAPowerCut…` test the fixes of those.
 The first showed one more cause: a restarted process dropped its leaps before it had opened its groups. It now keeps them for 10 s after it has heard another server.
+
+Another tester found that the rule about leads had made a new bug. A presumed leap that was long over came back whenever one clock led by as much, so a single wrong clock kept holds from ending.
+It now applies only until the group's time has passed that leap. `DoubtfulTime.AnOldLeapThatIsPresumed…` fails without that, and the tester's case ends its hold on time.
+A seat was also sold again if the jump came in two steps and no process kept running, which is [the known issue of a joint reboot](wrong-clocks-end-holds.md#known-issue).

@@ -221,8 +221,12 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   if (jumped_at_) {
     const Reading reading = read_both();
     const WallTime former = expected_at(reading.at);
-    const WallTime told =
-        can_be_outvoted(sources, standing_) ? median_of(sources.servers, former) : former;
+    // Others may have followed only because they have no holds to lose. A clock that was the only
+    // slow one is still put right, by its groups' times.
+    const bool would_end_holds = has_unshiftable_holds_ && reading.wall > former;
+    const WallTime told = can_be_outvoted(sources, standing_) && !would_end_holds
+                              ? median_of(sources.servers, former)
+                              : former;
     if (std::chrono::abs(reading.wall - told) < kLargestStep ||
         catches_up_with(sources.groups, former, reading.wall)) {
       follow(reading);

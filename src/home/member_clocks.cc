@@ -138,7 +138,7 @@ std::vector<Leap> MemberClocks::leaps_of(PeerId member) const {
     const auto is_as_long = [&](const pb::ClockLeads::Lead& lead) {
       return std::chrono::abs(length - std::chrono::milliseconds(lead.ms())) <= 1s;
     };
-    if (leap.is_presumed && leap.from < logged &&
+    if (leap.is_presumed && leap.from < logged && logged < leap.to &&
         std::ranges::any_of(group_.clock_leads().leads(), is_as_long)) {
       leap = {logged, logged + length, /*is_presumed=*/true};
     }

@@ -590,6 +590,25 @@ TEST_F(DoubtfulTime, TwoThatRebootIntoAJumpThatTheThirdMadeEarlierEndNoHold) {
   expect_the_hold_to_end_on_time();
 }
 
+// The other two presume its first leap, which is long over when it leads by as much again.
+TEST_F(DoubtfulTime, AnOldLeapThatIsPresumedIsNotRevivedByOneClocksLead) {
+  cluster.servers()[0].settings.clock_jump_wait = 1s;
+  restart(cluster.servers()[0]);
+  cluster.wait(5s);
+  Host& wrong = cluster.servers()[0].host();
+  cluster.set_wall_error(wrong, -1h);
+  cluster.wait(3s);
+  cluster.set_wall_error(wrong, 0s);
+  cluster.wait(1s);
+  for (const size_t number : {1, 2}) {
+    restart(cluster.servers()[number]);
+    cluster.wait(1500ms);
+  }
+  ASSERT_TRUE(hold(10s).ok());
+  cluster.set_wall_error(wrong, 1h);
+  expect_the_hold_to_end_on_time();
+}
+
 // Its jump begins before the time that the others had logged, so they cannot have made it too.
 TEST_F(DoubtfulTime, OneThatBootsSlowAfterAPowerCutLengthensNoHold) {
   ASSERT_TRUE(hold(60s).ok());
@@ -759,6 +778,23 @@ TEST_F(BeforeTheUpgradeIsFinished, AJumpIsNotFollowedUntilTheHoldsFromBeforeItHa
     cluster.wait(3s);
   }
   expect_a_hold_to_last_its_time();
+}
+
+// As a server with an older program does, one follows. Another is then away.
+TEST_F(BeforeTheUpgradeIsFinished, NorIsItBecauseOneServerHasFollowedIt) {
+  ASSERT_TRUE(hold(3 * kJumpWait).ok());
+  SimulatedServer& first = follower(0);
+  SimulatedServer& second = follower(1);
+  first.kill();
+  first.settings.clock_jump_wait = 0s;
+  first.start();
+  cluster.wait(5s);
+  cluster.skip_ahead(1h);
+  cluster.wait(2s);
+  second.kill();
+  cluster.wait(12s);
+  second.start();
+  expect_the_hold_to_end_on_time();
 }
 
 TEST_F(BeforeTheUpgradeIsFinished, OrUntilItIs) {
