@@ -230,6 +230,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [safe-to-stop-beside-a-full-disk](safe-to-stop-beside-a-full-disk.md) | `status` called a server safe to stop, and stopping it had every insert refused | Fixed |
 | [second-jump-gets-no-allowance](second-jump-gets-no-allowance.md) | With TLS, no link was made when a jump of the clock came a second time | Fixed |
 | [slow-fail-over-of-an-unknown-home](slow-fail-over-of-an-unknown-home.md) | A fail-over took up to 1.6 s if the caller did not yet know of the home | Fixed |
+| [status-catches-a-hand-over](status-catches-a-hand-over.md) | `status` can say NOT SERVING ALL KEYS while a group changes its leader | **Open** |
 | [status-counts-groups-with-no-keys](status-counts-groups-with-no-keys.md) | `status` said NOT SERVING ALL KEYS while every key was served | Fixed |
 | [status-misjudges-groups](status-misjudges-groups.md) | `status` showed serving groups as leaderless, and gave advice that could lose writes | Fixed |
 | [waits-that-safety-needs](waits-that-safety-needs.md) | Some groups wait for the operator although two of their three servers are up | **Cannot be fixed** |

@@ -26,3 +26,16 @@ Neither commit met the limit of 10 ms at this rate on this machine. The virtual 
 ## The later fixes
 
 Commits 80df110 and 2759536 then ran in the same way. The median lookup went from between 4.4 and 4.6 ms to between 5.0 and 5.4, and its p99 from between 10.1 and 10.6 ms to between 11.4 and 15.5. The servers' CPU was unchanged. The cause was not traced.
+
+## All the fixes together
+
+Commits 2d7bd97 and 3b478aa also ran in the same way. There was no error and no wrong answer.
+
+| | 2d7bd97 | 3b478aa |
+|---|---|---|
+| Lookup p50, ms | 2.6, 3.6, 3.5 | 5.1, 3.9, 4.4 |
+| Lookup p99, ms | 7.6, 8.7, 7.9 | 10.6, 9.3, 10.3 |
+| Write p50, ms | 4.4, 5.4, 4.7 | 6.2, 5.2, 5.8 |
+| Write p99, ms | 8.7, 10.3, 8.9 | 11.7, 9.7, 11.2 |
+| Servers' CPU for each operation, µs | 32.8, 31.0, 32.2 | 33.6, 34.1, 34.4 |
+| Runs within the limit of 10 ms | 2 of 3 | 0 of 3 |
