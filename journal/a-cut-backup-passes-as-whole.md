@@ -31,3 +31,7 @@ That unit test was `KeepsUsedDatesBehindWhatAnOlderBackupHolds`. It required a b
 ## Attempt to break it
 
 A tester tried it on real processes. A backup cut at every byte was refused (three files). Files written by four programs from clusters of three releases were restored or refused as documented, and backups during a rolling upgrade all restored. The rise of the level inside one backup was not hit.
+
+Somebody who did not write those changes has checked them. The two cases of a newer format are as strict: each takes the first version that the program cannot read, and requires what it did before.
+The unit test is stricter about cuts and damage, but **had stopped checking two things.** Its comparison with an older backup had also shown that a file with dates keeps its rows, and it was the only test of dates under version 1, which are still read.
+It now compares the rows, and `BackupFile.StillReadsDatesBehindTheFirstVersion` checks the other.

@@ -27,6 +27,11 @@ redis-py, `redis-cli` and other nameless clients report a lost connection in pla
 
 `gateway_fuzz` allowed only a scan to end a connection with no reply, and now allows `MGET` too.
 
+Somebody who did not write that change has checked it. **It allowed more than the fix needs:** any `MGET` could end the connection once any call had failed in any way, and the fuzzer seldom spelt one in capitals.
+It now sends them often, and requires that this `MGET` was refused, or made no call and came after a command that was refused or left in doubt.
+With a planted bug that closes at an `MGET`'s own `ERR`, it failed within 6,000 inputs, on one that the earlier rule accepts. It passed 180,000 without the bug.
+`ConversationTest.AnMgetEndsTheConnectionOnlyIfItIsRefusedAndMayComeFromPhpredis` covers RESP3 and named libraries, which the fuzzer does not judge.
+
 ## Attempt to break it
 
 A tester tried it on real processes. In an outage all 16 cases (alone, six pipelines, RedisArray; two read timeouts) threw within a second and stayed in step. Before the fix ten returned false.

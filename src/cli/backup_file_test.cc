@@ -1,6 +1,7 @@
 #include "cli/backup_file.h"
 
 #include <gmock/gmock.h>
+#include <xxhash.h>
 
 #include <sstream>
 
@@ -87,6 +88,7 @@ TEST(BackupFile, KeepsUsedDatesAndNoticesEveryCut) {
   BackupReader reader(input, "It");
   while (reader.next()) continue;
   EXPECT_EQ(reader.used_dates().SerializeAsString(), dates.SerializeAsString());
+  EXPECT_EQ(read(whole), kSeats);
 
   for (size_t at = 0; at < whole.size(); at++) {
     EXPECT_THAT(problem_of(whole.substr(0, at)), HasSubstr("cut short"));
@@ -95,6 +97,27 @@ TEST(BackupFile, KeepsUsedDatesAndNoticesEveryCut) {
     EXPECT_NE(problem_of(damaged), "") << "byte " << at;
   }
   EXPECT_THAT(problem_of(whole + whole), HasSubstr("past its end"));
+}
+
+TEST(BackupFile, StillReadsDatesBehindTheFirstVersion) {
+  const auto bytes_of = [](auto number) {
+    return std::string(reinterpret_cast<const char*>(&number), sizeof number);
+  };
+  const std::string older = join(pieces_of(kSeats));
+  const std::string block = bytes_of(uint64_t{1000}) + bytes_of(uint64_t{1007});
+  const auto seed = tree::load<uint64_t>(&older[older.size() - sizeof(uint64_t)]);
+  const std::string whole = older + "dates\n" + bytes_of(uint32_t{16}) + block +
+                            bytes_of(XXH3_64bits_withSeed(block.data(), block.size(), seed));
+  std::istringstream input(whole);
+  BackupReader reader(input, "It");
+  while (reader.next()) continue;
+  ASSERT_EQ(reader.used_dates().intervals_size(), 1);
+  EXPECT_EQ(reader.used_dates().intervals(0).first_ms(), 1000);
+  EXPECT_EQ(reader.used_dates().intervals(0).last_ms(), 1007);
+
+  for (size_t at = older.size() + 1; at < whole.size(); at++) {
+    EXPECT_THAT(problem_of(whole.substr(0, at)), HasSubstr("cut short"));
+  }
 }
 
 TEST(BackupFile, NoticesAMissingBlock) {

@@ -146,6 +146,23 @@ TEST_F(ConversationTest, OtherClientsAreToldWhyTheirScanFailed) {
   EXPECT_FALSE(conversation.is_over());
 }
 
+TEST_F(ConversationTest, AnMgetEndsTheConnectionOnlyIfItIsRefusedAndMayComeFromPhpredis) {
+  const auto reply_to_mget = [&](const std::string& before, Outcome outcome) {
+    send(before);
+    replies();
+    send("MGET a\n");
+    answer("a", {.outcome = outcome, .message = "Why."});
+    return replies();
+  };
+  EXPECT_EQ(reply_to_mget("", Outcome::kBadInput), "-ERR Why.\r\n");
+  EXPECT_EQ(reply_to_mget("HELLO 3\n", Outcome::kRefused), "-REFUSED Why.\r\n");
+  EXPECT_EQ(reply_to_mget("HELLO 2\nCLIENT SETINFO LIB-NAME jedis\n", Outcome::kRefused),
+            "-REFUSED Why.\r\n");
+  EXPECT_EQ(reply_to_mget("CLIENT SETINFO LIB-NAME box-office\n", Outcome::kNo), "*1\r\n$-1\r\n");
+  EXPECT_EQ(reply_to_mget("", Outcome::kRefused), "");
+  EXPECT_TRUE(conversation.is_over());
+}
+
 TEST_F(ConversationTest, ByDefaultAPipelinesReadsAreMadeInOrderAsInRedis) {
   send("GET ready\nGET data\n");
   EXPECT_THAT(running(), ElementsAre("ready"));

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include <algorithm>
 #include <array>
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -44,8 +47,8 @@ constexpr auto kWords = std::to_array<const char*>({"0",
 std::string make_word(FuzzedDataProvider& input, bool is_name) {
   if (input.ConsumeIntegralInRange(0, 3) == 3) return input.ConsumeRandomLengthString();
   if (!is_name) return input.PickValueInArray(kWords);
-  // In capitals, a scan fails by ending the connection.
-  if (input.ConsumeIntegralInRange(0, 15) == 15) return "SCAN";
+  // In capitals, these fail by ending the connection.
+  if (input.ConsumeIntegralInRange(0, 7) == 7) return input.ConsumeBool() ? "SCAN" : "MGET";
   const std::span<const Command> commands = all_commands();
   return std::string(commands[input.ConsumeIntegralInRange<size_t>(0, commands.size() - 1)].name);
 }
@@ -98,12 +101,28 @@ Result make_result(const Call& call, Random& random) {
   return result;
 }
 
+// The outcomes of each command's calls, by its place in the stream.
+using Outcomes = std::map<uint64_t, std::set<Outcome>>;
+
+// Whether refusal is the right reply to a read. One that made no call can only have waited behind a
+// command that was refused or left in doubt.
+bool is_refused(const Outcomes& outcomes, uint64_t command) {
+  if (const auto own = outcomes.find(command); own != outcomes.end()) {
+    return own->second.contains(Outcome::kRefused) && !own->second.contains(Outcome::kBadInput) &&
+           !own->second.contains(Outcome::kUnknown);
+  }
+  return std::any_of(outcomes.begin(), outcomes.lower_bound(command), [](const auto& earlier) {
+    return earlier.second.contains(Outcome::kRefused) || earlier.second.contains(Outcome::kUnknown);
+  });
+}
+
 void converse(std::string_view stream, size_t piece_bytes, Settings settings, Random random) {
   const bool may_call = settings.password.empty() || stream.find(kPassword) != stream.npos;
   const std::vector<Words> commands =
       read_commands(stream, stream.size(), stream.size() + (1 << 20));
   const bool has_password = !settings.password.empty();
   bool has_failed_a_call = false;
+  Outcomes outcomes;
   SharedState shared_state(std::move(settings), random);
   std::vector<std::pair<Ticket, Call>> calls;
   Conversation conversation(shared_state, 1, [&](Ticket ticket, Call call) {
@@ -122,6 +141,7 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
       std::swap(random.pick(calls), calls.back());
       Result result = make_result(calls.back().second, random);
       has_failed_a_call |= !result.ok() && result.outcome != Outcome::kNo;
+      outcomes[calls.back().first.job].insert(result.outcome);
       conversation.complete(calls.back().first, std::move(result));
       calls.pop_back();
     }
@@ -140,7 +160,7 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
     // The gateway's word is not enough. Such a scan fails only with a call, or behind one.
     const bool is_plain = commands.at(replies) == Words{"SCAN", "0"} && !has_password;
     RT_CHECK(!is_plain || has_failed_a_call);
-    RT_CHECK(name != "MGET" || has_failed_a_call);
+    RT_CHECK(name != "MGET" || is_refused(outcomes, replies));
     return;
   }
   const bool had_fault = output.find("-ERR Protocol error") != output.npos;
