@@ -30,6 +30,10 @@ other clients' connections at each fail-over, and still miss shorter timeouts. A
 A later review, by reading, found no gap in this. Take two runs in which the gateway answers the first of two `rawCommand()`s at once, and in one of which the network holds that reply past the timeout. The gateway has done the same in both before it hears any more.
 The reply must be one that `rawCommand()` accepts, and in the second run the next call reads those very bytes.
 
+A third reader checked it against the source of phpredis 5.3.7, and agrees. `redis_read_reply_type` throws without dropping the socket, and the check before the next write takes unread bytes for a sign of health.
+Nor is there a safe side to take in both runs. Whatever follows the reply, even a close after every command, can be delayed with it. And a reply cannot be tied to its command, since two calls of `rawCommand('SET', ..., 'NX')` accept the same bytes.
+Only a gateway that never answered would be safe.
+
 ## Tests
 
 `test_phpredis_keeps_its_place_after_its_read_timeout[keep]` is expected to fail. Its case `[close]` shows that the remedy works.
