@@ -64,7 +64,8 @@ class Admin final : public Process {
 
   // Creates the cluster unless it exists. Done once every group is founded and serving.
   void init(Done done);
-  // Asks every server directly, so it needs no group to have a leader.
+  // Asks every server directly, so it needs no group to have a leader. If all that is amiss may be
+  // a change of leader, it asks again, for up to two seconds.
   void status(Done done);
   // Moves every replica off a server, and is done once none is left. The cluster carries on with
   // the drain even if this task gives up.

@@ -155,6 +155,7 @@ class RescueTask final : public AdminTask {
           salvage.awaited() +
               " stopped answering, and its copies may be needed; start it, and run this again."};
     }
+    if (!era_ && has_awaited_election()) return {Outcome::kRefused, kOwnershipUnknown};
     if (!era_ || (revives_any() && !request_.accept_data_loss)) return AdminTask::give_up();
     return {Outcome::kUnknown,
             "The rescue is not finished, and no keys can move until it is. See `roamtree status` "
@@ -178,6 +179,8 @@ class RescueTask final : public AdminTask {
     std::string problem = check_servers(status);
     if (problem.empty()) problem = status.describe_sides();
     if (problem.empty()) problem = choose_survivors(status, era);
+    // Keys with two owners are looked for only once every group has a leader.
+    if (problem == kNothingToRescue && awaits_election(status)) return false;
     if (problem.empty() && !now && request_.accept_data_loss) problem = kClocksDisagree;
     if (!problem.empty()) {
       finish(Outcome::kBadInput, problem);

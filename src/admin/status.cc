@@ -26,6 +26,11 @@ std::string state_of(const ClusterStatus::Server& server) {
   return server.draining ? "draining" : "up";
 }
 
+// Only the first two groups hold anything before they are founded.
+bool is_new_and_empty(const ClusterStatus::Group& group) {
+  return !group.founded && group.id > kFirstGroup && group.branches == 0;
+}
+
 std::string headline(const ClusterStatus& status) {
   if (status.healthy()) return "healthy";
   if (!status.serving()) return "NOT SERVING ALL KEYS";
@@ -143,12 +148,18 @@ bool ClusterStatus::all_groups_led() const {
   });
 }
 
-// Only the first two groups hold anything before they are founded.
 bool ClusterStatus::all_owners_led() const {
   return !groups.empty() && std::ranges::all_of(groups, [](const Group& group) {
-    if (!group.founded && group.id > kFirstGroup && group.branches == 0) return true;
-    return group.founded && !group.leader.empty() && !group.frozen;
+    return is_new_and_empty(group) || (group.founded && !group.leader.empty() && !group.frozen);
   });
+}
+
+bool ClusterStatus::is_electing() const {
+  const auto is_or_will_be_led = [](const Group& group) {
+    return is_new_and_empty(group) || (group.founded && group.has_majority && !group.frozen);
+  };
+  return !groups.empty() && !all_owners_led() && std::ranges::all_of(groups, is_or_will_be_led) &&
+         std::ranges::count(outages, pb::Outage::NO_LEADER, &pb::Outage::cause) == 0;
 }
 
 bool ClusterStatus::serving() const {

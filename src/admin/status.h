@@ -152,6 +152,8 @@ struct ClusterStatus {
   bool all_groups_led() const;
   // Leaves out new groups that are still starting, and so hold no keys.
   bool all_owners_led() const;
+  // Some of those have no leader, but each of them has a majority, and none has an outage for that.
+  bool is_electing() const;
   // All groups are led, and there is no outage.
   bool serving() const;
   // The cluster is serving, every group has three healthy replicas, and none is changing its

@@ -7,10 +7,20 @@
 namespace roamtree::admin {
 namespace {
 
+// A group that has no leader for longer than this has an outage (home/outage_tracker.h).
+constexpr Duration kLongestElection = 2s;
+
 class StatusTask final : public AdminTask {
  public:
   using AdminTask::AdminTask;
-  void surveyed(const ClusterStatus& /*status*/) override { finish(Outcome::kDone, ""); }
+
+  void surveyed(const ClusterStatus& status) override {
+    if (!status.outages.empty() || !awaits_election(status)) finish(Outcome::kDone, "");
+  }
+
+  AdminResult give_up() const override {
+    return has_awaited_election() ? AdminResult{Outcome::kDone, ""} : AdminTask::give_up();
+  }
 };
 
 class InitTask final : public AdminTask {
@@ -135,6 +145,13 @@ void AdminTask::finish(Outcome outcome, std::string message) {
 
 pb::ControlMessage& AdminTask::message_to(const std::string& address) const {
   return *context_.transport.to(context_.transport.introduce(address)).add_control();
+}
+
+bool AdminTask::awaits_election(const ClusterStatus& status) {
+  if (!status.is_electing()) return false;
+  const Instant now = context_.clock.now();
+  election_due_ = std::min(election_due_, now + kLongestElection);
+  return now < election_due_;
 }
 
 std::unique_ptr<AdminTask> init_task(const AdminTask::Context& context) {

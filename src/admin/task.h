@@ -47,11 +47,16 @@ class AdminTask {
   // Sets the task's result. Later calls are ignored.
   void finish(Outcome outcome, std::string message);
   pb::ControlMessage& message_to(const std::string& address) const;
+  // Whether to wait for another survey, since this one may have fallen within a change of leader.
+  // That is so for a short time only, and not if some group is known to stay without a leader.
+  bool awaits_election(const ClusterStatus& status);
+  bool has_awaited_election() const { return election_due_ != kNever; }
 
   const Context context_;
 
  private:
   Instant progressed_at_;
+  Instant election_due_ = kNever;
   std::optional<AdminResult> result_;
 };
 

@@ -25,6 +25,12 @@ void add_range(const KeyRange& range, pb::Outage& outage) {
   listed.set_high(range.high);
 }
 
+bool is_stopped_by_full_disks(const replica::Replica& replica) {
+  return replica.leads() && replica.group() != kTopGroup &&
+         !group_of(replica).owned_branches().all().empty() &&
+         !replica.voters_without_room().empty();
+}
+
 }  // namespace
 
 void OutageTracker::check(Instant now) {
@@ -124,16 +130,16 @@ bool OutageTracker::has_obstacle_for(GroupId group, const pb::Continuation& oper
 }
 
 const replica::Replica* OutageTracker::reporter_of(GroupId group, const Episode& episode) const {
-  // Full disks do not pass by themselves, and may have been full since before this server started.
-  if (episode.last_seen - episode.first_seen < settings_.threshold &&
-      episode.obstacle.cause != pb::Outage::DISKS_FULL) {
-    return nullptr;
-  }
   const replica::Replica* replica = replicas_.find(group);
+  if (replica == nullptr) return nullptr;
+  // Full disks do not pass by themselves, and may have been full since before this server started.
+  // So they count at once, and must not be judged by the last examination.
+  if (episode.obstacle.cause == pb::Outage::DISKS_FULL) {
+    return is_stopped_by_full_disks(*replica) ? replica : nullptr;
+  }
+  if (episode.last_seen - episode.first_seen < settings_.threshold) return nullptr;
   // A follower's state may be out of date.
-  const bool knows =
-      replica != nullptr && (replica->leads() || episode.obstacle.cause == pb::Outage::NO_LEADER);
-  return knows ? replica : nullptr;
+  return replica->leads() || episode.obstacle.cause == pb::Outage::NO_LEADER ? replica : nullptr;
 }
 
 pb::Outage OutageTracker::make_outage(const replica::Replica& replica,
@@ -160,7 +166,10 @@ std::vector<pb::Outage> OutageTracker::report() const {
     }
   };
   for (const auto& [group, examined] : examined_) {
+    const size_t before = outages.size();
     for (const Episode& episode : examined.episodes) add(group, episode);
+    // This server may have been elected, or have heard of those disks, since the last examination.
+    if (outages.size() == before) add(group, {{.cause = pb::Outage::DISKS_FULL, .reads = false}});
   }
   for (const auto& [group, watches] : watches_) {
     for (const Watch& watch : watches) add(group, watch.episode);

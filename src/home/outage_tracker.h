@@ -6,6 +6,7 @@
 //   State. Ten times a second each replica is examined for known obstacles (home/diagnosis.h).
 //   These are found with no traffic at all. Followers time them too, so a new leader reports the
 //   whole duration. A range's clock keeps running if one obstacle gives way to another.
+//   Full disks are also looked for at each report.
 //
 //   Refusals. When a home refuses an operation and no obstacle accounts for that, the branch around
 //   the key is watched. Each operation that succeeds in it narrows it towards that key, and one on
