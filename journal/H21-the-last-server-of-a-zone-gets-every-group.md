@@ -1,6 +1,6 @@
 # H21: the last server of a zone was given a replica of every group
 
-**Status: fixed.** No server is given more replicas than it has memory for, however its zone shrinks, and `status` says what waits for room.
+**Status: partly fixed.** No server is given more replicas than it has memory for, and `status` says what waits for room. Within its memory, the last server of a zone whose servers die in turn can still be given every group.
 
 ## How it showed
 
@@ -28,6 +28,9 @@ A server with an older program reports no limit of memory, and an older planner 
 ## Cost
 
 - Some groups stay at two replicas where they would have had a third on an overloaded server.
+  **That is a weaker promise of repair than 0.3.0's,** which replaced a lost server "if there is another machine to take" its groups, and set no limit. Keeping that promise is what overloaded the last server, and losing that one as well mends nothing.
+- Group 0 and a rescued group with one voter are outside the limits. That takes nothing from 0.3.0, which had none. It is weaker than the guarantees were at commit 2759536, which said that "no server" gets over three shares.
+  That was untrue of rescued groups even then. Group 0 was exempted later: it holds no records, and nothing else is repaired if it loses its majority.
 - If one of three zones has under a sixth of the servers, the cluster has fewer groups: 24 for each server of that zone. Some servers of the other zones then hold less, or nothing.
 - A large cluster can no longer go from three zones to two by draining live servers alone. The last of the zone's must be stopped first, and their groups have two replicas meanwhile.
 - A cluster can shrink only as far as its memory allows: with the default, to about a fifth of its greatest size. A server that an older program has filled beyond its memory must be replaced by a larger one, or by several.
@@ -46,9 +49,8 @@ With the fix taken out, seven tests failed: three of `UnevenZones`, the three ot
 
 ## Replaced tests
 
-`PlannerTest.TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup` was expected to fail, and must now pass. Its case and its limit are the same, but its servers now report the memory of the original case, 192 MiB. They had reported none.
-A review found that it is therefore not as strict. Its limit of 48 groups is the same, but it passes only with the least memory, which allows 37.
-With the default memory, which allows 68, the last server is given 68 of the 96 groups, and if none is reported, all 96. So it tests the limit of memory alone.
+`PlannerTest.TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup` was for a while made to pass by having its servers report the least memory, which allows 37 replicas. A review found that this was not as strict:
+with the default memory the last server is given 68 of the 96 groups, and if none is reported, all 96. So it is back as it was, and expected to fail. The narrower case is now `…IsGivenNoMoreThanItsMemoryAllows`.
 
 ## Attempts to break it
 
@@ -69,3 +71,14 @@ Two new servers in that zone then made the cluster healthy, and `verify` found i
 
 Another tester used 15 real servers of 192 MiB in three zones. One zone was drained to two, a further drain was refused, and the next server was killed.
 The last stopped at 37 groups and group 0, also after it was wiped, and a new server made the cluster healthy.
+
+## An attempt that failed
+
+Dead servers that hold nothing stay in the directory for an hour, so they were counted as part of their zone until then, unless drained. The test above then passed.
+But it blocked a repair that is needed. When both servers of an overfull zone of two died in turn, two new ones could not finish taking their places (`PlannerTest.NewServersTakeThePlacesOfBothOf…`, which failed).
+Half way through that, the zone has two live servers, a dead one that holds nothing and a dead one that holds replicas, as has a zone of four that has lost two. The directory does not say which it was, and a planner may be new. The change was not kept.
+
+## Known issue
+
+If the servers of one of three zones die one after another, with time for repair in between, the last can be given a replica of every group, as far as its `--memory-mib` allows: 68 by default.
+Nothing is lost, but that server may be overloaded. `status` names it once it holds over three times its share. Add servers to that zone.

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "balance/testing.h"
+#include "base/known_issue.h"
 
 namespace roamtree::balance {
 namespace {
@@ -433,8 +434,39 @@ TEST_F(PlannerTest, ANewServerTakesThePlaceOfOneThatIsMoreThanFull) {
   }
 }
 
-// The directory does not tell such losses from the replacements above, so memory is the limit.
+// Half way through, the directory is much as it is in the next test after two of its losses.
+TEST_F(PlannerTest, NewServersTakeThePlacesOfBothOfAZoneThatIsMoreThanFull) {
+  auto servers = make_servers(45, 1, 2);
+  for (const int place : {0, 1, 43, 44}) servers[place].set_zone("small");
+  settings.groups_per_server = 8;
+  start({servers.begin(), servers.begin() + 43});
+  ASSERT_EQ(directory.groups_size(), 96 + 1);
+  settings.groups_per_server = 1;
+  for (const int place : {0, 1}) {
+    const PeerId dead = server_id(servers[place].address());
+    stop(dead);
+    run(servers[43]);
+    run(servers[44]);
+    run_until([&] { return !holds_anything(dead); });
+  }
+}
+
+// The planner cannot tell such losses from the replacements above.
 TEST_F(PlannerTest, TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup) {
+  auto servers = make_servers(45, 1, 2);
+  for (int place = 0; place < 4; place++) servers[place].set_zone("small");
+  start(servers);
+  settings.groups_per_server = 1;
+  copy_time = 1s;
+  for (int place = 1; place < 4; place++) {
+    stop(server_id(servers[place].address()));
+    run_for(2min);
+  }
+  const int held = Shares(directory).replicas.at(server_id(servers[0].address()));
+  EXPECT_KNOWN_ISSUE("H21", held < directory.groups_size() / 2);
+}
+
+TEST_F(PlannerTest, TheLastServerOfAZoneThatIsMoreThanFullIsGivenNoMoreThanItsMemoryAllows) {
   auto servers = make_servers(45, 1, 2);
   for (int place = 0; place < 4; place++) servers[place].set_zone("small");
   give_the_least_memory(servers);
