@@ -26,12 +26,17 @@ That left two ways to lose a verdict. The first made `…OfAHungDiskEndsAndLasts
 - A planner passed nothing on in its first five periods, and a server that restarts forgets the account. So a row of brief planners could leave nobody with it.
   Now a new planner at once hands out the account that it inherited, with its age, and each member keeps the latest.
 
+A review suspected a third: the wait does not show that anybody was told. A planner that hears nobody loses its lease within the wait, and in a story with that fault at 16 instants no verdict was lost.
+But one was lost if a member of group 0 missed it, and the other two crashed just after the replacement. The hung server then stayed in its groups, or was given replicas again.
+Now a new planner infers the verdict. If its account has a replica stalled for half of `--repair-after` on a server that answered, and the directory has since replaced that replica, the server is on probation.
+A member that has heard nothing for longer than that half still cannot tell it, and the server is then found out again only by a group that takes writes.
+
 ## Cost
 
 One field in a report and one in its answer, of about 14 bytes for each silent server. Older programs ignore both, and count from zero. Nothing is stored.
 A member that was cut off may repeat the count of an earlier silence. A server that is silent again may then be replaced sooner than it would have been, which costs copies but no data.
 Stalls take one more field in each, of about 25 bytes for each replica of a server in trouble. Only the members of group 0 are sent it. If all three restart at once, both counts begin again.
-A stalled replica is replaced 0.4 s later than it was.
+A stalled replica is replaced 0.4 s later than it was. One that was moved for another reason after 15 s of stall, just as the planner changed, may put its server on probation.
 
 ## Tests
 
@@ -44,9 +49,19 @@ So the old test is back for that case, with its own limits, as `…ThatItNeither
 `StallDetectorTest.ANewPlanner…` test the count, and accounts that are out of date.
 `StallDetectorTest.PassesAVerdictOnBeforeActingOnIt` fails without the wait, and `StuckRepair.OfAHungDiskLastsThroughARowOfBriefPlanners` if the inherited account is not handed out.
 `…OfAHungDiskEndsAndLasts…` is unchanged, and passes with each `ROAMTREE_STORY_SEED` from 1 to 40.
+`StuckRepair.OfAHungDiskLastsThoughAllWhoKnewOfTheVerdictCrash` failed with six seeds of six without the inference, and passes with ten of ten. `StallDetectorTest.ANewPlannerInfers…` also fails without it.
 
 ## Attempt to break it
 
 A tester killed the planner every 10 s, and every 2 s. A dead server was replaced in 35 and 47 s. One that was away twice for about 20 s was not replaced, which is right.
 
 Another froze one disk of a real cluster under recorded load, and restarted the planner's server twice meanwhile. The server was replaced within 38 s (one run). The inheritance of old accounts was only read.
+
+The case was run again with the inference, on six real servers under recorded load, with the default timers and for 100 s each. The planner's server was killed and started again at a fixed interval.
+
+| Fault | Planner killed every | In no group after |
+|---|---|---|
+| A dead server | 25 s, 10 s, 2 s | 33 s, 36 s, 51 s |
+| A hung disk | 10 s, 2 s | 38 s, 90 s |
+
+Each is one run, on a busy machine. The server was not given replicas again, and the checker and `verify` found nothing wrong.

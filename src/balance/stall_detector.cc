@@ -19,6 +19,17 @@ constexpr int kPeriodsToPassOn = 2;
 // In milliseconds, this fits in 32 bits.
 constexpr Duration kLongestDescribed = 1000h;
 
+// Whether a replica that was described as far into a stall has been replaced since.
+bool was_given_up(const pb::Stalls::Replica& replica, PeerId server,
+                  const pb::Directory::Group& group, const Settings& settings) {
+  // A server that has died still counts as heard for its first few missed reports.
+  const Duration least_heard =
+      settings.repair_after / kHeardShareDivisor + settings.report_period * settings.missed_reports;
+  return 1ms * replica.stalled_ms() >= settings.repair_after / 2 &&
+         1ms * replica.heard_ms() >= least_heard &&
+         std::ranges::count(group.members(), raw(server)) == 0;
+}
+
 }  // namespace
 
 bool StallDetector::Replica::observe(const pb::MemberProgress& progress) {
@@ -163,7 +174,15 @@ void StallDetector::inherit(const pb::Stalls& stalls, const pb::Directory& direc
                     .has_failed = server.has_failed()};
     for (const pb::Stalls::Replica& replica : server.replicas()) {
       const pb::Directory::Group* group = find_group(directory, GroupId{replica.group()});
-      if (group == nullptr || !names(*group, id)) continue;
+      if (group == nullptr) continue;
+      // The verdict came after this description, and the answers that told of it were lost.
+      if (server.probation_left_ms() == 0 && was_given_up(replica, id, *group, settings_)) {
+        servers_[id].probation_ends = made_at + settings_.probation;
+        // A newcomer that got no copy may have had its leader to blame.
+        servers_[id].has_failed |=
+            replica.furthest_match() != 0 && server.idle_ms() >= replica.stalled_ms() / 2;
+      }
+      if (!names(*group, id)) continue;
       replicas_[GroupId{replica.group()}][id] = {
           .last = {replica.last_match(), replica.last_chunks()},
           .furthest = {replica.furthest_match(), replica.furthest_chunks()},

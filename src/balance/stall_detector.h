@@ -21,6 +21,7 @@
 // in trouble passes from one planner to the next, by way of the members of group 0 (pb::Stalls).
 // Otherwise, restarting the planner's server every so often would put their repair off for good.
 // A verdict is passed on before it is acted on, since replacing the replica removes the evidence.
+// If word of it is lost all the same, the next planner infers it from the replacement.
 #pragma once
 
 #include <map>

@@ -159,6 +159,28 @@ TEST_F(StallDetectorTest, PassesAVerdictOnBeforeActingOnIt) {
   EXPECT_TRUE(detector->is_on_probation(victim));
 }
 
+TEST_F(StallDetectorTest, ANewPlannerInfersAVerdictThatWasActedOnButNotPassedOn) {
+  const GroupId idle = kTopGroup;
+  const Script hung = [this, stored = committed + 1](GroupId, pb::MemberProgress& progress) {
+    if (PeerId{progress.server()} != victim) return;
+    progress.set_caught_up(false);
+    progress.set_match(stored);
+  };
+  run_for(5s, hung);
+  const pb::Stalls early = detector->describe();
+  run_for(24s, hung);
+  const pb::Stalls late = detector->describe();
+  change_planner({late});
+  EXPECT_FALSE(detector->is_on_probation(victim));
+
+  directory.mutable_groups(1)->mutable_members()->RemoveLast();
+  change_planner({late});
+  EXPECT_TRUE(detector->must_replace(idle, victim));
+  // That replica must have been moved for another reason.
+  change_planner({early});
+  EXPECT_FALSE(detector->is_on_probation(victim));
+}
+
 TEST_F(StallDetectorTest, ANewPlannerHoldsNoStallAgainstAServerThatHasRecovered) {
   run_for(29'800ms, victim_at([] { return 0; }));
   pb::Stalls old = detector->describe();

@@ -146,6 +146,34 @@ TEST(StuckRepair, OfAHungDiskLastsThroughARowOfBriefPlanners) {
   }
 }
 
+// One member of group 0 misses the verdict, and the two that know of it crash once it is acted on.
+TEST(StuckRepair, OfAHungDiskLastsThoughAllWhoKnewOfTheVerdictCrash) {
+  Cluster cluster({.servers = 6});
+  found(cluster);
+  SimulatedServer& hung = *std::ranges::find_if(cluster.servers(), [&](SimulatedServer& server) {
+    return names(cluster.listing_of(kFirstGroup), server.id()) &&
+           !names(cluster.listing_of(kTopGroup), server.id());
+  });
+  hung.set_disk_behaviour({.hung = true});
+  ASSERT_TRUE(cluster.add_client().put("seat", "sold").ok());
+  cluster.wait(28s);
+  const pb::Directory::Group top = cluster.listing_of(kTopGroup);
+  SimulatedServer& planner = cluster.server(PeerId{top.members(0)});
+  SimulatedServer& told = cluster.server(PeerId{top.members(1)});
+  SimulatedServer& untold = cluster.server(PeerId{top.members(2)});
+  cluster.world().fabric.set_lag(planner.host(), untold.host(), 1min);
+  cluster.world().fabric.set_lag(told.host(), untold.host(), 1min);
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return !cluster.listing_of(kFirstGroup).leaving().empty(); }));
+  planner.kill();
+  told.kill();
+  cluster.world().fabric.clear_lags();
+  planner.start();
+  told.start();
+  cluster.wait(1min);
+  EXPECT_FALSE(is_in_a_group(hung, cluster));
+}
+
 TEST(StuckDrain, WaitsForADemotedMemberOnlyUntilThatIsReplaced) {
   Cluster cluster({.servers = 5});
   found(cluster);
