@@ -25,7 +25,7 @@ Refusing only near the process's real limit would spare those, but was not built
 That moves the limit by about a third, and does not remove it. Lookups, which the loop makes for each miss of the cache, took about twice as long in the two largest runs.
 A shorter checksum would miss more stale pages, and could not keep up the checkpoint's digest, which is a sum of whole ones.
 
-What would bound them is to keep the fingerprints on disk, under a tree of checksums whose top is in memory. That changes the format of a node store.
+What would bound them is to keep the fingerprints on disk, under a tree of checksums whose top is in memory. That is a new structure on disk, and in the way of every read.
 
 ## Tests
 
