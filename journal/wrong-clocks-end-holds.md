@@ -48,8 +48,8 @@ Take a hold of an hour, and cut the power to all of its group's voters.
 In both runs the disks hold the same bytes, the wall clocks say the same, the monotonic clocks begin anew, and the same packets arrive. So the servers do the same in both, and are wrong in one.
 They go by their clocks, since the other choice would lengthen every hold by every outage. It makes no difference if one member is left running out of reach: in run A it may be gone for good, and the other two must not wait for it.
 
-Below feature level 3, an older program may lead the group or make its majority, and it follows any jump. Servers that all run this program could put off following until the group's holds had ended,
-but would have to [refuse new ones](L9-hold-after-a-correction.md#fix) for as long as the longest lasts. That was not tried.
+Below feature level 3, an older program may lead the group or make its majority, and it follows any jump. Servers that all run this program [put off following](a-jump-ends-holds-during-an-upgrade.md) until the group's holds have ended,
+and refuse new ones for as long as the longest lasts.
 
 ## If only the processes restart
 
@@ -64,7 +64,7 @@ But none of them then tested a rolling restart of the processes alone, so `Doubt
 ## Tests
 
 Without the fix, `DoubtfulTime.ALastingJumpOfMostClocksEndsNoHoldEarly` loses its hold, and the stories `NorDoes…` after it vary that. `EveryHoldIsShiftedOnceThoughTheHomeDiesHalfWay` and `ExpiryTest.HoldsKeepTheirTimeLeft…` test the rewriting,
-and `WrongTime.NorAreTheyIfItIsOnlySecondsAhead` and the two after it the moves. The simulator's `followed-jumps` checks that no hold ends over a second early. `DoubtfulTime.KnownIssueClocksThatAreAheadWhenAllStart…` is run B, and is expected to fail. So is `BeforeTheUpgradeIsFinished.KnownIssueAHoldFromBefore…`.
+and `WrongTime.NorAreTheyIfItIsOnlySecondsAhead` and the two after it the moves. The simulator's `followed-jumps` checks that no hold ends over a second early. `DoubtfulTime.KnownIssueClocksThatAreAheadWhenAllStart…` is run B, and is expected to fail. So is `BeforeTheUpgradeIsFinished.KnownIssueAHoldOutlastsAJump…`.
 
 ## Replaced tests
 

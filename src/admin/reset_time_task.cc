@@ -3,7 +3,7 @@
 // Each server follows any jump of its clock that it was ignoring, and each group whose time is
 // ahead of its members' clocks goes back to them (group/group_time.h). Following a wrong clock
 // would expire rows early, so nothing is asked unless every server's clock agrees with the
-// operator's own.
+// operator's own. Nor is it if a group's holds would end because it cannot shift them yet.
 #include <fmt/format.h>
 
 #include "admin/task.h"
@@ -58,6 +58,21 @@ class ResetTimeTask final : public AdminTask {
           "The clock of {} is {} s {} this machine's; correct whichever is wrong, and run this "
           "again.",
           server.address, std::chrono::abs(ahead) / 1s, ahead > 0s ? "ahead of" : "behind");
+    }
+    return check_holds(status);
+  }
+
+  static std::string check_holds(const ClusterStatus& status) {
+    if (FeatureLevel{status.feature_level} >= kShiftedHolds) return "";
+    for (const ClusterStatus::Server& server : status.servers) {
+      if (server.ignored_clock_jump <= 0s) continue;
+      for (const ClusterStatus::Group& group : status.groups) {
+        if (group.next_expiry_ms == 0 || !group.names(server.address)) continue;
+        return fmt::format(
+            "The clock of {} has jumped ahead, and to follow it now could end holds early; finish "
+            "the upgrade first, or wait until those holds have ended.",
+            server.address);
+      }
     }
     return "";
   }

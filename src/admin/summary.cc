@@ -598,7 +598,7 @@ void Summary::write_notes_on_time() {
         "The wall clock of {} has jumped by {:+} s, which that server ignores for a while. If "
         "the new time is wrong, correct it now. If it is right, {}run `roamtree reset-time`.",
         server.address, std::chrono::round<std::chrono::seconds>(server.ignored_clock_jump).count(),
-        would_end_holds ? "finish the upgrade, or holds will end early, and then " : ""));
+        would_end_holds ? "finish the upgrade, and then " : ""));
   }
   std::vector<GroupId> ahead;
   std::chrono::milliseconds furthest{};

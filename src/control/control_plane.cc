@@ -28,7 +28,7 @@ ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, 
       founding_(settings_, clock, random, transport, directory, identity_, gossip_),
       graceful_shutdown_(settings_, clock, transport, host),
       slow_server_detector_(settings_, clock, transport, host),
-      replica_reconciler_(settings_, clock, host, directory, graceful_shutdown_,
+      replica_reconciler_(settings_, clock, host, transport, directory, graceful_shutdown_,
                           slow_server_detector_),
       planner_(settings_, clock, random, host, directory, gossip_),
       reporter_(settings_, clock, transport, host, directory, identity_, planner_) {}

@@ -106,6 +106,22 @@ std::vector<Leap> leaps_to(WallTime time, const GuardedClock::Witness& witness) 
   return leaps;
 }
 
+// A fellow member that still ignores a jump ahead to `own`, which a rebooted clock says. That
+// member may have been the only slow one, so it must be confirmed, or this clock seen to have
+// jumped too.
+const GuardedClock::Witness* one_that_ignores_jump_to(
+    WallTime own, const std::vector<GuardedClock::Witness>& witnesses) {
+  const bool has_skipped = std::ranges::any_of(witnesses, &GuardedClock::Witness::skipped_ms);
+  for (const GuardedClock::Witness& witness : witnesses) {
+    if (witness.shares_a_group && (witness.is_confirmed || has_skipped) &&
+        witness.doubts.standing != ClockStanding::kStarting &&
+        witness.latest + kLargestStep < own && !leaps_to(own, witness).empty()) {
+      return &witness;
+    }
+  }
+  return nullptr;
+}
+
 uint64_t length_ms_of(const std::vector<Leap>& leaps) {
   uint64_t sum_ms = 0;
   for (const Leap& leap : leaps) sum_ms += to_unix_ms(leap.to) - to_unix_ms(leap.from);
@@ -187,9 +203,21 @@ ClockDoubts GuardedClock::doubts() const {
   ClockDoubts doubts{.standing = standing_, .leaps = leaps_, .most_lag = most_lag_};
   if (jumped_at_) {
     const Reading reading = read_both();
-    doubts.ignored_jump = reading.wall - expected_at(reading.at);
+    if (!is_jump_a_lone_error(reading))
+      doubts.ignored_jump = reading.wall - expected_at(reading.at);
   }
   return doubts;
+}
+
+// Homes refuse holds while a member tells of a jump that older programs may have made too. Once
+// those would have followed it and none has, it is this clock's alone, and is not about to be
+// followed.
+bool GuardedClock::is_jump_a_lone_error(const Reading& reading) const {
+  const milliseconds jump = reading.wall - expected_at(reading.at);
+  if (!jumped_at_ || !has_unshiftable_holds_ || has_a_fellow_jumped_ || jump <= kLargestStep)
+    return false;
+  const Duration lasted = reading.at - *jumped_at_ - kLongestSettling;
+  return lasted > timeout_ || std::chrono::floor<milliseconds>(lasted) / kDriftDivisor > jump;
 }
 
 milliseconds GuardedClock::ignored_jump() const {
@@ -209,6 +237,7 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   compare_at_ = now() + (knows_its_leaps_ ? kCheckInterval : kAskInterval);
   const TimeSources sources = ask();
   has_unshiftable_holds_ = sources.has_unshiftable_holds;
+  has_a_fellow_jumped_ = sources.has_a_fellow_jumped;
   // A server that has just started may not have opened all its groups.
   const bool is_new = now() - kLeastLeapLife < first_heard_at_;
   std::erase_if(leaps_, [&](const Leap& leap) {
@@ -221,8 +250,7 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   if (jumped_at_) {
     const Reading reading = read_both();
     const WallTime former = expected_at(reading.at);
-    // Others may have followed only because they have no holds to lose. A clock that was the only
-    // slow one is still put right, by its groups' times.
+    // Others may have followed only because they have no holds to lose.
     const bool would_end_holds = has_unshiftable_holds_ && reading.wall > former;
     const WallTime told = can_be_outvoted(sources, standing_) && !would_end_holds
                               ? median_of(sources.servers, former)
@@ -257,16 +285,25 @@ void GuardedClock::settle(const TimeSources& sources) {
     at_most.push_back(bounds.at_most);
   }
   const WallTime own = wall();
+  // Those that agree with this clock may have followed a jump only because they have no holds, or
+  // run an older program. So every fellow member is heard first.
+  const bool may_end_holds = sources.has_unshiftable_holds && !knows_its_leaps_;
+  const Witness* ignores =
+      may_end_holds ? one_that_ignores_jump_to(own, sources.witnesses) : nullptr;
   if (own > median_of(latest, own) + kLargestStep) {
     const Duration waited = now() - first_heard_at_;
     if (earliest.size() < 2 && !sources.has_heard_all && waited < kWaitForSecondWitness) return;
     take_time(median_of(at_least, own), median_of(at_most, own));
+  } else if (ignores != nullptr) {
+    const TimeBounds bounds = bounds_from(*ignores, system_.wall());
+    take_time(bounds.at_least, bounds.at_most);
   } else if (sources.has_heard_all && earliest.size() >= 2 &&
              earliest.size() == sources.witnesses.size() &&
              own + kLargestStep < std::ranges::min(earliest)) {
     take_time(std::ranges::min(at_least), std::ranges::min(at_most));
   } else if (!sources.has_heard_all && now() < settle_by_ &&
-             (!agrees_with(earliest, own) || (!knows_its_leaps_ && sources.awaits_a_member))) {
+             (!agrees_with(earliest, own) || may_end_holds ||
+              (!knows_its_leaps_ && sources.awaits_a_member))) {
     return;
   }
   if (!knows_its_leaps_) note_skip_at_reboot(sources.witnesses, own);

@@ -7,7 +7,8 @@
 // show it to be a correction, or the operator says so. Steps of up to a second are followed at
 // once. A jump ahead that is followed is a *leap*. Packets tell of it, so that groups do not take
 // it for time that has passed (home/member_clocks.h). Below feature level 3 they must, so there a
-// jump ahead is never followed merely for having lasted, while this server's groups have holds.
+// jump ahead is never followed merely for having lasted, or because others have followed it, while
+// this server's groups may have holds.
 //
 // A restart must not end the guard, or a rolling restart would let a brief jump through. The
 // monotonic clock outlives a process, so the next one carries on from a *note* of the last reading.
@@ -64,8 +65,10 @@ class GuardedClock final : public Clock {
     // Whether one of its groups has no leader, and a member that is not among the witnesses. That
     // member may be the only one that knows of a leap.
     bool awaits_a_member = false;
-    // Whether one of its groups has holds, and is at a feature level that cannot shift them.
+    // Whether one of its groups may have holds, at a feature level that cannot shift them.
     bool has_unshiftable_holds = false;
+    // If so, whether another member of its groups has jumped ahead (unshiftable_holds.h).
+    bool has_a_fellow_jumped = false;
   };
 
   // With a timeout of zero, nothing is guarded and this is the system's clock.
@@ -104,6 +107,7 @@ class GuardedClock final : public Clock {
   WallTime expected_at(Instant time) const;
   // How far from that the system's wall clock may be, and still be followed.
   Duration tolerance_at(Instant time) const;
+  bool is_jump_a_lone_error(const Reading& reading) const;
   void follow(const Reading& reading) const;
   void note_leap(WallTime from, WallTime to) const;
   void save_note() const;
@@ -127,6 +131,7 @@ class GuardedClock final : public Clock {
   WallTime started_at_;
   bool has_resumed_ = false;
   bool has_unshiftable_holds_ = false;
+  bool has_a_fellow_jumped_ = false;
   // Whether the witnesses have said what this clock skipped in the machine's last reboot, to this
   // process or an earlier one.
   bool knows_its_leaps_ = false;

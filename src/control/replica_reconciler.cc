@@ -7,6 +7,7 @@
 #include "balance/layout.h"
 #include "base/era.h"
 #include "base/probes.h"
+#include "control/unshiftable_holds.h"
 #include "home/group_state_machine.h"
 
 namespace roamtree::control {
@@ -34,12 +35,14 @@ bool has_passed_trial(replica::Replica& replica, PeerId peer, replica::LogIndex 
 }  // namespace
 
 ReplicaReconciler::ReplicaReconciler(const ControlSettings& settings, const Clock& clock,
-                                     replica::Host& host, const routing::Directory& directory,
+                                     replica::Host& host, const net::Transport& transport,
+                                     const routing::Directory& directory,
                                      const GracefulShutdown& graceful_shutdown,
                                      const SlowServerDetector& slow_server_detector)
     : settings_(settings),
       clock_(clock),
       host_(host),
+      transport_(transport),
       directory_(directory),
       graceful_shutdown_(graceful_shutdown),
       slow_server_detector_(slow_server_detector),
@@ -60,7 +63,9 @@ void ReplicaReconciler::tick(bool directory_is_current) {
       assignment.trial_entry.reset();
       continue;
     }
-    if (directory_is_current) replica->reconfigure(assignment.members, are_apart);
+    if (directory_is_current && !would_a_vote_end_holds(*replica, assignment.members, transport_)) {
+      replica->reconfigure(assignment.members, are_apart);
+    }
     if (hand_over_if_slow(*replica, assignment)) continue;
     if (assignment.members.front() != self_) return_leadership(*replica, assignment);
   }

@@ -22,7 +22,8 @@ namespace roamtree::control {
 class ReplicaReconciler {
  public:
   ReplicaReconciler(const ControlSettings& settings, const Clock& clock, replica::Host& host,
-                    const routing::Directory& directory, const GracefulShutdown& graceful_shutdown,
+                    const net::Transport& transport, const routing::Directory& directory,
+                    const GracefulShutdown& graceful_shutdown,
                     const SlowServerDetector& slow_server_detector);
 
   void tick(bool directory_is_current);
@@ -55,6 +56,7 @@ class ReplicaReconciler {
   const ControlSettings& settings_;
   const Clock& clock_;
   replica::Host& host_;
+  const net::Transport& transport_;
   const routing::Directory& directory_;
   const GracefulShutdown& graceful_shutdown_;
   const SlowServerDetector& slow_server_detector_;

@@ -69,11 +69,12 @@ void LeapFollower::look_at_leads(Instant now) {
   }
 }
 
+// The logged time also shows a member that was the only slow one that it may follow its correction.
 bool LeapFollower::is_time_due() const {
   const group::Group& group = leadership_.group();
   const MemberClocks& clocks = leadership_.clocks();
   return group.earliest_expiry_ms() != tree::kNoExpiry &&
-         (group.hold_shift().can_go_back() || clocks.may_go_back()) &&
+         (group.hold_shift().can_go_back() || clocks.may_go_back() || clocks.may_leap_unlogged()) &&
          clocks.earliest_ms() >= group.time().now_ms() + kTimeIntervalMs;
 }
 

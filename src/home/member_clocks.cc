@@ -53,8 +53,7 @@ MemberClocks::Reading MemberClocks::read() const {
   if (furthest_ms <= believed_ms + kMostUndisputedLeadMs && furthest_ms > own_ms) {
     reading.undisputed_ms = furthest_ms;
   }
-  reading.is_disputed = furthest_ms > believed_ms + kMostUndisputedLeadMs ||
-                        (group_.level() < kShiftedHolds && furthest_after_jump_ms() != 0);
+  reading.is_disputed = furthest_ms > believed_ms + kMostUndisputedLeadMs || may_leap_unlogged();
   return reading;
 }
 

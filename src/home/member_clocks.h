@@ -101,6 +101,10 @@ class MemberClocks {
   std::optional<Leap> leap() const;
   // Whether any member is ignoring a jump back.
   bool may_go_back() const;
+  // Whether any is ignoring a jump ahead, at a feature level that cannot log a leap.
+  bool may_leap_unlogged() const {
+    return group_.level() < kShiftedHolds && furthest_after_jump_ms() != 0;
+  }
   // Whether the group's time could now pass a leap of some member's clock, and has not yet.
   bool have_passed_a_leap() const;
   // The leads that the group should log, if round trips prove the logged ones wrong. Valid only

@@ -131,6 +131,7 @@ void Replica::apply(Instant now) {
   // A leader counts its acknowledgements here, so that they are answered in this turn.
   if (leads()) poll(now);
   if (can_apply()) apply_committed();
+  if (is_healthy()) recovered_at_ = std::min(recovered_at_.value_or(last_index()), last_index());
 }
 
 bool Replica::can_report_syncs() const {

@@ -98,6 +98,9 @@ class Replica {
   const std::vector<PeerId>& members() const { return raft_.membership().voters; }
   // During StateMachine::apply, the entry before the one being applied.
   LogIndex applied_index() const { return applied_; }
+  // Whether it has recovered since it was opened, and has applied all that its log held by then.
+  // Until that, the machine may lack what was committed long ago.
+  bool has_applied_its_past() const { return recovered_at_ && applied_ >= *recovered_at_; }
   LogIndex commit_index() const { return raft_.commit_index(); }
   LogIndex last_index() const { return raft_.last_position().index; }
   Term last_term() const { return raft_.last_position().term; }
@@ -227,6 +230,8 @@ class Replica {
   std::optional<store::Result<Checkpoint>> installed_;
 
   LogIndex applied_{};
+  // The least that the log's end has been since the replica recovered.
+  std::optional<LogIndex> recovered_at_;
   // Pager::loads_completed when the next entry last found a node missing.
   std::optional<uint64_t> stalled_at_;
   Backpressure backpressure_;

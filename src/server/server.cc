@@ -5,6 +5,7 @@
 
 #include "base/probes.h"
 #include "base/work.h"
+#include "control/unshiftable_holds.h"
 #include "home/maintenance.h"
 #include "store/bytes.h"
 #include "walk/continuation.h"
@@ -176,7 +177,9 @@ bool Server::move_range(const KeyRange& range, GroupId target) {
 }
 
 void Server::reset_time() {
-  clock_.follow_jump();
+  if (clock_.ignored_jump() < 0ms || !control::may_have_unshiftable_holds(replicas_, transport_)) {
+    clock_.follow_jump();
+  }
   homes_.reset_time();
 }
 
@@ -211,12 +214,15 @@ control::GuardedClock::TimeSources Server::time_sources() const {
     sources.has_heard_all &= has_heard_all;
     sources.awaits_a_member |= !has_heard_all && replica->leader() == kNobody;
     sources.is_leaderless &= replica->leader() == kNobody;
-    const group::Group& group = home::group_of(*replica);
-    sources.has_unshiftable_holds |= group.level() < kShiftedHolds && group.has_holds();
-    const uint64_t time_ms = group.time().now_ms();
+    const uint64_t time_ms = home::group_of(*replica).time().now_ms();
     sources.has_group_without_time |= time_ms == 0;
     if (time_ms != 0) sources.groups.push_back(from_unix_ms(time_ms));
   }
+  sources.has_unshiftable_holds = control::may_have_unshiftable_holds(replicas_, transport_);
+  sources.has_a_fellow_jumped =
+      sources.has_unshiftable_holds && control::has_a_fellow_jumped(replicas_, transport_);
+  // The members of a group that is still being opened are not known.
+  if (sources.has_unshiftable_holds && !replicas_.has_started()) sources.has_heard_all = false;
   return sources;
 }
 

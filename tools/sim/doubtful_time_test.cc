@@ -733,6 +733,13 @@ class BeforeTheUpgradeIsFinished : public DoubtfulTime {
     cluster.wait(3200ms);
     EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
   }
+  // As a server with an older program does, it follows every jump.
+  void let_follow_jumps(SimulatedServer& server) {
+    server.kill();
+    server.settings.clock_jump_wait = 0s;
+    server.start();
+    cluster.wait(5s);
+  }
 };
 
 TEST_F(BeforeTheUpgradeIsFinished, AHoldTakenAfterACorrectionDoesNotEndEarly) {
@@ -797,6 +804,135 @@ TEST_F(BeforeTheUpgradeIsFinished, NorIsItBecauseOneServerHasFollowedIt) {
   expect_the_hold_to_end_on_time();
 }
 
+// A starting server hears of the later time before it has applied the entry that took the hold.
+TEST_F(BeforeTheUpgradeIsFinished, NorByServersThatRestart) {
+  let_follow_jumps(cluster.servers()[0]);
+  ASSERT_TRUE(hold(3 * kJumpWait).ok());
+  cluster.skip_ahead(1h);
+  cluster.wait(2s);
+  for (const size_t number : {1, 2}) cluster.servers()[number].kill();
+  for (const size_t number : {1, 2}) cluster.servers()[number].start();
+  expect_the_hold_to_end_on_time();
+}
+
+// Each finds one server that agrees with its clock, and one that ignores the jump.
+TEST_F(BeforeTheUpgradeIsFinished, NorByOnesThatReboot) {
+  let_follow_jumps(cluster.servers()[0]);
+  ASSERT_TRUE(hold(3 * kJumpWait).ok());
+  cluster.skip_ahead(1h);
+  for (const size_t number : {1, 2, 1}) {
+    cluster.wait(4s);
+    // The one that agrees is heard first.
+    cluster.world().fabric.set_lag(cluster.servers()[3 - number].host(),
+                                   cluster.servers()[number].host(), 40ms);
+    restart(cluster.servers()[number]);
+    cluster.wait(1s);
+    cluster.world().fabric.clear_lags();
+  }
+  expect_the_hold_to_end_on_time();
+}
+
+// The servers outside the hold's group have no holds, so they follow the jump, and are the most.
+class BeforeTheUpgradeOfMany : public testing::Test {
+ protected:
+  static ClusterSettings eight() {
+    ClusterSettings settings{.servers = 8, .server = {.clock_jump_wait = 3s}};
+    settings.server.control_plane.feature_level = FeatureLevel{raw(kShiftedHolds) - 1};
+    return settings;
+  }
+  void SetUp() override {
+    found(cluster);
+    cluster.wait(2s);
+    ASSERT_TRUE(cluster.add_client().insert("seat", "alice", {.ttl = 10min}).ok());
+    const auto listing = cluster.listing_of(cluster.owner_of("seat"));
+    for (const uint64_t id : listing.members()) members.push_back(&cluster.server(PeerId{id}));
+  }
+  void jump() {
+    cluster.skip_ahead(1h);
+    cluster.wait(8s);
+  }
+
+  Cluster cluster{eight()};
+  std::vector<SimulatedServer*> members;
+};
+
+TEST_F(BeforeTheUpgradeOfMany, MembersThatRebootInTurnFollowNoJumpThatEndsTheirHold) {
+  jump();
+  for (SimulatedServer* server : members) {
+    server->kill();
+    server->clock_note.clear();
+    server->start();
+    cluster.wait(4s);
+  }
+  EXPECT_EQ(cluster.add_client().get("seat").value, "alice");
+}
+
+TEST_F(BeforeTheUpgradeOfMany, ARepairThatWouldEndTheHoldWaitsForIt) {
+  jump();
+  for (const size_t number : {0, 1}) {
+    members[number]->kill();
+    cluster.wait(40s);
+  }
+  SimulatedClient& bob = cluster.add_client();
+  EXPECT_EQ(bob.insert("seat", "bob").value, "alice");
+  ASSERT_TRUE(bob.erase("seat").ok());
+  cluster.wait(10s);
+  members[2]->kill();
+  EXPECT_TRUE(bob.insert("seat", "bob", {.timeout = 10s, .ttl = 1min}).ok());
+}
+
+// A group that already goes by the later time must not keep its last member from following.
+TEST_F(BeforeTheUpgradeOfMany, HoldsUnderTheLaterTimeKeepNobodyFromFollowing) {
+  SimulatedClient& bob = cluster.add_client();
+  const auto is_in = [&](GroupId group) {
+    return std::ranges::count_if(members, [&](SimulatedServer* server) {
+      return server->process().replicas().find(group) != nullptr;
+    });
+  };
+  const std::vector<GroupId> groups = cluster.data_groups();
+  const auto mixed = std::ranges::find_if(groups, [&](GroupId id) { return is_in(id) == 1; });
+  ASSERT_NE(mixed, groups.end());
+  // Large enough that its branch is not given back as a sliver.
+  ASSERT_TRUE(bob.put("x filler", std::string(2000, 'a')).ok());
+  ASSERT_EQ(cluster.move({"x", "y"}, *mixed), "");
+  jump();
+  ASSERT_TRUE(bob.insert("x seat", "bob", {.ttl = 10min}).ok());
+  EXPECT_EQ(bob.get("seat").value, "alice");
+  ASSERT_TRUE(bob.erase("seat").ok());
+  cluster.wait(3s);
+  for (const auto& server : cluster.status().servers) EXPECT_EQ(server.ignored_clock_jump, 0s);
+}
+
+TEST_F(BeforeTheUpgradeIsFinished, OneSlowClockThatIsCorrectedIsFollowedThoughThereAreHolds) {
+  ASSERT_TRUE(alice.insert("kept", "alice", {.ttl = 1h}).ok());
+  let_fall_behind(cluster.servers()[0]);
+  set_clocks(0s);
+  cluster.wait(2s);
+  cluster.servers()[1].kill();
+  cluster.wait(4s);
+  ASSERT_TRUE(hold(3s).ok());
+  expect_the_hold_to_end_on_time();
+}
+
+// With a member down, the home cannot know that only one clock has jumped, as beside older
+// programs.
+TEST_F(BeforeTheUpgradeIsFinished, OneFastClockDoesNotHaveHoldsRefusedForAsLongAsAnyLasts) {
+  ASSERT_TRUE(alice.insert("kept", "alice", {.ttl = 1h}).ok());
+  cluster.set_wall_error(cluster.servers()[0].host(), 2s);
+  cluster.servers()[1].kill();
+  cluster.wait(20s);
+  ASSERT_TRUE(hold(3s).ok());
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(BeforeTheUpgradeIsFinished, OneSlowClockThatIsCorrectedMisleadsNoneThatReboots) {
+  ASSERT_TRUE(hold(40s).ok());
+  let_fall_behind(cluster.servers()[0]);
+  set_clocks(0s);
+  restart(cluster.servers()[1]);
+  expect_the_hold_to_end_on_time();
+}
+
 TEST_F(BeforeTheUpgradeIsFinished, OrUntilItIs) {
   ASSERT_TRUE(hold(10min).ok());
   cluster.skip_ahead(2h);
@@ -815,12 +951,28 @@ TEST_F(BeforeTheUpgradeIsFinished, OrUntilItIs) {
   EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
 }
 
-TEST_F(BeforeTheUpgradeIsFinished, KnownIssueAHoldFromBeforeAJumpThatIsFollowedEndsEarly) {
+TEST_F(BeforeTheUpgradeIsFinished, AResetThatWouldEndAHoldIsRefused) {
   ASSERT_TRUE(hold(1h).ok());
   cluster.skip_ahead(2h);
   cluster.wait(2s);
-  ASSERT_EQ(cluster.reset_time(), "");
+  const std::string problem = cluster.reset_time();
+  EXPECT_NE(problem.find("finish the upgrade"), std::string::npos) << problem;
+  // An older command asks the servers all the same.
+  for (SimulatedServer& server : cluster.servers()) {
+    server.host().post([&server] { server.process().reset_time(); });
+  }
   cluster.wait(2s);
+  EXPECT_EQ(alice.get("seat").value, "alice");
+  ASSERT_TRUE(alice.erase("seat").ok());
+  EXPECT_EQ(cluster.reset_time(), "");
+  expect_a_hold_to_last_its_time();
+}
+
+TEST_F(BeforeTheUpgradeIsFinished, KnownIssueAHoldOutlastsAJumpThatTwoOlderProgramsFollow) {
+  for (const size_t number : {0, 1}) let_follow_jumps(cluster.servers()[number]);
+  ASSERT_TRUE(hold(1h).ok());
+  cluster.skip_ahead(2h);
+  cluster.wait(4s);
   const Result found = alice.get("seat");
   ASSERT_NE(found.outcome, Outcome::kRefused);
   EXPECT_KNOWN_ISSUE("a-jump-ends-holds-during-an-upgrade", found.value == "alice");
