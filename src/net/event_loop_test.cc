@@ -7,6 +7,7 @@
 #include <functional>
 #include <thread>
 
+#include "base/known_issue.h"
 #include "net/testing.h"
 
 namespace roamtree::net {
@@ -347,6 +348,66 @@ TEST(EventLoop, APausedServerIsNeverConnectedAndGetsNothing) {
   paused.loop.run_until(paused, paused.loop.clock().now() + 20ms);
   EXPECT_THAT(paused.packets, IsEmpty());
   EXPECT_THAT(paused.closed, IsEmpty());
+}
+
+// Whether a dial succeeds if the server's greeting comes only after the client's usual timeout.
+bool waits_for_a_late_greeting(Recorder& client) {
+  Recorder server(long_timeouts());
+  EXPECT_EQ(server.network.listen("127.0.0.1:0"), std::nullopt);
+  const LinkId link = client.network.dial(server.network.address().to_string());
+  client.network.send(link, "write");
+  client.closed.clear();
+  const Instant greets_at = client.loop.clock().now() + 500ms;
+  client.is_done = server.is_done = [] { return false; };
+  while (client.closed.empty() && server.packets.empty()) {
+    const Instant now = client.loop.clock().now();
+    client.loop.run_until(client, now + 5ms);
+    if (now > greets_at) server.loop.run_until(server, server.loop.clock().now() + 5ms);
+  }
+  client.network.close(link);
+  return client.closed.empty();
+}
+
+TEST(EventLoop, AClientThatReachesNoServerInTimeWaitsLonger) {
+  Recorder client({.links = {.connect_timeout = 100ms, .far_timeout = 1min}});
+  EXPECT_FALSE(waits_for_a_late_greeting(client));
+  EXPECT_TRUE(waits_for_a_late_greeting(client));
+  EXPECT_TRUE(waits_for_a_late_greeting(client));
+}
+
+TEST(EventLoop, AClientThatHasALinkWaitsNoLonger) {
+  const Echo echo(long_timeouts());
+  Recorder client({.links = {.connect_timeout = 100ms, .far_timeout = 1min}});
+  // On a busy machine, a dial may be too slow to show that the servers are near.
+  for (bool was_quick = false; !was_quick;) {
+    const Instant began = client.loop.clock().now();
+    client.packets.clear();
+    client.closed.clear();
+    client.network.send(client.network.dial(echo.address.to_string()), "hello");
+    client.run_until([&] { return !client.packets.empty() || !client.closed.empty(); });
+    was_quick = client.loop.clock().now() - began < 50ms;
+  }
+  EXPECT_FALSE(waits_for_a_late_greeting(client));
+  EXPECT_FALSE(waits_for_a_late_greeting(client));
+}
+
+TEST(EventLoop, AServerWaitsForTheGreetingOfAClientThatIsVeryFar) {
+  Recorder server;
+  ASSERT_EQ(server.network.listen("127.0.0.1:0"), std::nullopt);
+  Recorder client(long_timeouts());
+  client.network.send(client.network.dial(server.network.address().to_string()), "write");
+  client.is_done = server.is_done = [] { return false; };
+  const auto run = [](Recorder& one, Duration time) {
+    one.loop.run_until(one, one.loop.clock().now() + time);
+  };
+  run(server, 100ms);
+  run(server, 1200ms);
+  run(server, 20ms);
+  while (client.closed.empty() && server.packets.empty()) {
+    run(client, 5ms);
+    run(server, 5ms);
+  }
+  EXPECT_KNOWN_ISSUE("a-far-client-never-connects", !server.packets.empty());
 }
 
 TEST(EventLoop, AClosedLinkDeliversNoMoreAndItsPeerIsTold) {

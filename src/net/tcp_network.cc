@@ -262,9 +262,13 @@ LinkId TcpNetwork::add_link(std::string peer) {
 }
 
 void TcpNetwork::set_deadline(LinkId link, Slot& slot) {
-  const Duration extra = settings_.tls ? settings_.tls_timeout : 0s;
-  slot.connect_by = clock_.now() + settings_.connect_timeout + extra;
-  handshakes_.push_back({slot.connect_by, link});
+  Duration extra = may_be_far_ ? settings_.far_timeout : 0s;
+  if (settings_.tls) extra = settings_.tls_timeout;
+  slot.connecting_since = clock_.now();
+  slot.connect_by = slot.connecting_since + settings_.connect_timeout + extra;
+  const auto later =
+      std::ranges::upper_bound(handshakes_, slot.connect_by, {}, &Handshake::deadline);
+  handshakes_.insert(later, {slot.connect_by, link});
 }
 
 bool TcpNetwork::is_current(const Handshake& handshake) const {
@@ -412,6 +416,7 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
       slot->owner += fmt::format(" {} {}", name_of(holder->role), holder->name);
     }
     backoff_.note_success(slot->link.peer());
+    if (clock_.now() - slot->connecting_since < settings_.connect_timeout / 2) may_be_far_ = false;
   } else if (!slot->share && !was_established && is_established(slot->link)) {
     // A server has answered. The time so far may have gone on this process's other handshakes.
     set_deadline(link, *slot);
@@ -473,6 +478,9 @@ void TcpNetwork::expire_handshakes() {
     if (!is_current(handshakes_.front())) continue;
     if (clock_.now() < handshakes_.front().deadline) return;
     failed_.push_back(handshakes_.front().link);
+    // A client that has a link must not be slower to give up a server that is paused.
+    const auto is_connected = [](const auto& entry) { return entry.second->link.is_connected(); };
+    may_be_far_ = may_be_far_ || (!listener_ && std::ranges::none_of(slots_, is_connected));
   }
 }
 

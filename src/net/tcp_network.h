@@ -58,6 +58,8 @@ struct LinkSettings {
   std::shared_ptr<const TlsContext> tls;
   // Added to connect_timeout, since many handshakes at once must wait for each other.
   Duration tls_timeout = 2s;
+  // Added instead for a client in the clear that may be far from all the servers.
+  Duration far_timeout = 2s;
   // What a turn may spend on reading and writing for others' handshakes, so that a flood of them
   // delays no heartbeat.
   Duration handshake_time_per_turn = 5ms;
@@ -120,7 +122,8 @@ class TcpNetwork final : public Network {
     Duration time_served{};
     // When a read last ended in the middle of a packet.
     std::optional<Instant> partly_read_at;
-    // When it is closed, unless it is connected by then.
+    // When its time to connect began, and when it is closed unless it is connected by then.
+    Instant connecting_since{};
     Instant connect_by{};
 
     bool is_from_client() const { return share && !favoured; }
@@ -178,7 +181,10 @@ class TcpNetwork final : public Network {
   std::vector<LinkId> reading_;
   std::vector<LinkId> writable_;
   std::vector<LinkId> failed_;
+  // In the order of their deadlines.
   std::deque<Handshake> handshakes_;
+  // A client's dial has timed out while it had no link at all, and none has been quick since.
+  bool may_be_far_ = false;
   Duration handshake_time_this_turn_{};
   std::string last_refusal_;
   // Links that were closed while a packet of theirs may still be in use.

@@ -1,0 +1,32 @@
+# Without TLS, a client with a round trip of over 500 ms could never connect
+
+**Status: partly fixed.** Such a client now connects, if its round trip is under a second. No answer was wrong.
+
+## How it showed
+
+Found by a tester of the clients, with a proxy that delayed one client's packets as a satellite link would. Every call was refused with "No server answered", whatever its timeout.
+
+## Cause
+
+A dial was given up after a fixed second, and the server's greeting arrives after two round trips. With TLS the limit is 3 s.
+
+## Fix
+
+A client whose dial times out while it has no link at all allows its next dials 3 s too, until one connects within half a second (`net/tcp_network.cc`).
+A client that has a link gives up a paused server as soon as it did, and servers dial as they did.
+
+The server's own second, from accepting a connection until the client's greeting, is unchanged. It bounds how long a stranger can hold a connection without a word.
+
+## Cost
+
+A far client loses a second on its first dial. After a time in which it reached nobody, a near client may take 2 s longer to give up a silent server.
+
+## Tests
+
+`EventLoop.AClientThatReachesNoServerInTimeWaitsLonger` fails without the fix, and `…ThatHasALinkWaitsNoLonger` guards its limit.
+The tester's case, on three real servers, served none of 14 commands at 560 ms before. It now serves all 14 at 550 and at 900 ms, and none at 1,200 ms.
+`EventLoop.AServerWaitsForTheGreetingOfAClientThatIsVeryFar` is expected to fail.
+
+## Known issue
+
+Without TLS, a client cannot connect if its round trip is over a second, nor to a server over 500 ms away while it has a link to a near one. Its calls may be refused, but nothing is lost. Run the client, or a gateway, nearer to the servers.
