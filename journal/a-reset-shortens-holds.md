@@ -30,5 +30,5 @@ A tester then moved such holds to another group, where the reset shortened them 
 ## Tests
 
 Without the first fix, `ResetAfterAWrongStart.TakesNoEarlierCorrectionBack` lost its hold. `NorOneOfAboutItsOwnSize` does without the gaps, and `DoubtfulTime.AResetLeavesTheEndOfARowThatWasLoadedAfterTheJump` fails without the rule for loads.
-`AReset.LeavesTheEndOfALoadedRowThatHasMoved…` tests the slice.
+`AReset.LeavesTheEndOfALoadedRowThatHasMoved…` fails if the adopting group ignores what the slice says.
 `AResetTakesBackAJumpThoughAllHaveRebootedSince` bounds the cost, and fails if an idle group logs no time.

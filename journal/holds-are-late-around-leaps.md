@@ -30,7 +30,7 @@ Without either part of the fix, `DoubtfulTime.AFollowedJumpBackAndItsReturnLengt
 A tester of [the note of the clocks](wrong-clocks-end-holds.md#if-only-the-processes-restart) started all servers an hour fast, and corrected them by a restart. A new hold was accepted, and lasted an hour too long even after `reset-time`.
 Before the note, that write was refused. The note is kept, since without it holds ended early. `DoubtfulTime.KnownIssueAHoldTakenAfterAWrongStart…` is expected to fail.
 
-## The attempt that failed
+## The attempts that failed
 
 Both remaining cases need every hold to go back by the whole jump: at the reset, or as soon as the jump is followed. With a reset that did so, the hold after the wrong start ended on time.
 But `ResetAfterAWrongStart.TakesNoEarlierCorrectionBack`, `NorOneOfAboutItsOwnSize` and the story of the loaded row then had their holds shortened. Take a hold from before a power cut:
@@ -40,10 +40,19 @@ But `ResetAfterAWrongStart.TakesNoEarlierCorrectionBack`, `NorOneOfAboutItsOwnSi
 | A | Lasts a minute | Are an hour ahead | Corrects them | Keep its end |
 | B | Lasts 61 minutes | Are right | Is a fault | Go back by an hour |
 
-The servers see the same in both, so they take the safe side. A hold from after the power cut could go back in both, but a row does not say when it was taken. A date in every row would mend that, and was not tried.
+The servers see the same in both, so they take the safe side. A hold from after the power cut could go back in both, but a row does not say when it was taken. A date in every row would mend that. It changes the format of nodes, slices and backups, and was not tried.
+
+**Letting the time run on.** The check of the promises saw holds 7.7 s late in a standstill of 8 s. So a home was made to log the standstill as it watched it, which needs no new entry.
+After a jump back of an hour, a hold of 35 s then ended 4 s late, where it had not ended a minute later. But in run A the earlier hold ended early, since its end is right only if the time stands still until the clocks have caught up.
+`ResetAfterAWrongStart.IsNotNeededForAnEarlierHold…` shows that. Even in run B a home may count only nine tenths, since its monotonic clock may be fast by a tenth and no other clock is right.
+
+**The half second after a reset.** The same check saw holds up to 0.5 s late after `reset-time` had taken back a jump of 8 s. That is `kResetMarginMs` in [`hold_shift.cc`](../src/group/hold_shift.cc): holds go back by half a second less than the time does.
+A home was made to give that margin back, by adding it to the standstill that it logs. Of 360 late sightings there were then 4 in one run and none in another.
+That change was not kept. It does not keep the promise, since the moments before a home notices the standstill go uncounted. And the margin is what keeps a reset from ending holds early: if the home's own clock is behind and its word of the others is old, it takes the jump back for larger than it is.
+That last case was reasoned out, and not run.
 
 ## Known issue
 
 If most of a group's clocks are set back for long enough to be followed, none of its holds ends until they return, catch up or the operator runs `reset-time`. Holds then last longer by a tenth of that time, and by all of it up to the latest change of home.
-They also do if most of its machines are paused with their clocks. A seat then stays held for too long, but is not sold twice. Erase such a hold if it matters.
+They also do if most of its machines are paused with their clocks. A seat then stays held for too long. Erase such a hold if it matters. After `reset-time` has taken back a jump, holds last half a second longer.
 If all servers started with fast clocks, holds that are taken before `reset-time` last longer by that error too, so run it as soon as the clocks are right.

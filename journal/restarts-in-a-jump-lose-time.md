@@ -31,6 +31,7 @@ One more field in packets between servers, which is absent while all is well.
 ## Tests
 
 Without the first fix, `DoubtfulTime.SoDoesOneTakenAfterManyRestartsInAJumpBack` lost its hold. `RestartsInUnlikeJumpsOverUnevenPathsEndNoHoldEarly` loses its own with that fix, without the lag, and with the old echo.
+The case was rerun on real processes after all these fixes: 18 reboots in turn at a round trip of 60 ms, once in like jumps back and once in unlike ones. None of 38 holds had an early end, and the latest was 0.41 s late.
 
 ## Replaced tests
 

@@ -51,4 +51,7 @@ The first showed one more cause: a restarted process dropped its leaps before it
 
 Another tester found that the rule about leads had made a new bug. A presumed leap that was long over came back whenever one clock led by as much, so a single wrong clock kept holds from ending.
 It now applies only until the group's time has passed that leap. `DoubtfulTime.AnOldLeapThatIsPresumed…` fails without that, and the tester's case ends its hold on time.
+That in turn let a jump of 5 s end a hold 5 s early, if the two rebooted into it 7 s after the third had followed it. So the rule also applies if the lead was measured at the leap's end. `NorDoTwoThatRebootIntoASmallOne` fails without that,
+and both testers' cases end their holds on time. After about 10 s the third forgets its leap, and the known issue of a joint reboot applies.
+`OneThatBootsSlow…` and `TwoThatRebootIntoAJump…` were each seen to fail with their own rule undone.
 A seat was also sold again if the jump came in two steps and no process kept running, which is [the known issue of a joint reboot](wrong-clocks-end-holds.md#known-issue).

@@ -134,11 +134,13 @@ std::vector<Leap> MemberClocks::leaps_of(PeerId member) const {
   // The group has logged the other clock's leap as a lead, so this one has made all of it since.
   for (Leap& leap : leaps) {
     const std::chrono::milliseconds length = leap.to - leap.from;
-    const auto is_as_long = [&](const pb::ClockLeads::Lead& lead) {
-      return std::chrono::abs(length - std::chrono::milliseconds(lead.ms())) <= 1s;
+    // A leap that the group's time has passed counts only if the lead was measured at its end.
+    const auto bears_it_out = [&](const pb::ClockLeads::Lead& lead) {
+      return std::chrono::abs(length - std::chrono::milliseconds(lead.ms())) <= 1s &&
+             (logged < leap.to || std::chrono::abs(from_unix_ms(lead.at_ms()) - leap.to) <= 1s);
     };
-    if (leap.is_presumed && leap.from < logged && logged < leap.to &&
-        std::ranges::any_of(group_.clock_leads().leads(), is_as_long)) {
+    if (leap.is_presumed && leap.from < logged &&
+        std::ranges::any_of(group_.clock_leads().leads(), bears_it_out)) {
       leap = {logged, logged + length, /*is_presumed=*/true};
     }
   }
@@ -184,9 +186,14 @@ uint64_t MemberClocks::skipped_ms(PeerId member, uint64_t told_ms) const {
         excess(std::min(told_ms, to_unix_ms(leap.to)), std::max(logged_ms, to_unix_ms(leap.from)));
     skipped += std::min(length_ms, beyond_ms - skipped);
   }
-  // A clock that is not even half its lead beyond the logged time has been put right.
+  // A clock that is not even half its lead beyond the logged time has been put right, unless it was
+  // no further beyond when the lead was measured. The group's time then stands still, and the lead
+  // is over clocks that are behind it.
   const uint64_t lead_ms = logged_lead(member).ms();
-  if (lead_ms == 0 || beyond_ms < lead_ms / 2) return skipped;
+  const uint64_t at_ms = logged_lead(member).at_ms();
+  const bool has_not_gone_back =
+      logged_ms <= at_ms + kLeadSlackMs && at_ms <= told_ms + kLeadSlackMs;
+  if (lead_ms == 0 || (beyond_ms < lead_ms / 2 && !has_not_gone_back)) return skipped;
   return std::clamp(lead_ms + leapt_ms(member), skipped, beyond_ms);
 }
 

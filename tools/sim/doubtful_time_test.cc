@@ -590,6 +590,26 @@ TEST_F(DoubtfulTime, TwoThatRebootIntoAJumpThatTheThirdMadeEarlierEndNoHold) {
   expect_the_hold_to_end_on_time();
 }
 
+// The group's time has passed all that the third skipped.
+TEST_F(DoubtfulTime, NorDoTwoThatRebootIntoASmallOne) {
+  SimulatedServer& third = cluster.servers()[0];
+  third.settings.clock_jump_wait = 1s;
+  restart(third);
+  cluster.wait(12s);
+  ASSERT_TRUE(hold(30s).ok());
+  cluster.set_wall_error(third.host(), 5s);
+  cluster.wait(8s);
+  ASSERT_TRUE(alice.put("other", "w").ok());
+  third.kill();
+  for (const size_t number : {1, 2}) stop(cluster.servers()[number]);
+  set_clocks(5s);
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  cluster.wait(hold_ends_at - 100ms - cluster.now());
+  EXPECT_EQ(alice.insert("seat", "bob").value, "alice");
+  cluster.wait(3s);
+  EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
+}
+
 // The other two presume its first leap, which is long over when it leads by as much again.
 TEST_F(DoubtfulTime, AnOldLeapThatIsPresumedIsNotRevivedByOneClocksLead) {
   cluster.servers()[0].settings.clock_jump_wait = 1s;
@@ -1046,6 +1066,14 @@ TEST_F(ResetAfterAWrongStart, NorOneOfAboutItsOwnSize) {
   expect_the_hold_to_end_on_time();
 }
 
+// The group's time must stand still until the clocks have caught up with it.
+TEST_F(ResetAfterAWrongStart, IsNotNeededForAnEarlierHoldToEndOnTime) {
+  ASSERT_TRUE(hold(150s).ok());
+  start_ahead();
+  set_clocks(0s);
+  expect_the_hold_to_end_on_time();
+}
+
 // The power cut might have hidden an error, so it does not count towards the hold.
 TEST_F(DoubtfulTime, AResetTakesBackAJumpThoughAllHaveRebootedSince) {
   ASSERT_TRUE(hold(kJumpWait + 40s).ok());
@@ -1122,6 +1150,52 @@ TEST_F(DoubtfulTime, HoldsFromBeforeAndDuringAStandstillKeepTheirTimeWhenItEnds)
       EXPECT_EQ(alice.get(key).outcome, Outcome::kNo) << key << ends_by_reset;
     }
   }
+}
+
+// Two of the group's clocks are set back, and a new home, which has not watched that, takes a hold.
+class AStandstill : public testing::Test {
+ protected:
+  void SetUp() override {
+    found(cluster);
+    cluster.wait(2s);
+    ASSERT_TRUE(cluster.add_client().put("seat 2", "v").ok());
+    const auto listing = cluster.listing_of(cluster.owner_of("seat"));
+    for (const uint64_t id : listing.members()) members.push_back(&cluster.server(PeerId{id}));
+    for (const size_t place : {1, 2}) cluster.set_wall_error(members[place]->host(), -5min);
+    cluster.wait(40s);
+    members[0]->kill();
+    members[0]->start();
+    cluster.wait(5s);
+    ends_at = cluster.now() + 30s;
+    ASSERT_TRUE(cluster.add_client().insert("seat", "alice", {.ttl = 30s}).ok());
+  }
+
+  Cluster cluster{{.servers = 4, .server = {.clock_jump_wait = 2s}}};
+  std::vector<SimulatedServer*> members;
+  Instant ends_at;
+};
+
+// No clock jumps when the right ones become the most.
+TEST_F(AStandstill, ThatEndsWhenASlowMemberIsReplacedEndsNoHoldEarly) {
+  SimulatedClient& bob = cluster.add_client();
+  ASSERT_EQ(cluster.drain(*members[1]), "");
+  cluster.wait(ends_at - 100ms - cluster.now());
+  EXPECT_EQ(bob.insert("seat", "bob").value, "alice");
+  cluster.wait(3s);
+  EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
+}
+
+TEST_F(AStandstill, KnownIssueThatEndsWhenAllRebootWithRightClocksEndsNoHoldEarly) {
+  for (SimulatedServer& server : cluster.servers()) {
+    server.kill();
+    server.clock_note.clear();
+    cluster.set_wall_error(server.host(), 0s);
+  }
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  cluster.wait(5s);
+  const Result found = cluster.add_client().get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("a-new-member-ends-a-standstill", found.value == "alice");
 }
 
 TEST_F(DoubtfulTime, KnownIssueAHoldEndsWhileItsGroupsTimeStandsStill) {

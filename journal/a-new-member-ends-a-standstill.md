@@ -1,0 +1,33 @@
+# Replacing a member with a slow clock ended holds early
+
+**Status: partly fixed.** If a group's time has stood still, and a new member makes the right clocks the most, the group takes that for a leap and moves its holds.
+
+## How it showed
+
+Found by a tester of the core, at feature level 3. Two of a group's servers rebooted with clocks 300 s slow, so its time stood still. The home restarted 40 s later, and a hold of 35 s was taken.
+One slow server was then drained, or died and was replaced. The seat was sold again after 0.4 to 3.9 s.
+
+## Cause
+
+A hold that is taken in a [standstill](holds-are-late-around-leaps.md) counts from the logged time, plus what its home has watched. That is safe only if the standstill ends by a leap or a reset.
+Here no clock had jumped. The group had logged the right clock's lead of 300 s, which would have made a leap. But a clock that is less than half its lead beyond the logged time was taken to have been put right.
+
+## Fix
+
+That no longer applies to a clock that was no further beyond the logged time when its lead was measured, and has not gone back since ([`member_clocks.cc`](../src/home/member_clocks.cc)).
+
+## Cost
+
+Holds last longer as after any standstill: by the part of it that the present home has not watched.
+
+## Tests
+
+`AStandstill.ThatEndsWhenASlowMemberIsReplaced…` loses its hold without the fix. Five of the tester's cases were rerun on real processes, once each: three drains, a repair, and a reboot of one slow server while the others restarted.
+No hold ended early. Two ended within a second of their time, and three were still held 2 s after it.
+
+A sixth case still lost its hold: all servers rebooted with corrected clocks. `AStandstill.KnownIssueThatEndsWhenAllReboot…` is expected to fail. If all three clocks were slow, the servers then see just what they would after an outage of right ones, as in
+[the case that cannot be fixed](wrong-clocks-end-holds.md#what-cannot-be-fixed). A group could log that its time stands still, and take the safe side. That needs a new kind of entry, and was not tried.
+
+## Known issue
+
+If most of a group's clocks have been set back, and its servers then all reboot with corrected clocks, holds that were taken meanwhile can end early, and their seats be sold again. Correct the clocks while the servers run, and run `roamtree reset-time`, before you reboot them.
