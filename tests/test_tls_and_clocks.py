@@ -110,6 +110,34 @@ def test_so_it_has_for_a_client_that_does_nothing_in_between(new_fleet, tmp_path
         assert get() == answer
 
 
+@pytest.mark.parametrize("days", [60, 20 * 365, -3])
+def test_a_client_that_is_made_during_a_jump_shares_the_allowance(new_fleet, tmp_path, days):
+    """The shortest jump forward passes the end of the servers' certificate, but not the client's."""
+    certs, dials = tmp_path / "certs", tmp_path / "dials"
+    roamtree("certs", "--dir", certs)
+    roamtree("certs", "--dir", certs, "--role", "server", "--name", "short", "--days", 30)
+    fleet = new_fleet(3, {"--credentials": certs / "short"}, switched=True,
+                      prepare=lambda fleet: setattr(fleet, "credentials", certs / "operator"))
+    fleet("insert", "seat", "alice", *PATIENTLY)
+    program = """if True:
+        import roamtree, sys
+        clients = []
+        for line in sys.stdin:
+            clients.append(roamtree.Client(sys.argv[1], credentials=sys.argv[2], timeout=30))
+            print(*(client.get("seat").decode() for client in clients), flush=True)"""
+    dials.write_bytes(bytes(8 * len(DIALS)))
+    with subprocess.Popen([sys.executable, "-c", program, fleet.servers[0].address, certs / "read-only"],
+                          env=shimmed(SHIM_DIALS=dials, PYTHONPATH=BUILD / "python"), text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        print(file=process.stdin, flush=True)
+        assert process.stdout.readline() == "alice\n"
+        with dials.open("r+b") as file:
+            file.write(struct.pack("q", days * 24 * 3600))
+        fleet.switchboard.hang_up()
+        print(file=process.stdin, flush=True)
+        assert process.stdout.readline() == "alice alice\n"
+
+
 def expired_credentials(certs):
     """Good for one day, a year ago."""
     dials = certs / "dials"

@@ -22,8 +22,9 @@ class CertificateTime {
   static CertificateTime& of_process();
 
   // Takes the clock's present course for the right one. Call it when the process's own certificate
-  // has been found good.
+  // has first been found good.
   void believe(const Clock& clock);
+  bool has_course() const { return course_.load() != std::chrono::milliseconds{}; }
   // What the wall clock would say had it not jumped. Empty if it has not, or long enough ago.
   std::optional<WallTime> before_jump(const Clock& clock);
   // As of the last of those calls.

@@ -18,16 +18,20 @@ namespace {
 
 using ChainCheck = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)>;
 
-int verify_peer(X509_STORE_CTX* check, void* /*argument*/) {
-  if (const std::optional<WallTime> former =
-          CertificateTime::of_process().before_jump(SystemClock())) {
-    std::time_t time = std::chrono::system_clock::to_time_t(*former);
-    const X509* holder = X509_STORE_CTX_get0_cert(check);
-    if (X509_cmp_time(X509_get0_notBefore(holder), &time) < 0 &&
-        X509_cmp_time(X509_get0_notAfter(holder), &time) > 0) {
-      X509_STORE_CTX_set_time(check, 0, time);
-    }
+// During a jump of the clock, a holder that is good by its former course is judged by that.
+void allow_for_a_jump(X509_STORE_CTX* check) {
+  const std::optional<WallTime> former = CertificateTime::of_process().before_jump(SystemClock());
+  if (!former) return;
+  std::time_t time = std::chrono::system_clock::to_time_t(*former);
+  const X509* holder = X509_STORE_CTX_get0_cert(check);
+  if (X509_cmp_time(X509_get0_notBefore(holder), &time) < 0 &&
+      X509_cmp_time(X509_get0_notAfter(holder), &time) > 0) {
+    X509_STORE_CTX_set_time(check, 0, time);
   }
+}
+
+int verify_peer(X509_STORE_CTX* check, void* /*argument*/) {
+  allow_for_a_jump(check);
   return X509_verify_cert(check) == 1 ? 1 : 0;
 }
 
@@ -38,6 +42,8 @@ ChainCheck check_chain(SSL_CTX& context) {
   ChainCheck check(X509_STORE_CTX_new(), X509_STORE_CTX_free);
   X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(&context),
                       SSL_CTX_get0_certificate(&context), chain);
+  // A clock by which no certificate has yet been good must not become the former course.
+  if (CertificateTime::of_process().has_course()) allow_for_a_jump(check.get());
   if (X509_verify_cert(check.get()) != 1 && X509_STORE_CTX_get_error(check.get()) == X509_V_OK) {
     X509_STORE_CTX_set_error(check.get(), X509_V_ERR_UNSPECIFIED);
   }
@@ -102,7 +108,9 @@ std::optional<std::string> load_credentials(SSL_CTX& context, const std::filesys
     return refuse(kKeyFile, "it is the key of another certificate");
   }
   if (const auto fault = check_own_certificate(context)) return refuse(kCertificateFile, *fault);
-  CertificateTime::of_process().believe(SystemClock());
+  // Credentials that are loaded during a jump must not end its allowance.
+  CertificateTime& time = CertificateTime::of_process();
+  if (!time.has_course()) time.believe(SystemClock());
   SSL_CTX_set_cert_verify_callback(&context, verify_peer, nullptr);
   return std::nullopt;
 }
