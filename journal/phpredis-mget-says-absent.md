@@ -1,6 +1,6 @@
 # In an outage, phpredis's `mget()` made a sold seat look free
 
-**Status: fixed.** A refused `MGET` that might have come from phpredis closes the connection, so that phpredis throws.
+**Status: partly fixed.** A refused `MGET` that might have come from phpredis closes the connection, so that phpredis throws. One with bad keys, or too many, still makes it return `false`.
 
 ## How it showed
 
@@ -35,3 +35,15 @@ With a planted bug that closes at an `MGET`'s own `ERR`, it failed within 6,000 
 ## Attempt to break it
 
 A tester tried it on real processes. In an outage all 16 cases (alone, six pipelines, RedisArray; two read timeouts) threw within a second and stayed in step. Before the fix ten returned false.
+
+## An attempt that failed
+
+Another tester found that `mget()` also returns `false` for the caller's own errors, which Redis does not have: over 1,024 keys, or one that is empty or too long.
+The gateway was changed to close the connection at those too, and phpredis then threw. But such a command can never succeed. A nameless ioredis that sent it with `call('MGET', ...)` made 15 connections in 8 s and never got an answer,
+as with [a failed scan](ioredis-repeats-a-failed-scan.md). Every nameless client would also lose the error that says what is wrong. The change was not kept.
+`test_phpredis_throws_if_its_mget_has_too_many_keys` is expected to fail.
+
+## Known issue
+
+phpredis's `mget()` returns `false`, and does not throw, if it is given over 1,024 keys, or one that is empty or too long. A program that then reads `$values[0]` takes every key for absent.
+It happens at each such call, and needs no fault. Check the result with `=== false`, and ask for at most 1,024 keys at once.

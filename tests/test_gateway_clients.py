@@ -204,6 +204,21 @@ def test_phpredis_throws_if_its_mget_is_refused(new_cluster, new_gateway, call):
     assert "REFUSED" in str(gateway.wire()("mget", "seat"))
 
 
+@known_issue("phpredis-mget-says-absent")
+def test_phpredis_throws_if_its_mget_has_too_many_keys(gateway):
+    program = f"""
+        $redis = new Redis();
+        $redis->connect('127.0.0.1', {gateway.port});
+        try {{
+            var_export($redis->mget(array_fill(0, 1025, 'seat')));
+        }} catch (RedisException $error) {{
+            echo 'threw';
+        }}"""
+    output = subprocess.check_output(["php", "-r", program], text=True, timeout=TIMEOUT_S)
+    assert output in ("threw", "false")
+    promise(output == "threw", "mget() returned false, which reads as absent keys")
+
+
 def test_redis_py_notices_that_a_scan_failed(gateway, key):
     client = gateway.redis()
     with pytest.raises(redis.ConnectionError):

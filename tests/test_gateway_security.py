@@ -93,7 +93,7 @@ def test_real_clients_over_tls_to_a_cluster_with_tls(new_cluster, new_gateway, p
 
     # It can lend no more than it has.
     reader = new_gateway(cluster, "--credentials", certs / "read-only").wire()
-    assert reader("SET", "seat", "bob").code == "ERR"
+    assert reader("SET", "seat", "bob").code == "NOPERM"
     assert reader("GET", "seat") is None
 
 

@@ -37,9 +37,10 @@ std::string read_password(std::string_view flag, const std::string& file) {
                   flag, kMaxPasswordBytes, escape(file));
 }
 
-void run_gateway(const gateway::Settings& settings, const ClientOptions& cluster) {
+void run_gateway(gateway::Settings settings, const ClientOptions& cluster) {
   // Checks the credentials now. The library would only report bad ones at each call.
   const auto cluster_tls = load_tls(cluster.credentials, Role::kReadOnly);
+  settings.has_read_only_credentials = cluster_tls && cluster_tls->role() < Role::kReadWrite;
   net::allow_many_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
   gateway::Gateway gateway(settings, cluster);

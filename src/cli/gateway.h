@@ -13,6 +13,6 @@ namespace roamtree::cli {
 std::string read_password(std::string_view flag, const std::string& file);
 
 // Returns at SIGTERM or SIGINT, once the commands that were running have been answered.
-void run_gateway(const gateway::Settings& settings, const ClientOptions& cluster);
+void run_gateway(gateway::Settings settings, const ClientOptions& cluster);
 
 }  // namespace roamtree::cli

@@ -128,6 +128,10 @@ bool may_be_an_mget_of_phpredis(const Words& words, const Context& context) {
 void check_access(const Command& command, const Context& context) {
   if (command.access != kWrite) return;
   if (context.read_only) throw Rejection("NOPERM This connection's certificate is read-only.");
+  // The library would refuse too, but with ERR, which phpredis takes for a "no".
+  if (context.shared_state.settings.has_read_only_credentials) {
+    throw Rejection("NOPERM This gateway's credentials are read-only.");
+  }
   if (context.in_transaction) {
     throw Rejection(
         "EXECABORT roamtree has no transactions, and this connection has sent MULTI; it may "

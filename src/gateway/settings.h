@@ -51,6 +51,8 @@ struct Settings {
   // They let a load balancer leave a gateway that is cut off; the gain was not measured. It is off
   // because it opens another port. Turn it on to probe or monitor (journal/deploying.md).
   std::string http;
+  // Whether the gateway's own credentials let it only read. No flag sets this.
+  bool has_read_only_credentials = false;
 
   // The default for new connections, each of which may choose for itself. In one run, kReads made
   // a connection's pipelined GETs ten times as fast, and kAll its SETs forty times. Both are off,
