@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/probes.h"
+#include "net/lineage.h"
 
 namespace roamtree::replica {
 namespace {
@@ -146,6 +147,21 @@ void Host::keep_stranded(GroupId group, Slot& slot) {
   log.stranded.clear();
 }
 
+// A replica must not fall back to an era before that of the copy which it replaces. The servers
+// that a rescue gave up would count it as one of theirs, and refill it with their old data. Returns
+// false if the replica holds something from such an era, and so must be set aside too.
+bool Host::enter_known_era(GroupId group, Slot& slot) {
+  const Era era = std::max(slot.later_era, quarantined_.era_of_copies(group));
+  if (slot.origin.is_salvaged || net::is_halted(era, context_.transport.lineage())) return true;
+  raft::HardState& hard_state = slot.origin.log.hard_state;
+  const raft::LogPosition last = std::max(slot.origin.log.last(), slot.opened->value.raft.last);
+  if (era_of(raw(std::max(hard_state.term, last.term))) >= era) return true;
+  if (last.index != raft::Index{}) return false;
+  hard_state.term = raft::Term{first_of(era)};
+  hard_state.voted_for = kNobody;
+  return true;
+}
+
 // The group's records are the only copy of a damaged replica's last entries until the quarantine
 // has stored those, so they are not voided before that.
 void Host::forget_records(GroupId group, Slot& slot) {
@@ -244,6 +260,9 @@ void Host::continue_opening(GroupId group, Slot& slot) {
   if (!status.ok()) return rebuild(group, slot, status);
   keep_stranded(group, slot);
   if (quarantined_.is_busy(group)) return;
+  if (!enter_known_era(group, slot)) {
+    return rebuild(group, slot, {store::Status::kDamaged, "This copy is from before a rescue."});
+  }
 
   slot.origin.checkpoint = std::move(slot.opened->value);
   slot.origin.lost_log_end = quarantined_.end_of(group);
@@ -264,6 +283,7 @@ void Host::rebuild(GroupId group, const Slot& slot, const store::Status& error) 
   std::vector<PeerId> members = slot.hint().members;
   const Replica* replica = slot.replica.get();
   const bool is_empty = replica != nullptr && replica->is_empty();
+  const Era later_era = std::max(slot.later_era, replica != nullptr ? replica->later_era() : Era{});
   const ReplayedLog log = replica != nullptr ? replica->log_after_checkpoint() : slot.origin.log;
   close(group);
   if (is_empty) {
@@ -273,6 +293,7 @@ void Host::rebuild(GroupId group, const Slot& slot, const store::Status& error) 
     quarantined_.add(group, log);
   }
   create(group, std::move(members), /*may_found=*/false);
+  slots_.at(group).later_era = later_era;
 }
 
 void Host::release_quarantined() {
@@ -315,7 +336,9 @@ Instant Host::retry_for_room(Instant now) {
       std::ranges::any_of(slots_, [](const auto& each) { return each.second.lacks_room(); });
   if (!lacks_store && !context_.log.lacks_room()) return kNever;
   if (now < retry_at_) return retry_at_;
-  if (now > retry_at_ + kRoomWarningPause) spdlog::warn("The disk is full; make room on it.");
+  if (now > retry_at_ + kRoomWarningPause) {
+    spdlog::warn("The disk is full; make room on the one that holds {}.", disk_.location());
+  }
   context_.log.retry();
   for (auto& [group, slot] : slots_) {
     if (!slot.lacks_room()) continue;

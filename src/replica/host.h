@@ -110,6 +110,8 @@ class Host {
     // The replica was found at the start and is not open yet, so nobody knows which records it
     // needs.
     bool found_on_disk = false;
+    // The replica before this one was given up for a rescue of this era.
+    Era later_era{};
     store::Quarantine::Work write_store;
     Replica::Origin origin;
     std::optional<store::Result<Checkpoint>> opened;
@@ -126,6 +128,7 @@ class Host {
   void continue_opening(GroupId group, Slot& slot);
   void keep_if_vanished(GroupId group);
   void keep_stranded(GroupId group, Slot& slot);
+  bool enter_known_era(GroupId group, Slot& slot);
   void forget_records(GroupId group, Slot& slot);
   void rebuild(GroupId group, const Slot& slot, const store::Status& error);
   void close(GroupId group);

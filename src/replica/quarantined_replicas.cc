@@ -80,8 +80,8 @@ void QuarantinedReplicas::read(store::QuarantineId id) {
   auto work = [&quarantine = quarantine_, id, cluster = cluster_, found] {
     const QuarantinedData data = QuarantinedData::read(quarantine, id, cluster);
     const bool must_be_kept = data.is_foreign || !data.store->read_error.ok();
-    *found = {found->serial, /*is_read=*/true, data.end, data.checkpoint.raft.last.index,
-              must_be_kept,  data.end_is_sure};
+    *found = {found->serial, /*is_read=*/true, data.end,       data.checkpoint.raft.last.index,
+              must_be_kept,  data.end_is_sure, data.is_foreign};
     return data.store->status;
   };
   quarantine_.run(id.group, std::move(work), lifetime_.guard([this, id, found](const auto& status) {
@@ -134,6 +134,14 @@ std::optional<raft::LogPosition> QuarantinedReplicas::end_of(GroupId group) cons
     if (id.group == group && copy.end_is_sure) end = std::max(end.value_or(copy.end), copy.end);
   }
   return end;
+}
+
+Era QuarantinedReplicas::era_of_copies(GroupId group) const {
+  Era era{};
+  for (const auto& [id, copy] : copies_) {
+    if (id.group == group && !copy.is_foreign) era = std::max(era, era_of(raw(copy.end.term)));
+  }
+  return era;
 }
 
 store::Done<store::Status> QuarantinedReplicas::reporter() {

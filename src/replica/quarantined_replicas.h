@@ -2,8 +2,8 @@
 //
 // A quarantined replica consists of its node store as it was, and the entries of its log after that
 // store's checkpoint. Raft never uses it again, except that its replacement remembers how far its
-// log reached (raft::Start). If the group cannot fill a replacement, `roamtree rescue` salvages the
-// quarantined replicas.
+// log reached (raft::Start), and begins in its era. If the group cannot fill a replacement,
+// `roamtree rescue` salvages the quarantined replicas.
 //
 // A quarantined replica is deleted only when the same group, in the same era, has refilled this
 // server's replica at least as far. If it is released for any other reason, its files are left for
@@ -60,6 +60,7 @@ class QuarantinedReplicas {
     // worth.
     bool must_be_kept = false;
     bool end_is_sure = false;
+    bool is_foreign = false;
   };
 
   // Lists what is on the disk, which blocks.
@@ -84,6 +85,8 @@ class QuarantinedReplicas {
   // The furthest log position that any of the group's copies had reached. Empty if this server may
   // have acknowledged more than they show.
   std::optional<raft::LogPosition> end_of(GroupId group) const;
+  // The latest era that any of the group's copies had entered.
+  Era era_of_copies(GroupId group) const;
 
  private:
   store::QuarantineId choose_slot(GroupId group);

@@ -115,6 +115,7 @@ void Replica::halt_if_forked() {
 void Replica::receive(PeerId from, pb::ReplicaMessage& message) {
   halt_if_forked();
   if (raft_.is_outdated_by(message.raft())) {
+    later_era_ = std::max(later_era_, era_of(message.raft().term()));
     return report({store::Status::kDamaged, "A rescue has carried on from another server's copy."});
   }
   if (is_halted()) return;

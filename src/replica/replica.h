@@ -155,6 +155,8 @@ class Replica {
   Instant deadline(Instant now) const;
   // Once this is not ok, the Host must discard the replica or stop the server.
   const store::Status& error() const { return error_; }
+  // The era of a rescue that has given this replica up, if that is the error.
+  Era later_era() const { return later_era_; }
   // The entries that the store's checkpoint does not hold yet.
   ReplayedLog log_after_checkpoint() const;
   // Whether the replica has caught up and is undamaged, so that its disk is as good as any that it
@@ -219,6 +221,7 @@ class Replica {
   Context& context_;
   const GroupId group_;
   store::Status error_;
+  Era later_era_{};
   raft::Hint hint_;
   std::unique_ptr<store::NodeStore> store_;
   raft::Raft raft_;

@@ -40,6 +40,7 @@ class Directory final : public Disk {
 
   Status remove_drafts() const { return stores_.remove_drafts(); }
 
+  std::string location() const override { return path_.string(); }
   LogFiles& log_files() override { return log_files_; }
 
   Result<std::optional<std::string>> load_identity() override {

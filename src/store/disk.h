@@ -72,6 +72,9 @@ class Disk {
  public:
   virtual ~Disk() = default;
 
+  // Where the data is, for messages.
+  virtual std::string location() const = 0;
+
   virtual LogFiles& log_files() = 0;
 
   // Reads the identity, a small blob that says whose disk this is. Returns nothing if none was ever

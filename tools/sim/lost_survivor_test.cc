@@ -1,6 +1,7 @@
-// The server that a group was rescued from loses its disk, and the servers that were given up boot.
+// The server that a group was rescued from loses its disk, or a part of it, and the servers that
+// were given up come back.
 #include "base/known_issue.h"
-#include "sim/testing.h"
+#include "sim/damage_story.h"
 
 namespace roamtree::sim {
 namespace {
@@ -30,6 +31,81 @@ TEST(LostSurvivor, DoesNotHelpTheLostServersToServeTheirOldCopies) {
   cluster.wait(5s);
   const bool is_sold_twice = bob.insert("seat", "bob").ok();
   EXPECT_KNOWN_ISSUE("L13", !is_sold_twice);
+}
+
+// A seat has been sold since the rescue, on the survivor alone.
+class DamagedSurvivor : public testing::Test, public DamagedSite {
+ protected:
+  void rescue_and_sell() {
+    lost = {servers[1].address(), servers[2].address()};
+    ASSERT_EQ(rescue().outcome, Outcome::kDone);
+    put("seat", "alice");
+  }
+  void lose_the_others_rescue_and_sell() {
+    servers[1].cut_power();
+    servers[2].cut_power();
+    rescue_and_sell();
+  }
+  // Returns once the survivor has set its replica aside.
+  void spoil_a_leaf() {
+    cluster.wait(2s);
+    survivor.kill();
+    rot(survivor, "k100");
+    survivor.start_trusting_disk();
+    cluster.wait(1s);
+    alice.get("k100");
+    ASSERT_FALSE(survivor.drive.quarantine.empty());
+  }
+  void start_the_others() {
+    servers[1].start();
+    servers[2].start();
+  }
+  // Returns what the next rescue says.
+  std::string expect_the_group_to_wait_for_a_rescue() {
+    cluster.wait(10s);
+    EXPECT_FALSE(cluster.add_client().insert("seat", "bob").ok());
+    EXPECT_THAT(survivor.drive.orphans, testing::IsEmpty());
+    EXPECT_THAT(cluster.status().to_text(), testing::HasSubstr("roamtree rescue"));
+    lost.clear();
+    const admin::AdminResult rescued = rescue();
+    EXPECT_EQ(rescued.outcome, Outcome::kDone) << rescued.message;
+    return rescued.message;
+  }
+
+  SimulatedServer& survivor = servers[0];
+};
+
+TEST_F(DamagedSurvivor, IsNotRefilledByTheLostServers) {
+  lose_the_others_rescue_and_sell();
+  spoil_a_leaf();
+  start_the_others();
+  EXPECT_THAT(expect_the_group_to_wait_for_a_rescue(), testing::HasSubstr("STALE"));
+  expect_every_row();
+}
+
+TEST_F(DamagedSurvivor, NorByOnesThatWereOnlyCutOffAndHaveALeader) {
+  cluster.isolate({&servers[1].host(), &servers[2].host()});
+  for (const int other : {1, 2})
+    cluster.cut_between(cluster.operators_host(), servers[other].host());
+  rescue_and_sell();
+  spoil_a_leaf();
+  cluster.heal();
+  expect_the_group_to_wait_for_a_rescue();
+  expect_every_row();
+}
+
+// The sale is only in the log, and nothing says how far the replica had got.
+TEST_F(DamagedSurvivor, NorIfItsNodeStoreHasVanished) {
+  stop_checkpoints();
+  cluster.wait(2s);
+  lose_the_others_rescue_and_sell();
+  survivor.kill();
+  survivor.drive.stores.erase(kFirstGroup);
+  survivor.start();
+  cluster.wait(2s);
+  start_the_others();
+  expect_the_group_to_wait_for_a_rescue();
+  expect_every_row();
 }
 
 }  // namespace

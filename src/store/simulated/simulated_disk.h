@@ -69,6 +69,7 @@ class SimulatedDisk final : public Disk {
 
   DiskBehaviour& behaviour();
 
+  std::string location() const override { return "the simulated drive"; }
   LogFiles& log_files() override;
   Result<std::optional<std::string>> load_identity() override;
   void save_identity(std::string bytes, Done<Status> done) override;
