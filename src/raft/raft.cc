@@ -167,6 +167,9 @@ bool Raft::admit(PeerId via, PeerId from, const pb::RaftMessage& message) {
   if (!is_credible(generation)) return false;
   // A rescue has given the sender up, whatever its generation, and all that it knows of others.
   if (message.term() != 0 && era_of(message.term()) < era()) return turn_away(via, from, message);
+  // What this replica now learns belongs to the sender's era. With no term, it would pass that on
+  // to a later era, where a start that a rescue has forgotten could supersede a live one.
+  if (term() == Term{0}) observe_term(Term{message.term()});
   if (message.has_generations()) {
     const std::optional<Generations> theirs = from_proto(message.generations());
     if (!theirs) return false;

@@ -358,6 +358,34 @@ TEST_F(DatedStarts, FromBeforeARollBackSupersedeNobodyAfterTheNextUpgrade) {
   expect_write_survives(B);
 }
 
+// Only B and C remember that start. C knows nothing of the rescue, and B has lost its disk.
+TEST_F(DatedStarts, FromBeforeARescueAreNotPassedOnByAnEmptyReplica) {
+  group.run_for(1s);
+  const HardState before = group[A].disk.hard_state;
+  *group[A].wall_at_zero += 24h;
+  group.restart_with(A, group[A].disk);
+  ASSERT_TRUE(catches_up(A));
+  group.run_for(2s);
+  for (PeerId id : {A, B, C}) group[id].crash();
+  *group[A].wall_at_zero -= 24h;
+  group[A].disk.hard_state.generations = before.generations;
+  group[A].disk.hard_state.claims = before.claims;
+  group.start(A);
+  group.run_for(1s);
+  ASSERT_TRUE(raft(A).revive(Era{1'800'010'000}, "revived", clock(A)));
+  ASSERT_TRUE(group.await_leader());
+
+  group.isolate(A);
+  group.cut(B, C);
+  group.restart_with(B, Saved{});
+  group.start(C);
+  group.run_for(200ms);
+  group[C].crash();
+  group.heal();
+  EXPECT_FALSE(group.run_until([&] { return raft(A).is_superseded(); }, 2s));
+  EXPECT_TRUE(group.commit("after the rescue"));
+}
+
 // A known limit. With its clock set back, B's starts look just like those of a later machine.
 TEST_F(DatedStarts, AreStillTakenForAnotherMachinesIfTheClockWentBack) {
   ASSERT_NO_FATAL_FAILURE(forget_starts_then_restart_the_other_voter(-1h));
