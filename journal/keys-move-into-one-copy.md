@@ -30,4 +30,4 @@ A revived group takes no share of the data or of a surge until it has a second v
 ## Attempt to break it
 
 A tester ran the original case once more, on real servers: groups with one copy took no keys, and none of 1,203 seats was lost. The rest was only read.
-A slice that the survivor had logged just before the loss may still be adopted on one disk; that was not tried.
+A slice that the survivor had logged just before the loss could still be adopted on one disk. That has [since been fixed](a-rescue-adopts-a-slice-on-one-disk.md).

@@ -43,6 +43,8 @@ pb::RescueAnswer rescue_answer_of(const group::Group& group, bool with_claims) {
   }
   for (const auto& [source, partner] : group.owned_branches().partners()) {
     if (!partner.last_received.has_route()) continue;
+    // A sound source that still has those rows then keeps them, and has more copies than this one.
+    if (group.rescue().revived() && group.untouched_slices().has_one_from(source)) continue;
     pb::RescueAnswer::Move& adopted = *answer.add_adopted();
     adopted.set_group(raw(source));
     adopted.set_number(partner.last_received.number());

@@ -276,6 +276,7 @@ bool Group::reset_time(uint64_t now_ms, uint64_t stood_still_ms, tree::Edit& edi
 
 bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
   note_work(Work::kApplication);
+  untouched_slices_.note_write(write, time_.now_ms());
   OwnedBranch* owned = owned_branches_.find(Position{write.key});
   if (owned == nullptr || owned->sealed_for) {
     RT_REACHED("home: a write admitted before a seal landed after it");
@@ -364,6 +365,7 @@ Group::IdCheck Group::check_request_id(const LoggedWrite& write, ApplyResult& ap
 bool Group::seal(const pb::Command::Seal& seal, tree::Edit& edit) {
   const KeyRange range{seal.low(), seal.high()};
   if (!is_movable(range)) return true;
+  untouched_slices_.note_seal(range);
   const std::optional<bool> fit = retry_records_.fit_in_slice(edit, range, seal.max_pages());
   if (!fit.has_value()) return false;
   if (!*fit) return true;
@@ -413,6 +415,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   if (group::has_holds(slice)) hold_shift_.import_from(slice);
   rows_ += row_change;
   *outcome.mutable_route() = routing::make_route(owned->branch.range, {id_, owned->epoch});
+  untouched_slices_.note_adoption(source, range, time_.now_ms());
   owned_branches_.note_received(source, outcome);
   return true;
 }
@@ -513,6 +516,7 @@ bool Group::settle(const pb::Settlement& settlement, tree::Edit& edit) {
   if (!retry_records_.forget(edit, routing::to_ranges(settlement.given_up()))) return false;
   owned_branches_ = std::move(owned_branches);
   rows_ -= *dropped;
+  untouched_slices_.clear();
   return true;
 }
 

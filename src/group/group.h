@@ -27,6 +27,7 @@
 #include "group/logged_write.h"
 #include "group/owned_branches.h"
 #include "group/retry_records.h"
+#include "group/untouched_slices.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
 
@@ -136,6 +137,7 @@ class Group {
   bool has_forgotten(GroupId target, uint64_t move) const {
     return move > owned_branches_.partner(target).last_sent && !is_from_before_rescue(move);
   }
+  const UntouchedSlices& untouched_slices() const { return untouched_slices_; }
   // Whether this step of a rescue comes next, so that applying it would change anything.
   bool awaits(const pb::Rescue& step) const;
 
@@ -180,7 +182,8 @@ class Group {
   RetryRecords retry_records_{config_, level_};
   pb::Directory directory_;
   pb::RescueState rescue_;
-  // These two are not part of the state.
+  // These are not part of the state.
+  UntouchedSlices untouched_slices_;
   bool lists_changed_rows_ = false;
   bool stops_loads_ = true;
   std::string changed_rows_;

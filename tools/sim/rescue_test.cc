@@ -367,6 +367,28 @@ TEST(Rescue, OneThatWasCommittedWinsThemFromItsSource) {
   story.expect_to_last({{"n", "new"}});
 }
 
+// The load begins in the keys beside the slice, which has been joined to them.
+TEST(Rescue, SoDoesOneThatALoadHasRunInto) {
+  ClusterSettings settings{.servers = 6};
+  settings.server.home.tidy_interval = 1h;
+  Disaster story(settings);
+  Cluster& cluster = story.cluster;
+  const GroupId target = story.stranger_to(kFirstGroup);
+  SimulatedServer& survivor = story.last_member_of(target);
+  ASSERT_TRUE(story.alice.put("n", "old").ok());
+  story.move_and_finish({"k", "m"}, target);
+  Trap& routes = cluster.intercept([](const Message& sent) { return sent.move().has_record(); });
+  ASSERT_TRUE(cluster.begin_move({"m", "p"}, target));
+  ASSERT_TRUE(cluster.wait_for(routes));
+  ASSERT_TRUE(story.alice.load({{"l", "new"}, {"n", "new"}}).ok());
+  cluster.wait(1s);
+  story.lose_all_but(survivor, target);
+
+  ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
+  routes.disarm();
+  story.expect_to_last({{"l", "new"}, {"n", "new"}});
+}
+
 // A group is rescued from its leader's copy, and its other members get none for as long as the
 // story likes. The seat is in a sound group.
 class OneCopy : public testing::Test {
@@ -421,6 +443,23 @@ TEST_F(OneCopy, RefusesASliceThatItAgreedToBeforeTheRescue) {
   ASSERT_TRUE(cluster.wait_for(offers));
   offers.release();
   late.disarm();
+  expect_the_seat_to_move_only_once_there_is_a_second_copy();
+}
+
+TEST_F(OneCopy, LeavesASliceThatOnlyItHadLoggedWithTheSource) {
+  // A branch with less in it would be given back at once.
+  ASSERT_TRUE(story.alice.put("stalls", std::string(2000, 'v')).ok());
+  Trap& offer = cluster.intercept(is_offer);
+  ASSERT_TRUE(cluster.begin_move({"s", "t"}, revived));
+  ASSERT_TRUE(cluster.wait_for(offer));
+  story.leave_behind(survivor, revived);
+  const replica::LogIndex before = survivor.status_of(revived)->last.index;
+  offer.release();
+  ASSERT_TRUE(cluster.wait_until([&] { return survivor.status_of(revived)->last.index > before; }));
+  cluster.wait(100ms);
+  lose_the_majority_and_rescue();
+  EXPECT_EQ(cluster.owner_of("seat"), sound);
+  ASSERT_TRUE(story.alice.erase("stalls").ok());
   expect_the_seat_to_move_only_once_there_is_a_second_copy();
 }
 
