@@ -37,7 +37,7 @@ That second case must serve with no operator, so the first does too. Only a four
 
 ## Attempt to break it
 
-A tester attacked the latest change. 196 quick kills under load, 93 on disks that filled, made no sound disk look old. Three disks put back in place stopped the cluster, also after a reboot, and `rescue` ended that. A log that was damaged, and then refilled by a level 0 program, was once called old at the next upgrade, with no harm. The changed tests were read, and check the same; none now restores a whole group with no reboot.
+A tester attacked the latest change. 196 quick kills under load, 93 on disks that filled, made no sound disk look old. Three disks put back in place stopped the cluster, also after a reboot, and `rescue` ended that. A log that was damaged, and then refilled by a level 0 program, was once called old at the next upgrade, with no harm. The changed tests were read, and check the same; none then restored a whole group with no reboot. `GoingBack.AWholeGroupThatIsPutBackWithNoRebootStopsUntilARescue` now does.
 
 ## Known issue
 

@@ -223,6 +223,26 @@ TEST_F(GoingBack, AnOldCopyThatIsPutBackWithNoRebootIsRecognised) {
   expect_every_row();
 }
 
+TEST_F(GoingBack, AWholeGroupThatIsPutBackWithNoRebootStopsUntilARescue) {
+  fill(20);
+  std::vector<store::Drive> backups;
+  for (SimulatedServer& server : servers) backups.push_back(server.drive);
+  ASSERT_TRUE(alice.put("seat", "alice").ok());
+  cluster.wait(2s);
+  kill_all();
+  for (size_t i = 0; i < servers.size(); i++) servers[i].drive = backups[i];
+  start_all();
+  expect_refusal("roamtree rescue");
+  // The restart tokens are gone now, but the disks have recorded that they are old.
+  for (SimulatedServer& server : servers) server.cut_power();
+  start_all();
+  expect_refusal("roamtree rescue");
+
+  EXPECT_THAT(cluster.rescue({}).message, HasSubstr("CAN LOSE ACKNOWLEDGED WRITES"));
+  ASSERT_EQ(cluster.rescue({{}, /*accept_data_loss=*/true}).outcome, Outcome::kDone);
+  expect_every_row();
+}
+
 // No fix is known, or possible with three copies: journal/two-bad-disks-that-look-current.md.
 TEST_F(GoingBack, AnOldCopyThatLooksCurrentAndAnEmptyDiskLoseAWrite) {
   fill(1);
