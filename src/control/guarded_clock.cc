@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probes.h"
 #include "store/bytes.h"
@@ -183,6 +184,7 @@ WallTime GuardedClock::wall() const {
 
   const Reading reading = read_both();
   const WallTime expected = expected_at(reading.at);
+  note_step(reading);
   if (jumped_at_ && has_unshiftable_holds_ && reading.wall > expected + kLargestStep)
     return expected;
   if (std::chrono::abs(reading.wall - expected) > tolerance_at(reading.at)) {
@@ -354,6 +356,7 @@ void GuardedClock::take_time(WallTime at_least, WallTime at_most) {
   // To regain more than a step is a leap.
   most_lag_ = std::clamp(at_most - at_least, 0ms, kLargestStep);
   jumped_at_ = reading.at;
+  steps_ = {.latest_at = reading.at};
 }
 
 // A leap back undoes as much of the leaps ahead that it crosses.
@@ -386,7 +389,19 @@ WallTime GuardedClock::expected_at(Instant time) const {
 // Drift is allowed for only while a jump is ignored, or a pause would hide a jump in its length.
 Duration GuardedClock::tolerance_at(Instant time) const {
   if (!jumped_at_) return kLargestStep + kCheckInterval / kDriftDivisor;
-  return std::max<Duration>(kLargestStep, (time - *jumped_at_) / kDriftDivisor);
+  // Unless the steps have cancelled out, what is left of them is a jump that has only just begun.
+  const Instant since =
+      std::chrono::abs(steps_.sum) > kLargestStep ? steps_.latest_at : *jumped_at_;
+  return std::max<Duration>(kLargestStep, (time - since) / kDriftDivisor);
+}
+
+void GuardedClock::note_step(const Reading& reading) const {
+  if (!jumped_at_) steps_ = {};
+  const milliseconds ahead = reading.wall - expected_at(reading.at);
+  const milliseconds step = ahead - std::exchange(steps_.ahead, ahead);
+  if (std::chrono::abs(step) <= kLargestStep) return;
+  steps_.sum += step;
+  steps_.latest_at = reading.at;
 }
 
 void GuardedClock::follow(const Reading& reading) const {

@@ -108,6 +108,7 @@ class GuardedClock final : public Clock {
   // How far from that the system's wall clock may be, and still be followed.
   Duration tolerance_at(Instant time) const;
   bool is_jump_a_lone_error(const Reading& reading) const;
+  void note_step(const Reading& reading) const;
   void follow(const Reading& reading) const;
   void note_leap(WallTime from, WallTime to) const;
   void save_note() const;
@@ -122,6 +123,14 @@ class GuardedClock final : public Clock {
   mutable Reading followed_;
   // When the jump that is being ignored was first seen.
   mutable std::optional<Instant> jumped_at_;
+  // The steps by which that jump was made, which tell it from drift.
+  struct Steps {
+    std::chrono::milliseconds sum{};
+    Instant latest_at;
+    // How far the system's clock was ahead at the last reading.
+    std::chrono::milliseconds ahead{};
+  };
+  mutable Steps steps_;
   // See ClockDoubts. Zero unless a jump is being ignored.
   mutable std::chrono::milliseconds most_lag_{};
   // Oldest first. Each is kept for some seconds, and until all this server's groups have logged a

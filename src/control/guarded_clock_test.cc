@@ -50,6 +50,27 @@ TEST_F(GuardedClockTest, IgnoresABriefJumpEitherWay) {
   }
 }
 
+TEST_F(GuardedClockTest, AnOvershootIsNotTakenForTheDriftOfTheJumpBeforeIt) {
+  system.error = 1h;
+  error_after(1ms);
+  error_after(90s);
+  system.error = -3s;
+  EXPECT_EQ(error_after(1ms), 0ms);
+  EXPECT_EQ(error_after(23s), 0ms);
+  EXPECT_EQ(error_after(2s), -3s);
+}
+
+TEST_F(GuardedClockTest, AJumpThatIsTakenBackIsOverThoughTheClocksHaveDrifted) {
+  system.error = 1h;
+  for (int step = 0; step < 10; step++) {
+    error_after(9s);
+    system.error += 500ms;
+  }
+  error_after(1ms);
+  system.error -= 1h;
+  EXPECT_EQ(error_after(1ms), 5s);
+}
+
 TEST_F(GuardedClockTest, FollowsAJumpThatLastsCountingFromWhenItWasSeen) {
   system.error = 24h;
   EXPECT_EQ(error_after(1h), 0ms);
