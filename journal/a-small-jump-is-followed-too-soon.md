@@ -28,3 +28,9 @@ A true correction of most clocks by a few seconds is ignored for 8 s longer. Dri
 ## Tests
 
 Without the fix, `GuardedClockTest.IgnoresASmallJumpForEightTimesItsSize`, `ALongPauseHidesNoJump`, `OneOtherClockExcusesAJumpOnlyIfItIsConfirmed` and `DoubtfulTime.SoDoesOneTakenLateInASmallJump` fail.
+
+## An overshoot
+
+A later tester set all clocks an hour ahead for 30 s, then 3 s behind for 3 s, and then right. The second jump passed for the drift of those 30 s and was followed at once, so every hold lasted 3 s too long.
+A server now adds up the steps of a jump that it ignores. Unless they cancel out, the allowance counts from the latest. A small error that is left after a large jump is therefore ignored for eight times its size, like any other.
+`GuardedClockTest.AnOvershootIsNotTaken…` fails without that, and `AJumpThatIsTakenBackIsOver…` guards the allowance. In one rerun of the tester's case on real processes, none of 147 holds was early or late.
