@@ -152,7 +152,8 @@ pb::ServerStatus ControlPlane::status(const pb::StatusQuery& query) const {
   status.set_lineage_is_saved(gossip_.lineage_is_saved());
   for (replica::Replica* replica : host_.replicas()) {
     pb::ReplicaReport& report = *status.add_replicas() = describe(*replica);
-    report.set_serving(replica->can_serve(clock_.now() - kLongestGapInLease));
+    report.set_serving(replica->can_serve(clock_.now() - kLongestGapInLease) ||
+                       replica->is_followed());
     report.set_stuck(slow_server_detector_.is_stuck());
   }
   if (describer_) describer_(query, status);

@@ -241,7 +241,7 @@ void SalvageService::receive(PeerId from, const pb::SalvageRequest& request) {
   const replica::Replica* replica = host_.find(group);
   if (replica == nullptr) return answer(from, request).set_busy(true);
   // A request that comes late must not undo its own rescue, nor stop a group that has recovered.
-  if (era_of(raw(replica->term())) >= Era{request.era()} || replica->can_serve()) return;
+  if (era_of(raw(replica->term())) >= Era{request.era()} || replica->is_followed()) return;
 
   if (request.has_withdraw()) {
     if (!replica->is_empty()) host_.withdraw(group, "A rescue is combining this group's copies.");

@@ -20,7 +20,7 @@ std::optional<Obstacle> diagnose_whole_group(const replica::Replica& replica,
                                              replica::LogIndex applied_before,
                                              WallTime cluster_time, Era era, Instant now) {
   const group::Group& group = group_of(replica);
-  const bool serves = replica.can_serve(now);
+  const bool serves = replica.is_followed(now);
   if (replica.leads() && replica.applied_index() == applied_before) {
     if (applied_before < replica.commit_index()) return {{pb::Outage::DISK_STALLED, {}, !serves}};
     if (applied_before < replica.last_index()) return {{pb::Outage::LOG_STALLED, {}, !serves}};

@@ -57,7 +57,7 @@ Instant Expirer::turn(Instant now) {
   const Instant due =
       std::max({now + time_until(earliest, time_ms()), rest_until_, next_sweep_at()});
   if (now < due && awaited_.empty()) return due;
-  if (leadership_.can_serve(now) && leadership_.takes_proposals() &&
+  if (leadership_.is_followed(now) && leadership_.takes_proposals() &&
       !leadership_.is_shifting_holds()) {
     std::vector<KeyRange> leaves = std::exchange(awaited_, {});
     if (now >= due) sweep(leaves, now);

@@ -111,9 +111,9 @@ bool Home::run(pb::Continuation& continuation) {
     return reject_if_transport_full(continuation) || reader_.fetch(continuation, *owned);
   }
 
-  const bool has_lease =
-      leadership_.can_serve(now) || (planted(Bug::kVouchWithoutLease) && continuation.has_check());
-  if (!has_lease || leadership_.group().may_hold_others_keys()) return false;
+  const bool is_followed = leadership_.is_followed(now) ||
+                           (planted(Bug::kVouchWithoutLease) && continuation.has_check());
+  if (!is_followed || leadership_.group().may_hold_others_keys()) return false;
   if (reject_if_given_up(continuation)) return true;
   // A check is about many ranges, and never waits for one of them.
   if (continuation.has_check()) {
@@ -184,7 +184,7 @@ void Home::back_up(pb::Continuation& continuation, Instant now) {
 void Home::reset_time() {
   const Instant now = clock_.now();
   leadership_.refresh_clocks(now);
-  if (leadership_.group().level() < kResettableTime || !leadership_.can_serve(now)) return;
+  if (leadership_.group().level() < kResettableTime || !leadership_.is_followed(now)) return;
   const std::chrono::milliseconds ahead = leadership_.time_ahead();
   if (ahead == 0ms && leadership_.group().may_be_filled_by_records_ahead()) {
     pb::Command purge;

@@ -5,7 +5,7 @@
 // rests on a clock. A write that takes a hold, or may meet one, waits in the same way, since the
 // members' answers also tell the time (home/member_clocks.h).
 //
-// Then, while the leader's lease is live and the group owns the key, the home gives a continuation
+// Then, while a majority keeps answering and the group owns the key, the home gives a continuation
 // to the Reader, the Writer or the MirrorService. One that cannot go on yet waits here for a while,
 // and is then rejected. One whose key belongs to another group goes back to the walker.
 //

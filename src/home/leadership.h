@@ -27,9 +27,10 @@ class Leadership {
   replica::Term term() const { return term_; }
   // Whether the replica still leads in this term. Once false, this is false for good.
   bool is_held() const { return replica_.leads() && replica_.term() == term_; }
-  // Whether the leader's lease is live, and all that earlier leaders committed has been applied.
-  bool can_serve() const { return replica_.can_serve(); }
-  bool can_serve(Instant now) const { return replica_.can_serve(now); }
+  // Whether a majority has answered lately, and all that earlier leaders committed has been
+  // applied. A home needs no lease, since its answers are confirmed or logged.
+  bool is_followed() const { return replica_.is_followed(); }
+  bool is_followed(Instant now) const { return replica_.is_followed(now); }
   // A read takes a ticket when it arrives, and may be served once `confirmed_reads` has reached it:
   // a majority has then said that this term had not ended (raft/read_index.h).
   raft::ReadTicket take_read_ticket() { return replica_.take_read_ticket(); }

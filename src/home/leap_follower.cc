@@ -21,7 +21,7 @@ constexpr uint64_t kTimeIntervalMs = 500;
 void LeapFollower::turn(Instant now) {
   const bool is_shifting = leadership_.is_shifting_holds();
   if (!is_shifting && now < look_at_) return;
-  if (!leadership_.has_applied(logged_at_) || !leadership_.can_serve(now)) return;
+  if (!leadership_.has_applied(logged_at_) || !leadership_.is_followed(now)) return;
   if (!is_shifting) {
     look_at_clocks(now);
   } else if (leadership_.group().hold_shift().is_under_way()) {

@@ -14,7 +14,7 @@ constexpr size_t kBatch = 32;
 // Every queue may take one part in this many of the memory bound, so that one home that is stuck
 // cannot leave the others with no room at all.
 constexpr size_t kAssuredShares = 16;
-// How often a read that has outstayed its time looks whether its home still has a lease.
+// How often a read that has outstayed its time looks whether its home is still followed.
 constexpr Duration kLeaseCheckInterval = 10ms;
 
 bool is_out_of_time(size_t tried, const Clock& clock, const WaitBudget& budget) {
@@ -91,9 +91,9 @@ Instant WaitQueue::run_confirmed(raft::ReadTicket confirmed,
   const Instant now = clock_.now();
   if (now >= first_timeout_) {
     first_timeout_ = kNever;
-    // While the lease is live the majority is answering, and may just be far away. A caller that is
-    // refused would try again with no more time, whereas one that times out allows more.
-    const bool is_being_confirmed = led_->can_serve(now);
+    // If the majority is still answering, it may just be far away. A caller that is refused would
+    // try again with no more time, whereas one that times out allows more.
+    const bool is_being_confirmed = led_->is_followed(now);
     for (Waiting& waiting : std::exchange(waiting_, {})) {
       if (is_being_confirmed && waiting.ticket > confirmed) {
         waiting.give_up_at = std::max(waiting.give_up_at, now + kLeaseCheckInterval);

@@ -158,13 +158,20 @@ void Leader::renew_lease() {
   // The lease is timed from the append's sending, which was before any follower began to time its
   // promise not to vote.
   const Settings& settings = state_.settings;
-  lease_end_ = acked_at + duration_cast<Duration>(settings.lease * (1 - settings.drift_margin));
+  const auto length = duration_cast<Duration>(settings.lease * (1 - settings.drift_margin));
+  lease_end_ = acked_at + length;
+  followed_until_ = std::min(state_.now + length, acked_at + settings.election_max);
   check_quorum_timer_.restart(acked_at + settings.election_max);
 }
 
 bool Leader::may_serve_reads(Instant now, Index applied) const {
   if (transfer_ || applied < term_start_) return false;
   return now < lease_end_ || planted(Bug::kIgnoreLeaseEnd);
+}
+
+bool Leader::is_followed(Instant now, Index applied) const {
+  return may_serve_reads(now, applied) ||
+         (!transfer_ && applied >= term_start_ && now < followed_until_);
 }
 
 bool Leader::transfer_to(PeerId successor) {

@@ -42,6 +42,7 @@ class Leader {
   bool extend(Index index, std::string_view more);
   Instant lease_end() const { return transfer_ ? Instant{} : lease_end_; }
   bool may_serve_reads(Instant now, Index applied) const;
+  bool is_followed(Instant now, Index applied) const;
   ReadTicket take_read_ticket() { return read_index_.take_ticket(stamp_); }
   ReadTicket confirmed_reads() const { return acked_at_; }
   ReadTicket ask_all_voters();
@@ -99,6 +100,7 @@ class Leader {
 
   Instant acked_at_ = Instant::min();
   Instant lease_end_{};
+  Instant followed_until_{};
   // CheckQuorum: the leader steps down when no quorum has answered for an election timeout.
   ElectionTimer check_quorum_timer_;
   std::optional<Transfer> transfer_;

@@ -485,6 +485,10 @@ bool Raft::may_serve_reads(Instant now, Index applied) const {
   return leading() && leading()->may_serve_reads(now, applied);
 }
 
+bool Raft::is_followed(Instant now, Index applied) const {
+  return leading() && leading()->is_followed(now, applied);
+}
+
 ReadTicket Raft::take_read_ticket() {
   wake();
   return leading() ? leading()->take_read_ticket() : ReadTicket::max();

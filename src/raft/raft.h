@@ -87,6 +87,10 @@ class Raft {
   // Whether the lease is live, and the caller has applied an entry of this term. A read must have
   // been confirmed as well, since the clock may have stood still.
   bool may_serve_reads(Instant now, Index applied) const;
+  // The same, but timed from the arrival of a quorum's answer, since a distant one comes when the
+  // lease is over. Another replica may lead by now, so this is only for work that is then confirmed
+  // or logged.
+  bool is_followed(Instant now, Index applied) const;
   // For a read that has arrived. The read is confirmed once, in the same term, `confirmed_reads`
   // has reached its ticket (raft/read_index.h).
   ReadTicket take_read_ticket();

@@ -83,6 +83,9 @@ class Replica {
   bool can_serve() const { return raft_.may_serve_reads(context_.clock.now(), applied_); }
   // The same, as of an instant that the caller read after the requests in question had arrived.
   bool can_serve(Instant now) const { return raft_.may_serve_reads(now, applied_); }
+  // As in Raft: enough for work that is confirmed or logged, and true with a distant majority too.
+  bool is_followed() const { return is_followed(context_.clock.now()); }
+  bool is_followed(Instant now) const { return raft_.is_followed(now, applied_); }
   // As in Raft. A read is served only once it is confirmed, whatever the lease says.
   raft::ReadTicket take_read_ticket() { return raft_.take_read_ticket(); }
   raft::ReadTicket confirmed_reads() const { return raft_.confirmed_reads(); }

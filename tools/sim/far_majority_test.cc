@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
 #include "sim/testing.h"
 #include "walk/policy.h"
 
@@ -115,6 +116,55 @@ TEST_F(FarServers, AreShownWithTheirLeadersThoughEachLeaseEndsBeforeTheNextBegin
     const admin::ClusterStatus status = cluster.status();
     ASSERT_TRUE(status.serving()) << status.to_text();
   }
+}
+
+// One of three servers is far away, and is needed once another has died.
+class OneFarServer : public FarServers {
+ protected:
+  void lose_a_near_server(Duration round_trip) {
+    ASSERT_NO_FATAL_FAILURE(begin());
+    SimulatedServer& far = cluster.servers()[0];
+    for (SimulatedServer& near : cluster.servers()) {
+      if (&near == &far) continue;
+      cluster.world().fabric.set_lag(far.host(), near.host(), round_trip / 2);
+      cluster.world().fabric.set_lag(near.host(), far.host(), round_trip / 2);
+    }
+    cluster.wait(10s);
+    cluster.servers()[1].kill();
+    cluster.wait(30s);
+  }
+
+  void expect_to_be_served() {
+    SimulatedClient& client = cluster.add_client();
+    EXPECT_EQ(client.get("seat").value, "taken");
+    EXPECT_TRUE(client.insert("hold", "ann", {.ttl = 10s}).ok());
+    EXPECT_EQ(client.insert("hold", "bob").outcome, Outcome::kNo);
+    cluster.wait(11s);
+    EXPECT_TRUE(client.insert("hold", "bob").ok());
+    EXPECT_TRUE(cluster.status().serving());
+    EXPECT_EQ(cluster.check_history(), "");
+  }
+};
+
+TEST_F(OneFarServer, MakesAMajorityThoughEachLeaseIsOverWhenItsAnswerComes) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_near_server(280ms));
+  expect_to_be_served();
+}
+
+TEST_F(OneFarServer, MakesAMajorityFromFurtherStill) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_near_server(400ms));
+  expect_to_be_served();
+}
+
+TEST_F(OneFarServer, LetsTheDeadOneBackIn) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_near_server(300ms));
+  cluster.servers()[1].start();
+  EXPECT_EQ(cluster.wait_until_healthy(2min), "");
+}
+
+TEST_F(OneFarServer, KnownIssueMakesAMajorityFromBeyondAnElectionTimeout) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_near_server(600ms));
+  EXPECT_KNOWN_ISSUE("a-far-member-makes-no-majority", cluster.add_client().get("seat").ok());
 }
 
 // The home has a near peer in another group, so it does not count as slow, and keeps the lead.

@@ -17,7 +17,7 @@ constexpr Duration kLongestInterval = 1s;
 bool HistoryCheck::is_possible() const {
   const group::Group& group = leadership_.group();
   return group.id() != kTopGroup && group.level() >= kForgottenMoves && !group.is_frozen() &&
-         leadership_.can_serve();
+         leadership_.is_followed();
 }
 
 bool HistoryCheck::receive(const pb::MoveMessage& message) {

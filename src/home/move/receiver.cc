@@ -25,7 +25,7 @@ bool is_same(const pb::Route& a, const pb::Route& b) {
 }  // namespace
 
 void Receiver::receive(PeerId from, pb::MoveMessage& message) {
-  if (!leadership_.group().has_begun() || !leadership_.can_serve()) return;
+  if (!leadership_.group().has_begun() || !leadership_.is_followed()) return;
   const ReturnPath path{message.sender(), from};
   if (message.has_ask_last_received()) answer(path);
   if (leadership_.group().is_frozen()) return;

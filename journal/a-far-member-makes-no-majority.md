@@ -1,0 +1,40 @@
+# With one member over 270 ms away, one death stopped every key
+
+**Status: partly fixed.** Keys are now served across a round trip of 400 ms. Beyond an election timeout they are not. No answer was wrong.
+
+## How it showed
+
+Found by a tester of the core. One of three servers had a round trip of 280 ms, and another was killed. Every call then ended refused or unknown, for as long as was watched, though the groups had leaders and committed.
+
+## Cause
+
+A home served only under its lease. That lasts 270 ms from the sending of a heartbeat, so it was over before the answer came. [Since reads are confirmed](L6-paused-home-reads-stale.md), no answer needs it.
+
+## Fix
+
+A home now works for 270 ms from the *arrival* of a majority's answer, and no longer than it may lead without one (`Raft::is_followed`). The lease itself is unchanged. These were its users:
+
+| User | Now | Why |
+|---|---|---|
+| Lookups, scans, fetches, checks of mirrors | A recent answer | Each is confirmed after it arrives |
+| Writes, expiry, leaps, resets of the time, moves | A recent answer | Each takes effect only through the log |
+| The [check of a group's history](disks-of-different-ages.md) | A recent answer | It must run wherever keys are served |
+| `status`, outages, and a rescue's refusal to withdraw a working group | A recent answer | They must agree with what is served |
+| Votes, a recovering member's questions, the planner and its reports, a rescue's steps, a graceful stop, the metric `roamtree_group_serving` | The lease, as before | Not all that they do is confirmed or logged |
+
+A home that is paused with its clocks already believes in a lease that is over, and the simulator tests that. This lets it do so for at most one round trip more.
+
+## Cost
+
+A home that is cut off takes writes, which then end in doubt or are retried, for one round trip longer. No format changed.
+
+## Tests
+
+`OneFarServer.MakesAMajorityThoughEachLeaseIsOverWhenItsAnswerComes` and `OneFarServer.MakesAMajorityFromFurtherStill` fail without the fix. `OneFarServer.KnownIssueMakesAMajorityFromBeyondAnElectionTimeout` is expected to fail.
+In the tester's case on real processes, at 280 and 400 ms, writes and reads took under a second.
+
+To go further, election timeouts would have to grow with the round trip, on all members alike. That was not tried.
+
+## Known issue
+
+If a group needs a member whose round trip is over about half a second, as when a near one has died, its keys are not served until the near one is back. Above 270 ms they are served, but `roamtree_group_serving` is 0, and repairs and drains may wait. No answer is wrong. Keep servers within 250 ms of each other.
