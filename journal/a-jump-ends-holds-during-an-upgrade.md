@@ -16,7 +16,7 @@ Such a server goes on by its monotonic clock until those holds have ended on tim
 Nor does it follow because other servers have, since those may have no holds or run an older program.
 
 - A replica counts as having holds until it has recovered and applied its log.
-- A rebooted server hears all its fellow members before its clock counts. If one still ignores a jump to the time that this clock tells, it takes that member's time. That member may have been the only slow one, so its clock must be confirmed, or some server must have measured this one's jump.
+- A rebooted server hears all its fellow members before its clock counts. If one still ignores a jump to the time that this clock tells, it takes that member's time. That member may have been the only slow one, so its clock must be confirmed, or some server must have measured this one's jump. Nor does it prevail alone over a member that tells this clock's time, and has seen no jump.
 - `reset-time` refuses, and says to finish the upgrade. A server that an older command asks does not follow either.
 - A server with no holds follows the jump. A leader gives a second such server a copy, but no vote, until the holds have ended.
 - A group whose time has already reached the jump's target keeps nobody from following. So one slow clock is put right at once. A member may not hear both of the others, so the home logs the time while any ignores a jump ahead.
@@ -29,6 +29,7 @@ All of this is below level 3 only.
 - New holds are refused after a jump ahead until the longest hold has ended, where it was ten minutes. If the jump was a true correction of over ten minutes, request IDs that callers date are rejected for as long. `reset-time` no longer cuts that short: finish the upgrade, or erase the holds.
 - A drain or repair that would give a group its second voter with the later time waits as long. After two deaths the group then has three copies but two voters, and the dead servers keep the upgrade from finishing.
 - A slow clock that is corrected while a fellow member is down may not be followed until the holds have ended, since it cannot tell that from a jump which the third has followed.
+- Beside an older program, a server that reboots while another machine is paused with its clocks may take that machine's slow time. Holds are then late by the pause, and new ones refused until those have ended.
 - A server with a replica that cannot recover, or has no leader since the start, follows no jump ahead.
 - A rebooted clock counts up to 2 s later if a member is silent. An idle group with holds logs two entries a second while a member tells of a jump ahead.
 - One clock that is ahead beside older programs has holds refused for eight times its error, at most ten minutes, and 2 s more. That includes a clock that has always been ahead, from the moment that its server is upgraded.
@@ -71,6 +72,9 @@ Their cases were rerun on real processes with the rules above:
 | **The older program leads**, and the others reboot in turn | **The hold was lost in 2 runs of 4** |
 | **It leads**, and one member is replaced | **Lost, 2 of 2** |
 | One older program, and another member's **disk is wiped** | **Lost, 2 of 2** |
+
+A tester of the core then found that the rule for reboots had made a new bug. A machine that was paused with its clocks during another's reboot passed its slow time on, so a hold was read 13 s late and new ones were refused.
+The word of a member that has seen no jump was added for that. `NorDoesOneWhoseMachineWasPaused…` fails without it. That case then had neither fault in 2 runs on real processes, and four more runs of reboots in a jump kept their holds.
 
 ## What is left
 

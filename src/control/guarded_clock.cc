@@ -107,20 +107,28 @@ std::vector<Leap> leaps_to(WallTime time, const GuardedClock::Witness& witness) 
   return leaps;
 }
 
-// A fellow member that still ignores a jump ahead to `own`, which a rebooted clock says. That
-// member may have been the only slow one, so it must be confirmed, or this clock seen to have
-// jumped too.
+// Whether a fellow member tells the time `own` with no sign of a jump, its own or this clock's.
+bool vouches_for(WallTime own, const GuardedClock::Witness& witness) {
+  return witness.shares_a_group && witness.is_confirmed && witness.doubts.are_told &&
+         witness.skipped_ms == 0 && witness.doubts.leaps.empty() &&
+         witness.earliest - kLargestStep < own && own < witness.latest + kLargestStep;
+}
+
+// A fellow member that still ignores a jump ahead to `own`, which a rebooted clock says. It may
+// have been the only slow one, so it must be confirmed, or this clock seen to have jumped too.
+// Both also hold if its machine was paused, so it does not prevail alone over one that vouches.
 const GuardedClock::Witness* one_that_ignores_jump_to(
     WallTime own, const std::vector<GuardedClock::Witness>& witnesses) {
   const bool has_skipped = std::ranges::any_of(witnesses, &GuardedClock::Witness::skipped_ms);
-  for (const GuardedClock::Witness& witness : witnesses) {
-    if (witness.shares_a_group && (witness.is_confirmed || has_skipped) &&
-        witness.doubts.standing != ClockStanding::kStarting &&
-        witness.latest + kLargestStep < own && !leaps_to(own, witness).empty()) {
-      return &witness;
-    }
-  }
-  return nullptr;
+  const auto ignores = [&](const GuardedClock::Witness& witness) {
+    return witness.shares_a_group && (witness.is_confirmed || has_skipped) &&
+           witness.doubts.standing != ClockStanding::kStarting &&
+           witness.latest + kLargestStep < own && !leaps_to(own, witness).empty();
+  };
+  const bool is_vouched_for = std::ranges::any_of(
+      witnesses, [&](const GuardedClock::Witness& witness) { return vouches_for(own, witness); });
+  if (std::ranges::count_if(witnesses, ignores) < (is_vouched_for ? 2 : 1)) return nullptr;
+  return &*std::ranges::find_if(witnesses, ignores);
 }
 
 uint64_t length_ms_of(const std::vector<Leap>& leaps) {
@@ -296,7 +304,7 @@ void GuardedClock::settle(const TimeSources& sources) {
     const Duration waited = now() - first_heard_at_;
     if (earliest.size() < 2 && !sources.has_heard_all && waited < kWaitForSecondWitness) return;
     take_time(median_of(at_least, own), median_of(at_most, own));
-  } else if (ignores != nullptr) {
+  } else if (ignores != nullptr && (sources.has_heard_all || now() >= settle_by_)) {
     const TimeBounds bounds = bounds_from(*ignores, system_.wall());
     take_time(bounds.at_least, bounds.at_most);
   } else if (sources.has_heard_all && earliest.size() >= 2 &&

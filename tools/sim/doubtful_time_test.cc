@@ -953,6 +953,20 @@ TEST_F(BeforeTheUpgradeIsFinished, OneSlowClockThatIsCorrectedMisleadsNoneThatRe
   expect_the_hold_to_end_on_time();
 }
 
+// The paused one has seen the other's clock skip ahead, but the third has not.
+TEST_F(BeforeTheUpgradeIsFinished, NorDoesOneWhoseMachineWasPausedDuringTheReboot) {
+  ASSERT_TRUE(hold(40s).ok());
+  Host& paused = cluster.servers()[0].host();
+  stop(cluster.servers()[1]);
+  paused.freeze();
+  cluster.wait(15s);
+  paused.resume();
+  cluster.set_wall_error(paused, 0s);
+  cluster.wait(1s);
+  cluster.servers()[1].start();
+  expect_the_hold_to_end_on_time();
+}
+
 TEST_F(BeforeTheUpgradeIsFinished, OrUntilItIs) {
   ASSERT_TRUE(hold(10min).ok());
   cluster.skip_ahead(2h);
@@ -1203,6 +1217,19 @@ TEST_F(DoubtfulTime, KnownIssueAHoldEndsWhileItsGroupsTimeStandsStill) {
   set_clocks(-1h);
   cluster.wait(kJumpWait + 10s);
   EXPECT_KNOWN_ISSUE("holds-are-late-around-leaps", alice.get("seat").outcome == Outcome::kNo);
+}
+
+TEST_F(DoubtfulTime, KnownIssueAHoldEndsOnTimeAfterAPauseBesideADeadMember) {
+  ASSERT_TRUE(hold(8s).ok());
+  Host& paused = follower(0).host();
+  follower(1).kill();
+  paused.freeze();
+  cluster.wait(5s);
+  paused.resume();
+  cluster.wait(4s);
+  const Result found = alice.get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("a-slow-clock-beside-a-silent-member", found.outcome == Outcome::kNo);
 }
 
 TEST_F(DoubtfulTime, TheTimeLeftIsRightJustAfterALeap) {
