@@ -28,6 +28,11 @@ No hold ended early. Two ended within a second of their time, and three were sti
 A sixth case still lost its hold: all servers rebooted with corrected clocks. `AStandstill.KnownIssueThatEndsWhenAllReboot…` is expected to fail. If all three clocks were slow, the servers then see just what they would after an outage of right ones, as in
 [the case that cannot be fixed](wrong-clocks-end-holds.md#what-cannot-be-fixed). A group could log that its time stands still, and take the safe side. That needs a new kind of entry, and was not tried.
 
+## Attempt to break it
+
+The same tester's eight runs of drains, repairs and restarts kept their holds. But one of three random runs under load still ended a hold at least 4 s early. All clocks had gone back by 30 s, three had come forward in two steps, and repair was replacing members meanwhile.
+That was not traced. The fix does not cover a clock whose lead was measured while it too was behind the logged time, which would fit. Dropping that condition would keep the lead of a clock that has been put right, and was not tried.
+
 ## Known issue
 
-If most of a group's clocks have been set back, and its servers then all reboot with corrected clocks, holds that were taken meanwhile can end early, and their seats be sold again. Correct the clocks while the servers run, and run `roamtree reset-time`, before you reboot them.
+If most of a group's clocks have been set back, and its servers then all reboot with corrected clocks, holds that were taken meanwhile can end early, and their seats be sold again. That was also seen once when the clocks came back in several steps while members were being replaced. Correct the clocks while the servers run, and run `roamtree reset-time`, before you reboot them.
