@@ -76,10 +76,10 @@ TimeBounds bounds_from(const GuardedClock::Witness& witness, WallTime system) {
   return {witness.earliest, witness.latest + witness.doubts.most_lag};
 }
 
-// One other server may be the only wrong one, so it outvotes a confirmed clock only if it is
-// confirmed too.
-bool can_be_outvoted(const GuardedClock::TimeSources& sources, ClockStanding own) {
-  return sources.servers.size() > 1 || own != ClockStanding::kConfirmed ||
+// One other server may be the only wrong one, so it outvotes a clock that is confirmed, or has
+// carried on from a note, only if it is confirmed too.
+bool can_be_outvoted(const GuardedClock::TimeSources& sources, bool is_own_trusted) {
+  return sources.servers.size() > 1 || !is_own_trusted ||
          std::ranges::any_of(sources.witnesses, &GuardedClock::Witness::is_confirmed);
 }
 
@@ -164,7 +164,7 @@ void GuardedClock::resume(std::string_view note) {
     return;
   }
   followed_ = last;
-  has_resumed_ = true;
+  has_resumed_ = carries_on_ = true;
   knows_its_leaps_ = knows_its_leaps != 0;
   most_lag_ = most_lag;
   for (NotedLeap noted{}; leaps_.size() < kMostLeaps && store::take(note, noted);) {
@@ -262,7 +262,8 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
     const WallTime former = expected_at(reading.at);
     // Others may have followed only because they have no holds to lose.
     const bool would_end_holds = has_unshiftable_holds_ && reading.wall > former;
-    const WallTime told = can_be_outvoted(sources, standing_) && !would_end_holds
+    const bool is_trusted = standing_ == ClockStanding::kConfirmed || carries_on_;
+    const WallTime told = can_be_outvoted(sources, is_trusted) && !would_end_holds
                               ? median_of(sources.servers, former)
                               : former;
     if (std::chrono::abs(reading.wall - told) < kLargestStep ||
@@ -275,6 +276,48 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   }
   if (standing_ == ClockStanding::kConfirmed && has_fallen_behind(sources.witnesses, wall())) {
     standing_ = ClockStanding::kUnconfirmed;
+  }
+  if (standing_ != ClockStanding::kStarting) update_stored_jump(sources);
+}
+
+// A jump that this clock alone has made moves no group's time, and is not stored. One that has been
+// followed is kept until the groups have logged it, or have had time to.
+void GuardedClock::update_stored_jump(const TimeSources& sources) {
+  const Reading reading = read_both();
+  const WallTime own = expected_at(reading.at);
+  const auto has_jumped_too = [&](const Witness& witness) {
+    const WallTime before = reading.wall - witness.doubts.ignored_jump;
+    return witness.shares_a_group && witness.earliest - kLargestStep < before &&
+           before < witness.latest + kLargestStep;
+  };
+  if (jumped_at_ && reading.wall > own + kLargestStep &&
+      (std::ranges::any_of(sources.witnesses, has_jumped_too) ||
+       std::ranges::none_of(sources.witnesses, &Witness::shares_a_group))) {
+    const milliseconds stored = stored_jump_ ? stored_jump_->to - stored_jump_->from : 0ms;
+    if (std::chrono::abs(reading.wall - own - stored) > kLargestStep / 4) {
+      stored_jump_ = {own, reading.wall};
+    }
+    return;
+  }
+  const auto is_behind = [&](WallTime logged) { return logged < leaps_.back().to; };
+  const bool is_unlogged =
+      !leaps_.empty() && std::ranges::any_of(sources.groups, is_behind) &&
+      (sources.is_leaderless || sources.awaits_a_member || own < leaps_.back().to + kLeastLeapLife);
+  if (!is_unlogged) stored_jump_.reset();
+}
+
+// If no fellow member can say what this clock skipped, the safe guess is that the jump has
+// outlasted the reboot. It has not if the clock is earlier than the jump had made it.
+void GuardedClock::presume_stored_jump(const std::vector<Witness>& witnesses) {
+  const auto can_say = [](const Witness& each) { return each.shares_a_group && each.is_confirmed; };
+  const WallTime own = wall();
+  if (!stored_jump_ || jumped_at_ || own < stored_jump_->to || leaps_.size() >= kMostLeaps ||
+      std::ranges::any_of(witnesses, can_say)) {
+    return;
+  }
+  const milliseconds length = stored_jump_->to - stored_jump_->from;
+  if (milliseconds(length_ms_of(leaps_)) < length / 2) {
+    leaps_.push_back({own - length, own, /*is_presumed=*/true});
   }
 }
 
@@ -316,7 +359,10 @@ void GuardedClock::settle(const TimeSources& sources) {
               (!knows_its_leaps_ && sources.awaits_a_member))) {
     return;
   }
-  if (!knows_its_leaps_) note_skip_at_reboot(sources.witnesses, own);
+  if (!knows_its_leaps_) {
+    note_skip_at_reboot(sources.witnesses, own);
+    presume_stored_jump(sources.witnesses);
+  }
   standing_ = ClockStanding::kUnconfirmed;
   save_note();
 }
@@ -419,6 +465,7 @@ void GuardedClock::follow(const Reading& reading) const {
                  in_seconds(leap));
     if (std::chrono::abs(leap) > kLargestStep) {
       note_leap(reading.wall - leap, reading.wall);
+      carries_on_ = false;
       if (standing_ == ClockStanding::kConfirmed) standing_ = ClockStanding::kUnconfirmed;
     }
   }

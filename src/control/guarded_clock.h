@@ -12,7 +12,8 @@
 //
 // A restart must not end the guard, or a rolling restart would let a brief jump through. The
 // monotonic clock outlives a process, so the next one carries on from a *note* of the last reading.
-// A reboot loses both.
+// A reboot loses both. Only a jump ahead that is being ignored is also kept on the disk, since
+// holds are being dated by the time before it.
 //
 // So a started clock counts for nothing until it has been compared with those of the servers that
 // were running. If it is ahead of theirs, it takes their time, and treats its own as a jump that is
@@ -51,7 +52,8 @@ class GuardedClock final : public Clock {
   };
   // What a server knows of the time apart from its own clock.
   struct TimeSources {
-    // The wall clocks of the other servers that it hears, but for those that are starting.
+    // The wall clocks of the other servers that it hears, but for those that are starting with no
+    // jump to ignore.
     std::vector<WallTime> servers;
     // The latest time logged by each of its groups that has logged one.
     std::vector<WallTime> groups;
@@ -79,6 +81,11 @@ class GuardedClock final : public Clock {
   void resume(std::string_view note);
   // `save` is given each new note, about ten a second.
   void keep_notes(std::function<void(std::string_view)> save) { save_note_ = std::move(save); }
+
+  // A jump ahead that this server's groups have yet to log, as it was first seen. It is to be kept
+  // on the disk, and given to the next process.
+  const std::optional<Leap>& jump_to_store() const { return stored_jump_; }
+  void recall(const std::optional<Leap>& stored_jump) { stored_jump_ = stored_jump; }
 
   Instant now() const override { return system_.now(); }
   WallTime wall() const override;
@@ -114,6 +121,8 @@ class GuardedClock final : public Clock {
   void save_note() const;
   void settle(const TimeSources& sources);
   void note_skip_at_reboot(const std::vector<Witness>& witnesses, WallTime started);
+  void update_stored_jump(const TimeSources& sources);
+  void presume_stored_jump(const std::vector<Witness>& witnesses);
   void take_witnesses_leaps(const TimeSources& sources);
   void take_time(WallTime at_least, WallTime at_most);
 
@@ -139,6 +148,9 @@ class GuardedClock final : public Clock {
   mutable ClockStanding standing_;
   WallTime started_at_;
   bool has_resumed_ = false;
+  // Whether this clock has carried on from a note, and has followed no jump since.
+  mutable bool carries_on_ = false;
+  std::optional<Leap> stored_jump_;
   bool has_unshiftable_holds_ = false;
   bool has_a_fellow_jumped_ = false;
   // Whether the witnesses have said what this clock skipped in the machine's last reboot, to this

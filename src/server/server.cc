@@ -60,6 +60,7 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
   control_plane_.set_describer(std::bind_front(&Server::describe_self, this));
   control_plane_.set_load_meter(homes_.load_meter());
   keep_clock_notes(disk);
+  clock_.recall(control_plane_.stored_jump());
 }
 
 // A note names its server and cluster, since a new directory may be given a deleted one's notes.
@@ -159,6 +160,7 @@ Instant Server::run_due_work() {
   control_admission_.end_turn();
   demand_.decay(working.began());
   clock_.compare_with_others([this] { return time_sources(); });
+  control_plane_.store_jump(clock_.jump_to_store());
   replicas_.apply();
   salvage_.turn();
   Instant wake = control_plane_.turn();
@@ -199,7 +201,9 @@ control::GuardedClock::TimeSources Server::time_sources() const {
     if (!time || server == transport_.self()) continue;
     const ClockDoubts doubts = transport_.clock_doubts_of(server);
     const ClockStanding standing = doubts.standing;
-    if (standing != ClockStanding::kStarting) sources.servers.push_back(*time);
+    if (standing != ClockStanding::kStarting || doubts.ignored_jump != 0ms) {
+      sources.servers.push_back(*time);
+    }
     if (!has_answered(server)) continue;
     sources.witnesses.push_back({.earliest = *time,
                                  .latest = clock_.wall() - transport_.clock_lead_over(server),

@@ -1245,6 +1245,86 @@ TEST_F(DoubtfulTime, TheTimeLeftIsRightJustAfterALeap) {
   EXPECT_LT(worst, 1s);
 }
 
+class PowerCutInAJump : public DoubtfulTime {
+ protected:
+  void cut_power_to_all(Duration length) {
+    for (SimulatedServer& server : cluster.servers()) server.cut_power();
+    cluster.wait(length);
+    for (SimulatedServer& server : cluster.servers()) server.start();
+    cluster.wait(5s);
+    EXPECT_EQ(alice.get("seat").value, "alice");
+  }
+};
+
+TEST_F(PowerCutInAJump, EndsNoHoldThatWasTakenAfterTheCorrection) {
+  cluster.skip_ahead(1h);
+  cluster.wait(1s);
+  ASSERT_TRUE(hold(30s).ok());
+  cut_power_to_all(3s);
+  // The jump has been logged, so it is not counted again.
+  cut_power_to_all(3s);
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(PowerCutInAJump, LengthensNoHoldIfTheClocksAreRightAfterIt) {
+  ASSERT_TRUE(hold(30s).ok());
+  set_clocks(1h);
+  cluster.wait(1s);
+  for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  set_clocks(0s);
+  cut_power_to_all(3s);
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(PowerCutInAJump, NorIfOnlyOneClockHadJumped) {
+  ASSERT_TRUE(hold(40s).ok());
+  cluster.set_wall_error(follower(0).host(), 10s);
+  cluster.wait(1s);
+  for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  set_clocks(0s);
+  cut_power_to_all(20s);
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(PowerCutInAJump, NorIfTheJumpWasOverOrFollowed) {
+  ASSERT_TRUE(hold(90s).ok());
+  set_clocks(10s);
+  cluster.wait(1s);
+  set_clocks(0s);
+  cluster.wait(1s);
+  cut_power_to_all(20s);
+  cluster.skip_ahead(10s);
+  cluster.wait(1s);
+  ASSERT_EQ(cluster.reset_time(), "");
+  cluster.wait(2s);
+  cut_power_to_all(20s);
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(DoubtfulTime, OneThatRebootsInABriefJumpMakesNoRestartedProcessFollowIt) {
+  for (const bool is_one_down : {false, true}) {
+    set_clocks(1h);
+    cluster.wait(2s);
+    SimulatedServer& first = cluster.home_of("seat");
+    SimulatedServer& second = follower(0);
+    SimulatedServer& rebooted = follower(1);
+    first.kill();
+    second.kill();
+    stop(rebooted);
+    first.start();
+    if (!is_one_down) second.start();
+    cluster.wait(1s);
+    rebooted.start();
+    cluster.wait(6s);
+    if (is_one_down) second.start();
+    cluster.wait(3s);
+    set_clocks(0s);
+    cluster.wait(3s);
+    expect_a_hold_to_end_on_time();
+    ASSERT_TRUE(alice.erase("brief").ok());
+  }
+}
+
 // The servers see just what they would after a power cut of two hours.
 TEST_F(DoubtfulTime, KnownIssueClocksThatAreAheadWhenAllStartEndHoldsEarly) {
   ASSERT_TRUE(hold(1h).ok());
