@@ -30,7 +30,7 @@ The simulator has a new fault, a narrow link for one client.
 Two system calls when an attempt times out. No format changed.
 
 A deadline is still a deadline. A scan comes in pieces of 256 KiB, and its timeout counts from the last piece. So below about 0.2 Mbit/s
-it needs a longer timeout than the default.
+it needs a longer timeout than the default. A link that drops packets [made scans fail below 2 Mbit/s](scans-fail-on-a-lossy-link.md), which is now partly fixed.
 
 ## Tests
 

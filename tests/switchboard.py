@@ -5,6 +5,7 @@ A cut holds bytes back and a heal delivers them, as TCP would: late, and in orde
 """
 
 import asyncio
+import collections
 import contextlib
 import threading
 
@@ -23,8 +24,10 @@ class Switchboard:
 
     def __init__(self):
         self.cuts = set()
+        self.bytes_to = collections.Counter()
         self._rates = {}
         self._busy_until = {}
+        self._stalls = {}
         self._routes = {}
         self._listeners = []
         self._connections = []
@@ -58,6 +61,10 @@ class Switchboard:
         """Slows all that a machine receives, whoever dialled."""
         self._rates = {**self._rates, machine: bytes_per_s}
 
+    def stall(self, machine, seconds):
+        """Stops in the middle of each large piece that a machine receives, as after a loss."""
+        self._stalls = {**self._stalls, machine: seconds}
+
     def hang_up(self):
         """Closes every connection, so that what a cut is holding back is lost."""
         self._run(cancel(self._connections))
@@ -87,7 +94,12 @@ class Switchboard:
                     await asyncio.sleep(0.01)
                 if not data:
                     return
+                self.bytes_to[direction[1]] += len(data)
                 await self._wait_for_room(direction[1], len(data))
+                if direction[1] in self._stalls and len(data) > 1 << 14:
+                    writer.write(data[:len(data) // 2])
+                    data = data[len(data) // 2:]
+                    await asyncio.sleep(self._stalls[direction[1]])
                 writer.write(data)
                 await writer.drain()
 

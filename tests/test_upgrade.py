@@ -15,7 +15,9 @@ import pytest
 from harness import (BAD_INPUT, BENCH, DONE, NO, TIMEOUT_S, PATIENTLY, ROAMTREE, ROOT,
                      assert_promises_kept, in_background, lines, request_id, roamtree,
                      save_history, wait_until)
+from known_issues import known_issue, promise
 from load import Caller, contend_for_seats, under_load
+from test_disk_faults import fill_up, mount_small_disk  # noqa: F401
 
 OLD_BIN = Path(os.environ.get("ROAMTREE_OLD_BIN", ROOT / "build" / "old" / "bin"))
 OLD, NEW = OLD_BIN / "roamtree", ROAMTREE
@@ -221,6 +223,39 @@ def test_backups_pass_between_the_programs(new_fleet, new_cluster, tmp_path):
     old("restore", file, expect=BAD_INPUT)
     assert "below feature level 3" in old("restore", file, *PATIENTLY, program=NEW).stderr
     assert old("get", "seat", *PATIENTLY).stdout == "bob\n"
+
+
+@pytest.mark.parametrize("wish", [
+    "has its dates",
+    pytest.param("is made", marks=known_issue("a-full-disk-spoils-backups", always=False))])
+def test_a_backup_beside_a_disk_that_filled_during_an_upgrade(mount_small_disk, new_fleet, tmp_path,
+                                                              wish):
+    fleet = new_fleet(3, program=OLD, prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk))
+    full = fleet.servers[0]
+    rows = lines((b"%05d" % number, b"v" * 300) for number in range(20_000))
+    fleet("load", "-", *PATIENTLY, stdin=rows)
+
+    def owners_levels(status):
+        return {group["feature_level"] for group in status["groups"] if group["keys"]}
+
+    fleet.await_status(lambda status: len({
+        group["leader"] for group in status["groups"] if group["keys"]}) == 3)
+    fleet.program = NEW
+    for server in fleet.servers:
+        server.stop()
+        server.program = NEW
+        server.start()
+        fleet.await_health()
+        if server is full:
+            fill_up(full)
+    fleet.await_status(lambda status: max(owners_levels(status), default=0) >= 3)
+
+    file = tmp_path / "backup"
+    # The client learns the cluster's level from the server that cannot save it.
+    made = roamtree("backup", file, "--timeout", 3, cluster=full.address, expect=None)
+    assert made.returncode != DONE or file.read_bytes()[16] == 2
+    if wish == "is made":
+        promise(made.returncode == DONE, made.stderr)
 
 
 def test_a_cluster_that_went_back_can_still_be_rescued(new_fleet, tmp_path):

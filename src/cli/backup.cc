@@ -115,7 +115,8 @@ uint64_t write_rows(Client& client, BackupWriter::Sink sink) {
     writer.add(row);
     if (++count % kRowsPerProgress == 0) progress.show(fmt::format("Copied {} rows", count));
   });
-  // After the scan, so that they cover every write that it saw.
+  // After the scan, so that they cover every write that it saw. By now the client has also heard
+  // the level of the servers that answered the scan.
   const std::optional<pb::DateSet> dates = find_used_dates(client);
   if (dates.has_value() != has_dates) {
     throw Failure(Outcome::kRefused,

@@ -138,6 +138,8 @@ class ScanCall final : public ResultCall {
     return reverse_ ? !is_below(bound_, cursor_) : !is_below(cursor_, bound_);
   }
 
+  bool has_long_answers() const override { return true; }
+
   void describe(pb::Continuation& continuation) const override {
     continuation.set_key(cursor_);
     continuation.set_before(reverse_);

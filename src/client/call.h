@@ -48,6 +48,8 @@ class Call {
   virtual bool switch_to_request_id(FeatureLevel /*level*/) { return false; }
   // True if the call should wait out an overload rather than be refused.
   virtual bool is_bulk() const { return false; }
+  // True if an answer may be so long that a needless second copy would hold up the call.
+  virtual bool has_long_answers() const { return false; }
   // Writes the present request into an empty continuation.
   virtual void describe(pb::Continuation& continuation) const = 0;
   // Takes a DONE or NO reply to the present request.

@@ -53,6 +53,10 @@ void Discovery::doubt() {
   wants_whole_ = true;
 }
 
+void Discovery::ask_every_server() {
+  for (const PeerId server : directory_.servers()) ask(server, clock_.now());
+}
+
 // One older directory may be from a server that lags. A second, some time later, is believed.
 bool Discovery::has_gone_back_to(const pb::Directory& offered) {
   if (offered.version() == 0 || !std::exchange(wants_whole_, false)) return false;

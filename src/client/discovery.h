@@ -29,6 +29,8 @@ class Discovery {
   void doubt();
   // Asks often until an answer comes, because a call waits for it.
   void hurry() { wanted_ = is_awaited_ = true; }
+  // Asks them all once, and waits for none.
+  void ask_every_server();
   // Notes that the client is in use. It must then hear of new servers before the old ones go, even
   // if no call fails.
   void keep_fresh() { in_use_ = true; }

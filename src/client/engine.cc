@@ -20,6 +20,8 @@ constexpr int kTimeoutsBeforeDoubling = 5;
 constexpr int kMostDoublings = 2;
 // A chunk of a load is thousands of rows, and may queue behind many others.
 constexpr int kLoadTimeoutFactor = 5;
+// A link that drops packets may stand still for this long, while TCP sends one again.
+constexpr Duration kLongestResend = 1500ms;
 // A call that is refused for overload goes round its relay once in this many attempts.
 constexpr int kOverloadsPerDirectAttempt = 4;
 // A call fetches its route again after any unanswered attempt, and once in this many refusals.
@@ -271,6 +273,8 @@ void Engine::launch(PendingCall& pending) {
   if (pending.call->is_empty()) return finish(pending, Outcome::kDone, "");
   if (!directory_.known()) return pending_calls_.set_timer(pending, pending.deadline);
   if (directory_.get().feature_level() < raw(pending.call->least_level())) {
+    // The directory may be from a server that cannot save a higher level.
+    discovery_.ask_every_server();
     return finish(pending, Outcome::kNo, "");
   }
   discovery_.keep_fresh();
@@ -649,11 +653,15 @@ bool Engine::extend_if_in_transit(PendingCall& pending) {
   const Instant now = clock_.now();
   const PeerId server = pending.sent_to ? pending.sent_to->server : kNobody;
   const Duration stood_for = transit_.time_since_progress(server, pending.awaited_since, now);
-  if (stood_for >= pending.attempt_timeout) return false;
+  Duration patience = pending.attempt_timeout;
+  if (pending.call->has_long_answers() && transit_.is_mid_packet(server)) {
+    patience = std::max(patience, std::min(kLongestResend, pending.timeout / 4));
+  }
+  if (stood_for >= patience) return false;
   RT_REACHED("client: an attempt waited for a narrow link");
   if (pending.sent_to) pending.sent_to->is_delayed = true;
-  pending_calls_.set_timer(pending,
-                           std::min(now - stood_for + pending.attempt_timeout, pending.deadline));
+  const Instant again = std::min(now - stood_for + patience, now + pending.attempt_timeout);
+  pending_calls_.set_timer(pending, std::min(again, pending.deadline));
   return true;
 }
 

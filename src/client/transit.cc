@@ -28,6 +28,12 @@ Duration Transit::time_since_progress(PeerId server, Instant asked_at, Instant n
   return least;
 }
 
+bool Transit::is_mid_packet(PeerId server) const {
+  const auto is_arriving = [this](PeerId from) { return transport_.arriving_bytes(from) > 0; };
+  return server != kNobody ? is_arriving(server)
+                           : std::ranges::any_of(directory_.servers(), is_arriving);
+}
+
 Duration Transit::on_link_to(PeerId server, Instant asked_at, Instant now) const {
   const auto found = replies_.find(server);
   const Replies replies = found != replies_.end() ? found->second : Replies{};

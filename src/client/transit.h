@@ -8,7 +8,7 @@
 //
 // A link keeps its order. Once it has brought the answer to a request that left well after the
 // attempt, the attempt is not in its queue. A dead or paused server gives neither sign, so a
-// fail-over is no slower for this.
+// fail-over is no slower for this, except that a scan waits longer for the rest of a packet.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -32,6 +32,8 @@ class Transit {
   // How long ago the queue last moved in which a request of that time, or its answer, may be.
   // Duration::max() if there is none. With kNobody, the answer may come from any server.
   Duration time_since_progress(PeerId server, Instant asked_at, Instant now) const;
+  // Whether part of a packet has come from `server`, or with kNobody from any.
+  bool is_mid_packet(PeerId server) const;
 
  private:
   struct Replies {

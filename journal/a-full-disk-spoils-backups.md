@@ -1,0 +1,32 @@
+# A disk that filled during an upgrade made backups fail, or leave out their dates
+
+**Status: partly fixed.** Such a backup no longer leaves out its dates in silence. It is still refused until there is room.
+
+## How it showed
+
+Found by a tester of the operator's tools. One disk filled during an upgrade from level 0. `status` said healthy, at level 3. Eight of ten backups were refused, and blamed an overloaded leader.
+The other two succeeded with no [dates](request-id-in-a-restored-cluster.md), so a retry would have run again after a restore.
+
+## Cause
+
+The full server [cannot save the higher level](disks-filled-by-another-program.md), so it keeps the old directory, and the groups that it leads stay at the old level. They cannot tell their dates, and `backup` waits for them.
+A `backup` that got its directory from that server took the whole cluster for an old one.
+
+## Fix
+
+A client that finds the level too low for dates asks every server for its directory, and waits for none. Each server that then answers the scan has answered that first, and `backup` looks at the level again after the scan. So it refuses.
+It can still be misled if it hears from no server but the full one.
+
+To save the identity at the first start of a new program would give it the spare that it lacks, if the disk fills only later. That was not tried.
+
+## Cost
+
+A backup of a cluster below level 3 asks each server twice, and a restore of dates to one asks once.
+
+## Tests
+
+`test_a_backup_beside_a_disk_that_filled_during_an_upgrade[has its dates]` fails without the fix. Its case `[is made]` is expected to fail.
+
+## Known issue
+
+If a server's disk fills during an upgrade from an older feature level, the groups that it leads may stay at that level, and `backup` is refused though `status` says healthy. Make room on that disk, and back up again.
