@@ -118,6 +118,22 @@ TEST_F(FarServers, AreShownWithTheirLeadersThoughEachLeaseEndsBeforeTheNextBegin
   }
 }
 
+TEST_F(FarServers, KnownIssueServeAtOnceWhenTheirRoundTripHasGrown) {
+  ASSERT_NO_FATAL_FAILURE(begin());
+  SimulatedClient& client = cluster.add_client(Policy::kShip);
+  ASSERT_TRUE(client.get("seat").ok());
+  for (SimulatedServer& from : cluster.servers()) {
+    for (SimulatedServer& to : cluster.servers()) {
+      cluster.world().fabric.set_lag(from.host(), to.host(), 100ms);
+    }
+  }
+  cluster.wait(5s);
+  const int failures = failures_of(check::Kind::kGet, {&client}, 25ms);
+  cluster.wait(2min);
+  EXPECT_EQ(failures_of(check::Kind::kGet, {&client}, 25ms), 0);
+  EXPECT_KNOWN_ISSUE("a-grown-round-trip-looks-like-a-queue", failures == 0);
+}
+
 // One of three servers is far away, and is needed once another has died.
 class OneFarServer : public FarServers {
  protected:
