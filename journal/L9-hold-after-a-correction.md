@@ -34,3 +34,9 @@ Without a fix, `DoubtfulTime.AHoldTakenAfterACorrection…` and the stories `SoD
 `AfterALargeCorrection…` required the first fix's refusal. It is now `SoDoesOneTakenAfterALargeCorrection…`, which requires the hold to be confirmed and to end on time. The three original stories pass.
 
 Without the guard below level 3, the first four stories of `BeforeTheUpgradeIsFinished` lose their holds. `test_a_hold_taken_after_a_correction_in_the_middle_of_an_upgrade` runs the case on real processes.
+
+## Attempt to break it
+
+A tester of the clocks made 19 runs on real processes at level 2. Three slow clocks were corrected in random order, by steps, restarts, reboots and pauses.
+None of about 3,300 holds that were taken after the last correction had an end more than 1 ms early, and holds were refused only until the jump was followed. With one wrong clock alone, none of 11,500 was refused.
+That tester ran no cluster with an older program. Another did, and found that holds were accepted during the jump, presumably by a home that ran the older one.

@@ -1,6 +1,6 @@
 # Below feature level 3, a lasting jump of the clocks ended the holds from before it
 
-**Status: partly fixed.** A server whose groups have holds that they cannot shift follows no jump ahead: not because it has lasted or others have, not at a restart or reboot, and not at `reset-time`. What is left takes an older program or empty disks.
+**Status: partly fixed.** A server whose groups have holds that they cannot shift follows no jump ahead: not because it has lasted or others have, not at a restart, nor at a reboot while a fellow member keeps running, and not at `reset-time`. What is left takes an older program, an empty disk or a reboot of all its members.
 
 ## How it showed
 
@@ -83,7 +83,9 @@ A rebooted server cannot know that its clock has jumped before it has exchanged 
 
 A server with an empty disk settles its clock before it has learnt which groups it belongs to, and then gets its vote back by recovery. No fix for that has been tried.
 
+A tester also rebooted three new servers together, 3 s into a jump of an hour, and a hold ended 26 s early. No member was left to take the earlier time from.
+
 ## Known issue
 
-Until an upgrade to feature level 3 is finished, a jump ahead of most clocks that lasts ten minutes can still end earlier holds early, so that their seats can be sold again. That happens if two of a group's servers run an older program. It can also happen if one does and leads the group while another reboots or is replaced, or if a member starts with an empty disk after another has followed the jump.
+Until an upgrade to feature level 3 is finished, a jump ahead of most clocks that lasts ten minutes can still end earlier holds early, so that their seats can be sold again. That happens if two of a group's servers run an older program. It can also happen if one does and leads the group while another reboots or is replaced, or if a member starts with an empty disk after another has followed the jump. It happens even in a brief jump if all its members reboot together.
 Finish the upgrade before you correct the clocks.

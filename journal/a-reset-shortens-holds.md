@@ -32,3 +32,8 @@ A tester then moved such holds to another group, where the reset shortened them 
 Without the first fix, `ResetAfterAWrongStart.TakesNoEarlierCorrectionBack` lost its hold. `NorOneOfAboutItsOwnSize` does without the gaps, and `DoubtfulTime.AResetLeavesTheEndOfARowThatWasLoadedAfterTheJump` fails without the rule for loads.
 `AReset.LeavesTheEndOfALoadedRowThatHasMoved…` fails if the adopting group ignores what the slice says.
 `AResetTakesBackAJumpThoughAllHaveRebootedSince` bounds the cost, and fails if an idle group logs no time.
+
+## Attempt to break it
+
+A tester of the clocks ran loaded rows and wrong starts on real processes. All 200 holds that stayed in their group kept their ends. Those that had moved to another group lost the whole leap, in 4 runs of 4.
+The rule for slices was added for that, and the moved holds then kept their ends in the tester's 2 runs.

@@ -51,6 +51,11 @@ A home was made to give that margin back, by adding it to the standstill that it
 That change was not kept. It does not keep the promise, since the moments before a home notices the standstill go uncounted. And the margin is what keeps a reset from ending holds early: if the home's own clock is behind and its word of the others is old, it takes the jump back for larger than it is.
 That last case was reasoned out, and not run.
 
+## Attempt to break it
+
+A tester of the clocks made ten random runs on real processes, of followed jumps either way, resets, restarts, reboots and pauses. None of 27,900 holds ended early.
+Some were up to 31 s late, with clocks up to 40 s slow. Nobody checked that figure against the cost above.
+
 ## Known issue
 
 If most of a group's clocks are set back for long enough to be followed, none of its holds ends until they return, catch up or the operator runs `reset-time`. Holds then last longer by a tenth of that time, and by all of it up to the latest change of home.

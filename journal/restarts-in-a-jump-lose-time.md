@@ -36,3 +36,8 @@ The case was rerun on real processes after all these fixes: 18 reboots in turn a
 ## Replaced tests
 
 `GuardedClockTest.KnownIssueAnUnevenPathSkews…` is now `AnUnevenPathSkewsNoTime…`, whose witness tells of its jump as a real one does. The two tests after it cover witnesses that have not jumped alike. A tester who wrote none of them found the replacement as strict, but for the first of those cases, which was then added.
+
+## Attempt to break it
+
+A tester of the clocks made four runs on real processes, each of 18 reboots in turn at a round trip of 60 ms, in like and unlike jumps either way. No hold's end was early, and the latest was 0.76 s late.
+Uneven paths were not run there, only in the story.
