@@ -30,7 +30,7 @@ The rest is kept for elections and the erasure of ended holds, on which reads de
 - Those 8 MiB are 2,000 commits. A group that erases many holds can use them up, if its entries have grown too large to be written again. Its disks then count as hung, and its reads stop until there is room.
 - So can other groups on the same server, which do not depend on it and go on writing.
 - A server still stops if the write or the sync itself reports the lack of room, as on a file system that copies on write. It does so too if it must set a damaged replica aside on a full disk, or finds no inode.
-- An identity that an older program saved has no spare. If the disk fills during an upgrade, its server may therefore be unable to save the higher feature level. The groups that it leads stay at the old level, and change no members, until there is room.
+- An identity that an older program saved has no spare. If the disk is already full when its server is upgraded, it may therefore be [unable to save the higher feature level](a-full-disk-holds-an-upgrade-back.md). The groups that it leads stay at the old level, and change no members, until there is room.
 - Under a quota that `statvfs` does not show, no write is refused beforehand, and a checkpoint may stop the server as before.
 
 ## Cost
@@ -60,7 +60,8 @@ A tester attacked the latest change. A full server was drained, let another be d
 ## Replaced tests
 
 `test_a_full_disk` expected the server to exit, and to exit again at a start. That was this bug. It now expects the server to stay up and to warn, both times, and to recover with no restart. The fault and the checks of the history and for damage are the same.
-A load of 60 MB was added, to use up the held room. The warning does not name the directory, so that is no longer checked. The tester read this test and `FullDisks.ThatAnotherProgramHasFilledStillServeReads`, and found both as strict.
+A load of 60 MB was added, to use up the held room. The tester read this test and `FullDisks.ThatAnotherProgramHasFilledStillServeReads`, and found both as strict.
+A later review found that it had dropped two checks, and both are back: the warning names the data directory, and a start with room finds no damage in the files that a full disk has left.
 
 ## Known issue
 

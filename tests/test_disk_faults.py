@@ -324,14 +324,15 @@ def fill_up(server):
     return ballast
 
 
-def test_a_full_disk(mount_small_disk, new_fleet):
+@pytest.mark.parametrize("restarts_with_room", [False, True], ids=["runs-on", "restarts-with-room"])
+def test_a_full_disk(mount_small_disk, new_fleet, restarts_with_room):
     fleet = new_fleet(prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk))
     server = fleet.servers[0]
     with under_load(fleet) as load:
         ballast = fill_up(server)
         # More than the room that its log holds.
         fleet("load", "-", *PATIENTLY, stdin="".join(f"b{number:05}\t{'v' * 4000}\n" for number in range(15_000)))
-        wait_until(lambda: "The disk is full; make room" in server.log())
+        wait_until(lambda: f"The disk is full; make room on the one that holds {server.disk}." in server.log())
         load.await_progress()
         fleet.assert_none_has_ended(fleet.servers)
         server.kill()
@@ -339,7 +340,12 @@ def test_a_full_disk(mount_small_disk, new_fleet):
         wait_until(lambda: "make room" in server.log())
         load.await_progress()
         fleet.assert_none_has_ended(fleet.servers)
+        if restarts_with_room:
+            assert "damaged" not in server.log()
+            server.kill()
         ballast.unlink()
+        if restarts_with_room:
+            server.start()
         fleet.await_health()
         assert "damaged" not in server.log()
         load.survive_kill([server])

@@ -17,7 +17,7 @@ from harness import (BAD_INPUT, BENCH, DONE, NO, TIMEOUT_S, PATIENTLY, ROAMTREE,
                      save_history, wait_until)
 from known_issues import known_issue, promise
 from load import Caller, contend_for_seats, under_load
-from test_disk_faults import fill_up, mount_small_disk  # noqa: F401
+from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
 
 OLD_BIN = Path(os.environ.get("ROAMTREE_OLD_BIN", ROOT / "build" / "old" / "bin"))
 OLD, NEW = OLD_BIN / "roamtree", ROAMTREE
@@ -335,3 +335,17 @@ def test_a_hold_taken_after_a_correction_in_the_middle_of_an_upgrade(new_fleet, 
     wait_until(lambda: "jumped" not in fleet("status", expect=None).stdout)
     time.sleep(1)
     assert fleet("get", "seat", *PATIENTLY).stdout == "alice\n"
+
+
+@pytest.mark.skipif(not PREVIOUS.exists(), reason=f"{PREVIOUS} is missing")
+def test_a_disk_that_fills_during_an_upgrade_holds_no_group_back(mount_small_disk, new_fleet):
+    fleet = new_fleet(program=PREVIOUS, prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk))
+    fleet.program = NEW
+    for server in fleet.servers:
+        server.stop()
+        server.program = NEW
+        server.start()
+        fleet.await_health()
+        if server is fleet.servers[0]:
+            fill_up(server)
+    await_newest_level(fleet)

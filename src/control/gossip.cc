@@ -111,6 +111,8 @@ void Gossip::tick(bool directory_is_current) {
     identity_.set_lineage(transport_.lineage());
     identity_.save(directory_.get());
   }
+  // The disk may be full by the time that the feature level rises.
+  if (identity_.may_lack_spare()) identity_.save(directory_.get());
   if (directory_.known() && now >= gossip_at_) {
     gossip_at_ = now + settings_.gossip_period;
     const std::vector<std::string> near = neighbours();

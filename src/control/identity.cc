@@ -60,6 +60,7 @@ std::optional<pb::Directory> Identity::load() {
   } else if (identity && identity->has_directory()) {
     claimed_ = true;
     format_ = identity->format();
+    may_lack_spare_ = format_ < format_for(kNewestFeatureLevel);
     lineage_ = identity->lineage();
     if (identity->jumped_from_ms() < identity->jumped_to_ms()) {
       jump_ = {from_unix_ms(identity->jumped_from_ms()), from_unix_ms(identity->jumped_to_ms())};
@@ -87,6 +88,7 @@ void Identity::save(const pb::Directory& directory, std::function<void()> saved)
   note_draining(directory);
   identity.set_draining(is_draining_);
   claimed_ = true;
+  may_lack_spare_ = false;
   format_ = std::max(format_, format_for(FeatureLevel{directory.feature_level()}));
   write(std::move(identity), std::move(saved));
 }

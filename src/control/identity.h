@@ -48,6 +48,10 @@ class Identity {
   // the addresses.
   void add_founders(std::set<std::string> founders);
 
+  // Whether an older program may have saved it last, and so without the spare copy that lets it be
+  // saved again on a full disk.
+  bool may_lack_spare() const { return may_lack_spare_; }
+
   bool is_saving() const { return writing_; }
   // Whether no save is under way, or waiting for room on the disk.
   bool is_saved() const { return !writing_ && !waiting_; }
@@ -74,6 +78,7 @@ class Identity {
   std::optional<Leap> jump_;
   bool is_draining_ = false;
   bool claimed_ = false;
+  bool may_lack_spare_ = false;
   std::set<std::string> founders_;
   bool writing_ = false;
   std::optional<Write> waiting_;

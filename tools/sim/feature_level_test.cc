@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "base/features.h"
+#include "base/known_issue.h"
 #include "home/group_state_machine.h"
 #include "sim/testing.h"
 
@@ -62,6 +63,24 @@ TEST_F(FeatureLevelStory, AMemberThatIsAwayHoldsItBack) {
   for (size_t i = 0; i < 3; i++) restart(cluster.servers()[i], kNewestFeatureLevel);
   cluster.servers()[3].kill();
   expect_level_after_a_while(kFirstFeatureLevel);
+}
+
+// A full simulated disk saves no identity, like a real one that has no spare copy of it yet.
+TEST_F(FeatureLevelStory, KnownIssueADiskThatWasFullBeforehandHoldsNoGroupBack) {
+  ASSERT_TRUE(alice.put("seat", "alice").ok());
+  // Only checkpoints take room on a simulated disk.
+  cluster.wait(2min);
+  SimulatedServer& full = cluster.leader_of(kFirstGroup);
+  full.set_disk_behaviour({.capacity_bytes = 1});
+  for (SimulatedServer& server : cluster.servers()) restart(server, kNewestFeatureLevel);
+  cluster.wait(20s);
+  const admin::ClusterStatus status = cluster.status();
+  full.set_disk_behaviour({});
+  expect_level_after_a_while(kNewestFeatureLevel);
+  EXPECT_KNOWN_ISSUE("a-full-disk-holds-an-upgrade-back",
+                     std::ranges::all_of(status.groups, [&](const auto& group) {
+                       return group.feature_level == status.feature_level;
+                     }));
 }
 
 // A slice stays sealed until its target has the level of its source.
