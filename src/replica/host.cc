@@ -125,6 +125,7 @@ void Host::keep_if_vanished(GroupId group) {
   if (found.empty()) return;
   ReplayedLog& log = found.mapped();
   log.discard_if_foreign(context_.log_owner());
+  slots_.at(group).later_era = era_of(raw(log.hard_state.term));
   if (log.entries.empty() && log.stranded.empty()) return;
   RT_REACHED("replica: the entries of a vanished store were set aside");
   spdlog::warn("The node store of group {} is missing, so its log has been set aside.", raw(group));
@@ -283,7 +284,10 @@ void Host::rebuild(GroupId group, const Slot& slot, const store::Status& error) 
   std::vector<PeerId> members = slot.hint().members;
   const Replica* replica = slot.replica.get();
   const bool is_empty = replica != nullptr && replica->is_empty();
-  const Era later_era = std::max(slot.later_era, replica != nullptr ? replica->later_era() : Era{});
+  const Era later_era =
+      std::max(slot.later_era, replica != nullptr
+                                   ? std::max(replica->later_era(), era_of(raw(replica->term())))
+                                   : era_of(raw(slot.origin.log.hard_state.term)));
   const ReplayedLog log = replica != nullptr ? replica->log_after_checkpoint() : slot.origin.log;
   close(group);
   if (is_empty) {

@@ -108,5 +108,19 @@ TEST_F(DamagedSurvivor, NorIfItsNodeStoreHasVanished) {
   expect_every_row();
 }
 
+// The sale is then on no disk, and only the term in the log tells of the rescue.
+TEST_F(DamagedSurvivor, NorIfThatHappensAfterACheckpoint) {
+  lose_the_others_rescue_and_sell();
+  cluster.wait(5s);
+  survivor.kill();
+  survivor.drive.stores.erase(kFirstGroup);
+  survivor.start_trusting_disk();
+  cluster.wait(2s);
+  start_the_others();
+  EXPECT_THAT(expect_the_group_to_wait_for_a_rescue(), testing::HasSubstr("Group 1 is revived"));
+  rows.erase("seat");
+  expect_every_row();
+}
+
 }  // namespace
 }  // namespace roamtree::sim
