@@ -6,6 +6,7 @@
 
 Found by a review, and then shown on real processes. Another program filled the disk of one of three servers during an upgrade from 0.3.0. The four groups that it led stayed at level 2, while the others rose to 3.
 A slice that was then moved to one of them stayed sealed, and a load stopped at its keys. Every group had risen within 2 s of there being room.
+A tester found that after an upgrade from level 0, `backup` then failed, or left out the dates of request IDs.
 
 ## Cause
 
@@ -31,5 +32,5 @@ One more save of the identity at each start, until the cluster has the newest le
 
 ## Known issue
 
-If a server's disk is completely full when it is upgraded, the groups that it leads can stay at the old feature level, and keys that are moving to them are not served. No data is lost, and it ends by itself once there is room.
+If a server's disk is completely full when it is upgraded, the groups that it leads can stay at the old feature level, and keys that are moving to them are not served. A backup may then fail, or leave out the dates of request IDs. No data is lost, and it ends by itself once there is room.
 Make room on any disk that `status` names before you upgrade.

@@ -31,6 +31,29 @@ bool is_new_and_empty(const ClusterStatus::Group& group) {
   return !group.founded && group.id > kFirstGroup && group.branches == 0;
 }
 
+// A server that joins after a fork takes the directory of whichever side it meets, and belongs to
+// neither. If that side is then stopped, a survey would still go by its directory, and miss servers
+// that only the other side knows of.
+std::string describe_stray_directory(const ClusterStatus& status) {
+  const Era era = era_of(status.directory_version);
+  bool is_halted = false;
+  std::vector<std::string> strays;
+  for (const ClusterStatus::Server& server : status.servers) {
+    is_halted |= net::is_halted(era, server.lineage);
+    if (!server.up || server.directory_era != era) continue;
+    if (server.bytes != 0 || era_of(server.lineage.side()) >= era) return "";
+    strays.push_back(server.address);
+  }
+  if (era == Era{} || !is_halted) return "";
+  if (strays.empty()) strays = {"a new server that --cluster names"};
+  return fmt::format(
+      "This list of servers is from a rescue whose own servers are stopped, so it may lack some "
+      "whose data you want. It comes from {}, which joined since and holds nothing. Stop that too "
+      "before you run `roamtree rescue`. To use it, empty its data directory, and let it join a "
+      "server that you keep.",
+      fmt::join(strays, ","));
+}
+
 std::string headline(const ClusterStatus& status) {
   if (status.healthy()) return "healthy";
   if (!status.serving()) return "NOT SERVING ALL KEYS";
@@ -131,7 +154,7 @@ std::string ClusterStatus::describe_sides() const {
       sides[*server.lineage.rescues().rbegin()].push_back(server.address);
     }
   }
-  if (sides.size() < 2) return "";
+  if (sides.size() < 2) return describe_stray_directory(*this);
   std::string text = "These servers hold the data of rescues that knew nothing of each other:";
   for (const auto& [rescue, addresses] : sides) {
     text += fmt::format(" {}, of one dated {:%F %T} UTC;", fmt::join(addresses, ","),

@@ -50,6 +50,8 @@ struct ClusterStatus {
     bool lineage_is_saved = false;
     // Two rescues have forked, and it still has a replica or a directory from before that.
     bool is_halted = false;
+    // The era of the directory that it has.
+    Era directory_era{};
   };
   struct LogEnd {
     uint64_t term = 0;
@@ -145,7 +147,7 @@ struct ClusterStatus {
   void compare_clocks(WallTime own);
 
   // If servers are up on several sides of a fork (net/lineage.h): which of them hold what, and what
-  // to do. Otherwise "".
+  // to do. Likewise if the directory in use is that of a side which is down. Otherwise "".
   std::string describe_sides() const;
 
   // Every group is founded and has a leader, and no rescue is under way.

@@ -64,6 +64,22 @@ TEST_F(StatusTest, IsNotHealthyWhileTwoVotersShareAMachine) {
   EXPECT_THAT(status.notes, Contains(HasSubstr("share a machine")));
 }
 
+TEST_F(StatusTest, NamesAnAwaitedMemberThatHasNotOpenedItsReplica) {
+  const PeerId hung = server_id(address(0));
+  answer(0).clear_replicas();
+  for (auto& [server, its] : answers) {
+    for (pb::ReplicaReport& replica : *its.mutable_replicas()) {
+      if (std::ranges::count(replica.voters(), raw(hung)) == 0) continue;
+      replica.set_serving(false);
+      replica.set_recovering(true);
+      replica.set_last_index(5);
+      replica.add_waiting_for(raw(hung));
+    }
+  }
+  EXPECT_THAT(summarise(directory, answers).notes,
+              Contains(HasSubstr(address(0) + " has not opened its replica")));
+}
+
 // All three members wait for the former member, which has deleted its replica and never answers.
 TEST_F(StatusTest, SaysThatAGroupHasStoppedIfItsBestLogNamesAServerThatHasLeft) {
   const pb::Directory::Group& listed = directory.groups(1);

@@ -107,6 +107,8 @@ class Summary {
   std::map<std::string, std::vector<GroupId>> stuck_;
   std::map<std::string, std::vector<GroupId>> demoted_;
   std::map<std::string, std::vector<GroupId>> superseded_;
+  // Groups with no majority, keyed by a server that is up, is awaited, and has no replica open.
+  std::map<std::string, std::set<GroupId>> unopened_;
   std::vector<GroupId> changing_;
   std::vector<GroupId> on_few_machines_;
   std::set<std::string> short_of_room_;
@@ -164,7 +166,8 @@ void Summary::add_server(const pb::Directory::Server& listed, const pb::ServerSt
   server.version = answer->program_version();
   server.lineage = answer->lineage();
   server.lineage_is_saved = answer->lineage_is_saved();
-  server.is_halted = net::is_halted(era_of(answer->directory_version()), server.lineage) ||
+  server.directory_era = era_of(answer->directory_version());
+  server.is_halted = net::is_halted(server.directory_era, server.lineage) ||
                      std::ranges::any_of(answer->replicas(), &pb::ReplicaReport::halted);
   for (const pb::QuarantinedCopy& copy : answer->quarantined()) {
     quarantined_[GroupId{copy.group()}].push_back(
@@ -357,6 +360,12 @@ void Summary::find_damaged_copies(const pb::Directory::Group& listed, ClusterSta
       }
     }
   }
+  // A rescue begins group 0 again on the first holder, which must be able to get this directory.
+  std::ranges::stable_partition(group.holders, [&](const std::string& holder) {
+    const ClusterStatus::Server& server = status_.servers[places_.at(server_id(holder))];
+    const Era era = era_of(status_.directory_version);
+    return server.directory_era == era || !net::is_halted(era, server.lineage);
+  });
   for (const ClusterStatus::QuarantinedCopy& copy : quarantined_[group.id]) {
     status_.era = std::max(status_.era, era_of(copy.end.term));
     if (group.names(copy.server)) group.quarantined.push_back(copy);
@@ -389,6 +398,10 @@ void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaRe
         id);
     for (const uint64_t awaited : replica->waiting_for()) {
       if (std::ranges::count(listed.leaving(), awaited) != 0) awaited_leavers.insert(awaited);
+      if (!has_majority && is_up(awaited) && balance::names(listed, PeerId{awaited}) &&
+          !replicas_[id].contains(PeerId{awaited})) {
+        unopened_[address_of(awaited)].insert(id);
+      }
     }
   }
   if (best.serving()) return;
@@ -445,6 +458,12 @@ void Summary::write_notes() {
     note(down.empty() ? "Still starting: {}."
                       : "A new group needs all its members, so {} must wait for {}.",
          groups_in_words(groups), in_words(down));
+  }
+  for (const auto& [server, groups] : unopened_) {
+    note(
+        "{} has not opened its replica in {}, and the other members wait for it. If this lasts, "
+        "check its disk.",
+        server, groups_in_words({groups.begin(), groups.end()}));
   }
   if (!electing_.empty()) {
     note(

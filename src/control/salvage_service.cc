@@ -8,6 +8,7 @@
 
 #include "balance/layout.h"
 #include "control/salvaged_group.h"
+#include "net/lineage.h"
 #include "routing/routes.h"
 
 namespace roamtree::control {
@@ -281,7 +282,11 @@ void SalvageService::work_on_copy(PeerId from, const pb::SalvageRequest& request
 void SalvageService::install(const pb::SalvageRequest& request, std::shared_ptr<Salvage> salvage) {
   const GroupId group{request.group()};
   if (!host_.find(group)->is_empty()) return;
-  if (directory_.get().version() < request.install().directory_version()) return;
+  // After a fork, this server may not take that directory (net/lineage.h). Only group 0 needs it.
+  const uint64_t version = request.install().directory_version();
+  const bool may_wait =
+      group == kTopGroup || !net::is_halted(era_of(version), transport_.lineage());
+  if (may_wait && directory_.get().version() < version) return;
   std::erase_if(jobs_, [&](const auto& each) { return each.second.salvage == salvage; });
 
   pb::Command step;

@@ -192,6 +192,68 @@ TEST_F(Fork, EachSideKeepsItsDirectory) {
   EXPECT_EQ(cluster.add_client().get("aisle").value, "old");
 }
 
+// The first side has grown, and sold a seat without its survivor. The second's directory is higher.
+TEST_F(Fork, AServerThatJoinsAfterwardsDoesNotHideTheSideThatIsKept) {
+  ASSERT_NO_FATAL_FAILURE(rescue_first(0s));
+  SimulatedServer& fourth = cluster.add_server();
+  SimulatedServer& fifth = cluster.add_server();
+  ASSERT_EQ(cluster.wait_until_healthy(10min), "");
+  first.cut_power();
+  ASSERT_TRUE(cluster.add_client().insert("late seat", "bob").ok());
+  fourth.cut_power();
+  fifth.cut_power();
+  ASSERT_NO_FATAL_FAILURE(rescue_second());
+  for (SimulatedServer* server : {&first, &fourth, &fifth}) server->start();
+  cluster.wait(5s);
+  for (SimulatedServer* other : {&first, &fourth, &fifth}) {
+    cluster.cut_between(third.host(), other->host());
+  }
+  third.drive = {};
+  third.start();
+  cluster.wait(5s);
+  cluster.heal();
+  second.cut_power();
+  cluster.wait(3s);
+
+  const admin::AdminResult refusal = cluster.rescue({{second.address()}, true});
+  EXPECT_EQ(refusal.outcome, Outcome::kBadInput);
+  EXPECT_THAT(refusal.message, HasSubstr("It comes from " + third.address()));
+  third.cut_power();
+  cluster.wait(3s);
+  admin::RescueRequest request{.accept_data_loss = true};
+  for (const admin::ClusterStatus::Server& server : cluster.status().servers) {
+    if (!server.up) request.lost.push_back(server.address);
+  }
+  const admin::AdminResult result = cluster.rescue(request);
+  ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+  EXPECT_EQ(cluster.add_client().get("late seat").value, "bob");
+}
+
+// The third server is on neither side, and has the only node store that is left of a group. The
+// parameter says whether the same goes for group 0.
+class DamagedFork : public Fork, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(TopToo, DamagedFork, testing::Bool());
+
+TEST_P(DamagedFork, ASalvageEndsOnAServerThatHasAnotherDirectory) {
+  ASSERT_NO_FATAL_FAILURE(rescue_first(0s));
+  ASSERT_NO_FATAL_FAILURE(rescue_second());
+  first.start();
+  cluster.wait(3s);
+  second.cut_power();
+  if (GetParam()) second.drive.stores.erase(kTopGroup);
+  second.drive.stores.erase(kFirstGroup);
+  second.start();
+  third.start();
+  cluster.wait(3s);
+  first.cut_power();
+  cluster.wait(3s);
+  const admin::AdminResult result = cluster.rescue({{first.address()}, true});
+  ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+  EXPECT_THAT(result.message, HasSubstr("Group 1 is revived on " + third.address()));
+  EXPECT_EQ(cluster.add_client().get("aisle").value, "old");
+}
+
 // The third server has heard of the first rescue, but not that its era has been entered.
 TEST_F(Fork, IsAvoidedByARescueThatHearsOfAnUnfinishedOne) {
   cluster.set_wall_error(first.host(), 10min);
