@@ -35,4 +35,5 @@ On real processes the tester's case now sells none of the 100 seats again, in on
 
 A tester ran ten variants on real processes. Eight lost none of 100 sales, and two with a later checkpoint lost five, in ranges that the rescue marked STALE.
 Two testers found a gap in the first version. If the node store vanished after a checkpoint, the log had no entries to set aside, and the era was forgotten. The sales were then on no disk, but the rescue did not name the group.
-The term in that log now counts too (`DamagedSurvivor.NorIfThatHappensAfterACheckpoint`).
+The term in that log now counts too (`DamagedSurvivor.NorIfThatHappensAfterACheckpoint`), and in five more runs the group stopped and the rescue named it.
+If the survivor loses its whole log before its first checkpoint after the rescue, that group has no trace of the era, as in L13. Its keys are then refused at feature level 3, but at level 2 a sold seat was not found.
