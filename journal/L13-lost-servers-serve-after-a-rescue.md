@@ -82,4 +82,4 @@ A tester of the eras ran clients of five policies and a gateway that had met a r
 
 ## Known issue
 
-Servers that a rescue gave up can still serve their old data, and sell a seat twice, while neither they nor their client has heard from any server that knows of the rescue. That takes servers that were only cut off, or were started with `--trust-disk`, or find the survivor on an empty or older disk, and no fix is possible. Stop them before the rescue, and empty their disks before they start again.
+Servers that a rescue gave up can still serve their old data, and sell a seat twice, while neither they nor their client has heard from any server that knows of the rescue. That takes servers that were only cut off, or were started with `--trust-disk`, or find the survivor on an empty or older disk, and no fix is possible. Below feature level 3, a survivor that has [lost its log](given-up-copies-refill-a-damaged-survivor.md) just after the rescue is as bad. Stop them before the rescue, and empty their disks before they start again.
