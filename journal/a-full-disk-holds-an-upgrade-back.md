@@ -32,5 +32,5 @@ One more save of the identity at each start, until the cluster has the newest le
 
 ## Known issue
 
-If a server's disk is completely full when it is upgraded, the groups that it leads can stay at the old feature level, and keys that are moving to them are not served. A backup may then fail, or leave out the dates of request IDs. No data is lost, and it ends by itself once there is room.
+If a server's disk is completely full when it is upgraded, the groups that it leads can stay at the old feature level, and keys that are moving to them are not served. A backup may then [be refused](a-full-disk-spoils-backups.md). No data is lost, and it ends by itself once there is room.
 Make room on any disk that `status` names before you upgrade.

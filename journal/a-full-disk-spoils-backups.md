@@ -17,7 +17,7 @@ A `backup` that got its directory from that server took the whole cluster for an
 A client that finds the level too low for dates asks every server for its directory, and waits for none. Each server that then answers the scan has answered that first, and `backup` looks at the level again after the scan. So it refuses.
 It can still be misled if it hears from no server but the full one.
 
-To save the identity at the first start of a new program would give it the spare that it lacks, if the disk fills only later. That was not tried.
+A server now also [saves its identity when it starts](a-full-disk-holds-an-upgrade-back.md), so a disk that fills only later holds nothing back. The test deletes the spare copy, as if there had been no room for it.
 
 ## Cost
 
@@ -29,4 +29,4 @@ A backup of a cluster below level 3 asks each server twice, and a restore of dat
 
 ## Known issue
 
-If a server's disk fills during an upgrade from an older feature level, the groups that it leads may stay at that level, and `backup` is refused though `status` says healthy. Make room on that disk, and back up again.
+If a server's disk is already full when it is upgraded from an older feature level, the groups that it leads may stay at that level, and `backup` is refused though `status` says healthy. Make room on that disk, and back up again.

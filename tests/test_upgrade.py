@@ -247,6 +247,9 @@ def test_a_backup_beside_a_disk_that_filled_during_an_upgrade(mount_small_disk, 
         server.start()
         fleet.await_health()
         if server is full:
+            # As if there had been no room for it since this start.
+            wait_until((full.disk / "identity.spare").exists)
+            (full.disk / "identity.spare").unlink()
             fill_up(full)
     fleet.await_status(lambda status: max(owners_levels(status), default=0) >= 3)
 
