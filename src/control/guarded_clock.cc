@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/probes.h"
@@ -37,6 +38,9 @@ constexpr milliseconds kLongestCloseRoundTrip = 200ms;
 constexpr milliseconds kRounding = 2ms;
 // A group that is beyond a leap may be about to be set back, by a home that has not heard of it.
 constexpr milliseconds kLeastLeapLife = 10s;
+
+// A clock that is behind its groups' time is stored again this often.
+constexpr milliseconds kStandstillInterval = 5s;
 
 // A leap as a note holds it, with no padding.
 struct NotedLeap {
@@ -285,14 +289,24 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
 void GuardedClock::update_stored_jump(const TimeSources& sources) {
   const Reading reading = read_both();
   const WallTime own = expected_at(reading.at);
+  const auto may_hold_for_a_fellow = [&](const auto& holds) {
+    auto fellows = sources.witnesses | std::views::filter(&Witness::shares_a_group);
+    return fellows.empty() || std::ranges::any_of(fellows, holds);
+  };
+  const WallTime latest = sources.groups.empty() ? own : std::ranges::max(sources.groups);
+  const auto is_slow = [&](const Witness& each) { return each.latest + kLargestStep < latest; };
+  if (own + kLargestStep < latest && may_hold_for_a_fellow(is_slow)) {
+    if (!stored_jump_ || stored_jump_->from < stored_jump_->to ||
+        std::chrono::abs(own - stored_jump_->to) > kStandstillInterval) {
+      stored_jump_ = {latest, own};
+    }
+    return;
+  }
   const auto has_jumped_too = [&](const Witness& witness) {
     const WallTime before = reading.wall - witness.doubts.ignored_jump;
-    return witness.shares_a_group && witness.earliest - kLargestStep < before &&
-           before < witness.latest + kLargestStep;
+    return witness.earliest - kLargestStep < before && before < witness.latest + kLargestStep;
   };
-  if (jumped_at_ && reading.wall > own + kLargestStep &&
-      (std::ranges::any_of(sources.witnesses, has_jumped_too) ||
-       std::ranges::none_of(sources.witnesses, &Witness::shares_a_group))) {
+  if (jumped_at_ && reading.wall > own + kLargestStep && may_hold_for_a_fellow(has_jumped_too)) {
     const milliseconds stored = stored_jump_ ? stored_jump_->to - stored_jump_->from : 0ms;
     if (std::chrono::abs(reading.wall - own - stored) > kLargestStep / 4) {
       stored_jump_ = {own, reading.wall};
@@ -311,10 +325,15 @@ void GuardedClock::update_stored_jump(const TimeSources& sources) {
 void GuardedClock::presume_stored_jump(const std::vector<Witness>& witnesses) {
   const auto can_say = [](const Witness& each) { return each.shares_a_group && each.is_confirmed; };
   const WallTime own = wall();
-  if (!stored_jump_ || jumped_at_ || own < stored_jump_->to || leaps_.size() >= kMostLeaps ||
-      std::ranges::any_of(witnesses, can_say)) {
+  if (!stored_jump_ || jumped_at_ || leaps_.size() >= kMostLeaps) return;
+  // A standstill must end by a leap, and none of the time since can be shown to have passed.
+  if (stored_jump_->to < stored_jump_->from) {
+    if (leaps_.empty() && own > stored_jump_->from) {
+      note_leap(stored_jump_->to, own);
+    }
     return;
   }
+  if (own < stored_jump_->to || std::ranges::any_of(witnesses, can_say)) return;
   const milliseconds length = stored_jump_->to - stored_jump_->from;
   if (milliseconds(length_ms_of(leaps_)) < length / 2) {
     leaps_.push_back({own - length, own, /*is_presumed=*/true});

@@ -13,7 +13,7 @@
 // A restart must not end the guard, or a rolling restart would let a brief jump through. The
 // monotonic clock outlives a process, so the next one carries on from a *note* of the last reading.
 // A reboot loses both. Only a jump ahead that is being ignored is also kept on the disk, since
-// holds are being dated by the time before it.
+// holds are being dated by the time before it. So is a time that is behind the groups' logged time.
 //
 // So a started clock counts for nothing until it has been compared with those of the servers that
 // were running. If it is ahead of theirs, it takes their time, and treats its own as a jump that is
@@ -83,7 +83,8 @@ class GuardedClock final : public Clock {
   void keep_notes(std::function<void(std::string_view)> save) { save_note_ = std::move(save); }
 
   // A jump ahead that this server's groups have yet to log, as it was first seen. It is to be kept
-  // on the disk, and given to the next process.
+  // on the disk, and given to the next process. While this clock is behind its groups' time, it is
+  // instead the jump back from that time to this clock's.
   const std::optional<Leap>& jump_to_store() const { return stored_jump_; }
   void recall(const std::optional<Leap>& stored_jump) { stored_jump_ = stored_jump; }
 

@@ -62,7 +62,7 @@ std::optional<pb::Directory> Identity::load() {
     format_ = identity->format();
     may_lack_spare_ = format_ < format_for(kNewestFeatureLevel);
     lineage_ = identity->lineage();
-    if (identity->jumped_from_ms() < identity->jumped_to_ms()) {
+    if (identity->jumped_from_ms() != identity->jumped_to_ms()) {
       jump_ = {from_unix_ms(identity->jumped_from_ms()), from_unix_ms(identity->jumped_to_ms())};
     }
     is_draining_ = identity->draining();

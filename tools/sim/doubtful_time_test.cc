@@ -1199,7 +1199,7 @@ TEST_F(AStandstill, ThatEndsWhenASlowMemberIsReplacedEndsNoHoldEarly) {
   EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
 }
 
-TEST_F(AStandstill, KnownIssueThatEndsWhenAllRebootWithRightClocksEndsNoHoldEarly) {
+TEST_F(AStandstill, ThatEndsWhenAllRebootWithRightClocksEndsNoHoldEarly) {
   for (SimulatedServer& server : cluster.servers()) {
     server.kill();
     server.clock_note.clear();
@@ -1207,9 +1207,12 @@ TEST_F(AStandstill, KnownIssueThatEndsWhenAllRebootWithRightClocksEndsNoHoldEarl
   }
   for (SimulatedServer& server : cluster.servers()) server.start();
   cluster.wait(5s);
-  const Result found = cluster.add_client().get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("a-new-member-ends-a-standstill", found.value == "alice");
+  SimulatedClient& bob = cluster.add_client();
+  EXPECT_EQ(bob.get("seat").value, "alice");
+  cluster.wait(ends_at - 100ms - cluster.now());
+  EXPECT_EQ(bob.insert("seat", "bob").value, "alice");
+  cluster.wait(10s);
+  EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
 }
 
 TEST_F(DoubtfulTime, KnownIssueAHoldEndsWhileItsGroupsTimeStandsStill) {
