@@ -245,7 +245,8 @@ void GuardedClock::follow_jump() {
 
 void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
   if (timeout_ == 0s) return;
-  const bool is_quiet = standing_ == ClockStanding::kConfirmed && !jumped_at_ && knows_its_leaps_;
+  const bool is_quiet =
+      standing_ == ClockStanding::kConfirmed && !jumped_at_ && knows_its_leaps_ && !stored_jump_;
   const Instant due = compare_at_ + (is_quiet ? kRecheckInterval : Duration{});
   if (standing_ != ClockStanding::kStarting && now() < due) return;
   compare_at_ = now() + (knows_its_leaps_ ? kCheckInterval : kAskInterval);
@@ -320,24 +321,26 @@ void GuardedClock::update_stored_jump(const TimeSources& sources) {
   if (!is_unlogged) stored_jump_.reset();
 }
 
-// If no fellow member can say what this clock skipped, the safe guess is that the jump has
-// outlasted the reboot. It has not if the clock is earlier than the jump had made it.
-void GuardedClock::presume_stored_jump(const std::vector<Witness>& witnesses) {
-  const auto can_say = [](const Witness& each) { return each.shares_a_group && each.is_confirmed; };
+// The safe guess is that the jump has outlasted the reboot, unless the clock is nearer to the time
+// before it. A group counts only what lies beyond its logged time.
+void GuardedClock::presume_stored_jump(const TimeSources& sources) {
   const WallTime own = wall();
-  if (!stored_jump_ || jumped_at_ || leaps_.size() >= kMostLeaps) return;
+  if (!stored_jump_ || jumped_at_) return;
+  const milliseconds length = stored_jump_->to - stored_jump_->from;
   // A standstill must end by a leap, and none of the time since can be shown to have passed.
-  if (stored_jump_->to < stored_jump_->from) {
-    if (leaps_.empty() && own > stored_jump_->from) {
-      note_leap(stored_jump_->to, own);
-    }
+  if (length < 0ms) {
+    if (leaps_.empty() && own > stored_jump_->from) note_leap(stored_jump_->to, own);
     return;
   }
-  if (own < stored_jump_->to || std::ranges::any_of(witnesses, can_say)) return;
-  const milliseconds length = stored_jump_->to - stored_jump_->from;
-  if (milliseconds(length_ms_of(leaps_)) < length / 2) {
-    leaps_.push_back({own - length, own, /*is_presumed=*/true});
+  if (own < stored_jump_->from + length / 2 || milliseconds(length_ms_of(leaps_)) >= length / 2) {
+    return;
   }
+  const WallTime former = std::max(stored_jump_->from, own - length);
+  const auto agrees = [](const Witness& each) { return each.shares_a_group && each.is_confirmed; };
+  if (sources.has_unshiftable_holds && std::ranges::none_of(sources.witnesses, agrees)) {
+    return take_time(former, former);
+  }
+  note_leap(former, own);
 }
 
 void GuardedClock::settle(const TimeSources& sources) {
@@ -380,7 +383,7 @@ void GuardedClock::settle(const TimeSources& sources) {
   }
   if (!knows_its_leaps_) {
     note_skip_at_reboot(sources.witnesses, own);
-    presume_stored_jump(sources.witnesses);
+    presume_stored_jump(sources);
   }
   standing_ = ClockStanding::kUnconfirmed;
   save_note();

@@ -123,7 +123,7 @@ class GuardedClock final : public Clock {
   void settle(const TimeSources& sources);
   void note_skip_at_reboot(const std::vector<Witness>& witnesses, WallTime started);
   void update_stored_jump(const TimeSources& sources);
-  void presume_stored_jump(const std::vector<Witness>& witnesses);
+  void presume_stored_jump(const TimeSources& sources);
   void take_witnesses_leaps(const TimeSources& sources);
   void take_time(WallTime at_least, WallTime at_most);
 

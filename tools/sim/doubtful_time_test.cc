@@ -807,6 +807,16 @@ TEST_F(BeforeTheUpgradeIsFinished, AJumpIsNotFollowedUntilTheHoldsFromBeforeItHa
   expect_a_hold_to_last_its_time();
 }
 
+TEST_F(BeforeTheUpgradeIsFinished, NorIsItBecauseAllReboot) {
+  ASSERT_TRUE(hold(30s).ok());
+  set_clocks(1h);
+  cluster.wait(1s);
+  for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  cluster.wait(8s);
+  EXPECT_EQ(alice.get("seat").value, "alice");
+}
+
 // As a server with an older program does, one follows. Another is then away.
 TEST_F(BeforeTheUpgradeIsFinished, NorIsItBecauseOneServerHasFollowedIt) {
   ASSERT_TRUE(hold(3 * kJumpWait).ok());
@@ -1269,6 +1279,15 @@ TEST_F(PowerCutInAJump, EndsNoHoldThatWasTakenAfterTheCorrection) {
   expect_the_hold_to_end_on_time();
 }
 
+TEST_F(PowerCutInAJump, NorIfTheClocksComeUpALittleShortOfIt) {
+  set_clocks(1h);
+  cluster.wait(1s);
+  ASSERT_TRUE(hold(30s).ok());
+  for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  set_clocks(1h - 10s);
+  cut_power_to_all(3s);
+}
+
 TEST_F(PowerCutInAJump, LengthensNoHoldIfTheClocksAreRightAfterIt) {
   ASSERT_TRUE(hold(30s).ok());
   set_clocks(1h);
@@ -1294,7 +1313,7 @@ TEST_F(PowerCutInAJump, NorIfTheJumpWasOverOrFollowed) {
   set_clocks(10s);
   cluster.wait(1s);
   set_clocks(0s);
-  cluster.wait(1s);
+  cluster.wait(400ms);
   cut_power_to_all(20s);
   cluster.skip_ahead(10s);
   cluster.wait(1s);
