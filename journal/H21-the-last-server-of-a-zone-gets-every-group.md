@@ -61,6 +61,8 @@ The present rule looks at how full the zone is, and not at how many have died. `
 In a zone that is overfull already, the directory does not tell a loss from a replacement. Refusing both would leave groups at two replicas until the zone had been enlarged, which is worse.
 So both are allowed, within the server's memory.
 
+The restored test was compared with the original, and is the same line for line. The narrower one is kept beside it.
+
 ## Attempt to break it
 
 A tester killed seven of a zone of eight in turn, in a new cluster, and the last was given all 97 groups, where the limit was about 52. Killed all at once, they left it 55.

@@ -28,3 +28,7 @@ If a wrong jump has passed for a correction, the group is ahead until that comma
 
 Without the fix, `DoubtfulTime.ABriefJumpEndsNoHoldThoughTheClocksWereJustSteppedBack` lost its hold, and `GuardedClockTest.BeingALittleBehindEveryGroupExcusesNoLargeJump` followed the jump.
 `DoubtfulTime.ABriefJumpAfterASlowStartEndsNoHold` lost its hold until groups logged their leaps. The case on real processes was not run again.
+
+## Attempt to break it
+
+The original case, with nine servers, now kept all ten holds, each on time. So did five runs in which all servers rebooted 20 s or three hours slow and were then corrected or briefly two hours ahead, one with restarts of the home; no hold ended early. In those, holds were late by about as long as the groups' time had stood still, which is a known issue.

@@ -143,21 +143,29 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [L27](L27-a-step-back-excuses-any-jump.md) | After the clocks were stepped back by seconds, a brief jump of two hours erased every hold | Fixed |
 | [a-cut-backup-passes-as-whole](a-cut-backup-passes-as-whole.md) | A backup that was cut just before its dates passed as whole | Fixed |
 | [a-fast-clock-dates-a-rescue](a-fast-clock-dates-a-rescue.md) | After a rescue from a machine with a fast clock, a copy that the next rescue gave up overwrote the live ones | **Partly fixed** |
+| [a-full-disk-spoils-backups](a-full-disk-spoils-backups.md) | A disk that filled during an upgrade made backups fail, or leave out their dates | **Partly fixed** |
 | [a-full-gateway-says-absent](a-full-gateway-says-absent.md) | A full gateway told phpredis that a sold seat was absent | Fixed |
 | [a-jump-ends-holds-during-an-upgrade](a-jump-ends-holds-during-an-upgrade.md) | Below feature level 3, a lasting jump of the clocks ended the holds from before it | **Partly fixed** |
 | [a-long-error-shifts-phpredis](a-long-error-shifts-phpredis.md) | After a long error, phpredis got other keys' values | Fixed |
+| [a-new-member-ends-a-standstill](a-new-member-ends-a-standstill.md) | Replacing a member with a slow clock ended holds early | **Partly fixed** |
+| [a-newcomer-hides-the-kept-side-of-a-fork](a-newcomer-hides-the-kept-side-of-a-fork.md) | After two rescues had forked, a third went by the wrong side's list of servers, and lost rows that were on running servers | Fixed |
+| [a-power-cut-after-a-correction](a-power-cut-after-a-correction.md) | A power cut soon after a correction of the clocks ended every hold | **Partly fixed** |
+| [a-read-only-gateway-says-taken](a-read-only-gateway-says-taken.md) | At a read-only gateway, phpredis took every free seat for taken | Fixed |
+| [a-rescue-adopts-a-slice-on-one-disk](a-rescue-adopts-a-slice-on-one-disk.md) | A rescue took keys from a sound group, and gave them to one that had one copy | Fixed |
 | [a-rescue-installs-twice](a-rescue-installs-twice.md) | A pause during a rescue left a group's replicas with different rows for good | Fixed |
 | [a-rescue-leaves-an-old-copy-running](a-rescue-leaves-an-old-copy-running.md) | A rescue left an old copy running, with which a lost server made a quorum | Fixed |
 | [a-rescue-takes-a-read-error-for-no-copy](a-rescue-takes-a-read-error-for-no-copy.md) | A rescue gave up every key of a copy that its disk had failed to read | Fixed |
 | [a-rescue-takes-silence-for-no-copy](a-rescue-takes-silence-for-no-copy.md) | A server that paused during a rescue had its copies given up, and all keys were lost | Fixed |
 | [a-reset-shortens-holds](a-reset-shortens-holds.md) | `reset-time` shortened holds by taking back a true correction from long before | Fixed |
 | [a-second-rescue-ignores-sound-leaves](a-second-rescue-ignores-sound-leaves.md) | A second rescue gave up leaves that a quarantined copy still held | Fixed |
+| [a-slow-clock-beside-a-silent-member](a-slow-clock-beside-a-silent-member.md) | Holds ended late after a machine was paused with its clocks, while another member was away | **Open** |
 | [a-small-jump-is-followed-too-soon](a-small-jump-is-followed-too-soon.md) | A small, brief jump of the clocks was followed too soon, and a seat was sold again | Fixed |
 | [a-token-vouched-for-an-old-node-store](a-token-vouched-for-an-old-node-store.md) | A restart token vouched for an old node store, and seats were sold twice | Fixed |
 | [a-value-is-taken-for-help](a-value-is-taken-for-help.md) | The command exited with code 0, and wrote nothing, if a key or a value began with `-h` | Fixed |
 | [an-interrupted-rescue-names-no-loss](an-interrupted-rescue-names-no-loss.md) | A rescue that was interrupted and repeated never named the keys that it had lost | Fixed |
 | [disks-of-different-ages](disks-of-different-ages.md) | After a restore from snapshots of different ages, two groups served the same keys, and a move dropped rows | **Partly fixed** |
 | [fingerprints-of-short-writes-collide](fingerprints-of-short-writes-collide.md) | A different write under a used request ID was confirmed, and not stored | Fixed |
+| [given-up-copies-refill-a-damaged-survivor](given-up-copies-refill-a-damaged-survivor.md) | After a rescue, one bad bit on the survivor let the lost servers take their group back | Fixed |
 | [half-a-reply-shifts-node-redis](half-a-reply-shifts-node-redis.md) | After a failed scan, node-redis 4 returned a wrong value and then hung | Fixed |
 | [holds-are-late-around-leaps](holds-are-late-around-leaps.md) | A jump back that was followed, and its return, make holds end late | **Partly fixed** |
 | [keys-move-into-one-copy](keys-move-into-one-copy.md) | After a rescue, keys of sound groups were moved to a group with one copy, and lost with its disk | Fixed |
@@ -165,7 +173,8 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [late-holds-after-a-brief-jump](late-holds-after-a-brief-jump.md) | Late holds: those that were taken during a brief jump of the clocks lasted up to a minute too long | Fixed |
 | [late-reads-beside-a-dead-member](late-reads-beside-a-dead-member.md) | With a member down, a hold was read after its end once another had been paused with its clocks | Fixed |
 | [multi-sticks-in-phpredis](multi-sticks-in-phpredis.md) | After one `MULTI`, phpredis took every later write for a "no" | Fixed |
-| [phpredis-mget-says-absent](phpredis-mget-says-absent.md) | In an outage, phpredis's `mget()` made a sold seat look free | Fixed |
+| [one-reboot-spreads-a-jump](one-reboot-spreads-a-jump.md) | One rebooted server made two restarted ones follow a brief jump | Fixed |
+| [phpredis-mget-says-absent](phpredis-mget-says-absent.md) | In an outage, phpredis's `mget()` made a sold seat look free | **Partly fixed** |
 | [phpredis-read-timeout](phpredis-read-timeout.md) | After its read timeout, phpredis takes a late reply for the next command's | **Cannot be fixed** |
 | [pipelined-reads-out-of-order](pipelined-reads-out-of-order.md) | A gateway made a pipeline's reads out of order | Fixed |
 | [request-id-in-a-restored-cluster](request-id-in-a-restored-cluster.md) | A retry ran again in a cluster that was restored from a backup | Fixed |
@@ -200,7 +209,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H18](H18-long-keys-leave-boundaries-and-branches.md) | With long keys, the top branch and the number of empty branches grew without bound | Fixed |
 | [H19](H19-drain-counts-dead-machines.md) | `drain` counts dead machines, and can then neither finish nor be undone | Fixed |
 | [H20](H20-a-crowd-never-gets-back-in.md) | With TLS, a crowd of honest clients never got back in after a cut or a restart | Fixed |
-| [H21](H21-the-last-server-of-a-zone-gets-every-group.md) | The last server of a zone was given a replica of every group | Fixed |
+| [H21](H21-the-last-server-of-a-zone-gets-every-group.md) | The last server of a zone was given a replica of every group | **Partly fixed** |
 | [H22](H22-status-takes-its-slowness-for-death.md) | From a slow machine, `status` called healthy servers dead | Fixed |
 | [H23](H23-new-clients-need-group-0.md) | After a power cut that loses a member of group 0, a new client gets no key of any group | Fixed |
 | [H24](H24-ship-policy-and-a-cut-link.md) | One cut link between servers leaves a client with the `ship` policy unserved | Fixed |
@@ -209,12 +218,17 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H27](H27-a-home-that-loses-large-packets-leads-on.md) | A home that loses large packets leads on, and its keys stay unserved | Fixed |
 | [H28](H28-a-copy-waits-beside-a-hung-disk.md) | With one disk hung, a group waits for a copy that is held to the rate limit | Fixed |
 | [a-drained-server-comes-back](a-drained-server-comes-back.md) | A drained server that started again was given replicas | Fixed |
+| [a-far-member-makes-no-majority](a-far-member-makes-no-majority.md) | With one member over 270 ms away, one death stopped every key | **Partly fixed** |
+| [a-full-disk-holds-an-upgrade-back](a-full-disk-holds-an-upgrade-back.md) | One full disk kept groups at the old feature level, and moving keys were not served | **Partly fixed** |
+| [a-grown-round-trip-looks-like-a-queue](a-grown-round-trip-looks-like-a-queue.md) | After a server's round trip grew, an idle cluster refused reads as overloaded | **Open** |
 | [a-hung-sender-keeps-a-copy-waiting](a-hung-sender-keeps-a-copy-waiting.md) | A server whose disk hung while it sent a copy kept the group from committing for good | Fixed |
 | [a-kill-loses-the-restart-token](a-kill-loses-the-restart-token.md) | A kill under writes sometimes lost the restart token, and the group then waited for a dead server | Fixed |
 | [a-lookup-breaks-the-next](a-lookup-breaks-the-next.md) | With DNS names, a cluster never healed after a cut, and a client's program lost its own DNS | Fixed |
 | [a-relay-that-refuses-keeps-its-clients](a-relay-that-refuses-keeps-its-clients.md) | A client kept to a relay that refused all its calls, though the home was in reach | Fixed |
+| [a-salvage-after-a-fork-never-ends](a-salvage-after-a-fork-never-ends.md) | After two rescues had forked, a salvage on a third server never ended | Fixed |
 | [a-slow-lookup-is-wasted](a-slow-lookup-is-wasted.md) | With one of two name servers dead, no link was made though every lookup succeeded | Fixed |
 | [a-stopped-group-cannot-be-rescued](a-stopped-group-cannot-be-rescued.md) | After two bad disks a group waited for a server that had left, and `rescue` found nothing to do | Fixed |
+| [an-empty-replica-passes-on-forgotten-starts](an-empty-replica-passes-on-forgotten-starts.md) | A rescued group stopped when the lost servers came back | Fixed |
 | [an-idle-client-confuses-two-jumps](an-idle-client-confuses-two-jumps.md) | With TLS, an idle client made no link when a jump of its clock came a second time | Fixed |
 | [certificates-during-a-jump](certificates-during-a-jump.md) | With TLS, a brief jump of the clock kept a process from making any link | Fixed |
 | [disks-filled-by-another-program](disks-filled-by-another-program.md) | A server stopped, reads included, when another program filled its disk | **Partly fixed** |
@@ -230,9 +244,10 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [safe-to-stop-beside-a-full-disk](safe-to-stop-beside-a-full-disk.md) | `status` called a server safe to stop, and stopping it had every insert refused | Fixed |
 | [second-jump-gets-no-allowance](second-jump-gets-no-allowance.md) | With TLS, no link was made when a jump of the clock came a second time | Fixed |
 | [slow-fail-over-of-an-unknown-home](slow-fail-over-of-an-unknown-home.md) | A fail-over took up to 1.6 s if the caller did not yet know of the home | Fixed |
-| [status-catches-a-hand-over](status-catches-a-hand-over.md) | `status` can say NOT SERVING ALL KEYS while a group changes its leader | **Open** |
+| [status-catches-a-hand-over](status-catches-a-hand-over.md) | `status` said NOT SERVING ALL KEYS while a group changed its leader | Fixed |
 | [status-counts-groups-with-no-keys](status-counts-groups-with-no-keys.md) | `status` said NOT SERVING ALL KEYS while every key was served | Fixed |
 | [status-misjudges-groups](status-misjudges-groups.md) | `status` showed serving groups as leaderless, and gave advice that could lose writes | Fixed |
+| [status-misses-an-unopened-replica](status-misses-an-unopened-replica.md) | `status` did not name a server with a hung disk that a group waited for | Fixed |
 | [waits-that-safety-needs](waits-that-safety-needs.md) | Some groups wait for the operator although two of their three servers are up | **Cannot be fixed** |
 | [X1](X1-a-costly-certificate-stops-a-server.md) | A stranger stopped a server for 8 s with one TLS handshake | Fixed |
 | [X2](X2-skipped-packet-numbers-stop-a-server.md) | A read-only certificate stopped the cluster by skipping packet numbers | Fixed |
@@ -263,7 +278,10 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [P11](P11-down-on-a-copy.md) | `down` on a copy of a directory stopped the original's servers | Fixed |
 | [P12](P12-full-standard-error.md) | The command aborted if its standard error was full or closed | Fixed |
 | [a-failed-scan-stalls-a-php-pipeline](a-failed-scan-stalls-a-php-pipeline.md) | A phpredis pipeline with a failed raw scan waits out its timeout | **Open** |
+| [a-far-client-never-connects](a-far-client-never-connects.md) | Without TLS, a client with a round trip of over 500 ms could never connect | **Partly fixed** |
+| [a-new-client-ends-the-allowance](a-new-client-ends-the-allowance.md) | With TLS, a client that was made during a jump of the clock cut off the others of its process | Fixed |
 | [ctrl-c-loses-other-calls-results](ctrl-c-loses-other-calls-results.md) | With asyncio, Ctrl-C could leave other calls waiting for ever | Fixed |
+| [scans-fail-on-a-lossy-link](scans-fail-on-a-lossy-link.md) | Over a narrow link that drops packets, scans and backups were refused | **Partly fixed** |
 | [S1](S1-a-surge-is-spread-late.md) | A sudden surge is sometimes spread over servers later than its tests ask | **Partly fixed** |
 | [a-losing-mirror-is-kept](a-losing-mirror-is-kept.md) | A small mirror was kept long after it had ceased to pay | Fixed |
 | [a-planted-bug-was-missed](a-planted-bug-was-missed.md) | The simulator missed a planted bug in 2,000 runs | Fixed |

@@ -35,3 +35,5 @@ A tester tried it on real processes. A backup cut at every byte was refused (thr
 Somebody who did not write those changes has checked them. The two cases of a newer format are as strict: each takes the first version that the program cannot read, and requires what it did before.
 The unit test is stricter about cuts and damage, but **had stopped checking two things.** Its comparison with an older backup had also shown that a file with dates keeps its rows, and it was the only test of dates under version 1, which are still read.
 It now compares the rows, and `BackupFile.StillReadsDatesBehindTheFirstVersion` checks the other.
+
+The later change to the unit test was read. It only adds checks.

@@ -27,6 +27,10 @@ A far client loses a second on its first dial. After a time in which it reached 
 The tester's case, on three real servers, served none of 14 commands at 560 ms before. It now serves all 14 at 550 and at 900 ms, and none at 1,200 ms.
 `EventLoop.AServerWaitsForTheGreetingOfAClientThatIsVeryFar` is expected to fail.
 
+## Attempt to break it
+
+After all servers were paused or cut off for 6 to 13 s, and all or two came back, six clients were served again within 0.7 s in each of 12 rounds, against 1.0 s before the fix. A new client with up to 16 silent addresses in its list was no slower. At 800 ms, all 14 commands were served.
+
 ## Known issue
 
 Without TLS, a client cannot connect if its round trip is over a second, nor to a server over 500 ms away while it has a link to a near one. Its calls may be refused, but nothing is lost. Run the client, or a gateway, nearer to the servers.

@@ -35,6 +35,10 @@ In the tester's case on real processes, at 280 and 400 ms, writes and reads took
 
 To go further, election timeouts would have to grow with the round trip, on all members alike. That was not tried.
 
+## Attempt to break it
+
+With one server dead and another 280 or 400 ms away from the start, every write, read, hold and scan of ten clients was served. In 295,000 recorded calls with a far member, while the near ones were killed, paused and cut off, every key was linearizable and no hold ended early. Some holds were seen up to 1.3 s late in the run that also froze machines with their clocks, and none in the other. If a server's round trip grows while the cluster runs, calls are refused as overloaded for a while (25 s at 200 ms), though `status` says serving; that was so before the fix too.
+
 ## Known issue
 
 If a group needs a member whose round trip is over about half a second, as when a near one has died, its keys are not served until the near one is back. Above 270 ms they are served, but `roamtree_group_serving` is 0, and repairs and drains may wait. No answer is wrong. Keep servers within 250 ms of each other.

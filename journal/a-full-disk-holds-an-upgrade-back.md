@@ -30,6 +30,10 @@ One more save of the identity at each start, until the cluster has the newest le
 
 `test_a_disk_that_fills_during_an_upgrade_holds_no_group_back` fails without the fix. `FeatureLevelStory.KnownIssueADiskThatWasFullBeforehandHoldsNoGroupBack` is expected to fail, and shows that the wait ends by itself once there is room.
 
+## Attempt to break it
+
+The two changed tests were read. That of a full disk keeps its case, asks for a more exact message and adds a second case. That of backups deletes the spare copy to keep its fault, and checks the same.
+
 ## Known issue
 
 If a server's disk is completely full when it is upgraded, the groups that it leads can stay at the old feature level, and keys that are moving to them are not served. A backup may then [be refused](a-full-disk-spoils-backups.md). No data is lost, and it ends by itself once there is room.

@@ -27,6 +27,10 @@ A backup of a cluster below level 3 asks each server twice, and a restore of dat
 
 `test_a_backup_beside_a_disk_that_filled_during_an_upgrade[has its dates]` fails without the fix. Its case `[is made]` is expected to fail.
 
+## Attempt to break it
+
+The change to `backup` was only read. Since a new program now saves an older one's identity at its start, servers were upgraded and rolled back in turn with both older releases; all started, and no write was lost.
+
 ## Known issue
 
 If a server's disk is already full when it is upgraded from an older feature level, the groups that it leads may stay at that level, and `backup` is refused though `status` says healthy. Make room on that disk, and back up again.

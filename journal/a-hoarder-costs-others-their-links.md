@@ -24,3 +24,7 @@ A caller whose answer is dropped asks again after its timeout. A hoarder with do
 ## Tests
 
 `test_a_hoarder_costs_nobody_else_a_link` and `TransportTest.LongAnswersDoNotPileUpOnALinkBetweenServers`. Both fail without the fix.
+
+## Attempt to break it
+
+A read-only client kept hundreds of links with unfinished frames of 1 MB, or with unread replies, and made them again as they were closed. No call or large load of another client on the same host failed. Answers that pile up between servers were not measured.

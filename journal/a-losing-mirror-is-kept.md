@@ -27,3 +27,7 @@ A mirror that loses for seconds, and then pays again, is more often given up and
 ## Tests
 
 `Choice.ASmallMirrorThatLosesALittleDoesNotLiveOnOldSavings` fails without the fix. The story that showed it is unchanged. Both pass with seeds 100 to 119.
+
+## Attempt to break it
+
+A small range went four times from mostly reads to mostly writes, with two kills of its home. Each time, reads were being shipped within 6 s, and came from the mirror again within 6 s of the writes' easing. None of 771,317 reads was stale; a mirror that loses only slightly was not tried.

@@ -22,3 +22,7 @@ After a correction of the clock, a new `Client` no longer ends the ten minutes i
 ## Tests
 
 `test_a_client_that_is_made_during_a_jump_shares_the_allowance` fails without the fix, for each of its three jumps.
+
+## Attempt to break it
+
+Only read, and no wrong answer was found. One untested lead: during a jump a client's own chain is now judged wholly by the former time if its certificate was good then, so an authority's certificate that was reissued since could keep a new client from being made for ten minutes.

@@ -25,14 +25,16 @@ Holds last longer as after any standstill: by the part of it that the present ho
 `AStandstill.ThatEndsWhenASlowMemberIsReplaced…` loses its hold without the fix. Five of the tester's cases were rerun on real processes, once each: three drains, a repair, and a reboot of one slow server while the others restarted.
 No hold ended early. Two ended within a second of their time, and three were still held 2 s after it.
 
-A sixth case still lost its hold: all servers rebooted with corrected clocks. `AStandstill.KnownIssueThatEndsWhenAllReboot…` is expected to fail. If all three clocks were slow, the servers then see just what they would after an outage of right ones, as in
-[the case that cannot be fixed](wrong-clocks-end-holds.md#what-cannot-be-fixed). A group could log that its time stands still, and take the safe side. That needs a new kind of entry, and was not tried.
+A sixth case still lost its hold: all servers rebooted with corrected clocks. So a server whose clock is behind its groups' logged time, and not alone in that, now [stores both times](a-power-cut-after-a-correction.md#fix) every 5 s.
+After a reboot it tells of all the time since as a leap. `AStandstill.ThatEndsWhenAllReboot…` fails without that. It costs a write of the identity every 5 s during a standstill, and holds last longer by a power cut that falls in one.
 
 ## Attempt to break it
 
 The same tester's eight runs of drains, repairs and restarts kept their holds. But one of three random runs under load still ended a hold at least 4 s early. All clocks had gone back by 30 s, three had come forward in two steps, and repair was replacing members meanwhile.
 That was not traced. The fix does not cover a clock whose lead was measured while it too was behind the logged time, which would fit. Dropping that condition would keep the lead of a clock that has been put right, and was not tried.
 
+Three of the earlier cases, a drain and two deaths with repair, were rerun once each on real processes, and no hold ended early. Reading the change showed no new way to shorten a hold. No new kind of standstill was tried.
+
 ## Known issue
 
-If most of a group's clocks have been set back, and its servers then all reboot with corrected clocks, holds that were taken meanwhile can end early, and their seats be sold again. That was also seen once when the clocks came back in several steps while members were being replaced. Correct the clocks while the servers run, and run `roamtree reset-time`, before you reboot them.
+If most of a group's clocks have been set back, one of them then comes only part of the way forward, and another of those servers is replaced, holds that were taken meanwhile can end early by up to the error. Their seats can then be sold again. That was seen once, in a run of random faults. Correct all the clocks in one step, and run `roamtree reset-time`, before you drain a server.

@@ -1,6 +1,6 @@
 # A power cut soon after a correction of the clocks ended every hold
 
-**Status: fixed.** A server keeps on its disk a jump ahead that it is ignoring, and after a reboot counts that jump as no time that has passed.
+**Status: partly fixed.** A server keeps on its disk a jump ahead that it is ignoring, and after a reboot counts that jump as no time that has passed. If it guesses wrong, holds end late.
 
 ## How it showed
 
@@ -13,14 +13,25 @@ For ten minutes the servers ignore such a correction, and date holds by the old 
 ## Fix
 
 A server stores the jump in [its identity](../docs/formats/identity.md), unless its fellow members show that no other clock has made it. It drops that once the jump is over, or its groups have logged it.
-After a reboot, if no fellow member can say what its clock has skipped, it [presumes a leap](two-restarts-forget-a-measured-jump.md#fix) of that length, and its groups move their holds by as much.
-It presumes none if its clock is earlier than the jump had made it.
+After a reboot it tells of a leap of that length, and its groups move their holds by as much of it as lies beyond their logged time. It tells of none if its clock is nearer to the time before the jump.
+Below feature level 3, where holds cannot be moved, it goes on ignoring the jump, unless a fellow member's confirmed clock agrees with its own.
 
 ## Cost
 
-Two fields in the identity, which older programs ignore, and a write of it at each end of a jump. If the jump was a fault that the reboot ended, and the power cut lasted longer than the jump was large, holds last longer by the jump.
-The servers cannot tell that from a correction. A power cut within about a tenth of a second of the jump, before it is on the disks, is [a jump that nothing measured](wrong-clocks-end-holds.md#known-issue).
+Two fields in the identity, which older programs ignore, and a write of it at each end of a jump. If the jump was a fault that the reboot ended, holds may last longer by the smaller of the jump and the outage, since the servers cannot tell that from a correction.
+Below level 3, new holds are then refused until those have ended. A power cut within about a tenth of a second of the jump, before it is on the disks, is [a jump that nothing measured](wrong-clocks-end-holds.md#known-issue).
 
 ## Tests
 
-`PowerCutInAJump.EndsNoHoldThatWasTakenAfterTheCorrection` loses its hold without the fix. The three stories after it check that no hold is lengthened for nothing. The tester's case keeps its hold on real processes.
+`PowerCutInAJump.EndsNoHoldThatWasTakenAfterTheCorrection` loses its hold without the fix. So do `NorIfTheClocksComeUp…` and `BeforeTheUpgradeIsFinished.NorIsItBecauseAllReboot`. Three more stories check that no hold is lengthened for nothing.
+The tester's case keeps its hold on real processes. `PowerCutInAJump.KnownIssue…` is expected to fail.
+
+## Attempt to break it
+
+On real processes, holds kept their time through staggered starts, repeated cuts, a mix of restarts and reboots, two slow clocks of three, several steps and a cut right after `reset-time`. But a seat was sold again in 4 runs of 6 on eight servers when three that had never seen the jump started first, and in 1 of 5 on seven servers with one such; holds also ended early if the clocks came up 5 s short of a correction made 2 s before (2 of 2), and at feature level 2 (2 of 2). The fix newly made a hold late by the jump, 2 runs of 2 each, if the cut came a second after a brief jump had ended, or if a server that had died during the jump returned when the others rebooted.
+
+The first version had trusted any confirmed fellow member, had given up on a clock that was short of the jump, and did nothing below level 3. Those three were mended, and so was the late clearing. The tester's scripts then kept their holds in 8 runs of 8. The server that died during the jump is the known issue below.
+
+## Known issue
+
+If a server goes down while it is ignoring a jump ahead of most clocks, and later starts together with other members that have rebooted, holds can last longer by up to that jump, though the clocks are right again. That takes a power cut or a death within ten minutes of a jump, and is the price of never ending a hold early there. Erase such a hold if it matters.

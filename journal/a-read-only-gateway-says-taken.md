@@ -25,3 +25,7 @@ A program that looked for `ERR` there finds `NOPERM`.
 ## Replaced tests
 
 That test required the code `ERR`, which is the cause. It now requires `NOPERM`, and is otherwise the same.
+
+## Attempt to break it
+
+phpredis threw NOPERM for a conditional write at a read-only gateway (one run). The changed test was read, and is as strict.

@@ -18,3 +18,7 @@ An overloaded home gets a quarter of the later retries directly.
 ## Tests
 
 `RelayedCrowd.GoesRoundARelayThatRefusesEverything` fails without the fix. The seed passes on that commit with the fix added.
+
+## Attempt to break it
+
+The change was only read, and no fault was seen in it. A relay that refuses was not brought about on real processes.

@@ -25,3 +25,7 @@ For 10 s after an adoption, each write in that group is compared with the slice'
 ## Tests
 
 `OneCopy.LeavesASliceThatOnlyItHadLoggedWithTheSource` fails without the fix. `Rescue.OneThatWasCommittedWinsThemFromItsSource` and `SoDoesOneThatALoadHasRunInto` show that a slice which has been written to stays with the target.
+
+## Attempt to break it
+
+The change was read for snapshots, salvages and rescues that are cut short, and no fault was seen. Rescues of six servers under recorded load, with moves, lost nothing outside the ranges that they named, but were not aimed at a slice in flight.

@@ -23,3 +23,7 @@ None. A server is [still trusted wholly](limits-of-the-security-model.md), and a
 ## Tests
 
 `Slice.OneThatOnlyJustFitsInAPacketIsNotLoggedSinceItsEntryWouldNot` fails without the fix. The stall itself was not run.
+
+## Attempt to break it
+
+Keys and values of the greatest size, with 6,790 callers' IDs whose results held such values, were spread and drained to a new server with no stall. The tree was sound, and 1,500 retries got their first results. A forged slice was not tried.

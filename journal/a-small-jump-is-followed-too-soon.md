@@ -34,3 +34,7 @@ Without the fix, `GuardedClockTest.IgnoresASmallJumpForEightTimesItsSize`, `ALon
 A later tester set all clocks an hour ahead for 30 s, then 3 s behind for 3 s, and then right. The second jump passed for the drift of those 30 s and was followed at once, so every hold lasted 3 s too long.
 A server now adds up the steps of a jump that it ignores. Unless they cancel out, the allowance counts from the latest. A small error that is left after a large jump is therefore ignored for eight times its size, like any other.
 `GuardedClockTest.AnOvershootIsNotTaken…` fails without that, and `AJumpThatIsTakenBackIsOver…` guards the allowance. In one rerun of the tester's case on real processes, none of 147 holds was early or late.
+
+## Attempt to break it
+
+Jumps of 2 s either way for 14 s, a jump while two servers were paused, and one while a server was down left none of 361 holds early or late. But a small jump that comes straight after another is followed at once: after an hour ahead for 30 s, 3 s behind for 3 s made holds 3 s late (2 runs of 2), and after 90 s a step of 10 s made them 10 s late. None ended early. That has since been mended, as above.

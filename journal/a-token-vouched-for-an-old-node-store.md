@@ -27,3 +27,7 @@ One small record for each checkpoint, which on an idle server is one more sync.
 `Salvage.ALostServerKeepsItsCopyOfAGroupThatHasMovedAway` needs log entries that no checkpoint holds, and had them only because the last checkpoint was not logged. It now makes one. Its checks are the same.
 Somebody who did not write the change has read it, and finds it as strict. It adds a restart and a wait before the fault, and changes no fault, limit, seed or assertion.
 The restart cannot make the lost server's copy easier to keep, and the survivor's one orphan is now required for a stated reason, and not by accident.
+
+## Attempt to break it
+
+With one server dead and one cut off from the sales, the third had its node stores put back or removed, or its log put back, with no reboot. Six runs, with an idle checkpoint, a clean stop, further restarts or a catch-up after 160 MB of writes, sold no seat twice and lost none. With its disk left alone it served.

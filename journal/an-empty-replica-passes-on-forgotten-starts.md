@@ -24,3 +24,7 @@ None. No format changes.
 ## Tests
 
 `DatedStarts.FromBeforeARescueAreNotPassedOnByAnEmptyReplica` fails without the fix. The story is unchanged, and passes with all 40 seeds.
+
+## Attempt to break it
+
+The change was read, and no fault was seen. Lost servers returned after some thirty rescues and the cluster became healthy each time, but no clock was wrong in those.

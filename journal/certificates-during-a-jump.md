@@ -26,3 +26,7 @@ If the jump was a correction, a certificate that the wrong clock accepted is acc
 
 A process that *starts* with a clock outside its certificate's dates refuses to run, and names the reason. It has no other time that it could trust: a peer's word counts only once that peer's certificate has been accepted.
 And certificates end by design, which is what shuts a former holder out. A metric and an alert give 30 days' warning.
+
+## Attempt to break it
+
+Servers, a gateway and a Python client made new links in jumps of twenty years ahead, and of two years and three days back. But a second client that a running process makes during a jump gets no allowance. If its own certificate is good by the wrong clock and the servers' are not, it also takes the allowance from the first client, whose calls are then refused once its links break, until the jump ends (2 runs of 2); no answer was wrong. That has [since been fixed](a-new-client-ends-the-allowance.md).

@@ -57,6 +57,8 @@ A save that waits for room no longer holds those up, and the identity is now wri
 A tester attacked the latest change. A full server was drained, let another be drained, let a dead one be replaced, and was rescued from, with no loss. By reading, a lineage counted as saved while the identity waited for room (since mended).
 `FullDisks.KnownIssueThatHaveUsedUpTheRoom…` is expected to fail: a read of an ended hold waits for its erasure, which needs room.
 
+With two full disks and 28 single restarts, `status` never said healthy. After joint restarts it did for one look in 4 runs of 5, and with one full disk it twice named a brief outage with no server in its text. All ten runs healed with no restart, and no sale was lost. Both were [mended](status-catches-a-hand-over.md).
+
 ## Replaced tests
 
 `test_a_full_disk` expected the server to exit, and to exit again at a start. That was this bug. It now expects the server to stay up and to warn, both times, and to recover with no restart. The fault and the checks of the history and for damage are the same.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `TlsSetUp.ALackOfMemoryFailsOneConnectionAndNotTheProcess` fails each of OpenSSL's allocations in turn. Without the fix it aborts.
+
+## Attempt to break it
+
+In three servers and a gateway, OpenSSL's allocations failed at random, from one in 10,000 to one in three, during 720 handshakes. No process stopped, and all served again afterwards. The client library was tried only inside the gateway.

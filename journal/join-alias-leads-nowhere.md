@@ -26,3 +26,7 @@ A client's alias needs none of this, by reading: a newcomer that it reaches now 
 ## Tests
 
 `test_an_alias_that_led_to_no_cluster_is_dialled_again`, for both cases, on real processes. Without the fix neither joins.
+
+## Attempt to break it
+
+Four newcomers joined through one balancer that chose at random among themselves, a closed port and a silent one. Once a member was added to it, all joined within 3 s, with and without TLS. They also came back from a restart while it led only to themselves.

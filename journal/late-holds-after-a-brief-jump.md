@@ -23,3 +23,7 @@ That of [the leap](wrong-clocks-end-holds.md#cost). A group that is still below 
 
 Without the fix, `DoubtfulTime.AHoldTakenDuringABriefJumpEndsOnTime` finds its hold late. `WrongTime.ABriefJumpIsHarmlessThoughTheHomeDiesInIt` and `test_a_brief_jump_is_harmless` are again as they were in 0.3.0, and had their holds refused.
 The simulator's `brief-jumps` holds every answer to the promises for right clocks.
+
+## Attempt to break it
+
+In jumps of 55 s, 60 s and an hour either way, some with restarts of the home, none of 296 holds was refused, or ended early or late. Each end was found by a rival who tried to take the seat ten times a second.

@@ -22,3 +22,7 @@ Clients that share both a host and a certificate, or a host without TLS, can sti
 ## Tests
 
 `EventLoop.ACostlyClientGainsNothingByHavingManyLinks` counts the costly packets, of 40 links, that go ahead of three honest calls. Without the fix all 40 do.
+
+## Attempt to break it
+
+A read-only client sent costly packets of scans on about 500 links to one server. No call of another client on the same host failed, and the slowest took 0.43 s, against 0.31 s with no flood.

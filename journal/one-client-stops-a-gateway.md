@@ -22,3 +22,7 @@ A reading of the clock and a few operations on the queue each time that a connec
 ## Tests
 
 In `test_floods.py`: `test_a_gateway_runs_few_of_a_floods_commands_before_anothers`, `test_a_gateways_budget_of_rows_is_shared_between_owners` and `test_a_hoarder_costs_nobody_else_a_connection_to_a_gateway`. `gateway_fuzz` now also breaks off between commands.
+
+## Attempt to break it
+
+Hundreds of read-only connections flooded a gateway in four ways: `COMMAND`, unread large `MGET`s, scans and unfinished commands. Another client on the same host lost no connection, and had no command fail. Beside the large `MGET`s its slowest command took 4.7 s on a heavily loaded machine, and otherwise 1.8 s.

@@ -33,3 +33,7 @@ A flood still slows others down, since it makes turns long. The reserve was at f
 
 `test_a_flood_of_reads_has_no_modest_call_refused` floods every server with lookups, large values or scans, and allows another client no refusal at any of them. `RecentDemand.*` show who is modest, and `TransportTest.OnlyAModestCallerMayAddToAQueueBetweenServers` what counts as a queue.
 In the original reproduction every call now succeeds, in 0.2 to 0.4 s on a busy machine.
+
+## Attempt to break it
+
+It was attacked earlier, which showed that two floods could take the reserve. After that was mended, under six mixes of floods from two to four hosts (stranger, read-only, read-write, operator; steady and paced), no call of four honest library clients failed. The slowest took 4.3 s on a heavily loaded machine. Refusals that the library retried were not counted.

@@ -22,3 +22,7 @@ If only two servers are up, and neither's clock is confirmed, a restarted one ig
 ## Tests
 
 `DoubtfulTime.OneThatRebootsInABriefJump…` fails without the fix. On real processes the tester's case follows nothing, and its holds end on time.
+
+## Attempt to break it
+
+The case was rerun with a jump ahead and one back, once each, and the cluster stayed healthy and kept its holds. If two of the three servers reboot, it still refuses callers' request IDs afterwards, as before the fix. In 21 random runs of restarts, reboots and pauses with right clocks, one wrong one or brief jumps of all, each also made on the earlier program, the new one did no worse; holds ended early in one run, at feature level 2, against six runs before.

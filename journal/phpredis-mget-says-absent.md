@@ -36,6 +36,8 @@ With a planted bug that closes at an `MGET`'s own `ERR`, it failed within 6,000 
 
 A tester tried it on real processes. In an outage all 16 cases (alone, six pipelines, RedisArray; two read timeouts) threw within a second and stayed in step. Before the fix ten returned false.
 
+Somebody who did not write the fuzzer's new rule has read it. It accepts only what the earlier rule did, and less.
+
 ## An attempt that failed
 
 Another tester found that `mget()` also returns `false` for the caller's own errors, which Redis does not have: over 1,024 keys, or one that is empty or too long.

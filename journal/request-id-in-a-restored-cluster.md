@@ -37,3 +37,7 @@ Nothing protects a backup that an older program made, a cluster below level 3, o
 
 `test_a_retry_does_not_run_again_in_a_restored_cluster` and `test_a_restore_bars_used_dates_in_every_group…` fail without the fix. Also `GroupTimeTest.ARestoreBars…`, `…NoClientCanBarTheDistantFuture`,
 `BackupFile.KeepsUsedDates…` and `test_backups_pass_between_the_programs`. The simulator's random faults include no backup.
+
+## Attempt to break it
+
+302 releases, with IDs dated from five minutes ago to ten minutes ahead and with the least and the longest keys, were backed up and restored while servers were killed. Every retry was unknown, also after `reset-time`, a drain and a reboot of all servers, and new writes were served. After a copy by `dump` and `load` all 302 ran again, as documented.

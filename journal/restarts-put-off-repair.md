@@ -65,3 +65,7 @@ The case was run again with the inference, on six real servers under recorded lo
 | A hung disk | 10 s, 2 s | 38 s, 90 s |
 
 Each is one run, on a busy machine. The server was not given replicas again, and the checker and `verify` found nothing wrong.
+
+With a hung disk and 101 kills of the planner, 1 to 6 s apart, the server lost all its replicas in 18 to 60 s and was given none again (3 runs, one with two older programs). With 87 kills at most a second apart, nothing was replaced until the kills ended, as the wait of five periods implies. None of 13,546 sales was lost.
+
+A disk hung, one member of group 0 was cut off, and the other two were killed as soon as the first replica was replaced. In four rounds the hung server was in no group within 4 s more, and was given none again; whether the verdict was inferred or passed on could not be seen. In two more, with only three other servers fit, it had been chosen for group 0, whose restarted voters then waited for it, as documented. `status` did not say so at first, and now does.

@@ -57,3 +57,5 @@ A tester read the last two, and found both as strict. `UNCHECKED` is a weaker wa
 A tester found that a copy which had been brought up to date [fell back when its server restarted](a-rescue-takes-silence-for-no-copy.md), which is fixed. Old pages caused no unnamed difference. The other three fixes were not tried separately.
 
 After the keys were named, thirty rescues of one to three copies with flipped bytes, zeroed pages or lost meta pages were compared with a model of conditional writes and loads. No row outside the named ranges was wrong or missing. Dropped writes were not tried.
+
+In eight rescues of damaged copies after `fetch` writes on 0.1.0 and 0.3.0, keys were named DOUBTFUL; in one on the new program none was. Rows differed only in LOST ranges, or as UNCHECKED in two runs whose output said that a group lacks logged writes. No failed write was seen to take effect, so that case itself was only read.

@@ -23,6 +23,10 @@ If a server is paused or cut off in the middle of a packet, a scan turns to anot
 `test_a_scan_outlasts_pauses_of_its_link[within an answer]` fails without the fix. Its case `[before it too]` is expected to fail.
 On the tester's links, a backup and a dump each passed at 1 Mbit/s with queues of 100 and 500 ms, and at 500 kbit/s with queues of 500 ms and 2 s, all at the line's rate. Slower links were not tried.
 
+## Attempt to break it
+
+Twelve dumps of 3 MB ran over a narrow link while one server was paused at a random moment. All were complete and right, within 1.7 s. Links below 1 Mbit/s were not tried.
+
 ## Known issue
 
 On a narrow link that often stands still for over 200 ms before an answer begins, as behind a proxy that passes data in bursts, a scan, dump or backup asks again needlessly, and may be refused as unavailable though the cluster is healthy. No answer is wrong. Give it a longer `--timeout`, or run it nearer to the servers.

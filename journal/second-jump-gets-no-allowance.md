@@ -21,3 +21,7 @@ The ten minutes now begin with the jump, and not with the first handshake after 
 ## Tests
 
 `test_a_jump_that_comes_again_has_ten_minutes_of_its_own` fails without the fix.
+
+## Attempt to break it
+
+It was attacked earlier, which showed that an idle gateway was still refused in a second jump. After that was mended, an idle Python client, and an idle gateway with credentials but no `--tls`, were served in a second jump, with the ten minutes skipped. A worker forked in the first jump that made no call before the second was refused, which was mended too.

@@ -32,3 +32,7 @@ With one full disk, it could report an outage that had passed, and name no serve
 `FullDisks.AreStillAnOutageAfterRestarts`, which is unchanged, fails if `status` asks again and full disks are judged as before. `test_safe_to_stop` is unchanged.
 
 In 24 more restarts under load, on real processes, the old command and the new one were run side by side. The old one said not serving in 35 of 2,541 runs, and the new one in none of 2,473.
+
+## Attempt to break it
+
+Through 40 kills, reboots, stops and pauses of one server of three, `status` said serving in all of 778 runs, and took at most 1.1 s. With a timeout of 0.4 s it said not serving in 22 of 807. A needless `rescue --accept-data-loss` was run 322 times meanwhile and revived nothing, and none of 6,880 sales was lost. The change for full disks was only read.

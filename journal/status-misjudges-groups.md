@@ -39,3 +39,5 @@ An empty disk for one of two voters is advised only if the other has the best lo
 ## Attempt to break it
 
 A tester attacked the latest change. The advice was right beside an empty and a sound voter. Beside a rebooted old copy it still said "loses nothing", and 100 sales were lost, so it now states its condition (read, not run). Eight tries to have the sound voter miss a promotion lost nothing in silence. The far leaders and the former member were only read.
+
+The note states its condition; following it lost nothing beside a sound disk, and it was not given beside an empty one (one run each). Beside an old copy it still lost all 100 sales, which the condition excludes.

@@ -22,3 +22,7 @@ None. A repeated `hold` does not lengthen the first.
 
 The tutorial now repeats a `hold` and a `buy`, and has another buyer try the sold seat. `test_its_commands_print_what_it_shows` runs that, and fails without the fix. The original reproduction passes.
 Somebody who did not write the change has checked that the tutorial only gained steps, and that every earlier one expects what it did.
+
+## Attempt to break it
+
+Sixteen buyers used two copies of the service through 33 faults, with pauses of 22 s, kills of the service and 922 requests that got no answer. None of 1,841 seats was sold twice, and no buyer was denied a seat that he had bought.

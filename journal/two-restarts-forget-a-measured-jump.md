@@ -55,3 +55,5 @@ That in turn let a jump of 5 s end a hold 5 s early, if the two rebooted into it
 and both testers' cases end their holds on time. After about 10 s the third forgets its leap, and the known issue of a joint reboot applies.
 `OneThatBootsSlow…` and `TwoThatRebootIntoAJump…` were each seen to fail with their own rule undone.
 A seat was also sold again if the jump came in two steps and no process kept running, which is [the known issue of a joint reboot](wrong-clocks-end-holds.md#known-issue).
+
+The old presumed leap stays over (1 run), and 13 of 15 kinds of staggered jump with reboots kept the hold's end. A jump of 5 or 7 s before a joint reboot now ends it early, where the parent did not (5 of 5; within the known issue), and one kind was 1.5 s late in both builds. The small jump has since been mended (`NorDoTwoThatRebootIntoASmallOne`).

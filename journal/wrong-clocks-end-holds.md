@@ -51,6 +51,8 @@ They go by their clocks, since the other choice would lengthen every hold by eve
 Below feature level 3, an older program may lead the group or make its majority, and it follows any jump. Servers that all run this program [put off following](a-jump-ends-holds-during-an-upgrade.md) until the group's holds have ended,
 and refuse new ones for as long as the longest lasts.
 
+A jump that the servers had seen before the power was cut [is kept on their disks](a-power-cut-after-a-correction.md), so it is not this case.
+
 ## If only the processes restart
 
 The machine's monotonic clock then carries on, so the two runs do differ. A server keeps a note of its last reading of both clocks, and of its recent leaps, beside its [restart token](H10-restart-waits-for-a-dead-server.md).
@@ -92,5 +94,5 @@ Nobody but their author has yet tried to break those fixes, or the note of the c
 
 ## Known issue
 
-If most of a group's machines reboot together with clocks that are ahead, and reach no server that kept running, they cannot tell that from a longer outage. The same holds for a restart where no restart token can be kept. Their holds then end early by the error, and those seats can be sold again.
+If most of a group's machines reboot together with clocks that have gone ahead while they were down, and reach no server that kept running, they cannot tell that from a longer outage. The same holds for a restart where no restart token can be kept. Their holds then end early by the error, and those seats can be sold again.
 Steps of up to a second also count as time that has passed (across a reboot, an eighth of the time that the server was away more), and so does any jump with `--clock-jump-wait 0`. This is unlikely with a time daemon that sets the clock before the server starts, so correct a clock before you start its server.

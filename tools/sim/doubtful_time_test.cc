@@ -1022,6 +1022,22 @@ TEST_F(BeforeTheUpgradeIsFinished, KnownIssueAHoldOutlastsAJumpThatTwoOlderProgr
   EXPECT_KNOWN_ISSUE("a-jump-ends-holds-during-an-upgrade", found.value == "alice");
 }
 
+TEST_F(BeforeTheUpgradeIsFinished, KnownIssueAHoldOutlastsAJumpBesideAnEmptyDisk) {
+  let_follow_jumps(cluster.servers()[0]);
+  ASSERT_TRUE(hold(1h).ok());
+  cluster.skip_ahead(2h);
+  cluster.wait(4s);
+  ASSERT_EQ(alice.get("seat").value, "alice");
+  SimulatedServer& wiped = cluster.servers()[1];
+  wiped.cut_power();
+  wiped.drive = {};
+  wiped.start();
+  cluster.wait(kJumpWait + 10s);
+  const Result found = alice.get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("a-jump-ends-holds-during-an-upgrade", found.value == "alice");
+}
+
 TEST_F(BeforeTheUpgradeIsFinished, ABriefJumpMakesNoHoldLateAndStopsNoOtherWrite) {
   ASSERT_TRUE(hold(10s).ok());
   set_clocks(50s);
@@ -1225,6 +1241,32 @@ TEST_F(AStandstill, ThatEndsWhenAllRebootWithRightClocksEndsNoHoldEarly) {
   EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
 }
 
+// The first member's lead is measured while its clock is behind the logged time too.
+TEST(AStandstillOfAll, KnownIssueThatEndsByStepsAndAReplacementEndsNoHoldEarly) {
+  Cluster cluster({.servers = 4, .server = {.clock_jump_wait = 2s}});
+  found(cluster);
+  cluster.wait(2s);
+  ASSERT_TRUE(cluster.add_client().put("seat 2", "v").ok());
+  std::vector<SimulatedServer*> members;
+  const auto listing = cluster.listing_of(cluster.owner_of("seat"));
+  for (const uint64_t id : listing.members()) members.push_back(&cluster.server(PeerId{id}));
+  for (SimulatedServer* member : members) cluster.set_wall_error(member->host(), -5min);
+  cluster.wait(5s);
+  cluster.set_wall_error(members[0]->host(), -20s);
+  cluster.wait(45s);
+  members[0]->kill();
+  members[0]->start();
+  cluster.wait(5s);
+  const Instant ends_at = cluster.now() + 30s;
+  SimulatedClient& bob = cluster.add_client();
+  ASSERT_TRUE(bob.insert("seat", "alice", {.ttl = 30s}).ok());
+  ASSERT_EQ(cluster.drain(*members[1]), "");
+  cluster.wait(ends_at - 2s - cluster.now());
+  const Result found = bob.get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("a-new-member-ends-a-standstill", found.value == "alice");
+}
+
 TEST_F(DoubtfulTime, KnownIssueAHoldEndsWhileItsGroupsTimeStandsStill) {
   ASSERT_TRUE(hold(kJumpWait + 5s).ok());
   set_clocks(-1h);
@@ -1321,6 +1363,20 @@ TEST_F(PowerCutInAJump, NorIfTheJumpWasOverOrFollowed) {
   cluster.wait(2s);
   cut_power_to_all(20s);
   expect_the_hold_to_end_on_time();
+}
+
+// The servers see just what they would if the jump had lasted, and the power cut had been shorter.
+TEST_F(PowerCutInAJump, KnownIssueLengthensNoHoldIfItOutlastsTheJump) {
+  ASSERT_TRUE(hold(30s).ok());
+  set_clocks(10s);
+  cluster.wait(1s);
+  for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  set_clocks(0s);
+  cut_power_to_all(15s);
+  cluster.wait(hold_ends_at + 1s - cluster.now());
+  const Result found = alice.get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("a-power-cut-after-a-correction", found.outcome == Outcome::kNo);
 }
 
 TEST_F(DoubtfulTime, OneThatRebootsInABriefJumpMakesNoRestartedProcessFollowIt) {

@@ -33,6 +33,27 @@ TEST(LostSurvivor, DoesNotHelpTheLostServersToServeTheirOldCopies) {
   EXPECT_KNOWN_ISSUE("L13", !is_sold_twice);
 }
 
+// Below feature level 3 the identity tells of no rescue, and the node stores are from before it.
+TEST(LostSurvivor, NorDoesOneThatHasLostOnlyItsLog) {
+  ClusterSettings settings{.servers = 3};
+  settings.server.control_plane.feature_level = FeatureLevel{2};
+  DamagedSite site(settings);
+  site.put("other", "v");
+  site.cluster.wait(5s);
+  site.stop_checkpoints();
+  site.cluster.wait(2s);
+  for (const int lost : {1, 2}) site.servers[lost].cut_power();
+  site.lost = {site.servers[1].address(), site.servers[2].address()};
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  site.put("seat", "alice");
+
+  site.servers[0].cut_power();
+  site.servers[0].drive.log.clear();
+  for (const int each : {0, 1, 2}) site.servers[each].start();
+  site.cluster.wait(10s);
+  EXPECT_KNOWN_ISSUE("L13", site.cluster.add_client().get("seat").outcome != Outcome::kNo);
+}
+
 // A seat has been sold since the rescue, on the survivor alone.
 class DamagedSurvivor : public testing::Test, public DamagedSite {
  protected:
