@@ -1,8 +1,8 @@
 # What the fixes cost on `onsale`
 
-**Lookups take about 1.6 ms longer at the median, and 2.4 ms at p99. The servers spend about 2% more CPU.** Most of that is probably [the confirmation of reads](L6-paused-home-reads-stale.md), which was not measured alone on real processes.
+**With [all the fixes](#all-the-fixes-together), lookups take about 1.4 ms longer at the median, and 1.2 ms at p99. The servers spend about 6% more CPU.** Most of that is probably [the confirmation of reads](L6-paused-home-reads-stale.md), which was not measured alone on real processes.
 
-Commits 2d7bd97 and 71ba425 ran alternately, three times each, on a 32-core AMD EPYC virtual machine that did nothing else. It had 12 servers on a core each, no TLS and no injected delay.
+After the first fixes, commits 2d7bd97 and 71ba425 ran alternately, three times each, on a 32-core AMD EPYC virtual machine that did nothing else. It had 12 servers on a core each, no TLS and no injected delay.
 
 ```sh
 scripts/measure --keys 2000000 --clients 20 --rate 200000 --seconds 20
@@ -39,3 +39,14 @@ Commits 2d7bd97 and 3b478aa also ran in the same way. There was no error and no 
 | Write p99, ms | 8.7, 10.3, 8.9 | 11.7, 9.7, 11.2 |
 | Servers' CPU for each operation, µs | 32.8, 31.0, 32.2 | 33.6, 34.1, 34.4 |
 | Runs within the limit of 10 ms | 2 of 3 | 0 of 3 |
+
+After the last fixes, 2d7bd97 and c6f8edd ran in the same way, again with no error and no wrong answer. At the median of the three runs, a lookup takes 1.4 ms longer, and the servers spend 6% more CPU.
+
+| | 2d7bd97 | c6f8edd |
+|---|---|---|
+| Lookup p50, ms | 3.1, 2.8, 3.6 | 4.6, 4.4, 5.0 |
+| Lookup p99, ms | 8.9, 8.6, 9.3 | 10.1, 9.7, 11.1 |
+| Write p50, ms | 5.6, 5.1, 5.0 | 6.2, 5.6, 6.5 |
+| Write p99, ms | 11.6, 10.0, 10.3 | 11.9, 9.8, 12.6 |
+| Servers' CPU for each operation, µs | 32.6, 32.9, 31.4 | 34.5, 34.5, 34.5 |
+| Runs within the limit of 10 ms | 0 of 3 | 0 of 3 |
