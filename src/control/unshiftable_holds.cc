@@ -52,6 +52,23 @@ bool may_have_unshiftable_holds(const replica::Host& host, const net::Transport&
   });
 }
 
+std::vector<PeerId> fellows_yet_to_be_met(const replica::Host& host, const pb::Directory& directory,
+                                          const net::Transport& transport) {
+  std::vector<PeerId> fellows;
+  if (FeatureLevel{directory.feature_level()} >= kShiftedHolds) return fellows;
+  for (const pb::Directory::Group& group : directory.groups()) {
+    if (std::ranges::count(group.members(), raw(transport.self())) == 0) continue;
+    const auto is_known = [&](const replica::Replica* replica) {
+      return raw(replica->group()) == group.id() && !replica->members().empty();
+    };
+    if (std::ranges::any_of(host.replicas(), is_known)) continue;
+    for (const uint64_t member : group.members()) {
+      if (PeerId{member} != transport.self()) fellows.push_back(PeerId{member});
+    }
+  }
+  return fellows;
+}
+
 bool has_a_fellow_jumped(const replica::Host& host, const net::Transport& transport) {
   const WallTime own = transport.wall_clock_of(transport.self()).value_or(WallTime{});
   const auto has_jumped = [&](PeerId voter) {

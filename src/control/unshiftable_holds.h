@@ -7,6 +7,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "base/clock.h"
 #include "net/transport.h"
@@ -17,6 +18,11 @@ namespace roamtree::control {
 // Whether this server might end such holds by following a jump ahead. A group whose time has
 // already reached the jump's target does not count: this server was then slow, or is the last.
 bool may_have_unshiftable_holds(const replica::Host& host, const net::Transport& transport);
+
+// The other members of the groups that the directory lists this server in, and of which it knows
+// nothing yet, as after it has lost its disk. Empty once the cluster can shift holds.
+std::vector<PeerId> fellows_yet_to_be_met(const replica::Host& host, const pb::Directory& directory,
+                                          const net::Transport& transport);
 
 // Whether any other voter of this server's groups is ignoring a jump ahead, or is ahead of it.
 bool has_a_fellow_jumped(const replica::Host& host, const net::Transport& transport);

@@ -191,10 +191,13 @@ control::GuardedClock::TimeSources Server::time_sources() const {
     return server == transport_.self() ||
            transport_.has_answered_since(server, clock_.started_at());
   };
+  const std::vector<PeerId> listed =
+      control::fellows_yet_to_be_met(replicas_, directory_.get(), transport_);
   const auto shares_a_group = [&](PeerId server) {
-    return std::ranges::any_of(replicas_.replicas(), [&](const replica::Replica* replica) {
-      return std::ranges::count(replica->members(), server) != 0;
-    });
+    return std::ranges::count(listed, server) != 0 ||
+           std::ranges::any_of(replicas_.replicas(), [&](const replica::Replica* replica) {
+             return std::ranges::count(replica->members(), server) != 0;
+           });
   };
   for (const PeerId server : directory_.servers()) {
     const std::optional<WallTime> time = transport_.wall_clock_of(server);
@@ -222,7 +225,9 @@ control::GuardedClock::TimeSources Server::time_sources() const {
     sources.has_group_without_time |= time_ms == 0;
     if (time_ms != 0) sources.groups.push_back(from_unix_ms(time_ms));
   }
-  sources.has_unshiftable_holds = control::may_have_unshiftable_holds(replicas_, transport_);
+  sources.has_heard_all &= std::ranges::all_of(listed, has_answered);
+  sources.has_unshiftable_holds =
+      !listed.empty() || control::may_have_unshiftable_holds(replicas_, transport_);
   sources.has_a_fellow_jumped =
       sources.has_unshiftable_holds && control::has_a_fellow_jumped(replicas_, transport_);
   // The members of a group that is still being opened are not known.

@@ -1022,7 +1022,7 @@ TEST_F(BeforeTheUpgradeIsFinished, KnownIssueAHoldOutlastsAJumpThatTwoOlderProgr
   EXPECT_KNOWN_ISSUE("a-jump-ends-holds-during-an-upgrade", found.value == "alice");
 }
 
-TEST_F(BeforeTheUpgradeIsFinished, KnownIssueAHoldOutlastsAJumpBesideAnEmptyDisk) {
+TEST_F(BeforeTheUpgradeIsFinished, AHoldOutlastsAJumpBesideAnEmptyDisk) {
   let_follow_jumps(cluster.servers()[0]);
   ASSERT_TRUE(hold(1h).ok());
   cluster.skip_ahead(2h);
@@ -1033,9 +1033,8 @@ TEST_F(BeforeTheUpgradeIsFinished, KnownIssueAHoldOutlastsAJumpBesideAnEmptyDisk
   wiped.drive = {};
   wiped.start();
   cluster.wait(kJumpWait + 10s);
-  const Result found = alice.get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("a-jump-ends-holds-during-an-upgrade", found.value == "alice");
+  EXPECT_EQ(alice.get("seat").value, "alice");
+  EXPECT_TRUE(wiped.has_caught_up(cluster.owner_of("seat")));
 }
 
 TEST_F(BeforeTheUpgradeIsFinished, ABriefJumpMakesNoHoldLateAndStopsNoOtherWrite) {
