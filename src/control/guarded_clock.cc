@@ -39,8 +39,8 @@ constexpr milliseconds kRounding = 2ms;
 // A group that is beyond a leap may be about to be set back, by a home that has not heard of it.
 constexpr milliseconds kLeastLeapLife = 10s;
 
-// A clock that is behind its groups' time is stored again this often.
-constexpr milliseconds kStandstillInterval = 5s;
+// A stored jump is brought up to date this often.
+constexpr milliseconds kStoreInterval = 2s;
 
 // A leap as a note holds it, with no padding.
 struct NotedLeap {
@@ -290,15 +290,16 @@ void GuardedClock::compare_with_others(absl::FunctionRef<TimeSources()> ask) {
 void GuardedClock::update_stored_jump(const TimeSources& sources) {
   const Reading reading = read_both();
   const WallTime own = expected_at(reading.at);
-  const auto may_hold_for_a_fellow = [&](const auto& holds) {
+  const auto may_hold_for_a_fellow = [&](const auto& holds) -> bool {
     auto fellows = sources.witnesses | std::views::filter(&Witness::shares_a_group);
-    return fellows.empty() || std::ranges::any_of(fellows, holds);
+    if (fellows.empty()) return stored_jump_ || !sources.has_fellows;
+    return std::ranges::any_of(fellows, holds);
   };
   const WallTime latest = sources.groups.empty() ? own : std::ranges::max(sources.groups);
   const auto is_slow = [&](const Witness& each) { return each.latest + kLargestStep < latest; };
   if (own + kLargestStep < latest && may_hold_for_a_fellow(is_slow)) {
     if (!stored_jump_ || stored_jump_->from < stored_jump_->to ||
-        std::chrono::abs(own - stored_jump_->to) > kStandstillInterval) {
+        std::chrono::abs(own - stored_jump_->to) > kStoreInterval) {
       stored_jump_ = {latest, own};
     }
     return;
@@ -308,15 +309,18 @@ void GuardedClock::update_stored_jump(const TimeSources& sources) {
     return witness.earliest - kLargestStep < before && before < witness.latest + kLargestStep;
   };
   if (jumped_at_ && reading.wall > own + kLargestStep && may_hold_for_a_fellow(has_jumped_too)) {
-    const milliseconds stored = stored_jump_ ? stored_jump_->to - stored_jump_->from : 0ms;
-    if (std::chrono::abs(reading.wall - own - stored) > kLargestStep / 4) {
+    if (!stored_jump_ || own > stored_jump_->from + kStoreInterval ||
+        std::chrono::abs((reading.wall - own) - (stored_jump_->to - stored_jump_->from)) >
+            kLargestStep / 4) {
       stored_jump_ = {own, reading.wall};
     }
     return;
   }
   const auto is_behind = [&](WallTime logged) { return logged < leaps_.back().to; };
   const bool is_unlogged =
-      !leaps_.empty() && std::ranges::any_of(sources.groups, is_behind) &&
+      !leaps_.empty() &&
+      (sources.has_group_without_time || sources.groups.empty() ||
+       std::ranges::any_of(sources.groups, is_behind)) &&
       (sources.is_leaderless || sources.awaits_a_member || own < leaps_.back().to + kLeastLeapLife);
   if (!is_unlogged) stored_jump_.reset();
 }

@@ -60,6 +60,8 @@ class GuardedClock final : public Clock {
     // Whether any has not, as far as this server has applied its log.
     bool has_group_without_time = false;
     std::vector<Witness> witnesses;
+    // Whether any of its groups has another member.
+    bool has_fellows = false;
     // Whether it has groups, and all their other members are among the witnesses.
     bool has_heard_all = false;
     // Whether it has groups, and knows of a leader for none of them.
@@ -82,7 +84,7 @@ class GuardedClock final : public Clock {
   // `save` is given each new note, about ten a second.
   void keep_notes(std::function<void(std::string_view)> save) { save_note_ = std::move(save); }
 
-  // A jump ahead that this server's groups have yet to log, as it was first seen. It is to be kept
+  // A jump ahead that this server's groups have yet to log, as it was lately seen. It is to be kept
   // on the disk, and given to the next process. While this clock is behind its groups' time, it is
   // instead the jump back from that time to this clock's.
   const std::optional<Leap>& jump_to_store() const { return stored_jump_; }

@@ -218,6 +218,7 @@ control::GuardedClock::TimeSources Server::time_sources() const {
   sources.has_heard_all = sources.is_leaderless = !replicas_.replicas().empty();
   for (const replica::Replica* replica : replicas_.replicas()) {
     const bool has_heard_all = std::ranges::all_of(replica->members(), has_answered);
+    sources.has_fellows |= replica->members().size() > 1;
     sources.has_heard_all &= has_heard_all;
     sources.awaits_a_member |= !has_heard_all && replica->leader() == kNobody;
     sources.is_leaderless &= replica->leader() == kNobody;

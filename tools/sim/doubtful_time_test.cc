@@ -1320,6 +1320,25 @@ TEST_F(PowerCutInAJump, EndsNoHoldThatWasTakenAfterTheCorrection) {
   expect_the_hold_to_end_on_time();
 }
 
+// The groups have no checkpoint, so they know no time until they have elected a leader.
+TEST_F(PowerCutInAJump, NorIfThePowerIsCutAgainAtOnce) {
+  for (SimulatedServer& server : cluster.servers()) {
+    server.kill();
+    server.settings.replica.checkpoint_age = 1h;
+    server.start();
+  }
+  cluster.wait(5s);
+  cluster.skip_ahead(1h);
+  cluster.wait(1s);
+  ASSERT_TRUE(hold(60s).ok());
+  for (const Duration up_for : {100ms, 200ms, 300ms}) {
+    for (SimulatedServer& server : cluster.servers()) server.cut_power();
+    for (SimulatedServer& server : cluster.servers()) server.start();
+    cluster.wait(up_for);
+  }
+  cut_power_to_all(1s);
+}
+
 TEST_F(PowerCutInAJump, NorIfTheClocksComeUpALittleShortOfIt) {
   set_clocks(1h);
   cluster.wait(1s);
@@ -1346,6 +1365,31 @@ TEST_F(PowerCutInAJump, NorIfOnlyOneClockHadJumped) {
   for (SimulatedServer& server : cluster.servers()) server.cut_power();
   set_clocks(0s);
   cut_power_to_all(20s);
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(PowerCutInAJump, NorIfThatServerOutlivesTheOthers) {
+  ASSERT_TRUE(hold(60s).ok());
+  SimulatedServer& last = follower(0);
+  cluster.set_wall_error(last.host(), 20s);
+  cluster.wait(1s);
+  for (SimulatedServer& server : cluster.servers()) {
+    if (&server != &last) server.cut_power();
+  }
+  cluster.wait(15s);
+  last.cut_power();
+  set_clocks(0s);
+  cut_power_to_all(10s);
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(PowerCutInAJump, NorIfTheJumpWasLongAndThePowerCutShort) {
+  ASSERT_TRUE(hold(40s).ok());
+  set_clocks(20s);
+  cluster.wait(12s);
+  for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  set_clocks(0s);
+  cut_power_to_all(1s);
   expect_the_hold_to_end_on_time();
 }
 
