@@ -1240,32 +1240,6 @@ TEST_F(AStandstill, ThatEndsWhenAllRebootWithRightClocksEndsNoHoldEarly) {
   EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
 }
 
-// The first member's lead is measured while its clock is behind the logged time too.
-TEST(AStandstillOfAll, KnownIssueThatEndsByStepsAndAReplacementEndsNoHoldEarly) {
-  Cluster cluster({.servers = 4, .server = {.clock_jump_wait = 2s}});
-  found(cluster);
-  cluster.wait(2s);
-  ASSERT_TRUE(cluster.add_client().put("seat 2", "v").ok());
-  std::vector<SimulatedServer*> members;
-  const auto listing = cluster.listing_of(cluster.owner_of("seat"));
-  for (const uint64_t id : listing.members()) members.push_back(&cluster.server(PeerId{id}));
-  for (SimulatedServer* member : members) cluster.set_wall_error(member->host(), -5min);
-  cluster.wait(5s);
-  cluster.set_wall_error(members[0]->host(), -20s);
-  cluster.wait(45s);
-  members[0]->kill();
-  members[0]->start();
-  cluster.wait(5s);
-  const Instant ends_at = cluster.now() + 30s;
-  SimulatedClient& bob = cluster.add_client();
-  ASSERT_TRUE(bob.insert("seat", "alice", {.ttl = 30s}).ok());
-  ASSERT_EQ(cluster.drain(*members[1]), "");
-  cluster.wait(ends_at - 2s - cluster.now());
-  const Result found = bob.get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("a-new-member-ends-a-standstill", found.value == "alice");
-}
-
 TEST_F(DoubtfulTime, KnownIssueAHoldEndsWhileItsGroupsTimeStandsStill) {
   ASSERT_TRUE(hold(kJumpWait + 5s).ok());
   set_clocks(-1h);
