@@ -17,6 +17,7 @@ Nor does it follow because other servers have, since those may have no holds or 
 
 - A replica counts as having holds until it has recovered and applied its log.
 - A rebooted server hears all its fellow members before its clock counts. If one still ignores a jump to the time that this clock tells, it takes that member's time. That member may have been the only slow one, so its clock must be confirmed, or some server must have measured this one's jump. Nor does it prevail alone over a member that tells this clock's time, and has seen no jump.
+- A server with an empty disk takes its fellow members from the directory, and does the same (`AHoldOutlastsAJumpBesideAnEmptyDisk`, which loses its hold without that). One that rebooted in the jump [remembers it](a-power-cut-after-a-correction.md).
 - `reset-time` refuses, and says to finish the upgrade. A server that an older command asks does not follow either.
 - A server with no holds follows the jump. A leader gives a second such server a copy, but no vote, until the holds have ended.
 - A group whose time has already reached the jump's target keeps nobody from following. So one slow clock is put right at once. A member may not hear both of the others, so the home logs the time while any ignores a jump ahead.
@@ -71,21 +72,21 @@ Their cases were rerun on real processes with the rules above:
 | One clock 2 s fast in an upgrade | 17 holds were refused in the first 25 s, and none after, 1 of 1 |
 | **The older program leads**, and the others reboot in turn | **The hold was lost in 2 runs of 4** |
 | **It leads**, and one member is replaced | **Lost, 2 of 2** |
-| One older program, and another member's **disk is wiped** | **Lost, 2 of 2** |
+| One older program, and another member's **disk is wiped** | Lost, 2 of 2, before the rule for empty disks was added |
 
 A tester of the core then found that the rule for reboots had made a new bug. A machine that was paused with its clocks during another's reboot passed its slow time on, so a hold was read 13 s late and new ones were refused.
 The word of a member that has seen no jump was added for that. `NorDoesOneWhoseMachineWasPaused…` fails without it. That case then had neither fault in 2 runs on real processes, and four more runs of reboots in a jump kept their holds.
 
 At feature level 2 with new programs only, a hold survived two servers rebooting in a jump while the third ran. It ended early if all three rebooted (2 runs of 2), or if two rebooted while the third restarted (2 of 2), as it did before these fixes. Nine random runs at that level, of restarts, reboots and pauses with right or wrong clocks, showed nothing worse than on the earlier program; no older release was run beside it. Both cases keep their hold since [a jump is stored on the disk](a-power-cut-after-a-correction.md), in one run each.
 
+Somebody who wrote neither read `AResetThatWouldEndAHoldIsRefused` beside the test that it replaced, and found it as strict.
+
 ## What is left
 
 An older program follows any jump after ten minutes. As a leader it counts every clock from its first packet, and gives votes by its own rules. If two members run it, or it leads and is sent one later time, it logs that time. The others could refuse the entry only by stopping the group, and two older members do not need them.
 A rebooted server cannot know that its clock has jumped before it has exchanged packets, and each of those carries its time.
 
-A server with an empty disk settles its clock before it has learnt which groups it belongs to, and then gets its vote back by recovery. No fix for that has been tried.
-
 ## Known issue
 
-Until an upgrade to feature level 3 is finished, a jump ahead of most clocks that lasts ten minutes can still end earlier holds early, so that their seats can be sold again. That happens if two of a group's servers run an older program. It can also happen if one does and leads the group while another reboots or is replaced, or if a member starts with an empty disk after another has followed the jump.
+Until an upgrade to feature level 3 is finished, a jump ahead of most clocks that lasts ten minutes can still end earlier holds early, so that their seats can be sold again. That happens if two of a group's servers run an older program. It can also happen if one does and leads the group while another reboots or is replaced.
 Finish the upgrade before you correct the clocks. If one clock is over a second ahead during an upgrade, holds are also refused for eight times that error, and at most ten minutes, so check the clocks before you begin.

@@ -12,18 +12,18 @@ For ten minutes the servers ignore such a correction, and date holds by the old 
 
 ## Fix
 
-A server stores the jump in [its identity](../docs/formats/identity.md), unless its fellow members show that no other clock has made it. It drops that once the jump is over, or its groups have logged it.
+A server stores the jump in [its identity](../docs/formats/identity.md), if a fellow member's clock bears it out, and brings that up to date every 2 s. It drops that once the jump is over, or its groups have logged it.
 After a reboot it tells of a leap of that length, and its groups move their holds by as much of it as lies beyond their logged time. It tells of none if its clock is nearer to the time before the jump.
 Below feature level 3, where holds cannot be moved, it goes on ignoring the jump, unless a fellow member's confirmed clock agrees with its own.
 
 ## Cost
 
-Two fields in the identity, which older programs ignore, and a write of it at each end of a jump. If the jump was a fault that the reboot ended, holds may last longer by the smaller of the jump and the outage, since the servers cannot tell that from a correction.
-Below level 3, new holds are then refused until those have ended. A power cut within about a tenth of a second of the jump, before it is on the disks, is [a jump that nothing measured](wrong-clocks-end-holds.md#known-issue).
+Two fields in the identity, which older programs ignore, and a write of it every 2 s during a jump. If the jump was a fault that the reboot ended, holds may last longer by the smaller of the jump and the outage, since the servers cannot tell that from a correction.
+Below level 3, the servers then ignore their right clocks, so new holds are refused until those have ended, and until ten minutes have passed or `reset-time` is run. A power cut within about a tenth of a second of the jump, before it is on the disks, is [a jump that nothing measured](wrong-clocks-end-holds.md#known-issue).
 
 ## Tests
 
-`PowerCutInAJump.EndsNoHoldThatWasTakenAfterTheCorrection` loses its hold without the fix. So do `NorIfTheClocksComeUp…` and `BeforeTheUpgradeIsFinished.NorIsItBecauseAllReboot`. Three more stories check that no hold is lengthened for nothing.
+`PowerCutInAJump.EndsNoHoldThatWasTakenAfterTheCorrection` loses its hold without the fix. `NorIfTheClocksComeUp…` and `BeforeTheUpgradeIsFinished.NorIsItBecauseAllReboot` have two of the cases below. Five more stories check that no hold is lengthened for nothing.
 The tester's case keeps its hold on real processes. `PowerCutInAJump.KnownIssue…` is expected to fail.
 
 ## Attempt to break it
@@ -34,4 +34,4 @@ The first version had trusted any confirmed fellow member, had given up on a clo
 
 ## Known issue
 
-If a server goes down while it is ignoring a jump ahead of most clocks, and later starts together with other members that have rebooted, holds can last longer by up to that jump, though the clocks are right again. That takes a power cut or a death within ten minutes of a jump, and is the price of never ending a hold early there. Erase such a hold if it matters.
+If a server goes down while it is ignoring a jump ahead of most clocks, and later starts together with other members that have rebooted, holds can last longer by up to that jump, though the clocks are right again. That takes a power cut or a death within ten minutes of a jump, and is the price of never ending a hold early there. Erase such a hold if it matters. Below feature level 3, new holds may be refused too: finish the upgrade, and run `roamtree reset-time`.
