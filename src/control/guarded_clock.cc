@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/probes.h"
@@ -291,12 +290,11 @@ void GuardedClock::update_stored_jump(const TimeSources& sources) {
   const Reading reading = read_both();
   const WallTime own = expected_at(reading.at);
   const auto may_hold_for_a_fellow = [&](const auto& holds) -> bool {
-    auto fellows = sources.witnesses | std::views::filter(&Witness::shares_a_group);
-    if (fellows.empty()) return stored_jump_ || !sources.has_fellows;
-    return std::ranges::any_of(fellows, holds);
+    if (sources.fellows.empty()) return stored_jump_ || !sources.has_fellows;
+    return std::ranges::any_of(sources.fellows, holds);
   };
   const WallTime latest = sources.groups.empty() ? own : std::ranges::max(sources.groups);
-  const auto is_slow = [&](const Witness& each) { return each.latest + kLargestStep < latest; };
+  const auto is_slow = [&](const Fellow& each) { return each.time + kLargestStep < latest; };
   if (own + kLargestStep < latest && may_hold_for_a_fellow(is_slow)) {
     if (!stored_jump_ || stored_jump_->from < stored_jump_->to ||
         std::chrono::abs(own - stored_jump_->to) > kStoreInterval) {
@@ -304,9 +302,8 @@ void GuardedClock::update_stored_jump(const TimeSources& sources) {
     }
     return;
   }
-  const auto has_jumped_too = [&](const Witness& witness) {
-    const WallTime before = reading.wall - witness.doubts.ignored_jump;
-    return witness.earliest - kLargestStep < before && before < witness.latest + kLargestStep;
+  const auto has_jumped_too = [&](const Fellow& each) {
+    return std::chrono::abs(each.time + each.ignored_jump - reading.wall) < kLargestStep;
   };
   if (jumped_at_ && reading.wall > own + kLargestStep && may_hold_for_a_fellow(has_jumped_too)) {
     if (!stored_jump_ || own > stored_jump_->from + kStoreInterval ||

@@ -50,6 +50,11 @@ class GuardedClock final : public Clock {
     ClockDoubts doubts;
     bool shares_a_group = false;
   };
+  // Another member of one of this server's groups that it hears, be that a witness or not.
+  struct Fellow {
+    WallTime time;
+    std::chrono::milliseconds ignored_jump{};
+  };
   // What a server knows of the time apart from its own clock.
   struct TimeSources {
     // The wall clocks of the other servers that it hears, but for those that are starting with no
@@ -60,7 +65,8 @@ class GuardedClock final : public Clock {
     // Whether any has not, as far as this server has applied its log.
     bool has_group_without_time = false;
     std::vector<Witness> witnesses;
-    // Whether any of its groups has another member.
+    std::vector<Fellow> fellows;
+    // Whether any of its groups has another member, heard or not.
     bool has_fellows = false;
     // Whether it has groups, and all their other members are among the witnesses.
     bool has_heard_all = false;

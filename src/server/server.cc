@@ -207,13 +207,15 @@ control::GuardedClock::TimeSources Server::time_sources() const {
     if (standing != ClockStanding::kStarting || doubts.ignored_jump != 0ms) {
       sources.servers.push_back(*time);
     }
+    const bool is_fellow = shares_a_group(server);
+    if (is_fellow) sources.fellows.push_back({*time, doubts.ignored_jump});
     if (!has_answered(server)) continue;
     sources.witnesses.push_back({.earliest = *time,
                                  .latest = clock_.wall() - transport_.clock_lead_over(server),
                                  .is_confirmed = standing == ClockStanding::kConfirmed,
                                  .skipped_ms = transport_.skip_measured_by_ms(server),
                                  .doubts = doubts,
-                                 .shares_a_group = shares_a_group(server)});
+                                 .shares_a_group = is_fellow});
   }
   sources.has_heard_all = sources.is_leaderless = !replicas_.replicas().empty();
   for (const replica::Replica* replica : replicas_.replicas()) {

@@ -1313,6 +1313,19 @@ TEST_F(PowerCutInAJump, NorIfThePowerIsCutAgainAtOnce) {
   cut_power_to_all(1s);
 }
 
+// A server that has taken an earlier time than it started with has no witnesses.
+TEST_F(PowerCutInAJump, NorIfTheClocksWereCorrectedByRebootsInTurn) {
+  for (SimulatedServer& server : cluster.servers()) {
+    server.cut_power();
+    cluster.set_wall_error(server.host(), 1h);
+    server.start();
+    cluster.wait(3s);
+  }
+  ASSERT_TRUE(hold(60s).ok());
+  cluster.wait(1s);
+  cut_power_to_all(3s);
+}
+
 TEST_F(PowerCutInAJump, NorIfTheClocksComeUpALittleShortOfIt) {
   set_clocks(1h);
   cluster.wait(1s);
@@ -1339,6 +1352,19 @@ TEST_F(PowerCutInAJump, NorIfOnlyOneClockHadJumped) {
   for (SimulatedServer& server : cluster.servers()) server.cut_power();
   set_clocks(0s);
   cut_power_to_all(20s);
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(PowerCutInAJump, NorIfThatServerHadBootedWithIt) {
+  ASSERT_TRUE(hold(40s).ok());
+  SimulatedServer& fast = follower(0);
+  fast.cut_power();
+  cluster.set_wall_error(fast.host(), 10s);
+  fast.start();
+  cluster.wait(5s);
+  for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  set_clocks(0s);
+  cut_power_to_all(10s);
   expect_the_hold_to_end_on_time();
 }
 
