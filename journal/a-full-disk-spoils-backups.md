@@ -17,7 +17,7 @@ A `backup` that got its directory from that server took the whole cluster for an
 A client that finds the level too low for dates asks every server for its directory, and waits for none. Each server that then answers the scan has answered that first, and `backup` looks at the level again after the scan. So it refuses.
 It can still be misled if it hears from no server but the full one.
 
-A server now also [saves its identity when it starts](a-full-disk-holds-an-upgrade-back.md), so a disk that fills only later holds nothing back. The test deletes the spare copy, as if there had been no room for it.
+A server now also [saves its identity when it starts](a-full-disk-holds-an-upgrade-back.md), so a disk that fills only later holds nothing back. The test was changed for that: it deletes the spare copy, as if there had been no room for it.
 
 ## Cost
 

@@ -81,6 +81,8 @@ At feature level 2 with new programs only, a hold survived two servers rebooting
 
 Somebody who wrote neither read `AResetThatWouldEndAHoldIsRefused` beside the test that it replaced, and found it as strict.
 
+At feature level 2 with new programs only, holds kept their time in nine runs in which all or most of three, five or eight servers rebooted in a jump, also repeatedly or in stages. But if the jump was a fault and the clocks were right after the reboot, the servers went by the old time all the same: a hold was 13 s late, and new holds were refused, even after the last hold had ended, until `reset-time`. The earlier program did neither in 2 runs, nor did a later one, which keeps the stored jump up to date, in 1. A reader who did not write `AResetThatWouldEndAHoldIsRefused` found it as strict about the hold as the test that it replaced. After the fix for empty disks, a hold survived a wiped member beside an older program that did not lead in 30 runs of 30, against none of 2 before. It was still lost in 6 runs of 6 if the older program led, and in one of those the wiped server believed the jump. Seven runs of wipes, a repair and an upgrade with right clocks or one wrong one kept their holds' times.
+
 ## What is left
 
 An older program follows any jump after ten minutes. As a leader it counts every clock from its first packet, and gives votes by its own rules. If two members run it, or it leads and is sent one later time, it logs that time. The others could refuse the entry only by stopping the group, and two older members do not need them.

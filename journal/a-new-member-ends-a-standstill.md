@@ -35,6 +35,8 @@ That was not traced. The fix does not cover a clock whose lead was measured whil
 
 Three of the earlier cases, a drain and two deaths with repair, were rerun once each on real processes, and no hold ended early. Reading the change showed no new way to shorten a hold. No new kind of standstill was tried.
 
+Once the standstill was kept on the disk, no hold ended early in five runs on real processes: all servers rebooted with corrected clocks together, in turn, in two steps, or just after the correction. The holds were up to 9 s late. The early end after a correction in several steps during repairs was not tried again. A reader who did not write it found the test that replaced the expected failure stricter.
+
 ## Known issue
 
 If most of a group's clocks have been set back, one of them then comes only part of the way forward, and another of those servers is replaced, holds that were taken meanwhile can end early by up to the error. Their seats can then be sold again. That was seen once, in a run of random faults. Correct all the clocks in one step, and run `roamtree reset-time`, before you drain a server.

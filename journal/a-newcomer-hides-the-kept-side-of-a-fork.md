@@ -23,3 +23,7 @@ One more step for the operator in that case. No format changes.
 ## Tests
 
 `Fork.AServerThatJoinsAfterwardsDoesNotHideTheSideThatIsKept` fails without the fix. On real processes, both of the tester's cases were refused, and kept all 10,100 rows once that server was stopped.
+
+## Attempt to break it
+
+Another tester reran the case on real processes, and varied it: the newcomer rebooted, joined the side that was kept, or was emptied and joined again, or the other side was kept. All six such runs, one of them with no newcomer, kept all 10,100 rows, and `rescue` refused only where it should. With a second newcomer at a new address it also refused (2 runs of 2), but did not give that server's address; those runs were not taken further.

@@ -23,7 +23,7 @@ Below level 3, the servers then ignore their right clocks, so new holds are refu
 
 ## Tests
 
-`PowerCutInAJump.EndsNoHoldThatWasTakenAfterTheCorrection` loses its hold without the fix. `NorIfTheClocksComeUp…` and `BeforeTheUpgradeIsFinished.NorIsItBecauseAllReboot` have two of the cases below. Five more stories check that no hold is lengthened for nothing.
+`PowerCutInAJump.EndsNoHoldThatWasTakenAfterTheCorrection` loses its hold without the fix. `NorIfTheClocksComeUp…` and `BeforeTheUpgradeIsFinished.NorIsItBecauseAllReboot` have two of the cases below. Six more stories check that no hold is lengthened for nothing.
 The tester's case keeps its hold on real processes. `PowerCutInAJump.KnownIssue…` is expected to fail.
 
 ## Attempt to break it
@@ -31,6 +31,11 @@ The tester's case keeps its hold on real processes. `PowerCutInAJump.KnownIssue�
 On real processes, holds kept their time through staggered starts, repeated cuts, a mix of restarts and reboots, two slow clocks of three, several steps and a cut right after `reset-time`. But a seat was sold again in 4 runs of 6 on eight servers when three that had never seen the jump started first, and in 1 of 5 on seven servers with one such; holds also ended early if the clocks came up 5 s short of a correction made 2 s before (2 of 2), and at feature level 2 (2 of 2). The fix newly made a hold late by the jump, 2 runs of 2 each, if the cut came a second after a brief jump had ended, or if a server that had died during the jump returned when the others rebooted.
 
 The first version had trusted any confirmed fellow member, had given up on a clock that was short of the jump, and did nothing below level 3. Those three were mended, and so was the late clearing. The tester's scripts then kept their holds in 8 runs of 8. The server that died during the jump is the known issue below.
+
+After the second fix, a tester's holds kept their time on real processes when servers that had never seen the jump started first (2 runs), when the clocks came up 5 s short, and when the cut came just after a brief jump. But a second power cut within half a second of the restart sold a seat again in 5 runs of 5, if the groups were too young to have a checkpoint; with one, it did not. The fix also made holds late that were on time before: by 10 to 20 s if one server had booted with a fast clock (4 runs of 4) or had outlived the others with one (3 of 3), and by 13 s if all clocks had been 20 s ahead for 12 s and were right after a cut of a second. Nine random runs of restarts, reboots and pauses, with right or wrong clocks, ended no hold early. A further change mended the second cut (2 runs) and the late holds (8 runs). But if slow clocks had been corrected by rebooting the servers in turn, it stored the jump only by chance, and a power cut then sold a seat again in 2 runs of 13, against none of 2 before that change.
+
+Such a server has no witnesses for a while, so it now goes by every fellow member that it hears. The tester's script then found the jump on all three disks, and kept its hold, in 10 runs of 10, and the cases of the second cut and the late holds still passed.
+`PowerCutInAJump.NorIfTheClocksWereCorrectedByRebootsInTurn` fails without that, and so do `NorIfThePowerIsCutAgain…`, `NorIfThatServerOutlives…` and `NorIfTheJumpWasLong…` without the changes before. Nobody else has tried to break this last change.
 
 ## Known issue
 

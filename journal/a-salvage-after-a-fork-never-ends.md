@@ -21,3 +21,7 @@ None. No format changes.
 ## Tests
 
 Each case of `DamagedFork.ASalvageEndsOnAServerThatHasAnotherDirectory` fails without one half of the fix. On real processes, the tester's case now ends at the first run, with every row.
+
+## Attempt to break it
+
+Another tester reran the case twice on real processes, and the rescue ended at its first run with every row. In three random runs with a fork and damaged disks every rescue ended, and every row that differed had been named.

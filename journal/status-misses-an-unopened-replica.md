@@ -20,4 +20,8 @@ None.
 
 ## Tests
 
-`StatusTest.NamesAnAwaitedMemberThatHasNotOpenedItsReplica` looks for the new note. The tester's run was not repeated.
+`StatusTest.NamesAnAwaitedMemberThatHasNotOpenedItsReplica` looks for the new note. It was not run without the fix.
+
+## Attempt to break it
+
+Another run by the tester showed that `status` now names the server that the group waits for.

@@ -1323,6 +1323,11 @@ TEST_F(PowerCutInAJump, NorIfTheClocksWereCorrectedByRebootsInTurn) {
   }
   ASSERT_TRUE(hold(60s).ok());
   cluster.wait(1s);
+  for (SimulatedServer& server : cluster.servers()) {
+    pb::Identity identity;
+    ASSERT_TRUE(identity.ParseFromString(server.drive.identity.value()));
+    EXPECT_GT(identity.jumped_to_ms(), identity.jumped_from_ms()) << server.address();
+  }
   cut_power_to_all(3s);
 }
 
