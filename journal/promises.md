@@ -1,18 +1,30 @@
 # Every promise, checked on real processes
 
-**The result at commit 71ba425.** The fixed set of runs found no wrong answer and no lost write. Further runs, with the faults behind the bugs just fixed,
-found one loss of data, one wrong answer, and several outages. Most of those outages are the price of a fix. This page says nothing of later commits.
+**In the latest checks no write was lost but by a rescue that said so, and no hold ended early. Some holds ended late, and some groups waited.** The checks are told here from the latest to the first.
 
-The check was made by somebody who wrote none of the fixes, with a rig that is not part of this repository. Each server is a process with its own network namespace and its own ext4, on one machine of 32 cores.
+Each was made by somebody who wrote none of the fixes, with a rig that is not part of this repository. Each server is a process with its own network namespace and its own ext4, on one machine of 32 cores.
 Clients of the C++ library, Python, the gateway and the command record every call. A checker then searches for a legal order of each key's calls.
 
-| | Runs | Servers | Calls | Faults | Keys searched | With no legal order |
-|---|---|---|---|---|---|---|
-| The fixed set, unchanged | 13 | 3 to 9 | 20,549,481 | 621 | 1,132,532 | 0 |
-| The added runs | 20 | 3 to 9 | 7,928,016 | 146 | 831,086 | 151, from findings 1 and 2 |
+## The check repeated at c6f8edd
 
-The rig can fail: a run that rolled every disk back failed, and so did each of 14 falsified answers.
-The two sets ran side by side, which at times kept the machine over 80% busy. That cannot make an answer wrong, but it makes the limits on time harder to meet.
+The fixed set and 12 added runs were made once each: 26.3 million calls and 949 faults. Every key had a legal order. In the fixed set 68 of the 76 promises held.
+Up to nine runs shared the machine, which was nearly full, and that makes limits on time harder to meet.
+
+| Broken | In | What the record shows |
+|---|---|---|
+| G1, G27, G28 | The fixed set | One hold was seen 3 s late, after DRIFT |
+| G1, G27 | Both | Five holds were seen 111 to 168 ms late, where 100 are allowed, SILENT |
+| G17, I3 | The fixed set | A group [waited 34 s for a dead member](waits-that-safety-needs.md) that was being replaced, after another had restarted on an old disk |
+| I3 | Both | The two waits of the earlier checks |
+| G1, G25, G27, G30 | Added runs | Holds were up to 4.3 s late [around jumps back](holds-are-late-around-leaps.md), and up to 3.3 s [beside a slow clock](a-slow-clock-beside-a-silent-member.md) |
+| O3 | An added run | 12 of 160 holds were [refused in an upgrade](a-jump-ends-holds-during-an-upgrade.md#cost) with one clock 2 s fast |
+| G50, I3 | An added run | Reads were refused [after a round trip had grown](a-grown-round-trip-looks-like-a-queue.md), while `status` said serving |
+
+The rig also charges the first two rows to G7, G10 and G16, which name the faults around them. Nothing showed a lost or repeated write there.
+
+The added runs had the faults behind the latest bugs, and each was first seen to fail on 58e44b2. A power cut after a correction ended no hold early, where it had ended 145. Bad bytes on a rescue's survivor undid no write, where they had undone 61.
+When half of its stores vanished instead, 113 writes were lost, all in groups that the next rescue named. The rig had to be taught that message, and nobody else has read that change.
+Forked rescues, far clients, PHP and Node clients, and a full disk in an upgrade were left to testers.
 
 ## The check repeated at ed80fd3
 
@@ -41,6 +53,19 @@ Somebody else who wrote no fix made the fixed set again, unchanged: 13 runs, 20,
 - **G1, G25 and G27 to G30 were broken** in one run. Three clocks were 60 s ahead for 2.8 s, and holds that were taken then were seen up to 58 s late. That came from the first fix of [L9](L9-hold-after-a-correction.md).
 - I3 was broken by the three waits of finding 7 below.
 - The cases of findings 1, 2 and 6 were run once each, and did not show. That is weak evidence for two of them: it was not confirmed that the rescue met a tail which was never committed, and at most three reads failed in a row.
+
+## The first check, at 71ba425
+
+The fixed set found no wrong answer and no lost write. Further runs, with the faults behind the bugs just fixed, found one loss of data, one wrong answer, and several outages. Most of those outages are the price of a fix.
+The rest of this page, and the results in [the list](#the-list), are of that check.
+
+| | Runs | Servers | Calls | Faults | Keys searched | With no legal order |
+|---|---|---|---|---|---|---|
+| The fixed set, unchanged | 13 | 3 to 9 | 20,549,481 | 621 | 1,132,532 | 0 |
+| The added runs | 20 | 3 to 9 | 7,928,016 | 146 | 831,086 | 151, from findings 1 and 2 |
+
+The rig can fail: a run that rolled every disk back failed, and so did each of 14 falsified answers.
+The two sets ran side by side, which at times kept the machine over 80% busy. That cannot make an answer wrong, but it makes the limits on time harder to meet.
 
 ## What was broken
 
@@ -286,9 +311,9 @@ No one sentence says these, but each list of exceptions in the documents means n
 | K10 | A mirror, "in a client or a relay, answers a read only once the home has confirmed it, after that read arrived." (`docs/guarantees.md`) | | held | **broken**: 1 |
 | K11 | The fourteen defects under "Fixed" in `CHANGELOG.md` stay fixed, among them "A server that came back with an old disk could lose a committed write" | | not checked | - |
 
-## Since this check
+## Since the first check
 
-These were added by the authors of the fixes, and the check has not been repeated. Findings 1, 2, 4 and 6 have fixes, each with a story or a unit test: see [L11](L11-log-holes-lose-later-writes.md), [L27](L27-a-step-back-excuses-any-jump.md),
-[L6](L6-paused-home-reads-stale.md) and [L3](L3-read-error-erases-a-segment.md), which also say what is left of each. Finding 5 is [H26](H26-fetched-writes-starve.md), and is open.
+Findings 1, 2, 4 and 6 have fixes, each with a story or a unit test: see [L11](L11-log-holes-lose-later-writes.md), [L27](L27-a-step-back-excuses-any-jump.md),
+[L6](L6-paused-home-reads-stale.md) and [L3](L3-read-error-erases-a-segment.md), which also say what is left of each. Finding 5 is [H26](H26-fetched-writes-starve.md), which was fixed later.
 
-Of the 86 original reproductions, 81 pass at 4d1d684. Three show bugs that are still open: L18, H10 and H14. One of L13 and one of H18 ask for what a right fix does not give, as their pages explain.
+Of the 86 original reproductions, 81 pass at 4d1d684. Three showed bugs that were still open then: L18, H10 and H14. One of L13 and one of H18 ask for what a right fix does not give, as their pages explain.
