@@ -31,7 +31,14 @@ After a reboot it tells of all the time since as a leap. `AStandstill.ThatEndsWh
 ## Attempt to break it
 
 The same tester's eight runs of drains, repairs and restarts kept their holds. But one of three random runs under load still ended a hold at least 4 s early. All clocks had gone back by 30 s, three had come forward in two steps, and repair was replacing members meanwhile.
-That was not traced. The fix does not cover a clock whose lead was measured while it too was behind the logged time, which would fit. Dropping that condition would keep the lead of a clock that has been put right, and was not tried.
+The first step, of 22 s, left those three clocks 2 s behind the logged time, and their leads were measured there. The fix does not cover such a lead, so it is dropped while the clock is less than half of it beyond the logged time.
+A slow server handed over and stopped, and the hold was taken half a second later, so a new home had watched next to none of the standstill. Repair then brought in a second clock that had come forward, and the group's time advanced with no leap.
+By those clocks such a hold would end 4.4 s after it was asked for. It was found gone after 5 s. The record does not name the hold's group, so that much is inferred.
+
+`AStandstillOfAll.KnownIssueThatEndsByAStepAndAReplacement…` does the same with a drain, and is expected to fail. It keeps its hold without the drain, or if the clocks come all the way forward.
+
+A fix was tried: the home logs such a lead again once the clock has passed the logged time. The story then kept its hold with eleven seeds, and the other stories of wrong clocks and 120 seeds of the simulator passed.
+It has not been run on real processes or attacked, and is not in the code. It would leave a gap if the member is replaced before any home has logged the lead again.
 
 Three of the earlier cases, a drain and two deaths with repair, were rerun once each on real processes, and no hold ended early. Reading the change showed no new way to shorten a hold. No new kind of standstill was tried.
 
@@ -39,4 +46,4 @@ Once the standstill was kept on the disk, no hold ended early in five runs on re
 
 ## Known issue
 
-If most of a group's clocks have been set back, one of them then comes only part of the way forward, and another of those servers is replaced, holds that were taken meanwhile can end early by up to the error. Their seats can then be sold again. That was seen once, in a run of random faults. Correct all the clocks in one step, and run `roamtree reset-time`, before you drain a server.
+If most of a group's clocks have been set back, one of them then comes forward to a time that the group has already passed, and a server that is still slow is replaced, holds that were taken meanwhile can end early, by up to half of that clock's lead over the slow ones. Their seats can then be sold again. That was seen once, in a run of random faults. Correct all the clocks in one step, and run `roamtree reset-time`, before you drain a server.

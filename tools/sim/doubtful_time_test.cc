@@ -1240,6 +1240,89 @@ TEST_F(AStandstill, ThatEndsWhenAllRebootWithRightClocksEndsNoHoldEarly) {
   EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
 }
 
+// The first member's lead is measured while its clock is still behind the logged time.
+TEST(AStandstillOfAll, KnownIssueThatEndsByAStepAndAReplacementEndsNoHoldEarly) {
+  Cluster cluster({.servers = 4, .server = {.clock_jump_wait = 2s}});
+  found(cluster);
+  cluster.wait(2s);
+  SimulatedClient& alice = cluster.add_client();
+  ASSERT_TRUE(alice.put("seat 2", "v").ok());
+  SimulatedServer& home = cluster.home_of("seat");
+  const auto listing = cluster.listing_of(cluster.owner_of("seat"));
+  SimulatedServer* replaced = nullptr;
+  for (const uint64_t id : listing.members()) {
+    if (&cluster.server(PeerId{id}) != &home) replaced = &cluster.server(PeerId{id});
+  }
+  for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), -5min);
+  cluster.wait(5s);
+  for (SimulatedServer& server : cluster.servers()) {
+    if (&server != &home && &server != replaced) cluster.set_wall_error(server.host(), -20s);
+  }
+  cluster.wait(35s);
+  // The next home has watched none of the standstill.
+  home.kill();
+  home.start();
+  cluster.wait(5s);
+  const Instant ends_at = cluster.now() + 30s;
+  SimulatedClient& bob = cluster.add_client();
+  ASSERT_TRUE(bob.insert("seat", "alice", {.ttl = 30s}).ok());
+  ASSERT_EQ(cluster.drain(*replaced), "");
+  ASSERT_LT(cluster.now(), ends_at - 5s);
+  cluster.wait(ends_at - 5s - cluster.now());
+  const Result found = bob.get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("a-new-member-ends-a-standstill", found.value == "alice");
+}
+
+// The restarted process takes the drift of its monotonic clock for a jump of its wall clock.
+TEST_F(DoubtfulTime, KnownIssueAHoldEndsOnTimeAfterADriftBesideARebootedMember) {
+  SimulatedServer& slow = follower(0);
+  SimulatedServer& rebooted = follower(1);
+  ASSERT_TRUE(hold(60s).ok());
+  slow.host().clock().set_rate(0.91);
+  slow.kill();
+  cluster.wait(45s);
+  restart(rebooted);
+  cluster.wait(500ms);
+  // The rebooted server hears of the leap before the home can log a time beyond it.
+  cluster.world().fabric.set_lag(slow.host(), cluster.home_of("seat").host(), 300ms);
+  slow.start();
+  cluster.wait(2s);
+  cluster.world().fabric.clear_lags();
+  cluster.wait(hold_ends_at + 1s - cluster.now());
+  const Result found = alice.get("seat");
+  ASSERT_NE(found.outcome, Outcome::kRefused);
+  EXPECT_KNOWN_ISSUE("drift-is-taken-for-a-jump", found.outcome == Outcome::kNo);
+}
+
+// The starting member makes a quorum, but its clock does not count while it waits for the other.
+// It waits only if that one leads some group, so the two take turns.
+TEST_F(DoubtfulTime, KnownIssueAHoldEndsOnTimeBesideAStartingAndASilentMember) {
+  bool was_seen_late = false;
+  for (size_t round = 0; round < 6 && !was_seen_late; round++) {
+    SimulatedServer& silent = follower(round % 2);
+    SimulatedServer& starts = follower(1 - round % 2);
+    const Host& home = cluster.home_of("seat").host();
+    cluster.cut_between(silent.host(), starts.host());
+    restart(starts);
+    cluster.wait(700ms);
+    cluster.cut_between(silent.host(), home);
+    cluster.wait(400ms);
+    ASSERT_TRUE(hold(250ms).ok());
+    // The erasure takes a while, as under load, and a read does not wait for it within the grace.
+    const store::DiskBehaviour usual = starts.disk_behaviour();
+    starts.set_disk_behaviour({.min_latency = 35ms, .max_latency = 40ms});
+    cluster.wait(250ms + 110ms);
+    const Result found = alice.get("seat");
+    ASSERT_NE(found.outcome, Outcome::kRefused);
+    was_seen_late = found.value == "alice";
+    starts.set_disk_behaviour(usual);
+    cluster.heal();
+    cluster.wait(5s);
+  }
+  EXPECT_KNOWN_ISSUE("late-holds-beside-a-starting-member", !was_seen_late);
+}
+
 TEST_F(DoubtfulTime, KnownIssueAHoldEndsWhileItsGroupsTimeStandsStill) {
   ASSERT_TRUE(hold(kJumpWait + 5s).ok());
   set_clocks(-1h);
