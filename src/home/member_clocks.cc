@@ -213,6 +213,7 @@ std::optional<pb::ClockLeads> MemberClocks::changed_leads(bool only_leaps) const
   // Without a word from all, the earlier clocks may be the wrong ones.
   const size_t heard = read_clocks(Err::kEarly).size();
   const bool knows_majority = heard == replica_.members().size() && heard > 2 && !only_leaps;
+  const uint64_t logged_ms = group_.time().now_ms();
   pb::ClockLeads wanted;
   bool has_changed = false;
   for (const PeerId member : replica_.members()) {
@@ -222,10 +223,14 @@ std::optional<pb::ClockLeads> MemberClocks::changed_leads(bool only_leaps) const
       if (!knows_majority) least_ms = std::min(least_ms, lead.ms() + leapt_ms(member));
       const uint64_t most_ms = excess(read_clock(member, Err::kLatest).value_or(0), early_ms);
       const bool has_grown = least_ms > std::max(lead.ms() + kLeadSlackMs, kLeastLeapMs);
-      if (has_grown || (most_ms + kLeadSlackMs < lead.ms() && !only_leaps)) {
+      // A lead that was measured behind the logged time would pass for one that has been put right.
+      const bool has_passed_a_standstill = lead.ms() != 0 && late_ms + kLeastLeapMs < logged_ms &&
+                                           lead.at_ms() < logged_ms && logged_ms <= *told_ms;
+      const bool has_shrunk = most_ms + kLeadSlackMs < lead.ms() && !only_leaps;
+      if (has_grown || has_shrunk || has_passed_a_standstill) {
         has_changed = true;
         lead.set_member(raw(member));
-        lead.set_ms(has_grown ? least_ms : most_ms);
+        lead.set_ms(has_grown ? least_ms : has_shrunk ? most_ms : lead.ms() + leapt_ms(member));
         lead.set_at_ms(*told_ms);
       }
     }

@@ -1241,7 +1241,7 @@ TEST_F(AStandstill, ThatEndsWhenAllRebootWithRightClocksEndsNoHoldEarly) {
 }
 
 // The first member's lead is measured while its clock is still behind the logged time.
-TEST(AStandstillOfAll, KnownIssueThatEndsByAStepAndAReplacementEndsNoHoldEarly) {
+TEST(AStandstillOfAll, ThatEndsByAStepAndAReplacementEndsNoHoldEarly) {
   Cluster cluster({.servers = 4, .server = {.clock_jump_wait = 2s}});
   found(cluster);
   cluster.wait(2s);
@@ -1269,9 +1269,7 @@ TEST(AStandstillOfAll, KnownIssueThatEndsByAStepAndAReplacementEndsNoHoldEarly) 
   ASSERT_EQ(cluster.drain(*replaced), "");
   ASSERT_LT(cluster.now(), ends_at - 5s);
   cluster.wait(ends_at - 5s - cluster.now());
-  const Result found = bob.get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("a-new-member-ends-a-standstill", found.value == "alice");
+  EXPECT_EQ(bob.get("seat").value, "alice");
 }
 
 // The restarted process takes the drift of its monotonic clock for a jump of its wall clock.
