@@ -164,6 +164,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [a-value-is-taken-for-help](a-value-is-taken-for-help.md) | The command exited with code 0, and wrote nothing, if a key or a value began with `-h` | Fixed |
 | [an-interrupted-rescue-names-no-loss](an-interrupted-rescue-names-no-loss.md) | A rescue that was interrupted and repeated never named the keys that it had lost | Fixed |
 | [disks-of-different-ages](disks-of-different-ages.md) | After a restore from snapshots of different ages, two groups served the same keys, and a move dropped rows | **Partly fixed** |
+| [drift-is-taken-for-a-jump](drift-is-taken-for-a-jump.md) | Holds ended 3 s late after a server with a slow monotonic clock restarted | **Open** |
 | [fingerprints-of-short-writes-collide](fingerprints-of-short-writes-collide.md) | A different write under a used request ID was confirmed, and not stored | Fixed |
 | [given-up-copies-refill-a-damaged-survivor](given-up-copies-refill-a-damaged-survivor.md) | After a rescue, one bad bit on the survivor let the lost servers take their group back | Fixed |
 | [half-a-reply-shifts-node-redis](half-a-reply-shifts-node-redis.md) | After a failed scan, node-redis 4 returned a wrong value and then hung | Fixed |
@@ -171,6 +172,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [keys-move-into-one-copy](keys-move-into-one-copy.md) | After a rescue, keys of sound groups were moved to a group with one copy, and lost with its disk | Fixed |
 | [late-answer-sets-a-clients-time-back](late-answer-sets-a-clients-time-back.md) | A late answer set a client's time back, so that a hold seemed to have longer | Fixed |
 | [late-holds-after-a-brief-jump](late-holds-after-a-brief-jump.md) | Late holds: those that were taken during a brief jump of the clocks lasted up to a minute too long | Fixed |
+| [late-holds-beside-a-starting-member](late-holds-beside-a-starting-member.md) | Holds ended a little late while one member was starting and another was silent | **Open** |
 | [late-reads-beside-a-dead-member](late-reads-beside-a-dead-member.md) | With a member down, a hold was read after its end once another had been paused with its clocks | Fixed |
 | [multi-sticks-in-phpredis](multi-sticks-in-phpredis.md) | After one `MULTI`, phpredis took every later write for a "no" | Fixed |
 | [one-reboot-spreads-a-jump](one-reboot-spreads-a-jump.md) | One rebooted server made two restarted ones follow a brief jump | Fixed |

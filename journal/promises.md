@@ -12,8 +12,8 @@ Up to nine runs shared the machine, which was nearly full, and that makes limits
 
 | Broken | In | What the record shows |
 |---|---|---|
-| G1, G27, G28 | The fixed set | One hold was seen 3 s late, after DRIFT |
-| G1, G27 | Both | Five holds were seen 111 to 168 ms late, where 100 are allowed, SILENT |
+| G1, G27, G28 | The fixed set | One hold was seen 3 s late, after [a restarted server's drift was taken for a jump](drift-is-taken-for-a-jump.md) |
+| G1, G27 | Both | Five holds were seen 111 to 168 ms late, where 100 are allowed, [beside a starting and a silent member](late-holds-beside-a-starting-member.md) |
 | G17, I3 | The fixed set | A group [waited 34 s for a dead member](waits-that-safety-needs.md) that was being replaced, after another had restarted on an old disk |
 | I3 | Both | The two waits of the earlier checks |
 | G1, G25, G27, G30 | Added runs | Holds were up to 4.3 s late [around jumps back](holds-are-late-around-leaps.md), and up to 3.3 s [beside a slow clock](a-slow-clock-beside-a-silent-member.md) |
