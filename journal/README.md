@@ -147,7 +147,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [a-full-gateway-says-absent](a-full-gateway-says-absent.md) | A full gateway told phpredis that a sold seat was absent | Fixed |
 | [a-jump-ends-holds-during-an-upgrade](a-jump-ends-holds-during-an-upgrade.md) | Below feature level 3, a lasting jump of the clocks ended the holds from before it | **Partly fixed** |
 | [a-long-error-shifts-phpredis](a-long-error-shifts-phpredis.md) | After a long error, phpredis got other keys' values | Fixed |
-| [a-new-member-ends-a-standstill](a-new-member-ends-a-standstill.md) | Replacing a member with a slow clock ended holds early | **Partly fixed** |
+| [a-new-member-ends-a-standstill](a-new-member-ends-a-standstill.md) | Replacing a member with a slow clock ended holds early | Fixed |
 | [a-newcomer-hides-the-kept-side-of-a-fork](a-newcomer-hides-the-kept-side-of-a-fork.md) | After two rescues had forked, a third went by the wrong side's list of servers, and lost rows that were on running servers | Fixed |
 | [a-power-cut-after-a-correction](a-power-cut-after-a-correction.md) | A power cut soon after a correction of the clocks ended every hold | **Partly fixed** |
 | [a-read-only-gateway-says-taken](a-read-only-gateway-says-taken.md) | At a read-only gateway, phpredis took every free seat for taken | Fixed |

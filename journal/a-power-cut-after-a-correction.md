@@ -35,7 +35,9 @@ The first version had trusted any confirmed fellow member, had given up on a clo
 After the second fix, a tester's holds kept their time on real processes when servers that had never seen the jump started first (2 runs), when the clocks came up 5 s short, and when the cut came just after a brief jump. But a second power cut within half a second of the restart sold a seat again in 5 runs of 5, if the groups were too young to have a checkpoint; with one, it did not. The fix also made holds late that were on time before: by 10 to 20 s if one server had booted with a fast clock (4 runs of 4) or had outlived the others with one (3 of 3), and by 13 s if all clocks had been 20 s ahead for 12 s and were right after a cut of a second. Nine random runs of restarts, reboots and pauses, with right or wrong clocks, ended no hold early. A further change mended the second cut (2 runs) and the late holds (8 runs). But if slow clocks had been corrected by rebooting the servers in turn, it stored the jump only by chance, and a power cut then sold a seat again in 2 runs of 13, against none of 2 before that change.
 
 Such a server has no witnesses for a while, so it now goes by every fellow member that it hears. The tester's script then found the jump on all three disks, and kept its hold, in 10 runs of 10, and the cases of the second cut and the late holds still passed.
-`PowerCutInAJump.NorIfTheClocksWereCorrectedByRebootsInTurn` fails without that, and so do `NorIfThePowerIsCutAgain…`, `NorIfThatServerOutlives…` and `NorIfTheJumpWasLong…` without the changes before. Nobody else has tried to break this last change.
+`PowerCutInAJump.NorIfTheClocksWereCorrectedByRebootsInTurn` fails without that, and so do `NorIfThePowerIsCutAgain…`, `NorIfThatServerOutlives…` and `NorIfTheJumpWasLong…` without the changes before.
+
+Once a jump was stored by the word of every fellow member that is heard, a hold survived a power cut after corrections by reboots in turn in 8 runs of 8 on real processes. Holds also kept their time in nine runs with one wrong clock, a brief jump, an absent or rolling member, or repeated cuts. Three random runs of restarts, reboots and pauses with wrong clocks ended none of 494 holds early or late. Four more cases ended as with earlier programs: two with a group that did not serve, one with new holds refused at feature level 2, and one with a hold 9 s late after a standstill.
 
 ## Known issue
 
