@@ -103,6 +103,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [outside-check-3](outside-check-3.md) | The fault tests that changed with mirrors, windows and the plan; and a choice that flapped |
 | [mirror-review](mirror-review.md) | A hostile review of mirrors, batches of writes and changes in place |
 | [write-path-review](write-path-review.md) | An attempt to break batches, hints and changes in place; and the held messages that never arrived |
+| [last-checks](last-checks.md) | New seeds, the original reproductions and 120 servers, after the fixes |
 | [promises](promises.md) | Every promise, and what a check on real processes found after the fixes |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | `onsale` before and after the fixes, on real processes |
 | [brittle-load-stories](brittle-load-stories.md) | Three stories that fail for some seeds, traced |
@@ -227,6 +228,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [a-kill-loses-the-restart-token](a-kill-loses-the-restart-token.md) | A kill under writes sometimes lost the restart token, and the group then waited for a dead server | Fixed |
 | [a-lookup-breaks-the-next](a-lookup-breaks-the-next.md) | With DNS names, a cluster never healed after a cut, and a client's program lost its own DNS | Fixed |
 | [a-relay-that-refuses-keeps-its-clients](a-relay-that-refuses-keeps-its-clients.md) | A client kept to a relay that refused all its calls, though the home was in reach | Fixed |
+| [a-rescue-finds-nothing-to-rescue](a-rescue-finds-nothing-to-rescue.md) | After two bad disks during a move, a group stopped and `rescue` found nothing to rescue | **Open** |
 | [a-salvage-after-a-fork-never-ends](a-salvage-after-a-fork-never-ends.md) | After two rescues had forked, a salvage on a third server never ended | Fixed |
 | [a-slow-lookup-is-wasted](a-slow-lookup-is-wasted.md) | With one of two name servers dead, no link was made though every lookup succeeded | Fixed |
 | [a-stopped-group-cannot-be-rescued](a-stopped-group-cannot-be-rescued.md) | After two bad disks a group waited for a server that had left, and `rescue` found nothing to do | Fixed |
