@@ -252,6 +252,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [status-counts-groups-with-no-keys](status-counts-groups-with-no-keys.md) | `status` said NOT SERVING ALL KEYS while every key was served | Fixed |
 | [status-misjudges-groups](status-misjudges-groups.md) | `status` showed serving groups as leaderless, and gave advice that could lose writes | Fixed |
 | [status-misses-an-unopened-replica](status-misses-an-unopened-replica.md) | `status` did not name a server with a hung disk that a group waited for | Fixed |
+| [status-says-serving-in-a-stall](status-says-serving-in-a-stall.md) | `status` once said serving while some keys were stalled | **Open** |
 | [waits-that-safety-needs](waits-that-safety-needs.md) | Some groups wait for the operator although two of their three servers are up | **Cannot be fixed** |
 | [X1](X1-a-costly-certificate-stops-a-server.md) | A stranger stopped a server for 8 s with one TLS handshake | Fixed |
 | [X2](X2-skipped-packet-numbers-stop-a-server.md) | A read-only certificate stopped the cluster by skipping packet numbers | Fixed |
