@@ -24,7 +24,7 @@ enum class FeatureLevel : uint32_t {};
 // Programs of this level know nothing of levels.
 inline constexpr FeatureLevel kFirstFeatureLevel{0};
 // The newest that this program knows.
-inline constexpr FeatureLevel kNewestFeatureLevel{3};
+inline constexpr FeatureLevel kNewestFeatureLevel{4};
 
 // The format number for files that programs below `level` must refuse. A program refuses any format
 // number above its own.
