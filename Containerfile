@@ -1,7 +1,7 @@
 # An image of roamtree's Debian package. docs/containers.md says how to use it, and how far it has
 # been tested.
 #
-#   podman build --build-arg COMMIT=$(git rev-parse HEAD) -t roamtree:0.3.0 .
+#   podman build --build-arg COMMIT=$(git rev-parse HEAD) -t roamtree:TAG .
 
 FROM docker.io/library/debian:12 AS build
 WORKDIR /src

@@ -63,7 +63,7 @@ spec:
                 matchLabels: {app: roamtree}
       containers:
         - name: roamtree
-          image: roamtree:0.3.0
+          image: roamtree:TAG
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
