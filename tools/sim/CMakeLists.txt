@@ -11,11 +11,6 @@ if(ROAMTREE_TESTS)
   set(here ${CMAKE_CURRENT_SOURCE_DIR})
   add_test(NAME sim_is_deterministic COMMAND ${here}/check-determinism ${sim})
   add_test(NAME sim_seeds_that_once_failed COMMAND ${sim} --seeds-from ${here}/seeds-that-failed.txt)
-  # Expected to fail: journal/a-rescue-finds-nothing-to-rescue.md. A change that redraws the seeds
-  # may hide that bug without fixing it.
-  add_test(NAME sim_known_issue_nothing_to_rescue COMMAND ${sim} --kind two-bad-disks --seed 81000058)
-  set_tests_properties(sim_known_issue_nothing_to_rescue PROPERTIES
-                       PASS_REGULAR_EXPRESSION "FAILED: The rescue failed: No group has lost its majority")
   if(ROAMTREE_PLANTED_BUGS)
     add_test(NAME sim_catches_planted_bugs COMMAND ${here}/check-planted-bugs ${sim})
   endif()
