@@ -124,10 +124,11 @@ class Summary {
   std::map<std::string, std::vector<GroupId>> lone_voters_;
   // Groups whose best log is from before these servers, which are down, were replaced.
   std::map<Addresses, std::vector<GroupId>> awaiting_former_;
+  const size_t group_size_;
 };
 
-Summary::Summary(const pb::Directory& directory,
-                 const std::map<PeerId, pb::ServerStatus>& answers) {
+Summary::Summary(const pb::Directory& directory, const std::map<PeerId, pb::ServerStatus>& answers)
+    : group_size_(balance::replicas_per_group(directory)) {
   status_.cluster = directory.cluster();
   status_.directory_version = directory.version();
   status_.feature_level = directory.feature_level();
@@ -234,9 +235,9 @@ void Summary::add_group(const pb::Directory::Group& listed) {
     }
   }
   group.healthy_replicas = healthy.size();
-  if (count_machines(healthy) < balance::kReplicas) {
+  if (count_machines(healthy) < group_size_) {
     status_.under_replicated.push_back(group.id);
-    if (healthy.size() >= balance::kReplicas) on_few_machines_.push_back(group.id);
+    if (healthy.size() >= group_size_) on_few_machines_.push_back(group.id);
   }
   find_needed_servers(listed, report, healthy);
   group.has_majority =
@@ -277,7 +278,7 @@ size_t Summary::count_machines(const std::set<PeerId>& servers) const {
 void Summary::find_needed_servers(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
                                   const std::set<PeerId>& healthy) {
   const GroupId id{listed.id()};
-  const size_t majority = std::max(best.voters_size(), balance::kReplicas) / 2 + 1;
+  const size_t majority = std::max<size_t>(best.voters_size(), group_size_) / 2 + 1;
   std::set<PeerId> with_room = healthy;
   for (const uint64_t voter : best.short_of_room()) {
     with_room.erase(PeerId{voter});

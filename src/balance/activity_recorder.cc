@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "walk/operation.h"
+
 namespace roamtree::balance {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr size_t kMostHandedOutPerSecond = 4 * kSecondsKept;
 
 Way way_of(const pb::Continuation& continuation) {
   if (continuation.has_fetch()) return Way::kFetched;
-  if (continuation.has_write()) {
+  if (walk::changes_state(continuation)) {
     return continuation.relayed() ? Way::kRelayedWrite : Way::kShippedWrite;
   }
   return continuation.relayed() ? Way::kRelayedRead : Way::kShippedRead;

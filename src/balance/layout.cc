@@ -77,8 +77,8 @@ bool is_well_formed(const pb::Directory& directory) {
   int64_t previous = -1;
   for (const pb::Directory::Group& group : directory.groups()) {
     const std::set<uint64_t> members(group.members().begin(), group.members().end());
-    if (group.id() <= previous || group.members_size() != kReplicas ||
-        members.size() != kReplicas || !std::ranges::all_of(members, is_listed) ||
+    if (group.id() <= previous || group.members_size() != replicas_per_group(directory) ||
+        std::ssize(members) != group.members_size() || !std::ranges::all_of(members, is_listed) ||
         !std::ranges::all_of(group.leaving(), is_listed)) {
       return false;
     }
@@ -116,7 +116,7 @@ pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server>
   directory.set_cluster(cluster);
   directory.set_version(1);
   directory.mutable_servers()->Assign(servers.begin(), servers.end());
-  RT_CHECK(count_machines(directory) >= kReplicas);
+  RT_CHECK(count_machines(directory) >= replicas_per_group(directory));
   directory.set_feature_level(
       std::ranges::min(servers, {}, &pb::Directory::Server::feature_level).feature_level());
   for (pb::Directory::Server& server : *directory.mutable_servers()) server.clear_feature_level();
@@ -163,7 +163,8 @@ FailureDomains failure_domains(const pb::Directory& directory) {
   std::map<std::pair<std::string_view, std::string_view>, int> numbers;
   FailureDomains domains;
   for (const pb::Directory::Server& listed : directory.servers()) {
-    const std::string_view zone = zones.size() >= kReplicas ? zone_of[listed.machine()] : "";
+    const std::string_view zone =
+        std::ssize(zones) >= replicas_per_group(directory) ? zone_of[listed.machine()] : "";
     const std::string_view machine = zone.empty() ? std::string_view(listed.machine()) : "";
     domains[server_id(listed.address())] =
         numbers.emplace(std::pair(zone, machine), numbers.size()).first->second;
@@ -205,8 +206,9 @@ std::vector<PeerId> Layout::emptiest_first() const {
 
 int Layout::share_or_mean() const {
   const auto usable = std::max(1, static_cast<int>(usable_.size()));
-  const int mean = (kReplicas * directory_.groups_size() + usable - 1) / usable;
-  return std::max(mean, kReplicas * groups_per_server_);
+  const int mean =
+      (replicas_per_group(directory_) * directory_.groups_size() + usable - 1) / usable;
+  return std::max(mean, replicas_per_group(directory_) * groups_per_server_);
 }
 
 int Layout::most_replicas_in_place_of(const pb::Directory::Group& group, PeerId member) const {
@@ -226,7 +228,8 @@ int Layout::most_replicas_in_place_of(const pb::Directory::Group& group, PeerId 
   }
   // Where most of a zone is lost, its survivors get no more than a multiple of the exact mean.
   if (up != 0 && lost > up) {
-    return kMostShares * kReplicas * directory_.groups_size() / static_cast<int>(usable_.size());
+    return kMostShares * replicas_per_group(directory_) * directory_.groups_size() /
+           static_cast<int>(usable_.size());
   }
   // It must stay possible to replace the only server of a zone, and those of a zone that an older
   // program has filled beyond the limit. So there the others may carry one server's replicas.
@@ -325,7 +328,7 @@ void Layout::grow() {
       return std::pair(!has_room(server), servers_.at(server).leads);
     })};
     if (!has_room(members.front())) return;
-    while (members.size() < kReplicas) {
+    while (std::ssize(members) < replicas_per_group(directory_)) {
       members.push_back(best_host(members, batch, has_room));
       if (members.back() == kNobody) return;
     }
@@ -380,7 +383,7 @@ bool Layout::is_at_rest(const pb::Directory::Group& group) const {
 }
 
 PeerId Layout::best_host(const Members& others, int count, Filter free) const {
-  const int share = kReplicas * groups_per_server_;
+  const int share = replicas_per_group(directory_) * groups_per_server_;
   PeerId best = kNobody;
   std::tuple<int, int, int> best_cost;
   for (const PeerId server : usable_) {

@@ -19,7 +19,10 @@
 
 namespace roamtree::balance {
 
-inline constexpr int kReplicas = 3;
+// How many replicas each group of a new cluster gets.
+inline constexpr int kUsualReplicas = 3;
+// How many members each of this cluster's groups has.
+inline int replicas_per_group(const pb::Directory& /*directory*/) { return kUsualReplicas; }
 
 // Servers, in the directory's order of preference.
 using Members = std::vector<PeerId>;
@@ -41,7 +44,7 @@ int count_machines(const pb::Directory& directory);
 using FailureDomains = absl::flat_hash_map<PeerId, int>;
 FailureDomains failure_domains(const pb::Directory& directory);
 
-// The directory of a new cluster, whose servers must span kReplicas machines.
+// The directory of a new cluster, whose servers must span kUsualReplicas machines.
 pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server> servers,
                             size_t groups_per_server);
 

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "walk/operation.h"
+
 namespace roamtree::balance {
 namespace {
 
@@ -40,7 +42,7 @@ bool could_be_spread(const pb::Continuation& continuation) {
 void LoadMeter::note(const pb::Continuation& continuation) {
   if (!could_be_spread(continuation)) return;
   if (turn_began_ == kNever) turn_began_ = clock_.now();
-  (continuation.has_write() ? counts_.writes : counts_.reads)++;
+  (walk::changes_state(continuation) ? counts_.writes : counts_.reads)++;
   counts_.demand += static_cast<float>(
       continuation.has_demand() ? std::min(continuation.demand(), kMostDemand) : 1);
   const uint64_t sender = continuation.path().empty() ? 0 : *continuation.path().rbegin();
@@ -58,7 +60,7 @@ void LoadMeter::sample(const pb::Continuation& continuation) {
   Sample& sample = samples_.emplace_back(Sample{.group = GroupId{continuation.group()},
                                                 .key = continuation.key(),
                                                 .before = continuation.before(),
-                                                .is_write = continuation.has_write()});
+                                                .is_write = walk::changes_state(continuation)});
   if (!continuation.has_scan()) return;
   const pb::Scan& scan = continuation.scan();
   sample.scan = {

@@ -48,10 +48,10 @@ std::string objection_to_drain(const std::string& address, pb::Directory directo
                        address);
   }
   // A drain that takes no live machine away, such as that of a dead server, makes nothing worse.
-  const int needed = std::min(count_live_machines(), kReplicas);
+  const int needed = std::min(count_live_machines(), replicas_per_group(directory));
   const bool needs_room = !server->draining() && !dead.contains(server_id(address));
   server->set_draining(true);
-  if (count_machines(directory) < kReplicas || count_live_machines() < needed) {
+  if (count_machines(directory) < replicas_per_group(directory) || count_live_machines() < needed) {
     return fmt::format("Draining {} would leave fewer than three machines; add a server first.",
                        address);
   }
@@ -232,7 +232,8 @@ void Planner::record_progress(pb::Directory& next) const {
     if (led == nullptr) continue;
     // A new group counts as founded only once all its members have caught up. Until then losing one
     // could stop the group for good, so the planner stays free to drop it.
-    if (GroupId{group.id()} <= kFirstGroup || led->report.in_step_size() >= kReplicas) {
+    if (GroupId{group.id()} <= kFirstGroup ||
+        led->report.in_step_size() >= replicas_per_group(next)) {
       group.set_founded(true);
     }
     // A leader with an older directory may be steering toward other members than these.
@@ -379,8 +380,8 @@ void Planner::replace_members(pb::Directory& next, Layout& layout, const std::se
   // that has been demoted since is waited for as usual.
   replace_where([&](const auto& group, PeerId member) {
     const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
-    return led != nullptr && led->report.has_rescue() && led->report.voters_size() < kReplicas &&
-           !cluster_view_.is_present(member) &&
+    return led != nullptr && led->report.has_rescue() &&
+           led->report.voters_size() < group.members_size() && !cluster_view_.is_present(member) &&
            std::ranges::count(led->report.voters(), raw(member)) == 0 &&
            std::ranges::count(led->report.demoted(), raw(member)) == 0;
   });

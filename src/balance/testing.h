@@ -31,7 +31,7 @@ bool are_apart(const pb::Directory& directory, Domain domain) {
     for (const PeerId member : members_of(group)) {
       domains.insert(std::invoke(domain, *find_server(directory, member)));
     }
-    return domains.size() == kReplicas;
+    return std::ssize(domains) == replicas_per_group(directory);
   });
 }
 

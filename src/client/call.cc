@@ -284,7 +284,7 @@ class BarDatesCall final : public BulkWriteCall {
       : BulkWriteCall(std::move(done)), dates_(std::move(dates)) {}
 
   std::string input_error() const override { return ""; }
-  FeatureLevel least_level() const override { return kDatesInBackups; }
+  bool is_optional() const override { return true; }
 
   void describe(pb::Continuation& continuation) const override {
     begin_write(pb::Write::BAR_DATES, cursor_, continuation).set_value(dates_);
@@ -308,7 +308,7 @@ class UsedDatesCall final : public ResultCall {
   using ResultCall::ResultCall;
 
   std::string input_error() const override { return ""; }
-  FeatureLevel least_level() const override { return kDatesInBackups; }
+  bool is_optional() const override { return true; }
   bool is_bulk() const override { return true; }
 
   void describe(pb::Continuation& continuation) const override {

@@ -38,8 +38,9 @@ class Call {
   virtual std::string input_error() const = 0;
   // True if there is nothing to ask at all.
   virtual bool is_empty() const { return false; }
-  // In a cluster below this level the call asks nothing, and ends in kNo.
-  virtual FeatureLevel least_level() const { return kFirstFeatureLevel; }
+  // In a cluster below its operation's feature level, a call asks nothing and is refused. If this
+  // is true it ends in kNo instead, and its caller does without it.
+  virtual bool is_optional() const { return false; }
   // True for a write whose caller has asked the engine to make its RequestId.
   virtual bool wants_request_id() const { return false; }
   virtual void set_request_id(const RequestId& /*id*/) {}

@@ -1,5 +1,6 @@
 #include "client/engine.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include "client/request_id.h"
 #include "net/fork_gate.h"
 #include "walk/distance.h"
+#include "walk/operation.h"
 
 namespace roamtree::client {
 namespace {
@@ -272,11 +274,6 @@ void Engine::launch(PendingCall& pending) {
   }
   if (pending.call->is_empty()) return finish(pending, Outcome::kDone, "");
   if (!directory_.known()) return pending_calls_.set_timer(pending, pending.deadline);
-  if (directory_.get().feature_level() < raw(pending.call->least_level())) {
-    // The directory may be from a server that cannot save a higher level.
-    discovery_.ask_every_server();
-    return finish(pending, Outcome::kNo, "");
-  }
   discovery_.keep_fresh();
   pending.name_by(drawn_);
   begin_request(pending);
@@ -303,8 +300,12 @@ void Engine::attempt(PendingCall& pending) {
   }
   continuation_.Clear();
   pending.call->describe(continuation_);
-  pending.kind = CallReport::kind_of(continuation_);
-  if (!settings_.may_write && continuation_.has_write()) {
+  const walk::Traits traits = walk::traits_of(continuation_);
+  pending.kind = traits.heading;
+  if (directory_.get().feature_level() < raw(traits.level) && pending.write.in_doubt.empty()) {
+    return finish_below_level(pending, traits.level);
+  }
+  if (!settings_.may_write && traits.changes_state) {
     return finish(pending, Outcome::kBadInput,
                   "These credentials are read-only; use some with the role read-write.");
   }
@@ -317,7 +318,7 @@ void Engine::attempt(PendingCall& pending) {
         walker_.routes().find(Position{continuation_.key()});
     return owner ? std::optional(owner->group) : std::nullopt;
   };
-  if (continuation_.has_write() && !continuation_.write().has_caller_id() &&
+  if (traits.changes_state && !continuation_.write().has_caller_id() &&
       !sessions_.identify(pending.write, destination, now, *continuation_.mutable_write())) {
     return back_off(pending);
   }
@@ -374,7 +375,7 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
   leave_window(*pending);
   const GroupId group{continuation.group()};
   const Instant now = clock_.now();
-  const Windows::Key window{group, continuation.has_write()};
+  const Windows::Key window{group, walk::changes_state(continuation)};
   const Windows::Ticket ticket{.serial = pending->serial,
                                .attempt = pending->attempt,
                                .held_sequence = pending->write.held_sequence(),
@@ -391,7 +392,7 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
                       server,
                       transport_.connect(server),
                       now,
-                      continuation.has_write(),
+                      walk::changes_state(continuation),
                       continuation.relay_to() != 0};
   // An attempt that timed out sooner would be repeated, at a server that is not the home.
   if (const Duration far = walk::time_between_servers(transport_, server); far > 0ns) {
@@ -404,7 +405,7 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
   if (*demand != 1 && transport_.has_stated_signal(pending->sent_to->link)) {
     continuation.set_demand(*demand);
   }
-  if (!continuation.has_write()) return true;
+  if (!walk::changes_state(continuation)) return true;
 
   const size_t bytes = continuation.write().value().size() + continuation.write().if_value().size();
   if (bytes > kSmallWriteBytes) {
@@ -729,6 +730,15 @@ void Engine::give_up(PendingCall& pending) {
        pending.overloaded && hears_cluster
            ? "The cluster is overloaded; try again later."
            : "The key's home is unavailable; see `roamtree status`, and try again.");
+}
+
+void Engine::finish_below_level(PendingCall& pending, FeatureLevel level) {
+  // The directory may be from a server that cannot save a higher level.
+  discovery_.ask_every_server();
+  if (pending.call->is_optional()) return finish(pending, Outcome::kNo, "");
+  finish(pending, Outcome::kRefused,
+         fmt::format("This operation needs feature level {}; upgrade every server, and try again.",
+                     raw(level)));
 }
 
 void Engine::fail(PendingCall& pending, Outcome outcome, std::string message) {

@@ -8,6 +8,7 @@
 
 #include "base/keys.h"
 #include "walk/continuation.h"
+#include "walk/operation.h"
 
 namespace roamtree::client {
 namespace {
@@ -64,7 +65,7 @@ std::string RecentOutages::describe_for(const Call& call, Instant since) const {
   pb::Continuation request;
   call.describe(request);
   for (const auto& [outage, heard_at] : entries_) {
-    if (heard_at >= since && (request.has_write() ? outage.writes() : outage.reads()) &&
+    if (heard_at >= since && (walk::changes_state(request) ? outage.writes() : outage.reads()) &&
         walk::position_of(request).within(outage.ranges(0).low(), outage.ranges(0).high())) {
       return describe(outage);
     }

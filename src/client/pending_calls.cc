@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "balance/latencies.h"
-#include "walk/continuation.h"
 
 namespace roamtree::client {
 namespace {
@@ -17,15 +16,6 @@ constexpr Duration kReportPeriod = 100ms;
 constexpr Duration kLongestSilence = 1s;
 
 }  // namespace
-
-CallReport::Kind CallReport::kind_of(const pb::Continuation& continuation) {
-  const bool is_about_dates =
-      continuation.has_dates_query() || continuation.write().kind() == pb::Write::BAR_DATES;
-  if (is_about_dates || continuation.has_inspect() || walk::is_load(continuation))
-    return Kind::kOther;
-  if (continuation.has_write()) return Kind::kWrite;
-  return continuation.has_scan() ? Kind::kScan : Kind::kLookup;
-}
 
 void CallReport::note(Kind kind, Outcome outcome, Duration took) {
   if (kind == Kind::kOther) return;

@@ -17,6 +17,7 @@
 #include "client/request_id.h"
 #include "net/transport.h"
 #include "roamtree/client.h"
+#include "walk/operation.h"
 
 namespace roamtree::client {
 
@@ -27,8 +28,7 @@ namespace roamtree::client {
 class CallReport {
  public:
   // Loads, inspections and calls that were never attempted are kOther, and are left out.
-  enum class Kind : uint8_t { kOther, kLookup, kScan, kWrite };
-  static Kind kind_of(const pb::Continuation& continuation);
+  using Kind = walk::Heading;
 
   void note(Kind kind, Outcome outcome, Duration took);
   // Call this just before the transport's flush.

@@ -142,7 +142,7 @@ void Founding::tick() {
   }
   // With too few machines, ask everybody again: a server that has answered may since have heard
   // from more.
-  const bool too_few = count_machines() < balance::kReplicas;
+  const bool too_few = count_machines() < balance::kUsualReplicas;
   for (const auto& [address, participant] : poll_->participants) {
     if (!participant.answered || too_few) ask(address, /*with_founders=*/false);
   }
@@ -190,7 +190,7 @@ pb::Verdict Founding::evaluate() const {
   const auto silent = std::ranges::count_if(gossip_.join(), [&](const auto& address) {
     return !poll_->participants.at(address).answered;
   });
-  const bool enough = machines >= balance::kReplicas &&
+  const bool enough = machines >= balance::kUsualReplicas &&
                       static_cast<size_t>(silent) * 2 < std::max<size_t>(settings_.join.size(), 1);
   for (const auto& [address, participant] : poll_->participants) {
     if (participant.answered) continue;
@@ -199,7 +199,7 @@ pb::Verdict Founding::evaluate() const {
       return waiting_for(address);
     }
   }
-  if (machines < balance::kReplicas) {
+  if (machines < balance::kUsualReplicas) {
     return verdict(is_early ? pb::Verdict::PENDING : pb::Verdict::REFUSED,
                    fmt::format("A cluster needs servers on three machines, and these are on {}; "
                                "start more with --join, or tell them apart with --machine.",

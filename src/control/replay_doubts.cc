@@ -29,7 +29,7 @@ std::vector<std::string> keys_of(const group::LoggedWrite& write) {
 }  // namespace
 
 bool is_conditional(const group::LoggedWrite& write) {
-  return write.kind == pb::Write::INSERT || write.if_value || write.if_present;
+  return write.traits().is_conditional || write.if_value || write.if_present;
 }
 
 void ReplayDoubts::note_repaired_table(KeyRanges lost_rows, uint64_t pages_before,
@@ -54,6 +54,11 @@ void ReplayDoubts::note_write_to_lost_key(const pb::Command::KeyWrite& logged, b
 
 void ReplayDoubts::check_write(const group::Group& group, const pb::Command::KeyWrite& logged) {
   const auto write = group::LoggedWrite::of(logged);
+  // Whether such a write took effect depends on every one of its keys.
+  if (write.traits().reach == walk::Reach::kNamedKeys) {
+    doubtful_ranges_ = union_of(doubtful_ranges_, write.keys_touched());
+    return;
+  }
   const bool is_doubtful = may_have_another_result(group, write);
   for (std::string& key : keys_of(write)) {
     if (is_doubtful || contains_key(unsure_seals_, key)) doubtful_keys_.insert(key);

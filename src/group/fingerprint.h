@@ -35,10 +35,15 @@ inline uint64_t hash_with_seed(std::string_view bytes, uint64_t seed) {
 // Covers what the write asks for, but not how it travels: a retry may come under another policy.
 // `level` is that of the group when it made the record.
 inline uint64_t fingerprint(const LoggedWrite& write, FeatureLevel level) {
-  const uint64_t options =
-      write.ttl_ms << 5 | uint64_t{write.return_previous} << 4 | uint64_t{write.if_present} << 3 |
-      uint64_t{static_cast<uint32_t>(write.kind)} << 1 | uint64_t{write.if_value.has_value()};
+  const uint64_t kind = static_cast<uint32_t>(write.kind);
+  const uint64_t flags = write.ttl_ms << 5 | uint64_t{write.return_previous} << 4 |
+                         uint64_t{write.if_present} << 3 | uint64_t{write.if_value.has_value()};
   const std::string_view if_value = write.if_value.value_or("");
+  if (write.kind > pb::Write::BAR_DATES) {
+    return hash_of(kind, hash_of(flags, hash_of(write.value), hash_of(if_value)), 0);
+  }
+  // The first five kinds share a word with the flags, in which later ones would collide.
+  const uint64_t options = flags | kind << 1;
   if (level < kUnseededFingerprints) {
     return hash_with_seed(if_value, hash_with_seed(write.value, options));
   }

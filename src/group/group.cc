@@ -90,6 +90,7 @@ bool Group::parse(std::string_view entry, pb::Command& command) {
 // A body that this program does not know parses as none.
 bool Group::knows(const pb::Command& command) {
   return command.body_case() != pb::Command::BODY_NOT_SET &&
+         pb::Write::Kind_IsValid(command.write().write().kind()) &&
          command.feature_level() <= raw(kNewestFeatureLevel);
 }
 

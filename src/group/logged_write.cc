@@ -1,5 +1,7 @@
 #include "group/logged_write.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/keys.h"
 #include "tree/encoding.h"
@@ -10,8 +12,10 @@ namespace {
 // No Protocol Buffers message begins with this byte, since no field has the number zero.
 constexpr char kBatchMark = 0;
 
-// A write's first byte holds its kind, and these flags.
+// A write's first byte holds its kind, and these flags. A kind that is not below the mask follows
+// in a byte of its own, and its value may be as long as any operation's arguments.
 constexpr uint8_t kKindMask = 3;
+static_assert(pb::Write::Kind_MAX <= UINT8_MAX);
 constexpr uint8_t kIfPresent = 1 << 2;
 constexpr uint8_t kReturnPrevious = 1 << 3;
 constexpr uint8_t kHasIfValue = 1 << 4;
@@ -20,8 +24,8 @@ constexpr uint8_t kHasTtl = 1 << 6;
 constexpr uint8_t kReserved = 1 << 7;
 
 constexpr size_t kCallerIdBytes = 16;
-// All of a write but its key and values: its flags, two fixed numbers and eight varints.
-constexpr size_t kMaxFramingBytes = 1 + 2 * sizeof(uint64_t) + 8 * tree::kMaxVarintBytes;
+// All of a write but its key and values: its flags and kind, two fixed numbers and eight varints.
+constexpr size_t kMaxFramingBytes = 2 + 2 * sizeof(uint64_t) + 8 * tree::kMaxVarintBytes;
 
 char* put_sized(char* to, std::string_view bytes) {
   return tree::put_bytes(tree::put_varint(to, bytes.size()), bytes);
@@ -56,12 +60,16 @@ bool take_session_id(std::string_view& from, SessionId& id) {
 bool take_write(std::string_view& from, LoggedWrite& write) {
   uint8_t flags = 0;
   if (!take_fixed(from, flags) || (flags & kReserved) != 0) return false;
-  write.kind = static_cast<pb::Write::Kind>(flags & kKindMask);
+  uint8_t kind = flags & kKindMask;
+  const bool has_kind_byte = kind == kKindMask;
+  if (has_kind_byte && (!take_fixed(from, kind) || kind < kKindMask)) return false;
+  write.kind = static_cast<pb::Write::Kind>(kind);
   write.if_present = (flags & kIfPresent) != 0;
   write.return_previous = (flags & kReturnPrevious) != 0;
   if (!write.fits_in_batch() || !take_fixed(from, write.leaf_hint)) return false;
   if (!take_sized(from, kMaxKeyBytes, write.key)) return false;
-  if (!take_sized(from, kMaxValueBytes, write.value)) return false;
+  const size_t most_value_bytes = has_kind_byte ? walk::kMaxArgumentBytes : kMaxValueBytes;
+  if (!take_sized(from, most_value_bytes, write.value)) return false;
   if ((flags & kHasIfValue) != 0 && !take_sized(from, kMaxValueBytes, write.if_value.emplace())) {
     return false;
   }
@@ -74,7 +82,7 @@ bool take_write(std::string_view& from, LoggedWrite& write) {
 }
 
 uint8_t flags_of(const LoggedWrite& write) {
-  return write.kind | (write.if_present ? kIfPresent : 0) |
+  return std::min<uint8_t>(write.kind, kKindMask) | (write.if_present ? kIfPresent : 0) |
          (write.return_previous ? kReturnPrevious : 0) | (write.if_value ? kHasIfValue : 0) |
          (write.has_caller_id() ? kHasCallerId : 0) | (write.ttl_ms != 0 ? kHasTtl : 0);
 }
@@ -107,7 +115,9 @@ void append_to_batch(const LoggedWrite& write, std::string& batch) {
   const size_t start = batch.size();
   batch.resize(start + kMaxFramingBytes + write.key.size() + write.value.size() +
                write.if_value.value_or("").size());
-  char* to = tree::put_fixed(tree::put_fixed(&batch[start], flags_of(write)), write.leaf_hint);
+  char* to = tree::put_fixed(&batch[start], flags_of(write));
+  if (write.kind >= kKindMask) to = tree::put_fixed(to, static_cast<uint8_t>(write.kind));
+  to = tree::put_fixed(to, write.leaf_hint);
   to = put_sized(put_sized(to, write.key), write.value);
   if (write.if_value) to = put_sized(to, *write.if_value);
   if (write.ttl_ms != 0) {

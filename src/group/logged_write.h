@@ -5,8 +5,8 @@
 // is built by appending bytes, and is read in place, so neither allocates anything for a write.
 // Each write in it is still applied by itself, in order, and has a result of its own.
 //
-// Loads, bars on dates and versioned writes are logged singly, as a pb::Command. So are all writes
-// below the feature level kWriteBatches.
+// walk/operation.h says which kinds of write fit. The others are logged singly, as a pb::Command.
+// So are versioned writes, and all writes below the feature level kWriteBatches.
 #pragma once
 
 #include <cstdint>
@@ -16,6 +16,7 @@
 
 #include "base/ids.h"
 #include "proto/group.pb.h"
+#include "walk/operation.h"
 
 namespace roamtree::group {
 
@@ -54,9 +55,9 @@ struct LoggedWrite {
   NodeId leaf_hint = kNoNode;
 
   bool has_caller_id() const { return !caller_id.empty(); }
-  bool fits_in_batch() const {
-    return kind != pb::Write::LOAD && kind != pb::Write::BAR_DATES && leaf_version == nullptr;
-  }
+  bool fits_in_batch() const { return traits().fits_in_batch && leaf_version == nullptr; }
+  walk::Traits traits() const { return walk::traits_of(kind); }
+  KeyRanges keys_touched() const { return walk::keys_touched(kind, key, value); }
   bool operator==(const LoggedWrite&) const = default;
 };
 

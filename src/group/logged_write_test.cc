@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "group/fingerprint.h"
+#include "group/group.h"
+
 namespace roamtree::group {
 namespace {
 
@@ -48,6 +51,28 @@ TEST(WriteBatch, IsMalformedIfAWriteIsCutShort) {
     whole += reader.malformed() ? 0 : 1;
   }
   EXPECT_EQ(whole, 3);
+}
+
+TEST(LoggedWrite, OfAKindThatThisProgramDoesNotKnowIsNeverApplied) {
+  constexpr uint8_t kUnknownKind = 99;
+  LoggedWrite write = kInsert;
+  EXPECT_TRUE(Group::knows(to_command(write, 9)));
+  write.kind = static_cast<pb::Write::Kind>(kUnknownKind);
+  EXPECT_FALSE(Group::knows(to_command(write, 9)));
+
+  std::string batch(kBatch);
+  batch.replace(2, 1, {'\3', kUnknownKind});
+  BatchReader reader(batch);
+  EXPECT_FALSE(reader.next());
+  EXPECT_TRUE(reader.malformed());
+}
+
+TEST(LoggedWrite, OfALaterKindHasAFingerprintThatNoFlagsOfAnotherKindGive) {
+  const LoggedWrite later{.key = "k", .kind = static_cast<pb::Write::Kind>(5)};
+  const LoggedWrite flagged{.key = "k", .kind = pb::Write::INSERT, .if_present = true};
+  for (const FeatureLevel level : kFingerprintLevels) {
+    EXPECT_NE(fingerprint(later, level), fingerprint(flagged, level));
+  }
 }
 
 }  // namespace

@@ -27,12 +27,12 @@ class UntouchedSlices {
   }
   void note_write(const LoggedWrite& write, uint64_t now_ms) {
     if (slices_.empty()) return;
-    // These reach from their key to the right.
-    const bool is_wide = write.kind == pb::Write::LOAD || write.kind == pb::Write::BAR_DATES;
+    const bool has_one_key = write.traits().reach == walk::Reach::kOneKey;
+    const KeyRanges others = has_one_key ? KeyRanges{} : write.keys_touched();
     std::erase_if(slices_, [&](const auto& entry) {
       const auto& [range, forget_at_ms] = entry.second;
-      return range.contains(write.key) || (is_wide && write.key < range.low) ||
-             now_ms > forget_at_ms;
+      return now_ms > forget_at_ms || range.contains(write.key) ||
+             (!has_one_key && !intersection_of(others, {range}).empty());
     });
   }
   void note_seal(const KeyRange& sealed) {

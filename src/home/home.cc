@@ -7,12 +7,13 @@
 #include "base/probes.h"
 #include "base/work.h"
 #include "home/eras.h"
+#include "walk/operation.h"
 
 namespace roamtree::home {
 namespace {
 
 flow::Work work_of(const pb::Continuation& continuation) {
-  if (continuation.has_write()) return flow::Work::kWrite;
+  if (walk::changes_state(continuation)) return flow::Work::kWrite;
   if (continuation.has_check()) return flow::Work::kCheck;
   return continuation.has_fetch() ? flow::Work::kLeaf : flow::Work::kRead;
 }
@@ -63,7 +64,8 @@ bool Home::needs_confirmation(const pb::Continuation& continuation) const {
       (planted(Bug::kVouchWithoutLease) && continuation.has_check())) {
     return false;
   }
-  return id() != kTopGroup && (!continuation.has_write() || writer_.depends_on_time(continuation));
+  return id() != kTopGroup &&
+         (!walk::changes_state(continuation) || writer_.depends_on_time(continuation));
 }
 
 Instant Home::serve_confirmed() {
@@ -71,7 +73,8 @@ Instant Home::serve_confirmed() {
   leadership_.reread_clocks();
   const Instant wake =
       unconfirmed_.run_confirmed(leadership_.confirmed_reads(), [this](pb::Continuation& each) {
-        if (leadership_.clocks().are_disputed() && (each.has_write() || writer_.may_have_holds())) {
+        if (leadership_.clocks().are_disputed() &&
+            (walk::changes_state(each) || writer_.may_have_holds())) {
           RT_REACHED("time: a call waited for every member's clock");
           disputed_.add(each, leadership_.ask_all_voters());
         } else {
@@ -125,7 +128,7 @@ bool Home::run(pb::Continuation& continuation) {
     return true;
   }
   if (owned->sealed_for) return false;
-  if (!continuation.has_write() && reject_if_transport_full(continuation)) return true;
+  if (!walk::changes_state(continuation) && reject_if_transport_full(continuation)) return true;
 
   switch (continuation.operation_case()) {
     case pb::Continuation::kWrite:

@@ -4,6 +4,7 @@
 
 #include "home/group_state_machine.h"
 #include "walk/continuation.h"
+#include "walk/operation.h"
 
 namespace roamtree::home {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 constexpr int kMostListedRanges = 32;
 
 bool stops(const Obstacle& obstacle, const pb::Continuation& operation) {
-  return (operation.has_write() ? obstacle.writes : obstacle.reads) &&
+  return (walk::changes_state(operation) ? obstacle.writes : obstacle.reads) &&
          (!obstacle.range || obstacle.range->contains(walk::position_of(operation)));
 }
 
@@ -97,7 +98,8 @@ void OutageTracker::watch(GroupId group, const pb::Continuation& operation, pb::
     return;
   }
   if (watches.size() >= settings_.max_watched_ranges) return;
-  const Obstacle obstacle{cause, range, !operation.has_write(), operation.has_write()};
+  const Obstacle obstacle{cause, range, !walk::changes_state(operation),
+                          walk::changes_state(operation)};
   watches.push_back({{obstacle, now - waited, now}, operation.key(), operation.before()});
 }
 

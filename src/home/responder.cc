@@ -2,6 +2,7 @@
 
 #include "home/eras.h"
 #include "home/move/move_channel.h"
+#include "walk/operation.h"
 
 namespace roamtree::home {
 
@@ -9,8 +10,8 @@ pb::Reply& Responder::answer(const Leadership& leadership, const pb::Continuatio
   pb::Reply& reply = walker_.answer(continuation);
   reply.set_era(raw(era_of_group(leadership.group())));
   // A write counts as served only if it has a result, which the Writer knows.
-  if (!continuation.has_write()) outages_.note_served(continuation);
-  reply.set_congested(signal_.is_congested_by(continuation.has_write()));
+  if (!walk::changes_state(continuation)) outages_.note_served(continuation);
+  reply.set_congested(signal_.is_congested_by(walk::changes_state(continuation)));
   // The caller's hints led elsewhere first, so they are corrected.
   if (continuation.detoured()) describe_leader(leadership.replica(), *reply.mutable_leader());
   return reply;

@@ -5,6 +5,7 @@
 #include "base/probes.h"
 #include "base/uuid.h"
 #include "base/work.h"
+#include "walk/operation.h"
 
 namespace roamtree::home {
 namespace {
@@ -137,8 +138,7 @@ bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBra
   if (logged_.has_outlasted_a_hold(continuation.key(), clock_)) return false;
   if (continuation.write().ttl_ms() != 0 && !leadership_.clocks().are_fresh()) return false;
   if (is_dated_after_a_stale_time(continuation)) return false;
-  const bool bars_dates = continuation.write().kind() == pb::Write::BAR_DATES;
-  if (bars_dates && leadership_.group().level() < kDatesInBackups) return false;
+  if (leadership_.group().level() < walk::traits_of(continuation).level) return false;
   // A group whose time is wrong would erase a load's holds at once.
   if (may_hold(continuation) && leadership_.refuses_holds()) return false;
   if (may_hold(continuation) && !expirer_.admits_holds()) return false;

@@ -9,6 +9,7 @@
 #include "home/maintenance.h"
 #include "store/bytes.h"
 #include "walk/continuation.h"
+#include "walk/operation.h"
 
 namespace roamtree::server {
 namespace {
@@ -16,7 +17,8 @@ namespace {
 // A relay's walker counts for itself, since it may answer a read instead of passing it on. So does
 // a home, which answers a read in a later turn.
 bool is_counted_on_arrival(const pb::Continuation& continuation) {
-  return continuation.relay_to() == 0 && (continuation.has_write() || continuation.fetch().top());
+  return continuation.relay_to() == 0 &&
+         (walk::changes_state(continuation) || continuation.fetch().top());
 }
 
 // The same at every server. Zero if there is no owner.
@@ -131,8 +133,9 @@ void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogge
   if (!is_admitted) return walker.refuse(continuation, pb::Reply::OVERLOADED);
   if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);
   if (!is_counted_on_arrival(continuation)) return walker.arrive(continuation);
-  const flow::Timing timing(transport_.meter(),
-                            continuation.has_write() ? flow::Work::kWrite : flow::Work::kLeaf);
+  const flow::Timing timing(transport_.meter(), walk::changes_state(continuation)
+                                                    ? flow::Work::kWrite
+                                                    : flow::Work::kLeaf);
   walker.arrive(continuation);
 }
 

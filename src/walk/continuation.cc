@@ -5,6 +5,7 @@
 #include "base/probes.h"
 #include "base/work.h"
 #include "tree/rows.h"
+#include "walk/operation.h"
 
 namespace roamtree::walk {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 // A scan resumes at the successor of a key, which is one byte longer.
 constexpr size_t kMaxCursorBytes = kMaxKeyBytes + 1;
 // An admitted continuation may have to fit in a log entry and in a packet, with any unknown fields.
-constexpr size_t kMaxContinuationBytes = 1 << 20;
+constexpr size_t kMaxContinuationBytes = kMaxArgumentBytes + (64 << 10);
 // The keys and values of a load, spelled out. Keys that share a prefix take a few bytes each on the
 // wire, but their whole length in time. The library sends an eighth of this.
 constexpr size_t kMaxLoadBytes = 1 << 20;
@@ -39,15 +40,24 @@ bool is_well_formed_load(std::string_view first_key, std::string_view packed) {
 }
 
 bool is_well_formed_write(std::string_view key, const pb::Write& write) {
-  if (!is_key(key) || !pb::Write::Kind_IsValid(write.kind())) return false;
+  if (!is_key(key) || write.value().size() > kMaxArgumentBytes) return false;
   if (write.ttl_ms() > static_cast<uint64_t>(kMaxTtl.count())) return false;
   if (!write.has_session_id() && write.caller_id().size() != sizeof(RequestId)) return false;
-  if (write.kind() == pb::Write::LOAD) return is_well_formed_load(key, write.value());
-  if (write.kind() == pb::Write::BAR_DATES) {
-    return write.value().size() <= kMaxValueBytes && write.if_value().empty() &&
-           pb::DateSet().ParseFromString(write.value());
+  switch (write.kind()) {
+    case pb::Write::PUT:
+    case pb::Write::INSERT:
+    case pb::Write::DELETE:
+      return write.value().size() <= kMaxValueBytes && write.if_value().size() <= kMaxValueBytes;
+    case pb::Write::LOAD:
+      return is_well_formed_load(key, write.value());
+    case pb::Write::BAR_DATES:
+      return write.value().size() <= kMaxValueBytes && write.if_value().empty() &&
+             pb::DateSet().ParseFromString(write.value());
+    case pb::Write_Kind_Write_Kind_INT_MIN_SENTINEL_DO_NOT_USE_:
+    case pb::Write_Kind_Write_Kind_INT_MAX_SENTINEL_DO_NOT_USE_:
+      break;
   }
-  return write.value().size() <= kMaxValueBytes && write.if_value().size() <= kMaxValueBytes;
+  return false;
 }
 
 bool is_well_formed_scan(Position from, std::string_view bound) {

@@ -5,6 +5,7 @@
 #include "base/bound.h"
 #include "base/probes.h"
 #include "walk/distance.h"
+#include "walk/operation.h"
 
 namespace roamtree::walk {
 namespace {
@@ -144,7 +145,7 @@ pb::Reply& Shipper::answer(const pb::Continuation& continuation) {
   // gathers its own answers with those that it passes back.
   const bool is_relay = continuation.relayed() && continuation.path_size() == 1;
   const Urgency of_reads = is_relay ? Urgency::kBatched : Urgency::kAtOnce;
-  const Urgency urgency = continuation.has_write() ? Urgency::kPiggybacked : of_reads;
+  const Urgency urgency = changes_state(continuation) ? Urgency::kPiggybacked : of_reads;
   std::span path = path_of(continuation);
   // A scan that has been through other homes since its relay has nothing to tell them.
   if (continuation.relayed() && !continuation.detoured() && path.size() > 2) path = path.first(2);

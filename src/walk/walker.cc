@@ -3,6 +3,7 @@
 #include "base/probes.h"
 #include "base/work.h"
 #include "walk/distance.h"
+#include "walk/operation.h"
 
 namespace roamtree::walk {
 namespace {
@@ -99,7 +100,7 @@ void Walker::enter_branch(pb::Continuation& continuation) {
 // Unless the choice is to ship the continuation, it has been taken.
 Choice Walker::choose_for_leaf(pb::Continuation& continuation) {
   const Policy policy = policy_of(continuation);
-  if (continuation.has_write()) return {Move::kShip, "a write has to reach the home anyway"};
+  if (changes_state(continuation)) return {Move::kShip, "a write has to reach the home anyway"};
   if (!is_read(continuation)) return {Move::kShip, "only the home can do this"};
   if (policy == Policy::kRoute || policy == Policy::kShip) return choose(policy, {});
   if (!may_mirror()) return {Move::kShip, "some servers are too old to keep a mirror up to date"};
@@ -115,7 +116,8 @@ bool Walker::may_mirror() const { return directory_.get().feature_level() >= raw
 // goes on to the leaf, and commits only against that version. Returns true if a node has to be
 // fetched.
 bool Walker::fetch_path(pb::Continuation& continuation) {
-  const bool is_write = continuation.has_write() && !is_load(continuation);
+  const bool is_write =
+      changes_state(continuation) && traits_of(continuation).reach == Reach::kOneKey;
   if (!is_write && !is_read(continuation)) return false;
   const Position at = position_of(continuation);
   const Copy* lowest = cache_.find_lowest(kLeaves, at);

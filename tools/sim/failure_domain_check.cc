@@ -34,7 +34,7 @@ void FailureDomainCheck::note_zones(const pb::Directory& directory) {
   for (const pb::Directory::Server& server : directory.servers()) {
     if (!server.draining()) zones.insert(server.zone());
   }
-  if (std::ssize(zones) < balance::kReplicas) zones_count_ = false;
+  if (std::ssize(zones) < balance::replicas_per_group(directory)) zones_count_ = false;
 }
 
 void FailureDomainCheck::look_at(SimulatedServer& server) {

@@ -56,7 +56,7 @@ void SimulatedOperator::make_room_for_leaving(const SimulatedServer& server) {
     staying.insert(other.machine());
     zone_survives = zone_survives || other.settings.control_plane.zone == zone;
   }
-  while (std::ssize(staying) < balance::kReplicas || !zone_survives) {
+  while (std::ssize(staying) < balance::kUsualReplicas || !zone_survives) {
     staying.insert(cluster_.add_server(zone).machine());
     zone_survives = true;
   }

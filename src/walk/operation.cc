@@ -1,0 +1,21 @@
+#include "walk/operation.h"
+
+namespace roamtree::walk {
+
+KeyRanges keys_touched(pb::Write::Kind kind, std::string_view key, std::string_view /*value*/) {
+  switch (kind) {
+    case pb::Write::PUT:
+    case pb::Write::INSERT:
+    case pb::Write::DELETE:
+      return {{std::string(key), successor_of(key)}};
+    case pb::Write::LOAD:
+    case pb::Write::BAR_DATES:
+      return {{std::string(key), ""}};
+    case pb::Write_Kind_Write_Kind_INT_MIN_SENTINEL_DO_NOT_USE_:
+    case pb::Write_Kind_Write_Kind_INT_MAX_SENTINEL_DO_NOT_USE_:
+      break;
+  }
+  return {KeyRange{}};
+}
+
+}  // namespace roamtree::walk
