@@ -6,7 +6,7 @@ struct Reply {
   std::vector<Reply> items;
 };
 
-Reply read_reply(FILE* in) {
+inline Reply read_reply(FILE* in) {
   char line[4096];
   if (!fgets(line, sizeof line, in) || !string(line).ends_with("\r\n")) return {};
   Reply r{line[0]};
@@ -23,7 +23,7 @@ Reply read_reply(FILE* in) {
   return r;
 }
 
-Result result_of(const Call& c, const Reply& reply) {
+inline Result result_of(const Call& c, const Reply& reply) {
   const bool reads = c.op == "get" || c.op == "scan", has_condition = c.condition != "-";
   if (!reply.type) return {reads ? Outcome::kRefused : Outcome::kUnknown};
   if (reply.type == '-') {
@@ -49,7 +49,7 @@ Result result_of(const Call& c, const Reply& reply) {
   return r;
 }
 
-std::vector<string> command_for(const Call& c) {
+inline std::vector<string> command_for(const Call& c) {
   std::vector<string> words;
   const auto add = [&](bool wanted, std::vector<string> more) {
     if (wanted) words.insert(words.end(), more.begin(), more.end());
@@ -115,9 +115,11 @@ struct Connection {
       fclose(in), fd = -1;
     }).detach();
   }
-} connections[] = {{"none"}, {"reads"}, {"reads"}, {"all"}, {"all"}, {"all"}, {"all"}, {"all"}};
+};
+inline Connection connections[] = {{"none"}, {"reads"}, {"reads"}, {"all"},
+                                   {"all"},  {"all"},   {"all"},   {"all"}};
 
-void send_to_gateway(Call c) {
+inline void send_to_gateway(Call c) {
   c.timeout = 0;
   if (c.op == "scan" && c.number == 0) c.number = 1024;
   if (c.id != "-") log(c, 5, {}), fflush(out);

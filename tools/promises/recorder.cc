@@ -87,17 +87,17 @@ uint32_t crc32(const string& text) {
 
 // Long keys keep the order of their names, and differ only near their ends.
 const bool kLarge = getenv("LARGE") != nullptr;
-string key_of(const string& name) {
-  if (!kLarge || name.size() < 7 || name[3] % 3 != 0) return name;
-  string key = name.substr(0, 4) + string(960, '=') + name.substr(4);
-  if (crc32(name) % 2 == 0) key.resize(1024, ' ');
+string key_of(const string& short_key) {
+  if (!kLarge || short_key.size() < 7 || short_key[3] % 3 != 0) return short_key;
+  string key = short_key.substr(0, 4) + string(960, '=') + short_key.substr(4);
+  if (crc32(short_key) % 2 == 0) key.resize(1024, ' ');
   return key;
 }
 string name_in(std::string_view key) {
-  const string name = key.size() < 964
-                          ? string(key)
-                          : string(key.substr(0, 4)) + string(key.substr(964, key.find(' ') - 964));
-  return key == key_of(name) ? name : "CORRUPT";
+  const string short_key =
+      key.size() < 964 ? string(key)
+                       : string(key.substr(0, 4)) + string(key.substr(964, key.find(' ') - 964));
+  return key == key_of(short_key) ? short_key : "CORRUPT";
 }
 
 // A few values are larger than a node, and with $LARGE some are the largest allowed.

@@ -44,7 +44,7 @@ bool sync_fails() {
 
 }  // namespace
 
-#define REAL(name) static const auto real = (decltype(&name))dlsym(RTLD_NEXT, #name)
+#define REAL(name) static const auto real = (decltype(&(name)))dlsym(RTLD_NEXT, #name)
 
 extern "C" int clock_gettime(clockid_t clock, timespec* time) {
   REAL(clock_gettime);
