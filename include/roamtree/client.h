@@ -113,6 +113,9 @@ struct WriteOptions {
   // is off because the value must be sent back, and kept for retries, in the room that
   // journal/retry-bounds.md tells of. Turn it on if you need the old value.
   bool return_previous = false;
+  // If set, the library's thread calls it before each attempt, so it must be quick. Once it returns
+  // true, the write ends as if its deadline had come.
+  std::function<bool()> should_give_up;
 };
 
 // A scan returns keys in order, without duplicates, and holds every key that stayed present

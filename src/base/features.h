@@ -82,6 +82,10 @@ inline constexpr FeatureLevel kClaims{3};
 // Two servers of one failure domain may share a vote (raft/membership.h).
 inline constexpr FeatureLevel kSharedVotes{3};
 
+// A write carries a nonce, by which it can be cancelled (client/abandoned_writes.h), and which
+// tells it from the very same write by a copy of its client.
+inline constexpr FeatureLevel kNonces{4};
+
 // Retry records hold fingerprints in which no two differences can cancel (group/fingerprint.h).
 inline constexpr FeatureLevel kUnseededFingerprints{3};
 

@@ -105,6 +105,9 @@ class WriteCall final : public ResultCall {
     return options_.make_request_id && !options_.request_id;
   }
   void set_request_id(const RequestId& id) override { result_.request_id = id; }
+  bool should_give_up() const override {
+    return options_.should_give_up && options_.should_give_up();
+  }
   bool switch_to_request_id(FeatureLevel /*level*/) override {
     return options_.make_request_id = true;
   }

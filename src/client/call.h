@@ -47,6 +47,8 @@ class Call {
   // Makes `wants_request_id` true from now on. Returns false if the call can only use a session in
   // a cluster of this level.
   virtual bool switch_to_request_id(FeatureLevel /*level*/) { return false; }
+  // True if the caller no longer wants any attempt to be made.
+  virtual bool should_give_up() const { return false; }
   // True if the call should wait out an overload rather than be refused.
   virtual bool is_bulk() const { return false; }
   // True if an answer may be so long that a needless second copy would hold up the call.

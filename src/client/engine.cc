@@ -219,6 +219,9 @@ Instant Engine::turn() {
     attempt_queued_calls();
     launch_waiting();
     wake = walker_.turn();
+    while (std::unique_ptr<Call> call = abandoned_writes_.next_cancellation()) {
+      start(std::move(call), AbandonedWrites::kTimeout);
+    }
   } while (!starting_.empty() && !kMostRoundsPerTurn.is_reached_by(++rounds));
 
   if (!starting_.empty()) wake = now;
@@ -232,7 +235,7 @@ Instant Engine::turn() {
   transport_.hurry_if_holding(pending_calls_.size());
   wake = std::min(wake, transport_.flush());
   large_bytes_this_turn_ = 0;
-  wake = std::min({wake, pending_calls_.next_due(), orphans_due_});
+  wake = std::min({wake, pending_calls_.next_due(), orphans_due_, abandoned_writes_.next_due()});
   sleep_detector_.note_turn(now, wall, pending_calls_.size() > 0 ? std::max(wake, now) : now);
   return wake;
 }
@@ -276,6 +279,9 @@ void Engine::launch(PendingCall& pending) {
   if (!directory_.known()) return pending_calls_.set_timer(pending, pending.deadline);
   discovery_.keep_fresh();
   pending.name_by(drawn_);
+  if (directory_.get().feature_level() >= raw(kNonces)) {
+    pending.nonce = std::max<uint64_t>(drawn_ + pending.serial, 1);
+  }
   begin_request(pending);
 }
 
@@ -292,6 +298,7 @@ void Engine::attempt(PendingCall& pending) {
   pending.queued = false;
   leave_window(pending);
   pending.backing_off = false;
+  if (pending.call->should_give_up()) return give_up(pending);
   if (pending.write.in_doubt.empty()) pending.too_old_since = kNever;
   if (pending.call->wants_request_id() && pending.may_be_redated()) {
     if (!discovery_.is_sure_of_time()) return back_off(pending);
@@ -309,6 +316,10 @@ void Engine::attempt(PendingCall& pending) {
     return finish(pending, Outcome::kBadInput,
                   "These credentials are read-only; use some with the role read-write.");
   }
+  if (abandoned_writes_.holds_up(continuation_)) return back_off(pending);
+  // A cancellation has the request ID and the nonce of another call.
+  const bool is_new_write = traits.changes_state && continuation_.write().nonce() == 0;
+  if (is_new_write) continuation_.mutable_write()->set_nonce(pending.nonce);
   continuation_.set_call(pending.on_wire());
   continuation_.set_policy(
       raw(pending.conflicts < kMostConflicts ? settings_.options.policy : Policy::kRoute));
@@ -318,7 +329,7 @@ void Engine::attempt(PendingCall& pending) {
         walker_.routes().find(Position{continuation_.key()});
     return owner ? std::optional(owner->group) : std::nullopt;
   };
-  if (traits.changes_state && !continuation_.write().has_caller_id() &&
+  if (is_new_write && !continuation_.write().has_caller_id() &&
       !sessions_.identify(pending.write, destination, now, *continuation_.mutable_write())) {
     return back_off(pending);
   }
@@ -407,6 +418,10 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
   }
   if (!walk::changes_state(continuation)) return true;
 
+  if (abandoned_writes_.are_too_many_for(continuation, group)) {
+    back_off(*pending);
+    return false;
+  }
   const size_t bytes = continuation.write().value().size() + continuation.write().if_value().size();
   if (bytes > kSmallWriteBytes) {
     if (large_bytes_this_turn_ + transport_.backlog(server) > settings_.max_unsent_bytes) {
@@ -495,6 +510,7 @@ void Engine::deliver(pb::Reply& reply) {
       if (pending->has_own_id() && !has_outlived_its_id(*pending, reply)) {
         return rejected(*pending, reply);
       }
+      pending->write.rule_out(&OpenWrite::Doubt::attempt, pending->attempt_of(reply.call()));
       return fail(*pending, Outcome::kUnknown,
                   "The request ID is too old to recognise; read the key to see what it holds.");
     default:
@@ -755,7 +771,18 @@ void Engine::fail(PendingCall& pending, Outcome outcome, std::string message) {
   finish(pending, outcome, std::move(message));
 }
 
+void Engine::abandon_write(const PendingCall& pending) {
+  if (pending.nonce == 0 || pending.write.in_doubt.empty()) return;
+  pb::Continuation attempt;
+  pending.call->describe(attempt);
+  pb::Write& write = *attempt.mutable_write();
+  write.set_nonce(pending.nonce);
+  if (pending.write.uses_session) Sessions::restate(pending.write, *write.mutable_session_id());
+  abandoned_writes_.add(attempt, pending.write.sent_to);
+}
+
 void Engine::finish(PendingCall& pending, Outcome outcome, std::string message) {
+  if (outcome == Outcome::kUnknown) abandon_write(pending);
   report_.note(pending.kind, outcome, clock_.now() - pending.began_at());
   leave_window(pending);
   sessions_.close(pending.write);

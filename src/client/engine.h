@@ -13,7 +13,9 @@
 // At its deadline, a write with an attempt in doubt ends in kUnknown, and any other call in
 // kRefused. An attempt that is still out then becomes an orphan: it keeps its place in its window
 // until it is answered or times out, and its silence counts against its server. So a client learns
-// of a bad server however short its calls are, and never mistakes its own haste for one.
+// of a bad server however short its calls are, and never mistakes its own haste for one. A write
+// that ends in kUnknown is cancelled, and later calls on its keys wait for that
+// (abandoned_writes.h).
 //
 // An Engine belongs to one thread and does no I/O of its own, so the library and the simulator run
 // the same code. Every callback is called exactly once, never from the call that starts it, and may
@@ -30,6 +32,7 @@
 #include "base/clock.h"
 #include "base/network.h"
 #include "base/random.h"
+#include "client/abandoned_writes.h"
 #include "client/call.h"
 #include "client/discovery.h"
 #include "client/locator.h"
@@ -179,6 +182,7 @@ class Engine final : public Process, private walk::Caller {
   void blame(const PendingCall::Destination& to, bool has_failed_before);
   void doubt_hints(const PendingCall& pending);
   void give_up(PendingCall& pending);
+  void abandon_write(const PendingCall& pending);
   void finish_below_level(PendingCall& pending, FeatureLevel level);
   // Ends a call that has no result, and adds to its message the outage that it met, if any.
   void fail(PendingCall& pending, Outcome outcome, std::string message);
@@ -210,6 +214,7 @@ class Engine final : public Process, private walk::Caller {
   Instant orphans_due_ = kNever;
   PendingCalls pending_calls_{settings_.attempt_timeout / 2};
   Sessions sessions_;
+  AbandonedWrites abandoned_writes_{clock_, sessions_};
   SleepDetector sleep_detector_;
   CallReport report_;
   RecentOutages outages_;

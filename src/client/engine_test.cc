@@ -356,7 +356,7 @@ TEST_F(EngineTest, LargeWritesWaitForRoomOnTheLink) {
   engine.abandon_calls();
 
   network.unsent_bytes = 4 * kMaxValueBytes;
-  engine.put("k", value, {.timeout = 500ms}, keep());
+  engine.put("another", value, {.timeout = 500ms}, keep());
   EXPECT_EQ(outcome(), Outcome::kRefused);
   EXPECT_THAT(result->message, HasSubstr("overloaded"));
 }

@@ -94,6 +94,8 @@ struct PendingCall {
   Duration attempt_timeout{};
 
   OpenWrite write;
+  // As in pb::Write.
+  uint64_t nonce = 0;
   // Since when homes have called its ID too old, while an earlier attempt has been in doubt.
   Instant too_old_since = kNever;
 

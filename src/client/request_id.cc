@@ -126,12 +126,24 @@ bool Sessions::identify(OpenWrite& write, Destination destination, Instant now,
     write.numbered_at = now;
     write.session->open.emplace_hint(write.session->open.end(), write.sequence, &write);
   }
-  pb::SessionId& id = *attempt.mutable_session_id();
+  restate(write, *attempt.mutable_session_id());
+  return true;
+}
+
+void Sessions::restate(const OpenWrite& write, pb::SessionId& id) {
   id.set_session(write.session->id);
   id.set_sequence(write.sequence);
   id.set_acknowledged(write.session->open.begin()->first);
   id.set_created_ms(to_unix_ms(write.created));
-  return true;
+}
+
+void Sessions::acknowledge_in(pb::SessionId& id) const {
+  const auto session = std::ranges::find(sessions_, id.session(), &Session::id);
+  if (session == sessions_.end()) return;
+  // No further than is needed, since a copy of this process may be using the numbers beyond.
+  const uint64_t enough = id.sequence() + 1;
+  id.set_acknowledged(session->open.empty() ? enough
+                                            : std::min(enough, session->open.begin()->first));
 }
 
 WallTime Sessions::choose_date(const OpenWrite& write) const {

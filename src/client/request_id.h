@@ -93,6 +93,10 @@ class Sessions {
   // Puts the write's ID in an attempt. Returns false if the write must wait until the cluster's
   // time is known.
   bool identify(OpenWrite& write, Destination destination, Instant now, pb::Write& attempt);
+  // Puts the ID that the write has now in an attempt.
+  static void restate(const OpenWrite& write, pb::SessionId& id);
+  // Brings up to date what the ID of a write that has been closed acknowledges.
+  void acknowledge_in(pb::SessionId& id) const;
   // Takes the reply to an attempt whose date the home refused.
   void take_home_time(OpenWrite& write, const pb::Reply& reply);
   // Notes that there will be no more attempts, so homes may forget the write.
@@ -101,8 +105,8 @@ class Sessions {
   // in doubt. Otherwise the write would hold up its session meanwhile.
   void release_if_unused(OpenWrite& write);
   // The process may at any time be one of several copies. Each skips a different stretch of
-  // numbers, so that if two make the very same write in the same millisecond, a home does not take
-  // one for a retry of the other.
+  // numbers, so that they seldom share one. If two do, and make the very same write in the same
+  // millisecond, only their nonces keep a home from taking one for a retry of the other.
   void skip_numbers(uint64_t drawn);
 
  private:

@@ -126,6 +126,12 @@ bool Connection::is_stranger() const {
   return stream_ && (!stream_->is_established() || !conversation_.is_authenticated());
 }
 
+std::optional<Departure> Connection::departure() const {
+  if (!stream_ || stream_->is_broken()) return Departure::kGone;
+  if (stream_->has_hung_up() || stream_->has_input_ended()) return Departure::kHungUp;
+  return std::nullopt;
+}
+
 bool Connection::is_overdue(Instant now) const {
   if (!stream_) return false;
   // A client keeps its place behind guessers for as long as it cares to wait.
@@ -144,6 +150,10 @@ Gateway::Gateway(Settings settings, ClientOptions cluster)
     : shared_state_(std::move(settings), Random::from_entropy()),
       read_buffer_(2 * kReadBytes + net::TlsSession::kRecordBytes),
       call_timeout_(cluster.timeout),
+      sequencer_(call_timeout_, clock_, std::bind_front(&Gateway::start, this),
+                 [this](Origin origin, Result result) {
+                   hand_back({origin, std::move(result)});
+                 }),
       client_(std::move(cluster)) {}
 
 std::optional<std::string> Gateway::listen() {
@@ -165,6 +175,7 @@ void Gateway::run() {
     if (tls_) clock_watch_.look(clock_.now());
     if (stopping_ && listener_) wind_down();
     if (may_accept_) accept_waiting();
+    sequencer_.start_added();
     take_completions();
     if (clock_.now() >= sweep_at_) {
       drop_overdue();
@@ -201,7 +212,7 @@ void Gateway::take_snapshot() {
 void Gateway::wait() {
   std::unique_lock lock(mutex_);
   const bool sleeps = completions_.empty() && due_.empty() && due_users_.empty() &&
-                      due_strangers_.empty() && !may_accept_;
+                      due_strangers_.empty() && !may_accept_ && !sequencer_.has_added();
   asleep_ = sleeps;
   lock.unlock();
   const Instant wake_at =
@@ -211,6 +222,7 @@ void Gateway::wait() {
     may_accept_ |= tag == kListenerTag;
     if (const auto found = connections_.find(tag); found != connections_.end()) {
       found->second->note_event(event.events);
+      note_departure(tag, *found->second);
       due_.push_back(tag);
     }
   }
@@ -274,7 +286,7 @@ void Gateway::admit(net::Descriptor socket, std::string host) {
   if (!poller_.watch(socket, id)) return;
   connections_by_host_[host]++;
   const auto start_call = [this, id](Ticket ticket, Call call) {
-    start(id, ticket, std::move(call));
+    sequencer_.add(id, ticket, std::move(call));
   };
   Stream stream =
       tls_ ? Stream(std::move(socket), *tls_, *handshakes_, host, id) : Stream(std::move(socket));
@@ -284,13 +296,17 @@ void Gateway::admit(net::Descriptor socket, std::string host) {
   shared_state_.counters.connected = connections_.size();
 }
 
-void Gateway::start(uint64_t connection, Ticket ticket, Call call) {
-  const auto done = [this, connection, ticket](Result result) {
-    hand_back({connection, ticket, std::move(result)});
-  };
+void Gateway::note_departure(uint64_t id, const Connection& connection) {
+  if (const auto departure = connection.departure()) sequencer_.note_departure(id, *departure);
+}
+
+void Gateway::start(Origin origin, Call call, Timeout timeout) {
+  const auto done = [this, origin](Result result) { hand_back({origin, std::move(result)}); };
+  call.write.timeout = timeout;
+  call.scan.timeout = timeout;
   switch (call.kind) {
     case Call::Kind::kGet:
-      return client_.get(std::move(call.key), {}, done);
+      return client_.get(std::move(call.key), {.timeout = timeout}, done);
     case Call::Kind::kScan:
       return client_.scan(std::move(call.scan), done);
     case Call::Kind::kInsert:
@@ -319,9 +335,11 @@ void Gateway::take_completions() {
   std::vector<Completion> completions = std::exchange(completions_, {});
   lock.unlock();
   const Instant now = clock_.now();
-  for (auto& [id, ticket, result] : completions) {
+  for (auto& [origin, result] : completions) {
+    sequencer_.note_end(origin);
+    const uint64_t id = origin.connection;
     Connection& connection = *connections_.at(id);
-    connection.conversation().complete(ticket, std::move(result));
+    connection.conversation().complete(origin.ticket, std::move(result));
     // Its reply takes memory from now on, however long the connection waits for time.
     if (connection.counted_bytes != connection.buffered_bytes()) count(id, connection, now);
     due_.push_back(id);
@@ -405,11 +423,13 @@ void Gateway::serve(uint64_t id, Instant now) {
   if (connection.is_queued) queued_.erase({connection.owner(), id});
   if (--connections_by_host_[connection.host()] == 0) connections_by_host_.erase(connection.host());
   connections_.erase(id);
+  sequencer_.forget(id);
   shared_state_.counters.connected = connections_.size();
 }
 
 // Brings the sums and queues up to date. Call it whenever the connection may have changed.
 void Gateway::count(uint64_t id, Connection& connection, Instant now) {
+  note_departure(id, connection);
   buffered_bytes_ -= std::exchange(connection.counted_bytes, connection.buffered_bytes());
   buffered_bytes_ += connection.counted_bytes;
   if (connection.is_stranger()) {

@@ -2,7 +2,8 @@
 //
 // A command comes in through a Stream (stream.h), is parsed (resp.h) and planned as a job
 // (commands.h), and waits in its connection's Pipeline (pipeline.h) until its calls to the library
-// may start. A Conversation (conversation.h) ties those last three together, with no I/O.
+// may start. A Conversation (conversation.h) ties those last three together, with no I/O. On
+// their way to the library, the calls of all connections pass the Sequencer (sequencer.h).
 //
 // One thread serves every connection, and the library's own thread hands results back to it. Each
 // turn takes what has come from both sides, and writes once to each connection that has new
@@ -31,6 +32,7 @@
 
 #include "gateway/conversation.h"
 #include "gateway/login_queue.h"
+#include "gateway/sequencer.h"
 #include "gateway/strangers.h"
 #include "gateway/stream.h"
 #include "net/clock_watch.h"
@@ -55,6 +57,8 @@ class Connection {
   // Starts the commands that waited for the budget of rows. Follow it with `serve`.
   void use_budget();
   bool is_stranger() const;
+  // Empty while the client may yet send more.
+  std::optional<Departure> departure() const;
   // Whether the client has taken too long to prove who it is, to read, or to leave.
   bool is_overdue(Instant now) const;
   // Set once a scan has failed by closing. Serve the connection at that time, and it ends.
@@ -119,8 +123,7 @@ class Gateway {
 
  private:
   struct Completion {
-    uint64_t connection = 0;
-    Ticket ticket;
+    Origin origin;
     Result result;
   };
 
@@ -131,7 +134,8 @@ class Gateway {
   bool has_room_for(const std::string& host) const;
   bool make_room(net::Descriptor& socket, const std::string& host);
   void admit(net::Descriptor socket, std::string host);
-  void start(uint64_t connection, Ticket ticket, Call call);
+  void start(Origin origin, Call call, Timeout timeout);
+  void note_departure(uint64_t id, const Connection& connection);
   void hand_back(Completion completion);
   void take_completions();
   void serve_due();
@@ -184,6 +188,7 @@ class Gateway {
   Snapshot snapshot_;
 
   const Duration call_timeout_;
+  Sequencer sequencer_;
   // The client is declared last, so that its callbacks have stopped before the other members are
   // destroyed.
   Client client_;

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/keys.h"
 #include "roamtree/client.h"
 
 namespace roamtree::gateway {
@@ -35,6 +37,20 @@ struct Call {
   bool is_write() const {
     return kind == Kind::kInsert || kind == Kind::kPut || kind == Kind::kErase;
   }
+  // The keys that it may read or write. There are none for a ping, and a scan's bounds may enclose
+  // nothing.
+  std::optional<KeyRange> range() const {
+    if (kind == Kind::kPing) return std::nullopt;
+    if (kind != Kind::kScan) return KeyRange{key, successor_of(key)};
+    if (!is_below(scan.from, scan.to)) return std::nullopt;
+    return KeyRange{scan.from, scan.to};
+  }
+};
+
+// Names one call of one of a connection's jobs.
+struct Ticket {
+  uint64_t job = 0;
+  size_t call = 0;
 };
 
 struct Job {

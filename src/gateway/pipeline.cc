@@ -15,11 +15,6 @@ namespace {
 constexpr size_t kMaxJobs = kMaxRows;
 constexpr size_t kMaxBytes = 1 << 20;
 
-KeyRange range_of(const Call& call) {
-  if (call.kind == Call::Kind::kScan) return {call.scan.from, call.scan.to};
-  return {call.key, successor_of(call.key)};
-}
-
 const Result* find(std::span<const Result> results, Outcome outcome) {
   const auto found = std::ranges::find(results, outcome, &Result::outcome);
   return found == results.end() ? nullptr : &*found;
@@ -46,11 +41,8 @@ void Pipeline::add(Job job, size_t bytes) {
   Entry entry{.bytes = bytes + job.reply.size(), .results_missing = job.calls.size()};
   for (const Call& call : job.calls) {
     entry.rows += call.kind == Call::Kind::kScan ? call.scan.limit : 1;
-    if (job.runs_alone || call.kind == Call::Kind::kPing) continue;
-    // A scan's bounds may enclose nothing.
-    if (KeyRange range = range_of(call); is_below(range.low, range.high)) {
-      entry.ranges.push_back(std::move(range));
-    }
+    if (job.runs_alone) continue;
+    if (std::optional<KeyRange> range = call.range()) entry.ranges.push_back(std::move(*range));
   }
   entry.job = std::move(job);
   bytes_ += entry.bytes;

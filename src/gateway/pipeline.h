@@ -24,12 +24,6 @@
 
 namespace roamtree::gateway {
 
-// Names one call of one job.
-struct Ticket {
-  uint64_t job = 0;
-  size_t call = 0;
-};
-
 // Makes a call. Its result is given to `complete` later, never from inside.
 using StartCall = std::function<void(Ticket, Call)>;
 

@@ -51,12 +51,14 @@ inline uint64_t fingerprint(const LoggedWrite& write, FeatureLevel level) {
 }
 
 // For a write with a session ID. Its record is not filed by key or by date, so the fingerprint
-// covers those too. It is never zero.
+// covers those too. It also covers the nonce, which two copies of a client draw differently. It is
+// odd.
 inline uint64_t session_fingerprint(const LoggedWrite& write, FeatureLevel level) {
   const uint64_t request = fingerprint(write, level);
   const uint64_t date_ms = write.session_id.created_ms;
   if (level < kUnseededFingerprints) return hash_with_seed(write.key, request ^ date_ms) | 1;
-  return hash_of(request, hash_of(write.key), date_ms) | 1;
+  const uint64_t without_nonce = hash_of(request, hash_of(write.key), date_ms);
+  return (write.nonce == 0 ? without_nonce : hash_of(without_nonce, write.nonce, 0)) | 1;
 }
 
 // A record does not say at which level it was made, and it may have come from another group. So a

@@ -9,6 +9,7 @@
 #include "base/era.h"
 #include "base/probes.h"
 #include "base/serialize.h"
+#include "base/uuid.h"
 #include "base/work.h"
 #include "group/perform.h"
 #include "group/slice.h"
@@ -344,8 +345,20 @@ Group::IdCheck Group::check_request_id(const LoggedWrite& write, ApplyResult& ap
     case RetryRecords::Lookup::kIdReused:
       apply_result.status = pb::Reply::ID_REUSED;
       return IdCheck::kAnswered;
+    case RetryRecords::Lookup::kCancelled:
+      apply_result.status = pb::Reply::ID_TOO_OLD;
+      return IdCheck::kAnswered;
     case RetryRecords::Lookup::kAbsent:
       break;
+  }
+  if (write.kind == pb::Write::CANCEL) {
+    // A write that is too old here is still cancelled, since its key may move to a group whose time
+    // is earlier. One that could not run for another kMostFutureMs is not, or its record would stay
+    // for as long as its client chose.
+    const uint64_t date_ms = std::max(request_date_ms(write), kMostFutureMs) - kMostFutureMs;
+    if (!time_.is_too_new(write.key, date_ms)) return IdCheck::kMayRun;
+    apply_result.status = pb::Reply::DONE;
+    return IdCheck::kAnswered;
   }
 
   apply_result.acknowledged = retry_records_.is_acknowledged(write);

@@ -21,11 +21,11 @@ constexpr uint8_t kReturnPrevious = 1 << 3;
 constexpr uint8_t kHasIfValue = 1 << 4;
 constexpr uint8_t kHasCallerId = 1 << 5;
 constexpr uint8_t kHasTtl = 1 << 6;
-constexpr uint8_t kReserved = 1 << 7;
+constexpr uint8_t kHasNonce = 1 << 7;
 
 constexpr size_t kCallerIdBytes = 16;
-// All of a write but its key and values: its flags and kind, two fixed numbers and eight varints.
-constexpr size_t kMaxFramingBytes = 2 + 2 * sizeof(uint64_t) + 8 * tree::kMaxVarintBytes;
+// All of a write but its key and values: its flags and kind, three fixed numbers and eight varints.
+constexpr size_t kMaxFramingBytes = 2 + 3 * sizeof(uint64_t) + 8 * tree::kMaxVarintBytes;
 
 char* put_sized(char* to, std::string_view bytes) {
   return tree::put_bytes(tree::put_varint(to, bytes.size()), bytes);
@@ -59,7 +59,7 @@ bool take_session_id(std::string_view& from, SessionId& id) {
 
 bool take_write(std::string_view& from, LoggedWrite& write) {
   uint8_t flags = 0;
-  if (!take_fixed(from, flags) || (flags & kReserved) != 0) return false;
+  if (!take_fixed(from, flags)) return false;
   uint8_t kind = flags & kKindMask;
   const bool has_kind_byte = kind == kKindMask;
   if (has_kind_byte && (!take_fixed(from, kind) || kind < kKindMask)) return false;
@@ -77,6 +77,8 @@ bool take_write(std::string_view& from, LoggedWrite& write) {
     if (!tree::take_varint(from, write.ttl_ms) || write.ttl_ms == 0) return false;
     if (!tree::take_varint(from, write.ttl_from_ms)) return false;
   }
+  if ((flags & kHasNonce) != 0 && (!take_fixed(from, write.nonce) || write.nonce == 0))
+    return false;
   return (flags & kHasCallerId) != 0 ? take_bytes(from, kCallerIdBytes, write.caller_id)
                                      : take_session_id(from, write.session_id);
 }
@@ -84,7 +86,8 @@ bool take_write(std::string_view& from, LoggedWrite& write) {
 uint8_t flags_of(const LoggedWrite& write) {
   return std::min<uint8_t>(write.kind, kKindMask) | (write.if_present ? kIfPresent : 0) |
          (write.return_previous ? kReturnPrevious : 0) | (write.if_value ? kHasIfValue : 0) |
-         (write.has_caller_id() ? kHasCallerId : 0) | (write.ttl_ms != 0 ? kHasTtl : 0);
+         (write.has_caller_id() ? kHasCallerId : 0) | (write.ttl_ms != 0 ? kHasTtl : 0) |
+         (write.nonce != 0 ? kHasNonce : 0);
 }
 
 }  // namespace
@@ -96,6 +99,7 @@ LoggedWrite LoggedWrite::of(std::string_view key, const pb::Write& write, uint64
                    .return_previous = write.return_previous(),
                    .value = write.value(),
                    .caller_id = write.caller_id(),
+                   .nonce = write.nonce(),
                    .ttl_ms = write.ttl_ms(),
                    .ttl_from_ms = ttl_from_ms,
                    .leaf_version = write.has_leaf() ? &write.leaf() : nullptr};
@@ -123,6 +127,7 @@ void append_to_batch(const LoggedWrite& write, std::string& batch) {
   if (write.ttl_ms != 0) {
     to = tree::put_varint(tree::put_varint(to, write.ttl_ms), write.ttl_from_ms);
   }
+  if (write.nonce != 0) to = tree::put_fixed(to, write.nonce);
   if (write.has_caller_id()) {
     RT_CHECK(write.caller_id.size() == kCallerIdBytes);
     to = tree::put_bytes(to, write.caller_id);
@@ -163,6 +168,7 @@ pb::Command to_command(const LoggedWrite& write, uint64_t time_ms) {
   copy.set_value(std::string(write.value));
   if (write.if_value) copy.set_if_value(std::string(*write.if_value));
   copy.set_ttl_ms(write.ttl_ms);
+  copy.set_nonce(write.nonce);
   if (write.has_caller_id()) {
     copy.set_caller_id(std::string(write.caller_id));
     return command;

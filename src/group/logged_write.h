@@ -46,6 +46,7 @@ struct LoggedWrite {
   // A write has a caller's ID, or else a session ID.
   std::string_view caller_id;
   SessionId session_id;
+  uint64_t nonce = 0;
   uint64_t ttl_ms = 0;
   uint64_t ttl_from_ms = 0;
   // Null unless the write is versioned.

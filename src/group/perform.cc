@@ -45,6 +45,7 @@ bool load(std::string_view packed, uint64_t now_ms, tree::Edit& edit, tree::Bran
 }  // namespace
 
 bool returns_value(const LoggedWrite& write, const std::optional<tree::Row>& row) {
+  if (write.kind == pb::Write::CANCEL) return false;
   return row && (write.return_previous || !condition_holds(write, row));
 }
 
@@ -52,6 +53,12 @@ bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level, tree
              Target& target, pb::WriteResult& result) {
   if (write.kind == pb::Write::LOAD) {
     return load(write.value, now_ms, edit, target.changed.emplace(target.branch), result);
+  }
+
+  // Its retry record is its whole effect.
+  if (write.kind == pb::Write::CANCEL) {
+    result.set_done(true);
+    return true;
   }
 
   // The group sets the bar, once the write can no longer fail.

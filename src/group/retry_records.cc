@@ -18,12 +18,30 @@ constexpr uint64_t kShareDivisor = 4;
 // The limit divided by these is kept from new sessions, and from all but sessions' oldest writes.
 constexpr uint64_t kKnownSessionsDivisor = 4;
 constexpr uint64_t kOldestWritesDivisor = 8;
+// Reads wait for cancellations, so those may exceed a limit by the limit divided by the first of
+// these, or by the second if that is more.
+constexpr uint64_t kCancellationsDivisor = 4;
+constexpr uint64_t kLeastCancellationBytes = 4 << 20;
 // Bounds the time that one purge takes to apply.
 const Bound kRequestIdTableRowsPerPurge{"retry records in a purge", 2000, /*least=*/1};
 constexpr size_t kLeavesPerStepOfPass = 16;
 // A slice that did not fit in a packet could be neither adopted nor refused, and would stay sealed.
 // So a slice's sessions may take at most their bound divided by this, which is usually 4 MiB.
 constexpr size_t kSlicesPerSessionBound = 8;
+
+// The row that says that this call of a write with a caller's ID was cancelled. The nonce changes
+// only the ID's last bytes, and so not its date.
+std::string row_key_of_cancellation(const LoggedWrite& write) {
+  std::string row_key = request_id_table::row_key(write.key, write.caller_id);
+  char* last_bytes = &row_key[row_key.size() - sizeof write.nonce];
+  tree::put_fixed(last_bytes, tree::load<uint64_t>(last_bytes) ^ write.nonce);
+  return row_key;
+}
+
+std::string row_key_of(const LoggedWrite& write) {
+  return write.kind == pb::Write::CANCEL ? row_key_of_cancellation(write)
+                                         : request_id_table::row_key(write.key, write.caller_id);
+}
 
 }  // namespace
 
@@ -80,11 +98,18 @@ RetryRecords::Lookup RetryRecords::find(tree::NodeSource& nodes, const LoggedWri
     return Lookup::kFound;
   }
 
-  const std::string row_key = request_id_table::row_key(write.key, write.caller_id);
+  const std::string row_key = row_key_of(write);
   const tree::Node* leaf = tree::descend(nodes, table_, Position{row_key});
   if (leaf == nullptr) return Lookup::kNodeMissing;
   const std::optional<tree::Row> row = leaf->find(row_key);
-  if (!row) return Lookup::kAbsent;
+  if (!row) {
+    if (write.nonce == 0) return Lookup::kAbsent;
+    const std::string cancellation = row_key_of_cancellation(write);
+    const Position at{cancellation};
+    if (!leaf->covers(at)) leaf = tree::descend(nodes, table_, at);
+    if (leaf == nullptr) return Lookup::kNodeMissing;
+    return leaf->find(cancellation) ? Lookup::kCancelled : Lookup::kAbsent;
+  }
   RT_REACHED("home: a caller's ID was retried");
   if (!request_id_table::read_result(row->value, write, result)) return Lookup::kIdReused;
   return Lookup::kFound;
@@ -114,6 +139,11 @@ RetryRecords::Claim RetryRecords::claim_of(const LoggedWrite& write) const {
 
 bool RetryRecords::has_room_for(const LoggedWrite& write, const tree::Node& leaf) const {
   if (!is_bounded()) return true;
+  if (write.kind == pb::Write::CANCEL) {
+    const Usage usage = write.has_caller_id() ? request_id_table_usage() : session_usage();
+    return usage.used <
+           usage.limit + std::max(usage.limit / kCancellationsDivisor, kLeastCancellationBytes);
+  }
   const Claim claim = write.has_caller_id() ? Claim{} : claim_of(write);
   const auto fits = [&](uint64_t value_bytes) {
     return write.has_caller_id()
@@ -129,13 +159,14 @@ bool RetryRecords::has_room_for(const LoggedWrite& write, const tree::Node& leaf
 bool RetryRecords::record(tree::Edit& edit, const LoggedWrite& write,
                           const pb::WriteResult& result) {
   if (!write.has_caller_id()) {
-    const uint64_t request =
-        is_bounded() ? session_fingerprint(write, level_) : Sessions::kAnyRequest;
+    const uint64_t request = write.kind == pb::Write::CANCEL ? Sessions::kCancellation
+                             : is_bounded()                  ? session_fingerprint(write, level_)
+                                                             : Sessions::kAnyRequest;
     sessions_.record(write.session_id, request, write.key, result);
     return true;
   }
 
-  const std::string row_key = request_id_table::row_key(write.key, write.caller_id);
+  const std::string row_key = row_key_of(write);
   const std::string row_value = request_id_table::row_value(write, level_, result);
   const uint64_t expiry_ms = request_date_ms(write) + config_.retention_ms();
   tree::Branch table = table_;

@@ -23,12 +23,18 @@
 // with the date that the group asked for. If the deadline passes while an attempt is in doubt, the
 // caller is told that the outcome is unknown.
 //
+// The client then *cancels* the write (client/abandoned_writes.h), with a write that only leaves a
+// record. For a session ID, that record acknowledges the one number. A caller's ID must still be
+// good for a later call, so there the record is filed under an ID made from the caller's and the
+// call's *nonce*, a random number in each of its attempts. Either record has the write's own date,
+// and so lasts until the write is too old to run.
+//
 // The group's part is in Group::write, which takes the first of these cases that fits:
 //
 //  - The ID has a record: the write gets the recorded result. If a caller's ID was recorded for a
 //    different write to the same key, the answer is ID_REUSED.
-//  - The ID may have had a record, because it is acknowledged or its date is too old
-//    (group_time.h): ID_TOO_OLD.
+//  - The write was cancelled. Or the ID may have had a record, because it is acknowledged or its
+//    date is too old (group_time.h): ID_TOO_OLD.
 //  - The ID is dated so far ahead that its record would stay too long: ID_FROM_FUTURE.
 //  - The write names a version of its leaf that is no longer current: LEAF_CHANGED.
 //  - The record would not fit: OVERLOADED. The client waits, and tries again. If other sessions
@@ -40,7 +46,7 @@
 //  1. A write whose record may have been dropped is never run.
 //  2. A record answers only the request that made it, which it knows by a hash (fingerprint.h).
 //  3. Both places are bounded in bytes. No record is ever dropped to make room for a write, so a
-//     retry is answered even when new writes are refused.
+//     retry is answered even when new writes are refused. Cancellations have further room.
 //  4. As room runs out, the largest sessions and the largest records are refused first.
 //  5. New sessions cannot take the last quarter of the sessions' room, and only a session's oldest
 //     open write can take the last eighth. So clients that come and go, or that hoard results,
@@ -93,7 +99,7 @@ bool has_room_in_request_id_table(Usage request_id_table, uint64_t value_bytes);
 // if it needs a node that is not in memory, and has then changed no record.
 class RetryRecords {
  public:
-  enum class Lookup { kAbsent, kFound, kIdReused, kNodeMissing };
+  enum class Lookup { kAbsent, kFound, kIdReused, kCancelled, kNodeMissing };
 
   // Both arguments are the group's own, and are read afresh at each use.
   RetryRecords(const pb::Config& config, const FeatureLevel& level)

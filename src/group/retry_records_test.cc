@@ -56,6 +56,44 @@ TEST_F(RetryRecordsTest, ASessionThatAcknowledgesNothingIsRefusedAndOthersAreNot
   }
 }
 
+TEST_F(RetryRecordsTest, TheVerySameWriteWithAnotherNonceIsNoRetry) {
+  pb::Write insert = session_write(kInsert, "mine", 1, 1);
+  insert.set_nonce(7);
+  pb::Write by_a_copy = insert;
+  by_a_copy.set_nonce(8);
+  for (int attempt = 0; attempt < 2; attempt++) {
+    EXPECT_EQ(write("seat", insert), pb::Reply::DONE);
+    EXPECT_EQ(write("seat", by_a_copy), pb::Reply::NO);
+  }
+}
+
+TEST_F(RetryRecordsTest, ACancellationStopsOnlyItsOwnCall) {
+  for (pb::Write put : {session_write(kPut, "", 5, 1), caller_write(kPut, "", 5)}) {
+    put.set_nonce(7);
+    pb::Write cancellation = put;
+    cancellation.set_kind(pb::Write::CANCEL);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      EXPECT_EQ(write("seat", cancellation), pb::Reply::DONE);
+      EXPECT_EQ(write("seat", put), pb::Reply::ID_TOO_OLD);
+    }
+    EXPECT_EQ(group.get("seat"), std::nullopt);
+  }
+  for (pb::Write other : {session_write(kPut, "", 4, 1), caller_write(kPut, "", 5)}) {
+    other.set_nonce(8);
+    EXPECT_EQ(write("seat", other), pb::Reply::DONE);
+  }
+}
+
+TEST_F(RetryRecordsTest, ACancellationFitsWhenNoWriteDoes) {
+  uint64_t serial = 1;
+  const std::string key(kMaxKeyBytes, 'k');
+  while (write(key, caller_write(kPut, "", serial)) == pb::Reply::DONE) serial++;
+  ASSERT_EQ(write("seat", caller_write(kPut, "", serial)), pb::Reply::OVERLOADED);
+  pb::Write cancellation = caller_write(pb::Write::CANCEL, "", serial);
+  cancellation.set_nonce(7);
+  EXPECT_EQ(write("seat", cancellation), pb::Reply::DONE);
+}
+
 TEST_F(RetryRecordsTest, ARefusedWriteHasNoEffectButARetryIsStillAnswered) {
   const uint64_t refused = hoard(group, 1);
   pb::Write swap = session_write(kPut, "new", refused, 1);

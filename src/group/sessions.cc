@@ -85,7 +85,12 @@ bool Sessions::find(const LoggedWrite& write, pb::WriteResult& result) const {
 
 bool Sessions::is_acknowledged(const SessionId& id) const {
   const auto session = sessions_.find(id.session);
-  return session != sessions_.end() && id.sequence < session->second.acknowledged;
+  if (session == sessions_.end()) return false;
+  if (id.sequence < session->second.acknowledged) return true;
+  const auto& records = session->second.records;
+  // A new write need not search the records.
+  return !records.empty() && id.sequence <= records.rbegin()->first.first &&
+         records.contains({id.sequence, kCancellation});
 }
 
 void Sessions::acknowledge(const SessionId& id) {

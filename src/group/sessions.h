@@ -29,9 +29,13 @@ class Sessions {
   // Records that were made below the feature level kBoundedRetryRecords have this fingerprint, and
   // answer any request with their number.
   static constexpr uint64_t kAnyRequest = 0;
+  // The record of a cancellation has this one, which is even, and so no write's.
+  static constexpr uint64_t kCancellation = 2;
 
   // Whether the write has a record. If so, this sets `result`.
   bool find(const LoggedWrite& write, pb::WriteResult& result) const;
+  // Whether the session has promised never to ask about this number again, by its mark or by a
+  // cancellation.
   bool is_acknowledged(const SessionId& id) const;
   // Drops the records that `id` acknowledges. `record` does so too.
   void acknowledge(const SessionId& id);

@@ -46,9 +46,11 @@ size_t most_stored_bytes(const pb::Continuation& continuation) {
          copies_of_value * continuation.write().value().size();
 }
 
-// A delete or a bar cannot, and nor can a put that replaces a value by one that is no longer.
+// A delete, a bar or a cancellation cannot, and nor can a put that replaces a value by one that is
+// no longer.
 bool may_grow_the_data(const pb::Continuation& continuation, const tree::Node* leaf) {
   const pb::Write& write = continuation.write();
+  if (write.kind() == pb::Write::CANCEL) return false;
   if (write.kind() == pb::Write::DELETE || write.kind() == pb::Write::BAR_DATES) return false;
   if (write.kind() == pb::Write::LOAD || leaf == nullptr) return true;
   const std::optional<tree::Row> row = leaf->find(continuation.key());
@@ -139,6 +141,7 @@ bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBra
   if (continuation.write().ttl_ms() != 0 && !leadership_.clocks().are_fresh()) return false;
   if (is_dated_after_a_stale_time(continuation)) return false;
   if (leadership_.group().level() < walk::traits_of(continuation).level) return false;
+  if (continuation.write().nonce() != 0 && leadership_.group().level() < kNonces) return false;
   // A group whose time is wrong would erase a load's holds at once.
   if (may_hold(continuation) && leadership_.refuses_holds()) return false;
   if (may_hold(continuation) && !expirer_.admits_holds()) return false;

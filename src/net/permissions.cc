@@ -53,6 +53,8 @@ constexpr Permission kPermissions[] = {
     {kReadWrite, "Write", "kind value if_value session_id caller_id leaf"},
     {kReadWrite, "Write", "ttl_ms if_present return_previous"},
     {kReadWrite, "Write.Kind", "PUT INSERT DELETE LOAD BAR_DATES"},
+    {kReadWrite, "Write", "nonce"},
+    {kReadWrite, "Write.Kind", "CANCEL"},
     {kReadWrite, "SessionId", "session sequence acknowledged created_ms"},
 
     {kReadOnly, "Scan", "bound limit sent_bytes"},

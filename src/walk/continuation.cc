@@ -48,6 +48,8 @@ bool is_well_formed_write(std::string_view key, const pb::Write& write) {
     case pb::Write::INSERT:
     case pb::Write::DELETE:
       return write.value().size() <= kMaxValueBytes && write.if_value().size() <= kMaxValueBytes;
+    case pb::Write::CANCEL:
+      return write.nonce() != 0 && write.value().empty() && write.if_value().empty();
     case pb::Write::LOAD:
       return is_well_formed_load(key, write.value());
     case pb::Write::BAR_DATES:

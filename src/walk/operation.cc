@@ -7,6 +7,7 @@ KeyRanges keys_touched(pb::Write::Kind kind, std::string_view key, std::string_v
     case pb::Write::PUT:
     case pb::Write::INSERT:
     case pb::Write::DELETE:
+    case pb::Write::CANCEL:
       return {{std::string(key), successor_of(key)}};
     case pb::Write::LOAD:
     case pb::Write::BAR_DATES:

@@ -56,6 +56,8 @@ constexpr Traits traits_of(pb::Write::Kind kind) {
               .fits_in_batch = true,
               .is_conditional = true,
               .heading = Heading::kWrite};
+    case pb::Write::CANCEL:
+      return {.changes_state = true, .level = kNonces, .fits_in_batch = true};
     case pb::Write::LOAD:
       return {.changes_state = true, .reach = Reach::kOnwards};
     case pb::Write::BAR_DATES:

@@ -116,8 +116,9 @@ bool Walker::may_mirror() const { return directory_.get().feature_level() >= raw
 // goes on to the leaf, and commits only against that version. Returns true if a node has to be
 // fetched.
 bool Walker::fetch_path(pb::Continuation& continuation) {
-  const bool is_write =
-      changes_state(continuation) && traits_of(continuation).reach == Reach::kOneKey;
+  const bool is_write = changes_state(continuation) &&
+                        traits_of(continuation).reach == Reach::kOneKey &&
+                        continuation.write().kind() != pb::Write::CANCEL;
   if (!is_write && !is_read(continuation)) return false;
   const Position at = position_of(continuation);
   const Copy* lowest = cache_.find_lowest(kLeaves, at);

@@ -1,0 +1,177 @@
+#include "client/abandoned_writes.h"
+
+#include <algorithm>
+
+#include "base/probes.h"
+#include "tree/rows.h"
+#include "walk/operation.h"
+
+namespace roamtree::client {
+namespace {
+
+// Few, because writes are abandoned when the cluster is in trouble.
+constexpr size_t kMostInBackground = 8;
+// A cancellation may also fail at once, as when the client's queue for its group is full.
+constexpr Duration kPauseAfterFailure = 100ms;
+// Bounds the memory that a long outage takes.
+constexpr size_t kMostPerGroup = 16'384;
+
+// The keys whose rows the write may read or change.
+KeyRanges rows_touched(const pb::Continuation& attempt) {
+  const pb::Write& write = attempt.write();
+  if (write.kind() == pb::Write::CANCEL || write.kind() == pb::Write::BAR_DATES) return {};
+  if (write.kind() != pb::Write::LOAD) {
+    return walk::keys_touched(write.kind(), attempt.key(), write.value());
+  }
+  std::string last;
+  for (tree::RowReader rows(write.value()); const auto row = rows.next();) last = row->key;
+  return {{attempt.key(), successor_of(last)}};
+}
+
+}  // namespace
+
+class AbandonedWrites::Cancellation final : public Call {
+ public:
+  Cancellation(AbandonedWrites& owner, uint64_t number) : owner_(owner), number_(number) {}
+
+  std::string input_error() const override { return ""; }
+  void describe(pb::Continuation& continuation) const override {
+    const Write& write = owner_.writes_.at(number_);
+    continuation.set_key(write.key);
+    pb::Write& cancellation = *continuation.mutable_write() = write.cancellation;
+    if (cancellation.has_session_id()) {
+      owner_.sessions_.acknowledge_in(*cancellation.mutable_session_id());
+    }
+  }
+  Next take(pb::Reply& /*reply*/) override { return Next::kFinish; }
+  void finish(Outcome outcome, std::string /*message*/) override {
+    owner_.note_outcome(number_, outcome);
+  }
+
+ private:
+  AbandonedWrites& owner_;
+  const uint64_t number_;
+};
+
+void AbandonedWrites::add(const pb::Continuation& attempt, GroupId group) {
+  Write write{.key = attempt.key(), .changes = rows_touched(attempt), .group = group};
+  if (write.changes.empty()) return;
+  write.cancellation.set_kind(pb::Write::CANCEL);
+  write.cancellation.set_nonce(attempt.write().nonce());
+  if (attempt.write().has_caller_id()) {
+    write.cancellation.set_caller_id(attempt.write().caller_id());
+  } else {
+    *write.cancellation.mutable_session_id() = attempt.write().session_id();
+  }
+  const uint64_t number = next_number_++;
+  if (walk::traits_of(attempt).reach == walk::Reach::kOneKey) {
+    by_key_.emplace(write.key, number);
+  } else {
+    wide_.insert(number);
+  }
+  count_by_group_[group]++;
+  writes_.emplace(number, std::move(write));
+}
+
+bool AbandonedWrites::are_too_many_for(const pb::Continuation& attempt, GroupId group) const {
+  if (writes_.size() < kMostPerGroup || attempt.write().kind() == pb::Write::CANCEL) return false;
+  const auto count = count_by_group_.find(group);
+  return count != count_by_group_.end() && count->second >= kMostPerGroup;
+}
+
+bool AbandonedWrites::meets(pb::Continuation& attempt) {
+  if (attempt.has_scan()) return !shorten_scan(attempt);
+  const walk::Traits traits = walk::traits_of(attempt);
+  KeyRanges keys;
+  if (traits.changes_state) {
+    keys = rows_touched(attempt);
+  } else if (traits.heading != walk::Heading::kOther) {
+    const bool has_one_key = traits.reach == walk::Reach::kOneKey;
+    keys = {{attempt.key(), has_one_key ? successor_of(attempt.key()) : ""}};
+  }
+  return std::ranges::any_of(keys, [&](const KeyRange& range) {
+    const std::optional<Overlap> overlap = nearest_in(range, /*reverse=*/false);
+    if (overlap) hurry(overlap->write);
+    return overlap.has_value();
+  });
+}
+
+// Returns false if nothing would be left of the scan.
+bool AbandonedWrites::shorten_scan(pb::Continuation& attempt) {
+  const bool reverse = attempt.before();
+  const std::string& bound = attempt.scan().bound();
+  const KeyRange range = reverse ? KeyRange{bound, attempt.key()} : KeyRange{attempt.key(), bound};
+  const std::optional<Overlap> overlap = nearest_in(range, reverse);
+  if (!overlap) return true;
+  const std::string& edge = reverse ? overlap->keys.high : overlap->keys.low;
+  if (edge == attempt.key()) {
+    hurry(overlap->write);
+    return false;
+  }
+  attempt.mutable_scan()->set_bound(edge);
+  return true;
+}
+
+std::optional<AbandonedWrites::Overlap> AbandonedWrites::nearest_in(const KeyRange& range,
+                                                                    bool reverse) const {
+  std::optional<Overlap> nearest;
+  const auto consider = [&](uint64_t number) {
+    for (KeyRange& keys : intersection_of(writes_.at(number).changes, {range})) {
+      const bool is_nearer =
+          !nearest || (reverse ? lower_high(keys.high, nearest->keys.high) != keys.high
+                               : keys.low < nearest->keys.low);
+      if (is_nearer) nearest = {number, std::move(keys)};
+    }
+  };
+  if (reverse) {
+    const auto after = range.high.empty() ? by_key_.end() : by_key_.lower_bound({range.high, 0});
+    if (after != by_key_.begin()) consider(std::prev(after)->second);
+  } else if (const auto first = by_key_.lower_bound({range.low, 0}); first != by_key_.end()) {
+    consider(first->second);
+  }
+  std::ranges::for_each(wide_, consider);
+  return nearest;
+}
+
+void AbandonedWrites::hurry(uint64_t write) {
+  RT_REACHED("client: a call waited for an abandoned write's cancellation");
+  if (std::exchange(writes_.at(write).is_being_cancelled, true)) return;
+  being_cancelled_++;
+  urgent_.push_back(write);
+}
+
+std::unique_ptr<Call> AbandonedWrites::next_cancellation() {
+  if (!urgent_.empty()) {
+    auto call = std::make_unique<Cancellation>(*this, urgent_.back());
+    urgent_.pop_back();
+    return call;
+  }
+  if (const Instant due = next_due(); due == kNever || due > clock_.now()) return nullptr;
+  for (auto next = writes_.lower_bound(cursor_);; ++next) {
+    if (next == writes_.end()) next = writes_.begin();
+    if (std::exchange(next->second.is_being_cancelled, true)) continue;
+    being_cancelled_++;
+    cursor_ = next->first + 1;
+    return std::make_unique<Cancellation>(*this, next->first);
+  }
+}
+
+Instant AbandonedWrites::next_due() const {
+  return being_cancelled_ < std::min(writes_.size(), kMostInBackground) ? paused_until_ : kNever;
+}
+
+void AbandonedWrites::note_outcome(uint64_t write, Outcome outcome) {
+  being_cancelled_--;
+  Write& ended = writes_.at(write);
+  if (outcome != Outcome::kDone) {
+    ended.is_being_cancelled = false;
+    paused_until_ = clock_.now() + kPauseAfterFailure;
+    return;
+  }
+  by_key_.erase({ended.key, write});
+  wide_.erase(write);
+  if (--count_by_group_[ended.group] == 0) count_by_group_.erase(ended.group);
+  writes_.erase(write);
+}
+
+}  // namespace roamtree::client

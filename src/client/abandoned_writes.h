@@ -1,0 +1,92 @@
+// Keeps a write that has ended in kUnknown from taking effect after its client's later calls.
+//
+// Such a write is *abandoned*: the client makes no more attempts, but one may still be on its way.
+// So the client sends a *cancellation*, a write that changes no row and is logged at the group that
+// owns the write's key. Every attempt that comes later in that log is refused, and the cancellation
+// moves with the key as any retry record does (group/retry_records.h). Once it has been answered,
+// the write has either taken effect or never will.
+//
+// Until then, no attempt of this client reads or writes any key that the write may change. A scan
+// stops short of such a key, and waits only if it needs to go on.
+//
+// A few cancellations run at a time in the background, for as long as any are left. One that a call
+// is waiting for starts at once.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/key_ranges.h"
+#include "client/call.h"
+#include "client/request_id.h"
+
+namespace roamtree::client {
+
+class AbandonedWrites {
+ public:
+  // How long one call tries to deliver a cancellation, before those that wait have their turn.
+  static constexpr std::chrono::milliseconds kTimeout{2000};
+
+  AbandonedWrites(const Clock& clock, const Sessions& sessions)
+      : clock_(clock), sessions_(sessions) {}
+
+  // `attempt` is the write with its request ID and its nonce, and `group` is where it last went.
+  void add(const pb::Continuation& attempt, GroupId group);
+  // Whether the attempt must wait for a cancellation. If not, this may shorten its scan.
+  bool holds_up(pb::Continuation& attempt) { return !writes_.empty() && meets(attempt); }
+  // If so, the attempt must wait, since each write that goes there may add another to remember.
+  bool are_too_many_for(const pb::Continuation& attempt, GroupId group) const;
+
+  // Returns a call that should start now, or null.
+  std::unique_ptr<Call> next_cancellation();
+  // When `next_cancellation` will have another, unless something happens first.
+  Instant next_due() const;
+
+ private:
+  class Cancellation;
+  struct Write {
+    std::string key;
+    pb::Write cancellation;
+    KeyRanges changes;
+    GroupId group{};
+    bool is_being_cancelled = false;
+  };
+  // Some of the keys that a write may change.
+  struct Overlap {
+    uint64_t write = 0;
+    KeyRange keys;
+  };
+
+  bool meets(pb::Continuation& attempt);
+  bool shorten_scan(pb::Continuation& attempt);
+  // The overlap that begins first in `range`, or in reverse the one that ends last.
+  std::optional<Overlap> nearest_in(const KeyRange& range, bool reverse) const;
+  void hurry(uint64_t write);
+  void note_outcome(uint64_t write, Outcome outcome);
+
+  const Clock& clock_;
+  const Sessions& sessions_;
+  uint64_t next_number_ = 0;
+  absl::btree_map<uint64_t, Write> writes_;
+  // Each write is in one of these two: by its key if it can change no other.
+  absl::btree_set<std::pair<std::string, uint64_t>> by_key_;
+  absl::btree_set<uint64_t> wide_;
+  absl::flat_hash_map<GroupId, size_t> count_by_group_;
+
+  // The writes that calls are waiting for.
+  std::vector<uint64_t> urgent_;
+  // The background work goes round `writes_`, and has got to this number.
+  uint64_t cursor_ = 0;
+  size_t being_cancelled_ = 0;
+  Instant paused_until_{};
+};
+
+}  // namespace roamtree::client

@@ -1,0 +1,106 @@
+#include "gateway/sequencer.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+namespace roamtree::gateway {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using enum Call::Kind;
+
+// Each call has a name, which it carries as its value.
+class SequencerTest : public testing::Test, private Clock {
+ protected:
+  void send(uint64_t connection, Call call) {
+    sequencer.add(connection, {}, std::move(call));
+    sequencer.start_added();
+  }
+  void end(const std::string& name) { sequencer.note_end(running.extract(name).mapped().origin); }
+  std::vector<std::string> names() const {
+    std::vector<std::string> names;
+    names.reserve(running.size());
+    for (const auto& entry : running) names.push_back(entry.first);
+    return names;
+  }
+  Instant now() const override { return time; }
+  WallTime wall() const override { return {}; }
+
+  struct Running {
+    Origin origin;
+    Call call;
+    Timeout timeout;
+  };
+  std::map<std::string, Running> running;
+  size_t refused = 0;
+  Instant time{};
+  Sequencer sequencer{10s, *this,
+                      [this](Origin origin, const Call& call, Timeout timeout) {
+                        running[call.value] = {origin, call, timeout};
+                      },
+                      [this](Origin, const Result&) { refused++; }};
+};
+
+TEST_F(SequencerTest, WritesToOneKeyRunTogetherUntilOneIsSlow) {
+  send(1, {kPut, "seat", "a"});
+  send(2, {kPut, "seat", "b"});
+  time += 1s;
+  send(3, {kGet, "seat", "c"});
+  send(4, {kGet, "aisle", "d"});
+  EXPECT_THAT(names(), ElementsAre("a", "b", "d"));
+  time += 3s;
+  end("b");
+  EXPECT_THAT(names(), ElementsAre("a", "d"));
+  end("a");
+  EXPECT_EQ(running.at("c").timeout, 7s);
+}
+
+TEST_F(SequencerTest, CallsWaitForTheWriteOfAClientThatHasLeftWhichIsSoonGivenUp) {
+  send(1, {kPut, "seat", "a"});
+  // The gateway reads this command before it hears that the other connection had closed.
+  sequencer.add(2, {}, {kPut, "seat", "b"});
+  sequencer.note_departure(1, Departure::kHungUp);
+  send(3, {.kind = kScan, .value = "c", .scan = {.from = "row"}});
+  EXPECT_THAT(names(), ElementsAre("a"));
+  EXPECT_FALSE(running.at("a").call.write.should_give_up());
+  time += 500ms;
+  EXPECT_TRUE(running.at("a").call.write.should_give_up());
+  end("a");
+  EXPECT_THAT(names(), ElementsAre("b", "c"));
+  time += 5s;
+  EXPECT_FALSE(running.at("b").call.write.should_give_up());
+}
+
+TEST_F(SequencerTest, AClientThatHasHungUpWritesOnlyKeysThatNobodyElseHasUsedSince) {
+  sequencer.note_departure(3, Departure::kHungUp);
+  send(2, {kGet, "aisle", "before"});
+  sequencer.note_departure(1, Departure::kHungUp);
+  send(2, {kGet, "seat", "after"});
+  send(2, {.kind = kScan, .value = "scan", .scan = {.from = "t"}});
+  send(1, {kGet, "seat", "own"});
+  send(1, {kGet, "aisle", "own"});
+  running.clear();
+  for (const char* key : {"aisle", "seat", "window"}) send(1, {kPut, key, key});
+  EXPECT_THAT(names(), ElementsAre("aisle"));
+  EXPECT_EQ(refused, 2);
+}
+
+TEST_F(SequencerTest, AUseThatIsForgottenStillCounts) {
+  sequencer.note_departure(1, Departure::kHungUp);
+  for (int key = 0; key < 150'000; key++) send(2, {kGet, std::to_string(key), "read"});
+  send(1, {kPut, "0", "write"});
+  EXPECT_EQ(refused, 1);
+}
+
+TEST_F(SequencerTest, AClientThatIsGoneStartsNoWrite) {
+  sequencer.add(1, {}, {kErase, "seat", "a"});
+  sequencer.note_departure(1, Departure::kGone);
+  sequencer.start_added();
+  EXPECT_THAT(names(), IsEmpty());
+  EXPECT_EQ(refused, 1);
+}
+
+}  // namespace
+}  // namespace roamtree::gateway

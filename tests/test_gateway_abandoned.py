@@ -1,0 +1,112 @@
+"""Once a gateway has answered a command on a key, no write to it that was given up earlier takes
+effect."""
+
+import signal
+import socket
+import struct
+import time
+
+import pytest
+from harness import request_id, wait_until
+
+SEATS = [f"seat{number:03}" for number in range(120)]
+
+
+def hold(number, seat):
+    """Each kind of write in turn."""
+    return [("SET", seat, "held"), ("RT.ONCE", request_id(), "SET", seat, "held"),
+            ("DEL", seat + "x", seat)][number % 3]
+
+
+def reset(wire):
+    wire.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    wire.close()
+
+
+def send_to_each(gateway, commands):
+    wires = [gateway.wire() for _ in commands]
+    for wire, pipeline in zip(wires, commands):
+        wire.send(*pipeline)
+    return wires
+
+
+def assert_sales_last(gateway, buyers):
+    assert {wire.read() for wire in buyers} == {"OK"}
+    # Longer than any pause between two attempts.
+    time.sleep(1.5)
+    assert set(gateway.wire()("MGET", *SEATS)) == {"sold"}
+
+
+def warm_gateway(cluster, new_gateway, *flags):
+    gateway = new_gateway(cluster, *flags)
+    wait_until(lambda: gateway.wire()("SET", "warm", "up") == "OK")
+    return gateway
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("way", ["close", "reset", "walk away", "close a pipeline"])
+def test_a_write_that_its_client_gave_up_does_not_undo_a_sale(new_cluster, new_gateway, fault, way):
+    cluster = new_cluster()
+    gateway = warm_gateway(cluster, new_gateway, "--timeout", 60)
+    getattr(cluster, fault)(0, 1, 2)
+    before = [("GET", "warm")] if way == "close a pipeline" else []
+    holders = send_to_each(gateway, [[*before, hold(*each)] for each in enumerate(SEATS)])
+    time.sleep(1.5 if way == "walk away" else 0.1)
+    for wire in holders:
+        if way == "reset":
+            reset(wire)
+        elif way != "walk away":
+            wire.close()
+    buyers = send_to_each(gateway, [[("SET", seat, "sold")] for seat in SEATS])
+    if fault == "kill":
+        cluster.up()
+    else:
+        cluster.resume(0, 1, 2)
+    assert_sales_last(gateway, buyers)
+
+
+def test_a_paused_gateway_finds_the_sale_before_the_write_that_was_given_up(new_cluster, new_gateway):
+    gateway = warm_gateway(new_cluster(), new_gateway)
+    buyers = [gateway.wire() for _ in SEATS]
+    holders = [gateway.wire() for _ in SEATS]
+    for wire in buyers + holders:
+        assert wire("ECHO", "here") == "here"
+    gateway.process.send_signal(signal.SIGSTOP)
+    try:
+        for number, (seat, holder, buyer) in enumerate(zip(SEATS, holders, buyers)):
+            buyer.send(("ECHO", "first"))
+            holder.send(hold(number, seat))
+            holder.close()
+            buyer.send(("SET", seat, "sold"))
+    finally:
+        gateway.process.send_signal(signal.SIGCONT)
+    assert {wire.read() for wire in buyers} == {"first"}
+    assert_sales_last(gateway, buyers)
+
+
+@pytest.mark.parametrize("asleep", [0, 1, 2])
+def test_an_unknown_write_that_lies_in_a_paused_server_does_not_undo_a_sale(new_cluster, new_gateway,
+                                                                           asleep):
+    cluster = new_cluster()
+    gateway = warm_gateway(cluster, new_gateway, "--timeout", 2)
+    cluster.pause(0, 1, 2)
+    holders = send_to_each(gateway, [[hold(*each)] for each in enumerate(SEATS)])
+    assert "UNKNOWN" in {wire.read().code for wire in holders}
+    cluster.resume(*{0, 1, 2} - {asleep})
+    for seat in SEATS:
+        wait_until(lambda seat=seat: gateway.wire()("RT.ONCE", request_id(), "SET", seat, "sold") == "OK")
+    cluster.resume(asleep)
+    assert_sales_last(gateway, send_to_each(gateway, [[("SET", "warm", "up")]]))
+
+
+def test_the_write_of_a_client_that_has_left_is_not_retried_until_the_timeout(new_cluster, new_gateway):
+    cluster = new_cluster()
+    gateway = warm_gateway(cluster, new_gateway, "--timeout", 60)
+    cluster.kill(0, 1, 2)
+    wire = gateway.wire()
+    wire.send(("SET", "seat", "held"))
+    wire.socket.shutdown(socket.SHUT_WR)
+    assert wire.read().code in ("REFUSED", "UNKNOWN")
+    cluster.up()
+    assert warm_gateway(cluster, new_gateway).wire()("GET", "seat") is None
