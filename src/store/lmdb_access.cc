@@ -34,6 +34,17 @@ constexpr size_t kPageHeaderBytes = sizeof(lmdb::PageHeader);
 
 MDB_val value_of(std::string_view bytes) { return {bytes.size(), const_cast<char*>(bytes.data())}; }
 
+// The start of the mapped leaf in which a key lies, or null. The map is aligned to the machine's
+// pages, which may be smaller than the file's.
+const char* leaf_around(const char* key, ptrdiff_t page_bytes) {
+  const char* start = key - reinterpret_cast<uintptr_t>(key) % lmdb::kMinPageBytes;
+  for (; key - start < page_bytes; start -= lmdb::kMinPageBytes) {
+    const auto header = tree::load<lmdb::PageHeader>(start);
+    if (header.kind == lmdb::Kind::kLeaf && header.upper <= key - start) return start;
+  }
+  return nullptr;
+}
+
 // Makes LMDB's lock file, and returns 0 or an errno. It is written out because on a full disk the
 // first touch of a sparse one would be a SIGBUS. If there is no room for that, it is a link to
 // `memory`, which takes none.
@@ -170,8 +181,8 @@ ValuePage Transaction::page_of(std::string_view key) {
     const int error = mdb_cursor_get(cursor, &found_key, &value, MDB_SET_KEY);
     if (error != 0) return error;
     const auto page_bytes = static_cast<ptrdiff_t>(lmdb_.page_bytes_);
-    const char* leaf = static_cast<const char*>(found_key.mv_data);
-    leaf -= reinterpret_cast<uintptr_t>(leaf) % page_bytes;
+    const char* leaf = leaf_around(static_cast<const char*>(found_key.mv_data), page_bytes);
+    if (leaf == nullptr) return 0;
     const ptrdiff_t distance = static_cast<const char*>(value.mv_data) - kPageHeaderBytes - leaf;
     if (distance % page_bytes == 0) {
       page = static_cast<ValuePage>(tree::load<int64_t>(leaf) + distance / page_bytes);

@@ -1,9 +1,8 @@
 #include "store/lmdb_salvage.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <functional>
 #include <map>
 
@@ -32,6 +31,30 @@ std::vector<Cell> readable_cells(std::string_view page, bool is_leaf) {
         {cell, rest.substr(0, cell.key_bytes), rest.substr(cell.key_bytes, value_bytes)});
   }
   return cells;
+}
+
+// The size of the file's pages, which LMDB chose on the machine that made it. The meta pages state
+// it, but may be damaged. Every page begins with its own number, though, and that fits its place in
+// the file for one size only.
+uint64_t page_bytes_of(const File& file) {
+  // More than rows that happen to look like the start of a page could add up to.
+  constexpr int kEnoughPages = 8;
+  std::map<uint64_t, int> pages_by_size{{kMinPageBytes, 0}};
+  const auto best = [&] {
+    return *std::ranges::max_element(pages_by_size, {}, [](auto each) { return each.second; });
+  };
+  std::string bytes;
+  const uint64_t most_pages = file.size() / kMinPageBytes;
+  for (PageNumber number = 1; number < most_pages && best().second < kEnoughPages; ++number) {
+    for (uint64_t size = kMinPageBytes; size <= kMaxPageBytes; size *= 2) {
+      if (!file.read(number * size, sizeof(PageHeader), bytes).ok()) continue;
+      const auto header = tree::load<PageHeader>(bytes.data());
+      const auto kind = static_cast<uint16_t>(header.kind);
+      const bool is_page = std::has_single_bit(kind) && header.kind <= Kind::kMeta;
+      if (is_page && header.number == number) pages_by_size[size]++;
+    }
+  }
+  return best().first;
 }
 
 // The file as one of its two meta pages describes it.
@@ -141,8 +164,7 @@ class Snapshot {
   }
 
   const File& file_;
-  // LMDB takes its page size from the machine, so the meta pages need not be believed about it.
-  const uint64_t page_bytes_ = ::getpagesize();
+  const uint64_t page_bytes_ = page_bytes_of(file_);
   Meta meta_{.free = {.root = kNoPage}, .main = {.root = kNoPage}};
   std::vector<bool> seen_;
   std::vector<PageNumber> free_;
@@ -169,7 +191,7 @@ uint64_t last_commit_in(const std::vector<Cell>& cells) {
 std::vector<uint64_t> guess_free_lists(const File& file) {
   // Each guess costs a pass over the file.
   constexpr size_t kMostGuesses = 8;
-  const uint64_t page_bytes = ::getpagesize();
+  const uint64_t page_bytes = page_bytes_of(file);
   std::multimap<uint64_t, PageNumber, std::greater<>> leaves_by_commit;
   std::multimap<PageNumber, PageNumber> branches_by_last_child;
   std::string page;

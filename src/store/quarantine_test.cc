@@ -4,7 +4,11 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
+#include "store/bytes.h"
 #include "store/file.h"
+#include "store/lmdb_access.h"
+#include "store/lmdb_audit.h"
+#include "store/lmdb_layout.h"
 #include "store/test_disks.h"
 
 namespace roamtree::store {
@@ -17,11 +21,39 @@ constexpr size_t kPageBytes = 4096;
 constexpr QuarantineId kId{kFirstGroup, 0};
 constexpr uint64_t kNodes = 300;
 
+// Makes a store again, as a machine with pages of another size would have made it.
+void give_pages_of(uint32_t page_bytes, const Path& path) {
+  std::map<std::string, std::string> entries;
+  lmdb::audit(File::open(path, O_RDONLY).value,
+              [&](std::string_view key, std::string_view value) { entries.emplace(key, value); });
+  auto meta = tree::load<lmdb::Meta>(contents_of(path).data());
+  meta.free = {.page_bytes = page_bytes, .flags = meta.free.flags, .root = lmdb::kNoPage};
+  meta.main = {.root = lmdb::kNoPage};
+  meta.last_page = lmdb::kMetaPages - 1;
+  meta.transaction = 0;
+  std::string bytes;
+  for (meta.header.number = 0; meta.header.number < lmdb::kMetaPages; meta.header.number++) {
+    put(bytes, meta);
+    bytes.resize((meta.header.number + 1) * page_bytes);
+  }
+  overwrite(path, bytes);
+  Lmdb lmdb;
+  ASSERT_EQ(lmdb.open(path, /*map_bytes=*/1 << 20), 0);
+  Transaction transaction(lmdb, Transaction::kWrite);
+  for (const auto& [key, value] : entries) transaction.put(key, value);
+  transaction.commit();
+  ASSERT_EQ(transaction.error(), 0);
+}
+
 // LMDB's tree has a branch and several leaves, and its free pages hold old versions of nodes.
 class DamagedFileTest : public testing::Test {
  protected:
-  explicit DamagedFileTest(const std::string& parent = "/dev/shm/")
+  explicit DamagedFileTest(const std::string& parent = "/dev/shm/",
+                           uint32_t page_bytes = kPageBytes)
       : rig({}, std::filesystem::exists(parent) ? parent : testing::TempDir()) {
+    rig.open(store);
+    store.reset();
+    give_pages_of(page_bytes, file);
     rig.open(store);
     for (uint64_t version = 1; version <= 4; ++version) {
       Changes changes{.blob = "blob " + std::to_string(version)};
@@ -158,6 +190,35 @@ TEST_F(DamagedFileTest, LosingBothMetaPagesAndANodeCostsThatNode) {
   // Nothing is left that could confirm the guess.
   EXPECT_TRUE(damaged->may_hold_old_nodes);
 }
+
+// The file was made on a machine whose pages have the size that the parameter gives.
+class PageSizeTest : public DamagedFileTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  PageSizeTest() : DamagedFileTest("/dev/shm/", GetParam()) {}
+};
+
+TEST_P(PageSizeTest, ASoundFileOpensWhole) {
+  ASSERT_EQ(tree::load<lmdb::Meta>(good.data()).free.page_bytes, GetParam());
+  EXPECT_EQ(rig.open(store).value, last);
+  EXPECT_TRUE(scrub_one_pass().ok());
+}
+
+TEST_P(PageSizeTest, AWrongByteCostsOneNodeWithOrWithoutTheMetaPages) {
+  set_aside();
+  std::string bytes = good;
+  const std::string_view spoilt = nodes[NodeId{31}]->bytes();
+  for (size_t at = bytes.find(spoilt); at != std::string::npos; at = bytes.find(spoilt)) {
+    bytes[at + 100] ^= 1;
+  }
+  for (const size_t zeroed : {size_t{0}, lmdb::kMetaPages * GetParam()}) {
+    overwrite(quarantined, bytes.replace(0, zeroed, zeroed, 0));
+    const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
+    EXPECT_TRUE(damaged->checkpoint == last);
+    EXPECT_EQ(count_lost(*damaged), 1);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Bytes, PageSizeTest, testing::Values(4096, 8192, 16384, 32768));
 
 // Each page in turn is as it was at some earlier time, as if the disk had dropped a write to it.
 TEST_F(DamagedFileTest, AnOldPageNeverPassesAnOldNodeOffAsSound) {
