@@ -59,6 +59,10 @@ inline constexpr FeatureLevel kTimeLimitOnAdoption{3};
 // A group stops if it has gone back to before one of its moves (home/move/history_check.h).
 inline constexpr FeatureLevel kForgottenMoves{3};
 
+// Servers answer the questions by which a group finds that out. It is the program's level that
+// counts here, since a directory that was restored with the group may be of any.
+inline constexpr FeatureLevel kHistoryQuestions{4};
+
 // A group moves the ends of its holds when its time leaps (group/hold_shift.h).
 inline constexpr FeatureLevel kShiftedHolds{3};
 

@@ -61,6 +61,7 @@ enum class Bug {
   kTrustLease,
   kVoteWithOldDisk,
   kHeedSupersededProcess,
+  kServeUncheckedKeys,
   kExpireByOwnClock,
   kCountTtlFromGroupTime,
   kBarNoDates,

@@ -29,6 +29,7 @@ std::optional<Obstacle> diagnose_whole_group(const replica::Replica& replica,
   if (group.rescue().revived()) return {{pb::Outage::RESCUE_UNFINISHED}};
   if (group.rescue().went_back()) return {{pb::Outage::WENT_BACK}};
   if (holds_keys_from_before(era, group)) return {{pb::Outage::GIVEN_UP}};
+  if (!replica.is_warm()) return {{pb::Outage::KEYS_UNCHECKED}};
   if (group.time().now_ms() >= to_unix_ms(cluster_time) + group.retention_ms()) {
     return {{.cause = pb::Outage::TIME_AHEAD, .reads = false}};
   }
@@ -174,6 +175,14 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
       return say("the group's disks are from before it moved some keys to another group",
                  "If you have later copies of those disks, start their servers with those. "
                  "Otherwise run `roamtree rescue`.");
+    case pb::Outage::KEYS_UNCHECKED:
+      return say(
+          "all the group's members have restarted, and it cannot ask {1} whether these keys had "
+          "moved there, as they may have if its disks are old copies",
+          "Start {1}, or let {0} reach them. If you are sure that the disk of {0} is the one it "
+          "last ran with, restart it with --trust-disk. If they are gone for good, see `roamtree "
+          "rescue --help`.",
+          addresses_of(GroupStateMachine::of(replica).history_check().awaited(), transport));
     case pb::Outage::GIVEN_UP:
       return say("the copies on {0} and {1} are from before a rescue, which gave them up",
                  "Let them reach the servers that have the group now, or stop them. If those are "

@@ -34,6 +34,12 @@ inline Era era_of_group(const group::Group& group) {
   return std::max(established_era(group), Era{group.rescue().era()});
 }
 
+// Whether keys with the first epoch have moved since they had the second. A rescue sets all epochs
+// anew, so those of different eras say nothing of moves.
+inline bool is_later_epoch(uint64_t epoch, uint64_t than) {
+  return epoch > than && era_of(epoch) == era_of(than);
+}
+
 // Whether the group holds keys as they were before that era.
 inline bool holds_keys_from_before(Era era, const group::Group& group) {
   return era != Era{} && !group.owned_branches().all().empty() && era_of_group(group) < era;

@@ -7,6 +7,8 @@
 
 #include "group/group.h"
 #include "home/home.h"
+#include "home/move/history_check.h"
+#include "home/move/history_witness.h"
 #include "replica/replica.h"
 
 namespace roamtree::home {
@@ -40,6 +42,9 @@ class GroupStateMachine final : public replica::StateMachine {
 
   const group::Group& group() const { return group_; }
   const Audit& last_audit() const { return last_audit_; }
+  HistoryCheck& history_check() { return history_check_; }
+  const HistoryCheck& history_check() const { return history_check_; }
+  HistoryWitness& history_witness() { return history_witness_; }
 
   // Null unless the replica led at the last turn. Homes opens and closes the home.
   const Home* home() const { return home_.get(); }
@@ -55,6 +60,8 @@ class GroupStateMachine final : public replica::StateMachine {
 
   replica::Replica& replica_;
   group::Group group_;
+  HistoryCheck history_check_{replica_, group_};
+  HistoryWitness history_witness_{replica_, group_};
   std::unique_ptr<Home> home_;
   Audit last_audit_;
   // Where the next write is in a batch that is half applied, or zero.

@@ -33,7 +33,6 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
                       server.counters),
       reader_(leadership_, responder_, walker_, mirror_service_, expirer_, clock_, server.counters,
               transport_.self(), settings.scan_window_bytes),
-      history_check_(leadership_, server.move_channel),
       mover_(settings, leadership_, server.move_channel, walker_.routes(), clock_, transport_,
              server.recorder, server.counters),
       receiver_(leadership_, server.move_channel, mover_, server.meter, settings.most_time_apart),
@@ -118,6 +117,7 @@ bool Home::run(pb::Continuation& continuation) {
                            (planted(Bug::kVouchWithoutLease) && continuation.has_check());
   if (!is_followed || leadership_.group().may_hold_others_keys()) return false;
   if (reject_if_given_up(continuation)) return true;
+  if (!leadership_.replica().is_warm()) return false;
   // A check is about many ranges, and never waits for one of them.
   if (continuation.has_check()) {
     if (!reject_if_transport_full(continuation)) mirror_service_.check(continuation, now);
@@ -208,7 +208,7 @@ void Home::applied(replica::LogIndex index, replica::Term term, group::ApplyResu
 }
 
 void Home::receive(PeerId from, pb::MoveMessage& message) {
-  if (history_check_.receive(message)) mover_.receive(message);
+  mover_.receive(message);
   receiver_.receive(from, message);
 }
 
@@ -221,7 +221,6 @@ Instant Home::turn() {
   leap_follower_.turn(now);
   Instant wake = maintenance_.turn(now);
   if (leadership_.group().id() != kTopGroup) wake = std::min(wake, order_follower_.turn(now));
-  wake = std::min(wake, history_check_.turn(now));
   wake = std::min(wake, mover_.turn(now));
   wake = std::min(wake, serve_confirmed());
   wake = std::min(wake, release_held(now));

@@ -19,7 +19,6 @@
 #include "home/leap_follower.h"
 #include "home/maintenance.h"
 #include "home/mirror_service.h"
-#include "home/move/history_check.h"
 #include "home/move/load_spreader.h"
 #include "home/move/mover.h"
 #include "home/move/order_follower.h"
@@ -107,7 +106,6 @@ class Home {
   Expirer expirer_;
   MirrorService mirror_service_;
   Reader reader_;
-  HistoryCheck history_check_;
   Mover mover_;
   Receiver receiver_;
   OrderFollower order_follower_;

@@ -50,7 +50,35 @@ void Homes::receive(PeerId from, pb::MoveMessage& message) {
   move_channel_.received(message);
   Home* home = find(GroupId{message.to_group()});
   if (home == nullptr) return move_channel_.forward(message);
-  if (!is_of_earlier_era(message)) home->receive(from, message);
+  if (is_of_earlier_era(message)) return;
+  GroupStateMachine& machine = GroupStateMachine::of(*replicas_.find(home->id()));
+  if (machine.history_check().receive(message)) home->receive(from, message);
+}
+
+void Homes::receive(PeerId from, const pb::ControlMessage& message) {
+  if (message.has_history_question()) {
+    pb::HistoryAnswer answered = answer(message.history_question());
+    *transport_.to(from).add_control()->mutable_history_answer() = std::move(answered);
+  }
+  if (!message.has_history_answer()) return;
+  replica::Replica* asker = replicas_.find(GroupId{message.history_answer().group()});
+  if (asker == nullptr) return;
+  GroupStateMachine::of(*asker).history_check().receive(from, message.history_answer(),
+                                                        history_parts_);
+}
+
+pb::HistoryAnswer Homes::answer(const pb::HistoryQuestion& question) {
+  pb::HistoryAnswer answer;
+  answer.set_group(question.group());
+  answer.set_nonce(question.nonce());
+  if (!question.only_if_warm()) {
+    answer.set_is_complete(replicas_.has_started());
+    answer.set_directory_version(directory_.get().version());
+  }
+  for (replica::Replica* replica : replicas_.replicas()) {
+    GroupStateMachine::of(*replica).history_witness().testify(question, answer);
+  }
+  return answer;
 }
 
 // Whether a rescue has given up either the copy that this message is for, or the slice in it. Keys
@@ -85,6 +113,10 @@ Instant Homes::turn() {
     walker_.walk(waiting);
     return true;
   });
+  for (replica::Replica* replica : replicas_.replicas()) {
+    HistoryCheck& check = GroupStateMachine::of(*replica).history_check();
+    wake = std::min(wake, check.turn(history_parts_, now));
+  }
   for (Home* home : homes) wake = std::min(wake, home->turn());
   if (load_balancer_.replace_declined_moves(homes, now)) wake = now;
   wake = std::min(wake, walker_.turn());

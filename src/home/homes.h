@@ -21,6 +21,8 @@ class Homes final : private walk::LocalHomes {
 
   walk::Walker& walker() { return walker_; }
   void receive(PeerId from, pb::MoveMessage& message);
+  // Ignores all but the questions and answers of history checks (home/move/history_check.h).
+  void receive(PeerId from, const pb::ControlMessage& message);
   // Call this between the replicas' apply and their flush. Returns when it should next be called.
   Instant turn();
 
@@ -36,6 +38,7 @@ class Homes final : private walk::LocalHomes {
   PeerId leader_of(GroupId group) override;
   void explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) override;
   bool awaits_leader(GroupId group) const;
+  pb::HistoryAnswer answer(const pb::HistoryQuestion& question);
   bool is_of_earlier_era(const pb::MoveMessage& message) const;
   // Opens or closes the replica's home, if it has begun or ceased to lead. Null unless it leads.
   Home* update_home(replica::Replica& replica);
@@ -61,6 +64,9 @@ class Homes final : private walk::LocalHomes {
                                  clock_, random_};
   LoadBalancer load_balancer_{settings_, load_meter_,   planner_advice_,
                               walker_,   move_channel_, transport_.self()};
+  const HistoryCheck::ServerParts history_parts_{
+      random_, transport_, move_channel_,
+      [this](const pb::HistoryQuestion& question) { return answer(question); }};
   // Continuations for groups that are electing a leader.
   WaitQueue election_queue_{settings_, wait_budget_, clock_, responder_, outages_};
 

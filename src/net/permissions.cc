@@ -41,6 +41,7 @@ constexpr Permission kPermissions[] = {
      "hello directory_answer roll_call roll_answer report planner_advice"},
     {kServer, "ControlMessage", "not_planner verdict server_status audit_answer"},
     {kServer, "ControlMessage", "leaving spared slowness rescue_answer"},
+    {kServer, "ControlMessage", "history_question history_answer"},
 
     {kReadOnly, "Continuation", "call key before group epoch policy timeout_ms trace"},
     {kReadOnly, "Continuation", "relay_to relayed demand scan fetch check old_check"},

@@ -408,6 +408,7 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   }
   if (!address_.empty() && !peer.address.empty()) network_.favour(from);
   peer.packet_at = now;
+  if (packet.feature_level() != 0) peer.feature_level = FeatureLevel{packet.feature_level()};
   peer.unanswered_since = kNever;
   if ((packet.wall_ms() != 0 || address_.empty()) && !peer.address.empty()) {
     peer.clock.read_stamps(packet, *peer.packet_at, clock_);
@@ -421,6 +422,11 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   const bool is_client = !address_.empty() && peer.address.empty() && packet.wall_ms() == 0;
   if (peer.dialled == kNoLink && (peer.accepted == kNoLink || is_client)) peer.accepted = from;
   return &packet;
+}
+
+std::optional<FeatureLevel> Transport::feature_level_of(PeerId server) const {
+  const auto found = peers_.find(server);
+  return found == peers_.end() ? std::nullopt : found->second->feature_level;
 }
 
 void Transport::hear_signal(Peer& peer) {

@@ -605,6 +605,11 @@ PeerId Raft::leader() const {
   return leading() ? state_.self : kNobody;
 }
 
+bool Raft::has_leader() const {
+  if (const auto* follower = std::get_if<Follower>(&role_)) return follower->hears_leader();
+  return recovering() ? recovering()->follower->hears_leader() : is_leader();
+}
+
 std::vector<PeerId> Raft::waiting_for() const {
   return recovering() && !is_halted() ? recovering()->recovery.waiting_for()
                                       : std::vector<PeerId>{};

@@ -181,6 +181,8 @@ class Raft {
   Era era() const { return era_of(raw(term())); }
   // kNobody if none is known.
   PeerId leader() const;
+  // Whether this replica leads, or has heard from a leader within the last lease.
+  bool has_leader() const;
   // The latest in the log. It has no voters while the replica is empty.
   const Membership& membership() const { return state_.log.membership(); }
   // The servers that must answer before this replica can recover. Empty if it only has to catch up.

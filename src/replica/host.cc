@@ -38,7 +38,7 @@ Host::Host(const Settings& settings, const Clock& clock, Random& random, store::
   load_token();
   save_token();
   // The disk may finish a batch even if this process is killed as soon as it has handed that over.
-  context_.log.before_each_write([this] { token_.save(vouched_); });
+  context_.log.before_each_write([this] { token_.save(vouched_, cold_); });
   for (auto& [group, slot] : slots_) open_store(group, slot);
   for (const auto& [id, copy] : quarantined_.copies()) {
     vanished_.erase(id.group);
@@ -362,7 +362,9 @@ void Host::flush_log(Instant now) {
 void Host::load_token() {
   const RestartToken::Verdict verdict = token_.load();
   for (const GroupId group : verdict.current) {
-    if (holds(group)) slots_.at(group).origin.has_token = true;
+    if (!holds(group)) continue;
+    slots_.at(group).origin.has_token = true;
+    slots_.at(group).origin.was_warm = std::ranges::count(verdict.cold, group) == 0;
   }
   bool is_old = false;
   for (const GroupId group : verdict.old) {
@@ -378,13 +380,15 @@ void Host::load_token() {
 // Called before a replica hears of a sync, and before a turn's messages leave.
 void Host::save_token() {
   vouched_.clear();
+  cold_.clear();
   for (const auto& [group, slot] : slots_) {
     const Replica* replica = slot.replica.get();
     if (replica != nullptr ? replica->deserves_token() : slot.origin.has_token) {
       vouched_.push_back(group);
+      if (!(replica != nullptr ? replica->is_warm() : slot.origin.was_warm)) cold_.push_back(group);
     }
   }
-  token_.save(vouched_);
+  token_.save(vouched_, cold_);
 }
 
 void Host::log_synced(const store::Status& status) {

@@ -140,8 +140,9 @@ class Host {
   store::Status failure_;
   Context context_;
   RestartToken token_{disk_, context_.log, context_.transport.self()};
-  // This is a member only so that its buffer is reused.
+  // What the token says.
   std::vector<GroupId> vouched_;
+  std::vector<GroupId> cold_;
   CheckpointScheduler checkpoint_scheduler_{context_};
   Scrubber scrubber_{context_};
   QuarantinedReplicas quarantined_{disk_.quarantine(),

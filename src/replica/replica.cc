@@ -39,6 +39,7 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
       snapshots_(context, group, *store_, raft_, error_handler()),
       applied_(origin.checkpoint.raft.last.index) {
   raft_.set_cluster_level(context_.transport.required_feature_level());
+  is_warm_ = (origin.was_warm || context.settings.trust_disk) && raft_.is_established();
   halt_if_forked();
   note_checkpoint(applied_, origin.checkpoint.stored_bytes, origin.checkpoint.cluster != 0);
   machine_ = context_.make_machine(*this, origin.checkpoint.machine);
@@ -67,7 +68,8 @@ Status Replica::status() const {
           .established = raft_.is_established(),
           .superseded = raft_.is_superseded(),
           .may_lack_commits = raft_.may_lack_commits(),
-          .stored_bytes = stored_bytes_};
+          .stored_bytes = stored_bytes_,
+          .leaderless_for = context_.clock.now() - had_leader_at_};
 }
 
 bool Replica::is_keeping_up() const {
@@ -224,6 +226,7 @@ void Replica::poll(Instant now) {
   if (is_receiving_from_leader()) raft_.postpone_election(now);
   raft_.set_cluster_level(context_.transport.required_feature_level());
   raft::Effects effects = raft_.poll(now);
+  if (raft_.has_leader()) had_leader_at_ = now;
   warn_if_superseded();
   if (effects.write) log_.write(*effects.write, raft_);
   for (raft::Outgoing& outgoing : effects.messages) {

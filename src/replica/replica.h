@@ -48,6 +48,8 @@ struct Status {
   bool may_lack_commits = false;
   // The size of the nodes in the last checkpoint.
   uint64_t stored_bytes = 0;
+  // For how long the replica has been open without leading or hearing a leader.
+  Duration leaderless_for{};
 };
 
 class Replica {
@@ -64,6 +66,8 @@ class Replica {
     bool is_salvaged = false;
     // The restart token vouches for the replica.
     bool has_token = false;
+    // And says that it was warm.
+    bool was_warm = false;
   };
 
   Replica(Context& context, GroupId group, Origin origin);
@@ -112,6 +116,13 @@ class Replica {
   }
   Status status() const;
   bool deserves_token() const { return raft_.deserves_token(); }
+  // Whether the group is known not to have been restored as a whole from old disks. That is so once
+  // its keys have been checked (home/move/history_check.h), and for as long as any member runs on
+  // or has a restart token.
+  bool is_warm() const { return is_warm_; }
+  void set_warm() { is_warm_ = true; }
+  // For an index from `applied_index` + 1 to `last_index`.
+  const raft::Entry& entry(LogIndex index) const { return raft_.entry(index); }
 
   // Appends a command and returns its index. The command took effect if the entry applied at that
   // index has the present term. A refusal while `takes_proposals` is true means overload.
@@ -246,6 +257,8 @@ class Replica {
   Instant announce_lack_at_{};
   bool announced_full_ = false;
   bool was_superseded_ = false;
+  bool is_warm_ = false;
+  Instant had_leader_at_ = context_.clock.now();
 
   LogIndex checkpointed_{};
   uint64_t stored_bytes_ = 0;

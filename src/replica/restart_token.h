@@ -27,12 +27,14 @@ class RestartToken {
   struct Verdict {
     // That is the log which the process left.
     std::vector<GroupId> current;
+    // Those of them whose replicas were not warm (Replica::is_warm).
+    std::vector<GroupId> cold;
     // That log is shorter, so these replicas may have forgotten what they promised.
     std::vector<GroupId> old;
   };
   Verdict load() const;
-  // Vouches for these groups, with the log as it is now. This is cheap if neither has changed.
-  void save(const std::vector<GroupId>& groups);
+  // Vouches for these groups, with the log as it is now. This is cheap if nothing has changed.
+  void save(const std::vector<GroupId>& groups, const std::vector<GroupId>& cold);
 
  private:
   store::Disk& disk_;

@@ -94,6 +94,7 @@ void Server::receive(LinkId from, std::string_view bytes) {
   if (std::ranges::any_of(packet->control(), &pb::ControlMessage::has_reset_time)) reset_time();
   for (const pb::ControlMessage& message : packet->control()) {
     if (message.has_salvage_request()) salvage_.receive(sender, message.salvage_request());
+    homes_.receive(sender, message);
   }
   for (pb::ReplicaMessage& message : *packet->mutable_replication()) {
     replicas_.receive(sender, message);

@@ -337,21 +337,23 @@ TEST_F(SourceRestored, StopsAndSellsNoSeatAgain) {
 }
 
 TEST_F(SourceRestored, DoesNotUseTheNumberOfThatMoveAgain) {
-  cluster.intercept([](const Message& message) { return message.move().has_ask_last_received(); });
-  start_all();
+  // The operator's word is wrong, and no other server can be asked.
+  Trap& questions = cluster.intercept(
+      [](const Message& message) { return message.control().has_history_question(); });
+  for (SimulatedServer& server : servers) server.start_trusting_disk();
   cluster.wait(5s);
   cluster.begin_move({"k030", "k031"}, target);
   cluster.wait(2s);
+  questions.disarm();
   ASSERT_EQ(cluster.rescue({{}, /*accept_data_loss=*/true}).outcome, Outcome::kDone);
   expect_every_row();
 }
 
-TEST_F(SourceRestored, KnownIssueServesTheMovedKeysUntilTheTargetAnswers) {
+TEST_F(SourceRestored, SellsNoSeatAgainThoughTheTargetHasNoLeader) {
   keep_target_leaderless();
   start_all();
   cluster.wait(5s);
-  EXPECT_KNOWN_ISSUE("disks-of-different-ages",
-                     !cluster.add_client().insert("k020-seat", "bob").ok());
+  EXPECT_FALSE(cluster.add_client().insert("k020-seat", "bob").ok());
 }
 
 TEST_F(GoingBack, ACheckOfOwnershipThatGetsNoAnswerIsNotTakenForAllWell) {

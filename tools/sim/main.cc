@@ -74,6 +74,7 @@ void add_flags(CLI::App& app, Options& options) {
       {"trust-lease", Bug::kTrustLease},
       {"vote-with-old-disk", Bug::kVoteWithOldDisk},
       {"heed-superseded-process", Bug::kHeedSupersededProcess},
+      {"serve-unchecked-keys", Bug::kServeUncheckedKeys},
       {"expire-by-own-clock", Bug::kExpireByOwnClock},
       {"bar-no-dates", Bug::kBarNoDates},
       {"count-ttl-from-group-time", Bug::kCountTtlFromGroupTime}};

@@ -35,6 +35,13 @@ void spare_the_disks(FaultModel& model) {
   std::erase_if(model.faults, [&](const std::string& name) { return !harmless.contains(name); });
 }
 
+// Groups then share all their servers or none.
+void make_two_sets_of_servers(FaultModel& model) {
+  model.cluster.servers = 6;
+  model.cluster.zones = 0;
+  model.founding_faults.clear();
+}
+
 // A stall or a slow path would be a second fault, and so would a demotion after two heartbeats.
 void leave_one_fault(FaultModel& model) {
   model.faults.clear();
@@ -87,6 +94,7 @@ std::map<std::string, RunKind> run_kinds() {
                                           {"shared-machines", {RunKind::kSharedMachines}},
                                           {"after-a-rescue", {RunKind::kAfterARescue}},
                                           {"lost-servers-return", {RunKind::kLostServersReturn}},
+                                          {"staggered-restore", {RunKind::kDisksOfDifferentAges}},
                                           {"brief-jumps", {RunKind::kBriefJumps}},
                                           {"followed-jumps", {RunKind::kFollowedJumps}},
                                           {"slow-clock", {RunKind::kSlowClock}},
@@ -105,6 +113,7 @@ FaultModel draw_model(uint64_t seed, const RunKind& kind) {
   }
   if (kind.family == RunKind::kSharedMachines) share_machines(model);
   if (kind.may_need_a_rescue()) spare_the_disks(model);
+  if (kind.family == RunKind::kDisksOfDifferentAges) make_two_sets_of_servers(model);
   if (kind.family == RunKind::kSlowClock) {
     slow_one_clock(model);
   } else if (kind.has_jumps()) {

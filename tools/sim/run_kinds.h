@@ -24,6 +24,9 @@ struct RunKind {
     // The two servers that a rescue gave up start again with their disks, out of the survivor's
     // reach. Each group must refuse or be right.
     kLostServersReturn,
+    // The servers of a group are restored from copies that are older than some of its moves. Each
+    // group must refuse or be right, until a rescue.
+    kDisksOfDifferentAges,
     // One fault stays, and no operator acts. Every key must be served again.
     kLastingFault,
     // Wall clocks jump and come back before any server follows them. Holds must end on time.
@@ -39,7 +42,10 @@ struct RunKind {
   LastingFault lasting_fault = nullptr;
 
   // Whether a group may rightly stop until the operator rescues it.
-  bool may_need_a_rescue() const { return family == kTwoBadDisks || family == kLostServersReturn; }
+  bool may_need_a_rescue() const {
+    return family == kTwoBadDisks || family == kLostServersReturn ||
+           family == kDisksOfDifferentAges;
+  }
   bool has_jumps() const {
     return family == kBriefJumps || family == kFollowedJumps || family == kSlowClock;
   }

@@ -13,6 +13,7 @@
 #include "sim/failure_domain_check.h"
 #include "sim/nemesis.h"
 #include "sim/small_bounds.h"
+#include "sim/staggered_restore.h"
 
 namespace roamtree::sim {
 namespace {
@@ -103,8 +104,9 @@ class Simulation {
               &S::check_holds,          &S::write_everything, &S::verify};
     }
     if (kind_.may_need_a_rescue()) {
-      const Stage trial =
-          kind_.family == RunKind::kTwoBadDisks ? &S::lose_two_disks : &S::bring_back_lost_servers;
+      Stage trial = &S::bring_back_lost_servers;
+      if (kind_.family == RunKind::kTwoBadDisks) trial = &S::lose_two_disks;
+      if (kind_.family == RunKind::kDisksOfDifferentAges) trial = &S::restore_some_disks;
       return {&S::found_cluster,  &S::recover,          trial,       &S::read_what_is_served,
               &S::check_promises, &S::rescue_if_needed, &S::recover, &S::write_everything,
               &S::verify};
@@ -192,6 +194,14 @@ class Simulation {
 
   std::string lose_two_disks() {
     in_first_half([this] { nemesis_.strike_with("two disks ruined"); });
+    suffer();
+    cluster_.wait(kTimeToServeAgain);
+    return "";
+  }
+
+  std::string restore_some_disks() {
+    if (std::string failure = settle(); !failure.empty()) return failure;
+    restore_one_groups_servers(nemesis_);
     suffer();
     cluster_.wait(kTimeToServeAgain);
     return "";

@@ -23,8 +23,12 @@ class WithoutTheTop : public testing::Test {
   }
 
   bool is_lost(const SimulatedServer& server) { return std::ranges::count(lost, server.id()) != 0; }
-  void cut_all_power() {
-    for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  // The others keep their restart tokens. After a power cut their groups would wait to check their
+  // keys with the lost servers (cold_start_test.cc).
+  void restart_all_but_the_lost() {
+    for (SimulatedServer& server : cluster.servers()) {
+      is_lost(server) ? server.cut_power() : server.kill();
+    }
     for (SimulatedServer& server : cluster.servers()) {
       if (!is_lost(server)) server.start();
     }
@@ -52,7 +56,7 @@ class WithoutTheTop : public testing::Test {
 };
 
 TEST_F(WithoutTheTop, ANewClientOfAnyPolicyFindsTheGroupsThatAreWhole) {
-  cut_all_power();
+  restart_all_but_the_lost();
   for (const Policy policy : walk::kPolicies) {
     SCOPED_TRACE(name_of(policy));
     EXPECT_EQ(add_stranger(policy).get("seat").value, "alice");
@@ -64,7 +68,7 @@ TEST_F(WithoutTheTop, ANewClientOfAnyPolicyFindsTheGroupsThatAreWhole) {
 }
 
 TEST_F(WithoutTheTop, SoDoesOneWhoseCallsAreShort) {
-  cut_all_power();
+  restart_all_but_the_lost();
   for (const Policy policy : {Policy::kAdaptive, Policy::kShip}) {
     SimulatedClient& client = add_stranger(policy);
     const auto get = [&] { return client.call({.kind = check::Kind::kGet, .key = "seat"}, 50ms); };

@@ -6,8 +6,6 @@
 // member.
 #pragma once
 
-#include <map>
-#include <set>
 #include <utility>
 #include <vector>
 
@@ -47,9 +45,6 @@ class MoveChannel {
   void forward(pb::MoveMessage& message);
 
   const pb::Directory& directory() const { return directory_.get(); }
-  // The groups that know of no later move from `source` than it does itself, as far as this process
-  // has asked (home/move/history_check.h).
-  std::set<GroupId>& checked_targets(GroupId source) { return checked_targets_[source]; }
 
   bool has_local() const { return !local_.empty(); }
   std::vector<pb::MoveMessage> take_local() { return std::exchange(local_, {}); }
@@ -61,7 +56,6 @@ class MoveChannel {
   routing::Directory& directory_;
   const replica::Host& replicas_;
   std::vector<pb::MoveMessage> local_;
-  std::map<GroupId, std::set<GroupId>> checked_targets_;
 };
 
 // Says that this server leads the replica's group.

@@ -86,7 +86,7 @@ Instant Mover::turn(Instant now) {
     return kNever;
   }
   // Once it can serve, a home has applied all that earlier homes logged, so it knows every seal.
-  if (!resumed_ && leadership_.is_followed(now)) {
+  if (!resumed_ && leadership_.is_followed(now) && leadership_.replica().is_warm()) {
     resumed_ = true;
     for (const auto& [target, state] : leadership_.group().owned_branches().partners()) {
       if (!state.sealed) continue;

@@ -55,6 +55,7 @@ void Receiver::turn() {
 }
 
 bool Receiver::agrees_to(const pb::Burden& burden) {
+  if (!leadership_.replica().is_warm()) return false;
   if (commits_on_one_disk() || !leadership_.replica().voters_without_room().empty()) return false;
   if (is_ahead_of(burden.source_time_ms())) {
     RT_REACHED("time: a group that was ahead declined a slice");

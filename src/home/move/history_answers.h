@@ -1,0 +1,52 @@
+// The answers to one round of a group's history check (history_check.h), and the rule for when they
+// cover another group. They do if they must show any move that this group has committed:
+//
+//   - its leader has answered, or all its servers have; or
+//   - after a wait for those, all but one of its voters have answered from sound disks.
+//
+// A server whose program is too old for the question cannot be waited for. The leaders of its
+// groups are asked for their last move instead, and nothing waits for them.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "net/transport.h"
+#include "proto/cluster.pb.h"
+
+namespace roamtree::home {
+
+struct Coverage {
+  // Every other group is covered.
+  bool is_enough = false;
+  // The servers of the groups for which neither their leader nor all of those have answered.
+  std::set<PeerId> open;
+  // Those groups, as far as they have a server with an older program.
+  std::vector<GroupId> on_older_programs;
+  // The servers that have not answered in full, of the groups that are not covered.
+  std::vector<PeerId> awaited;
+};
+
+class HistoryAnswers {
+ public:
+  void add(PeerId server, const pb::HistoryAnswer& answer) { by_server_[server] = answer; }
+  // The group's leader has told its last move in the answer to a move. Returns whether that is
+  // news.
+  bool add_leaders_word(GroupId group) { return told_by_leader_.insert(group).second; }
+
+  bool has_all_from(PeerId server) const;
+  Coverage coverage(const pb::Directory& directory, GroupId own, bool majority_counts,
+                    const net::Transport& transport) const;
+
+ private:
+  // Null if the server has said nothing of such a replica.
+  const pb::HistoryAnswer::Replica* replica_at(PeerId server, GroupId group) const;
+  bool has_majority(const pb::Directory::Group& listed, const std::vector<PeerId>& servers,
+                    size_t silent) const;
+
+  std::map<PeerId, pb::HistoryAnswer> by_server_;
+  std::set<GroupId> told_by_leader_;
+};
+
+}  // namespace roamtree::home
