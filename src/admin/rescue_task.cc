@@ -257,7 +257,7 @@ class RescueTask final : public AdminTask {
       const auto is_member = [&](const std::string& lost) {
         return group.names(lost) || std::ranges::count(group.former_voters, lost) != 0;
       };
-      const bool has_stopped = group.needs_salvage() || group.may_lack_commits;
+      const bool has_stopped = group.needs_salvage() || group.may_lack_commits || group.is_stalled;
       if (!has_stopped && std::ranges::none_of(request_.lost, is_member)) continue;
       if (group.is_opening) {
         return fmt::format("A replica of group {} is still being opened; run this again shortly.",

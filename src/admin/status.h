@@ -94,11 +94,14 @@ struct ClusterStatus {
     bool has_majority = false;
     // It has stopped, because acknowledged writes may be on none of its members' disks.
     bool may_lack_commits = false;
+    // It has no majority though all its members are up, and none has had a leader for 30 s.
+    bool is_stalled = false;
     // The server that is up and has the best log; "" if none has any.
     std::string best_copy;
     LogEnd best_end;
     size_t voters = 0;
-    // The voters in the best log that the directory no longer names for the group.
+    // The servers that the best log counts on, and that the directory no longer names for the
+    // group.
     std::vector<std::string> former_voters;
     // The members and leavers that are up and have opened their replicas.
     std::vector<std::string> holders;

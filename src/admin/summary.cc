@@ -30,6 +30,19 @@ std::string groups_in_words(const std::vector<GroupId>& groups) {
 
 using Addresses = std::vector<std::string>;
 
+// Members that are all up have recovered and elected a leader long before this.
+constexpr Duration kLongestRecovery = 30s;
+
+// The voters in a replica's log, and whoever else it waits for, such as one that was leaving, as
+// far as the directory no longer names them.
+std::set<uint64_t> former_voters(const pb::Directory::Group& listed,
+                                 const pb::ReplicaReport& replica) {
+  std::set<uint64_t> servers(replica.voters().begin(), replica.voters().end());
+  servers.insert(replica.waiting_for().begin(), replica.waiting_for().end());
+  std::erase_if(servers, [&](uint64_t server) { return balance::names(listed, PeerId{server}); });
+  return servers;
+}
+
 // A replica that does not vote yet.
 struct Wait {
   std::string server;
@@ -76,6 +89,7 @@ class Summary {
   void find_damaged_copies(const pb::Directory::Group& listed, ClusterStatus::Group& group);
   void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
                   bool has_majority);
+  bool is_long_without_leader(const pb::Directory::Group& listed);
   bool has_forgotten_a_removal(const pb::Directory::Group& listed, const pb::ReplicaReport& best);
   Addresses awaited_former_voters(const pb::Directory::Group& listed,
                                   const pb::ReplicaReport& best);
@@ -118,6 +132,7 @@ class Summary {
   std::map<GroupId, std::vector<ClusterStatus::QuarantinedCopy>> quarantined_;
   std::vector<GroupId> damaged_;
   std::vector<GroupId> halted_;
+  std::vector<GroupId> stalled_;
   // Groups that may lack commits, keyed by the members that have lost entries, or by the only
   // voter.
   std::map<Addresses, std::vector<GroupId>> forgetful_;
@@ -248,9 +263,10 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   group.may_lack_commits = !group.has_majority && (std::ranges::any_of(replicas, has_stopped) ||
                                                    has_forgotten_a_removal(listed, report));
   group.voters = report.voters_size();
-  for (const uint64_t voter : report.voters()) {
-    if (!balance::names(listed, PeerId{voter})) group.former_voters.push_back(address_of(voter));
+  for (const uint64_t voter : former_voters(listed, report)) {
+    group.former_voters.push_back(address_of(voter));
   }
+  group.is_stalled = !group.has_majority && is_long_without_leader(listed);
   group.frozen = report.rescue().frozen();
   group.went_back = report.rescue().went_back();
   find_best_copy(group);
@@ -265,7 +281,17 @@ void Summary::add_group(const pb::Directory::Group& listed) {
       !group.has_majority && !dead.empty()) {
     return awaiting_former_[dead].push_back(group.id);
   }
+  if (group.is_stalled && group.founded) stalled_.push_back(group.id);
   find_waits(listed, report, group.has_majority);
+}
+
+// Whether every member is up and says so.
+bool Summary::is_long_without_leader(const pb::Directory::Group& listed) {
+  const Replicas& replicas = replicas_[GroupId{listed.id()}];
+  return std::ranges::all_of(listed.members(), [&](uint64_t member) {
+    const auto found = replicas.find(PeerId{member});
+    return found != replicas.end() && 1ms * found->second->leaderless_ms() >= kLongestRecovery;
+  });
 }
 
 size_t Summary::count_machines(const std::set<PeerId>& servers) const {
@@ -299,13 +325,12 @@ bool Summary::has_forgotten_a_removal(const pb::Directory::Group& listed,
   const Replicas& replicas = replicas_[GroupId{listed.id()}];
   const auto has_replica = [&](uint64_t server) { return replicas.contains(PeerId{server}); };
   const auto has_left = [&](uint64_t voter) {
-    return !balance::names(listed, PeerId{voter}) && !has_replica(voter) &&
-           (!places_.contains(PeerId{voter}) || is_up(voter));
+    return !has_replica(voter) && (!places_.contains(PeerId{voter}) || is_up(voter));
   };
   return std::ranges::all_of(listed.members(), has_replica) &&
          std::ranges::all_of(listed.leaving(), has_replica) &&
          std::ranges::any_of(replicas, [](const auto& each) { return each.second->refilling(); }) &&
-         std::ranges::any_of(best.voters(), has_left);
+         std::ranges::any_of(former_voters(listed, best), has_left);
 }
 
 // The directory drops a voter only once its removal is committed. If the best of all the members'
@@ -319,8 +344,8 @@ Addresses Summary::awaited_former_voters(const pb::Directory::Group& listed,
     return {};
   }
   Addresses dead;
-  for (const uint64_t voter : best.voters()) {
-    if (!balance::names(listed, PeerId{voter}) && !is_up(voter)) dead.push_back(address_of(voter));
+  for (const uint64_t voter : former_voters(listed, best)) {
+    if (!is_up(voter)) dead.push_back(address_of(voter));
   }
   std::ranges::sort(dead);
   return dead;
@@ -480,6 +505,13 @@ void Summary::write_notes() {
              : "No leader, so no reads or writes, in {}, for want of {}. Start what is down, which "
                "loses nothing. Only if it is gone for good, see `roamtree rescue --help`.",
          groups_in_words(groups), in_words(down));
+  }
+  if (!stalled_.empty()) {
+    note(
+        "There has been no leader for over {} s in {}, though all members are up. If no other note "
+        "helps, and no copy is being made, run `roamtree rescue`, which says what it would do "
+        "before it changes anything.",
+        kLongestRecovery / 1s, groups_in_words(stalled_));
   }
   if (!damaged_.empty()) {
     note(

@@ -49,6 +49,7 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   report.set_refilling(!status.established);
   report.set_superseded(status.superseded);
   report.set_may_lack_commits(status.may_lack_commits);
+  if (!report.serving()) report.set_leaderless_ms(status.leaderless_for / 1ms);
   report.set_halted(replica.is_halted());
   report.set_last_term(raw(status.last.term));
   report.set_last_index(raw(status.last.index));
