@@ -1,6 +1,6 @@
 #include "check/checker.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,6 +9,10 @@
 #include "base/keys.h"
 #include "check/call_rules.h"
 #include "check/clash.h"
+#include "check/joint_build.h"
+#include "check/joint_search.h"
+#include "check/naming.h"
+#include "check/requests.h"
 #include "check/search.h"
 #include "check/split.h"
 #include "check/witness.h"
@@ -18,70 +22,6 @@ namespace {
 
 // More than anybody would read.
 constexpr size_t kMaxCallsShown = 40;
-
-// The definite accesses of the witness and, to help the reader, the writes of what they saw.
-std::vector<size_t> calls_of(const std::vector<Access>& witness, const KeyHistory& key) {
-  std::vector<size_t> calls;
-  absl::flat_hash_set<Value> seen;
-  for (const Access& access : witness) {
-    if (access.is_optional()) continue;
-    calls.insert(calls.end(), {access.first_call, access.call});
-    if (is_exact(access.needs) && access.needs != kAbsent) seen.insert(access.needs);
-  }
-  for (const Access& access : key.accesses) {
-    if (seen.erase(access.leaves)) calls.insert(calls.end(), {access.first_call, access.call});
-  }
-  return calls;
-}
-
-// Whether all would be well if request IDs were ignored.
-bool explained_by_repeats(KeyHistory key) {
-  const size_t count = key.accesses.size();
-  bool loosened = false;
-  for (size_t i = 0; i < count; ++i) {
-    loosened |= std::exchange(key.accesses[i].rivalry, 0) != 0 || key.accesses[i].retried;
-    Access again = key.accesses[i];
-    if (!again.retried || again.is_read()) continue;
-    again.end = kNever;
-    key.accesses.push_back(again);
-  }
-  return loosened && find_order(std::move(key), kQuickSearchSteps).answer == Answer::kPossible;
-}
-
-// Whether all would be well if holds could end at any time.
-bool explained_by_early_expiry(KeyHistory key) {
-  bool loosened = false;
-  for (Access& access : key.accesses) {
-    if (access.is_expiry) access.start = Instant::min();
-    loosened |= access.is_expiry;
-  }
-  return loosened && find_order(std::move(key), kQuickSearchSteps).answer == Answer::kPossible;
-}
-
-// All of these are failures of linearizability. The name says which promise a user sees broken.
-Violation name_violation(const History& history, std::string_view name, const KeyHistory& key,
-                         const std::vector<Access>& witness) {
-  const std::vector<size_t> calls = calls_of(witness, key);
-  const auto any = [&](auto predicate) {
-    return std::ranges::any_of(calls, [&](size_t i) { return predicate(history.calls[i]); });
-  };
-  const auto violation = [&](Rule rule, std::string_view what) {
-    return Violation{rule, fmt::format("key \"{}\": {}", escape(name), what), calls};
-  };
-  if (explained_by_repeats(key)) {
-    return violation(Rule::kAtMostOnce, "these results need a request ID to take effect twice");
-  }
-  if (explained_by_early_expiry(key)) {
-    return violation(Rule::kExpiry, "a hold was gone before its time to live had passed");
-  }
-  if (any([](const Call& call) { return call.final; })) {
-    return violation(Rule::kDurability, "the final read does not follow from the writes");
-  }
-  if (any([](const Call& call) { return call.kind == Kind::kScan; })) {
-    return violation(Rule::kScan, "at no instant of the scan was the key as the scan shows it");
-  }
-  return violation(Rule::kLinearizability, "no order of these calls gives these results");
-}
 
 std::optional<Violation> check_key(const History& history, std::string_view name,
                                    const KeyHistory& key, const CheckSettings& settings) {
@@ -103,17 +43,58 @@ std::optional<Violation> check_key(const History& history, std::string_view name
                                describe(thorough.stuck_at))};
 }
 
+std::optional<Violation> check_together(const History& history, JointHistory keys,
+                                        const CheckSettings& settings) {
+  settle_sole_writers(keys);
+  SearchResult result;
+  for (const uint64_t steps :
+       {std::min(kQuickJointSearchSteps, settings.steps_per_key), settings.steps_per_key}) {
+    for (const size_t patience : {2, 16}) {
+      if (has_likely_order(history, keys, patience, steps)) return std::nullopt;
+    }
+    result = find_order(keys, steps);
+    if (result.answer == Answer::kPossible) return std::nullopt;
+    if (const auto witness = find_witness(keys, result.stuck_at, result.suspects)) {
+      return name_violation(history, keys, *witness);
+    }
+    if (result.answer == Answer::kImpossible) {
+      return name_violation(history, keys, only_keys(keys, result.suspects));
+    }
+  }
+  return Violation{
+      Rule::kUndecided,
+      fmt::format(
+          "key \"{}\" and those that are checked with it: gave up, having found no order past {}",
+          result.suspects.empty() ? "" : escape(keys.keys[result.suspects.front()]),
+          describe(result.stuck_at))};
+}
+
+// The call of an acknowledged write, for each key that has one.
+using AcknowledgedWrites = absl::flat_hash_map<std::string_view, uint32_t>;
+
+AcknowledgedWrites acknowledged_writes_in(const JointHistory& keys) {
+  AcknowledgedWrites writes;
+  for (const JointAccess& access : keys.accesses) {
+    for (const Part& part : access.parts) {
+      if (!access.is_optional() && part.writes()) writes[keys.keys[part.key]] = access.call;
+    }
+  }
+  return writes;
+}
+
 std::optional<Violation> check_read_at_last(const History& history, std::string_view name,
-                                            const KeyHistory& key) {
-  const Access* acknowledged = nullptr;
+                                            const KeyHistory& key,
+                                            const AcknowledgedWrites& joint_writes) {
+  std::optional<uint32_t> acknowledged;
+  if (joint_writes.contains(name)) acknowledged = joint_writes.at(name);
   for (const Access& access : key.accesses) {
     if (history.calls[access.call].final) return std::nullopt;
-    if (!access.is_read() && !access.is_optional()) acknowledged = &access;
+    if (!access.is_read() && !access.is_optional()) acknowledged = access.call;
   }
-  if (acknowledged == nullptr) return std::nullopt;
+  if (!acknowledged) return std::nullopt;
   return Violation{Rule::kDurability,
                    fmt::format("key \"{}\": no final read of it was answered", escape(name)),
-                   {acknowledged->call}};
+                   {*acknowledged}};
 }
 
 void put_in_order(const History& history, std::vector<Violation>& violations) {
@@ -128,8 +109,9 @@ void put_in_order(const History& history, std::vector<Violation>& violations) {
 }
 
 std::string_view name_of(Rule rule) {
-  constexpr std::string_view kNames[] = {"linearizability", "durability", "at most once", "scan",
-                                         "minority side",   "expiry",     "undecided"};
+  constexpr std::string_view kNames[] = {
+      "linearizability", "durability", "at most once", "scan",     "minority side",
+      "expiry",          "atomicity",  "passed over",  "undecided"};
   return kNames[static_cast<size_t>(rule)];
 }
 
@@ -148,16 +130,25 @@ Verdict check_history(const History& history, const CheckSettings& settings) {
     if (!note(check_result_shape(history, index))) well_shaped.push_back(index);
     note(check_isolation(history, index));
   }
-  const KeyHistories keys = split_by_key(history, well_shaped, verdict.violations);
+  const std::vector<Request> requests = requests_in(history, well_shaped, verdict.violations);
+  const KeyNames named = keys_named_by_joint_calls(history, well_shaped);
+  KeyHistories keys = split_by_key(history, well_shaped, requests, named);
+  JointHistory joint = join_keys(history, well_shaped, requests, keys, verdict.violations);
   const bool has_final_reads = std::ranges::any_of(history.calls, &Call::final);
+  const AcknowledgedWrites joint_writes = acknowledged_writes_in(joint);
   verdict.keys = keys.size();
+  for (const Request& request : requests) {
+    verdict.unknown_writes +=
+        request.end == kNever && is_joint(history.calls[request.call]) ? 1 : 0;
+  }
   for (const auto& [name, key] : keys) {
-    verdict.unknown_writes += std::ranges::count_if(key.accesses, [](const Access& access) {
+    verdict.unknown_writes += std::ranges::count_if(key.history.accesses, [](const Access& access) {
       return access.is_optional() && !access.is_expiry;
     });
-    if (!full()) note(check_key(history, name, key, settings));
-    if (has_final_reads) note(check_read_at_last(history, name, key));
+    if (!full() && !key.joint_id) note(check_key(history, name, key.history, settings));
+    if (has_final_reads) note(check_read_at_last(history, name, key.history, joint_writes));
   }
+  if (!full()) note(check_together(history, std::move(joint), settings));
   put_in_order(history, verdict.violations);
   if (full()) verdict.violations.resize(settings.max_violations);
   return verdict;

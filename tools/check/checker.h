@@ -16,6 +16,8 @@ enum class Rule {
   kScan,
   kMinority,
   kExpiry,
+  kAtomicity,
+  kPassedOver,
   // Not a promise: the checker could not tell, which is not a pass.
   kUndecided,
 };
@@ -28,7 +30,8 @@ struct Violation {
 };
 
 struct CheckSettings {
-  // The most steps to spend on one key, beyond a few for each call: some seconds' worth.
+  // The most steps to spend on one key, or on all that are checked together, beyond a few for each
+  // call: some seconds' worth.
   uint64_t steps_per_key = 20'000'000;
   // One fault often breaks many keys, and the first few tell the story.
   size_t max_violations = 20;

@@ -13,7 +13,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kFormatVersion = 1;
+// The second added the operations of several steps. A history without them is written as the first.
+constexpr int kFormatVersion = 2;
 
 int64_t to_json(Instant time) { return time.time_since_epoch().count(); }
 
@@ -23,23 +24,65 @@ Json to_json(const Rows& rows) {
   return list;
 }
 
+void add_increment(const Increment& increment, Json& object) {
+  object["delta"] = increment.delta;
+  if (increment.min != Increment().min) object["min"] = increment.min;
+  if (increment.max != Increment().max) object["max"] = increment.max;
+}
+
+Json steps_to_json(const Call& call) {
+  Json list = Json::array();
+  for (const CallStep& step : call.steps) {
+    Json object = {{"op", kStepNames.at(step.kind)}, {"key", escape(step.key)}};
+    if (step.has_value()) object["value"] = escape(step.value);
+    if (step.kind == CallStep::kAdd) add_increment(step.increment, object);
+    if (step.ttl) object["ttl_ms"] = step.ttl->count();
+    if (list.size() < call.findings.by_step.size()) {
+      if (const auto& found = call.findings.by_step[list.size()]) object["found"] = escape(*found);
+    }
+    list.push_back(std::move(object));
+  }
+  return list;
+}
+
+void add_claim(const Call& call, Json& line) {
+  for (const CallSpan& span : call.spans) {
+    Json object = {{"prefix", escape(span.prefix)},
+                   {"first", escape(span.first)},
+                   {"last", escape(span.last)}};
+    if (span.binary) object["binary"] = true;
+    line["spans"].push_back(std::move(object));
+  }
+  line["count"] = call.run_length;
+  if (call.leave_no_single) line["leave_no_single"] = true;
+}
+
+bool has_value(const Call& call) {
+  return call.kind == Kind::kInsert || call.kind == Kind::kPut || call.kind == Kind::kClaim;
+}
+
+bool returns_rows(const Call& call) {
+  return call.kind == Kind::kScan || call.kind == Kind::kTake || call.kind == Kind::kClaim;
+}
+
 Json to_json(const Call& call) {
   Json line = {{"op", kKindNames[static_cast<size_t>(call.kind)]},
                {"client", call.client},
                {"start", to_json(call.start)}};
   if (call.end != kNever) line["end"] = to_json(call.end);
-  if (call.kind == Kind::kScan) {
+  if (has_range(call)) {
     line["from"] = escape(call.scan.from);
     line["to"] = escape(call.scan.to);
     if (call.scan.limit != 0) line["limit"] = call.scan.limit;
     if (call.scan.reverse) line["reverse"] = true;
-    line["rows"] = to_json(call.result.rows);
-  } else if (call.kind == Kind::kLoad) {
-    line["rows"] = to_json(call.rows);
-  } else {
-    line["key"] = escape(call.key);
   }
-  if (call.kind == Kind::kInsert || call.kind == Kind::kPut) line["value"] = escape(call.value);
+  if (returns_rows(call)) line["rows"] = to_json(call.result.rows);
+  if (call.kind == Kind::kLoad) line["rows"] = to_json(call.rows);
+  if (has_key(call)) line["key"] = escape(call.key);
+  if (has_value(call)) line["value"] = escape(call.value);
+  if (call.kind == Kind::kAdd) add_increment(call.increment, line);
+  if (call.kind == Kind::kClaim) add_claim(call, line);
+  if (!call.steps.empty()) line["steps"] = steps_to_json(call);
   if (call.if_value) line["if_value"] = escape(*call.if_value);
   if (call.if_present) line["if_present"] = true;
   if (call.return_previous) line["return_previous"] = true;
@@ -48,6 +91,8 @@ Json to_json(const Call& call) {
   if (call.final) line["final"] = true;
   line["outcome"] = kOutcomeNames[static_cast<size_t>(call.result.outcome)];
   if (call.result.value) line["found"] = escape(*call.result.value);
+  if (call.findings.failed_step != 0) line["failed_step"] = call.findings.failed_step;
+  if (call.kind == Kind::kCount && call.result.ok()) line["count"] = call.findings.count;
   return line;
 }
 
@@ -93,16 +138,62 @@ size_t index_of(const auto& names, std::string_view name, std::string_view what)
 }
 
 // A misspelled field must not quietly turn a call into another.
-void require_known_fields(const Json& line) {
-  constexpr std::array<std::string_view, 20> kFields = {
-      "op",   "client",     "start",           "end",     "key",  "value", "if_value", "request_id",
-      "from", "to",         "limit",           "reverse", "rows", "final", "outcome",  "found",
-      "note", "if_present", "return_previous", "ttl_ms"};
-  for (const auto& field : line.items()) index_of(kFields, field.key(), "field");
+void require_known_fields(const Json& object, std::initializer_list<std::string_view> fields) {
+  for (const auto& field : object.items()) index_of(fields, field.key(), "field");
+}
+
+int64_t integer_of(const Json& field) {
+  if (!field.is_number_integer() ||
+      (field.is_number_unsigned() && field.get<uint64_t>() > uint64_t{INT64_MAX})) {
+    throw std::invalid_argument("a delta or a bound is a signed 64-bit number");
+  }
+  return field.get<int64_t>();
+}
+
+size_t count_of(const Json& field) {
+  if (!field.is_number_unsigned()) throw std::invalid_argument("a count is a whole number");
+  return field.get<size_t>();
+}
+
+Increment increment_of(const Json& object) {
+  Increment increment{integer_of(object.at("delta"))};
+  if (object.contains("min")) increment.min = integer_of(object.at("min"));
+  if (object.contains("max")) increment.max = integer_of(object.at("max"));
+  return increment;
+}
+
+void read_steps(const Json& line, Call& call) {
+  for (const Json& object : line.value("steps", Json::array())) {
+    require_known_fields(object, {"op", "key", "value", "ttl_ms", "delta", "min", "max", "found"});
+    CallStep step{CallStep::Kind(index_of(kStepNames, object.at("op").get<std::string>(), "step")),
+                  bytes_of(object.at("key"))};
+    if (step.has_value()) step.value = bytes_of(object.at("value"));
+    if (step.kind == CallStep::kAdd) step.increment = increment_of(object);
+    if (object.contains("ttl_ms")) step.ttl = ttl_of(object.at("ttl_ms"));
+    call.steps.push_back(std::move(step));
+    if (call.result.ok()) call.findings.by_step.push_back(optional_bytes(object, "found"));
+  }
+  if (line.contains("failed_step")) call.findings.failed_step = count_of(line.at("failed_step"));
+}
+
+void read_claim(const Json& line, Call& call) {
+  for (const Json& object : line.at("spans")) {
+    require_known_fields(object, {"prefix", "first", "last", "binary"});
+    call.spans.push_back({bytes_of(object.at("prefix")), bytes_of(object.at("first")),
+                          bytes_of(object.at("last")), object.value("binary", false)});
+  }
+  call.run_length = count_of(line.at("count"));
+  call.leave_no_single = line.value("leave_no_single", false);
 }
 
 Call call_of(const Json& line) {
-  require_known_fields(line);
+  require_known_fields(line, {"op",    "client",      "start",           "end",
+                              "key",   "value",       "if_value",        "request_id",
+                              "from",  "to",          "limit",           "reverse",
+                              "rows",  "final",       "outcome",         "found",
+                              "note",  "if_present",  "return_previous", "ttl_ms",
+                              "steps", "failed_step", "delta",           "min",
+                              "max",   "spans",       "count",           "leave_no_single"});
   Call call{.client = line.value("client", uint64_t{0}),
             .kind = Kind(index_of(kKindNames, line.at("op").get<std::string>(), "op")),
             .start = time_of(line.at("start")),
@@ -118,20 +209,21 @@ Call call_of(const Json& line) {
   if (call.result.outcome != Outcome::kUnknown || line.contains("end")) {
     call.end = time_of(line.at("end"));
   }
-  if (call.kind == Kind::kScan) {
+  if (has_range(call)) {
     call.scan = {.from = optional_bytes(line, "from").value_or(""),
                  .to = optional_bytes(line, "to").value_or(""),
-                 .limit = line.value("limit", uint64_t{0}),
+                 .limit = line.value("limit", uint64_t{call.kind == Kind::kTake ? 1U : 0U}),
                  .reverse = line.value("reverse", false)};
-    call.result.rows = rows_of(line);
-  } else if (call.kind == Kind::kLoad) {
-    call.rows = rows_of(line);
-  } else {
-    call.key = bytes_of(line.at("key"));
   }
-  if (call.kind == Kind::kInsert || call.kind == Kind::kPut) {
-    call.value = bytes_of(line.at("value"));
-  }
+  if (returns_rows(call)) call.result.rows = rows_of(line);
+  if (call.kind == Kind::kLoad) call.rows = rows_of(line);
+  if (has_key(call)) call.key = bytes_of(line.at("key"));
+  if (has_value(call)) call.value = bytes_of(line.at("value"));
+  if (call.kind == Kind::kAdd) call.increment = increment_of(line);
+  if (call.kind == Kind::kClaim) read_claim(line, call);
+  if (call.kind == Kind::kAtomic || call.kind == Kind::kClaim) read_steps(line, call);
+  if (call.kind == Kind::kCount && call.result.ok())
+    call.findings.count = count_of(line.at("count"));
   return call;
 }
 
@@ -154,8 +246,8 @@ void add_line(const Json& line, History& history) {
 }  // namespace
 
 void write_history(const History& history, std::ostream& out) {
-  out << Json{{"op", "header"}, {"version", kFormatVersion}, {"preloaded", history.preloaded}}
-      << '\n';
+  const int version = std::ranges::any_of(history.calls, is_joint) ? kFormatVersion : 1;
+  out << Json{{"op", "header"}, {"version", version}, {"preloaded", history.preloaded}} << '\n';
   for (const Isolation& cut : history.isolations) {
     out << Json{{"op", "isolated"},
                 {"client", cut.client},

@@ -53,7 +53,7 @@ TEST(HistoryFileTest, SaysWhichLineIsBadAndWhy) {
     return read_history(file, history).value_or("");
   };
   EXPECT_THAT(problem(R"({"op":"get","start":1,"end")"), HasSubstr("line 2"));
-  EXPECT_THAT(problem(R"({"op":"header","version":2})"), HasSubstr("newer"));
+  EXPECT_THAT(problem(R"({"op":"header","version":3})"), HasSubstr("newer"));
   EXPECT_THAT(problem(R"({"op":"gte","start":1})"), HasSubstr("no op \"gte\""));
   EXPECT_THAT(problem(R"({"op":"put","ifvalue":"a"})"), HasSubstr("no field \"ifvalue\""));
   EXPECT_THAT(problem(R"({"op":"get","start":1.5})"), HasSubstr("whole"));

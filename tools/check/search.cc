@@ -19,20 +19,10 @@
 namespace roamtree::check {
 namespace {
 
-// Enough to pass a history with no backtracking, several times over.
-constexpr uint64_t kStepsPerAccess = 8;
-
 // The unknown writes that pile up in a long history: puts and inserts never seen, and deletes.
 constexpr std::array<std::pair<Value, Value>, 3> kPools = {
     {{kAnything, kUnseen}, {kAbsent, kUnseen}, {kPresent, kAbsent}}};
 using Spent = std::array<uint32_t, kPools.size()>;
-
-// States are remembered by hash. A collision could report a false violation, never hide a true one.
-uint64_t scramble(uint64_t x) {
-  x = (x + 0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9;
-  x = (x ^ (x >> 29)) * 0x94d049bb133111eb;
-  return (x ^ (x >> 32)) * 0xd6e8feb86659fd93;
-}
 
 // Interchangeable accesses, taken in the order of their starts: the reads of one value, or the
 // optional writes with one need and one effect.

@@ -11,9 +11,6 @@
 namespace roamtree::check {
 namespace {
 
-// Servers keep time in whole milliseconds.
-constexpr Duration kClockTick = 1ms;
-
 // Builds one key's history, numbering its values.
 class KeyBuilder {
  public:
@@ -22,6 +19,7 @@ class KeyBuilder {
     if (added) {
       ++key_.value_count;
       offered_.push_back(false);
+      texts_.push_back(value);
     }
     return it->second;
   }
@@ -33,43 +31,43 @@ class KeyBuilder {
     const Value offered = number(value);
     offered_[offered] = true;
   }
-  uint32_t new_rivalry() { return key_.rivalry_count++; }
-  void add(const Access& access) { key_.accesses.push_back(access); }
+  void add(const Access& access) {
+    key_.accesses.push_back(access);
+    key_.rivalry_count = std::max(key_.rivalry_count, access.rivalry + 1);
+  }
 
-  KeyHistory finish(bool preloaded) && {
+  SplitKey finish(bool preloaded) && {
     for (Value value = kAbsent; value < (preloaded ? key_.value_count : kAbsent + 1); ++value) {
       if (!offered_[value]) key_.initial.push_back(value);
     }
-    return std::move(key_);
+    return {std::move(key_), std::move(texts_)};
   }
 
  private:
   KeyHistory key_;
   absl::flat_hash_map<std::string_view, Value> numbers_;
   std::vector<bool> offered_ = std::vector<bool>(kFirstValue);
+  std::vector<std::string_view> texts_ = std::vector<std::string_view>(kFirstValue);
 };
 
-bool may_have_run(const Call& call) {
-  return is_answered(call) || call.result.outcome == Outcome::kUnknown;
-}
-
-bool same_request(const Call& a, const Call& b) {
-  return a.kind == b.kind && a.value == b.value && a.if_value == b.if_value &&
-         a.if_present == b.if_present && a.return_previous == b.return_previous && a.ttl == b.ttl;
-}
-
-bool same_result(const Call& a, const Call& b) {
-  return a.result.outcome == b.result.outcome && a.result.value == b.result.value;
+Access access_of(const Request& request) {
+  return {.start = request.start,
+          .end = request.end,
+          .first_call = request.first_call,
+          .call = request.call,
+          .retried = request.retried,
+          .rivalry = request.rivalry};
 }
 
 class Splitter {
  public:
-  Splitter(const History& history, std::vector<Violation>& violations)
-      : history_(history), violations_(violations) {}
+  explicit Splitter(const History& history) : history_(history) {}
 
-  KeyHistories split(std::span<const uint32_t> calls) && {
+  KeyHistories split(std::span<const uint32_t> calls, std::span<const Request> requests,
+                     const KeyNames& more_keys) && {
+    for (const std::string& key : more_keys) builders_.try_emplace(key);
     for (const uint32_t index : calls) add_call(index);
-    for (auto& [id, attempts] : attempts_) add_attempts(attempts);
+    for (const Request& request : requests) add_request(request);
     // Last, because a scan also reads every key that it does not return.
     for (const uint32_t index : calls) {
       if (at(index).kind == Kind::kScan) add_scan(index);
@@ -84,12 +82,6 @@ class Splitter {
  private:
   const Call& at(uint32_t index) const { return history_.calls[index]; }
 
-  Access interval_of(uint32_t index) const {
-    const Call& call = at(index);
-    const Instant end = call.result.outcome == Outcome::kUnknown ? kNever : call.end;
-    return {.start = call.start, .end = end, .first_call = index, .call = index};
-  }
-
   void add_read(KeyBuilder& key, uint32_t index, Value seen) const {
     const Call& call = at(index);
     // Rows of a scan that never returned were read at no known time, and prove nothing.
@@ -97,10 +89,10 @@ class Splitter {
     key.add({call.start, call.end, seen, kUnchanged, index, index});
   }
 
-  Access write_of(uint32_t index) {
-    const Call& call = at(index);
+  Access write_of(const Request& request) {
+    const Call& call = at(request.call);
     KeyBuilder& key = builders_[call.key];
-    Access access = interval_of(index);
+    Access access = access_of(request);
     if (call.result.outcome == Outcome::kNo) {
       access.needs = key.number_or_absent(call.result.value);
       return access;
@@ -122,8 +114,7 @@ class Splitter {
     key.add(write);
     const std::optional<std::chrono::milliseconds> ttl = at(write.call).ttl;
     if (!ttl || write.is_read()) return;
-    const Instant due = std::min(write.start + *ttl - kClockTick, history_.clocks_wrong_from);
-    key.add({.start = std::max(write.start, due),
+    key.add({.start = earliest_expiry(history_, write.start, ttl),
              .end = kNever,
              .needs = write.leaves,
              .leaves = kAbsent,
@@ -132,85 +123,31 @@ class Splitter {
              .is_expiry = true});
   }
 
+  // All that a call tells, but for what it may have written and what a scan did not find.
   void add_call(uint32_t index) {
     const Call& call = at(index);
-    if (call.kind == Kind::kLoad) return add_load(index);
-    if (call.kind == Kind::kScan) {
-      for (const RowView row : call.result.rows) builders_.try_emplace(row.key);
-      return;
-    }
+    if (is_joint(call)) return;
+    for (const Row& row : call.rows) builders_[row.key].offer(row.value);
+    for (const RowView row : call.result.rows) builders_.try_emplace(row.key);
+    if (!has_key(call)) return;
     KeyBuilder& key = builders_[call.key];
     if (call.kind == Kind::kInsert || call.kind == Kind::kPut) key.offer(call.value);
-    if (call.kind == Kind::kGet) {
-      if (is_answered(call)) add_read(key, index, key.number_or_absent(call.result.value));
-    } else if (may_have_run(call) && call.request_id.empty()) {
-      add_write(key, write_of(index));
-    } else if (may_have_run(call)) {
-      attempts_[{call.key, call.request_id}].push_back(index);
+    if (call.kind == Kind::kGet && is_answered(call)) {
+      add_read(key, index, key.number_or_absent(call.result.value));
     }
   }
 
-  // Of two rows with one key, only the later may ever be seen.
-  void add_load(uint32_t index) {
+  void add_request(const Request& request) {
+    const Call& call = at(request.call);
+    if (is_joint(call)) return;
+    if (call.kind != Kind::kLoad) return add_write(builders_[call.key], write_of(request));
+    // Of two rows with one key, only the later may ever be seen.
     absl::btree_map<std::string_view, std::string_view> rows;
-    for (const Row& row : at(index).rows) {
-      rows[row.key] = row.value;
-      builders_[row.key].offer(row.value);
-    }
-    if (!may_have_run(at(index))) return;
+    for (const Row& row : call.rows) rows[row.key] = row.value;
     for (const auto& [key, value] : rows) {
-      Access put = interval_of(index);
+      Access put = access_of(request);
       put.leaves = builders_[key].number(value);
       add_write(builders_[key], put);
-    }
-  }
-
-  // The request takes effect between the first attempt's start and the first answer.
-  void add_attempts(std::vector<uint32_t>& attempts) {
-    std::ranges::stable_sort(attempts, {}, [&](uint32_t index) { return at(index).start; });
-    KeyBuilder& key = builders_[at(attempts.front()).key];
-    const uint32_t told =
-        std::ranges::min(attempts, {}, [&](uint32_t index) { return interval_of(index).end; });
-    if (!is_answered(at(told))) return add_unanswered_attempts(key, attempts);
-
-    Access access = write_of(told);
-    for (const uint32_t index : attempts) {
-      const Call& call = at(index);
-      if (is_answered(call)) require_agreement(told, index);
-      if (index == told || !same_request(call, at(told))) continue;
-      access.retried = true;
-      if (call.start < access.start) {
-        access.start = call.start;
-        access.first_call = index;
-      }
-    }
-    add_write(key, access);
-  }
-
-  // If the ID was used for different requests, nobody knows which of them came first.
-  void add_unanswered_attempts(KeyBuilder& key, std::vector<uint32_t>& attempts) {
-    std::vector<Access> requests;
-    while (!attempts.empty()) {
-      const uint32_t first = attempts.front();
-      requests.push_back(write_of(first));
-      const auto repeats = [&](uint32_t index) { return same_request(at(index), at(first)); };
-      requests.back().retried = std::erase_if(attempts, repeats) > 1;
-    }
-    const uint32_t rivalry = requests.size() > 1 ? key.new_rivalry() : 0;
-    for (Access& request : requests) {
-      request.rivalry = rivalry;
-      add_write(key, request);
-    }
-  }
-
-  void require_agreement(uint32_t first, uint32_t second) {
-    if (!same_request(at(first), at(second))) {
-      violations_.push_back({Rule::kAtMostOnce,
-                             "one request ID was accepted for two different requests",
-                             {first, second}});
-    } else if (!same_result(at(first), at(second))) {
-      violations_.push_back(
-          {Rule::kAtMostOnce, "a retry did not get the first attempt's result", {first, second}});
     }
   }
 
@@ -241,17 +178,14 @@ class Splitter {
   }
 
   const History& history_;
-  std::vector<Violation>& violations_;
   std::map<std::string_view, KeyBuilder> builders_;
-  // By key and request ID.
-  std::map<std::pair<std::string_view, std::string_view>, std::vector<uint32_t>> attempts_;
 };
 
 }  // namespace
 
 KeyHistories split_by_key(const History& history, std::span<const uint32_t> calls,
-                          std::vector<Violation>& violations) {
-  return Splitter(history, violations).split(calls);
+                          std::span<const Request> requests, const KeyNames& more_keys) {
+  return Splitter(history).split(calls, requests, more_keys);
 }
 
 }  // namespace roamtree::check

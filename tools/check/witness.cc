@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "check/joint_search.h"
 #include "check/search.h"
 
 namespace roamtree::check {
@@ -11,21 +12,45 @@ namespace {
 // Bounds the time spent polishing a witness that stays large.
 constexpr int kMaxShrinkSearches = 300;
 
-bool is_impossible(const KeyHistory& key) {
+bool is_impossible(const auto& key) {
   return find_order(key, kQuickSearchSteps).answer == Answer::kImpossible;
 }
 
 // Without its result, a read says nothing and a write is an unknown one.
-void add_without_result(Access access, KeyHistory& to) {
+void add_without_result(auto access, auto& to) {
   if (access.is_read()) return;
   access.end = kNever;
   to.accesses.push_back(access);
 }
 
+KeyHistory without_accesses(const KeyHistory& key) {
+  return {
+      .initial = key.initial, .value_count = key.value_count, .rivalry_count = key.rivalry_count};
+}
+
+JointHistory without_accesses(const JointHistory& keys) {
+  return {.keys = keys.keys, .initial = keys.initial, .may_be_initial = keys.may_be_initial};
+}
+
+void forget_initial_values(KeyHistory& part) {
+  part.initial = {kAbsent, kUnseen};
+  for (const Access& access : part.accesses) {
+    if (is_exact(access.needs)) part.initial.push_back(access.needs);
+  }
+  std::ranges::sort(part.initial);
+  part.initial.erase(std::ranges::unique(part.initial).begin(), part.initial.end());
+}
+
+void forget_initial_values(JointHistory& part) {
+  part.initial = {.content = {Content::kAny}, .expiry = Instant::min()};
+  part.may_be_initial.assign(part.may_be_initial.size(), true);
+}
+
 // Keeps the results of accesses that start after `from` and end by `to`.
-KeyHistory window(const KeyHistory& key, Instant from, Instant to) {
-  KeyHistory part{.value_count = key.value_count, .rivalry_count = key.rivalry_count};
-  for (const Access& access : key.accesses) {
+template <typename Keys>
+Keys window(const Keys& key, Instant from, Instant to) {
+  Keys part = without_accesses(key);
+  for (const auto& access : key.accesses) {
     if (access.end <= from || access.start > to) continue;
     if (access.start > from && access.end <= to) {
       part.accesses.push_back(access);
@@ -33,23 +58,14 @@ KeyHistory window(const KeyHistory& key, Instant from, Instant to) {
       add_without_result(access, part);
     }
   }
-  if (from == Instant::min()) {
-    part.initial = key.initial;
-    return part;
-  }
-  part.initial = {kAbsent, kUnseen};
-  for (const Access& access : part.accesses) {
-    if (is_exact(access.needs)) part.initial.push_back(access.needs);
-  }
-  std::ranges::sort(part.initial);
-  part.initial.erase(std::ranges::unique(part.initial).begin(), part.initial.end());
+  if (from != Instant::min()) forget_initial_values(part);
   return part;
 }
 
 // The times at which a window may begin or end.
-std::vector<Instant> edges_of(const KeyHistory& key) {
+std::vector<Instant> edges_of(const auto& key) {
   std::vector<Instant> edges = {Instant::min()};
-  for (const Access& access : key.accesses) {
+  for (const auto& access : key.accesses) {
     if (!access.is_optional()) edges.push_back(access.end);
   }
   std::ranges::sort(edges);
@@ -65,7 +81,8 @@ ptrdiff_t bisect(ptrdiff_t good, ptrdiff_t fails, const auto& holds) {
   return good;
 }
 
-std::optional<KeyHistory> narrowest_window(const KeyHistory& key, Instant near) {
+template <typename Keys>
+std::optional<Keys> narrowest_window(const Keys& key, Instant near) {
   const std::vector<Instant> edges = edges_of(key);
   const auto shows = [&](ptrdiff_t from, ptrdiff_t to) {
     return is_impossible(window(key, edges[from], edges[to]));
@@ -85,11 +102,11 @@ std::optional<KeyHistory> narrowest_window(const KeyHistory& key, Instant near) 
 }
 
 // Forgets the results of `count` definite accesses, after skipping `skip` of them.
-KeyHistory forget(const KeyHistory& key, size_t skip, size_t count) {
-  KeyHistory rest = key;
-  rest.accesses.clear();
+template <typename Keys>
+Keys forget(const Keys& key, size_t skip, size_t count) {
+  Keys rest = without_accesses(key);
   size_t definite = 0;
-  for (const Access& access : key.accesses) {
+  for (const auto& access : key.accesses) {
     if (!access.is_optional() && ++definite > skip && definite <= skip + count) {
       add_without_result(access, rest);
     } else {
@@ -99,17 +116,18 @@ KeyHistory forget(const KeyHistory& key, size_t skip, size_t count) {
   return rest;
 }
 
-size_t count_definite(const KeyHistory& key) {
-  return std::ranges::count(key.accesses, false, &Access::is_optional);
+size_t count_definite(const auto& key) {
+  return std::ranges::count_if(key.accesses,
+                               [](const auto& access) { return !access.is_optional(); });
 }
 
 // Delta debugging: forgets whatever is not needed, in ever smaller runs.
-void forget_needless_results(KeyHistory& witness) {
+void forget_needless_results(auto& witness) {
   int searches = 0;
   for (size_t run = count_definite(witness) / 2; run > 0; run /= 2) {
     for (size_t skip = 0; skip < count_definite(witness);) {
       if (++searches > kMaxShrinkSearches) return;
-      KeyHistory smaller = forget(witness, skip, run);
+      auto smaller = forget(witness, skip, run);
       if (is_impossible(smaller)) {
         witness = std::move(smaller);
       } else {
@@ -119,7 +137,31 @@ void forget_needless_results(KeyHistory& witness) {
   }
 }
 
+void forget_needless_keys(JointHistory& witness, std::vector<KeyId> keys) {
+  for (size_t i = std::min<size_t>(keys.size(), kMaxShrinkSearches); i-- > 0;) {
+    std::vector<KeyId> fewer = keys;
+    fewer.erase(fewer.begin() + static_cast<ptrdiff_t>(i));
+    JointHistory smaller = only_keys(witness, fewer);
+    if (!is_impossible(smaller)) continue;
+    witness = std::move(smaller);
+    keys = std::move(fewer);
+  }
+}
+
 }  // namespace
+
+std::optional<JointHistory> find_witness(const JointHistory& keys, Instant near,
+                                         std::span<const KeyId> suspects) {
+  for (size_t count = 1; count / 2 < suspects.size(); count *= 2) {
+    const std::span<const KeyId> first = suspects.first(std::min(count, suspects.size()));
+    std::optional<JointHistory> witness = narrowest_window(only_keys(keys, first), near);
+    if (!witness) continue;
+    forget_needless_keys(*witness, {first.begin(), first.end()});
+    forget_needless_results(*witness);
+    return witness;
+  }
+  return std::nullopt;
+}
 
 std::optional<KeyHistory> find_witness(const KeyHistory& key, Instant near) {
   std::optional<KeyHistory> witness = narrowest_window(key, near);

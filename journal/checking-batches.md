@@ -1,0 +1,56 @@
+# Checking histories over several keys
+
+**Decision.** The keys that batches, claims, takes, counts and range deletes name are checked in one
+depth-first search, and all other keys one at a time as before. Each dead end names the keys that are to blame, and
+the search goes straight back to the last write of one of them. It first looks for an order in which unknown writes
+take effect near their calls, and only then for any order. A pass is always an order that was found, and a violation is
+always proved by the exact search.
+
+## The problem
+
+Linearizability can be checked [a key at a time](checker.md), and strict serializability cannot: a reader that sees half of
+a batch is right about each key. In the simulator's histories one count or range delete names nearly every key, so
+splitting into connected parts gains nothing.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Wing and Gong's search over all keys, as it is | After one wrong guess it tries every interleaving of unrelated keys. Not built |
+| A graph of dependencies, as Elle builds | It needs a known order of each key's versions. Absence, counters and holds have none, so it would be sound but miss violations. Not built |
+| Solve each key alone, and branch on the instants of batches where the orders disagree | An unknown `add` does not fit the search of one key, and each conflict solves a hot key again. Not built |
+| An SMT solver | Hundreds of thousands of reads a seed, for tens of thousands of seeds. Not built |
+| **Backjumping on blamed keys** | Built |
+
+## Why it is exact
+
+Forgetting keys only relaxes a history. A dead end with blame *S* claims that the history *restricted to S* has no completion from
+the present state. A move that wrote no key of *S* can only have made that easier, so it is skipped on the way back.
+At a move that did, the search tries every move of the restricted history, and a move that is possible there but not in the whole adds the key
+in its way to *S*. So *S* grows only for a reason, and the dead end is remembered by a hash of *S* alone.
+
+Counts and passed-over runs are not reads at one instant. Each is a set of *sightings*, of which so many must hold at
+instants of their own: a count of *n* among *k* keys sights *n* present and *k − n* absent.
+
+A brute force that shares no logic with it, and tries everything at every millisecond, agreed on 300,000 random histories of up to nine
+calls. The test runs 4,000.
+
+## Unknown writes are the hard part
+
+Histories of 5,000 to 10,000 calls from a correct index, with 8 to 10 hot keys and up to a tenth of the writes unknown, and a limit of a million steps:
+
+| Search | Gave up |
+|---|---|
+| Exact | 9 of 100 |
+| Exact, trying the youngest unknown write first | 11 of 160 |
+| First with unknown writes going stale after 2 and then 16 later accesses to one of their keys | 2 of 2,000, both with a tenth unknown. A history takes about 0.05 s |
+
+An unknown batch of blind puts can happen at any time for ever. With two of its keys blamed, no local rule shows it to be useless,
+since it may be needed before a write of one key for the sake of a much later read of the other. So refuting one wrong guess
+tried every subset of some dozens of them. I had guessed that the order of trying was at fault, and it was not. A stale write is
+still tried where the due access asks for it, so a late one costs nothing.
+
+## What is not checked
+
+What an unknown claim or take passed over, and that two different unknown takes or range deletes with one request ID do not both run.
+A sold-out claim costs a sighting for each run of its spans, so histories with very many of those over large spans are slow.

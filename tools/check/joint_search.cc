@@ -1,0 +1,202 @@
+// Depth-first search over partial orders. Trying every interleaving of unrelated keys would take
+// for ever, so each dead end names the keys that are to blame for it (conflict-directed
+// backjumping):
+//  - The search goes straight back to the last move that wrote one of them.
+//  - There it tries only the moves that matter to them (joint_moves.h).
+//  - It remembers the dead end by the state of those keys alone.
+// journal/checking-batches.md says why this loses nothing.
+#include "check/joint_search.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <map>
+
+#include "check/joint_moves.h"
+
+namespace roamtree::check {
+namespace {
+
+// Looking at so many accesses takes about as long as a move.
+constexpr uint64_t kWorkPerStep = 64;
+
+// The states that have no completion.
+class DeadEnds {
+ public:
+  explicit DeadEnds(const PartialOrder& order) : order_(order) {}
+
+  void add(const KeySet& blamed) {
+    std::vector<uint32_t>& spent =
+        by_due_[order_.due()][blamed][order_.hash_of(blamed)].emplace_back();
+    for (const KeyId key : blamed) {
+      spent.insert(spent.end(), order_.spent_on(key).begin(), order_.spent_on(key).end());
+    }
+  }
+
+  // The blamed keys, if the present state is a dead end. It does not help to have spent more
+  // optional accesses.
+  const KeySet* find() const {
+    const auto known = by_due_.find(order_.due());
+    if (known == by_due_.end()) return nullptr;
+    const auto is_spent = [&](uint32_t access) { return order_.is_placed(access); };
+    for (const auto& [blamed, states] : known->second) {
+      const auto alike = states.find(order_.hash_of(blamed));
+      if (alike == states.end()) continue;
+      for (const std::vector<uint32_t>& spent : alike->second) {
+        if (std::ranges::all_of(spent, is_spent)) return &blamed;
+      }
+    }
+    return nullptr;
+  }
+
+ private:
+  // By hash, the optional accesses that each had spent.
+  using States = absl::flat_hash_map<uint64_t, std::vector<std::vector<uint32_t>>>;
+
+  const PartialOrder& order_;
+  absl::flat_hash_map<uint32_t, std::map<KeySet, States>> by_due_;
+};
+
+class JointSearch {
+ public:
+  explicit JointSearch(const JointHistory& history)
+      : history_(history), order_(history), moves_(history, order_), dead_ends_(order_) {}
+
+  SearchResult run(uint64_t steps);
+
+ private:
+  struct Frame {
+    PartialOrder::Mark mark;
+    Choice choice;
+    // By the last move tried.
+    KeySet written;
+  };
+
+  std::optional<KeySet> enter_state();
+  std::optional<KeySet> try_next_move();
+  bool go_back(const KeySet& blamed);
+  void suspect(const KeySet& blamed);
+
+  const JointHistory& history_;
+  PartialOrder order_;
+  MoveFinder moves_;
+  DeadEnds dead_ends_;
+  std::vector<Frame> frames_;
+  SearchResult result_{Answer::kGaveUp, Instant::min()};
+  KeySet suspected_;
+};
+
+SearchResult JointSearch::run(uint64_t steps) {
+  std::optional<KeySet> dead_end = enter_state();
+  for (uint64_t step = 0; step + moves_.work() / kWorkPerStep <= steps; ++step) {
+    if (dead_end) {
+      suspect(*dead_end);
+      if (!go_back(*dead_end)) {
+        result_.answer = Answer::kImpossible;
+        break;
+      }
+    } else if (order_.complete()) {
+      return {Answer::kPossible, kNever};
+    }
+    dead_end = try_next_move();
+  }
+  return result_;
+}
+
+// This and the next return the blamed keys at a dead end.
+std::optional<KeySet> JointSearch::enter_state() {
+  order_.pass_due_reads();
+  if (order_.complete()) return std::nullopt;
+  if (order_.horizon() > result_.stuck_at) {
+    result_.stuck_at = order_.horizon();
+    result_.suspects.clear();
+    suspected_.clear();
+  }
+  if (const KeySet* blamed = dead_ends_.find()) return *blamed;
+  frames_.push_back({order_.mark()});
+  return std::nullopt;
+}
+
+std::optional<KeySet> JointSearch::try_next_move() {
+  Frame& frame = frames_.back();
+  const std::optional<Move> move = moves_.next(frame.choice);
+  if (!move) {
+    KeySet blamed = std::move(frame.choice.blamed);
+    frames_.pop_back();
+    dead_ends_.add(blamed);
+    return blamed;
+  }
+  frame.choice.tried.push_back(*move);
+  frame.written.clear();
+  if (move->expires) {
+    frame.written.push_back(move->index);
+  } else {
+    for (const Part& part : history_.accesses[move->index].parts) {
+      if (part.writes() || order_.cell(part.key).content.is_open())
+        frame.written.push_back(part.key);
+    }
+  }
+  const std::optional<KeyId> spoiled =
+      move->expires ? order_.expire(move->index) : order_.place(move->index);
+  return spoiled ? KeySet{*spoiled} : enter_state();
+}
+
+// Returns false if no move is to blame.
+bool JointSearch::go_back(const KeySet& blamed) {
+  const auto is_blamed = [&](KeyId key) { return std::ranges::binary_search(blamed, key); };
+  std::optional<PartialOrder::Mark> first_doomed;
+  for (; !frames_.empty() && std::ranges::none_of(frames_.back().written, is_blamed);
+       frames_.pop_back()) {
+    first_doomed = frames_.back().mark;
+  }
+  if (frames_.empty()) return false;
+  if (first_doomed) {
+    order_.rewind(*first_doomed);
+    dead_ends_.add(blamed);
+  }
+  order_.rewind(frames_.back().mark);
+  for (const KeyId key : blamed) add_to(frames_.back().choice.blamed, key);
+  return true;
+}
+
+void JointSearch::suspect(const KeySet& blamed) {
+  for (const KeyId key : blamed) {
+    const size_t known = suspected_.size();
+    add_to(suspected_, key);
+    if (suspected_.size() > known) result_.suspects.push_back(key);
+  }
+}
+
+}  // namespace
+
+SearchResult find_order(JointHistory history, uint64_t spare_steps) {
+  settle_sole_writers(history);
+  merge_unseen_values(history);
+  std::ranges::stable_sort(history.accesses, {}, &JointAccess::start);
+  return JointSearch(history).run(kStepsPerAccess * history.accesses.size() + spare_steps);
+}
+
+bool has_likely_order(const History& calls, JointHistory history, size_t patience,
+                      uint64_t spare_steps) {
+  std::ranges::stable_sort(history.accesses, {}, &JointAccess::start);
+  std::vector<std::vector<const JointAccess*>> definite(history.keys.size());
+  for (const JointAccess& access : history.accesses) {
+    if (access.is_optional() || access.sightings != 0) continue;
+    for (const Part& part : access.parts) definite[part.key].push_back(&access);
+  }
+  for (JointAccess& access : history.accesses) {
+    if (!access.is_optional()) continue;
+    const Instant ended = calls.calls[access.call].end;
+    for (const Part& part : access.parts) {
+      const auto& others = definite[part.key];
+      const auto later = std::ranges::upper_bound(others, ended != kNever ? ended : access.start,
+                                                  {}, &JointAccess::start);
+      if (static_cast<size_t>(others.end() - later) < patience) continue;
+      access.stale_from =
+          std::min(access.stale_from, later[static_cast<ptrdiff_t>(patience) - 1]->end);
+    }
+  }
+  return find_order(std::move(history), spare_steps).answer == Answer::kPossible;
+}
+
+}  // namespace roamtree::check
