@@ -1,7 +1,5 @@
 #include "model/search.h"
 
-#include <absl/container/flat_hash_set.h>
-#include <absl/hash/hash.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -32,8 +30,10 @@ class Search {
          absl::StrSplit(std::string(scope_.opening), '\n', absl::SkipEmpty())) {
       state = follow(state, std::string(line));
     }
-    explore(state);
-    return {seen_.size(), counterexample_};
+    return explore(
+        state,
+        [this](const State& from, const auto& visit) { for_each_step(from, scope_, flaw_, visit); },
+        [this](const State& reached) { return find_violation(reached, flaw_); }, describe);
   }
 
  private:
@@ -47,23 +47,8 @@ class Search {
     return *found;
   }
 
-  // The counterexample is written from its end, as the recursion unwinds.
-  void explore(const State& state) {
-    const std::string_view bytes(reinterpret_cast<const char*>(&state), sizeof state);
-    if (!seen_.insert(absl::Hash<std::string_view>()(bytes)).second) return;
-    counterexample_ = find_violation(state, flaw_);
-    if (!counterexample_.empty()) return;
-    for_each_step(state, scope_, flaw_, [this](const Step& step, const State& next) {
-      if (!counterexample_.empty()) return;
-      explore(next);
-      if (!counterexample_.empty()) counterexample_.insert(0, describe(step, next));
-    });
-  }
-
   const Scope& scope_;
   const Flaw flaw_;
-  absl::flat_hash_set<uint64_t> seen_;
-  std::string counterexample_;
 };
 
 }  // namespace
