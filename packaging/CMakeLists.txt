@@ -11,6 +11,8 @@ install(CODE "execute_process(COMMAND_ERROR_IS_FATAL ANY COMMAND
   python3 [[${CMAKE_CURRENT_SOURCE_DIR}/install_documents.py]] [[${PROJECT_SOURCE_DIR}]]
   \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR}\"
   ${PROJECT_VERSION} [[${ROAMTREE_PACKAGER}]])")
+# Debian's PHP looks in /usr/share/php.
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/bindings/php/ DESTINATION ${CMAKE_INSTALL_DATADIR}/php COMPONENT php)
 install(FILES copyright TYPE DOC)
 # LMDB is linked in.
 install(FILES /usr/share/doc/liblmdb0/copyright TYPE DOC RENAME copyright.lmdb OPTIONAL)

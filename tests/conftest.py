@@ -1,14 +1,15 @@
 import contextlib
 import itertools
 import shutil
+import subprocess
 
 import pytest
 
 pytest.register_assert_rewrite("harness", "fleet", "load", "gateway")
 
 from fleet import Fleet  # noqa: E402
-from gateway import Gateway  # noqa: E402
-from harness import ROAMTREE, Cluster  # noqa: E402
+from gateway import Gateway, Wire  # noqa: E402
+from harness import ROAMTREE, Cluster, free_ports  # noqa: E402
 from hostile import Locked  # noqa: E402
 from switchboard import Switchboard  # noqa: E402
 
@@ -118,3 +119,13 @@ def new_gateway(tmp_path):
 @pytest.fixture
 def gateway(cluster, new_gateway):
     return new_gateway(cluster)
+
+
+@pytest.fixture
+def real_redis(tmp_path):
+    port = free_ports(1)
+    with subprocess.Popen(["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", ""],
+                          cwd=tmp_path, stdout=subprocess.PIPE, text=True) as server:
+        assert any("Ready to accept" in line for line in server.stdout)
+        yield Wire(port)
+        server.kill()

@@ -156,35 +156,6 @@ def test_phpredis_throws_at_a_gateway_that_is_full(cluster, new_gateway, call):
     assert subprocess.check_output(["php", "-r", program], text=True, timeout=TIMEOUT_S) == "threw"
 
 
-@pytest.mark.parametrize("afterwards", [
-    "close", pytest.param("keep", marks=known_issue("phpredis-read-timeout"))])
-def test_phpredis_keeps_its_place_after_its_read_timeout(new_cluster, new_gateway, afterwards):
-    cluster = new_cluster()
-    cluster("put", "seat", "ann", *PATIENTLY)
-    gateway = new_gateway(cluster, "--timeout", TIMEOUT_S)
-    program = """
-        $redis = new Redis();
-        $redis->connect('127.0.0.1', (int)$argv[1]);
-        $redis->setOption(Redis::OPT_READ_TIMEOUT, 0.2);
-        try {
-            $redis->rawCommand('SET', 'another seat', 'bob', 'NX');
-        } catch (RedisException $error) {
-            if ($argv[2] == 'close') $redis->close();
-            echo "threw\\n";
-        }
-        fgets(STDIN);
-        $redis->setOption(Redis::OPT_READ_TIMEOUT, (int)$argv[3]);
-        var_export($redis->set('seat', 'bob', ['NX']));"""
-    cluster.pause(0, 1, 2)
-    with subprocess.Popen(["php", "-r", program, str(gateway.port), afterwards, str(TIMEOUT_S)],
-                          text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as php:
-        first = php.stdout.readline()
-        cluster.resume(0, 1, 2)
-        sold = php.communicate("\n", timeout=TIMEOUT_S)[0]
-    assert first == "threw\n" and sold in ("true", "false")
-    promise(sold == "false", "SET NX on a taken seat got the late reply to the command before")
-
-
 @pytest.mark.parametrize("call", ["mget(['seat'])", "pipeline()->mget(['seat'])->exec()"])
 def test_phpredis_throws_if_its_mget_is_refused(new_cluster, new_gateway, call):
     cluster = new_cluster()
@@ -202,21 +173,6 @@ def test_phpredis_throws_if_its_mget_is_refused(new_cluster, new_gateway, call):
     output = subprocess.check_output(["php", "-r", program], text=True, timeout=TIMEOUT_S)
     assert output == "threw in step"
     assert "REFUSED" in str(gateway.wire()("mget", "seat"))
-
-
-@known_issue("phpredis-mget-says-absent")
-def test_phpredis_throws_if_its_mget_has_too_many_keys(gateway):
-    program = f"""
-        $redis = new Redis();
-        $redis->connect('127.0.0.1', {gateway.port});
-        try {{
-            var_export($redis->mget(array_fill(0, 1025, 'seat')));
-        }} catch (RedisException $error) {{
-            echo 'threw';
-        }}"""
-    output = subprocess.check_output(["php", "-r", program], text=True, timeout=TIMEOUT_S)
-    assert output in ("threw", "false")
-    promise(output == "threw", "mget() returned false, which reads as absent keys")
 
 
 def test_redis_py_notices_that_a_scan_failed(gateway, key):

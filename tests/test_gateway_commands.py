@@ -2,11 +2,10 @@
 
 import itertools
 import socket
-import subprocess
 
 import pytest
-from gateway import Error, Wire
-from harness import MAX_KEY_BYTES, MAX_VALUE_BYTES, free_ports, lines, request_id, wait_until
+from gateway import Error
+from harness import MAX_KEY_BYTES, MAX_VALUE_BYTES, lines, request_id, wait_until
 
 # K, L and M stand for keys of the test's own.
 AS_IN_REDIS = """
@@ -16,6 +15,8 @@ AS_IN_REDIS = """
     SETNX K a, SETNX K b, STRLEN K, STRLEN M, TYPE K, TYPE M, TTL K, TTL M, PTTL K, PTTL M,
     SET K a NX XX, SET K a EX 1 PX 1, SET K a EX 0, SET K a PX -1, SET K a EX x, SET K a EX,
     SET K a EX 9223372036854775807, SETEX K 0 a, SET K, GET, GET K K, set K z nx get,
+    SET M a NX NX, SET M b XX XX GET GET, SET M c EX x EX 1000, SET M a EX 01000, SET M a PX -0,
+    SET M a KEEPTTL EX 1, GETDEL M, SELECT 00, CLIENT NONSENSE,
     SCAN x, SCAN 0 COUNT 0, SCAN 0 MATCH, SCAN 0 MATCH K, SCAN 0 TYPE hash,
     PING, PING a, PING a b, ECHO a, SELECT 0, SELECT 99, AUTH a, HELLO 4, NONSENSE,
     CLIENT GETNAME, CLIENT SETNAME me, CLIENT GETNAME, CONFIG GET nonsense, COMMAND INFO nonsense
@@ -24,16 +25,6 @@ AS_IN_REDIS = """
 
 def codes(replies):
     return [reply.code if isinstance(reply, Error) else reply for reply in replies]
-
-
-@pytest.fixture
-def real_redis(tmp_path):
-    port = free_ports(1)
-    with subprocess.Popen(["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", ""],
-                          cwd=tmp_path, stdout=subprocess.PIPE, text=True) as server:
-        assert any("Ready to accept" in line for line in server.stdout)
-        yield Wire(port)
-        server.kill()
 
 
 @pytest.mark.sanitized
@@ -143,10 +134,44 @@ def test_the_longest_keys_and_values_pass_and_longer_change_nothing(gateway, key
     longest = key.ljust(MAX_KEY_BYTES, "k")
     value = bytes(range(256)) * (MAX_VALUE_BYTES // 256)
     assert wire("SET", longest, value) == "OK"
-    assert codes(wire.pipeline(("SET", longest, value + b"v"), ("GET", ""),
-                               ("DEL", longest, longest + "k"),
-                               ("DEL", *[longest] * 1025))) == ["ERR"] * 4
+    assert codes(wire.pipeline(("SET", longest, value + b"v"), ("SET", longest + "k", "v"),
+                               ("SETNX", "", "v"))) == ["UNSUPPORTED"] * 3
+    assert wire.pipeline(("GET", ""), ("DEL", "", longest + "k"), ("TTL", longest + "k"),
+                         ("DELIFEQ", longest, value + b"v"),
+                         ("EXISTS", "", longest, longest + "k")) == [None, 0, -2, 0, 1]
     assert wire("MGET", *[longest] * 1024) == [value.decode("latin-1")] * 1024
+
+
+@pytest.mark.sanitized
+def test_a_command_may_name_thousands_of_keys_but_not_return_over_17_mib(cluster, gateway, key):
+    wire = gateway.wire()
+    keys = [f"{key}{number}" for number in range(3000)]
+    cluster("load", "-", stdin=lines((each.encode(), each.encode()) for each in keys[::2]))
+    assert wire("MGET", "", *keys) == [None, *(each for one in keys[::2] for each in (one, None))]
+    assert wire.pipeline(("EXISTS", *keys), ("DEL", *keys, *keys), ("EXISTS", *keys)) == [1500, 1500, 0]
+
+    assert wire("SET", key, "v" * MAX_VALUE_BYTES) == "OK"
+    assert wire("EXISTS", *[key] * 5000) == 5000
+    assert len(wire("MGET", *[key] * 1088)) == 1088
+    assert wire("mget", *[key] * 1089).code == "UNSUPPORTED"
+
+
+def test_no_command_of_redis_is_called_bad_input(gateway, real_redis):
+    ours = gateway.wire()
+    lacking = set(real_redis("COMMAND", "LIST")) - {*ours("COMMAND", "LIST"), "multi", "exec", "discard"}
+    replies = {name: ours(*name.split("|")) for name in lacking}
+    assert [name for name, reply in replies.items() if str(reply).startswith("ERR unknown")] == []
+    assert replies["incr"].code == replies["config|set"].code == "UNSUPPORTED"
+
+
+def test_patterns_match_as_in_redis(gateway, real_redis):
+    wires = [gateway.wire(), real_redis]
+    for wire in wires:
+        wire.pipeline(*(("SET", "glob/" + name, "") for name in [*"ab-]^_\\[", "a]", "ab"]))
+    for pieces in itertools.product(["", *"a-]^\\"], repeat=4):
+        pattern = "glob/[" + "".join(pieces)
+        ours, theirs = (wire("SCAN", 0, "MATCH", pattern, "COUNT", 100)[1] for wire in wires)
+        assert ours == sorted(theirs), pattern
 
 
 def test_nothing_pretends_to_be_atomic(gateway, key):

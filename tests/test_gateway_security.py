@@ -155,7 +155,9 @@ def test_connections_are_bounded_for_each_host_and_in_all(cluster, new_gateway):
 def test_a_bad_frame_costs_only_its_connection(gateway, stream):
     bystander, wire = gateway.wire(), gateway.wire()
     wire.socket.sendall(stream)
-    assert wire.read().startswith("ERR Protocol error")
+    # Redis would take the large value.
+    code = "UNSUPPORTED" if b"SET" in stream else "ERR"
+    assert wire.read().startswith(code + " Protocol error")
     assert wire.is_at_end()
     assert bystander("PING") == "PONG"
 

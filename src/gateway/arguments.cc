@@ -16,6 +16,19 @@ constexpr size_t kMaxQuotedBytes = 64;
 
 }  // namespace
 
+int64_t to_integer(std::string_view text) {
+  int64_t number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  if (std::to_string(number) == text) return number;
+  throw Rejection("ERR value is not an integer or out of range");
+}
+
+bool is_among(std::string_view word, std::string_view words) {
+  if (word.size() > words.size() || word.find(' ') != std::string_view::npos) return false;
+  const std::string padded = fmt::format(" {} ", word);
+  return !std::ranges::search(words, padded, {}, {}, absl::ascii_tolower).empty();
+}
+
 bool is_word(std::string_view text, std::string_view word) {
   return std::ranges::equal(text, word, {}, absl::ascii_tolower, absl::ascii_tolower);
 }
@@ -31,23 +44,6 @@ std::string_view Arguments::peek() const {
 std::string Arguments::take() {
   if (left() == 0) throw syntax_error();
   return std::move(words_[taken_++]);
-}
-
-// The library would reject a bad key too, but only after a DEL's other keys had been deleted.
-std::string Arguments::take_key() {
-  std::string key = take();
-  if (is_key(key)) return key;
-  throw Rejection(fmt::format("ERR The key is {} bytes long; use a key of 1 to {} bytes.",
-                              key.size(), kMaxKeyBytes));
-}
-
-int64_t Arguments::take_integer() {
-  const std::string text = take();
-  const char* end = text.data() + text.size();
-  int64_t number = 0;
-  const auto [stop, error] = std::from_chars(text.data(), end, number);
-  if (error == std::errc() && stop == end) return number;
-  throw Rejection("ERR value is not an integer or out of range");
 }
 
 bool Arguments::take_if(std::string_view word) {

@@ -17,6 +17,16 @@ struct Rejection : std::runtime_error {
 
 inline Rejection syntax_error() { return Rejection("ERR syntax error"); }
 
+// For what Redis would accept. phpredis throws at this code, but turns ERR into `false`, which a
+// program takes for an answer.
+inline Rejection unsupported(std::string_view why) {
+  return Rejection("UNSUPPORTED " + std::string(why));
+}
+
+// Takes an integer only in its one plain spelling, as Redis does.
+int64_t to_integer(std::string_view text);
+// Whether `words`, which has a space on either side of each, holds this one. It ignores case.
+bool is_among(std::string_view word, std::string_view words);
 // Whether the two are equal, ignoring case.
 bool is_word(std::string_view text, std::string_view word);
 // A client's word in quotes, made short and printable enough for an error.
@@ -32,8 +42,7 @@ class Arguments {
   // Returns the next word without taking it, or "" at the end.
   std::string_view peek() const;
   std::string take();
-  std::string take_key();
-  int64_t take_integer();
+  int64_t take_integer() { return to_integer(take()); }
   // Takes the next word only if it is this one.
   bool take_if(std::string_view word);
   void expect_end() const;

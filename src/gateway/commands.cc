@@ -1,6 +1,5 @@
 #include "gateway/commands.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -8,6 +7,7 @@
 #include <array>
 
 #include "gateway/handlers.h"
+#include "gateway/missing_commands.h"
 
 namespace roamtree::gateway {
 namespace {
@@ -50,29 +50,6 @@ constexpr auto kCommands = std::to_array<Command>({
     {"command", -1, kConnection, kNone, describe_commands, "The commands that there are"},
 });
 
-struct Advice {
-  // With a space on either side of each.
-  std::string_view commands;
-  std::string_view instead;
-};
-
-constexpr auto kAdvice = std::to_array<Advice>({
-    {" mset msetnx rename renamenx ", "nothing is atomic over several keys; send a SET for each"},
-    {" watch unwatch eval evalsha fcall script ", "use SET with NX or IFEQ, or DELIFEQ"},
-    {" incr incrby decr decrby append ", "GET the value, and SET the new one with IFEQ"},
-    {" expire pexpire expireat persist getex ", "use SET key value IFEQ value [EX seconds]"},
-    {" keys dbsize randomkey ", "use SCAN or RT.RANGE"},
-});
-
-Rejection unknown_command(std::string_view name) {
-  const std::string padded = fmt::format(" {} ", name);
-  const auto advice = std::ranges::find_if(kAdvice, [&](const Advice& each) {
-    return !std::ranges::search(each.commands, padded, {}, {}, absl::ascii_tolower).empty();
-  });
-  return Rejection(fmt::format("ERR unknown command {} in roamtree: {}", quoted(name),
-                               advice != kAdvice.end() ? advice->instead : "COMMAND LIST has all"));
-}
-
 // Clients send a whole transaction without waiting to hear that MULTI has failed. Its writes must
 // not then be run one by one. None of these errors has the code ERR, which phpredis turns into the
 // same `false` as a seat that is taken.
@@ -100,15 +77,22 @@ bool is_another_library(std::string_view name) {
   return std::ranges::any_of(kLibraries, [&](auto library) { return name.starts_with(library); });
 }
 
-// phpredis does not understand an error in reply to a scan. It ends the scan as if that were
-// complete, and takes the error's text for the next command's reply. It does not name itself, but
-// it speaks only RESP2, and always sends a scan in this form.
-bool may_be_a_scan_of_phpredis(const Words& words, const Context& context) {
-  const std::string& name = words.front();
-  const bool has_key = name == "HSCAN" || name == "SSCAN" || name == "ZSCAN";
-  if ((!has_key && name != "SCAN") || context.protocol != Protocol::kResp2) return false;
-  if (is_another_library(context.library)) return false;
-  const size_t options = has_key ? 3 : 2;
+// phpredis does not name itself, but it speaks only RESP2, and spells its commands in capitals. At
+// an error in reply to one of these it does not throw. Its mget() and keys() return `false`, which
+// reads as absent keys. A scan ends as if it were complete, and the error's text is taken for the
+// next command's reply.
+bool might_mislead_phpredis(std::string_view name, const Context& context) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"MGET", "KEYS", "SCAN", "HSCAN", "SSCAN", "ZSCAN"});
+  return std::ranges::count(kNames, name) > 0 && context.protocol == Protocol::kResp2 &&
+         !is_another_library(context.library);
+}
+
+// For one of those commands.
+bool has_the_form_of_phpredis(const Words& words) {
+  if (words.front() == "MGET") return words.size() > 1;
+  if (words.front() == "KEYS") return words.size() == 2;
+  const size_t options = words.front() == "SCAN" ? 2 : 3;
   if (words.size() < options || (words.size() - options) % 2 != 0) return false;
   for (size_t option = options; option < words.size(); option += 2) {
     if (words[option] == "COUNT" && words[option + 1] == "0") return false;
@@ -119,16 +103,9 @@ bool may_be_a_scan_of_phpredis(const Words& words, const Context& context) {
          absl::SimpleAtoi(words[options - 1], &unsigned_cursor);
 }
 
-// Its mget() returns false for a refusal, where its other calls throw. That reads as absent keys.
-bool may_be_an_mget_of_phpredis(const Words& words, const Context& context) {
-  return words.front() == "MGET" && context.protocol == Protocol::kResp2 &&
-         !is_another_library(context.library);
-}
-
 void check_access(const Command& command, const Context& context) {
   if (command.access != kWrite) return;
   if (context.read_only) throw Rejection("NOPERM This connection's certificate is read-only.");
-  // The library would refuse too, but with ERR, which phpredis takes for a "no".
   if (context.shared_state.settings.has_read_only_credentials) {
     throw Rejection("NOPERM This gateway's credentials are read-only.");
   }
@@ -172,20 +149,26 @@ Job plan_next_command(Arguments& arguments, Context& context) {
   return command->plan(arguments, context);
 }
 
+Job plan_for_fault(const RequestReader& reader, const Context& context) {
+  const bool is_beyond_limits = reader.is_beyond_limits();
+  return {.reply = reply::error(fmt::format(
+              "{} Protocol error: {}", is_beyond_limits ? "UNSUPPORTED" : "ERR", reader.fault())),
+          .fails_by_closing = is_beyond_limits && might_mislead_phpredis(reader.name(), context)};
+}
+
 Job plan(Words words, Context& context) {
-  const std::string_view closing_error = may_be_a_scan_of_phpredis(words, context)    ? "-"
-                                         : may_be_an_mget_of_phpredis(words, context) ? "-REFUSED"
-                                                                                      : "";
+  const bool fails_by_closing =
+      might_mislead_phpredis(words.front(), context) && has_the_form_of_phpredis(words);
   Arguments arguments(std::move(words));
   try {
     Job job = plan_next_command(arguments, context);
-    job.closing_error = closing_error;
+    job.fails_by_closing = fails_by_closing;
     if (job.calls.empty()) return job;
     job.runs_alone =
         context.overlap == Overlap::kNone || (context.overlap == Overlap::kReads && job.is_write());
     return job;
   } catch (const Rejection& rejection) {
-    return {.reply = reply::error(rejection.what()), .closing_error = closing_error};
+    return {.reply = reply::error(rejection.what()), .fails_by_closing = fails_by_closing};
   }
 }
 

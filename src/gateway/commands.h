@@ -82,6 +82,8 @@ bool may_log_in(const Words& words);
 
 // Returns the job that the words ask for. If the words are at fault, the job is an error reply.
 Job plan(Words words, Context& context);
+// Returns the job that reports the reader's fault.
+Job plan_for_fault(const RequestReader& reader, const Context& context);
 // Like `plan`, for a command that is nested in another. Throws a Rejection instead of returning an
 // error reply.
 Job plan_next_command(Arguments& arguments, Context& context);

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <array>
 
+#include "gateway/missing_commands.h"
+
 namespace roamtree::gateway {
 namespace {
 
@@ -15,6 +17,8 @@ constexpr std::string_view kUser = "default";
 // After this many wrong passwords, a client must connect again.
 constexpr int kMostWrongPasswords = 3;
 constexpr size_t kMaxNameBytes = 256;
+// Unless it is set up otherwise.
+constexpr int64_t kDatabasesOfRedis = 16;
 
 std::array<unsigned char, SHA256_DIGEST_LENGTH> digest(std::string_view text) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> bytes{};
@@ -45,9 +49,10 @@ void log_in(std::string_view user, std::string_view guess, Context& context) {
 std::string take_name(Arguments& arguments) {
   std::string name = arguments.take();
   const auto is_visible = [](char letter) { return letter > ' ' && letter <= '~'; };
-  if (name.size() <= kMaxNameBytes && std::ranges::all_of(name, is_visible)) return name;
-  throw Rejection(
-      fmt::format("ERR A name is at most {} bytes of ASCII, without spaces.", kMaxNameBytes));
+  if (!std::ranges::all_of(name, is_visible))
+    throw Rejection("ERR A name is ASCII, without spaces.");
+  if (name.size() <= kMaxNameBytes) return name;
+  throw unsupported(fmt::format("A name is at most {} bytes long.", kMaxNameBytes));
 }
 
 Protocol take_protocol(Arguments& arguments) {
@@ -84,9 +89,8 @@ std::string answer_client(Arguments& arguments, Context& context) {
     if (arguments.take_if("lib-name")) context.library = arguments.take().substr(0, kMaxNameBytes);
     return reply::ok();
   }
-  throw Rejection(
-      fmt::format("ERR unknown subcommand {}: CLIENT has ID, GETNAME, SETNAME and SETINFO",
-                  quoted(arguments.peek())));
+  throw unknown_subcommand("client", arguments.peek(),
+                           "CLIENT has ID, GETNAME, SETNAME and SETINFO");
 }
 
 }  // namespace
@@ -125,7 +129,10 @@ Job client(Arguments& arguments, Context& context) {
 }
 
 Job select(Arguments& arguments, Context& /*context*/) {
-  if (arguments.take_integer() == 0) return {.reply = reply::ok()};
+  const int64_t database = arguments.take_integer();
+  if (database == 0) return {.reply = reply::ok()};
+  if (database > 0 && database < kDatabasesOfRedis)
+    throw unsupported("roamtree has only database 0.");
   throw Rejection("ERR DB index is out of range: roamtree has only database 0");
 }
 

@@ -52,7 +52,7 @@ void Conversation::receive(std::string_view bytes) {
 void Conversation::complete(Ticket ticket, Result result) {
   context_.shared_state.counters.calls_refused += result.outcome == Outcome::kRefused;
   context_.shared_state.counters.calls_unknown += result.outcome == Outcome::kUnknown;
-  pipeline_.complete(ticket, std::move(result));
+  pipeline_.complete(ticket, std::move(result), start_);
 }
 
 void Conversation::consume_output(size_t bytes) {
@@ -112,7 +112,7 @@ size_t Conversation::read_commands(size_t most) {
   }
   if (is_closing()) return count;
   if (!reader_.fault().empty()) {
-    pipeline_.add({.reply = reply::error("ERR Protocol error: " + reader_.fault())}, 0);
+    pipeline_.add(plan_for_fault(reader_, context_), 0);
   }
   context_.closing = !reader_.fault().empty() || (starved_ && input_ended_);
   return count;

@@ -23,7 +23,8 @@ class Conversation {
   // A Conversation cannot be copied or moved, because its jobs point to its context.
   Conversation(const Conversation&) = delete;
 
-  // The methods down to `make_read_only` only record an event. Follow them with `advance`.
+  // The methods down to `make_read_only` only record an event, though `complete` may start a job's
+  // next wave. Follow them with `advance`.
   void receive(std::string_view bytes);
   void complete(Ticket ticket, Result result);
   void consume_output(size_t bytes);

@@ -32,8 +32,9 @@ class ConversationTest : public testing::Test {
   void answer(const std::string& key, Result result = {}) {
     const auto call = std::ranges::find(calls, key, &Running::key);
     RT_CHECK(call != calls.end());
-    conversation.complete(call->ticket, std::move(result));
+    const Ticket ticket = call->ticket;
     calls.erase(call);
+    conversation.complete(ticket, std::move(result));
     conversation.advance();
   }
 
@@ -146,7 +147,7 @@ TEST_F(ConversationTest, OtherClientsAreToldWhyTheirScanFailed) {
   EXPECT_FALSE(conversation.is_over());
 }
 
-TEST_F(ConversationTest, AnMgetEndsTheConnectionOnlyIfItIsRefusedAndMayComeFromPhpredis) {
+TEST_F(ConversationTest, AnMgetEndsTheConnectionOnlyIfItFailsAndMayComeFromPhpredis) {
   const auto reply_to_mget = [&](const std::string& before, Outcome outcome) {
     send(before);
     replies();
@@ -154,7 +155,7 @@ TEST_F(ConversationTest, AnMgetEndsTheConnectionOnlyIfItIsRefusedAndMayComeFromP
     answer("a", {.outcome = outcome, .message = "Why."});
     return replies();
   };
-  EXPECT_EQ(reply_to_mget("", Outcome::kBadInput), "-ERR Why.\r\n");
+  EXPECT_EQ(reply_to_mget("HELLO 3\n", Outcome::kBadInput), "-UNSUPPORTED Why.\r\n");
   EXPECT_EQ(reply_to_mget("HELLO 3\n", Outcome::kRefused), "-REFUSED Why.\r\n");
   EXPECT_EQ(reply_to_mget("HELLO 2\nCLIENT SETINFO LIB-NAME jedis\n", Outcome::kRefused),
             "-REFUSED Why.\r\n");
@@ -237,6 +238,34 @@ TEST_F(ConversationTest, ADelThatGotPartOfTheWayIsNotCalledRefused) {
   answer("a");
   answer("b", {.outcome = Outcome::kRefused});
   EXPECT_THAT(replies(), StartsWith("-PARTIAL "));
+}
+
+std::string with_keys(std::string command, size_t count) {
+  for (size_t key = 0; key < count; key++) command += " " + std::to_string(key);
+  return command + "\n";
+}
+
+TEST_F(ConversationTest, ManyKeysGoInWavesAndNoneFollowsOneThatFailed) {
+  send(with_keys("DEL", 3 * kMaxRows));
+  for (int wave = 0; wave < 2; wave++) {
+    const std::vector<std::string> keys = running();
+    ASSERT_EQ(keys.size(), kMaxRows);
+    EXPECT_EQ(shared_state.rows.used, kMaxRows);
+    for (const std::string& key : keys) {
+      answer(key, {.outcome = key == "1500" ? Outcome::kRefused : Outcome::kDone});
+    }
+  }
+  EXPECT_THAT(running(), IsEmpty());
+  EXPECT_THAT(replies(), StartsWith("-PARTIAL "));
+  EXPECT_EQ(shared_state.rows.used, 0);
+}
+
+TEST_F(ConversationTest, NoWaveStartsOnceTheClientHasGone) {
+  send(with_keys("DEL", 2 * kMaxRows));
+  conversation.abandon();
+  for (const std::string& key : running()) answer(key);
+  EXPECT_THAT(running(), IsEmpty());
+  EXPECT_FALSE(conversation.has_calls_in_flight());
 }
 
 TEST_F(ConversationTest, HelloChangesOnlyTheRepliesToLaterCommands) {

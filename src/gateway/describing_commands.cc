@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "gateway/glob.h"
+#include "gateway/missing_commands.h"
 #include "version/version.h"
 
 namespace roamtree::gateway {
@@ -18,11 +19,11 @@ constexpr size_t kMaxNameBytes = 256;
 
 std::vector<std::string> take_names(Arguments& arguments) {
   if (arguments.left() > kMaxNames) {
-    throw Rejection(fmt::format("ERR Ask for at most {} names at once.", kMaxNames));
+    throw unsupported(fmt::format("Ask for at most {} names at once.", kMaxNames));
   }
   std::vector<std::string> names;
   while (arguments.left() > 0) {
-    if (arguments.peek().size() > kMaxNameBytes) throw syntax_error();
+    if (arguments.peek().size() > kMaxNameBytes) throw unsupported("That name is too long.");
     names.push_back(absl::AsciiStrToLower(arguments.take()));
   }
   return names;
@@ -127,8 +128,7 @@ std::string answer_command(Arguments& arguments, Protocol protocol) {
     return reply::map(commands.size(), protocol) + body;
   }
   if (arguments.left() > 0 && !arguments.take_if("info")) {
-    throw Rejection(fmt::format("ERR unknown subcommand {}: COMMAND has COUNT, DOCS, INFO and LIST",
-                                quoted(arguments.peek())));
+    throw unknown_subcommand("command", arguments.peek(), "COMMAND has COUNT, DOCS, INFO and LIST");
   }
   const std::vector<const Command*> commands = take_commands(arguments);
   for (const Command* command : commands) {
@@ -154,7 +154,9 @@ Job info(Arguments& arguments, Context& context) {
 }
 
 Job config(Arguments& arguments, Context& context) {
-  if (!arguments.take_if("get")) throw Rejection("ERR CONFIG has only GET; settings are flags.");
+  if (!arguments.take_if("get")) {
+    throw unknown_subcommand("config", arguments.peek(), "CONFIG has only GET; settings are flags");
+  }
   const std::vector<std::string> patterns = take_names(arguments);
   std::string pairs;
   size_t count = 0;

@@ -79,6 +79,8 @@ bool Connection::serve(std::span<char> buffer, Instant now) {
   if (stream_->has_output_ended()) {
     stream_->read(buffer, kReadBytes);
   } else {
+    // The rest of an oversized command is thrown away, so that its sender is reading by the end.
+    if (ends_at_) stream_->read(buffer, kReadBytes);
     if (conversation_.wants_input()) read(buffer);
     if (!stream_->is_broken()) has_commands_left = conversation_.advance(kCommandsPerTurn);
     was_backed_up = conversation_.is_backed_up();
@@ -90,7 +92,8 @@ bool Connection::serve(std::span<char> buffer, Instant now) {
   }
   if (has_commands_left) return true;
   if (was_backed_up && !conversation_.is_backed_up()) return true;
-  return stream_->may_read() && (conversation_.wants_input() || stream_->has_output_ended());
+  return stream_->may_read() &&
+         (conversation_.wants_input() || stream_->has_output_ended() || ends_at_);
 }
 
 void Connection::use_budget() {

@@ -20,14 +20,16 @@ unsigned char take_literal(std::string_view& pattern) {
 }
 
 // Matches a set, starting after its opening bracket. A set that is never closed ends with the
-// pattern.
+// pattern. As in Redis, a range cannot begin with an escape, and ends with whatever byte comes
+// next: so `[a-]` is the range from `]` to `a`.
 bool take_set(std::string_view& pattern, unsigned char byte) {
   const bool negated = take_if(pattern, '^');
   bool found = false;
   while (!pattern.empty() && !take_if(pattern, ']')) {
+    const bool is_range = pattern.size() > 2 && pattern[0] != '\\' && pattern[1] == '-';
     const unsigned char first = take_literal(pattern);
-    const bool is_range = pattern.size() > 1 && pattern[1] != ']' && take_if(pattern, '-');
-    const unsigned char last = is_range ? take_literal(pattern) : first;
+    const unsigned char last = is_range ? pattern[1] : first;
+    if (is_range) pattern.remove_prefix(2);
     found |= std::min(first, last) <= byte && byte <= std::max(first, last);
   }
   return found != negated;

@@ -13,9 +13,11 @@
 
 namespace roamtree::gateway {
 
-// The most keys that a command may name or return, and that a connection may have in flight. With
-// the longest keys and values, that is 17 MiB.
+// The most rows that a scan may return, and that a connection may have in flight.
 inline constexpr size_t kMaxRows = 1024;
+// That many of the longest keys and values. A reply is sent whole or not at all, since some clients
+// carry half of one over to their next connection, so it must fit in memory.
+inline constexpr size_t kMaxReplyBytes = kMaxRows * (kMaxKeyBytes + kMaxValueBytes);
 
 // Bounds the rows that the running jobs of all connections may hold or return.
 struct RowBudget {
@@ -37,6 +39,11 @@ struct Call {
   bool is_write() const {
     return kind == Kind::kInsert || kind == Kind::kPut || kind == Kind::kErase;
   }
+  // Whether it reads or erases a row that is too large to exist. Its result is then kNo.
+  bool is_for_impossible_row() const {
+    if (kind != Kind::kGet && kind != Kind::kErase) return false;
+    return !is_key(key) || (write.if_value && write.if_value->size() > kMaxValueBytes);
+  }
   // The keys that it may read or write. There are none for a ping, and a scan's bounds may enclose
   // nothing.
   std::optional<KeyRange> range() const {
@@ -54,19 +61,19 @@ struct Ticket {
 };
 
 struct Job {
-  // The calls are made all at once, so they take effect in any order.
+  // The calls are made in waves of kMaxRows, and those of a wave take effect in any order.
   std::vector<Call> calls;
   // Builds the reply. It is called only if every outcome is kDone or kNo.
   std::function<std::string(std::span<const Result>)> render;
+  // If not, the values in the results are dropped after each wave.
+  bool needs_values = true;
   // The reply of a job that has no calls.
   std::string reply;
   // Whether the job waits for the jobs before it, and those after it wait for it.
   bool runs_alone = false;
-  // A reply that begins with this must end the connection instead, since the client might not take
-  // it for an error. Empty if there is none.
-  std::string_view closing_error;
+  // Whether an error must end the connection instead, since the client might take it for an answer.
+  bool fails_by_closing = false;
 
-  bool may_close() const { return !closing_error.empty(); }
   bool is_write() const { return !calls.empty() && calls.front().is_write(); }
 };
 

@@ -20,7 +20,7 @@ const Result* find(std::span<const Result> results, Outcome outcome) {
   return found == results.end() ? nullptr : &*found;
 }
 
-// ERR and REFUSED both promise that nothing changed, so a DEL that got halfway says neither.
+// The other codes promise that nothing changed, so a DEL that got halfway says PARTIAL.
 std::string reply_to(const Job& job, std::span<const Result> results) {
   if (const Result* unknown = find(results, Outcome::kUnknown)) {
     return reply::error("UNKNOWN " + unknown->message);
@@ -31,19 +31,23 @@ std::string reply_to(const Job& job, std::span<const Result> results) {
   if (job.is_write() && find(results, Outcome::kDone) != nullptr) {
     return reply::error("PARTIAL Only some of the keys were removed. " + failed->message);
   }
-  return reply::error((bad != nullptr ? "ERR " : "REFUSED ") + failed->message);
+  if (bad == nullptr) return reply::error("REFUSED " + failed->message);
+  // Redis has no request IDs, and would have run any other command that gets this far.
+  const bool has_id = job.calls.front().write.request_id.has_value();
+  return reply::error((has_id ? "ERR " : "UNSUPPORTED ") + bad->message);
 }
 
 }  // namespace
 
 void Pipeline::add(Job job, size_t bytes) {
   RT_CHECK(!in_doubt_ && !broken_off_);
-  Entry entry{.bytes = bytes + job.reply.size(), .results_missing = job.calls.size()};
+  Entry entry{.bytes = bytes + job.reply.size(), .is_finished = job.calls.empty()};
   for (const Call& call : job.calls) {
     entry.rows += call.kind == Call::Kind::kScan ? call.scan.limit : 1;
     if (job.runs_alone) continue;
     if (std::optional<KeyRange> range = call.range()) entry.ranges.push_back(std::move(*range));
   }
+  entry.rows = std::min(entry.rows, kMaxRows);
   entry.job = std::move(job);
   bytes_ += entry.bytes;
   entries_.push_back(std::move(entry));
@@ -54,18 +58,45 @@ bool Pipeline::is_full() const { return entries_.size() >= kMaxJobs || bytes_ >=
 void Pipeline::start_ready(const StartCall& start) {
   for (; started_ < entries_.size() && may_start(entries_[started_]); started_++) {
     Entry& entry = entries_[started_];
-    may_close_ += entry.job.may_close();
+    may_close_ += entry.job.fails_by_closing;
     if (entry.job.calls.empty()) continue;
     running_++;
     one_runs_alone_ = entry.job.runs_alone;
     rows_ += entry.rows;
     budget_.used += entry.rows;
     for (const KeyRange& range : entry.ranges) busy_.emplace(range.low, range.high);
-    entry.results.resize(entry.job.calls.size());
-    for (size_t call = 0; call < entry.job.calls.size(); call++) {
-      start({first_job_ + started_, call}, std::move(entry.job.calls[call]));
-    }
+    entry.results.reserve(entry.job.calls.size());
+    start_wave(first_job_ + started_, start);
   }
+}
+
+void Pipeline::start_wave(uint64_t job, const StartCall& start) {
+  Entry& entry = entries_.at(job - first_job_);
+  while (entry.results.size() < entry.job.calls.size() && entry.results_missing < kMaxRows) {
+    const Ticket ticket{job, entry.results.size()};
+    Call& call = entry.job.calls[ticket.call];
+    entry.results.push_back({.outcome = Outcome::kNo});
+    if (call.is_for_impossible_row()) continue;
+    entry.results_missing++;
+    start(ticket, std::move(call));
+  }
+  if (entry.results_missing == 0) finish(entry);
+}
+
+bool Pipeline::end_wave(Entry& entry) {
+  bytes_ -= std::exchange(entry.value_bytes, 0);
+  bool has_failed = false;
+  for (Result& result : entry.results) {
+    has_failed |= !result.ok() && result.outcome != Outcome::kNo;
+    if (!entry.job.needs_values) result.value.reset();
+    if (result.value) entry.value_bytes += result.value->size();
+  }
+  bytes_ += entry.value_bytes;
+  if (entry.value_bytes <= kMaxReplyBytes) return !has_failed && !discards_replies_;
+  entry.results = {{.outcome = Outcome::kBadInput,
+                    .message = fmt::format("The values come to over {} MiB; ask for fewer keys.",
+                                           kMaxReplyBytes >> 20)}};
+  return false;
 }
 
 bool Pipeline::may_start(const Entry& entry) const {
@@ -83,13 +114,17 @@ bool Pipeline::is_busy(const KeyRange& range) const {
   return after != busy_.begin() && is_below(range.low, std::prev(after)->second);
 }
 
-void Pipeline::complete(Ticket ticket, Result result) {
+void Pipeline::complete(Ticket ticket, Result result, const StartCall& start) {
   Entry& entry = entries_.at(ticket.job - first_job_);
   entry.results.at(ticket.call) = std::move(result);
-  if (--entry.results_missing == 0) finish(entry);
+  if (--entry.results_missing > 0) return;
+  if (end_wave(entry)) return start_wave(ticket.job, start);
+  finish(entry);
 }
 
 void Pipeline::finish(Entry& entry) {
+  entry.is_finished = true;
+  bytes_ -= std::exchange(entry.value_bytes, 0);
   running_--;
   budget_.used -= entry.rows;
   for (const KeyRange& range : entry.ranges) busy_.erase(range.low);
@@ -112,8 +147,9 @@ void Pipeline::refuse_waiting(std::string_view reason) {
     if (entry.job.calls.empty()) continue;
     entry = {.job = {.reply = reply::error(fmt::format("REFUSED Not run, because {}.", reason)),
                      .runs_alone = entry.job.runs_alone,
-                     .closing_error = entry.job.closing_error},
-             .bytes = entry.bytes};
+                     .fails_by_closing = entry.job.fails_by_closing},
+             .bytes = entry.bytes,
+             .is_finished = true};
   }
 }
 
@@ -124,9 +160,9 @@ void Pipeline::discard_replies() {
 
 bool Pipeline::take_replies(std::string& output) {
   const uint64_t first_before = first_job_;
-  for (; started_ > 0 && entries_.front().results_missing == 0; started_--) {
+  for (; started_ > 0 && entries_.front().is_finished; started_--) {
     const Entry& entry = entries_.front();
-    if (entry.job.may_close() && entry.job.reply.starts_with(entry.job.closing_error)) {
+    if (entry.job.fails_by_closing && entry.job.reply.starts_with('-')) {
       // Not a byte of it is sent. Some clients carry half a reply over to their next connection.
       broken_off_ = true;
       refuse_waiting("an earlier command has failed");
@@ -135,7 +171,7 @@ bool Pipeline::take_replies(std::string& output) {
     output += entry.job.reply;
     bytes_ -= entry.bytes;
     rows_ -= entry.rows;
-    may_close_ -= entry.job.may_close();
+    may_close_ -= entry.job.fails_by_closing;
     entries_.pop_front();
     first_job_++;
   }

@@ -34,7 +34,8 @@ class Pipeline {
   // `bytes` is the size of the job's command.
   void add(Job job, size_t bytes);
   void start_ready(const StartCall& start);
-  void complete(Ticket ticket, Result result);
+  // This may start the job's next wave.
+  void complete(Ticket ticket, Result result, const StartCall& start);
   // Appends the replies whose turn has come. Returns whether any job has left.
   bool take_replies(std::string& output);
   // Answers the jobs that have not started with an error, and never runs them. In that error,
@@ -61,12 +62,19 @@ class Pipeline {
     size_t bytes = 0;
     size_t rows = 0;
     std::vector<KeyRange> ranges;
+    // One for each call that has been started.
     std::vector<Result> results;
     size_t results_missing = 0;
+    // The size of the values that earlier waves have found.
+    size_t value_bytes = 0;
+    bool is_finished = false;
   };
 
   bool may_start(const Entry& entry) const;
   bool is_busy(const KeyRange& range) const;
+  void start_wave(uint64_t job, const StartCall& start);
+  // Returns whether the job may go on.
+  bool end_wave(Entry& entry);
   void finish(Entry& entry);
 
   RowBudget& budget_;

@@ -61,55 +61,91 @@ Job job_of(Call call, Render render, const Context& context) {
   return job_of(std::move(calls), render, context);
 }
 
-std::vector<Call> for_each_key(Kind kind, Arguments& arguments) {
-  if (arguments.left() > kMaxRows) {
-    throw Rejection(fmt::format("ERR A command may name at most {} keys.", kMaxRows));
-  }
+Job for_each_key(Kind kind, Arguments& arguments, Render render, const Context& context) {
   std::vector<Call> calls;
-  while (arguments.left() > 0) calls.push_back({.kind = kind, .key = arguments.take_key()});
-  return calls;
+  while (arguments.left() > 0) calls.push_back({.kind = kind, .key = arguments.take()});
+  Job job = job_of(std::move(calls), render, context);
+  job.needs_values = render != as_count;
+  return job;
 }
 
 Job read(Arguments& arguments, Render render, const Context& context) {
-  return job_of(for_each_key(Kind::kGet, arguments), render, context);
+  return for_each_key(Kind::kGet, arguments, render, context);
 }
 
 Call take_row(Kind kind, Arguments& arguments) {
-  return {.kind = kind, .key = arguments.take_key(), .value = arguments.take()};
+  return {.kind = kind, .key = arguments.take(), .value = arguments.take()};
 }
 
-std::chrono::milliseconds take_ttl(Arguments& arguments, std::chrono::milliseconds unit) {
-  const int64_t count = arguments.take_integer();
-  if (count <= 0 || count > kMaxTtl / unit) throw Rejection("ERR invalid expire time");
+Job store(Call call, Render render, const Context& context) {
+  if (!is_key(call.key)) {
+    throw unsupported(fmt::format("The key is {} bytes long; use a key of 1 to {} bytes.",
+                                  call.key.size(), kMaxKeyBytes));
+  }
+  const size_t bytes = std::max(call.value.size(), call.write.if_value.value_or("").size());
+  if (bytes > kMaxValueBytes) {
+    throw unsupported(fmt::format("The value is {} bytes long; use a value of at most {} bytes.",
+                                  bytes, kMaxValueBytes));
+  }
+  return job_of(std::move(call), render, context);
+}
+
+std::chrono::milliseconds to_ttl(std::string_view text, std::chrono::milliseconds unit) {
+  const int64_t count = to_integer(text);
+  if (count <= 0 || count > std::chrono::milliseconds::max() / unit) {
+    throw Rejection("ERR invalid expire time");
+  }
+  if (count > kMaxTtl / unit) throw unsupported("A time to live may be at most a hundred years.");
   return count * unit;
 }
 
 Job set_for(std::chrono::milliseconds unit, Arguments& arguments, const Context& context) {
-  Call call{.kind = Kind::kPut, .key = arguments.take_key()};
-  call.write.ttl = take_ttl(arguments, unit);
+  Call call{.kind = Kind::kPut, .key = arguments.take()};
+  call.write.ttl = to_ttl(arguments.take(), unit);
   call.value = arguments.take();
-  return job_of(std::move(call), as_ok_or_null, context);
+  return store(std::move(call), as_ok_or_null, context);
 }
 
-// A SET has at most one condition and one time to live.
-void take_set_option(Arguments& arguments, Call& call) {
-  WriteOptions& write = call.write;
-  const bool has_condition = call.kind == Kind::kInsert || write.if_present || write.if_value;
-  if (!has_condition && arguments.take_if("nx")) {
-    call.kind = Kind::kInsert;
-  } else if (!has_condition && arguments.take_if("xx")) {
-    write.if_present = true;
-  } else if (!has_condition && arguments.take_if("ifeq")) {
-    write.if_value = arguments.take();
-  } else if (!write.ttl && arguments.take_if("ex")) {
-    write.ttl = take_ttl(arguments, 1s);
-  } else if (!write.ttl && arguments.take_if("px")) {
-    write.ttl = take_ttl(arguments, 1ms);
-  } else if (arguments.take_if("get")) {
-    write.return_previous = true;
-  } else {
-    throw Rejection("ERR syntax error: SET takes [NX | XX | IFEQ value] [EX s | PX ms] [GET]");
+Rejection bad_set() {
+  return Rejection("ERR syntax error: SET takes [NX | XX | IFEQ value] [EX s | PX ms] [GET]");
+}
+
+// Options of which a SET may have only one, though as in Redis it may repeat that.
+struct Choice {
+  // Takes the next word if it is one of these options, and its argument if it has one.
+  bool take_if(Arguments& arguments, std::initializer_list<std::string_view> options) {
+    const auto* found = std::ranges::find_if(
+        options, [&](std::string_view option) { return arguments.take_if(option); });
+    if (found == options.end()) return false;
+    if (!name.empty() && name != *found) throw bad_set();
+    name = *found;
+    if (!is_among(name, " nx xx keepttl ")) argument = arguments.take();
+    return true;
   }
+
+  std::string_view name;
+  std::string argument;
+};
+
+void take_set_options(Arguments& arguments, Call& call) {
+  Choice condition;
+  Choice expiry;
+  while (arguments.left() > 0) {
+    if (arguments.take_if("get")) {
+      call.write.return_previous = true;
+    } else if (!condition.take_if(arguments, {"nx", "xx", "ifeq"}) &&
+               !expiry.take_if(arguments, {"ex", "px", "exat", "pxat", "keepttl"})) {
+      throw bad_set();
+    }
+  }
+  if (condition.name == "nx") call.kind = Kind::kInsert;
+  call.write.if_present = condition.name == "xx";
+  if (condition.name == "ifeq") call.write.if_value = std::move(condition.argument);
+  if (expiry.name.empty()) return;
+  if (expiry.name != "ex" && expiry.name != "px") {
+    throw unsupported("SET has no EXAT, PXAT or KEEPTTL in roamtree; use EX or PX.");
+  }
+  call.write.ttl = to_ttl(expiry.argument, expiry.name == "ex" ? 1000ms : 1ms);
 }
 
 }  // namespace
@@ -130,15 +166,15 @@ Job pttl(Arguments& arguments, Context& context) {
 
 Job set(Arguments& arguments, Context& context) {
   Call call = take_row(Kind::kPut, arguments);
-  while (arguments.left() > 0) take_set_option(arguments, call);
+  take_set_options(arguments, call);
   const Render render = call.write.return_previous ? as_value : as_ok_or_null;
   // An insert replaces nothing, and reports what stood in its way without being asked.
   if (call.kind == Kind::kInsert) call.write.return_previous = false;
-  return job_of(std::move(call), render, context);
+  return store(std::move(call), render, context);
 }
 
 Job setnx(Arguments& arguments, Context& context) {
-  return job_of(take_row(Kind::kInsert, arguments), as_count, context);
+  return store(take_row(Kind::kInsert, arguments), as_count, context);
 }
 
 Job setex(Arguments& arguments, Context& context) { return set_for(1s, arguments, context); }
@@ -147,21 +183,21 @@ Job psetex(Arguments& arguments, Context& context) { return set_for(1ms, argumen
 Job getset(Arguments& arguments, Context& context) {
   Call call = take_row(Kind::kPut, arguments);
   call.write.return_previous = true;
-  return job_of(std::move(call), as_value, context);
+  return store(std::move(call), as_value, context);
 }
 
 Job del(Arguments& arguments, Context& context) {
-  return job_of(for_each_key(Kind::kErase, arguments), as_count, context);
+  return for_each_key(Kind::kErase, arguments, as_count, context);
 }
 
 Job delifeq(Arguments& arguments, Context& context) {
-  Call call{.kind = Kind::kErase, .key = arguments.take_key()};
+  Call call{.kind = Kind::kErase, .key = arguments.take()};
   call.write.if_value = arguments.take();
   return job_of(std::move(call), as_count, context);
 }
 
 Job getdel(Arguments& arguments, Context& context) {
-  Call call{.kind = Kind::kErase, .key = arguments.take_key()};
+  Call call{.kind = Kind::kErase, .key = arguments.take()};
   call.write.return_previous = true;
   return job_of(std::move(call), as_value, context);
 }

@@ -17,6 +17,8 @@ constexpr std::string_view kLineEnd = "\r\n";
 constexpr size_t kMaxHeaderBytes = 16;
 // Words have their own limit: an empty one costs far more memory than its six bytes on the wire.
 constexpr size_t kMaxWords = 16'384;
+// Redis takes no longer string, and no client sends a command with so many.
+constexpr size_t kMaxValidLength = 512 << 20;
 // A line is searched again whenever it grows, which is cheap only while it is short.
 constexpr size_t kMaxTypedLineBytes = 32 << 10;
 // An idle connection keeps no larger buffer than this.
@@ -51,7 +53,6 @@ bool RequestReader::begin_command(size_t max_bytes) {
   if (unread().front() != '*') return read_typed_line(std::min(max_bytes, kMaxTypedLineBytes));
   const std::optional<Header> header = peek_header();
   if (!header) return false;
-  if (header->number > kMaxWords) return fail(fmt::format("over {} arguments", kMaxWords));
   words_missing_ = header->number;
   command_bytes_ = header->bytes;
   consumed_ += header->bytes;
@@ -66,11 +67,15 @@ bool RequestReader::read_word(size_t max_bytes) {
   if (!header) return false;
   const size_t bytes = header->bytes + header->number + kLineEnd.size();
   if (command_bytes_ + bytes > max_bytes) {
-    return fail(fmt::format("a command of over {} bytes", max_bytes));
+    return fail(fmt::format("a command of over {} bytes", max_bytes), /*is_beyond_limits=*/true);
   }
   if (unread().size() < bytes) return false;
   if (!unread().substr(0, bytes).ends_with(kLineEnd)) return fail("a string of the wrong length");
   words_.emplace_back(unread().substr(header->bytes, header->number));
+  // This waits for the command's name, which decides how its failure is reported.
+  if (words_missing_ > kMaxWords) {
+    return fail(fmt::format("over {} arguments", kMaxWords), /*is_beyond_limits=*/true);
+  }
   words_missing_--;
   command_bytes_ += bytes;
   consumed_ += bytes;
@@ -85,7 +90,9 @@ bool RequestReader::read_typed_line(size_t max_bytes) {
   }
   const absl::string_view line(unread().data(), end);
   // Redis would strip quotes from a typed line. Storing them instead would be a wrong answer.
-  if (line.find_first_of("\"'") != line.npos) return fail("quotes in an inline command");
+  if (line.find_first_of("\"'") != line.npos) {
+    return fail("quotes in an inline command", /*is_beyond_limits=*/true);
+  }
   words_ = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
   consumed_ += end + 1;
   return true;
@@ -100,12 +107,15 @@ std::optional<RequestReader::Header> RequestReader::peek_header() {
   }
   Header header{.bytes = end + kLineEnd.size()};
   const auto [stop, error] = std::from_chars(&text[1], &text[end], header.number);
-  if (error == std::errc() && stop == &text[end]) return header;
+  if (error == std::errc() && stop == &text[end] && header.number <= kMaxValidLength) {
+    return header;
+  }
   fail("an invalid length");
   return std::nullopt;
 }
 
-bool RequestReader::fail(std::string fault) {
+bool RequestReader::fail(std::string fault, bool is_beyond_limits) {
+  is_beyond_limits_ = is_beyond_limits;
   fault_ = std::move(fault);
   return false;
 }

@@ -26,6 +26,10 @@ class RequestReader {
   std::optional<Words> next(size_t max_bytes);
   // What was wrong with the stream, if anything.
   const std::string& fault() const { return fault_; }
+  // Whether the fault is only that a command is beyond the gateway's limits, which Redis's exceed.
+  bool is_beyond_limits() const { return is_beyond_limits_; }
+  // The first word of the command that is being read, or that was at fault. It may be empty.
+  std::string_view name() const { return words_.empty() ? std::string_view() : words_.front(); }
   // Roughly the memory that the reader takes.
   size_t bytes() const {
     return buffer_.capacity() + words_.capacity() * sizeof(std::string) +
@@ -37,7 +41,7 @@ class RequestReader {
   bool begin_command(size_t max_bytes);
   bool read_word(size_t max_bytes);
   bool read_typed_line(size_t max_bytes);
-  bool fail(std::string fault);
+  bool fail(std::string fault, bool is_beyond_limits = false);
 
   struct Header {
     size_t number = 0;
@@ -53,6 +57,7 @@ class RequestReader {
   size_t words_missing_ = 0;
   size_t command_bytes_ = 0;
   std::string fault_;
+  bool is_beyond_limits_ = false;
 };
 
 // The numbers are those that HELLO takes. Of the types used here, only nulls and maps differ

@@ -35,7 +35,7 @@ TEST(RequestReader, ReadsTheSameCommandsHoweverTheStreamIsCut) {
 TEST(RequestReader, RefusesALongCommandBeforeItsBytesHaveCome) {
   EXPECT_THAT(fault_of("*1\r\n$101\r\n"), HasSubstr("over 100 bytes"));
   EXPECT_THAT(fault_of("*2\r\n$50\r\n" + std::string(50, 'x') + "\r\n$50\r\n"), HasSubstr("over"));
-  EXPECT_THAT(fault_of("*1000000\r\n"), HasSubstr("arguments"));
+  EXPECT_THAT(fault_of("*1000000\r\n$4\r\nMGET\r\n"), HasSubstr("arguments"));
   EXPECT_THAT(fault_of(std::string(kLimit, 'x')), HasSubstr("a line of over"));
 }
 

@@ -39,7 +39,7 @@ Page take_page(Arguments& arguments) {
     }
   }
   if (page.pattern.size() <= kMaxPatternBytes) return page;
-  throw Rejection(fmt::format("ERR A pattern may be at most {} bytes long.", kMaxPatternBytes));
+  throw unsupported(fmt::format("A pattern may be at most {} bytes long.", kMaxPatternBytes));
 }
 
 // The least key that the page may hold.

@@ -104,12 +104,11 @@ Result make_result(const Call& call, Random& random) {
 // The outcomes of each command's calls, by its place in the stream.
 using Outcomes = std::map<uint64_t, std::set<Outcome>>;
 
-// Whether refusal is the right reply to a read. One that made no call can only have waited behind a
-// command that was refused or left in doubt.
-bool is_refused(const Outcomes& outcomes, uint64_t command) {
+// Whether an error is the right reply to a read. One that made no call can only have waited behind
+// a command that was refused or left in doubt.
+bool has_failed(const Outcomes& outcomes, uint64_t command) {
   if (const auto own = outcomes.find(command); own != outcomes.end()) {
-    return own->second.contains(Outcome::kRefused) && !own->second.contains(Outcome::kBadInput) &&
-           !own->second.contains(Outcome::kUnknown);
+    return own->second.upper_bound(Outcome::kNo) != own->second.end();
   }
   return std::any_of(outcomes.begin(), outcomes.lower_bound(command), [](const auto& earlier) {
     return earlier.second.contains(Outcome::kRefused) || earlier.second.contains(Outcome::kUnknown);
@@ -121,6 +120,9 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
   const std::vector<Words> commands =
       read_commands(stream, stream.size(), stream.size() + (1 << 20));
   const bool has_password = !settings.password.empty();
+  const std::string_view whole_stream = stream;
+  // How many commands were read before the client had logged in.
+  uint64_t commands_of_stranger = 0;
   bool has_failed_a_call = false;
   Outcomes outcomes;
   SharedState shared_state(std::move(settings), random);
@@ -141,11 +143,13 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
       std::swap(random.pick(calls), calls.back());
       Result result = make_result(calls.back().second, random);
       has_failed_a_call |= !result.ok() && result.outcome != Outcome::kNo;
-      outcomes[calls.back().first.job].insert(result.outcome);
-      conversation.complete(calls.back().first, std::move(result));
+      const Ticket ticket = calls.back().first;
       calls.pop_back();
+      outcomes[ticket.job].insert(result.outcome);
+      conversation.complete(ticket, std::move(result));
     }
     conversation.advance(random.chance(0.5) ? 1 : SIZE_MAX);
+    if (!conversation.is_authenticated()) commands_of_stranger = shared_state.counters.commands;
     output += conversation.output();
     conversation.consume_output(conversation.output().size());
   }
@@ -153,17 +157,30 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
   size_t replies = 0;
   for (std::string_view rest = output; !rest.empty(); replies++) skip_reply(rest);
   if (conversation.is_broken_off()) {
-    // Only a scan or an MGET in capitals that has failed may end the connection with no reply.
-    RT_CHECK(replies < shared_state.counters.commands);
+    // Only a scan, KEYS or MGET in capitals that has failed may end the connection with no reply.
+    RT_CHECK(replies <= shared_state.counters.commands);
+    const auto may_close = [](std::string_view name) {
+      return name.ends_with("SCAN") || name == "KEYS" || name == "MGET";
+    };
+    if (replies == shared_state.counters.commands) {
+      // The next command was never read whole, so it must be one that is too large.
+      RequestReader reader;
+      reader.feed(whole_stream);
+      for (size_t read = 0; read < replies; read++) RT_CHECK(reader.next(SIZE_MAX));
+      RT_CHECK(!reader.next(conversation.is_authenticated() ? 1100 << 10 : 4 << 10));
+      RT_CHECK(reader.is_beyond_limits() && may_close(reader.name()));
+      return;
+    }
     const std::string& name = commands.at(replies).front();
-    RT_CHECK(name.ends_with("SCAN") || name == "MGET");
+    RT_CHECK(may_close(name));
     // The gateway's word is not enough. Such a scan fails only with a call, or behind one.
     const bool is_plain = commands.at(replies) == Words{"SCAN", "0"} && !has_password;
     RT_CHECK(!is_plain || has_failed_a_call);
-    RT_CHECK(name != "MGET" || is_refused(outcomes, replies));
+    RT_CHECK(name != "MGET" || has_failed(outcomes, replies) || replies < commands_of_stranger);
     return;
   }
-  const bool had_fault = output.find("-ERR Protocol error") != output.npos;
+  const bool had_fault = output.find("-ERR Protocol error") != output.npos ||
+                         output.find("-UNSUPPORTED Protocol error") != output.npos;
   RT_CHECK(replies == shared_state.counters.commands ||
            (had_fault && replies == shared_state.counters.commands + 1));
 }

@@ -1,0 +1,15 @@
+// The errors for commands that the gateway lacks. Those that Redis has are UNSUPPORTED. Others get
+// ERR, as from Redis, since clients find out by that error what a server cannot do.
+#pragma once
+
+#include <string_view>
+
+#include "gateway/arguments.h"
+
+namespace roamtree::gateway {
+
+Rejection unknown_command(std::string_view name);
+Rejection unknown_subcommand(std::string_view command, std::string_view name,
+                             std::string_view advice);
+
+}  // namespace roamtree::gateway
