@@ -51,6 +51,8 @@ Read: how calls, fetches, sessions and request IDs are named, and the server's c
 - `RequestId::generate` drew from the kernel alone, so two copies whose kernels repeat themselves made the same ID in the same millisecond. It now mixes in the clock's last digits, as the engine does.
   `RequestId.DiffersBetweenClonedMachinesWhoseKernelsDrawAlike` failed without that.
 
+From feature level 4 the fingerprint covers [the whole drawn number](abandoned-writes.md#clones), which ends the chance below.
+
 The reworded guarantee was compared with the old one. Its chance of one in 2²⁰ is not new: the old code skipped a random stretch of the same length, but only after a second had passed, and the old text did not give the odds.
 So no case became weaker. Identical writes of two copies in one millisecond can still merge at those odds, unless they have request IDs. All these odds assume that the copies' kernels draw differently. If they do not, only the clocks' last digits tell the copies apart.
 

@@ -1,6 +1,6 @@
 # In an outage, phpredis's `mget()` made a sold seat look free
 
-**Status: partly fixed.** A refused `MGET` that might have come from phpredis closes the connection, so that phpredis throws. One with bad keys, or too many, still makes it return `false`.
+**Status: fixed.** A refused `MGET` that might have come from phpredis closes the connection, so that phpredis throws. [Later](a-true-answer-or-one-that-throws.md), those with bad keys or many were answered, and every other failure closed it too.
 
 ## How it showed
 
@@ -43,9 +43,3 @@ Somebody who did not write the fuzzer's new rule has read it. It accepts only wh
 Another tester found that `mget()` also returns `false` for the caller's own errors, which Redis does not have: over 1,024 keys, or one that is empty or too long.
 The gateway was changed to close the connection at those too, and phpredis then threw. But such a command can never succeed. A nameless ioredis that sent it with `call('MGET', ...)` made 15 connections in 8 s and never got an answer,
 as with [a failed scan](ioredis-repeats-a-failed-scan.md). Every nameless client would also lose the error that says what is wrong. The change was not kept.
-`test_phpredis_throws_if_its_mget_has_too_many_keys` is expected to fail.
-
-## Known issue
-
-phpredis's `mget()` returns `false`, and does not throw, if it is given over 1,024 keys, or one that is empty or too long. A program that then reads `$values[0]` takes every key for absent.
-It happens at each such call, and needs no fault. Check the result with `=== false`, and ask for at most 1,024 keys at once.

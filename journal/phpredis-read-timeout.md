@@ -1,6 +1,6 @@
 # After its read timeout, phpredis takes a late reply for the next command's
 
-**Status: cannot be fixed.** The defect is in phpredis 5.3, and nothing that a gateway sends can mend it. A program avoids it by closing the connection after an exception.
+**Status: a stated condition.** The defect is in phpredis 5.3, and nothing that a gateway sends can mend it. The project installs a subclass, `Roamtree\Redis`, that closes the connection after an exception.
 
 ## How it showed
 
@@ -34,11 +34,24 @@ A third reader checked it against the source of phpredis 5.3.7, and agrees. `red
 Nor is there a safe side to take in both runs. Whatever follows the reply, even a close after every command, can be delayed with it. And a reply cannot be tied to its command, since two calls of `rawCommand('SET', ..., 'NX')` accept the same bytes.
 Only a gateway that never answered would be safe.
 
+A fourth reading agrees. The argument needs only that the network may delay a reply, and a paused gateway shows it on real processes.
+
+## The subclass
+
+Every method of phpredis 5.3.7 was called against a server that answers late. 23 kept the connection, among them `ping()`, `client()` and `command()`, and not only the two that were known.
+
+| Tried | Result |
+|---|---|
+| Override the seven such methods that a gateway serves, and `close()` after an exception | Failed with a password. If phpredis has dropped the connection, `close()` first opens another and sends `AUTH`. When that times out, the connection stays, and `get()` later returned `+OK`. Two plain `get()`s in a row do the same to phpredis itself |
+| Guard every method, and send nothing until a `close()` has succeeded | Kept its place in all 29 cases. Chosen |
+| A wrapper with `__call` | Not built. It would not be a `Redis`, which frameworks ask for |
+
+The overrides are made by reflection, since their return types differ between versions of phpredis. That costs 1.3 ms for each `require`, on a busy machine. Only 5.3.7 was tried.
+
 ## Tests
 
-`test_phpredis_keeps_its_place_after_its_read_timeout[keep]` is expected to fail. Its case `[close]` shows that the remedy works.
+`test_the_subclass_keeps_its_place_after_a_read_timeout` shows both faults in phpredis, and that the subclass has neither. It replaces `test_phpredis_keeps_its_place_after_its_read_timeout`, which was expected to fail.
 
 ## Known issue
 
-If phpredis's read timeout passes during `scan()` or `rawCommand()`, and the program keeps the connection, each later command gets the reply to the one before, so a taken seat can seem free. That is likely in any outage longer than the timeout.
-The defect is phpredis's own. Call `close()` after every `RedisException`, and keep the read timeout well above the gateway's `--timeout`.
+If phpredis's read timeout passes and the program keeps the connection, each later command may get the reply to the one before. Use `Roamtree\Redis`.
