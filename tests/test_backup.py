@@ -25,10 +25,9 @@ def test_a_backup_moves_rows_and_expiry_times_to_another_cluster(new_cluster, tm
     wait_until(lambda: old("get", "short", expect=None).returncode == NO)
 
     new("put", "row 00000", "overwritten")
-    new("put", "other", "left alone")
-    new("restore", tmp_path / "backup")
+    new("put", "other", "erased")
+    new("restore", tmp_path / "backup", "--replace")
     new("get", "short", expect=NO)
-    new("delete", "other", "--if-value", "left alone")
     assert new("dump").stdout == old("dump").stdout
     assert new("ttl", "row 00000").stdout == "never\n"
     most_left = ends_by - time.time()
@@ -62,7 +61,7 @@ def test_a_restore_bars_used_dates_in_every_group_also_where_it_has_no_row(new_c
         old(*hold)
         old("delete", key)
     old("backup", tmp_path / "first")
-    new("restore", tmp_path / "first")
+    new("restore", tmp_path / "first", "--replace")
     new("backup", tmp_path / "second")
     third("restore", tmp_path / "second")
 
@@ -106,9 +105,11 @@ def test_with_tls_a_reader_may_back_up_but_only_a_writer_restore(locked, key, tm
     locked("read-only", "backup", file)
     locked("read-write", "delete", key)
 
-    assert_one_sentence(locked("read-only", "restore", file, expect=BAD_INPUT), "read-only")
+    restore = ("restore", file, "--from", key, "--to", key + "!")
+    locked("read-only", *restore, "--dry-run")
+    assert_one_sentence(locked("read-only", *restore, expect=BAD_INPUT), "read-only")
     locked("read-only", "get", key, expect=NO)
-    locked("read-write", "restore", file)
+    locked("read-write", *restore)
     assert locked("read-only", "get", key).stdout == "ann\n"
     assert 0 < float(locked("read-only", "ttl", key).stdout) <= HOUR_S
 
@@ -117,7 +118,7 @@ def test_with_tls_a_reader_may_back_up_but_only_a_writer_restore(locked, key, tm
     (lambda saved: saved[:-12], "cut short"),
     (lambda saved: saved[:saved.rindex(b"dates\n")], "cut short"),
     (lambda saved: saved[:-100] + bytes([saved[-100] ^ 1]) + saved[-99:], "damaged"),
-    (lambda saved: saved[:16] + b"\3" + saved[17:], "newer"),
+    (lambda saved: saved[:16] + b"\4" + saved[17:], "newer"),
 ], ids=["truncated", "cut before its dates", "flipped", "newer"])
 def test_an_unsound_backup_stores_nothing(cluster, key, tmp_path, damage, words):
     cluster("load", "-", stdin=lines((f"{key}{n}".encode(), bytes(10_000)) for n in range(200)))

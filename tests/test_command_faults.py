@@ -39,16 +39,19 @@ def test_a_file_that_changes_after_its_check_is_not_believed(new_cluster, tmp_pa
     if verb == "restore":
         cluster("load", file, *PATIENTLY)
         cluster("backup", file, *PATIENTLY)
+        cluster = new_cluster()
+    # A restore waits before it reads the file again, and with this flag it then only stores.
+    flags, read_again = (["--only-absent"], 0) if verb == "restore" else ([], 3_000_000)
     size = file.stat().st_size
 
     # With no answers, the command checks the file, sends its first few MB, and waits.
     cluster.pause(0, 1, 2)
-    with subprocess.Popen(command(cluster, verb, file), stderr=subprocess.PIPE, text=True) as job:
+    with subprocess.Popen(command(cluster, verb, file, *flags), stderr=subprocess.PIPE, text=True) as job:
         def bytes_read():
             with open(f"/proc/{job.pid}/io") as counts:
                 return int(counts.readline().split()[1])
 
-        wait_until(lambda: bytes_read() > size + 3_000_000)
+        wait_until(lambda: bytes_read() > size + read_again and process_state(job.pid) == "S")
         with file.open("r+b") as changed:
             changed.seek(size - 1_000_000)
             changed.truncate() if change == "cut" else changed.write(b"w")

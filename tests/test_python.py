@@ -364,3 +364,31 @@ def test_the_wheel_runs_the_program_in_the_reference(cluster, tmp_path):
 def test_the_type_hints():
     subprocess.run([sys.executable, "-m", "mypy", "--strict", "--cache-dir", os.devnull,
                     ROOT / "bindings/python/roamtree"], check=True)
+
+
+def test_load_takes_a_dict(index, key):
+    assert index.load({key + "A1": "alice"}) == 0
+    assert index.get(key + "A1") == b"alice"
+
+
+@pytest.mark.parametrize("expires_at", [0, 0.0, -5, 600, 1.7e9])
+def test_a_row_that_has_ended_is_counted_and_erases_nothing(index, key, expires_at):
+    index.put(key, "sold")
+    with pytest.warns(roamtree.EndedRowsWarning, match="1 rows"):
+        assert index.load([(key, "held", expires_at)]) == 1
+    assert index.get(key) == b"sold"
+
+
+def test_an_argument_of_the_wrong_shape_raises(index, key):
+    for rows in ("ab", ["ab"], ("k1", "v1"), [b"ab"], [{key, "v"}], [{"key": key, "value": "v"}],
+                 [(key,)], [(key, "v", None, None)], [(key, "v", True)], [(key, "v", "5")],
+                 [roamtree.Entry(b"v", None, None)]):
+        raised(TypeError, index.load, rows)
+    for expires_at in time.time() * 1000, float("nan"), float("inf"):
+        raised(roamtree.BadInput, index.load, [(key, "v", expires_at)])
+    for options in {"ttl": True}, {"ttl": "5"}, {"if_present": "false"}, {"if_value": False}:
+        raised(TypeError, index.put, key, "v", **options)
+    for options in {"start": None}, {"end": 0}, {"prefix": []}, {"limit": True}, {"reverse": "no"}:
+        with pytest.raises(TypeError):
+            list(index.scan(**options))
+    assert index.get(key) is None

@@ -221,7 +221,7 @@ def test_backups_pass_between_the_programs(new_fleet, new_cluster, tmp_path):
     new("put", "seat", "bob", *PATIENTLY)
     new("backup", file, *PATIENTLY)
     old("restore", file, expect=BAD_INPUT)
-    assert "below feature level 3" in old("restore", file, *PATIENTLY, program=NEW).stderr
+    assert "below feature level 3" in old("restore", file, "--replace", *PATIENTLY, program=NEW).stderr
     assert old("get", "seat", *PATIENTLY).stdout == "bob\n"
 
 

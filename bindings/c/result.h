@@ -28,6 +28,7 @@ class OwnedResult : public roamtree_result {
       request_id_ = result_.request_id->to_string();
       request_id = request_id_.c_str();
     }
+    ended_rows = result_.ended_rows;
     point_at_rows();
     point_at_path();
   }

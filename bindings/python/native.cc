@@ -80,12 +80,13 @@ PyObject* tuple_of(std::span<Item> items, Convert convert) {
 
 PyObject* from_result(const roamtree_result* result) {
   // A message may quote a path, which need not be UTF-8.
-  return Py_BuildValue("(KiNLLNNNz)", result->tag, result->outcome,
+  return Py_BuildValue("(KiNLLNNNzK)", result->tag, result->outcome,
                        result->value != nullptr ? from_bytes(*result->value) : Py_NewRef(Py_None),
                        result->expires_at_ms, result->ttl_ms,
                        tuple_of(std::span(result->rows, result->row_count), from_row),
                        tuple_of(std::span(result->path, result->path_length), from_step),
-                       PyUnicode_DecodeFSDefault(result->message), result->request_id);
+                       PyUnicode_DecodeFSDefault(result->message), result->request_id,
+                       result->ended_rows);
 }
 
 PyObject* open_client(PyObject* /*module*/, PyObject* arguments) {

@@ -100,6 +100,8 @@ typedef struct roamtree_result {
   /* The path that roamtree_explain_get took. */
   const roamtree_path_step* path;
   size_t path_length;
+  /* How many rows a load skipped because their expiry times had passed. */
+  uint64_t ended_rows;
 } roamtree_result;
 
 /* Like the other functions that free or close something, it accepts NULL. */
@@ -211,7 +213,8 @@ roamtree_result* roamtree_delete(roamtree_client* client, roamtree_bytes key,
 /* The keys in [from, to), in either direction. An empty bound is open. It is not a snapshot. */
 roamtree_result* roamtree_scan(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
                                const roamtree_scan_options* options);
-/* Puts many rows quickly. Not atomic: after UNKNOWN, any of them may have been stored. */
+/* Puts many rows quickly. Not atomic: after UNKNOWN, any of them may have been stored. A row
+ * whose expiry time has passed changes nothing, and is counted in `ended_rows`. */
 roamtree_result* roamtree_load(roamtree_client* client, const roamtree_row* rows, size_t row_count,
                                const roamtree_call_options* options);
 /* A lookup that also reports the path that it took. */

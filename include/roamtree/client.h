@@ -78,6 +78,8 @@ struct Result {
   std::string message;
   // After kUnknown, the ID that WriteOptions::make_request_id asked for.
   std::optional<RequestId> request_id;
+  // How many rows a load skipped because their expiry times had passed.
+  uint64_t ended_rows = 0;
 
   bool ok() const { return outcome == Outcome::kDone; }
 };
@@ -202,6 +204,7 @@ class Client {
   Result scan(ScanOptions options);
   // Puts many rows, much faster than one by one, and fastest when they are neighbours. Of two rows
   // with one key, the later wins. Not atomic: after kUnknown, any of them may have been stored.
+  // A row whose expiry time has passed changes nothing, and is counted in Result::ended_rows.
   Result load(std::vector<Row> rows, Timeout timeout = {});
   // A lookup that also reports the path that it took.
   Explanation explain_get(std::string key, ReadOptions options = {});

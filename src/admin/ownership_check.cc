@@ -1,5 +1,6 @@
 #include "admin/ownership_check.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -21,6 +22,15 @@ struct Step {
 };
 
 }  // namespace
+
+std::string how_to_refill(const KeyRange& range) {
+  const auto quotable = [](const std::string& key) {
+    return absl::StrReplaceAll(escape(key), {{"'", "\\x27"}});
+  };
+  return fmt::format(
+      "  To refill them: roamtree restore FILE --only-absent --escaped --from='{}' --to='{}'",
+      quotable(range.low), quotable(range.high));
+}
 
 std::string in_words(const KeyRange& range) {
   return fmt::format("from \"{}\" to {}", escape(range.low),

@@ -50,5 +50,7 @@ class OwnershipCheck {
 
 // "from "a" to "b"", or "to the end".
 std::string in_words(const KeyRange& range);
+// A line with the command that restores the range, quoted for a shell.
+std::string how_to_refill(const KeyRange& range);
 
 }  // namespace roamtree::admin

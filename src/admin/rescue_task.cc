@@ -346,6 +346,7 @@ class RescueTask final : public AdminTask {
       for (const KeyRange& range : salvage.lost()) {
         lines.push_back(fmt::format("LOST: the keys {}, except any put since the last checkpoint.",
                                     in_words(range)));
+        lines.push_back(how_to_refill(range));
       }
       for (const KeyRange& range : salvage.stale()) {
         lines.push_back(fmt::format("STALE: the keys {} came from a copy that may be out of date.",
@@ -355,6 +356,7 @@ class RescueTask final : public AdminTask {
     }
     for (const KeyRange& range : unclaimed_) {
       lines.push_back(fmt::format("LOST: all keys {}.", in_words(range)));
+      lines.push_back(how_to_refill(range));
     }
     for (const auto& [group, range] : overruled_) {
       lines.push_back(

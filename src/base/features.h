@@ -118,4 +118,8 @@ inline constexpr FeatureLevel kLoadsWithRequestIds{3};
 // (group/group_time.h). An older server would take the one for a lookup, and refuse the other.
 inline constexpr FeatureLevel kDatesInBackups{3};
 
+// A load skips the rows that have ended, and can leave present keys alone (group/load.h). A group
+// lists the restores that have not finished (group/unfinished_restores.h).
+inline constexpr FeatureLevel kCarefulLoads{4};
+
 }  // namespace roamtree

@@ -7,10 +7,8 @@
 #include <memory>
 #include <optional>
 
-#include "base/serialize.h"
 #include "cli/backup_file.h"
 #include "cli/failure.h"
-#include "cli/load.h"
 #include "cli/records.h"
 #include "cli/terminal.h"
 #include "client/request_dates.h"
@@ -80,38 +78,19 @@ class Output {
 
 // Empty if the cluster's feature level is too low to tell.
 std::optional<pb::DateSet> find_used_dates(Client& client) {
-  const Result result = RequestDates::find_used(client);
-  if (result.outcome == Outcome::kNo) return std::nullopt;
-  if (!result.ok()) throw Failure(result.outcome, result.message);
-  pb::DateSet found;
-  found.ParseFromString(result.value.value_or(""));
+  const std::optional<pb::DateSet> found = ask_for_dates(client);
+  if (!found) return std::nullopt;
   pb::DateSet merged;
-  group::DateSet(found, kMaxDateIntervals).save(merged);
+  group::DateSet(*found, kMaxDateIntervals).save(merged);
   return merged;
 }
 
-void bar_dates(Client& client, const pb::DateSet& dates) {
-  if (dates.intervals().empty()) return;
-  const Result result = RequestDates::bar(client, serialize(dates));
-  if (result.outcome == Outcome::kNo) {
-    print_aside(
-        "This cluster is below feature level 3, so a request ID from before the backup would run "
-        "again here while it is under ten minutes old.\n");
-  } else if (result.outcome == Outcome::kUnknown) {
-    throw Failure(Outcome::kRefused,
-                  "The restore stopped before it had stored any row; run it again once `roamtree "
-                  "status` shows the cluster serving.");
-  } else if (!result.ok()) {
-    throw Failure(result.outcome, result.message);
-  }
-}
-
-uint64_t write_rows(Client& client, BackupWriter::Sink sink) {
+uint64_t write_rows(Client& client, const KeyRange& range, BackupWriter::Sink sink) {
   ProgressLine progress;
   const bool has_dates = find_used_dates(client).has_value();
-  BackupWriter writer(std::move(sink), has_dates);
+  BackupWriter writer(std::move(sink), has_dates, range);
   uint64_t count = 0;
-  for_each_row(client, {}, [&](const Row& row) {
+  for_each_row(client, {.from = range.low, .to = range.high}, [&](const Row& row) {
     writer.add(row);
     if (++count % kRowsPerProgress == 0) progress.show(fmt::format("Copied {} rows", count));
   });
@@ -128,28 +107,39 @@ uint64_t write_rows(Client& client, BackupWriter::Sink sink) {
 
 }  // namespace
 
-void backup(Client& client, const std::string& path) {
+KeyRange BackupRequest::range() const {
+  KeyRange keys{bytes_of(from, escaped), bytes_of(to, escaped)};
+  if (std::max(keys.low.size(), keys.high.size()) > kMaxKeyBytes + 1) {
+    throw bad_input("--from or --to is too long; use at most {} bytes.", kMaxKeyBytes);
+  }
+  if (is_below(keys.low, keys.high)) return keys;
+  throw bad_input(
+      "--from is not below --to, so the range is empty; give the lesser key to --from.");
+}
+
+std::optional<pb::DateSet> ask_for_dates(Client& client) {
+  const Result result = RequestDates::find_used(client);
+  if (result.outcome == Outcome::kNo) return std::nullopt;
+  if (!result.ok()) throw Failure(result.outcome, result.message);
+  pb::DateSet found;
+  found.ParseFromString(result.value.value_or(""));
+  return found;
+}
+
+void backup(Client& client, const BackupRequest& request) {
+  const std::string& path = request.path;
+  const KeyRange range = request.range();
   if (path == "-") {
-    write_rows(client, print);
+    write_rows(client, range, print);
     return;
   }
   Output output(path);
-  const uint64_t count = write_rows(client, [&](std::string_view bytes) { output.write(bytes); });
+  const uint64_t count =
+      write_rows(client, range, [&](std::string_view bytes) { output.write(bytes); });
   output.commit();
   // Not on standard output, which the path may lead to.
   print_aside(
       fmt::format("Backed up {} rows, each as it was when read: not a point in time.\n", count));
-}
-
-void restore(Client& client, const std::string& path) {
-  std::shared_ptr<BackupReader> checked;
-  const auto open = [&](std::istream& input, const std::string& name, std::ostream* copy) {
-    const auto reader = std::make_shared<BackupReader>(input, name, copy);
-    if (checked == nullptr) checked = reader;
-    return [reader] { return reader->next(); };
-  };
-  const auto prepare = [&] { bar_dates(client, checked->used_dates()); };
-  print(fmt::format("Restored {} rows.\n", check_and_store(client, path, open, prepare)));
 }
 
 }  // namespace roamtree::cli

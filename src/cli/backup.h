@@ -1,16 +1,31 @@
-// The backup and restore commands. In both, a path of "-" is the standard stream.
+// The backup command, and what it shares with restore.
 #pragma once
 
+#include <optional>
 #include <string>
 
+#include "base/keys.h"
+#include "proto/walk.pb.h"
 #include "roamtree/client.h"
 
 namespace roamtree::cli {
 
+struct BackupRequest {
+  // "-" is the standard stream.
+  std::string path;
+  std::string from;
+  std::string to;
+  // Whether the bounds are written with \xNN.
+  bool escaped = false;
+
+  // Throws a Failure unless the bounds make a range that can hold a key.
+  KeyRange range() const;
+};
+
 // One scan of a live index, so not a point in time. A file is replaced only by a whole backup.
-void backup(Client& client, const std::string& path);
-// Stores nothing unless the whole file is sound. Keys that it does not hold are left alone. No
-// request ID that had been run before the backup is run afterwards.
-void restore(Client& client, const std::string& path);
+void backup(Client& client, const BackupRequest& request);
+
+// What all branches answer to a pb::DatesQuery. Empty below the feature level kDatesInBackups.
+std::optional<pb::DateSet> ask_for_dates(Client& client);
 
 }  // namespace roamtree::cli

@@ -14,6 +14,7 @@ namespace {
 constexpr std::string_view kMagic = "roamtree backup\n";
 constexpr uint32_t kVersionWithoutDates = 1;
 constexpr uint32_t kVersionWithDates = 2;
+constexpr uint32_t kVersionWithRange = 3;
 constexpr std::string_view kDatesMark = "dates\n";
 constexpr size_t kIntervalBytes = 2 * sizeof(uint64_t);
 // A block ends with the first row that takes it past this.
@@ -35,18 +36,29 @@ uint64_t checksum_of(std::string_view bytes, uint64_t previous) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), previous);
 }
 
+// The oldest that will do, so that older programs can restore as much as possible.
+uint32_t version_for(bool has_dates, const KeyRange& range) {
+  if (range != KeyRange()) return kVersionWithRange;
+  return has_dates ? kVersionWithDates : kVersionWithoutDates;
+}
+
 bool is_storable(const tree::Row& row) {
   return is_key(row.key) && row.value.size() <= kMaxValueBytes;
 }
 
 }  // namespace
 
-BackupWriter::BackupWriter(Sink sink, bool has_dates)
+BackupWriter::BackupWriter(Sink sink, bool has_dates, const KeyRange& range)
     : sink_(std::move(sink)),
-      version_(has_dates ? kVersionWithDates : kVersionWithoutDates),
+      version_(version_for(has_dates, range)),
       checksum_(checksum_of(header(version_), 0)),
       rows_(block_) {
   sink_(header(version_));
+  if (version_ != kVersionWithRange) return;
+  for (const std::string& bound : {range.low, range.high}) {
+    block_ = bound;
+    sink_(close_block());
+  }
 }
 
 void BackupWriter::add(const Row& row) {
@@ -58,7 +70,7 @@ void BackupWriter::finish(const pb::DateSet& used_dates) {
   if (!block_.empty()) sink_(close_block());
   // An empty block marks the end of the rows.
   sink_(close_block());
-  RT_CHECK(version_ == kVersionWithDates || used_dates.intervals().empty());
+  RT_CHECK(version_ >= kVersionWithDates || used_dates.intervals().empty());
   if (version_ == kVersionWithoutDates) return;
   for (const pb::DateSet::Interval& interval : used_dates.intervals()) {
     block_ += bytes_of(interval.first_ms()) + bytes_of(interval.last_ms());
@@ -82,12 +94,17 @@ BackupReader::BackupReader(std::istream& input, std::string name, std::ostream* 
     throw bad_input("{} is not a backup; if it came from dump, give it to load.", name_);
   }
   version_ = tree::load<uint32_t>(read(sizeof version_).data());
-  if (version_ != kVersionWithoutDates && version_ != kVersionWithDates) {
+  if (version_ < kVersionWithoutDates || version_ > kVersionWithRange) {
     throw bad_input(
         "{} is in backup format {}, and this program reads up to {}; use a newer roamtree.", name_,
-        version_, kVersionWithDates);
+        version_, kVersionWithRange);
   }
   checksum_ = checksum_of(header(version_), 0);
+  if (version_ != kVersionWithRange) return;
+  for (std::string* bound : {&range_.low, &range_.high}) {
+    read_block();
+    *bound = block_;
+  }
 }
 
 std::optional<Row> BackupReader::next() {
@@ -101,7 +118,7 @@ std::optional<Row> BackupReader::next() {
     rows_ = tree::RowReader(block_);
     ended_ = block_.empty();
     // Some programs after 0.3.0 wrote dates under the first version.
-    if (ended_ && (version_ == kVersionWithDates || has_more())) read_used_dates();
+    if (ended_ && (version_ >= kVersionWithDates || has_more())) read_used_dates();
   }
   return std::nullopt;
 }

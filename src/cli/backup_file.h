@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "base/keys.h"
 #include "proto/walk.pb.h"
 #include "roamtree/client.h"
 #include "tree/rows.h"
@@ -22,7 +23,7 @@ class BackupWriter {
   using Sink = std::function<void(std::string_view)>;
 
   // The header says whether dates will follow the rows, so that a cut before them is noticed.
-  explicit BackupWriter(Sink sink, bool has_dates = false);
+  explicit BackupWriter(Sink sink, bool has_dates = false, const KeyRange& range = {});
 
   void add(const Row& row);
   // Writes the end mark, without which the output is not a valid backup. There may be dates only
@@ -50,6 +51,10 @@ class BackupReader {
 
   // Empty at the end.
   std::optional<Row> next();
+  // The keys that were backed up.
+  const KeyRange& range() const { return range_; }
+  // At the end, this is a checksum of the whole backup.
+  uint64_t checksum() const { return checksum_; }
   // Empty until the end, and in a backup from an older cluster or program.
   const pb::DateSet& used_dates() const { return used_dates_; }
 
@@ -64,6 +69,7 @@ class BackupReader {
   const std::string name_;
   std::ostream* const copy_;
   uint32_t version_ = 0;
+  KeyRange range_;
   uint64_t offset_ = 0;
   uint64_t checksum_ = 0;
   std::string block_;

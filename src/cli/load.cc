@@ -15,6 +15,7 @@
 #include "cli/row_text.h"
 #include "cli/terminal.h"
 #include "client/call.h"
+#include "client/request_dates.h"
 
 namespace roamtree::cli {
 namespace {
@@ -27,36 +28,9 @@ constexpr size_t kBatchesInFlight = 4;
 // Sends batches without waiting for each, except where their order could show.
 class Pipeline {
  public:
-  // Unless `prepare` is null, it is called once the pipeline is full, and nothing is sent before.
-  Pipeline(Client& client, std::function<void()> prepare)
-      : client_(client), prepare_(std::move(prepare)) {}
+  Pipeline(Client& client, bool if_absent) : client_(client), if_absent_(if_absent) {}
 
   void send(std::vector<Row> rows) {
-    if (!prepare_) return launch(std::move(rows));
-    held_.push_back(std::move(rows));
-    if (held_.size() == kBatchesInFlight) release();
-  }
-
-  void finish() {
-    if (prepare_) release();
-    while (!in_flight_.empty()) await_oldest();
-  }
-
-  uint64_t stored() const { return stored_; }
-
- private:
-  struct Batch {
-    size_t rows = 0;
-    absl::flat_hash_set<size_t> key_hashes;
-    std::future<Result> result;
-  };
-
-  void release() {
-    std::exchange(prepare_, nullptr)();
-    for (std::vector<Row>& rows : std::exchange(held_, {})) launch(std::move(rows));
-  }
-
-  void launch(std::vector<Row> rows) {
     Batch batch{.rows = rows.size()};
     for (const Row& row : rows) batch.key_hashes.insert(std::hash<std::string>()(row.key));
     while (in_flight_.size() >= kBatchesInFlight || may_overtake(batch)) await_oldest();
@@ -64,9 +38,25 @@ class Pipeline {
     const auto promise = std::make_shared<std::promise<Result>>();
     batch.result = promise->get_future();
     in_flight_.push_back(std::move(batch));
-    client_.load(std::move(rows), {},
-                 [promise](Result result) { promise->set_value(std::move(result)); });
+    const auto done = [promise](Result result) { promise->set_value(std::move(result)); };
+    if (if_absent_) return RequestDates::load_absent(client_, std::move(rows), done);
+    client_.load(std::move(rows), {}, done);
   }
+
+  void finish() {
+    while (!in_flight_.empty()) await_oldest();
+  }
+
+  // The rows whose batches have been answered, and what became of those.
+  uint64_t answered() const { return answered_; }
+  const Stored& stored() const { return stored_; }
+
+ private:
+  struct Batch {
+    size_t rows = 0;
+    absl::flat_hash_set<size_t> key_hashes;
+    std::future<Result> result;
+  };
 
   bool may_overtake(const Batch& batch) const {
     return std::ranges::any_of(in_flight_, [&](const Batch& earlier) {
@@ -80,25 +70,29 @@ class Pipeline {
     in_flight_.pop_front();
     const Result result = oldest.result.get();
     if (!result.ok()) fail(result);
-    stored_ += oldest.rows;
+    const uint64_t kept = std::stoull(result.value.value_or("0"));
+    answered_ += oldest.rows;
+    stored_.rows += oldest.rows - result.ended_rows - kept;
+    stored_.ended_rows += result.ended_rows;
+    stored_.kept_keys += kept;
   }
 
   // A refusal promises that nothing was stored, which takes every batch to agree.
   [[noreturn]] void fail(const Result& result) {
-    bool untouched = stored_ == 0 && result.outcome != Outcome::kUnknown;
+    bool untouched = answered_ == 0 && result.outcome != Outcome::kUnknown;
     for (Batch& batch : in_flight_) untouched &= batch.result.get().outcome == Outcome::kRefused;
     if (untouched) throw Failure(result.outcome, result.message);
     throw Failure(Outcome::kUnknown,
                   fmt::format("The load stopped after row {}, and some later rows may be stored "
                               "too; run it again once `roamtree status` shows the cluster serving.",
-                              stored_));
+                              answered_));
   }
 
   Client& client_;
-  std::function<void()> prepare_;
-  std::vector<std::vector<Row>> held_;
+  const bool if_absent_;
   std::deque<Batch> in_flight_;
-  uint64_t stored_ = 0;
+  uint64_t answered_ = 0;
+  Stored stored_;
 };
 
 // A file without a name, so that it is gone however the command ends.
@@ -138,23 +132,6 @@ auto size_and_time_of(const std::string& path) {
                    std::filesystem::last_write_time(path, ignored));
 }
 
-// What the first reading of the input found, so that the second stores nothing else.
-struct CheckedInput {
-  uint64_t rows = 0;
-  std::vector<size_t> batch_hashes;
-};
-
-CheckedInput check_rows(const RowSource& next_row) {
-  ProgressLine progress;
-  CheckedInput checked;
-  for (auto rows = read_batch(next_row); !rows.empty(); rows = read_batch(next_row)) {
-    checked.rows += rows.size();
-    checked.batch_hashes.push_back(hash_of(rows));
-    progress.show(fmt::format("Checked {} rows", checked.rows));
-  }
-  return checked;
-}
-
 // Empty unless the batch can be read, and is what it was before.
 std::vector<Row> read_batch_again(const RowSource& next_row, size_t hash) {
   try {
@@ -164,24 +141,6 @@ std::vector<Row> read_batch_again(const RowSource& next_row, size_t hash) {
     // Its outcome would say that nothing has changed.
   }
   return {};
-}
-
-uint64_t store_rows(Pipeline& pipeline, const RowSource& next_row, const CheckedInput& checked,
-                    const std::string& name) {
-  ProgressLine progress;
-  for (const size_t hash : checked.batch_hashes) {
-    std::vector<Row> rows = read_batch_again(next_row, hash);
-    if (rows.empty()) break;
-    pipeline.send(std::move(rows));
-    progress.show(fmt::format("Stored {} of {} rows", pipeline.stored(), checked.rows));
-  }
-  pipeline.finish();
-  if (pipeline.stored() == checked.rows) return checked.rows;
-  throw Failure(
-      pipeline.stored() == 0 ? Outcome::kBadInput : Outcome::kUnknown,
-      fmt::format("Only the first {} of {} rows were stored, since {} changed or could no "
-                  "longer be read; run this again on a file that nothing is writing.",
-                  pipeline.stored(), checked.rows, name));
 }
 
 RowSource read_lines(std::istream& input, const std::string& name, std::ostream* copy) {
@@ -194,46 +153,96 @@ RowSource read_lines(std::istream& input, const std::string& name, std::ostream*
 
 }  // namespace
 
-void load(Client& client, const std::string& path) {
-  print(fmt::format("Loaded {} rows.\n", check_and_store(client, path, read_lines)));
-}
-
-uint64_t check_and_store(Client& client, const std::string& path, const RowFormat& format,
-                         std::function<void()> prepare) {
+CheckedFile::CheckedFile(const std::string& path, RowFormat format)
+    : name_(path == "-" ? "standard input" : path), format_(std::move(format)) {
   const bool from_stdin = path == "-";
-  const std::string name = from_stdin ? "standard input" : path;
-  std::ifstream file(from_stdin ? "" : path);
+  std::fstream file(from_stdin ? "" : path, std::ios::in);
   if (!from_stdin && !file) {
     throw bad_input("Cannot open {}; check its name and permissions.", path);
   }
-  std::istream& input = from_stdin ? std::cin : file;
 
   // What can be read only once is copied while it is checked.
   const bool spooled = from_stdin || !std::filesystem::is_regular_file(path);
-  std::fstream spool = spooled ? open_spool() : std::fstream();
+  if (spooled) file_ = open_spool();
   const auto before_check = size_and_time_of(path);
   const auto require_unchanged = [&] {
     if (spooled || size_and_time_of(path) == before_check) return;
-    throw bad_input("{} changed while it was checked; give a file that nothing is writing.", name);
+    throw bad_input("{} changed while it was checked; give a file that nothing is writing.", name_);
   };
-  CheckedInput checked;
   try {
-    checked = check_rows(format(input, name, spooled ? &spool : nullptr));
+    check(format_(from_stdin ? std::cin : file, name_, spooled ? &file_ : nullptr));
   } catch (const Failure&) {
     require_unchanged();
     throw;
   }
   // Both readings would agree on a file that was cut short ahead of the first.
   require_unchanged();
-  if (spooled && !spool.flush()) {
+  if (!spooled) {
+    file_ = std::move(file);
+  } else if (!file_.flush()) {
     throw bad_input("Cannot keep a copy of the input; set TMPDIR to a folder with more room.");
   }
+}
 
-  std::istream& again = spooled ? spool : input;
-  again.clear();
-  again.seekg(0);
-  Pipeline pipeline(client, std::move(prepare));
-  return store_rows(pipeline, format(again, name, nullptr), checked, name);
+void CheckedFile::check(const RowSource& next_row) {
+  ProgressLine progress;
+  for (auto rows = read_batch(next_row); !rows.empty(); rows = read_batch(next_row)) {
+    rows_ += rows.size();
+    batch_hashes_.push_back(hash_of(rows));
+    progress.show(fmt::format("Checked {} rows", rows_));
+  }
+}
+
+CheckedFile::BatchSource CheckedFile::read_again() {
+  file_.clear();
+  file_.seekg(0);
+  return [this, next_row = format_(file_, name_, nullptr), batch = size_t{0}]() mutable {
+    if (batch == batch_hashes_.size()) return std::vector<Row>();
+    return read_batch_again(next_row, batch_hashes_[batch++]);
+  };
+}
+
+RowSource CheckedFile::rows() {
+  return [this, next_batch = read_again(), batch = std::vector<Row>(), next = size_t{0},
+          left = rows_]() mutable -> std::optional<Row> {
+    if (left == 0) return std::nullopt;
+    if (next == batch.size()) {
+      batch = next_batch();
+      next = 0;
+    }
+    if (batch.empty()) {
+      throw bad_input("{} changed after it was checked; give a file that nothing is writing.",
+                      name_);
+    }
+    left--;
+    return std::move(batch[next++]);
+  };
+}
+
+Stored CheckedFile::store(Client& client, bool if_absent) {
+  ProgressLine progress;
+  Pipeline pipeline(client, if_absent);
+  const BatchSource next_batch = read_again();
+  for (auto rows = next_batch(); !rows.empty(); rows = next_batch()) {
+    pipeline.send(std::move(rows));
+    progress.show(fmt::format("Stored {} of {} rows", pipeline.answered(), rows_));
+  }
+  pipeline.finish();
+  if (pipeline.answered() == rows_) return pipeline.stored();
+  throw Failure(
+      pipeline.answered() == 0 ? Outcome::kBadInput : Outcome::kUnknown,
+      fmt::format("Only the first {} of {} rows were stored, since {} changed or could no "
+                  "longer be read; run this again on a file that nothing is writing.",
+                  pipeline.answered(), rows_, name_));
+}
+
+void load(Client& client, const std::string& path) {
+  const Stored stored = CheckedFile(path, read_lines).store(client, /*if_absent=*/false);
+  print(fmt::format("Loaded {} rows.\n", stored.rows));
+  if (stored.ended_rows == 0) return;
+  print(fmt::format(
+      "Skipped {} rows that had ended; expires= is in milliseconds since 1970, not in seconds.\n",
+      stored.ended_rows));
 }
 
 }  // namespace roamtree::cli

@@ -1,10 +1,11 @@
 // The load command: stores the rows of a file of any size.
 #pragma once
 
+#include <fstream>
 #include <functional>
-#include <iosfwd>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "roamtree/client.h"
 
@@ -20,10 +21,38 @@ using RowSource = std::function<std::optional<Row>()>;
 using RowFormat =
     std::function<RowSource(std::istream& input, const std::string& name, std::ostream* copy)>;
 
-// Reads the file to its end, and only then again to store it. It stores no row that differs from
-// the first reading. It calls `prepare`, if there is one, after the first reading and before it
-// sends any row. Returns the number of rows.
-uint64_t check_and_store(Client& client, const std::string& path, const RowFormat& format,
-                         std::function<void()> prepare = nullptr);
+struct Stored {
+  uint64_t rows = 0;
+  // These were skipped, since their expiry times had passed.
+  uint64_t ended_rows = 0;
+  // These keys held other values than the file's, and were left alone.
+  uint64_t kept_keys = 0;
+};
+
+// A file of rows that has been read to its end, and found sound. A later reading gives no row that
+// differs from the first reading. Only one reading may be under way at a time.
+class CheckedFile {
+ public:
+  // "-" is standard input.
+  CheckedFile(const std::string& path, RowFormat format);
+  CheckedFile(const CheckedFile&) = delete;
+
+  RowSource rows();
+  // With `if_absent`, a key that holds something keeps it. `client` must have its own thread.
+  Stored store(Client& client, bool if_absent);
+
+ private:
+  // Gives no rows at the end, or if the file has changed.
+  using BatchSource = std::function<std::vector<Row>()>;
+
+  void check(const RowSource& next_row);
+  BatchSource read_again();
+
+  const std::string name_;
+  const RowFormat format_;
+  std::fstream file_;
+  uint64_t rows_ = 0;
+  std::vector<size_t> batch_hashes_;
+};
 
 }  // namespace roamtree::cli

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/load.h"
 #include "cli/records.h"
+#include "cli/restore.h"
 
 namespace roamtree::cli {
 namespace {
@@ -68,14 +69,18 @@ void add_key_commands(CLI::App& app, ClusterFlags& cluster) {
   add(explain, "get", "Look a key up, and show each node on the way", explain_get);
 }
 
+void add_range_flags(CLI::App& command, auto& request) {
+  add_parsed(command, "--from", "KEY", request.from, verbatim, "The least key, included");
+  add_parsed(command, "--to", "KEY", request.to, verbatim, "The key to stop before");
+  // Off by default, for the same reason as in add_key_commands.
+  command.add_flag("--escaped", request.escaped, "--from and --to use \\xNN");
+}
+
 void add_scan_commands(CLI::App& app, ClusterFlags& cluster) {
   const auto request = std::make_shared<ScanRequest>();
   const auto add = [&](const char* name, const char* help, auto action) -> CLI::App& {
     CLI::App& command = add_client_command(app, cluster, name, help, request, action);
-    add_parsed(command, "--from", "KEY", request->from, verbatim, "The least key, included");
-    add_parsed(command, "--to", "KEY", request->to, verbatim, "The key to stop before");
-    // Off by default, for the same reason as in add_key_commands.
-    command.add_flag("--escaped", request->escaped, "--from and --to use \\xNN");
+    add_range_flags(command, *request);
     cluster.add_policy_to(command);
     return command;
   };
@@ -88,19 +93,43 @@ void add_scan_commands(CLI::App& app, ClusterFlags& cluster) {
   add("dump", "Print every row and its expiry time, in the form that load reads", dump);
 }
 
-void add_file_commands(CLI::App& app, ClusterFlags& cluster) {
+void add_load(CLI::App& app, ClusterFlags& cluster) {
   const auto file = std::make_shared<std::string>();
-  const auto add = [&](const char* name, const char* help, auto action, const char* file_help) {
-    CLI::App& command = add_client_command(app, cluster, name, help, file, action);
-    add_parsed(command, "FILE", "", *file, parse_path, file_help)->required();
-  };
+  CLI::App& command =
+      add_client_command(app, cluster, "load", "Store a file of KEY<tab>VALUE lines", file, load);
+  add_parsed(command, "FILE", "", *file, parse_path,
+             "With \\xNN for other bytes, and perhaps <tab>expires=MILLISECONDS since 1970; - is "
+             "standard input")
+      ->required();
+}
 
-  add("load", "Store a file of KEY<tab>VALUE lines", load,
-      "With \\xNN for other bytes; - is standard input");
-  add("backup", "Copy every row and its expiry time to a file; not a point in time", backup,
-      "- is standard output");
-  add("restore", "Check a backup, then store its rows over whatever their keys hold", restore,
-      "- is standard input");
+void add_backup_flags(CLI::App& command, BackupRequest& request, const char* file_help) {
+  add_parsed(command, "FILE", "", request.path, parse_path, file_help)->required();
+  add_range_flags(command, request);
+}
+
+void add_backup_commands(CLI::App& app, ClusterFlags& cluster) {
+  const auto backing_up = std::make_shared<BackupRequest>();
+  add_backup_flags(
+      add_client_command(app, cluster, "backup",
+                         "Copy rows and their expiry times to a file; not a point in time",
+                         backing_up, backup),
+      *backing_up, "- is standard output");
+
+  const auto request = std::make_shared<RestoreRequest>();
+  CLI::App& command = add_client_command(
+      app, cluster, "restore", "Check a backup, then store its rows in a range that holds no key",
+      request, restore);
+  add_backup_flags(command, *request, "- is standard input");
+  // restore.h says why these are off by default.
+  CLI::Option* replace =
+      command.add_flag("--replace", request->replace,
+                       "Overwrite and erase the range's keys, to make it exactly the backup's");
+  command
+      .add_flag("--only-absent", request->only_absent,
+                "Keep the range's keys, and add the others, also those erased since the backup")
+      ->excludes(replace);
+  command.add_flag("--dry-run", request->dry_run, "Check the file, and print what would change");
 }
 
 }  // namespace
@@ -108,7 +137,8 @@ void add_file_commands(CLI::App& app, ClusterFlags& cluster) {
 void add_record_commands(CLI::App& app, ClusterFlags& cluster) {
   add_key_commands(app, cluster);
   add_scan_commands(app, cluster);
-  add_file_commands(app, cluster);
+  add_load(app, cluster);
+  add_backup_commands(app, cluster);
 }
 
 }  // namespace roamtree::cli

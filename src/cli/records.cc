@@ -19,12 +19,6 @@ constexpr uint64_t kPageRows = 2048;
 constexpr std::chrono::minutes kRequestIdLife = 10min;
 constexpr std::string_view kNotFound = "The key was not found.";
 
-std::string bytes_of(const std::string& argument, bool escaped) {
-  if (!escaped) return argument;
-  if (std::optional<std::string> bytes = unescape(argument)) return std::move(*bytes);
-  throw bad_input("With --escaped, each backslash must begin a \\xNN; write a backslash as \\x5c.");
-}
-
 // Prints the value, if the result has one, and fails unless it is done. `no` is what kNo means.
 void conclude(const Result& result, const RecordRequest& request, std::string_view no) {
   if (result.value) print((request.escaped ? escape(*result.value) : *result.value) + '\n');
@@ -85,6 +79,12 @@ void print_path(const std::vector<Step>& path) {
 }
 
 }  // namespace
+
+std::string bytes_of(const std::string& argument, bool escaped) {
+  if (!escaped) return argument;
+  if (std::optional<std::string> bytes = unescape(argument)) return std::move(*bytes);
+  throw bad_input("With --escaped, each backslash must begin a \\xNN; write a backslash as \\x5c.");
+}
 
 void get(Client& client, const RecordRequest& request) {
   conclude(client.get(bytes_of(request.key, request.escaped)), request, kNotFound);

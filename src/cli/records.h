@@ -29,6 +29,9 @@ struct ScanRequest {
   bool escaped = false;
 };
 
+// An argument's bytes. If `escaped`, it is written with \xNN.
+std::string bytes_of(const std::string& argument, bool escaped);
+
 void get(Client& client, const RecordRequest& request);
 // Prints the seconds until a key expires, or "never".
 void show_ttl(Client& client, const RecordRequest& request);

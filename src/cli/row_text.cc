@@ -68,7 +68,8 @@ WallTime RowReader::parse_expiry(std::string_view field) const {
   field.remove_prefix(kExpiryLabel.size());
   int64_t ms = 0;
   const auto [end, error] = std::from_chars(field.begin(), field.end(), ms);
-  if (error != std::errc() || end != field.end() || ms < 1) {
+  if (error != std::errc() || end != field.end() || ms < 0 ||
+      static_cast<uint64_t>(ms) > kLatestExpiryMs) {
     refuse("has an unreadable expiry time; write it in milliseconds since 1970");
   }
   return WallTime(std::chrono::milliseconds(ms));

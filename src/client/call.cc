@@ -231,8 +231,11 @@ class BulkWriteCall : public ResultCall {
 // that key's branch, and replies with the key at which to go on.
 class LoadCall final : public BulkWriteCall {
  public:
-  LoadCall(std::vector<Row> rows, size_t chunk_bytes, Client::Callback done)
-      : BulkWriteCall(std::move(done)), rows_(std::move(rows)), chunk_bytes_(chunk_bytes) {
+  LoadCall(std::vector<Row> rows, size_t chunk_bytes, bool if_absent, Client::Callback done)
+      : BulkWriteCall(std::move(done)),
+        rows_(std::move(rows)),
+        chunk_bytes_(chunk_bytes),
+        if_absent_(if_absent) {
     sort_for_load(rows_);
   }
 
@@ -245,8 +248,14 @@ class LoadCall final : public BulkWriteCall {
 
   bool is_empty() const override { return rows_.empty(); }
 
+  void drop_ended_rows(WallTime now) override {
+    result_.ended_rows += std::erase_if(
+        rows_, [&](const Row& row) { return row.expires_at && *row.expires_at <= now; });
+  }
+
   void describe(pb::Continuation& continuation) const override {
     pb::Write& write = begin_write(pb::Write::LOAD, rows_[stored_].key, continuation);
+    write.set_if_absent(if_absent_);
     tree::RowWriter writer(*write.mutable_value());
     for (size_t row = stored_, end = chunk_end(); row < end; row++) {
       writer.add({rows_[row].key, rows_[row].value, expiry_ms(rows_[row].expires_at)});
@@ -254,6 +263,8 @@ class LoadCall final : public BulkWriteCall {
   }
 
   Next take(pb::Reply& reply) override {
+    result_.ended_rows += reply.ended_rows();
+    kept_keys_ += reply.kept_keys();
     const size_t end = chunk_end();
     while (stored_ < end && is_below(rows_[stored_].key, reply.value())) stored_++;
     return stored_ == rows_.size() ? Next::kFinish : Next::kRequest;
@@ -264,6 +275,7 @@ class LoadCall final : public BulkWriteCall {
       outcome = Outcome::kUnknown;
       message = "The cluster stopped answering with some of the rows stored; load them again.";
     }
+    if (if_absent_) result_.value = std::to_string(kept_keys_);
     ResultCall::finish(outcome, std::move(message));
   }
 
@@ -271,6 +283,7 @@ class LoadCall final : public BulkWriteCall {
   size_t chunk_end() const {
     size_t end = stored_;
     for (size_t bytes = 0; end < rows_.size() && bytes <= chunk_bytes_; end++) {
+      if (end > stored_ && rows_[end].key == rows_[end - 1].key) break;
       bytes += rows_[end].key.size() + rows_[end].value.size();
     }
     return end;
@@ -278,13 +291,22 @@ class LoadCall final : public BulkWriteCall {
 
   std::vector<Row> rows_;
   const size_t chunk_bytes_;
+  const bool if_absent_;
   size_t stored_ = 0;
+  uint64_t kept_keys_ = 0;
 };
 
 class BarDatesCall final : public BulkWriteCall {
  public:
   BarDatesCall(std::string dates, Client::Callback done)
-      : BulkWriteCall(std::move(done)), dates_(std::move(dates)) {}
+      : BulkWriteCall(std::move(done)), dates_(std::move(dates)) {
+    pb::DateSet parsed;
+    parsed.ParseFromString(dates_);
+    // Its end is told to every branch, since keys may have left its range's groups meanwhile.
+    if (parsed.restore().finished()) return;
+    cursor_ = std::max(cursor_, parsed.restore().low().substr(0, kMaxKeyBytes));
+    high_ = parsed.restore().high();
+  }
 
   std::string input_error() const override { return ""; }
   bool is_optional() const override { return true; }
@@ -297,13 +319,14 @@ class BarDatesCall final : public BulkWriteCall {
     // A write must name a key that could be stored, and a branch may end at a longer one.
     const std::string& end = reply.value();
     cursor_ = end.size() <= kMaxKeyBytes ? end : end_of_prefix(end.substr(0, kMaxKeyBytes));
-    return cursor_.empty() ? Next::kFinish : Next::kRequest;
+    return cursor_.empty() || !is_below(cursor_, high_) ? Next::kFinish : Next::kRequest;
   }
 
  private:
   const std::string dates_;
   // At first, the least key.
   std::string cursor_ = successor_of("");
+  std::string high_;
 };
 
 class UsedDatesCall final : public ResultCall {
@@ -434,14 +457,25 @@ std::unique_ptr<Call> scan_call(ScanOptions options, Client::Callback done) {
 
 void sort_for_load(std::vector<Row>& rows) {
   if (std::ranges::adjacent_find(rows, std::greater_equal(), &Row::key) == rows.end()) return;
-  // Reversed, so that of equal keys the latest comes first and is the one kept.
-  std::ranges::reverse(rows);
   std::ranges::stable_sort(rows, {}, &Row::key);
-  rows.erase(std::ranges::unique(rows, {}, &Row::key).begin(), rows.end());
+  // Reversed, so that of equal keys the latest comes first and is kept.
+  std::ranges::reverse(rows);
+  // An earlier row that outlasts the later ones is kept too, since those may have ended.
+  const auto is_hidden = [](const Row& later, const Row& earlier) {
+    return later.key == earlier.key && later.expires_at.value_or(WallTime::max()) >=
+                                           earlier.expires_at.value_or(WallTime::max());
+  };
+  size_t kept = 1;
+  for (size_t row = 1; row < rows.size(); row++) {
+    if (!is_hidden(rows[kept - 1], rows[row])) std::swap(rows[kept++], rows[row]);
+  }
+  rows.resize(kept);
+  std::ranges::reverse(rows);
 }
 
-std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, Client::Callback done) {
-  return std::make_unique<LoadCall>(std::move(rows), chunk_bytes, std::move(done));
+std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, bool if_absent,
+                                Client::Callback done) {
+  return std::make_unique<LoadCall>(std::move(rows), chunk_bytes, if_absent, std::move(done));
 }
 
 std::unique_ptr<Call> explain_call(std::string key, const net::Transport& transport,

@@ -41,6 +41,9 @@ class Call {
   // In a cluster below its operation's feature level, a call asks nothing and is refused. If this
   // is true it ends in kNo instead, and its caller does without it.
   virtual bool is_optional() const { return false; }
+  // Called before a load begins in a cluster below kCarefulLoads, whose homes would let a row that
+  // has ended erase its key.
+  virtual void drop_ended_rows(WallTime /*now*/) {}
   // True for a write whose caller has asked the engine to make its RequestId.
   virtual bool wants_request_id() const { return false; }
   virtual void set_request_id(const RequestId& /*id*/) {}
@@ -66,10 +69,11 @@ std::unique_ptr<Call> lookup_call(std::string key, Client::Callback done);
 std::unique_ptr<Call> write_call(pb::Write::Kind kind, std::string key, std::string value,
                                  WriteOptions options, Client::Callback done);
 std::unique_ptr<Call> scan_call(ScanOptions options, Client::Callback done);
-// Puts rows in the order of their keys, and of equal keys keeps the last. A load does this itself,
-// but quickly if it has been done.
+// Puts rows in the order of their keys, and drops each that a later row of its key outlasts. A load
+// does this itself, but quickly if it has been done.
 void sort_for_load(std::vector<Row>& rows);
-std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, Client::Callback done);
+std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, bool if_absent,
+                                Client::Callback done);
 // The transport supplies the addresses of the servers on the path.
 std::unique_ptr<Call> explain_call(std::string key, const net::Transport& transport,
                                    std::function<void(Explanation)> done);

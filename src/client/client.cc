@@ -398,6 +398,10 @@ Result RequestDates::find_used(Client& client) {
   return client.impl_->await(&Engine::find_used_dates);
 }
 
+void RequestDates::load_absent(Client& client, std::vector<Row> rows, Client::Callback done) {
+  client.impl_->post(std::move(done), &Engine::load_absent, std::move(rows));
+}
+
 Result RequestDates::bar(Client& client, std::string dates) {
   return client.impl_->await(&Engine::bar_dates, std::move(dates));
 }

@@ -99,7 +99,14 @@ void Engine::scan(ScanOptions options, Callback done) {
 }
 
 void Engine::load(std::vector<Row> rows, Timeout timeout, Callback done) {
-  start(load_call(std::move(rows), settings_.load_chunk_bytes, std::move(done)), timeout);
+  start(
+      load_call(std::move(rows), settings_.load_chunk_bytes, /*if_absent=*/false, std::move(done)),
+      timeout);
+}
+
+void Engine::load_absent(std::vector<Row> rows, Callback done) {
+  start(load_call(std::move(rows), settings_.load_chunk_bytes, /*if_absent=*/true, std::move(done)),
+        {});
 }
 
 void Engine::explain_get(std::string key, ReadOptions options,
@@ -274,6 +281,9 @@ void Engine::launch(PendingCall& pending) {
     return finish(pending, Outcome::kBadInput, settings_.input_error);
   if (std::string input_error = pending.call->input_error(); !input_error.empty()) {
     return finish(pending, Outcome::kBadInput, std::move(input_error));
+  }
+  if (directory_.known() && directory_.get().feature_level() < raw(kCarefulLoads)) {
+    pending.call->drop_ended_rows(discovery_.cluster_time());
   }
   if (pending.call->is_empty()) return finish(pending, Outcome::kDone, "");
   if (!directory_.known()) return pending_calls_.set_timer(pending, pending.deadline);

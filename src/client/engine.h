@@ -127,6 +127,7 @@ class Engine final : public Process, private walk::Caller {
   void inspect(std::string from, ReadOptions options,
                std::function<void(Result, pb::Inspection)> done);
   // For backups (request_dates.h).
+  void load_absent(std::vector<Row> rows, Callback done);
   void find_used_dates(Callback done);
   void bar_dates(std::string dates, Callback done);
 

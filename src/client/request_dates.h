@@ -1,8 +1,8 @@
-// The two calls by which a backup takes the dates of a cluster's request IDs to another cluster, so
+// The calls by which a backup takes the dates of a cluster's request IDs to another cluster, so
 // that no retry runs again there (group/group_time.h). They are not part of the public interface.
 //
-// Dates are the bytes of a pb::DateSet. Both calls block, visit every branch in turn, and end in
-// kNo if the cluster is below the feature level kDatesInBackups.
+// Dates are the bytes of a pb::DateSet. The first two calls block, visit every branch in turn, and
+// end in kNo if the cluster is below the feature level kDatesInBackups.
 #pragma once
 
 #include <string>
@@ -17,6 +17,9 @@ struct RequestDates {
   static Result find_used(Client& client);
   // After kDone, an ID of one of these dates is too old to run, unless it has a retry record.
   static Result bar(Client& client, std::string dates);
+  // The load of a restore, which leaves present keys alone. The result's value is a decimal count
+  // of those that hold other values. It is refused below kCarefulLoads.
+  static void load_absent(Client& client, std::vector<Row> rows, Client::Callback done);
 };
 
 }  // namespace roamtree

@@ -14,6 +14,7 @@
 #include "group/perform.h"
 #include "group/slice.h"
 #include "group/top.h"
+#include "group/unfinished_restores.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
 
@@ -58,6 +59,7 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   retry_records_.restore(saved);
   directory_ = saved.directory();
   rescue_ = saved.rescue();
+  unfinished_restores_ = saved.unfinished_restores();
   earliest_expiry_ms_ = owned_branches_.earliest_expiry();
 }
 
@@ -75,6 +77,9 @@ std::string Group::save() const {
   retry_records_.save(saved);
   *saved.mutable_directory() = directory_;
   if (rescue_.era() != 0 || rescue_.went_back()) *saved.mutable_rescue() = rescue_;
+  if (!unfinished_restores_.restores().empty()) {
+    *saved.mutable_unfinished_restores() = unfinished_restores_;
+  }
   return serialize(saved);
 }
 
@@ -321,6 +326,7 @@ bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply
   }
   if (write.kind == pb::Write::BAR_DATES) {
     time_.bar_restored({std::string(write.key), owned->branch.range.high}, write.value);
+    if (level_ >= kCarefulLoads) note_restore(write.value, unfinished_restores_);
   }
   if (target.changed) {
     const uint64_t earliest_before = owned->branch.summary.earliest_expiry;

@@ -127,6 +127,7 @@ class Group {
   // The cluster's directory, which only group 0 holds. Its version is zero until one has been
   // logged.
   const pb::Directory& directory() const { return directory_; }
+  const pb::Restores& unfinished_restores() const { return unfinished_restores_; }
   const pb::RescueState& rescue() const { return rescue_; }
   // Whether no branch may come or go until a rescue's settlement.
   bool is_frozen() const { return rescue_.frozen() || rescue_.went_back(); }
@@ -182,6 +183,7 @@ class Group {
   RetryRecords retry_records_{config_, level_};
   pb::Directory directory_;
   pb::RescueState rescue_;
+  pb::Restores unfinished_restores_;
   // These are not part of the state.
   UntouchedSlices untouched_slices_;
   bool lists_changed_rows_ = false;

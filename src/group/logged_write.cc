@@ -97,6 +97,7 @@ LoggedWrite LoggedWrite::of(std::string_view key, const pb::Write& write, uint64
                    .kind = write.kind(),
                    .if_present = write.if_present(),
                    .return_previous = write.return_previous(),
+                   .if_absent = write.kind() == pb::Write::LOAD && write.if_absent(),
                    .value = write.value(),
                    .caller_id = write.caller_id(),
                    .nonce = write.nonce(),
@@ -165,6 +166,7 @@ pb::Command to_command(const LoggedWrite& write, uint64_t time_ms) {
   copy.set_kind(write.kind);
   copy.set_if_present(write.if_present);
   copy.set_return_previous(write.return_previous);
+  copy.set_if_absent(write.if_absent);
   copy.set_value(std::string(write.value));
   if (write.if_value) copy.set_if_value(std::string(*write.if_value));
   copy.set_ttl_ms(write.ttl_ms);

@@ -41,6 +41,7 @@ struct LoggedWrite {
   pb::Write::Kind kind = pb::Write::PUT;
   bool if_present = false;
   bool return_previous = false;
+  bool if_absent = false;
   std::string_view value;
   std::optional<std::string_view> if_value;
   // A write has a caller's ID, or else a session ID.

@@ -2,6 +2,7 @@
 
 #include "base/probes.h"
 #include "base/work.h"
+#include "group/load.h"
 #include "tree/rows.h"
 
 namespace roamtree::group {
@@ -19,29 +20,6 @@ uint64_t expiry_of(const LoggedWrite& write, uint64_t now_ms) {
   return write.ttl_ms == 0 ? tree::kNoExpiry : std::max(now_ms, write.ttl_from_ms) + write.ttl_ms;
 }
 
-// Loaded rows that have already expired are erased at once, so that restoring a backup revives
-// none.
-bool load(std::string_view packed, uint64_t now_ms, tree::Edit& edit, tree::Branch& branch,
-          pb::WriteResult& result) {
-  const std::optional<std::string> end = edit.put_some_sorted(branch, packed);
-  if (!end) return false;
-  result.set_done(true);
-  result.set_value(*end);
-  const KeyRange stored{branch.range.low, *end};
-  for (tree::RowReader rows(packed); edit.lists_changes();) {
-    const std::optional<tree::Row> row = rows.next();
-    if (!row || !stored.contains(row->key)) break;
-    edit.note({ChangeKind::kPut, *row});
-  }
-  for (tree::RowReader rows(packed); branch.summary.has_expired_rows(now_ms);) {
-    const std::optional<tree::Row> row = rows.next();
-    if (!row || !stored.contains(row->key)) break;
-    if (!tree::has_expired(row->expiry, now_ms)) continue;
-    if (!edit.erase_expired_in_leaf(branch, row->key, "", now_ms)) return false;
-  }
-  return true;
-}
-
 }  // namespace
 
 bool returns_value(const LoggedWrite& write, const std::optional<tree::Row>& row) {
@@ -52,7 +30,7 @@ bool returns_value(const LoggedWrite& write, const std::optional<tree::Row>& row
 bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level, tree::Edit& edit,
              Target& target, pb::WriteResult& result) {
   if (write.kind == pb::Write::LOAD) {
-    return load(write.value, now_ms, edit, target.changed.emplace(target.branch), result);
+    return load(write, now_ms, level, edit, target.changed.emplace(target.branch), result);
   }
 
   // Its retry record is its whole effect.

@@ -232,6 +232,8 @@ void Writer::answer(const pb::Continuation& continuation, group::ApplyResult& ap
       apply_result.status == pb::Reply::ID_FROM_FUTURE) {
     reply.set_time_ms(leadership_.group().time().date_for_new_id(continuation.key()));
   }
+  reply.set_ended_rows(apply_result.result.ended_rows());
+  reply.set_kept_keys(apply_result.result.kept_keys());
   if (apply_result.result.has_value()) {
     reply.mutable_value()->swap(*apply_result.result.mutable_value());
   }

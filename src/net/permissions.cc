@@ -52,7 +52,7 @@ constexpr Permission kPermissions[] = {
     {kServer, "Continuation", "path detoured owner priority"},
 
     {kReadWrite, "Write", "kind value if_value session_id caller_id leaf"},
-    {kReadWrite, "Write", "ttl_ms if_present return_previous"},
+    {kReadWrite, "Write", "ttl_ms if_present return_previous if_absent"},
     {kReadWrite, "Write.Kind", "PUT INSERT DELETE LOAD BAR_DATES"},
     {kReadWrite, "Write", "nonce"},
     {kReadWrite, "Write.Kind", "CANCEL"},

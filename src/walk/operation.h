@@ -69,10 +69,21 @@ constexpr Traits traits_of(pb::Write::Kind kind) {
   return {.changes_state = true, .level = FeatureLevel{UINT32_MAX}};
 }
 
+// Whether it is a load that leaves present keys alone, or a bar that names its restore.
+inline bool is_part_of_restore(const pb::Write& write) {
+  if (write.kind() != pb::Write::BAR_DATES)
+    return write.kind() == pb::Write::LOAD && write.if_absent();
+  pb::DateSet dates;
+  return dates.ParseFromString(write.value()) && dates.has_restore();
+}
+
 inline Traits traits_of(const pb::Continuation& continuation) {
   switch (continuation.operation_case()) {
-    case pb::Continuation::kWrite:
-      return traits_of(continuation.write().kind());
+    case pb::Continuation::kWrite: {
+      Traits traits = traits_of(continuation.write().kind());
+      if (is_part_of_restore(continuation.write())) traits.level = kCarefulLoads;
+      return traits;
+    }
     case pb::Continuation::kScan:
       return {.reach = Reach::kOnwards, .heading = Heading::kScan};
     case pb::Continuation::kFetch:

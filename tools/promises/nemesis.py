@@ -155,9 +155,9 @@ def restore_elsewhere():
     plain = lambda *words: sp.run([NEW, *words], capture_output=True, text=True)
     before, backup = rt("dump", timeout=30), rt("backup", "last.backup", timeout=30)
     plain("up", "--dir", "disks/restored")
-    restore, after = (
+    restore, again, after = (
         plain("--cluster", "127.0.0.1:7400", "--timeout", "30", *words)
-        for words in (["restore", "last.backup"], ["dump"])
+        for words in (["restore", "last.backup"], ["restore", "last.backup"], ["dump"])
     )
     plain("down", "--dir", "disks/restored")
     codes = [result.returncode for result in (before, backup, restore, after)]
@@ -165,6 +165,11 @@ def restore_elsewhere():
         "K3",
         not any(codes) and lasting(before) == lasting(after),
         f"a restored backup has {len(lasting(after))} of {len(lasting(before))} rows; exit codes {codes}",
+    )
+    expect(
+        "K3",
+        again.returncode == 2 or not lasting(after),
+        f"a restore to a range that holds keys exited with {again.returncode}",
     )
 
 

@@ -14,10 +14,10 @@ from . import _native
 from ._asyncio import AsyncClient
 from ._blocking import Client
 from ._calls import new_request_id
-from ._results import (AlreadyExists, BadInput, ConditionNotMet, Counters, Entry, Error,
-                       Explanation, No, NotFound, Refused, Row, Step, Unknown)
+from ._results import (AlreadyExists, BadInput, ConditionNotMet, Counters, EndedRowsWarning, Entry,
+                       Error, Explanation, No, NotFound, Refused, Row, Step, Unknown)
 
 __version__ = _native.version()
 __all__ = ["AlreadyExists", "AsyncClient", "BadInput", "Client", "ConditionNotMet", "Counters",
-           "Entry", "Error", "Explanation", "No", "NotFound", "Refused", "Row", "Step", "Unknown",
-           "new_request_id"]
+           "EndedRowsWarning", "Entry", "Error", "Explanation", "No", "NotFound", "Refused", "Row",
+           "Step", "Unknown", "new_request_id"]

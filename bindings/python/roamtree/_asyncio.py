@@ -5,14 +5,14 @@ import itertools
 import os
 import weakref
 from collections import deque
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
 from typing import Any, Self
 
 from . import _native
-from ._calls import (Arguments, BaseClient, Data, Loadable, Operation, Pages, RequestId, Write,
-                     load_arguments, milliseconds)
-from ._results import (Entry, Explanation, Result, Row, entry_of, explanation_of,
-                       raise_unless_answered, rows_of, value_of)
+from ._arguments import Data, milliseconds
+from ._calls import (Arguments, BaseClient, Operation, Pages, RequestId, Rows, Write, finish_load,
+                     load_arguments)
+from ._results import Entry, Explanation, Result, Row, entry_of, explanation_of, rows_of, value_of
 
 # Some type checkers do not know its eventfd functions.
 _linux: Any = os
@@ -118,9 +118,12 @@ class AsyncClient(BaseClient):
                 yield row
             pages.finish(result)
 
-    async def load(self, rows: Iterable[Loadable], *, timeout: float | None = None) -> None:
-        """Puts many rows quickly. Not atomic: after Unknown, any of them may have been stored."""
-        raise_unless_answered(await self._call(_native.load, load_arguments(rows, timeout)))
+    async def load(self, rows: Rows, *, timeout: float | None = None) -> int:
+        """Puts many rows quickly. Not atomic: after Unknown, any of them may have been stored.
+
+        A row that has ended changes nothing. This returns how many had, and warns of any.
+        """
+        return finish_load(await self._call(_native.load, load_arguments(rows, timeout)))
 
     async def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
         """A lookup that also reports the path that it took."""

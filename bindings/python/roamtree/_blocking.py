@@ -1,12 +1,12 @@
 """The blocking client."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from . import _native
-from ._calls import (Arguments, BaseClient, Data, Loadable, Operation, Pages, RequestId, Write,
-                     load_arguments, milliseconds)
-from ._results import (Entry, Explanation, Result, Row, entry_of, explanation_of,
-                       raise_unless_answered, rows_of, value_of)
+from ._arguments import Data, milliseconds
+from ._calls import (Arguments, BaseClient, Operation, Pages, RequestId, Rows, Write, finish_load,
+                     load_arguments)
+from ._results import Entry, Explanation, Result, Row, entry_of, explanation_of, rows_of, value_of
 
 # Python runs a signal's handler only between two waits, so this is how long Ctrl-C may take.
 LONGEST_WAIT_MS = 50
@@ -70,9 +70,12 @@ class Client(BaseClient):
             yield from rows_of(result)
             pages.finish(result)
 
-    def load(self, rows: Iterable[Loadable], *, timeout: float | None = None) -> None:
-        """Puts many rows quickly. Not atomic: after Unknown, any of them may have been stored."""
-        raise_unless_answered(self._call(_native.load, load_arguments(rows, timeout)))
+    def load(self, rows: Rows, *, timeout: float | None = None) -> int:
+        """Puts many rows quickly. Not atomic: after Unknown, any of them may have been stored.
+
+        A row that has ended changes nothing. This returns how many had, and warns of any.
+        """
+        return finish_load(self._call(_native.load, load_arguments(rows, timeout)))
 
     def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
         """A lookup that also reports the path that it took."""

@@ -5,18 +5,19 @@ The two differ only in how they wait for a result.
 
 import math
 import os
-from collections.abc import Callable, Iterable
+import warnings
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Self
 from uuid import UUID
 
 from . import _native
-from ._results import (NO, AlreadyExists, BadInput, ConditionNotMet, Counters, Entry, NotFound,
-                       Result, Row, entry_of, raise_unless_answered)
+from ._arguments import (MOST_INT64, Data, Loadable, bytes_of, flag, milliseconds, packed_rows,
+                         whole_number, wrong_type)
+from ._results import (NO, AlreadyExists, BadInput, ConditionNotMet, Counters, EndedRowsWarning,
+                       Entry, NotFound, Result, entry_of, raise_unless_answered)
 
-# A str stands for its UTF-8.
-Data = bytes | str
 RequestId = UUID | str
-Loadable = Row | tuple[Data, Data] | tuple[Data, Data, float | None]
+Rows = Iterable[Loadable] | Mapping[str, Data] | Mapping[bytes, Data]
 Arguments = tuple[Any, ...]
 Operation = Callable[["_native.Handle | None", "_native.Queue", int, Arguments], None]
 
@@ -33,20 +34,17 @@ def new_request_id() -> UUID:
     return UUID(_native.new_request_id())
 
 
-def milliseconds(seconds: float | None) -> int:
-    """To the C interface zero means "none", which a zero from the caller must not become."""
-    if seconds is None:
-        return 0
-    if not 0 < seconds < math.inf:
-        raise BadInput(f"A time of {seconds} seconds is out of range; use a positive one, or None.")
-    return min(math.ceil(seconds * 1000), 2**63 - 1)
+def load_arguments(rows: Rows, timeout: float | None) -> Arguments:
+    return packed_rows(rows), milliseconds(timeout)
 
 
-def load_arguments(rows: Iterable[Loadable], timeout: float | None) -> Arguments:
-    def convert(key: Data, value: Data, expires_at: float | None = None) -> Arguments:
-        return key, value, 0 if expires_at is None else max(round(expires_at * 1000), 1)
-
-    return tuple(convert(*row) for row in rows), milliseconds(timeout)
+def finish_load(result: Result) -> int:
+    """Returns how many rows had ended, and warns of those."""
+    raise_unless_answered(result)
+    if ended := result[9]:
+        warnings.warn(f"Skipped {ended} rows that had ended; expires_at is in seconds since 1970, "
+                      "or None for a permanent row.", EndedRowsWarning, stacklevel=3)
+    return ended
 
 
 class Write:
@@ -58,8 +56,9 @@ class Write:
                  if_present: bool, ttl: float | None, return_previous: bool,
                  request_id: RequestId | None, make_request_id: bool,
                  timeout: float | None) -> None:
-        flags = ((IF_PRESENT if if_present else 0) | (RETURN_PREVIOUS if return_previous else 0)
-                 | (MAKE_REQUEST_ID if make_request_id else 0))
+        flags = ((IF_PRESENT if flag("if_present", if_present) else 0)
+                 | (RETURN_PREVIOUS if flag("return_previous", return_previous) else 0)
+                 | (MAKE_REQUEST_ID if flag("make_request_id", make_request_id) else 0))
         self._request_id = None if request_id is None else str(request_id)
         self._is_conditional = if_present or if_value is not None
         self.operation = operation
@@ -81,14 +80,13 @@ class Pages:
 
     def __init__(self, start: Data, end: Data, prefix: Data, limit: int | None, reverse: bool,
                  timeout: float | None) -> None:
-        if limit is not None and limit < 0:
+        if limit is not None and (limit := whole_number("limit", limit)) < 0:
             raise BadInput("The limit is negative; use None for no limit.")
-        start, end, prefix = (data.encode() if isinstance(data, str) else data
-                              for data in (start, end, prefix))
+        start, end, prefix = bytes_of("start", start), bytes_of("end", end), bytes_of("prefix", prefix)
         self._start = max(start, prefix)
         # An empty end is open, and so lies above every other.
         self._end = min(filter(None, (end, end_of_prefix(prefix))), default=b"")
-        self._reverse = reverse
+        self._reverse = flag("reverse", reverse)
         self._timeout_ms = milliseconds(timeout)
         self._rows_left = math.inf if limit is None else limit
 
@@ -133,11 +131,13 @@ class BaseClient:
             cluster = os.environ.get("ROAMTREE_CLUSTER", "")
         if credentials is None:
             credentials = os.environ.get("ROAMTREE_CREDENTIALS", "")
-        if cache_bytes is not None and cache_bytes <= 0:
+        if cache_bytes is not None and not 0 < whole_number("cache_bytes", cache_bytes) <= MOST_INT64:
             raise BadInput("The cache's size is out of range; use a positive one, or None.")
+        if isinstance(cluster, (bytes, Mapping)):
+            raise wrong_type("cluster", "a str or a list of them", cluster)
         opened = _native.open(cluster if isinstance(cluster, str) else ",".join(cluster),
                               os.fsencode(credentials), milliseconds(timeout), policy,
-                              cache_bytes or 0)
+                              int(cache_bytes or 0))
         if isinstance(opened, str):
             raise BadInput(opened)
         # The client closes with the last reference to this, so nothing else may keep one.

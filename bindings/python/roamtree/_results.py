@@ -7,7 +7,7 @@ DONE, NO, BAD_INPUT, REFUSED, UNKNOWN = range(5)
 
 # A roamtree_result as a plain tuple, which is several times quicker to make than a named one.
 Result = tuple[int, int, bytes | None, int, int, tuple[tuple[bytes, bytes, int], ...],
-               tuple[tuple[str, int, str, str, str], ...], str, str | None]
+               tuple[tuple[str, int, str, str, str], ...], str, str | None, int]
 
 
 class Entry(NamedTuple):
@@ -49,6 +49,10 @@ class Counters(NamedTuple):
     ships: int
     fetches: int
     retries: int
+
+
+class EndedRowsWarning(UserWarning):
+    """A load skipped rows whose expiry times had passed. It stored all the others."""
 
 
 class Error(Exception):
@@ -103,7 +107,7 @@ class Unknown(Error):
 
 def raise_unless_answered(result: Result, request_id: str | None = None) -> None:
     """Returns only if the outcome is DONE or NO."""
-    _, outcome, _, _, _, _, _, message, made_id = result
+    _, outcome, _, _, _, _, _, message, made_id, _ = result
     if outcome == BAD_INPUT:
         raise BadInput(message)
     if outcome == REFUSED:
@@ -120,7 +124,7 @@ def value_of(result: Result) -> bytes | None:
 
 def entry_of(result: Result, request_id: str | None = None) -> Entry | None:
     raise_unless_answered(result, request_id)
-    _, _, value, expires_at_ms, ttl_ms, _, _, _, _ = result
+    value, expires_at_ms, ttl_ms = result[2:5]
     if value is None:
         return None
     if expires_at_ms == 0:

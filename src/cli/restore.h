@@ -1,0 +1,32 @@
+// The restore command (docs/formats/backup.md). It works in four steps:
+//
+//  1. It reads the whole file, and stops if that is unsound.
+//  2. It scans the range. It stops at any row that an unfinished restore of this backup did not
+//     leave, unless it is told to replace the range.
+//  3. It tells every branch that it has begun, and bars the backup's request IDs there.
+//  4. It stores the rows, and tells every branch that it has finished.
+//
+// Without `replace` a row is stored only if its key is absent at that instant, so a write that is
+// made after step 2 is never overwritten. With `replace`, step 4 first erases the keys that no row
+// of the backup will overwrite.
+#pragma once
+
+#include "cli/backup.h"
+
+namespace roamtree::cli {
+
+struct RestoreRequest : BackupRequest {
+  // It is off because it undoes every write to the range since the backup. Turn it on to go back
+  // to the backup on purpose (journal/restore-undid-later-sales.md).
+  bool replace = false;
+  // Skips step 2. It is off because it brings back keys that were erased since the backup. Turn it
+  // on to refill a range that a rescue has lost in part (the same journal entry).
+  bool only_absent = false;
+  // It is off because it stores nothing. Turn it on to test a backup, or before using `replace`.
+  bool dry_run = false;
+};
+
+// `client` must have its own thread.
+void restore(Client& client, const RestoreRequest& request);
+
+}  // namespace roamtree::cli
