@@ -67,3 +67,18 @@ def test_a_name_of_several_servers_serves_with_any_of_them_down(run_with_dns, si
     assert run_with_dns("bash", "-ec", CLUSTER + f"""
         kill -{signal} ${{pid[1]}}
         "$roamtree" get seat --cluster all.test:7400 --timeout 20""") == "ann\n"
+
+
+def test_a_name_with_both_families_is_dialled_by_ipv6_if_ipv4_fails(run_with_dns):
+    assert run_with_dns("bash", "-ec", """
+        printf '127.0.0.1 both\\n::1 both\\n' >hosts
+        mount --bind hosts /etc/hosts
+        echo 'hosts: files' >nsswitch
+        mount --bind nsswitch /etc/nsswitch.conf
+        all=[::1]:7400,[::1]:7401,[::1]:7402
+        for n in 0 1 2; do
+          "$roamtree" serve --dir s$n --listen [::1]:740$n --machine m$n --memory-mib 256 --join $all 2>s$n.log &
+        done
+        "$roamtree" init --cluster $all --timeout 30 >&2
+        "$roamtree" put seat ann --cluster $all --timeout 30
+        "$roamtree" get seat --cluster both:7400 --timeout 20""") == "ann\n"

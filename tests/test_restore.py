@@ -100,7 +100,7 @@ def test_an_interrupted_restore_can_be_run_again(halted, tmp_path):
 def test_a_loaded_row_that_has_ended_erases_nothing(new_cluster, flags):
     cluster, in_seconds = new_cluster(3, *flags), int(time.time()) + 600
     cluster("put", "a", "sold")
-    rows = f"a\tx\texpires={in_seconds}\nb\tfirst\nb\tx\texpires=0\nc\tx\texpires={in_seconds}\n"
+    rows = f"a\tx\texpires={in_seconds}\nb\tfirst\nb\tx\texpires=1\nc\tx\texpires={in_seconds}\n"
     said = cluster("load", "-", stdin=rows).stdout
     assert said.startswith("Loaded 1 rows.\nSkipped 3 rows that had ended") and "milliseconds" in said
     assert cluster("dump").stdout == "a\tsold\nb\tfirst\n"

@@ -225,3 +225,15 @@ def test_the_authority_is_replaced_while_the_cluster_serves(new_fleet, monkeypat
     restart_each(new, only_new)
     result = fleet("get", "a", "--timeout", 1, "--credentials", old / "read-write", expect=REFUSED)
     assert_one_sentence(result, "it refused these credentials")
+
+
+def test_a_server_does_not_start_with_a_certificate_that_may_not_dial(locked, tmp_path):
+    authority = locked.certs / "authority"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/OU=server/CN=own",
+                    "-addext", "basicConstraints=CA:FALSE", "-addext", "extendedKeyUsage=serverAuth",
+                    "-CA", authority / "ca.pem", "-CAkey", authority / "key.pem", "-keyout", "key.pem",
+                    "-out", "cert.pem"], cwd=tmp_path, capture_output=True, check=True)
+    (tmp_path / "ca.pem").write_text((authority / "ca.pem").read_text())
+    address = f"127.0.0.1:{free_ports(1)}"
+    assert_one_sentence(roamtree("serve", "--dir", tmp_path / "data", "--listen", address, "--join", address,
+                                 credentials=tmp_path, expect=BAD_INPUT), "clientAuth")

@@ -9,6 +9,7 @@
 #include "base/features.h"
 #include "base/probes.h"
 #include "base/serialize.h"
+#include "base/text.h"
 
 namespace roamtree::balance {
 namespace {
@@ -259,8 +260,9 @@ void Planner::admit_servers(pb::Directory& next) const {
       // It was drained and forgotten, and has been started again on the same disk.
       server->set_draining(present.self.draining());
     }
-    server->set_machine(present.self.machine());
-    server->set_zone(present.self.zone());
+    // An older server does not check its names, and could not parse a directory with such a one.
+    server->set_machine(as_utf8(present.self.machine()));
+    server->set_zone(as_utf8(present.self.zone()));
   }
 }
 

@@ -50,7 +50,9 @@ std::vector<std::string> arguments_for(const CLI::App& app, int argc, const char
     std::string& word = arguments.emplace_back(argv[i]);
     flags_have_ended |= word == "--";
     if (flags_have_ended) continue;
-    if (word.ends_with('=') && takes_a_value(app, word.substr(0, word.size() - 1))) {
+    if (word == "++") {
+      word = kTwoPluses;
+    } else if (word.ends_with('=') && takes_a_value(app, word.substr(0, word.size() - 1))) {
       word.pop_back();
       arguments.emplace_back();
     } else if (takes_a_value(app, word) && i + 1 < argc) {

@@ -5,10 +5,14 @@
 
 #include <charconv>
 
+#include "base/text.h"
 #include "net/address.h"
 
 namespace roamtree::cli {
 namespace {
+
+// As for a host's name. Every copy of the directory holds every server's names.
+constexpr size_t kMaxNameBytes = 255;
 
 std::vector<std::string> split_at_commas(std::string_view text) {
   return absl::StrSplit(std::string(text), ',');
@@ -16,9 +20,10 @@ std::vector<std::string> split_at_commas(std::string_view text) {
 
 }  // namespace
 
-std::string parse_path(std::string_view flag, const std::string& text) {
-  if (text.empty()) throw bad_input("{} is empty; give it a path.", flag);
-  return text;
+std::string parse_name(std::string_view flag, const std::string& text) {
+  if (is_printable(text) && text.size() <= kMaxNameBytes) return text;
+  throw bad_input("{} cannot be '{}'; use up to {} bytes of UTF-8, with no control character.",
+                  flag, escape(text), kMaxNameBytes);
 }
 
 template <typename Number>

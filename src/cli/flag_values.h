@@ -9,12 +9,13 @@
 #include "base/clock.h"
 #include "base/keys.h"
 #include "cli/failure.h"
+#include "cli/paths.h"
 
 namespace roamtree::cli {
 
 inline std::string verbatim(std::string_view /*flag*/, const std::string& text) { return text; }
-// Any text but "".
-std::string parse_path(std::string_view flag, const std::string& text);
+// For a name that servers pass on.
+std::string parse_name(std::string_view flag, const std::string& text);
 
 // For a flag that takes one of a few words. `known` is what `text` was found to mean.
 template <typename Value>

@@ -13,12 +13,18 @@
 
 namespace roamtree::cli {
 
+// CLI11 takes the argument ++ for the end of a command, so it is given this in its place. No real
+// argument holds a zero byte.
+inline constexpr std::string_view kTwoPluses{"++\0", 3};
+
 // CLI11's own conversions take an empty value for a missing one, and word their errors for
 // programmers. So a flag's text goes through `parse`, which is also given the flag's name.
 template <typename Target, typename Parse>
 CLI::Option* add_parsed(CLI::App& command, const std::string& flag, const char* form,
                         Target& target, Parse parse, const std::string& help) {
-  const auto store = [=, &target](const std::string& text) { target = parse(flag, text); };
+  const auto store = [=, &target](const std::string& text) {
+    target = parse(flag, text == kTwoPluses ? "++" : text);
+  };
   return command.add_option_function<std::string>(flag, store, help)->type_name(form);
 }
 

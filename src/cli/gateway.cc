@@ -9,6 +9,8 @@
 #include "base/keys.h"
 #include "cli/certs.h"
 #include "cli/failure.h"
+#include "cli/paths.h"
+#include "cli/text_reader.h"
 #include "gateway/gateway.h"
 #include "gateway/monitor.h"
 #include "net/socket.h"
@@ -28,11 +30,15 @@ void stop_gateway(int /*signal*/) {
 }  // namespace
 
 std::string read_password(std::string_view flag, const std::string& file) {
-  std::ifstream lines(file);
-  std::string password;
-  std::getline(lines, password);
-  if (password.ends_with('\r')) password.pop_back();
-  if (!password.empty() && password.size() <= kMaxPasswordBytes) return password;
+  std::ifstream lines(parse_path(flag, file));
+  TextReader reader(lines, fmt::format("{} '{}'", flag, escape(file)), kMaxPasswordBytes);
+  std::string password(reader.next().value_or(""));
+  if (password.starts_with(' ') || password.ends_with(' ') || password.ends_with('\t')) {
+    spdlog::warn(
+        "{}",
+        reader.describe("begins or ends with a space or a tab, which is a part of the password"));
+  }
+  if (!password.empty()) return password;
   throw bad_input("{} needs a readable file whose first line is of 1 to {} bytes; '{}' is not one.",
                   flag, kMaxPasswordBytes, escape(file));
 }

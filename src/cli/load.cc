@@ -143,14 +143,6 @@ std::vector<Row> read_batch_again(const RowSource& next_row, size_t hash) {
   return {};
 }
 
-RowSource read_lines(std::istream& input, const std::string& name, std::ostream* copy) {
-  return [reader = RowReader(input, name), copy]() mutable {
-    std::optional<Row> row = reader.next();
-    if (row && copy != nullptr) *copy << format_row_with_expiry(*row);
-    return row;
-  };
-}
-
 }  // namespace
 
 CheckedFile::CheckedFile(const std::string& path, RowFormat format)
@@ -237,8 +229,19 @@ Stored CheckedFile::store(Client& client, bool if_absent) {
 }
 
 void load(Client& client, const std::string& path) {
-  const Stored stored = CheckedFile(path, read_lines).store(client, /*if_absent=*/false);
+  std::shared_ptr<RowReader> first_reading;
+  CheckedFile file(path, [&](std::istream& input, const std::string& name, std::ostream* copy) {
+    const auto reader = std::make_shared<RowReader>(input, name);
+    if (first_reading == nullptr) first_reading = reader;
+    return [reader, copy] {
+      std::optional<Row> row = reader->next();
+      if (row && copy != nullptr) *copy << format_row_with_expiry(*row);
+      return row;
+    };
+  });
+  const Stored stored = file.store(client, /*if_absent=*/false);
   print(fmt::format("Loaded {} rows.\n", stored.rows));
+  for (const std::string& doubt : first_reading->doubts()) print_aside(doubt + '\n');
   if (stored.ended_rows == 0) return;
   print(fmt::format(
       "Skipped {} rows that had ended; expires= is in milliseconds since 1970, not in seconds.\n",

@@ -10,6 +10,8 @@
 #include <thread>
 
 #include "admin/admin.h"
+#include "base/keys.h"
+#include "base/text.h"
 #include "cli/certs.h"
 #include "cli/failure.h"
 #include "cli/roster.h"
@@ -251,6 +253,12 @@ void up(const UpRequest& request) {
   // The servers would inherit what was meant for commands, perhaps to another cluster.
   unsetenv(net::kCredentialsVariable);
   const fs::path directory = fs::weakly_canonical(fs::absolute(request.directory));
+  // The roster is JSON too, and names the folder of the credentials.
+  if ((request.json || request.tls) && !is_utf8(directory.string())) {
+    throw bad_input(
+        "With --json or --tls, the folder's path must be UTF-8; give another --dir than '{}'.",
+        escape(directory.string()));
+  }
   std::error_code reported_by_the_lock;
   fs::create_directories(directory, reported_by_the_lock);
   const net::Descriptor lock = lock_roster(directory);

@@ -1,5 +1,10 @@
 #include "cli/row_text.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <array>
 #include <charconv>
 
 #include "base/keys.h"
@@ -14,6 +19,21 @@ constexpr size_t kMaxExpiryDigits = 19;
 constexpr size_t kMaxLineBytes =
     4 * (kMaxKeyBytes + kMaxValueBytes) + 1 + kExpiryLabel.size() + kMaxExpiryDigits;
 
+bool is_title(std::string_view field) {
+  constexpr std::array kTitles{"key", "keys", "value", "values", "id", "column1"};
+  return std::ranges::any_of(kTitles, [&](const char* title) {
+    return absl::EqualsIgnoreCase({field.data(), field.size()}, title);
+  });
+}
+
+bool has_digit(std::string_view field) { return std::ranges::any_of(field, absl::ascii_isdigit); }
+
+bool is_quoted(std::string_view field) {
+  return field.size() >= 2 && field.starts_with('"') && field.ends_with('"');
+}
+
+bool is_padded(std::string_view field) { return field.starts_with(' ') || field.ends_with(' '); }
+
 }  // namespace
 
 std::string format_row(const Row& row) { return escape(row.key) + '\t' + escape(row.value) + '\n'; }
@@ -25,24 +45,55 @@ std::string format_row_with_expiry(const Row& row) {
 }
 
 RowReader::RowReader(std::istream& input, std::string name)
-    : input_(input), name_(std::move(name)), line_(kMaxLineBytes + 1, '\0') {}
+    : lines_(input, std::move(name), kMaxLineBytes) {}
 
 std::optional<Row> RowReader::next() {
-  line_number_++;
-  input_.getline(line_.data(), static_cast<std::streamsize>(line_.size()));
-  const auto taken = static_cast<size_t>(input_.gcount());
-  if (input_.bad()) refuse("cannot be read; check that it is a readable file");
-  if (taken == 0) return std::nullopt;
-  if (input_.fail()) refuse("is longer than any row; write one KEY<tab>VALUE on each line");
+  const std::optional<std::string_view> line = lines_.next();
+  if (!line) return std::nullopt;
   // It may have lost the end of its value, or its expiry time.
-  if (input_.eof()) refuse("may be cut short; if it is whole, end it with a newline");
-  return parse({line_.data(), taken - 1});
+  if (!lines_.is_terminated()) refuse("may be cut short; if it is whole, end it with a newline");
+  Row row = parse(*line);
+  note_doubts(row.key, row.value);
+  return row;
+}
+
+void RowReader::note_doubts(std::string_view key, std::string_view value) {
+  if (++rows_ == 1) {
+    has_header_words_ = is_title(key) || is_title(value);
+    if (has_header_words_ || !(has_digit(key) || has_digit(value))) {
+      header_ = lines_.describe(
+          "looks like a header, and is taken as a row; if it is a header, delete its key");
+    }
+  } else if (!has_header_words_ && !has_digit(key)) {
+    header_.clear();
+  }
+  if (quotes_.empty() && (is_quoted(key) || is_quoted(value))) {
+    quotes_ = lines_.describe(
+        "has quotes, which are taken as a part of its key or value; if they are not, save the file "
+        "without them");
+  }
+  if (spaces_.empty() && (is_padded(key) || is_padded(value))) {
+    spaces_ = lines_.describe(
+        "has a space at an end of its key or value, which is taken as a part of that");
+  }
+}
+
+std::vector<std::string> RowReader::doubts() const {
+  std::vector sentences{has_header_words_ || rows_ > 1 ? header_ : "", quotes_, spaces_};
+  std::erase(sentences, "");
+  return sentences;
 }
 
 Row RowReader::parse(std::string_view line) const {
   const size_t tab = line.find('\t');
-  if (tab == std::string_view::npos) refuse("has no tab; write it as KEY<tab>VALUE");
-  if (line.ends_with('\r')) refuse("ends in a carriage return; remove it, or write it as \\x0d");
+  if (tab == std::string_view::npos) {
+    refuse(line.find_first_of(",;") == line.npos
+               ? "has no tab; write it as KEY<tab>VALUE, or remove it if it is a title or a comment"
+               : "has no tab, but a comma or a semicolon; save the file with a tab between KEY and "
+                 "VALUE");
+  }
+  // A spreadsheet pads its rows with empty columns.
+  while (line.size() > tab + 1 && line.ends_with('\t')) line.remove_suffix(1);
   std::optional<WallTime> expires_at;
   if (const size_t second_tab = line.find('\t', tab + 1); second_tab != std::string_view::npos) {
     expires_at = parse_expiry(line.substr(second_tab));
@@ -63,20 +114,18 @@ Row RowReader::parse(std::string_view line) const {
 
 WallTime RowReader::parse_expiry(std::string_view field) const {
   if (!field.starts_with(kExpiryLabel)) {
-    refuse("has a second tab; write a tab inside a value as \\x09");
+    refuse(
+        "has a second tab, and no expires= after it; remove any header or further column, and "
+        "write a tab inside a value as \\x09");
   }
   field.remove_prefix(kExpiryLabel.size());
   int64_t ms = 0;
   const auto [end, error] = std::from_chars(field.begin(), field.end(), ms);
-  if (error != std::errc() || end != field.end() || ms < 0 ||
+  if (error != std::errc() || end != field.end() || ms < 1 ||
       static_cast<uint64_t>(ms) > kLatestExpiryMs) {
     refuse("has an unreadable expiry time; write it in milliseconds since 1970");
   }
   return WallTime(std::chrono::milliseconds(ms));
-}
-
-void RowReader::refuse(std::string_view problem) const {
-  throw bad_input("In {}, line {} {}.", name_, line_number_, problem);
 }
 
 }  // namespace roamtree::cli

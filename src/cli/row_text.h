@@ -7,7 +7,9 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "cli/text_reader.h"
 #include "roamtree/client.h"
 
 namespace roamtree::cli {
@@ -25,16 +27,24 @@ class RowReader {
   // Empty at the end. Throws a Failure that names the line, if it is not a whole row of an
   // allowed size.
   std::optional<Row> next();
+  // Sentences on what a spreadsheet may have added to the rows so far: a header, quotes or spaces.
+  // A dump may hold the same, so those rows are given as they are.
+  std::vector<std::string> doubts() const;
 
  private:
   Row parse(std::string_view line) const;
   WallTime parse_expiry(std::string_view field) const;
-  [[noreturn]] void refuse(std::string_view problem) const;
+  void note_doubts(std::string_view key, std::string_view value);
+  [[noreturn]] void refuse(std::string_view problem) const { lines_.refuse(problem); }
 
-  std::istream& input_;
-  const std::string name_;
-  std::string line_;
-  uint64_t line_number_ = 0;
+  TextReader lines_;
+  uint64_t rows_ = 0;
+  // Each is about the first line that gave cause, or is empty.
+  std::string header_;
+  std::string quotes_;
+  std::string spaces_;
+  // The first row is a header by its words, or else only if all later keys are unlike its key.
+  bool has_header_words_ = false;
 };
 
 }  // namespace roamtree::cli

@@ -48,16 +48,16 @@ TEST(RowText, ALineThatIsCutShortAnywhereIsRefused) {
 
 TEST(RowText, NamesTheBadLineAndItsFault) {
   const std::pair<std::string, const char*> cases[] = {
-      {"", "no tab"},
+      {"a,b", "no tab"},
       {"a\tb\tc", "second tab"},
-      {"a\tb\r", "carriage return"},
+      {"a\tb\rc", "carriage return"},
       {"a\\n\tb", "backslash"},
       {"a\tb\\x4", "backslash"},
       {"a\t\\x4g", "backslash"},
       {"\tb", "key of 0 bytes"},
       {std::string(kMaxKeyBytes + 1, 'k') + "\tb", "key of 1025 bytes"},
       {"a\t" + std::string(kMaxValueBytes + 1, 'v'), "value of 16385 bytes"},
-      {std::string(1 << 20, 'x'), "longer than any row"}};
+      {std::string(1 << 20, 'x'), "too long"}};
   for (const auto& bad : cases) {
     EXPECT_THAT([&] { read_rows("good\trow\n" + bad.first + "\n"); },
                 ThrowsMessage<Failure>(AllOf(HasSubstr("line 2 "), HasSubstr(bad.second))));

@@ -14,6 +14,8 @@
 #include <csignal>
 #include <ctime>
 
+#include "base/keys.h"
+#include "base/text.h"
 #include "cli/certs.h"
 #include "cli/failure.h"
 #include "monitor/monitor.h"
@@ -116,6 +118,10 @@ std::string advertised_address(const ServeRequest& request) {
   if (!listening.is_wildcard()) return request.listen;
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), name.size() - 1);
+  if (!is_printable(name.data())) {
+    throw bad_input("This host's name, '{}', is not text in UTF-8; give --advertise.",
+                    escape(name.data()));
+  }
   return net::Address{name.data(), listening.port}.to_string();
 }
 

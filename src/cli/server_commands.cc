@@ -1,6 +1,7 @@
 // The commands that run servers and gateways, and make their credentials.
 #include <toml++/toml.h>
 
+#include <fstream>
 #include <memory>
 #include <sstream>
 
@@ -13,11 +14,15 @@
 #include "cli/local_cluster.h"
 #include "cli/serve.h"
 #include "cli/terminal.h"
+#include "cli/text_reader.h"
 #include "server/memory.h"
 #include "tree/node.h"
 
 namespace roamtree::cli {
 namespace {
+
+// Enough for a list of a thousand long addresses.
+constexpr size_t kMaxSettingsLineBytes = 1 << 20;
 
 Role parse_role_flag(std::string_view flag, std::string_view text) {
   return require_known(parse_role(text), flag, text, "server, operator, read-write or read-only");
@@ -28,11 +33,13 @@ gateway::Overlap parse_overlap_flag(std::string_view flag, std::string_view text
 }
 
 toml::table read_settings(const std::string& path) {
-  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) {
+  std::ifstream file;
+  if (std::error_code ignored; std::filesystem::is_regular_file(path, ignored)) file.open(path);
+  if (!file.is_open()) {
     throw bad_input("Cannot read {}; give --settings a readable file.", path);
   }
   try {
-    return toml::parse_file(path);
+    return toml::parse(TextReader(file, path, kMaxSettingsLineBytes).rest());
   } catch (const toml::parse_error& error) {
     throw bad_input("Cannot read {}, at line {}: {}.", path, error.source().begin.line,
                     escape(error.description()));
@@ -67,7 +74,10 @@ void apply_settings(CLI::App& command, const std::string& path) {
     if (value.is_boolean() != (flag->get_expected_min() == 0)) {
       throw bad_input("{} {} be true or false.", where, value.is_boolean() ? "cannot" : "must");
     }
-    if (flag->empty()) flag->add_result(as_argument(value));
+    if (!flag->empty()) continue;
+    const bool is_path = flag->get_type_name() == "DIR" || flag->get_type_name() == "FILE";
+    flag->add_result(is_path ? path_in_settings(where, as_argument(value), path)
+                             : as_argument(value));
   }
 }
 
@@ -80,7 +90,10 @@ void apply_settings(CLI::App& command, const std::string& path) {
 void add_settings_file(CLI::App& command) {
   command
       .add_option_function<std::string>(
-          "--settings", [&command](const std::string& path) { apply_settings(command, path); },
+          "--settings",
+          [&command](const std::string& path) {
+            apply_settings(command, parse_path("--settings", path));
+          },
           "A TOML file of these flags, without their hyphens in front")
       ->type_name("FILE")
       ->configurable(false);
@@ -182,9 +195,10 @@ void add_serve(CLI::App& app) {
       ->required();
   add_parsed(command, "--advertise", "HOST:PORT", request->advertise, parse_address,
              "How others dial it (default: --listen, with the host's name for a wildcard)");
-  add_parsed(command, "--machine", "NAME", request->machine, verbatim,
+  add_parsed(command, "--machine", "NAME", request->machine, parse_name,
              "Shared by servers that fail together (default: the advertised host)");
-  add_parsed(command, "--zone", "NAME", request->zone, verbatim, "Replicas are spread over zones");
+  add_parsed(command, "--zone", "NAME", request->zone, parse_name,
+             "Replicas are spread over zones");
   add_parsed(command, "--http", "HOST:PORT", request->http, parse_address_or_off,
              "Serves the status page and metrics, or off (default: a free port on loopback)");
   command

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "balance/layout.h"
+#include "base/text.h"
 #include "control/salvaged_group.h"
 #include "net/lineage.h"
 #include "routing/routes.h"
@@ -113,7 +114,7 @@ class SalvageService::Salvage {
     remains_ = {};
     answer.Clear();
     answer.set_busy(true);
-    answer.set_read_error(status.sentence);
+    answer.set_read_error(as_utf8(status.sentence));
     return answer;
   }
 

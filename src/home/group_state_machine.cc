@@ -107,7 +107,10 @@ const group::Group& group_of(const replica::Replica& replica) {
 std::string directory_command(const pb::Directory& directory) {
   pb::Command command;
   *command.mutable_directory() = directory;
-  return serialize(command);
+  std::string entry = serialize(command);
+  // No other entry holds text. It is better to stop this server than every replica, for good.
+  RT_CHECK(group::Group::parse(entry, command));
+  return entry;
 }
 
 std::string empty_command() {

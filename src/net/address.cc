@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstring>
+
+#include "base/text.h"
 
 namespace roamtree::net {
 namespace {
@@ -23,16 +26,15 @@ std::vector<Endpoint> find_endpoints(const Address& address, int flags) {
   addrinfo* found = nullptr;
   if (getaddrinfo(address.host.c_str(), port.c_str(), &hints, &found) != 0) return {};
 
-  const addrinfo* best = found;
-  while (best != nullptr && best->ai_family != AF_INET) best = best->ai_next;
-  if (best == nullptr) best = found;
   std::vector<Endpoint> endpoints;
-  for (const addrinfo* each = best; each != nullptr; each = each->ai_next) {
-    if (each->ai_family != best->ai_family) continue;
+  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
     Endpoint& endpoint = endpoints.emplace_back(Endpoint{.size = each->ai_addrlen});
     std::memcpy(&endpoint.storage, each->ai_addr, each->ai_addrlen);
   }
   freeaddrinfo(found);
+  // A name is listened on at its first address, so every program must prefer the same family.
+  std::ranges::stable_partition(
+      endpoints, [](const Endpoint& each) { return each.storage.ss_family == AF_INET; });
   return endpoints;
 }
 
@@ -50,7 +52,8 @@ std::optional<Address> Address::parse(std::string_view text) {
   if (bracketed) host = host.substr(1, host.size() - 2);
   const std::optional<uint16_t> port = parse_port(text.substr(colon + 1));
   const std::string_view forbidden = bracketed ? "[]/, \t" : "[]/, \t:";
-  if (!port || host.empty() || host.find_first_of(forbidden) != std::string_view::npos) {
+  if (!port || host.empty() || !is_printable(host) ||
+      host.find_first_of(forbidden) != std::string_view::npos) {
     return std::nullopt;
   }
   return Address{std::string(host), *port};

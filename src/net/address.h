@@ -31,7 +31,7 @@ struct Endpoint {
   static std::optional<Endpoint> from_number(const Address& address);
   // May block for seconds. Prefers IPv4, so that a listener and its diallers choose alike.
   static std::optional<Endpoint> look_up(const Address& address);
-  // That one, and then the name's others of the same family.
+  // That one, and then the name's others, with IPv4 first.
   static std::vector<Endpoint> look_up_all(const Address& address);
 
   Address address() const;

@@ -34,22 +34,29 @@ struct Resolver::Shared {
   std::mutex mutex;
   Answer answer;
   std::set<std::string> pending;
-  // Of each address that has had several hosts.
-  std::map<std::string, std::string> last_host;
+  struct Choice {
+    std::string host;
+    sa_family_t family = AF_UNSPEC;
+    bool has_connected = false;
+  };
+  // For each address that has had several hosts.
+  std::map<std::string, Choice> last_choice;
 
   // Name servers shuffle their answers, so the turns go by the hosts' numbers.
   std::optional<Endpoint> choose(const Address& address, const std::vector<Endpoint>& endpoints) {
     if (endpoints.empty()) return std::nullopt;
     if (endpoints.size() == 1) return endpoints.front();
-    std::string& last = last_host[address.to_string()];
+    Choice& last = last_choice[address.to_string()];
     const auto turn = [&](const Endpoint& endpoint) {
       std::string host = endpoint.address().host;
-      const bool has_had_its_turn = host <= last;
-      return std::pair(has_had_its_turn, std::move(host));
+      const bool leaves_a_working_family =
+          last.has_connected && endpoint.storage.ss_family != last.family;
+      const bool has_had_its_turn = host <= last.host;
+      return std::tuple(leaves_a_working_family, has_had_its_turn, std::move(host));
     };
     const Endpoint chosen =
-        last.empty() ? endpoints.front() : std::ranges::min(endpoints, {}, turn);
-    last = chosen.address().host;
+        last.host.empty() ? endpoints.front() : std::ranges::min(endpoints, {}, turn);
+    last = {chosen.address().host, chosen.storage.ss_family};
     return chosen;
   }
 };
@@ -61,6 +68,12 @@ Resolver::Resolver(Answer answer) : shared_(std::make_shared<Shared>()) {
 Resolver::~Resolver() {
   const std::scoped_lock lock(shared_->mutex);
   shared_->answer = nullptr;
+}
+
+void Resolver::note_connected(const std::string& address) {
+  const std::scoped_lock lock(shared_->mutex);
+  const auto last = shared_->last_choice.find(address);
+  if (last != shared_->last_choice.end()) last->second.has_connected = true;
 }
 
 bool Resolver::look_up(const Address& address) {

@@ -2,7 +2,7 @@
 // holds up neither the others nor the Resolver's destruction. Safe to share between threads.
 //
 // If a name has several hosts, each lookup gives the next, so that one which is down is passed
-// over.
+// over. It begins with IPv4, and keeps to one family for as long as connections succeed.
 #pragma once
 
 #include <functional>
@@ -25,6 +25,8 @@ class Resolver {
   // If this address is being looked up already, that answer serves for both. Returns false, and
   // gives no answer, if no thread can be started.
   bool look_up(const Address& address);
+  // The latest answer for this HOST:PORT has led to a connection.
+  void note_connected(const std::string& address);
 
  private:
   struct Shared;

@@ -416,6 +416,7 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
       slot->owner += fmt::format(" {} {}", name_of(holder->role), holder->name);
     }
     backoff_.note_success(slot->link.peer());
+    resolver_.note_connected(slot->link.peer());
     if (clock_.now() - slot->connecting_since < settings_.connect_timeout / 2) may_be_far_ = false;
   } else if (!slot->share && !was_established && is_established(slot->link)) {
     // A server has answered. The time so far may have gone on this process's other handshakes.

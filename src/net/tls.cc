@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <array>
@@ -10,6 +11,7 @@
 #include <cstdlib>
 
 #include "base/check.h"
+#include "base/text.h"
 #include "net/certificate_screen.h"
 #include "net/credentials.h"
 #include "net/fork_gate.h"
@@ -70,7 +72,14 @@ std::optional<Principal> principal_of(const X509* certificate) {
   std::array<char, 256> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
                             name.size());
-  return Principal{*role, name.data()};
+  return Principal{*role, as_utf8(name.data())};
+}
+
+// Servers dial each other, so theirs must be a client's certificate too.
+bool may_dial_and_listen(const SSL_CTX& context) {
+  X509* certificate = SSL_CTX_get0_certificate(&context);
+  return X509_check_purpose(certificate, X509_PURPOSE_SSL_CLIENT, 0) == 1 &&
+         X509_check_purpose(certificate, X509_PURPOSE_SSL_SERVER, 0) == 1;
 }
 
 std::string explain_failure(const SSL& ssl) {
@@ -126,6 +135,13 @@ std::variant<std::shared_ptr<const TlsContext>, std::string> TlsContext::load(
   if (auto problem = load_credentials(*loaded->context_, credentials)) return *problem;
   loaded->role_ = role_of(*SSL_CTX_get0_certificate(loaded->context_.get())).value();
   loaded->ends_at_ = end_of_credentials(*loaded->context_);
+  if (needed == Role::kServer && loaded->role_ == needed &&
+      !may_dial_and_listen(*loaded->context_)) {
+    return fmt::format(
+        "The certificate in {} lacks an extended key usage that a server needs; have one issued "
+        "for both serverAuth and clientAuth.",
+        credentials.string());
+  }
   if (loaded->role_ >= needed) return loaded;
   return fmt::format("The credentials in {} have the role {}; use some with the role {}.",
                      credentials.string(), name_of(loaded->role_), name_of(needed));
