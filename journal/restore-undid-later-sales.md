@@ -20,7 +20,10 @@ expiry times in seconds erased all its keys and said "Loaded".
 | **The group, as it applies the entry** | Chosen. The counts are in the retry record, so a retry reports the same |
 
 The library used to keep only the last of two rows with one key. If that one had ended, it hid the earlier, but only within one call.
-Now an earlier row that outlasts the later is sent too, in a chunk before it.
+A first attempt sent both rows, in turn, which let readers see the earlier one. Now the library keeps the last that has not ended by the cluster's time.
+
+The history checker took every row of a load that was done for a put, and so failed 3 of 40 seeds. Histories now carry `ended_rows`. A load that skipped all
+its rows is no write, one that skipped some is treated as unknown, and skipping before the rows' time is a violation.
 
 ## How a second run knows the rows of the first
 

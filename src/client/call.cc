@@ -248,9 +248,17 @@ class LoadCall final : public BulkWriteCall {
 
   bool is_empty() const override { return rows_.empty(); }
 
-  void drop_ended_rows(WallTime now) override {
-    result_.ended_rows += std::erase_if(
-        rows_, [&](const Row& row) { return row.expires_at && *row.expires_at <= now; });
+  void drop_ended_rows(WallTime now, bool can_homes_skip) override {
+    size_t kept = 0;
+    for (Row& row : rows_) {
+      const bool is_repeat = kept > 0 && rows_[kept - 1].key == row.key;
+      if (row.expires_at && *row.expires_at <= now && (is_repeat || !can_homes_skip)) {
+        result_.ended_rows++;
+      } else {
+        std::swap(rows_[is_repeat ? kept - 1 : kept++], row);
+      }
+    }
+    rows_.resize(kept);
   }
 
   void describe(pb::Continuation& continuation) const override {
@@ -283,7 +291,6 @@ class LoadCall final : public BulkWriteCall {
   size_t chunk_end() const {
     size_t end = stored_;
     for (size_t bytes = 0; end < rows_.size() && bytes <= chunk_bytes_; end++) {
-      if (end > stored_ && rows_[end].key == rows_[end - 1].key) break;
       bytes += rows_[end].key.size() + rows_[end].value.size();
     }
     return end;
@@ -456,21 +463,7 @@ std::unique_ptr<Call> scan_call(ScanOptions options, Client::Callback done) {
 }
 
 void sort_for_load(std::vector<Row>& rows) {
-  if (std::ranges::adjacent_find(rows, std::greater_equal(), &Row::key) == rows.end()) return;
-  std::ranges::stable_sort(rows, {}, &Row::key);
-  // Reversed, so that of equal keys the latest comes first and is kept.
-  std::ranges::reverse(rows);
-  // An earlier row that outlasts the later ones is kept too, since those may have ended.
-  const auto is_hidden = [](const Row& later, const Row& earlier) {
-    return later.key == earlier.key && later.expires_at.value_or(WallTime::max()) >=
-                                           earlier.expires_at.value_or(WallTime::max());
-  };
-  size_t kept = 1;
-  for (size_t row = 1; row < rows.size(); row++) {
-    if (!is_hidden(rows[kept - 1], rows[row])) std::swap(rows[kept++], rows[row]);
-  }
-  rows.resize(kept);
-  std::ranges::reverse(rows);
+  if (!std::ranges::is_sorted(rows, {}, &Row::key)) std::ranges::stable_sort(rows, {}, &Row::key);
 }
 
 std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, bool if_absent,

@@ -41,9 +41,10 @@ class Call {
   // In a cluster below its operation's feature level, a call asks nothing and is refused. If this
   // is true it ends in kNo instead, and its caller does without it.
   virtual bool is_optional() const { return false; }
-  // Called before a load begins in a cluster below kCarefulLoads, whose homes would let a row that
-  // has ended erase its key.
-  virtual void drop_ended_rows(WallTime /*now*/) {}
+  // Called before a load begins. Of its rows with one key, it keeps the last that has not ended.
+  // Other rows that have ended are left to the homes, which know the time exactly, unless those are
+  // below kCarefulLoads and would let such a row erase its key.
+  virtual void drop_ended_rows(WallTime /*now*/, bool /*can_homes_skip*/) {}
   // True for a write whose caller has asked the engine to make its RequestId.
   virtual bool wants_request_id() const { return false; }
   virtual void set_request_id(const RequestId& /*id*/) {}
@@ -69,8 +70,8 @@ std::unique_ptr<Call> lookup_call(std::string key, Client::Callback done);
 std::unique_ptr<Call> write_call(pb::Write::Kind kind, std::string key, std::string value,
                                  WriteOptions options, Client::Callback done);
 std::unique_ptr<Call> scan_call(ScanOptions options, Client::Callback done);
-// Puts rows in the order of their keys, and drops each that a later row of its key outlasts. A load
-// does this itself, but quickly if it has been done.
+// Sorts rows by key, and keeps the order of equal keys. A load does this itself, but quickly if it
+// has been done.
 void sort_for_load(std::vector<Row>& rows);
 std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, bool if_absent,
                                 Client::Callback done);

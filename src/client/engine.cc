@@ -282,8 +282,9 @@ void Engine::launch(PendingCall& pending) {
   if (std::string input_error = pending.call->input_error(); !input_error.empty()) {
     return finish(pending, Outcome::kBadInput, std::move(input_error));
   }
-  if (directory_.known() && directory_.get().feature_level() < raw(kCarefulLoads)) {
-    pending.call->drop_ended_rows(discovery_.cluster_time());
+  if (directory_.known()) {
+    pending.call->drop_ended_rows(discovery_.cluster_time(),
+                                  directory_.get().feature_level() >= raw(kCarefulLoads));
   }
   if (pending.call->is_empty()) return finish(pending, Outcome::kDone, "");
   if (!directory_.known()) return pending_calls_.set_timer(pending, pending.deadline);

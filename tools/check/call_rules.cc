@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/keys.h"
+#include "check/requests.h"
 
 namespace roamtree::check {
 namespace {
@@ -134,7 +135,12 @@ Findings findings_of(const Call& call) {
 
 std::optional<Violation> check_result_shape(const History& history, size_t index) {
   const Call& call = history.calls[index];
-  const Flaw flaw = flaw_of(call);
+  Flaw flaw = flaw_of(call);
+  if (call.result.ended_rows > call.rows.size() ||
+      (call.result.ended_rows > 0 &&
+       (!call.ttl || call.end < earliest_expiry(history, call.start, call.ttl)))) {
+    flaw = "it skipped rows that had not ended";
+  }
   if (!flaw) return std::nullopt;
   return Violation{call.kind == Kind::kScan ? Rule::kScan : Rule::kLinearizability, *flaw, {index}};
 }

@@ -162,6 +162,24 @@ TEST_F(CheckerTest, ALoadIsAPutForEachKey) {
   EXPECT_EQ(broken(), Rule::kLinearizability);
 }
 
+TEST_F(CheckerTest, ALoadThatSkippedItsRowsChangesNothing) {
+  put("a", "sold");
+  Call& late = load({{"a", "held"}});
+  late.ttl = std::chrono::milliseconds(0);
+  late.result.ended_rows = 1;
+  get("a", "sold");
+  EXPECT_EQ(last_breaks(), kNothing);
+  get("a", std::nullopt);
+  EXPECT_EQ(broken(), Rule::kLinearizability);
+}
+
+TEST_F(CheckerTest, ALoadMayNotSkipARowThatHasNotEnded) {
+  Call& early = load({{"a", "held"}});
+  early.ttl = std::chrono::hours(1);
+  early.result.ended_rows = 1;
+  EXPECT_EQ(broken(), Rule::kLinearizability);
+}
+
 TEST_F(CheckerTest, FinalReadsMustFindEveryAcknowledgedWrite) {
   put("a", "1");
   put("b", "2");

@@ -78,6 +78,7 @@ Json to_json(const Call& call) {
   }
   if (returns_rows(call)) line["rows"] = to_json(call.result.rows);
   if (call.kind == Kind::kLoad) line["rows"] = to_json(call.rows);
+  if (call.result.ended_rows != 0) line["ended_rows"] = call.result.ended_rows;
   if (has_key(call)) line["key"] = escape(call.key);
   if (has_value(call)) line["value"] = escape(call.value);
   if (call.kind == Kind::kAdd) add_increment(call.increment, line);
@@ -187,13 +188,14 @@ void read_claim(const Json& line, Call& call) {
 }
 
 Call call_of(const Json& line) {
-  require_known_fields(line, {"op",    "client",      "start",           "end",
-                              "key",   "value",       "if_value",        "request_id",
-                              "from",  "to",          "limit",           "reverse",
-                              "rows",  "final",       "outcome",         "found",
-                              "note",  "if_present",  "return_previous", "ttl_ms",
-                              "steps", "failed_step", "delta",           "min",
-                              "max",   "spans",       "count",           "leave_no_single"});
+  require_known_fields(line, {"op",        "client",      "start",           "end",
+                              "key",       "value",       "if_value",        "request_id",
+                              "from",      "to",          "limit",           "reverse",
+                              "rows",      "final",       "outcome",         "found",
+                              "note",      "if_present",  "return_previous", "ttl_ms",
+                              "steps",     "failed_step", "delta",           "min",
+                              "max",       "spans",       "count",           "leave_no_single",
+                              "ended_rows"});
   Call call{.client = line.value("client", uint64_t{0}),
             .kind = Kind(index_of(kKindNames, line.at("op").get<std::string>(), "op")),
             .start = time_of(line.at("start")),
@@ -217,6 +219,7 @@ Call call_of(const Json& line) {
   }
   if (returns_rows(call)) call.result.rows = rows_of(line);
   if (call.kind == Kind::kLoad) call.rows = rows_of(line);
+  if (line.contains("ended_rows")) call.result.ended_rows = count_of(line.at("ended_rows"));
   if (has_key(call)) call.key = bytes_of(line.at("key"));
   if (has_value(call)) call.value = bytes_of(line.at("value"));
   if (call.kind == Kind::kAdd) call.increment = increment_of(line);

@@ -52,7 +52,11 @@ class Merger {
         first = std::min(first, call.start);
       }
       if (is_read(call) || !may_have_run(call)) continue;
-      if (call.request_id.empty() || call.kind == Kind::kLoad) {
+      if (call.result.ended_rows > 0) {
+        // A load that skipped some of its rows does not say which.
+        if (call.result.ended_rows < call.rows.size())
+          requests_.push_back({call.start, kNever, index, index});
+      } else if (call.request_id.empty() || call.kind == Kind::kLoad) {
         requests_.push_back(alone(index));
       } else {
         by_key_and_id[{key_of_request_id(call), call.request_id}].push_back(index);

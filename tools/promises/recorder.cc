@@ -114,8 +114,12 @@ string id_in(std::string_view value) {
 }
 
 void log(const Call& c, int outcome, const Result& r) {
-  for (Call row : c.rows)
-    row.sent = c.sent, row.answered = c.answered, row.timeout = c.timeout, log(row, outcome, {});
+  for (Call row : c.rows) {
+    row.sent = c.sent, row.answered = c.answered, row.timeout = c.timeout;
+    // A load skips the holds that have ended on their way, and does not say which those were.
+    const bool may_be_skipped = outcome == 0 && r.ended_rows > 0 && row.number != 0;
+    log(row, may_be_skipped ? static_cast<int>(Outcome::kUnknown) : outcome, {});
+  }
   if (c.op == "load") return;
   fprintf(out, "%s %s %s %s %ld %s %ld %ld %ld %d %s", c.op.c_str(), c.id.c_str(), c.key.c_str(),
           c.condition.c_str(), c.number, c.flags.c_str(), c.sent, c.answered, c.timeout, outcome,
@@ -148,12 +152,12 @@ void send(Call c) {
   if (c.op == "load") {
     std::vector<Row> rows;
     for (const Call& row : c.rows) {
+      std::optional<WallTime> end;
+      if (row.number) end = WallTime(std::chrono::milliseconds(wall_ms() + row.number));
       if (percent(10))
         rows.insert(rows.begin() + below(rows.size() + 1),
-                    {key_of(row.key), value_of("overwritten")});
-      rows.push_back({key_of(row.key), value_of(row.id)});
-      if (row.number)
-        rows.back().expires_at = WallTime(std::chrono::milliseconds(wall_ms() + row.number));
+                    {key_of(row.key), value_of("overwritten"), end});
+      rows.push_back({key_of(row.key), value_of(row.id), end});
     }
     return client->load(std::move(rows), timeout, done);
   }
