@@ -94,6 +94,8 @@ void SimulatedClient::submit(const Call& call, Timeout timeout, client::Engine::
       return engine_->load(call.rows, timeout, std::move(done));
     case Kind::kScan:
       return engine_->scan(call.scan, std::move(done));
+    default:
+      RT_CHECK(!is_joint(call));
   }
 }
 
