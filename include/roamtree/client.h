@@ -27,6 +27,7 @@
 #include <vector>
 
 #include "roamtree/rows.h"
+#include "roamtree/steps.h"
 
 namespace roamtree {
 
@@ -72,7 +73,8 @@ struct Result {
   // is permanent.
   std::optional<WallTime> expires_at;
   std::optional<std::chrono::milliseconds> ttl;
-  // The rows that scan found. If it failed, the rows found until then.
+  // The rows that scan found. If it failed, the rows found until then. After atomic, a row for each
+  // add, and for each get that found its key.
   Rows rows;
   // Unless the outcome is kDone or kNo, a sentence that says what went wrong.
   std::string message;
@@ -80,6 +82,10 @@ struct Result {
   std::optional<RequestId> request_id;
   // How many rows a load skipped because their expiry times had passed.
   uint64_t ended_rows = 0;
+  // After atomic: for each row, the number of its step. Steps are counted from 1.
+  std::vector<uint32_t> row_steps;
+  // The number of a step that failed, or zero. `value` is then what its key held at that step.
+  uint32_t failed_step = 0;
 
   bool ok() const { return outcome == Outcome::kDone; }
 };
@@ -118,6 +124,31 @@ struct WriteOptions {
   // If set, the library's thread calls it before each attempt, so it must be quick. Once it returns
   // true, the write ends as if its deadline had come.
   std::function<bool()> should_give_up;
+};
+
+// The fields of these three are as in WriteOptions.
+struct AtomicOptions {
+  // It belongs to the first step's key, and covers all the steps.
+  std::optional<RequestId> request_id;
+  bool make_request_id = false;
+  Timeout timeout;
+};
+
+struct AddOptions {
+  // A sum outside these is not stored, and the outcome is kNo.
+  Bounds bounds;
+  // It applies only if the add creates the key. Otherwise the key keeps its expiry.
+  Ttl ttl;
+  std::optional<RequestId> request_id;
+  bool make_request_id = false;
+  Timeout timeout;
+};
+
+struct TouchOptions {
+  std::optional<std::string> if_value;
+  std::optional<RequestId> request_id;
+  bool make_request_id = false;
+  Timeout timeout;
 };
 
 // A scan returns keys in order, without duplicates, and holds every key that stayed present
@@ -201,6 +232,14 @@ class Client {
   Result insert(std::string key, std::string value, WriteOptions options = {});
   Result put(std::string key, std::string value, WriteOptions options = {});
   Result erase(std::string key, WriteOptions options = {});
+  // Runs the steps, on any keys, all at one instant. If one fails, none has any effect, and the
+  // outcome is kNo. Put the most contended key first: it is never kept waiting for the others.
+  Result atomic(std::vector<AtomicStep> steps, AtomicOptions options = {});
+  // Adds to a signed 64-bit decimal number, or to zero if the key is absent. The result's value is
+  // the sum. Any other value, or an overflow, is kBadInput.
+  Result add(std::string key, int64_t delta, AddOptions options = {});
+  // Gives a key that is present a new time to live, or makes it permanent.
+  Result touch(std::string key, Ttl ttl, TouchOptions options = {});
   Result scan(ScanOptions options);
   // Puts many rows, much faster than one by one, and fastest when they are neighbours. Of two rows
   // with one key, the later wins. Not atomic: after kUnknown, any of them may have been stored.
@@ -218,6 +257,9 @@ class Client {
   void insert(std::string key, std::string value, WriteOptions options, Callback done);
   void put(std::string key, std::string value, WriteOptions options, Callback done);
   void erase(std::string key, WriteOptions options, Callback done);
+  void atomic(std::vector<AtomicStep> steps, AtomicOptions options, Callback done);
+  void add(std::string key, int64_t delta, AddOptions options, Callback done);
+  void touch(std::string key, Ttl ttl, TouchOptions options, Callback done);
   void scan(ScanOptions options, Callback done);
   void load(std::vector<Row> rows, Timeout timeout, Callback done);
   void explain_get(std::string key, ReadOptions options, std::function<void(Explanation)> done);

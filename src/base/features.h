@@ -122,4 +122,7 @@ inline constexpr FeatureLevel kDatesInBackups{3};
 // lists the restores that have not finished (group/unfinished_restores.h).
 inline constexpr FeatureLevel kCarefulLoads{4};
 
+// A write may have several steps, and leave intents in other groups (home/atomic/coordinator.h).
+inline constexpr FeatureLevel kAtomicWrites{4};
+
 }  // namespace roamtree

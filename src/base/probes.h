@@ -65,6 +65,9 @@ enum class Bug {
   kExpireByOwnClock,
   kCountTtlFromGroupTime,
   kBarNoDates,
+  kCommitOneIntent,
+  kDropIntentsInMove,
+  kReadPastIntents,
 };
 
 #ifdef ROAMTREE_PLANTED_BUGS

@@ -334,6 +334,18 @@ Result Client::erase(std::string key, WriteOptions options) {
   return impl_->await(&Engine::erase, std::move(key), std::move(options));
 }
 
+Result Client::atomic(std::vector<AtomicStep> steps, AtomicOptions options) {
+  return impl_->await(&Engine::atomic, std::move(steps), options);
+}
+
+Result Client::add(std::string key, int64_t delta, AddOptions options) {
+  return impl_->await(&Engine::add, std::move(key), delta, options);
+}
+
+Result Client::touch(std::string key, Ttl ttl, TouchOptions options) {
+  return impl_->await(&Engine::touch, std::move(key), ttl, std::move(options));
+}
+
 Result Client::scan(ScanOptions options) { return impl_->await(&Engine::scan, std::move(options)); }
 
 Result Client::load(std::vector<Row> rows, Timeout timeout) {
@@ -363,6 +375,18 @@ void Client::put(std::string key, std::string value, WriteOptions options, Callb
 
 void Client::erase(std::string key, WriteOptions options, Callback done) {
   impl_->post(std::move(done), &Engine::erase, std::move(key), std::move(options));
+}
+
+void Client::atomic(std::vector<AtomicStep> steps, AtomicOptions options, Callback done) {
+  impl_->post(std::move(done), &Engine::atomic, std::move(steps), options);
+}
+
+void Client::add(std::string key, int64_t delta, AddOptions options, Callback done) {
+  impl_->post(std::move(done), &Engine::add, std::move(key), delta, options);
+}
+
+void Client::touch(std::string key, Ttl ttl, TouchOptions options, Callback done) {
+  impl_->post(std::move(done), &Engine::touch, std::move(key), ttl, std::move(options));
 }
 
 void Client::scan(ScanOptions options, Callback done) {

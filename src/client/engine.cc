@@ -8,6 +8,7 @@
 #include "base/bound.h"
 #include "base/probes.h"
 #include "base/work.h"
+#include "client/atomic_call.h"
 #include "client/request_id.h"
 #include "net/fork_gate.h"
 #include "walk/distance.h"
@@ -91,6 +92,19 @@ void Engine::write(pb::Write::Kind kind, std::string key, std::string value, Wri
   const Timeout timeout = options.timeout;
   start(write_call(kind, std::move(key), std::move(value), std::move(options), std::move(done)),
         timeout);
+}
+
+void Engine::atomic(std::vector<AtomicStep> steps, AtomicOptions options, Callback done) {
+  start(atomic_call(std::move(steps), options, std::move(done)), options.timeout);
+}
+
+void Engine::add(std::string key, int64_t delta, AddOptions options, Callback done) {
+  start(add_call(std::move(key), delta, options, std::move(done)), options.timeout);
+}
+
+void Engine::touch(std::string key, Ttl ttl, TouchOptions options, Callback done) {
+  const Timeout timeout = options.timeout;
+  start(touch_call(std::move(key), ttl, std::move(options), std::move(done)), timeout);
 }
 
 void Engine::scan(ScanOptions options, Callback done) {

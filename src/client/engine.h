@@ -119,6 +119,9 @@ class Engine final : public Process, private walk::Caller {
   void insert(std::string key, std::string value, WriteOptions options, Callback done);
   void put(std::string key, std::string value, WriteOptions options, Callback done);
   void erase(std::string key, WriteOptions options, Callback done);
+  void atomic(std::vector<AtomicStep> steps, AtomicOptions options, Callback done);
+  void add(std::string key, int64_t delta, AddOptions options, Callback done);
+  void touch(std::string key, Ttl ttl, TouchOptions options, Callback done);
   void scan(ScanOptions options, Callback done);
   void load(std::vector<Row> rows, Timeout timeout, Callback done);
   void explain_get(std::string key, ReadOptions options, std::function<void(Explanation)> done);

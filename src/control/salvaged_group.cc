@@ -147,8 +147,10 @@ bool SalvagedGroup::make_write_safe(const group::Group& group, pb::Command::KeyW
   if (owned == nullptr || owned->sealed_for) return true;
   const bool is_skipped = depends_on_a_lost_row(group, logged);
   if (contains_key(lost_, logged.key())) doubts_.note_write_to_lost_key(logged, is_skipped);
+  // The other keys of a write are doubtful if it is skipped, too.
+  const bool has_one_key = group::LoggedWrite::of(logged).traits().reach != walk::Reach::kNamedKeys;
+  if (!is_skipped || !has_one_key) doubts_.check_write(group, logged);
   if (is_skipped) return false;
-  doubts_.check_write(group, logged);
   logged.mutable_write()->clear_leaf();
   return true;
 }
@@ -163,12 +165,19 @@ bool SalvagedGroup::apply(group::Group& group, const pb::Command& command) {
 // caller was told that it had failed.
 bool SalvagedGroup::depends_on_a_lost_row(const group::Group& group,
                                           const pb::Command::KeyWrite& logged) {
-  if (!is_conditional(group::LoggedWrite::of(logged)) || !contains_key(lost_, logged.key())) {
-    return false;
+  const auto write = group::LoggedWrite::of(logged);
+  // A resolution stores whole rows that its intent has checked already.
+  if (!is_conditional(write) || write.kind == pb::Write::RESOLVE) return false;
+  const auto is_lost = [&](std::string_view key) {
+    const group::OwnedBranch* owned = group.owned_branches().find(Position{key});
+    if (owned == nullptr || !contains_key(lost_, key)) return false;
+    const tree::Node* leaf = tree::descend(*this, owned->branch, Position{key});
+    return leaf == nullptr || !leaf->find(key);
+  };
+  for (walk::StepReader steps(walk::steps_of(write.kind, write.value)); auto step = steps.next();) {
+    if (is_lost(step->key)) return true;
   }
-  const Position at{logged.key()};
-  const tree::Node* leaf = tree::descend(*this, group.owned_branches().find(at)->branch, at);
-  return leaf == nullptr || !leaf->find(logged.key());
+  return is_lost(write.key);
 }
 
 std::optional<pb::SalvagedRows> SalvagedGroup::rows_in(const KeyRange& range, size_t bytes) {

@@ -57,6 +57,7 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   rows_ = saved.rows();
   owned_branches_.restore(saved);
   retry_records_.restore(saved);
+  intents_.import_from(saved.intents());
   directory_ = saved.directory();
   rescue_ = saved.rescue();
   unfinished_restores_ = saved.unfinished_restores();
@@ -75,6 +76,7 @@ std::string Group::save() const {
   saved.set_rows(rows_);
   owned_branches_.save(saved);
   retry_records_.save(saved);
+  if (!intents_.empty()) intents_.export_to(*saved.mutable_intents(), KeyRange{});
   *saved.mutable_directory() = directory_;
   if (rescue_.era() != 0 || rescue_.went_back()) *saved.mutable_rescue() = rescue_;
   if (!unfinished_restores_.restores().empty()) {
@@ -111,6 +113,7 @@ bool Group::transact(uint64_t time_ms, tree::Changes& changes, Run run) {
   tree::Edit edit(nodes_, counters_,
                   has_begun() ? config_.node_bytes() : tree::kDefaultNodeLimitBytes, level_);
   if (!stops_loads_) edit.never_stop_loads();
+  if (intents_.has_pins()) edit.keep_rows(intents_);
   changed_rows_.clear();
   if (lists_changed_rows_) edit.list_changes_in(&changed_rows_);
   if (!run(edit)) {
@@ -133,7 +136,9 @@ std::optional<Effect> Group::apply(const pb::Command& command) {
   }
   Effect effect;
   const auto body = [&](tree::Edit& edit) { return run(command, edit, effect.apply_result); };
+  const int64_t shifted_before_ms = hold_shift_.total_ms();
   if (!transact(command.time_ms(), effect.changes, body)) return std::nullopt;
+  if (const int64_t by_ms = hold_shift_.total_ms() - shifted_before_ms) intents_.shift_holds(by_ms);
   if (!command.has_write()) earliest_expiry_ms_ = owned_branches_.earliest_expiry();
   return effect;
 }
@@ -149,6 +154,10 @@ void Group::prefetch(const LoggedWrite& write) const {
   if (owned == nullptr) return;
   leaf_for(write, owned->branch);
   retry_records_.prefetch(nodes_, write);
+  for (walk::StepReader steps(walk::steps_of(write.kind, write.value)); auto step = steps.next();) {
+    const Position at{step->key};
+    if ((owned = owned_branches_.find(at)) != nullptr) tree::descend(nodes_, owned->branch, at);
+  }
 }
 
 // A hint names a leaf of rows, not of the request ID table, and no ID is used twice. So if that
@@ -162,7 +171,7 @@ const tree::Node* Group::leaf_for(const LoggedWrite& write, const tree::Branch& 
 }
 
 bool Group::has_holds() const {
-  return earliest_expiry_ms_ != tree::kNoExpiry ||
+  return earliest_expiry_ms_ != tree::kNoExpiry || intents_.has_pins() ||
          std::ranges::any_of(owned_branches_.all(), [](const auto& entry) {
            return entry.second.branch.summary.earliest_expiry != tree::kNoExpiry;
          });
@@ -222,6 +231,12 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       return hold_shift_.take_step(edit, owned_branches_);
     case pb::Command::kClockLeads:
       clock_leads_ = command.clock_leads();
+      return true;
+    case pb::Command::kForgetCommits:
+      for (const pb::CommitRecord& commit : command.forget_commits().commits()) {
+        if (owned_branches_.find_served(commit.deciding_key()) == nullptr) continue;
+        intents_.remove_commit(commit.deciding_key(), commit.attempt());
+      }
       return true;
     case pb::Command::kAudit:
     case pb::Command::BODY_NOT_SET:
@@ -290,8 +305,17 @@ bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply
     apply_result.owned = false;
     return true;
   }
+  if (write.kind == pb::Write::PREPARE || write.kind == pb::Write::RESOLVE) {
+    return write_part(write, edit, apply_result);
+  }
   if (const IdCheck check = check_request_id(write, apply_result); check != IdCheck::kMayRun) {
     return check == IdCheck::kAnswered;
+  }
+  if (write.kind == pb::Write::ATOMIC) return write_steps(write, edit, apply_result);
+  if (intents_.has_pins() && intents_.blocks(write)) {
+    RT_REACHED("atomic: a write admitted before a pin landed after it");
+    apply_result.held_up = true;
+    return true;
   }
   const tree::Node* leaf = leaf_for(write, owned->branch);
   if (leaf == nullptr) return false;
@@ -300,13 +324,7 @@ bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply
     return true;
   }
   if (!retry_records_.has_room_for(write, *leaf)) {
-    RT_REACHED("home: a write was refused for want of room for its record");
-    // Dropping what this attempt acknowledges may make room for the next attempt.
-    retry_records_.acknowledge(write);
-    apply_result.status = pb::Reply::OVERLOADED;
-    apply_result.no_room_for_session =
-        !write.has_caller_id() &&
-        (!sessions().knows(write.session_id) || sessions().is_first_of_oldest(write.session_id));
+    refuse_for_want_of_room(write, apply_result);
     return true;
   }
 
@@ -340,6 +358,77 @@ bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply
   return true;
 }
 
+void Group::refuse_for_want_of_room(const LoggedWrite& write, ApplyResult& apply_result) {
+  RT_REACHED("home: a write was refused for want of room for its record");
+  // Dropping what this attempt acknowledges may make room for the next attempt.
+  retry_records_.acknowledge(write);
+  apply_result.status = pb::Reply::OVERLOADED;
+  apply_result.no_room_for_session =
+      !write.has_caller_id() &&
+      (!sessions().knows(write.session_id) || sessions().is_first_of_oldest(write.session_id));
+  apply_result.result.Clear();
+}
+
+bool Group::write_steps(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
+  const Verdict verdict = step_run_.decide(write, write.value, time_.now_ms());
+  apply_result.held_up = verdict == Verdict::kHeldUp;
+  if (verdict == Verdict::kHeldUp || verdict == Verdict::kNodeMissing) return apply_result.held_up;
+  const pb::StepResults& results = step_run_.results();
+  apply_result.result.set_done(verdict == Verdict::kPassed);
+  serialize(results, *apply_result.result.mutable_value());
+  // The caller is told how long one row has left: that of a failed step, or of a lone output.
+  apply_result.result.set_expiry_ms(results.outputs_size() == 1 ? results.outputs(0).expiry_ms()
+                                                                : results.failure().expiry_ms());
+  return conclude(write, edit, apply_result);
+}
+
+bool Group::conclude(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
+  pb::WriteResult& result = apply_result.result;
+  if (!retry_records_.has_room_for(write, result.value().size()) || !step_run_.has_room()) {
+    refuse_for_want_of_room(write, apply_result);
+    apply_result.no_room_for_session &= step_run_.has_room();
+    return true;
+  }
+  if (!step_run_.stage(edit)) return false;
+  const int64_t row_change = edit.row_change();
+  if (result.expiry_ms() != tree::kNoExpiry) result.set_total_shift_ms(hold_shift_.total_ms());
+  if (!retry_records_.record(edit, write, result)) return false;
+  time_.note_used(request_date_ms(write));
+  commit_step_run(row_change);
+  apply_result.status = status_of(result);
+  return true;
+}
+
+// A PREPARE or a RESOLVE, which needs no retry record: an intent that is made twice has two names,
+// and one that has been resolved is gone.
+bool Group::write_part(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
+  const Verdict verdict = write.kind == pb::Write::PREPARE
+                              ? step_run_.prepare(write, time_.now_ms())
+                              : step_run_.resolve(write);
+  apply_result.held_up = verdict == Verdict::kHeldUp;
+  if (verdict == Verdict::kHeldUp || verdict == Verdict::kNodeMissing) return apply_result.held_up;
+  if (!step_run_.has_room()) {
+    apply_result.status = pb::Reply::OVERLOADED;
+    return true;
+  }
+  if (!step_run_.stage(edit)) return false;
+  commit_step_run(edit.row_change());
+  apply_result.result.set_done(verdict == Verdict::kPassed);
+  serialize(step_run_.part_result(), *apply_result.result.mutable_value());
+  apply_result.status = status_of(apply_result.result);
+  return true;
+}
+
+void Group::commit_step_run(int64_t row_change) {
+  if (step_run_.commit()) earliest_expiry_ms_ = owned_branches_.earliest_expiry();
+  rows_ += row_change;
+}
+
+bool Group::would_answer_unrun(const LoggedWrite& write) const {
+  ApplyResult ignored;
+  return check_request_id(write, ignored) == IdCheck::kAnswered;
+}
+
 // Answers a write that must not run: its ID has a record, may have had one, or is from the future.
 Group::IdCheck Group::check_request_id(const LoggedWrite& write, ApplyResult& apply_result) const {
   switch (retry_records_.find(nodes_, write, apply_result.result)) {
@@ -352,6 +441,7 @@ Group::IdCheck Group::check_request_id(const LoggedWrite& write, ApplyResult& ap
       apply_result.status = pb::Reply::ID_REUSED;
       return IdCheck::kAnswered;
     case RetryRecords::Lookup::kCancelled:
+    case RetryRecords::Lookup::kPartlyDropped:
       apply_result.status = pb::Reply::ID_TOO_OLD;
       return IdCheck::kAnswered;
     case RetryRecords::Lookup::kAbsent:
@@ -388,7 +478,7 @@ bool Group::seal(const pb::Command::Seal& seal, tree::Edit& edit) {
   untouched_slices_.note_seal(range);
   const std::optional<bool> fit = retry_records_.fit_in_slice(edit, range, seal.max_pages());
   if (!fit.has_value()) return false;
-  if (!*fit) return true;
+  if (!*fit || !intents_.fit_in_slice(range)) return true;
   return owned_branches_.seal(edit, seal);
 }
 
@@ -405,7 +495,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
     owned_branches_.note_received(source, outcome);
     return true;
   }
-  if (!retry_records_.has_room_for(slice)) {
+  if (!retry_records_.has_room_for(slice) || (slice.has_intents() && !intents_.has_room())) {
     RT_REACHED("home: a branch was refused for want of room for its retry records");
     owned_branches_.note_received(source, outcome);
     return true;
@@ -431,6 +521,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   if (slice.retention_ms() != 0) {
     config_.set_retention_ms(std::min(retention_ms(), slice.retention_ms()));
   }
+  if (!planted(Bug::kDropIntentsInMove)) intents_.import_from(slice.intents());
   time_.import_from(slice);
   if (group::has_holds(slice)) hold_shift_.import_from(slice);
   rows_ += row_change;
@@ -450,6 +541,7 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
   if (!edit.drop(owned_branches_.find(Position{range.low})->branch)) return false;
   if (!retry_records_.forget(edit, {&range, 1})) return false;
   RT_REACHED("home: a move was finished");
+  intents_.forget(range);
   owned_branches_.forget_sealed(target);
   rows_ -= end.rows();
   return true;
@@ -534,6 +626,7 @@ bool Group::settle(const pb::Settlement& settlement, tree::Edit& edit) {
   const std::optional<uint64_t> dropped = owned_branches.settle(edit, settlement, epoch);
   if (!dropped) return false;
   if (!retry_records_.forget(edit, routing::to_ranges(settlement.given_up()))) return false;
+  for (const KeyRange& range : routing::to_ranges(settlement.given_up())) intents_.forget(range);
   owned_branches_ = std::move(owned_branches);
   rows_ -= *dropped;
   untouched_slices_.clear();

@@ -27,6 +27,7 @@
 #include "group/logged_write.h"
 #include "group/owned_branches.h"
 #include "group/retry_records.h"
+#include "group/step_run.h"
 #include "group/untouched_slices.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
@@ -38,6 +39,9 @@ struct ApplyResult {
   // False if the key was sealed or had moved away by the time the write was applied. The write has
   // then had no effect.
   bool owned = true;
+  // The write met a pin (intents.h), or one of its other keys was not served here. It has had no
+  // effect, and has left no record.
+  bool held_up = false;
   pb::Reply::Status status = pb::Reply::DONE;
   pb::WriteResult result;
   // With ID_TOO_OLD: the write's session has already acknowledged this ID.
@@ -47,6 +51,7 @@ struct ApplyResult {
 
   void clear() {
     owned = true;
+    held_up = false;
     status = pb::Reply::DONE;
     result.Clear();
     acknowledged = false;
@@ -88,6 +93,9 @@ class Group {
   // Where a load stops depends on the shape of the tree. So one that is replayed on another tree
   // must not stop, or it could leave out rows that its caller was told had been stored.
   void never_stop_loads() { stops_loads_ = false; }
+  // Whether the write would be answered from its request ID alone, as far as is known without
+  // waiting for a node.
+  bool would_answer_unrun(const LoggedWrite& write) const;
   // Begins to load the nodes that a write will need.
   void prefetch(const LoggedWrite& write) const;
 
@@ -96,6 +104,7 @@ class Group {
   // Until its first home has logged a configuration, a group holds nothing.
   bool has_begun() const { return config_.node_bytes() != 0; }
   const OwnedBranches& owned_branches() const { return owned_branches_; }
+  const Intents& intents() const { return intents_; }
   const Sessions& sessions() const { return retry_records_.sessions(); }
   const tree::Branch& request_id_table() const { return retry_records_.request_id_table(); }
   Usage session_usage() const { return retry_records_.session_usage(); }
@@ -154,6 +163,8 @@ class Group {
   bool leap(const pb::Command::Leap& leap);
   bool reset_time(uint64_t now_ms, uint64_t stood_still_ms, tree::Edit& edit);
   bool write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
+  bool write_steps(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
+  bool write_part(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
   bool seal(const pb::Command::Seal& seal, tree::Edit& edit);
   bool adopt(const pb::Command::Adopt& adoption, tree::Edit& edit);
   bool end_move(const pb::Command::EndMove& end, tree::Edit& edit);
@@ -163,6 +174,11 @@ class Group {
   bool take_rescue_step(const pb::Rescue& step, tree::Edit& edit);
   bool settle(const pb::Settlement& settlement, tree::Edit& edit);
 
+  // Carries out `step_run_`, and records `apply_result.result` as the write's. If there is no room
+  // for that, it refuses the write instead.
+  bool conclude(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
+  void commit_step_run(int64_t row_change);
+  void refuse_for_want_of_room(const LoggedWrite& write, ApplyResult& apply_result);
   const tree::Node* leaf_for(const LoggedWrite& write, const tree::Branch& branch) const;
   enum class IdCheck { kMayRun, kAnswered, kNodeMissing };
   IdCheck check_request_id(const LoggedWrite& write, ApplyResult& apply_result) const;
@@ -181,11 +197,13 @@ class Group {
   // turn.
   uint64_t earliest_expiry_ms_ = tree::kNoExpiry;
   RetryRecords retry_records_{config_, level_};
+  Intents intents_;
   pb::Directory directory_;
   pb::RescueState rescue_;
   pb::Restores unfinished_restores_;
   // These are not part of the state.
   UntouchedSlices untouched_slices_;
+  StepRun step_run_{nodes_, owned_branches_, intents_};
   bool lists_changed_rows_ = false;
   bool stops_loads_ = true;
   std::string changed_rows_;

@@ -18,13 +18,6 @@ constexpr uint64_t kResetMarginMs = 500;
 // An advance up to this is no gap. Less the margin, it hides no more than a step of a clock does.
 constexpr uint64_t kLongestAdvanceMs = 1500;
 
-// A loaded row may have any expiry time, and none may become permanent, or too late for a backup
-// of it to be loaded.
-uint64_t shifted(uint64_t expiry, int64_t by_ms) {
-  if (by_ms < 0) return expiry - std::min<uint64_t>(-by_ms, expiry - 1);
-  return std::min(expiry + by_ms, kLatestExpiryMs);
-}
-
 // Gathers the next leaves that have holds, from the one that covers `from`. A node that is missing
 // is gathered as null, so that a step asks for all its leaves at once.
 void find_leaves(tree::NodeSource& nodes, NodeId id, std::string_view from,
@@ -64,6 +57,13 @@ std::optional<std::string> shift_some(tree::Edit& edit, tree::Branch& branch, st
 }
 
 }  // namespace
+
+// A loaded row may have any expiry time, and none may become permanent, or too late for a backup
+// of it to be loaded.
+uint64_t shifted(uint64_t expiry, int64_t by_ms) {
+  if (by_ms < 0) return expiry - std::min<uint64_t>(-by_ms, expiry - 1);
+  return std::min(expiry + by_ms, kLatestExpiryMs);
+}
 
 void HoldShift::save(pb::SavedGroup& saved) const {
   saved.set_shift_ms(by_ms_);

@@ -27,6 +27,9 @@
 
 namespace roamtree::group {
 
+// An expiry time, moved by so much.
+uint64_t shifted(uint64_t expiry, int64_t by_ms);
+
 class HoldShift {
  public:
   void save(pb::SavedGroup& saved) const;

@@ -9,6 +9,11 @@
 namespace roamtree::group {
 namespace {
 
+using tree::put_sized;
+using tree::take_bytes;
+using tree::take_fixed;
+using tree::take_sized;
+
 // No Protocol Buffers message begins with this byte, since no field has the number zero.
 constexpr char kBatchMark = 0;
 
@@ -24,33 +29,10 @@ constexpr uint8_t kHasTtl = 1 << 6;
 constexpr uint8_t kHasNonce = 1 << 7;
 
 constexpr size_t kCallerIdBytes = 16;
-// All of a write but its key and values: its flags and kind, three fixed numbers and eight varints.
-constexpr size_t kMaxFramingBytes = 2 + 3 * sizeof(uint64_t) + 8 * tree::kMaxVarintBytes;
-
-char* put_sized(char* to, std::string_view bytes) {
-  return tree::put_bytes(tree::put_varint(to, bytes.size()), bytes);
-}
-
-// Each of these removes something from the front of `from`, and returns false if it is not there.
-bool take_bytes(std::string_view& from, uint64_t size, std::string_view& bytes) {
-  if (size > from.size()) return false;
-  bytes = {from.data(), size};
-  from.remove_prefix(size);
-  return true;
-}
-
-bool take_sized(std::string_view& from, size_t most, std::string_view& bytes) {
-  uint64_t size = 0;
-  return tree::take_varint(from, size) && size <= most && take_bytes(from, size, bytes);
-}
-
-template <typename T>
-bool take_fixed(std::string_view& from, T& value) {
-  if (sizeof(T) > from.size()) return false;
-  value = tree::load<T>(from.data());
-  from.remove_prefix(sizeof(T));
-  return true;
-}
+// A decision holds at most a whole result, and a few bytes for each step.
+constexpr size_t kMaxCoordinationBytes = 2 * walk::kMaxArgumentBytes;
+// All of a write but its key and values: its flags and kind, three fixed numbers and nine varints.
+constexpr size_t kMaxFramingBytes = 2 + 3 * sizeof(uint64_t) + 9 * tree::kMaxVarintBytes;
 
 bool take_session_id(std::string_view& from, SessionId& id) {
   return take_fixed(from, id.session) && tree::take_varint(from, id.sequence) &&
@@ -70,6 +52,7 @@ bool take_write(std::string_view& from, LoggedWrite& write) {
   if (!take_sized(from, kMaxKeyBytes, write.key)) return false;
   const size_t most_value_bytes = has_kind_byte ? walk::kMaxArgumentBytes : kMaxValueBytes;
   if (!take_sized(from, most_value_bytes, write.value)) return false;
+  if (has_kind_byte && !take_sized(from, kMaxCoordinationBytes, write.coordination)) return false;
   if ((flags & kHasIfValue) != 0 && !take_sized(from, kMaxValueBytes, write.if_value.emplace())) {
     return false;
   }
@@ -103,6 +86,7 @@ LoggedWrite LoggedWrite::of(std::string_view key, const pb::Write& write, uint64
                    .nonce = write.nonce(),
                    .ttl_ms = write.ttl_ms(),
                    .ttl_from_ms = ttl_from_ms,
+                   .coordination = write.coordination(),
                    .leaf_version = write.has_leaf() ? &write.leaf() : nullptr};
   if (write.has_if_value()) view.if_value = write.if_value();
   const pb::SessionId& id = write.session_id();
@@ -119,11 +103,12 @@ void append_to_batch(const LoggedWrite& write, std::string& batch) {
   RT_CHECK(write.fits_in_batch());
   const size_t start = batch.size();
   batch.resize(start + kMaxFramingBytes + write.key.size() + write.value.size() +
-               write.if_value.value_or("").size());
+               write.if_value.value_or("").size() + write.coordination.size());
   char* to = tree::put_fixed(&batch[start], flags_of(write));
   if (write.kind >= kKindMask) to = tree::put_fixed(to, static_cast<uint8_t>(write.kind));
   to = tree::put_fixed(to, write.leaf_hint);
   to = put_sized(put_sized(to, write.key), write.value);
+  if (write.kind >= kKindMask) to = put_sized(to, write.coordination);
   if (write.if_value) to = put_sized(to, *write.if_value);
   if (write.ttl_ms != 0) {
     to = tree::put_varint(tree::put_varint(to, write.ttl_ms), write.ttl_from_ms);
@@ -171,6 +156,7 @@ pb::Command to_command(const LoggedWrite& write, uint64_t time_ms) {
   if (write.if_value) copy.set_if_value(std::string(*write.if_value));
   copy.set_ttl_ms(write.ttl_ms);
   copy.set_nonce(write.nonce);
+  copy.set_coordination(std::string(write.coordination));
   if (write.has_caller_id()) {
     copy.set_caller_id(std::string(write.caller_id));
     return command;

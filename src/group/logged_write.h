@@ -50,6 +50,7 @@ struct LoggedWrite {
   uint64_t nonce = 0;
   uint64_t ttl_ms = 0;
   uint64_t ttl_from_ms = 0;
+  std::string_view coordination;
   // Null unless the write is versioned.
   const pb::NodeVersion* leaf_version = nullptr;
   // The leaf in which the home found the key's place, if any. It spares the replicas their

@@ -33,6 +33,15 @@ OwnedBranch* OwnedBranches::find(Position at) {
   return const_cast<OwnedBranch*>(std::as_const(*this).find(at));
 }
 
+const OwnedBranch* OwnedBranches::find_served(std::string_view key) const {
+  const OwnedBranch* owned = find(Position{key});
+  return owned == nullptr || owned->sealed_for ? nullptr : owned;
+}
+
+OwnedBranch* OwnedBranches::find_served(std::string_view key) {
+  return const_cast<OwnedBranch*>(std::as_const(*this).find_served(key));
+}
+
 bool OwnedBranches::overlaps(const KeyRange& range) const {
   const auto next = by_low_.lower_bound(range.low);
   return find(Position{range.low}) != nullptr ||

@@ -44,6 +44,9 @@ class OwnedBranches {
   // The branch that covers `at`, or null. The pointer is valid until the next change.
   const OwnedBranch* find(Position at) const;
   OwnedBranch* find(Position at);
+  // The branch that holds the key, unless that is sealed.
+  const OwnedBranch* find_served(std::string_view key) const;
+  OwnedBranch* find_served(std::string_view key);
   bool overlaps(const KeyRange& range) const;
   const Map& all() const { return by_low_; }
   const Partner& partner(GroupId group) const;

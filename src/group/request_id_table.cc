@@ -35,6 +35,12 @@ std::string row_key(std::string_view key, std::string_view caller_id) {
   return escaped(key).append(2, '\0').append(caller_id);
 }
 
+std::string further_row_key(std::string row_key, size_t number) {
+  static_assert(walk::kMaxArgumentBytes / kMaxValueBytes < UINT8_MAX);
+  if (number != 0) row_key.insert(row_key.size() - kCallerIdBytes, 1, static_cast<char>(number));
+  return row_key;
+}
+
 std::string written_key(std::string_view row_key) {
   std::string key;
   for (size_t at = 0; at < row_key.size(); at++) {
@@ -51,8 +57,19 @@ uint64_t date_of(std::string_view row_key) {
 
 KeyRange rows_for(const KeyRange& keys) { return {escaped(keys.low), escaped(keys.high)}; }
 
-std::string row_value(const LoggedWrite& write, FeatureLevel level, const pb::WriteResult& result) {
-  return fingerprint_bytes(write, level) + serialize(result);
+std::vector<std::string> row_values(const LoggedWrite& write, FeatureLevel level,
+                                    const pb::WriteResult& result) {
+  const std::string fingerprint = fingerprint_bytes(write, level);
+  const std::string& value = result.value();
+  if (value.size() <= kMaxValueBytes) return {fingerprint + serialize(result)};
+  std::vector<std::string> rows;
+  pb::WriteResult piece = result;
+  piece.set_further_rows((value.size() - 1) / kMaxValueBytes);
+  for (size_t at = 0; at < value.size(); at += kMaxValueBytes, piece.Clear()) {
+    piece.set_value(value.substr(at, kMaxValueBytes));
+    rows.push_back(fingerprint + serialize(piece));
+  }
+  return rows;
 }
 
 bool read_result(std::string_view row_value, const LoggedWrite& write, pb::WriteResult& result) {
@@ -83,7 +100,11 @@ bool could_be_leaf(const tree::Node& leaf) {
     if (row->expiry == tree::kNoExpiry || row->value.size() < kFingerprintBytes) return false;
     if (row->key.size() < kCallerIdBytes) return false;
     const std::string_view caller_id = row->key.substr(row->key.size() - kCallerIdBytes);
-    if (row->key != row_key(written_key(row->key), caller_id)) return false;
+    const std::string first_key = row_key(written_key(row->key), caller_id);
+    const size_t number_at = first_key.size() - kCallerIdBytes;
+    const bool is_further = row->key.size() > first_key.size();
+    const size_t number = is_further ? static_cast<uint8_t>(row->key[number_at]) : 0;
+    if (row->key != further_row_key(first_key, number)) return false;
   }
   return true;
 }

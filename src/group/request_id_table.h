@@ -10,6 +10,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/features.h"
 #include "base/keys.h"
@@ -19,6 +20,9 @@
 namespace roamtree::group::request_id_table {
 
 std::string row_key(std::string_view key, std::string_view caller_id);
+// A result whose value is too long for one row takes several. This is the key of the one with this
+// number, counted from zero, if the first has `row_key`.
+std::string further_row_key(std::string row_key, size_t number);
 // The key whose write a request ID table row records.
 std::string written_key(std::string_view row_key);
 // The date of the request ID that a row records.
@@ -26,7 +30,9 @@ uint64_t date_of(std::string_view row_key);
 // The range of the table that holds the records for a range of keys.
 KeyRange rows_for(const KeyRange& keys);
 
-std::string row_value(const LoggedWrite& write, FeatureLevel level, const pb::WriteResult& result);
+// One for each of the record's rows.
+std::vector<std::string> row_values(const LoggedWrite& write, FeatureLevel level,
+                                    const pb::WriteResult& result);
 // False if the row records some other request than this one.
 bool read_result(std::string_view row_value, const LoggedWrite& write, pb::WriteResult& result);
 // The same row's value, with its result changed.

@@ -54,7 +54,9 @@ bool has_room_for_session(Usage all_sessions, uint64_t bytes) {
 }
 
 bool has_room_in_request_id_table(Usage request_id_table, uint64_t value_bytes) {
-  return request_id_table.free() > request_id_table.limit / 2 * value_bytes / kMaxValueBytes;
+  const uint64_t first_row_bytes = std::min<uint64_t>(value_bytes, kMaxValueBytes);
+  return request_id_table.free() > request_id_table.limit / 2 * first_row_bytes / kMaxValueBytes +
+                                       (value_bytes - first_row_bytes);
 }
 
 void RetryRecords::save(pb::SavedGroup& saved) const {
@@ -112,7 +114,29 @@ RetryRecords::Lookup RetryRecords::find(tree::NodeSource& nodes, const LoggedWri
   }
   RT_REACHED("home: a caller's ID was retried");
   if (!request_id_table::read_result(row->value, write, result)) return Lookup::kIdReused;
-  return Lookup::kFound;
+  return result.further_rows() == 0 ? Lookup::kFound : read_further_rows(nodes, write, result);
+}
+
+// A purge may have dropped some of a record's rows, and not yet the others.
+RetryRecords::Lookup RetryRecords::read_further_rows(tree::NodeSource& nodes,
+                                                     const LoggedWrite& write,
+                                                     pb::WriteResult& result) const {
+  const std::string first_key = request_id_table::row_key(write.key, write.caller_id);
+  bool is_loaded = true;
+  bool is_whole = true;
+  pb::WriteResult piece;
+  for (size_t row = 1; row <= std::min<size_t>(result.further_rows(), UINT8_MAX); row++) {
+    const std::string key = request_id_table::further_row_key(first_key, row);
+    const tree::Node* leaf = tree::descend(nodes, table_, Position{key});
+    const std::optional<tree::Row> found = leaf != nullptr ? leaf->find(key) : std::nullopt;
+    is_loaded &= leaf != nullptr;
+    is_whole &= found && request_id_table::read_result(found->value, write, piece);
+    if (is_whole) result.mutable_value()->append(piece.value());
+  }
+  result.clear_further_rows();
+  if (!is_whole) result.Clear();
+  if (!is_loaded) return Lookup::kNodeMissing;
+  return is_whole ? Lookup::kFound : Lookup::kPartlyDropped;
 }
 
 bool RetryRecords::is_acknowledged(const LoggedWrite& write) const {
@@ -138,22 +162,24 @@ RetryRecords::Claim RetryRecords::claim_of(const LoggedWrite& write) const {
 }
 
 bool RetryRecords::has_room_for(const LoggedWrite& write, const tree::Node& leaf) const {
+  // The largest value nearly always fits, and then the leaf need not be searched.
+  if (has_room_for(write, kMaxValueBytes)) return true;
+  const std::optional<tree::Row> row = leaf.find(write.key);
+  return has_room_for(write, returns_value(write, row) ? row->value.size() : 0);
+}
+
+bool RetryRecords::has_room_for(const LoggedWrite& write, uint64_t value_bytes) const {
   if (!is_bounded()) return true;
   if (write.kind == pb::Write::CANCEL) {
     const Usage usage = write.has_caller_id() ? request_id_table_usage() : session_usage();
     return usage.used <
            usage.limit + std::max(usage.limit / kCancellationsDivisor, kLeastCancellationBytes);
   }
-  const Claim claim = write.has_caller_id() ? Claim{} : claim_of(write);
-  const auto fits = [&](uint64_t value_bytes) {
-    return write.has_caller_id()
-               ? has_room_in_request_id_table(request_id_table_usage(), value_bytes)
-               : has_room_for_session(claim.room, claim.bytes + value_bytes);
-  };
-  // The largest value nearly always fits, and then the leaf need not be searched.
-  if (fits(kMaxValueBytes)) return true;
-  const std::optional<tree::Row> row = leaf.find(write.key);
-  return fits(returns_value(write, row) ? row->value.size() : 0);
+  if (write.has_caller_id()) {
+    return has_room_in_request_id_table(request_id_table_usage(), value_bytes);
+  }
+  const Claim claim = claim_of(write);
+  return has_room_for_session(claim.room, claim.bytes + value_bytes);
 }
 
 bool RetryRecords::record(tree::Edit& edit, const LoggedWrite& write,
@@ -167,10 +193,13 @@ bool RetryRecords::record(tree::Edit& edit, const LoggedWrite& write,
   }
 
   const std::string row_key = row_key_of(write);
-  const std::string row_value = request_id_table::row_value(write, level_, result);
   const uint64_t expiry_ms = request_date_ms(write) + config_.retention_ms();
   tree::Branch table = table_;
-  if (!edit.put(table, {row_key, row_value, expiry_ms})) return false;
+  const std::vector<std::string> values = request_id_table::row_values(write, level_, result);
+  for (size_t row = 0; row < values.size(); row++) {
+    const std::string key = request_id_table::further_row_key(row_key, row);
+    if (!edit.put(table, {key, values[row], expiry_ms})) return false;
+  }
   table_ = std::move(table);
   return true;
 }

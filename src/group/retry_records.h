@@ -99,7 +99,7 @@ bool has_room_in_request_id_table(Usage request_id_table, uint64_t value_bytes);
 // if it needs a node that is not in memory, and has then changed no record.
 class RetryRecords {
  public:
-  enum class Lookup { kAbsent, kFound, kIdReused, kCancelled, kNodeMissing };
+  enum class Lookup { kAbsent, kFound, kIdReused, kCancelled, kPartlyDropped, kNodeMissing };
 
   // Both arguments are the group's own, and are read afresh at each use.
   RetryRecords(const pb::Config& config, const FeatureLevel& level)
@@ -128,6 +128,8 @@ class RetryRecords {
   void acknowledge(const LoggedWrite& write);
   // Whether this write's record would fit. `leaf` is the leaf that covers its key.
   bool has_room_for(const LoggedWrite& write, const tree::Node& leaf) const;
+  // The same for a result whose value has this size, which may be up to walk::kMaxArgumentBytes.
+  bool has_room_for(const LoggedWrite& write, uint64_t value_bytes) const;
   [[nodiscard]] bool record(tree::Edit& edit, const LoggedWrite& write,
                             const pb::WriteResult& result);
 
@@ -169,6 +171,8 @@ class RetryRecords {
     uint64_t bytes = 0;
   };
   Claim claim_of(const LoggedWrite& write) const;
+  Lookup read_further_rows(tree::NodeSource& nodes, const LoggedWrite& write,
+                           pb::WriteResult& result) const;
   // Returns where the next step begins, which is "" at the end.
   std::optional<std::string> take_step_of_pass(tree::Edit& edit, tree::Branch& table,
                                                uint64_t now_ms,

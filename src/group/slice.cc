@@ -1,5 +1,7 @@
 #include "group/slice.h"
 
+#include <algorithm>
+
 #include "base/network.h"
 #include "group/request_id_table.h"
 #include "tree/rows.h"
@@ -63,6 +65,9 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   group.hold_shift().export_to(slice);
   slice.set_retention_ms(group.retention_ms());
   group.sessions().export_to(*slice.mutable_sessions(), range);
+  pb::IntentTable intents;
+  group.intents().export_to(intents, range);
+  if (intents.ByteSizeLong() != 0) *slice.mutable_intents() = std::move(intents);
   return packed;
 }
 
@@ -99,13 +104,15 @@ bool has_holds(const pb::Slice& slice) {
   for (tree::RowReader rows(slice.rows()); const auto row = rows.next();) {
     if (row->expiry != tree::kNoExpiry) return true;
   }
-  return false;
+  return std::ranges::any_of(slice.intents().pins(),
+                             [](const pb::Pin& pin) { return pin.expiry_ms() != tree::kNoExpiry; });
 }
 
 bool is_well_formed(const pb::Slice& slice) {
   return slice.ByteSizeLong() <= kMaxSliceBytes && is_movable({slice.low(), slice.high()}) &&
          tree::count_sorted_rows(slice.rows()) &&
-         tree::count_sorted_rows(slice.request_id_table_rows());
+         tree::count_sorted_rows(slice.request_id_table_rows()) &&
+         is_well_formed(slice.intents(), {slice.low(), slice.high()});
 }
 
 }  // namespace roamtree::group

@@ -164,6 +164,11 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
           "are dropped after {3} s. If the clocks have been far ahead, run `roamtree reset-time`.",
           percent_used(group.request_id_table_usage()), percent_used(group.new_session_usage()),
           group.retention_ms() / 1000);
+    case pb::Outage::PINNED:
+      return say(
+          "a write of several keys has pinned them, and waits for the group of its first key",
+          "See that every group has a leader, and that {0} can reach them all; the write "
+          "then ends by itself.");
     case pb::Outage::NO_OWNER:
       return say("their route leads to this group, which does not hold them",
                  "See that {0} can reach a leader of group 0, which keeps the routes. If it can, "

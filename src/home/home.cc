@@ -44,11 +44,13 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       held_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       writer_(leadership_, responder_, expirer_, spreader_, waiting_, outages_, clock_,
               server.recorder, server.counters, settings.max_logged_bytes),
+      atomic_writes_(leadership_, writer_, responder_, waiting_, walker_, clock_, server.random),
       maintenance_(settings, leadership_, server.directory, config_for(settings),
                    settings.tidy_interval),
       leap_follower_(leadership_) {}
 
 void Home::take(pb::Continuation& continuation) {
+  continuation.clear_pins_seen();
   if (needs_confirmation(continuation)) {
     unconfirmed_.add(continuation, leadership_.take_read_ticket());
   } else {
@@ -132,7 +134,10 @@ bool Home::run(pb::Continuation& continuation) {
 
   switch (continuation.operation_case()) {
     case pb::Continuation::kWrite:
-      return writer_.write(continuation, *owned, now);
+      return atomic_writes_.write(continuation, *owned, now);
+    case pb::Continuation::kOutcomeQuery:
+      atomic_writes_.tell_outcome(continuation, *owned);
+      return true;
     case pb::Continuation::kScan:
       return reader_.scan(continuation, *owned, now);
     case pb::Continuation::kFetch:
@@ -225,6 +230,7 @@ Instant Home::turn() {
   wake = std::min(wake, serve_confirmed());
   wake = std::min(wake, release_held(now));
   wake = std::min(wake, retry_waiting());
+  wake = std::min(wake, atomic_writes_.turn(now));
   return std::min(wake, expirer_.turn(now));
 }
 
@@ -253,6 +259,7 @@ std::vector<pb::Continuation> Home::step_down() {
   std::ranges::move(held_.take_all(), std::back_inserter(waiting));
   std::ranges::move(disputed_.take_all(), std::back_inserter(waiting));
   std::ranges::move(unconfirmed_.take_all(), std::back_inserter(waiting));
+  atomic_writes_.step_down(waiting);
   return waiting;
 }
 

@@ -14,6 +14,7 @@
 
 #include <vector>
 
+#include "home/atomic/atomic_writes.h"
 #include "home/expirer.h"
 #include "home/leadership.h"
 #include "home/leap_follower.h"
@@ -121,6 +122,7 @@ class Home {
   WaitQueue held_;
   Instant held_due_ = kNever;
   Writer writer_;
+  AtomicWrites atomic_writes_;
   Maintenance maintenance_;
   LeapFollower leap_follower_;
 };

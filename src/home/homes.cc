@@ -119,7 +119,9 @@ Instant Homes::turn() {
   }
   for (Home* home : homes) wake = std::min(wake, home->turn());
   if (load_balancer_.replace_declined_moves(homes, now)) wake = now;
+  const uint64_t requests_ended = walker_.counters().requests_ended;
   wake = std::min(wake, walker_.turn());
+  taken_ |= walker_.counters().requests_ended != requests_ended;
   // A message or continuation for a home that has already had its turn needs another turn at once.
   return move_channel_.has_local() || taken_ ? clock_.now() : wake;
 }

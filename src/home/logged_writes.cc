@@ -5,6 +5,7 @@
 #include "group/fingerprint.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
+#include "walk/steps.h"
 
 namespace roamtree::home {
 namespace {
@@ -14,19 +15,16 @@ constexpr size_t kHoldBytes = 96;
 // Odd, so that no two sequence numbers of a session have the same product.
 constexpr uint64_t kScatter = 0x9e3779b97f4a7c15;
 
-// A hash of the library's request ID, or else of the caller's own with its key.
-uint64_t request_of(const pb::Continuation& continuation) {
-  const pb::Write& write = continuation.write();
-  if (!write.has_caller_id()) {
-    return write.session_id().session() + write.session_id().sequence() * kScatter;
-  }
-  return group::hash_with_seed(continuation.key(), group::hash_with_seed(write.caller_id(), 0));
-}
-
 // Calls `use` with the key and the end of each row that the write gives a time to live.
 template <typename Use>
 void for_each_hold(const pb::Continuation& continuation, uint64_t ttl_from_ms, Use use) {
   const pb::Write& write = continuation.write();
+  if (const std::string_view packed = walk::steps_of(continuation); !packed.empty()) {
+    for (walk::StepReader steps(packed); const std::optional<walk::StepView> step = steps.next();) {
+      if (step->ttl_ms != 0) use(step->key, ttl_from_ms + step->ttl_ms);
+    }
+    return;
+  }
   if (write.kind() != pb::Write::LOAD) {
     if (write.ttl_ms() != 0) use(continuation.key(), ttl_from_ms + write.ttl_ms());
     return;
@@ -37,6 +35,14 @@ void for_each_hold(const pb::Continuation& continuation, uint64_t ttl_from_ms, U
 }
 
 }  // namespace
+
+uint64_t request_of(const pb::Continuation& continuation) {
+  const pb::Write& write = continuation.write();
+  if (!write.has_caller_id()) {
+    return write.session_id().session() + write.session_id().sequence() * kScatter;
+  }
+  return group::hash_with_seed(continuation.key(), group::hash_with_seed(write.caller_id(), 0));
+}
 
 bool LoggedWrites::has_attempt_at(const pb::Continuation& write) {
   if (write.write().has_session_id()) {
@@ -50,9 +56,9 @@ bool LoggedWrites::has_attempt_at(const pb::Continuation& write) {
   return requests_.contains(request_of(write));
 }
 
-bool LoggedWrites::has_outlasted_a_hold(const std::string& key, const Clock& clock) const {
+bool LoggedWrites::has_outlasted_a_hold(std::string_view key, const Clock& clock) const {
   if (holds_.empty()) return false;
-  const auto holds = holds_.find(key);
+  const auto holds = holds_.find(absl::string_view(key.data(), key.size()));
   return holds != holds_.end() && to_unix_ms(clock.wall()) >= holds->second.first_end_ms;
 }
 

@@ -15,6 +15,9 @@
 
 namespace roamtree::home {
 
+// A hash of the library's request ID, or else of the caller's own with its key.
+uint64_t request_of(const pb::Continuation& continuation);
+
 class LoggedWrites {
  public:
   struct Entry {
@@ -37,9 +40,11 @@ class LoggedWrites {
   // once in a very long while this is true of another write, which then waits for nothing.
   bool has_attempt_at(const pb::Continuation& write);
   bool has_holds() const { return !holds_.empty(); }
-  bool has_hold_on(const std::string& key) const { return has_holds() && holds_.contains(key); }
+  bool has_hold_on(std::string_view key) const {
+    return has_holds() && holds_.contains(absl::string_view(key.data(), key.size()));
+  }
   // Whether one of them gives the key a time to live that may have run out already.
-  bool has_outlasted_a_hold(const std::string& key, const Clock& clock) const;
+  bool has_outlasted_a_hold(std::string_view key, const Clock& clock) const;
 
   // Takes the continuation's contents. The write's time to live counts from `ttl_from_ms`.
   void add(replica::LogIndex index, pb::Continuation& continuation, Instant now,

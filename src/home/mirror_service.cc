@@ -17,9 +17,27 @@ constexpr size_t kReadingsKept = 1 << 13;
 // A request of a few bytes must not cost much more than this. The reads that are left out are
 // shipped.
 const Bound kMostAnswerBytes{"bytes in the answer to a check", 1 << 20, /*least=*/1};
+const Bound kMostPinnedSpans{"spans of pinned keys in an update", 16, /*least=*/1};
 
 float mean(uint64_t total, uint64_t count) {
   return static_cast<float>(total) / static_cast<float>(std::max<uint64_t>(count, 1));
+}
+
+// Returns about the bytes that this adds. If the keys are many, neighbours are named together.
+size_t name_pinned_keys(const group::Intents& intents, const KeyRange& range, pb::Update& update) {
+  std::vector<std::string_view> keys;
+  intents.visit_pins(range.low, range.high, group::Access::kRead,
+                     [&](const pb::Pin& pin, uint64_t /*arrival*/) { keys.push_back(pin.key()); });
+  if (planted(Bug::kReadPastIntents)) keys.clear();
+  const size_t spans = kMostPinnedSpans.clamp(keys.size());
+  size_t bytes = 0;
+  for (size_t span = 0; span < spans; span++) {
+    pb::Update::Keys& named = *update.add_pinned();
+    named.mutable_first()->assign(keys[span * keys.size() / spans]);
+    named.mutable_last()->assign(keys[(span + 1) * keys.size() / spans - 1]);
+    bytes += named.first().size() + named.last().size();
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -80,7 +98,8 @@ void MirrorService::describe(const Feed& feed, float spared_reads_per_s, pb::Off
 
 void MirrorService::check(const pb::Continuation& check, Instant now) {
   counters_.checks++;
-  Answer answer{.reply = responder_.answer(leadership_, check)};
+  Answer answer{.reply = responder_.answer(leadership_, check),
+                .takes_pins = check.check().takes_pins()};
   for (const pb::Check::Item& item : check.check().items()) {
     spared_reads_.add(now, static_cast<float>(item.reads()));
     answer_item(item, answer, now);
@@ -93,12 +112,18 @@ void MirrorService::answer_item(const pb::Check::Item& item, Answer& answer, Ins
   if (owned == nullptr || (owned->sealed_for && !planted(Bug::kVouchForSealedLeaf))) return;
   Feed* feed = feed_at(at, *owned, now);
   if (feed == nullptr) return;
+  const group::Intents& intents = leadership_.group().intents();
+  if (!answer.takes_pins &&
+      intents.blocks(feed->range.low, feed->range.high, group::Access::kRead)) {
+    return;
+  }
   feed->is_followed = true;
 
   pb::Update*& update = answer.by_feed[feed->id];
   if (update == nullptr) {
     update = answer.reply.add_updates();
     describe(*feed, spared_reads_.per_second(now), *update->mutable_offer());
+    if (intents.has_pins()) answer.bytes += name_pinned_keys(intents, feed->range, *update);
     if (!planted(Bug::kMirrorOverdueRows)) update->set_overdue_ms(expirer_.overdue_ms());
     if (leadership_.group().earliest_expiry_ms() != tree::kNoExpiry) {
       leadership_.clocks().tell_rows_time(*update);

@@ -51,6 +51,7 @@ class MirrorService {
   // The answer to one check, while it is being written.
   struct Answer {
     pb::Reply& reply;
+    bool takes_pins = false;
     absl::flat_hash_map<uint64_t, pb::Update*> by_feed;
     absl::flat_hash_set<NodeId> leaves;
     size_t bytes = 0;

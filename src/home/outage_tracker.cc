@@ -26,6 +26,23 @@ void add_range(const KeyRange& range, pb::Outage& outage) {
   listed.set_high(range.high);
 }
 
+// A pin on the operation's own key, or on the way of a scan that has had to wait for one.
+const pb::Pin* pin_in_the_way(const group::Intents& intents, const pb::Continuation& operation) {
+  KeyRange keys{operation.key(), successor_of(operation.key())};
+  if (operation.has_scan()) {
+    if (!operation.has_pins_seen()) return nullptr;
+    keys = {operation.key(), operation.scan().bound()};
+    if (operation.before()) std::swap(keys.low, keys.high);
+  }
+  const pb::Pin* nearest = nullptr;
+  intents.visit_pins(keys.low, keys.high,
+                     walk::changes_state(operation) ? group::Access::kWrite : group::Access::kRead,
+                     [&](const pb::Pin& pin, uint64_t /*arrival*/) {
+                       if (nearest == nullptr || operation.before()) nearest = &pin;
+                     });
+  return nearest;
+}
+
 bool is_stopped_by_full_disks(const replica::Replica& replica) {
   return replica.leads() && replica.group() != kTopGroup &&
          !group_of(replica).owned_branches().all().empty() &&
@@ -77,6 +94,11 @@ void OutageTracker::note_timeout(const replica::Replica& led, const pb::Continua
   const group::OwnedBranch* owned =
       group_of(led).owned_branches().find(walk::position_of(operation));
   if (waited < settings_.least_wait || awaits_route || owned == nullptr) return;
+  if (const pb::Pin* pin = pin_in_the_way(group_of(led).intents(), operation)) {
+    const KeyRange keys{std::min(pin->key(), operation.key()),
+                        successor_of(std::max(pin->key(), operation.key()))};
+    return watch(led.group(), operation, pb::Outage::PINNED, keys, now, waited);
+  }
   const bool awaits_disk = led.nodes().loading_since() <= now - waited / 2;
   watch(led.group(), operation, awaits_disk ? pb::Outage::DISK_STALLED : pb::Outage::UNEXPLAINED,
         owned->branch.range, now, waited);

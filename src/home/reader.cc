@@ -3,6 +3,7 @@
 #include "base/bound.h"
 #include "base/probes.h"
 #include "group/top.h"
+#include "home/atomic/pin_gate.h"
 #include "tree/inspect.h"
 #include "walk/continuation.h"
 
@@ -23,6 +24,11 @@ constexpr uint64_t kShortScanRows = 256;
 bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
   const tree::Node* leaf = descend(continuation, owned);
   if (leaf == nullptr || expirer_.delays_lookup(*leaf, continuation.key())) return false;
+  if (const group::Intents& intents = leadership_.group().intents();
+      intents.has_pins() &&
+      awaits_intents(continuation, continuation.key(), successor_of(continuation.key()), intents)) {
+    return false;
+  }
   counters_.lookups++;
   pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
   walk::look_up(*leaf, continuation.key(), reply);
@@ -141,8 +147,8 @@ const tree::Node* Reader::descend(pb::Continuation& continuation, const group::O
 
 // The scan's next leaf. Null at the branch's edge, or if that leaf cannot be read yet. Leaves have
 // no links to the left, so a reverse scan descends again.
-const tree::Node* Reader::next_leaf(const pb::Continuation& continuation,
-                                    const group::OwnedBranch& owned, const tree::Node& leaf) {
+const tree::Node* Reader::next_leaf(pb::Continuation& continuation, const group::OwnedBranch& owned,
+                                    const tree::Node& leaf) {
   const Position at = walk::position_of(continuation);
   if (!owned.branch.range.contains(at)) return nullptr;
   tree::NodeSource& nodes = leadership_.nodes();
@@ -150,9 +156,16 @@ const tree::Node* Reader::next_leaf(const pb::Continuation& continuation,
                      at.before ? tree::descend(nodes, owned.branch, at) : nodes.get(leaf.right()));
 }
 
-const tree::Node* Reader::if_readable(const pb::Continuation& continuation,
-                                      const tree::Node* node) {
+const tree::Node* Reader::if_readable(pb::Continuation& continuation, const tree::Node* node) {
   if (node == nullptr || !node->is_leaf()) return node;
+  if (const group::Intents& intents = leadership_.group().intents();
+      intents.has_pins() && continuation.has_scan()) {
+    const std::string_view cursor = continuation.key();
+    const std::string_view bound = continuation.scan().bound();
+    const std::string_view low = continuation.before() ? std::max(node->low(), bound) : cursor;
+    const std::string_view high = continuation.before() ? cursor : lower_high(node->high(), bound);
+    if (awaits_intents(continuation, low, high, intents)) return nullptr;
+  }
   return expirer_.delays_read(*node, continuation.age_ms()) ? nullptr : node;
 }
 

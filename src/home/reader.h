@@ -1,8 +1,8 @@
 // Lookups, scans, fetches and inspections, at the home of the branch that they have reached.
 //
 // Home has already checked that it may serve, and that the branch is not sealed. Each method
-// returns false, with nothing sent, if the read must wait for a node to load or for expired rows to
-// be erased.
+// returns false, with nothing sent, if the read must wait for a node to load, for expired rows to
+// be erased, or for an intent to be resolved.
 #pragma once
 
 #include "home/expirer.h"
@@ -41,9 +41,9 @@ class Reader {
  private:
   const tree::Node* descend(pb::Continuation& continuation, const group::OwnedBranch& owned,
                             uint32_t level = 0);
-  const tree::Node* next_leaf(const pb::Continuation& continuation, const group::OwnedBranch& owned,
+  const tree::Node* next_leaf(pb::Continuation& continuation, const group::OwnedBranch& owned,
                               const tree::Node& leaf);
-  const tree::Node* if_readable(const pb::Continuation& continuation, const tree::Node* node);
+  const tree::Node* if_readable(pb::Continuation& continuation, const tree::Node* node);
   void read_ahead(const pb::Continuation& continuation, const group::OwnedBranch& owned);
 
   const Leadership& leadership_;

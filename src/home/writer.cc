@@ -6,6 +6,7 @@
 #include "base/uuid.h"
 #include "base/work.h"
 #include "walk/operation.h"
+#include "walk/steps.h"
 
 namespace roamtree::home {
 namespace {
@@ -39,9 +40,10 @@ bool may_hold(const pb::Continuation& continuation) {
   return continuation.write().ttl_ms() != 0 || walk::is_load(continuation);
 }
 
-// A load's value is its packed rows, and any part of those may be keys.
+// The value of a write to several keys holds its rows or steps, and any part of those may be keys.
 size_t most_stored_bytes(const pb::Continuation& continuation) {
-  const size_t copies_of_value = walk::is_load(continuation) ? kCopiesOfAKey : 1;
+  const size_t copies_of_value =
+      walk::traits_of(continuation).reach == walk::Reach::kOneKey ? 1 : kCopiesOfAKey;
   return kCopiesOfAKey * continuation.key().size() +
          copies_of_value * continuation.write().value().size();
 }
@@ -52,6 +54,10 @@ bool may_grow_the_data(const pb::Continuation& continuation, const tree::Node* l
   const pb::Write& write = continuation.write();
   if (write.kind() == pb::Write::CANCEL) return false;
   if (write.kind() == pb::Write::DELETE || write.kind() == pb::Write::BAR_DATES) return false;
+  if (write.kind() == pb::Write::ATOMIC || write.kind() == pb::Write::PREPARE ||
+      write.kind() == pb::Write::RESOLVE) {
+    return walk::may_store_a_value(write.value());
+  }
   if (write.kind() == pb::Write::LOAD || leaf == nullptr) return true;
   const std::optional<tree::Row> row = leaf->find(continuation.key());
   return !row || (write.kind() == pb::Write::PUT && write.value().size() > row->value.size());
@@ -66,19 +72,39 @@ bool Writer::may_have_holds() const {
 
 bool Writer::depends_on_time(const pb::Continuation& write) const {
   if (write.write().ttl_ms() != 0) return true;
+  if (write.write().kind() == pb::Write::RESOLVE) return false;
+  if (!may_have_holds() && !leadership_.group().intents().has_pins()) return false;
+  return !leadership_.has_applied_earlier_terms() ||
+         walk::any_key_of(write, [this](std::string_view key) { return may_meet_hold(key); });
+}
+
+// An intent may be about to give the key a hold.
+bool Writer::may_meet_hold(std::string_view key) const {
+  if (leadership_.group().intents().blocks(key, group::Access::kRead)) return true;
   if (!may_have_holds()) return false;
-  if (!leadership_.has_applied_earlier_terms() || logged_.has_hold_on(write.key())) return true;
-  const Position at = walk::position_of(write);
+  if (logged_.has_hold_on(key)) return true;
+  const Position at{key};
   const group::OwnedBranch* owned = leadership_.group().owned_branches().find(at);
   if (owned == nullptr) return false;
   const tree::Node* leaf = tree::descend(leadership_.nodes(), owned->branch, at);
   if (leaf == nullptr) return true;
   if (leaf->summary().earliest_expiry == tree::kNoExpiry) return false;
-  const std::optional<tree::Row> row = leaf->find(write.key());
+  const std::optional<tree::Row> row = leaf->find(key);
   return row && row->expiry != tree::kNoExpiry;
 }
 
-bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
+bool Writer::is_a_step_about_to_end(const pb::Continuation& write) {
+  const group::Group& group = leadership_.group();
+  if (!tree::has_expired(group.earliest_expiry_ms(), expirer_.latest_write_ms())) return false;
+  return walk::any_key_of(write, [&](std::string_view key) {
+    const group::OwnedBranch* owned = group.owned_branches().find_served(key);
+    return owned != nullptr &&
+           expirer_.is_about_to_end(tree::descend(leadership_.nodes(), owned->branch, {key}), key);
+  });
+}
+
+bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now,
+                   std::string_view coordination) {
   if (!may_log(continuation, owned)) return false;
   uint64_t ttl_from_ms =
       continuation.write().ttl_ms() != 0 ? leadership_.clocks().hold_start_ms() : 0;
@@ -95,7 +121,11 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
   // A node that is missing now loads while the entry is being replicated.
   const Position at = walk::position_of(continuation);
   const tree::Node* leaf = tree::descend(leadership_.nodes(), owned.branch, at);
-  if (expirer_.is_about_to_end(leaf, continuation.key())) {
+  // A resolution does not depend on the time, and the pinned row cannot be erased until it is made.
+  const bool has_steps = !walk::steps_of(continuation).empty();
+  if (has_steps ? continuation.write().kind() != pb::Write::RESOLVE &&
+                      is_a_step_about_to_end(continuation)
+                : expirer_.is_about_to_end(leaf, continuation.key())) {
     RT_REACHED("expiry: a write waited for the group's time to reach its row's");
     return false;
   }
@@ -118,7 +148,8 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
     responder_.reject(continuation, pb::Reply::OVERLOADED);
     return true;
   }
-  log(continuation, leaf, planted(Bug::kCountTtlFromGroupTime) ? 0 : ttl_from_ms, now);
+  log(continuation, leaf, planted(Bug::kCountTtlFromGroupTime) ? 0 : ttl_from_ms, coordination,
+      now);
   return true;
 }
 
@@ -137,7 +168,10 @@ bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBra
   if (logged_.has_attempt_at(continuation)) return false;
   // A logged hold on this key may have ended. The expirer can tell whether to wait for the group's
   // time only once that hold has been applied to its leaf.
-  if (logged_.has_outlasted_a_hold(continuation.key(), clock_)) return false;
+  const auto has_ended = [&](std::string_view key) {
+    return logged_.has_outlasted_a_hold(key, clock_);
+  };
+  if (logged_.has_holds() && walk::any_key_of(continuation, has_ended)) return false;
   if (continuation.write().ttl_ms() != 0 && !leadership_.clocks().are_fresh()) return false;
   if (is_dated_after_a_stale_time(continuation)) return false;
   if (leadership_.group().level() < walk::traits_of(continuation).level) return false;
@@ -168,9 +202,10 @@ bool Writer::may_conflict(const pb::Continuation& continuation) const {
 }
 
 void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,
-                 Instant now) {
+                 std::string_view coordination, Instant now) {
   note_work(Work::kProposal);
   auto write = group::LoggedWrite::of(continuation.key(), continuation.write(), ttl_from_ms);
+  write.coordination = coordination;
   if (leaf != nullptr) write.leaf_hint = leaf->id();
   const bool joins_batch = write.fits_in_batch() && leadership_.group().level() >= kWriteBatches;
   const std::optional<replica::LogIndex> index =
@@ -204,12 +239,12 @@ void Writer::finish(LoggedWrites::Entry& logged, group::ApplyResult& apply_resul
   recorder_.note_commit(clock_.now() - logged.at);
   if (continuation.write().has_leaf()) contention_.applied(continuation);
   if (walk::is_load(continuation)) spreader_.applied(continuation);
-  if (apply_result.status == pb::Reply::OVERLOADED &&
+  if (apply_result.status == pb::Reply::OVERLOADED && leadership_.group().intents().has_room() &&
       needs_only_usual_room(continuation, leadership_.group())) {
     outages_.note_refusal(leadership_.replica(), continuation, pb::Outage::RETRY_RECORDS_FULL,
                           logged.at);
   }
-  if (!apply_result.owned) {
+  if (!apply_result.owned || apply_result.held_up) {
     waiting_.add(continuation);
   } else {
     answer(continuation, apply_result);

@@ -97,8 +97,10 @@ class Writer {
   // Whether the group has any hold, or may have one once its log has been applied.
   bool may_have_holds() const;
   // The home must be able to serve, and the branch must not be sealed. Returns false if the write
-  // must wait.
-  bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+  // must wait. `coordination` is logged with it (home/atomic/coordinator.h).
+  bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now,
+             std::string_view coordination = {});
+  const LoggedWrites& logged() const { return logged_; }
   // Call this for each command, and each write of a batch, that is applied in this home's term.
   void applied(replica::LogIndex index, group::ApplyResult& apply_result);
   void end_turn() { contention_.end_turn(); }
@@ -106,12 +108,14 @@ class Writer {
   void step_down();
 
  private:
+  bool may_meet_hold(std::string_view key) const;
+  bool is_a_step_about_to_end(const pb::Continuation& write);
   bool may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool is_dated_after_a_stale_time(const pb::Continuation& continuation) const;
   bool may_conflict(const pb::Continuation& continuation) const;
   // `leaf` covers the key, and is null if it is not in memory.
   void log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,
-           Instant now);
+           std::string_view coordination, Instant now);
   std::optional<replica::LogIndex> propose_alone(const pb::Continuation& continuation,
                                                  uint64_t ttl_from_ms);
   void finish(LoggedWrites::Entry& logged, group::ApplyResult& apply_result);

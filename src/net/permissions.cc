@@ -56,12 +56,17 @@ constexpr Permission kPermissions[] = {
     {kReadWrite, "Write.Kind", "PUT INSERT DELETE LOAD BAR_DATES"},
     {kReadWrite, "Write", "nonce"},
     {kReadWrite, "Write.Kind", "CANCEL"},
+    {kReadWrite, "Write.Kind", "ATOMIC"},
+    // A client that could send these could pin keys, or undo half of another's write.
+    {kServer, "Write.Kind", "PREPARE RESOLVE"},
+    {kServer, "Write", "coordination"},
+    {kServer, "Continuation", "outcome_query pins_seen"},
     {kReadWrite, "SessionId", "session sequence acknowledged created_ms"},
 
     {kReadOnly, "Scan", "bound limit sent_bytes"},
     {kReadOnly, "Fetch", "held top from_home level"},
     {kReadOnly, "NodeVersion", "id version"},
-    {kReadOnly, "Check", "items"},
+    {kReadOnly, "Check", "items takes_pins"},
     {kReadOnly, "Check.Item", "key before feed version reads"},
     {kReadOnly, "OldCheck", "leaves takes_patches"},
     {kReadOnly, "Trace", "steps"},

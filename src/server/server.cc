@@ -10,6 +10,7 @@
 #include "store/bytes.h"
 #include "walk/continuation.h"
 #include "walk/operation.h"
+#include "walk/steps.h"
 
 namespace roamtree::server {
 namespace {
@@ -36,6 +37,10 @@ uint64_t rows_asked_by(const pb::Continuation& continuation) {
   }
   if (continuation.has_check()) return kRowsInLeaf * std::max(continuation.check().items_size(), 1);
   if (continuation.has_fetch()) return kRowsInLeaf;
+  if (const size_t bytes = walk::steps_of(continuation).size(); bytes != 0) {
+    constexpr size_t kUsualStepBytes = 64;
+    return std::min<uint64_t>(1 + bytes / kUsualStepBytes, kManyRows);
+  }
   return walk::is_load(continuation) || continuation.has_inspect() ? kManyRows : 1;
 }
 

@@ -301,8 +301,12 @@ bool Edit::erase_expired_in_leaf(Branch& branch, std::string_view low, std::stri
   const Node* leaf = descend(nodes_, branch, {low}, 0, &path);
   if (leaf == nullptr) return false;
   if (!leaf->summary().has_expired_rows(now_ms)) return true;
-  const Indexes expired =
+  Indexes expired =
       expired_rows(*leaf, leaf->lower_bound(low), leaf->count_below(high), now_ms, kAllRows);
+  if (kept_ != nullptr) {
+    const auto is_kept = [&](size_t index) { return kept_->keeps(leaf->key_at(index)); };
+    expired.erase(std::ranges::remove_if(expired, is_kept).begin(), expired.end());
+  }
   if (expired.empty()) return true;
   for (const size_t index : expired) {
     if (lists_changes()) note({RowChange::Kind::kExpire, {.key = leaf->key_at(index)}});

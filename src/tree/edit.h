@@ -35,6 +35,13 @@ struct Pieces {
   std::optional<Branch> right;
 };
 
+// Rows that are not to be erased yet, though they may have expired.
+class KeptRows {
+ public:
+  virtual ~KeptRows() = default;
+  virtual bool keeps(std::string_view key) const = 0;
+};
+
 class Edit final : public NodeSource {
  public:
   // Replicas must agree on `node_limit`, the size in bytes beyond which a node splits, and on
@@ -72,6 +79,8 @@ class Edit final : public NodeSource {
   // The same for the keys in [low, high), as far as the leaf that holds `low` goes.
   [[nodiscard]] bool erase_expired_in_leaf(Branch& branch, std::string_view low,
                                            std::string_view high, uint64_t now_ms);
+  // Makes `erase_expired_in_leaf` pass over these.
+  void keep_rows(const KeptRows& kept) { kept_ = &kept; }
   // Whether so much has been written that further erasures should be left to another edit.
   bool has_erased_enough() const;
 
@@ -112,6 +121,7 @@ class Edit final : public NodeSource {
   std::optional<LeafChange> in_place_;
   int64_t row_change_ = 0;
   std::string* change_list_ = nullptr;
+  const KeptRows* kept_ = nullptr;
 };
 
 }  // namespace roamtree::tree

@@ -58,6 +58,32 @@ inline bool take_varint(std::string_view& from, uint64_t& value) {
   return false;
 }
 
+// The size as a varint, and then the bytes.
+inline char* put_sized(char* to, std::string_view bytes) {
+  return put_bytes(put_varint(to, bytes.size()), bytes);
+}
+
+// Each of these removes something from the front of `from`, and returns false if it is not there.
+inline bool take_bytes(std::string_view& from, uint64_t size, std::string_view& bytes) {
+  if (size > from.size()) return false;
+  bytes = {from.data(), size};
+  from.remove_prefix(size);
+  return true;
+}
+
+inline bool take_sized(std::string_view& from, size_t most, std::string_view& bytes) {
+  uint64_t size = 0;
+  return take_varint(from, size) && size <= most && take_bytes(from, size, bytes);
+}
+
+template <typename T>
+bool take_fixed(std::string_view& from, T& value) {
+  if (sizeof(T) > from.size()) return false;
+  value = load<T>(from.data());
+  from.remove_prefix(sizeof(T));
+  return true;
+}
+
 // Reads a varint without checks, from bytes that take_varint has already accepted.
 inline uint64_t read_sound_varint(const char*& from) {
   uint64_t value = 0;

@@ -4,8 +4,10 @@
 
 #include "base/probes.h"
 #include "base/work.h"
+#include "proto/atomic.pb.h"
 #include "tree/rows.h"
 #include "walk/operation.h"
+#include "walk/steps.h"
 
 namespace roamtree::walk {
 namespace {
@@ -39,10 +41,29 @@ bool is_well_formed_load(std::string_view first_key, std::string_view packed) {
   return tree::RowReader(packed).next()->key == first_key;
 }
 
+bool is_well_formed_coordination(const pb::Write& write) {
+  // More than a key and a few numbers.
+  if (write.coordination().size() > 2 * kMaxKeyBytes) return false;
+  if (write.kind() == pb::Write::RESOLVE) {
+    return pb::Resolution().ParseFromString(write.coordination());
+  }
+  if (write.kind() != pb::Write::PREPARE) return false;
+  pb::Prepare prepare;
+  return prepare.ParseFromString(write.coordination()) && is_key(prepare.attempt().deciding_key());
+}
+
+bool is_well_formed_write_of_steps(std::string_view key, const pb::Write& write) {
+  if (write.has_if_value() || write.has_leaf() || !are_well_formed_steps(write.value()))
+    return false;
+  if (write.kind() != pb::Write::ATOMIC && write.coordination().empty()) return false;
+  return first_key_of(write.value()) == key && least_ttl_ms(write.value()) == write.ttl_ms();
+}
+
 bool is_well_formed_write(std::string_view key, const pb::Write& write) {
   if (!is_key(key) || write.value().size() > kMaxArgumentBytes) return false;
   if (write.ttl_ms() > static_cast<uint64_t>(kMaxTtl.count())) return false;
   if (!write.has_session_id() && write.caller_id().size() != sizeof(RequestId)) return false;
+  if (!write.coordination().empty() && !is_well_formed_coordination(write)) return false;
   switch (write.kind()) {
     case pb::Write::PUT:
     case pb::Write::INSERT:
@@ -55,6 +76,10 @@ bool is_well_formed_write(std::string_view key, const pb::Write& write) {
     case pb::Write::BAR_DATES:
       return write.value().size() <= kMaxValueBytes && write.if_value().empty() &&
              pb::DateSet().ParseFromString(write.value());
+    case pb::Write::ATOMIC:
+    case pb::Write::PREPARE:
+    case pb::Write::RESOLVE:
+      return is_well_formed_write_of_steps(key, write);
     case pb::Write_Kind_Write_Kind_INT_MIN_SENTINEL_DO_NOT_USE_:
     case pb::Write_Kind_Write_Kind_INT_MAX_SENTINEL_DO_NOT_USE_:
       break;
@@ -87,6 +112,7 @@ bool is_well_formed(const pb::Continuation& continuation) {
   }
   switch (continuation.operation_case()) {
     case pb::Continuation::OPERATION_NOT_SET:
+    case pb::Continuation::kOutcomeQuery:
       return !at.before && is_key(at.key);
     case pb::Continuation::kWrite:
       return !at.before && is_well_formed_write(at.key, continuation.write());
@@ -110,7 +136,8 @@ size_t footprint(const pb::Continuation& continuation) {
   const pb::Write& write = continuation.write();
   size_t bytes = kOverheadBytes + continuation.ByteSizeLong() + slack_of(continuation.key()) +
                  slack_of(write.value()) + slack_of(write.if_value()) +
-                 slack_of(write.caller_id()) + slack_of(continuation.scan().bound());
+                 slack_of(write.caller_id()) + slack_of(write.coordination()) +
+                 slack_of(continuation.scan().bound());
   for (const pb::Step& step : continuation.trace().steps()) {
     bytes += kPartBytes + slack_of(step.why());
   }

@@ -51,6 +51,8 @@ struct WalkerCounters {
   uint64_t mirrored_reads = 0;
   uint64_t mirrored_changes = 0;
   uint64_t back_ups = 0;
+  // A server's own requests that have been answered, or given up.
+  uint64_t requests_ended = 0;
   // Continuations that a client sent through a relay, or that a server relayed.
   uint64_t relayed = 0;
 };

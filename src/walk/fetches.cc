@@ -16,7 +16,7 @@ Fetch* Fetches::find(uint64_t call) {
 
 uint64_t Fetches::add(Fetch fetch) {
   const uint64_t call = next_call_++;
-  if (fetch.check == 0) {
+  if (fetch.wants_node()) {
     by_node_[{fetch.wanted.tree_level, fetch.wanted.range.low}] = call;
   }
   by_call_.emplace(call, std::move(fetch));
@@ -36,7 +36,7 @@ std::optional<Fetch> Fetches::take(uint64_t call) {
   if (found == by_call_.end()) return std::nullopt;
   Fetch fetch = std::move(found->second);
   by_call_.erase(found);
-  if (fetch.check != 0) return fetch;
+  if (!fetch.wants_node()) return fetch;
   waiting_ -= fetch.waiting.size();
   waiting_bytes_ -= fetch.waiting_bytes;
   const auto indexed = by_node_.find({fetch.wanted.tree_level, fetch.wanted.range.low});

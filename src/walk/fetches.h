@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,6 +47,10 @@ struct Fetch {
   bool doubts_route = false;
   // Unless this is zero, the fetch stands for the check of this number, and wants no node.
   uint64_t check = 0;
+  // If this is set, it stands for a request of a home's (Walker::request), and wants none either.
+  std::function<void(const pb::Reply&)> handler;
+
+  bool wants_node() const { return check == 0 && !handler; }
 };
 
 class Fetches {

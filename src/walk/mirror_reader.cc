@@ -126,6 +126,12 @@ const tree::Node* MirrorReader::confirmed_leaf(const Checks::Read& read) {
   if (range->era < least_era_for(read.continuation, transport_.era())) return nullptr;
   const Mirror::Leaf* leaf = range->mirror.leaf_at(at);
   if (leaf == nullptr) return nullptr;
+  for (const KeyRange& pinned : range->pinned) {
+    if (is_below(pinned.low, leaf->node->high()) && leaf->node->low() < pinned.high) {
+      RT_REACHED("mirror: a leaf had a pinned key");
+      return nullptr;
+    }
+  }
   const bool is_overdue = leaf->node->summary().has_expired_rows(range->overdue_ms);
   return RT_REACHED_IF("mirror: a leaf had an overdue row", is_overdue) ? nullptr
                                                                         : leaf->node.get();

@@ -1,8 +1,10 @@
 #include "walk/operation.h"
 
+#include "walk/steps.h"
+
 namespace roamtree::walk {
 
-KeyRanges keys_touched(pb::Write::Kind kind, std::string_view key, std::string_view /*value*/) {
+KeyRanges keys_touched(pb::Write::Kind kind, std::string_view key, std::string_view value) {
   switch (kind) {
     case pb::Write::PUT:
     case pb::Write::INSERT:
@@ -12,6 +14,10 @@ KeyRanges keys_touched(pb::Write::Kind kind, std::string_view key, std::string_v
     case pb::Write::LOAD:
     case pb::Write::BAR_DATES:
       return {{std::string(key), ""}};
+    case pb::Write::ATOMIC:
+    case pb::Write::PREPARE:
+    case pb::Write::RESOLVE:
+      return union_of(keys_of_steps(value), {{std::string(key), successor_of(key)}});
     case pb::Write_Kind_Write_Kind_INT_MIN_SENTINEL_DO_NOT_USE_:
     case pb::Write_Kind_Write_Kind_INT_MAX_SENTINEL_DO_NOT_USE_:
       break;

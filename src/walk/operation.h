@@ -62,6 +62,15 @@ constexpr Traits traits_of(pb::Write::Kind kind) {
       return {.changes_state = true, .reach = Reach::kOnwards};
     case pb::Write::BAR_DATES:
       return {.changes_state = true, .reach = Reach::kOnwards, .level = kDatesInBackups};
+    case pb::Write::ATOMIC:
+    case pb::Write::PREPARE:
+    case pb::Write::RESOLVE:
+      return {.changes_state = true,
+              .reach = Reach::kNamedKeys,
+              .level = kAtomicWrites,
+              .fits_in_batch = true,
+              .is_conditional = true,
+              .heading = Heading::kWrite};
     case pb::Write_Kind_Write_Kind_INT_MIN_SENTINEL_DO_NOT_USE_:
     case pb::Write_Kind_Write_Kind_INT_MAX_SENTINEL_DO_NOT_USE_:
       break;
@@ -95,6 +104,8 @@ inline Traits traits_of(const pb::Continuation& continuation) {
       return {.reach = Reach::kNamedKeys};
     case pb::Continuation::kDatesQuery:
       return {.reach = Reach::kOnwards, .level = kDatesInBackups};
+    case pb::Continuation::kOutcomeQuery:
+      return {.level = kAtomicWrites};
     case pb::Continuation::OPERATION_NOT_SET:
       break;
   }

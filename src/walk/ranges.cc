@@ -108,6 +108,10 @@ Range* Ranges::take_update(const pb::Update& update, uint64_t check, Era era) {
     range->rows_time_ms = update.rows_time_ms();
     range->earlier_rows_time_ms = update.earlier_rows_time_ms();
     range->era = era;
+    range->pinned.clear();
+    for (const pb::Update::Keys& keys : update.pinned()) {
+      range->pinned.push_back({keys.first(), successor_of(keys.last())});
+    }
   }
 
   bytes_ -= mirror.bytes();

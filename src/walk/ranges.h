@@ -79,6 +79,8 @@ struct Range {
   uint64_t rows_time_ms = 0;
   uint64_t earlier_rows_time_ms = 0;
   Era era{};
+  // It also named these keys, which the mirror must not answer for.
+  std::vector<KeyRange> pinned;
   // For checks.h: the open check that lists the range, its place there, and the leaves it asks for.
   uint64_t listed_in = 0;
   size_t listed_at = 0;

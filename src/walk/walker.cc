@@ -208,8 +208,19 @@ void Walker::send_checks() {
   while (const uint64_t number = checks_.take_due(clock_.now(), check_)) {
     const flow::Timing timing(transport_.meter(), flow::Work::kCheck, check_.check().items_size());
     counters_.version_checks++;
+    check_.mutable_check()->set_takes_pins(directory_.get().feature_level() >= raw(kAtomicWrites));
     await({.check = number}, check_.timeout_ms(), check_);
   }
+}
+
+void Walker::request(pb::Continuation& continuation, uint32_t timeout_ms,
+                     std::function<void(const pb::Reply&)> handler) {
+  await({.handler = std::move(handler)}, timeout_ms, continuation);
+}
+
+void Walker::hand_over(const Fetch& fetch, const pb::Reply& reply) {
+  counters_.requests_ended++;
+  fetch.handler(reply);
 }
 
 // Records the fetch and sends its request. A fetch times out before its caller's attempt does, so
@@ -223,7 +234,8 @@ uint64_t Walker::await(Fetch fetch, uint32_t callers_timeout_ms, pb::Continuatio
   // The home must first hear from a majority, which may be as far from it as it is from here.
   if (Fetch* sent = fetches_.find(call)) {
     sent->deadline += transport_.round_trip_to(sent->server);
-    if (caller_ != nullptr) sent->deadline += time_between_servers(transport_, sent->server);
+    if (caller_ != nullptr || sent->handler)
+      sent->deadline += time_between_servers(transport_, sent->server);
   }
   return call;
 }
@@ -287,6 +299,11 @@ void Walker::resume(pb::Continuation& continuation, const tree::Node& node) {
 }
 
 void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
+  if (fetch.handler) {
+    pb::Reply refusal;
+    refusal.set_status(status);
+    return hand_over(fetch, refusal);
+  }
   if (fetch.check != 0) {
     checks_.fail(fetch.check, status);
     return run_checked_reads();
@@ -336,7 +353,11 @@ void Walker::receive(pb::Reply& reply) {
   if (!fetch) return;
   if (caller_ != nullptr && fetch->server != kNobody)
     caller_->note_fetch_reply(fetch->sent_at, reply);
-  if (reply.status() == pb::Reply::DONE) {
+  if (fetch->handler) {
+    // A home that a rescue has given up is not believed.
+    if (Era{reply.era()} < transport_.era()) reply.set_status(pb::Reply::UNAVAILABLE);
+    if (reply.status() <= pb::Reply::NO) return hand_over(*fetch, reply);
+  } else if (reply.status() == pb::Reply::DONE) {
     if (fetch->check != 0) {
       checks_.settle(fetch->check, reply, clock_.now());
       return run_checked_reads();

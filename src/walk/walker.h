@@ -82,6 +82,11 @@ class Walker {
   // key.
   void back_up(pb::Continuation& continuation);
 
+  // Sends a continuation on this server's own behalf. `handler` is called once, and not from here.
+  // If no answer comes in time, it is given the status UNAVAILABLE.
+  void request(pb::Continuation& continuation, uint32_t timeout_ms,
+               std::function<void(const pb::Reply&)> handler);
+
   // Begins a reply to the continuation's caller. Fill it in before beginning another.
   pb::Reply& answer(const pb::Continuation& continuation) { return shipper_.answer(continuation); }
   void refuse(const pb::Continuation& continuation, pb::Reply::Status status) {
@@ -124,6 +129,7 @@ class Walker {
   uint64_t send_fetch(const WantedNode& wanted, const pb::Continuation& first);
   void fetched(Fetch fetch, const tree::NodeRef& node);
   void resume(pb::Continuation& continuation, const tree::Node& node);
+  void hand_over(const Fetch& fetch, const pb::Reply& reply);
   void fetch_failed(Fetch fetch, pb::Reply::Status status);
   void note_top_fetch(const Fetch& fetch, bool has_failed);
   bool is_delayed(const Fetch& fetch) const;

@@ -77,6 +77,9 @@ void add_flags(CLI::App& app, Options& options) {
       {"serve-unchecked-keys", Bug::kServeUncheckedKeys},
       {"expire-by-own-clock", Bug::kExpireByOwnClock},
       {"bar-no-dates", Bug::kBarNoDates},
+      {"commit-one-intent", Bug::kCommitOneIntent},
+      {"drop-intents-in-move", Bug::kDropIntentsInMove},
+      {"read-past-intents", Bug::kReadPastIntents},
       {"count-ttl-from-group-time", Bug::kCountTtlFromGroupTime}};
   app.add_option_function<std::string>(
          "--plant", [bugs](const std::string& name) { planted_bug = bugs.at(name); },

@@ -1,0 +1,86 @@
+// The steps of Client::atomic. Included by roamtree/client.h.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <utility>
+
+namespace roamtree {
+
+// The limits on one call: on its steps, on their keys and values together, and on the keys and
+// values of its result.
+inline constexpr size_t kMaxSteps = 1000;
+inline constexpr size_t kMaxStepBytes = 1 << 20;
+inline constexpr size_t kMaxResultBytes = 1 << 20;
+
+// From 1 ms to kMaxTtl. Empty for a permanent key.
+using Ttl = std::optional<std::chrono::milliseconds>;
+
+// The least and the greatest that a sum may be.
+struct Bounds {
+  int64_t min = std::numeric_limits<int64_t>::min();
+  int64_t max = std::numeric_limits<int64_t>::max();
+
+  bool operator==(const Bounds&) const = default;
+};
+
+// A step sees what those before it have done. If one fails, none has any effect.
+struct AtomicStep {
+  // These numbers are stored, and never change.
+  enum class Kind : uint8_t {
+    kInsert = 0,
+    kPut = 1,
+    kErase = 2,
+    kAdd = 3,
+    kTouch = 4,
+    kExpect = 5,
+    kExpectPresent = 6,
+    kExpectAbsent = 7,
+    kGet = 8,
+  };
+
+  // Fails if the key is present.
+  static AtomicStep insert(std::string key, std::string value, Ttl ttl = {}) {
+    return {Kind::kInsert, std::move(key), std::move(value), ttl, 0, {}};
+  }
+  static AtomicStep put(std::string key, std::string value, Ttl ttl = {}) {
+    return {Kind::kPut, std::move(key), std::move(value), ttl, 0, {}};
+  }
+  // Succeeds if the key is absent too.
+  static AtomicStep erase(std::string key) { return {Kind::kErase, std::move(key), {}, {}, 0, {}}; }
+  // As Client::add. Fails if the sum is out of bounds.
+  static AtomicStep add(std::string key, int64_t delta, Bounds bounds = {}, Ttl ttl = {}) {
+    return {Kind::kAdd, std::move(key), {}, ttl, delta, bounds};
+  }
+  // Changes only when the key expires. Fails if it is absent.
+  static AtomicStep touch(std::string key, Ttl ttl) {
+    return {Kind::kTouch, std::move(key), {}, ttl, 0, {}};
+  }
+  // Fails unless the key holds exactly this.
+  static AtomicStep expect(std::string key, std::string value) {
+    return {Kind::kExpect, std::move(key), std::move(value), {}, 0, {}};
+  }
+  static AtomicStep expect_present(std::string key) {
+    return {Kind::kExpectPresent, std::move(key), {}, {}, 0, {}};
+  }
+  static AtomicStep expect_absent(std::string key) {
+    return {Kind::kExpectAbsent, std::move(key), {}, {}, 0, {}};
+  }
+  static AtomicStep get(std::string key) { return {Kind::kGet, std::move(key), {}, {}, 0, {}}; }
+
+  Kind kind = Kind::kGet;
+  std::string key;
+  // A step ignores those of the following that its function above does not take.
+  std::string value;
+  Ttl ttl;
+  int64_t delta = 0;
+  Bounds bounds;
+
+  bool operator==(const AtomicStep&) const = default;
+};
+
+}  // namespace roamtree

@@ -1,0 +1,142 @@
+#include "group/evaluation.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/probes.h"
+
+namespace roamtree::group {
+namespace {
+
+using Failure = pb::StepResults::Failure;
+using walk::StepKind;
+
+bool condition_holds(const walk::StepView& step, const std::optional<std::string_view>& value) {
+  switch (step.kind) {
+    case StepKind::kInsert:
+    case StepKind::kExpectAbsent:
+      return !value;
+    case StepKind::kTouch:
+    case StepKind::kExpectPresent:
+      return value.has_value();
+    case StepKind::kExpect:
+      return value == step.value;
+    case StepKind::kPut:
+    case StepKind::kErase:
+    case StepKind::kAdd:
+    case StepKind::kGet:
+      break;
+  }
+  return true;
+}
+
+void set_expiry(const walk::StepView& step, uint64_t holds_from_ms, Evaluation::Key& key) {
+  key.is_new_hold = step.ttl_ms != 0;
+  key.expiry_ms = key.is_new_hold ? holds_from_ms + step.ttl_ms : tree::kNoExpiry;
+}
+
+std::optional<int64_t> parse_number(std::string_view text) {
+  int64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return number;
+}
+
+}  // namespace
+
+void Evaluation::clear() {
+  steps_.clear();
+  keys_.clear();
+  places_.clear();
+  sums_.clear();
+}
+
+void Evaluation::add(uint32_t index, const walk::StepView& step, OwnedBranch& owned) {
+  const auto [place, is_new] = places_.try_emplace(step.key, keys_.size());
+  if (is_new) keys_.push_back({.key = step.key, .owned = &owned});
+  keys_[place->second].is_written |= step.writes();
+  steps_.push_back({index, step, place->second});
+}
+
+// Goes on past a missing leaf, so that all begin to load.
+Verdict Evaluation::read_rows(uint64_t now_ms) {
+  bool is_complete = true;
+  bool is_pinned = false;
+  const tree::Node* leaf = nullptr;
+  for (Key& key : keys_) {
+    const Position at{key.key};
+    if (leaf == nullptr || !leaf->covers(at)) leaf = tree::descend(nodes_, key.owned->branch, at);
+    is_complete &= leaf != nullptr;
+    if (const std::optional<tree::Row> row = leaf != nullptr ? leaf->find(key.key) : std::nullopt) {
+      key.has_row = true;
+      key.has_expired_row = tree::has_expired(row->expiry, now_ms);
+      if (!key.has_expired_row) {
+        key.value = row->value;
+        key.expiry_ms = row->expiry;
+      }
+    }
+    const Access access = key.is_written || key.has_expired_row ? Access::kWrite : Access::kRead;
+    is_pinned |= intents_.has_pins() && intents_.blocks(key.key, access);
+  }
+  if (!is_complete) return Verdict::kNodeMissing;
+  return is_pinned ? Verdict::kHeldUp : Verdict::kPassed;
+}
+
+Verdict Evaluation::run(uint64_t now_ms, uint64_t holds_from_ms, pb::StepResults& results) {
+  if (const Verdict verdict = read_rows(now_ms); verdict != Verdict::kPassed) return verdict;
+  size_t output_bytes = 0;
+  for (const Step& step : steps_) {
+    Key& key = keys_[step.key];
+    std::optional<Cause> cause = run_step(step.view, holds_from_ms, key);
+    if (!cause && has_output(step.view.kind) && key.value) {
+      pb::StepResults::Output& output = *results.add_outputs();
+      output.set_step(step.index);
+      output.mutable_value()->assign(*key.value);
+      output.set_expiry_ms(key.expiry_ms);
+      output_bytes += key.value->size();
+      if (output_bytes > kMaxResultBytes) cause = Failure::RESULT_TOO_LARGE;
+    }
+    if (!cause) continue;
+    results.clear_outputs();
+    Failure& failure = *results.mutable_failure();
+    failure.set_step(step.index);
+    failure.set_cause(*cause);
+    if (key.value) failure.mutable_value()->assign(*key.value);
+    failure.set_expiry_ms(key.expiry_ms);
+    return Verdict::kFailed;
+  }
+  return Verdict::kPassed;
+}
+
+std::optional<Evaluation::Cause> Evaluation::run_step(const walk::StepView& step,
+                                                      uint64_t holds_from_ms, Key& key) {
+  if (!condition_holds(step, key.value)) return Failure::CONDITION;
+  if (step.kind == StepKind::kAdd) return run_add(step, holds_from_ms, key);
+  if (!step.writes()) return std::nullopt;
+  set_expiry(step, holds_from_ms, key);
+  if (step.kind == StepKind::kTouch) {
+    if (key.change != pb::Pin::PUT) key.change = pb::Pin::RETIME;
+  } else if (step.kind == StepKind::kErase) {
+    key.value.reset();
+    key.change = key.has_row && !key.has_expired_row ? pb::Pin::ERASE : pb::Pin::NONE;
+  } else {
+    key.value = step.value;
+    key.change = pb::Pin::PUT;
+  }
+  return std::nullopt;
+}
+
+std::optional<Evaluation::Cause> Evaluation::run_add(const walk::StepView& step,
+                                                     uint64_t holds_from_ms, Key& key) {
+  const std::optional<int64_t> before = key.value ? parse_number(*key.value) : 0;
+  if (!before) return Failure::NOT_A_NUMBER;
+  int64_t sum = 0;
+  if (__builtin_add_overflow(*before, step.delta, &sum)) return Failure::OVERFLOW;
+  if (sum < step.bounds.min || sum > step.bounds.max) return Failure::CONDITION;
+  if (!key.value) set_expiry(step, holds_from_ms, key);
+  key.value = sums_.emplace_back(std::to_string(sum));
+  key.change = pb::Pin::PUT;
+  return std::nullopt;
+}
+
+}  // namespace roamtree::group

@@ -1,0 +1,195 @@
+#include "group/intents.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/bound.h"
+#include "group/hold_shift.h"
+#include "tree/rows.h"
+#include "walk/steps.h"
+
+namespace roamtree::group {
+namespace {
+
+// Some 50,000 pins, which is a tenth of a second's worth for a group that does nothing else.
+const Bound kMostBytes{"bytes in a group's intents", 16 << 20, /*least=*/2000};
+// With the rows and the retry records, a slice must fit in a packet.
+constexpr size_t kMostBytesInSlice = 1 << 20;
+// What an entry takes besides its keys and value. Replicas must agree on it, so it is no sizeof.
+constexpr size_t kBytesPerEntry = 256;
+
+size_t bytes_of(const pb::Pin& pin) {
+  return kBytesPerEntry + pin.key().size() + pin.value().size() +
+         pin.attempt().deciding_key().size();
+}
+
+size_t bytes_of(const pb::CommitRecord& commit) { return kBytesPerEntry + commit.ByteSizeLong(); }
+
+// The entries of a map for the keys in [low, high), which must not be reversed.
+auto entries_in(auto& map, std::string_view low, std::string_view high) {
+  using Name = std::pair<std::string_view, uint64_t>;
+  return std::ranges::subrange(map.lower_bound(Name{low, 0}),
+                               high.empty() ? map.end() : map.lower_bound(Name{high, 0}));
+}
+
+bool has_key(const auto& map, std::string_view key) {
+  const auto first = map.lower_bound(std::pair<std::string_view, uint64_t>{key, 0});
+  return first != map.end() && first->first.first == key;
+}
+
+size_t bytes_in(const auto& map, const KeyRange& keys) {
+  size_t bytes = 0;
+  for (const auto& [name, entry] : entries_in(map, keys.low, keys.high)) bytes += entry.bytes;
+  return bytes;
+}
+
+}  // namespace
+
+bool Intents::has_room() const { return !kMostBytes.is_reached_by(bytes_); }
+
+bool Intents::blocks(std::string_view key, Access access) const {
+  return has_key(exclusive_, key) || (access == Access::kWrite && has_key(shared_, key));
+}
+
+bool Intents::blocks(std::string_view low, std::string_view high, Access access,
+                     uint64_t last_arrival) const {
+  const auto has_any = [&](const Map<pb::Pin>& pins) {
+    return std::ranges::any_of(entries_in(pins, low, high), [&](const auto& entry) {
+      return entry.second.arrival <= last_arrival;
+    });
+  };
+  return has_pins() && is_below(low, high) &&
+         (has_any(exclusive_) || (access == Access::kWrite && has_any(shared_)));
+}
+
+bool Intents::blocks(const LoggedWrite& write) const {
+  if (!has_pins()) return false;
+  if (write.kind == pb::Write::LOAD) {
+    for (tree::RowReader rows(write.value); const std::optional<tree::Row> row = rows.next();) {
+      if (blocks(row->key, Access::kWrite)) return true;
+    }
+  }
+  return write.kind <= pb::Write::DELETE && blocks(write.key, Access::kWrite);
+}
+
+void Intents::visit_pins(std::string_view low, std::string_view high, Access access,
+                         PinVisitor visit) const {
+  if (!is_below(low, high)) return;
+  for (const Map<pb::Pin>* pins : {&exclusive_, &shared_}) {
+    for (const auto& [name, pin] : entries_in(*pins, low, high)) visit(*pin.message, pin.arrival);
+    if (access == Access::kRead) return;
+  }
+}
+
+const pb::Pin* Intents::find_pin(std::string_view key, uint64_t intent) const {
+  for (const Map<pb::Pin>* pins : {&exclusive_, &shared_}) {
+    const auto found = pins->find(Name{key, intent});
+    if (found != pins->end()) return found->second.message.get();
+  }
+  return nullptr;
+}
+
+void Intents::insert(pb::Pin pin, uint64_t arrival) {
+  const size_t bytes = bytes_of(pin);
+  auto message = std::make_unique<pb::Pin>(std::move(pin));
+  const Name name{message->key(), message->intent()};
+  Map<pb::Pin>& pins = message->is_exclusive() ? exclusive_ : shared_;
+  if (pins.try_emplace(name, Entry<pb::Pin>{std::move(message), arrival, bytes}).second) {
+    bytes_ += bytes;
+  }
+}
+
+template <typename Message>
+void Intents::remove(Map<Message>& map, Name name) {
+  const auto found = map.find(name);
+  if (found == map.end()) return;
+  bytes_ -= found->second.bytes;
+  map.erase(found);
+}
+
+void Intents::remove_pin(std::string_view key, uint64_t intent) {
+  remove(exclusive_, {key, intent});
+  remove(shared_, {key, intent});
+}
+
+void Intents::shift_holds(int64_t by_ms) {
+  for (auto& [name, entry] : exclusive_) {
+    pb::Pin& pin = *entry.message;
+    if (pin.expiry_ms() != tree::kNoExpiry) pin.set_expiry_ms(shifted(pin.expiry_ms(), by_ms));
+    if (pin.holds_from_ms() != 0) pin.set_holds_from_ms(shifted(pin.holds_from_ms(), by_ms));
+  }
+}
+
+const pb::CommitRecord* Intents::find_commit(std::string_view deciding_key,
+                                             uint64_t attempt) const {
+  const auto found = commits_.find(Name{deciding_key, attempt});
+  return found == commits_.end() ? nullptr : found->second.message.get();
+}
+
+void Intents::visit_commits(absl::FunctionRef<void(const pb::CommitRecord&)> visit) const {
+  for (const auto& [name, entry] : commits_) visit(*entry.message);
+}
+
+void Intents::add(pb::CommitRecord commit) {
+  const size_t bytes = bytes_of(commit);
+  auto message = std::make_unique<pb::CommitRecord>(std::move(commit));
+  const Name name{message->deciding_key(), message->attempt()};
+  if (commits_.try_emplace(name, Entry<pb::CommitRecord>{std::move(message), 0, bytes}).second) {
+    bytes_ += bytes;
+  }
+}
+
+void Intents::remove_commit(std::string_view deciding_key, uint64_t attempt) {
+  remove(commits_, {deciding_key, attempt});
+}
+
+void Intents::export_to(pb::IntentTable& table, const KeyRange& keys) const {
+  visit_pins(keys.low, keys.high, Access::kWrite,
+             [&](const pb::Pin& pin, uint64_t /*arrival*/) { *table.add_pins() = pin; });
+  for (const auto& [name, commit] : entries_in(commits_, keys.low, keys.high)) {
+    *table.add_commits() = *commit.message;
+  }
+}
+
+bool Intents::fit_in_slice(const KeyRange& keys) const {
+  return bytes_in(exclusive_, keys) + bytes_in(shared_, keys) + bytes_in(commits_, keys) <=
+         kMostBytesInSlice;
+}
+
+void Intents::import_from(const pb::IntentTable& table) {
+  for (const pb::Pin& pin : table.pins()) insert(pin, /*arrival=*/0);
+  for (const pb::CommitRecord& commit : table.commits()) add(commit);
+}
+
+void Intents::forget(const KeyRange& keys) {
+  if (!is_below(keys.low, keys.high)) return;
+  const auto forget_in = [&](auto& map) {
+    bytes_ -= bytes_in(map, keys);
+    const auto entries = entries_in(map, keys.low, keys.high);
+    map.erase(entries.begin(), entries.end());
+  };
+  forget_in(exclusive_);
+  forget_in(shared_);
+  forget_in(commits_);
+}
+
+bool is_well_formed(const pb::IntentTable& table, const KeyRange& keys) {
+  const auto is_among_keys = [&](std::string_view key) {
+    return is_key(key) && keys.contains(key);
+  };
+  const auto is_sound_pin = [&](const pb::Pin& pin) {
+    return is_among_keys(pin.key()) && is_key(pin.attempt().deciding_key()) &&
+           pin.value().size() <= kMaxValueBytes && pin.expiry_ms() <= kLatestExpiryMs;
+  };
+  const auto is_sound_intent = [](const pb::CommitRecord::Intent& intent) {
+    return !intent.keys().empty() && walk::are_well_formed_steps(intent.keys());
+  };
+  const auto is_sound_commit = [&](const pb::CommitRecord& commit) {
+    return is_among_keys(commit.deciding_key()) &&
+           std::ranges::all_of(commit.intents(), is_sound_intent);
+  };
+  return std::ranges::all_of(table.pins(), is_sound_pin) &&
+         std::ranges::all_of(table.commits(), is_sound_commit);
+}
+
+}  // namespace roamtree::group

@@ -1,0 +1,112 @@
+// A group's share of the writes that span groups (home/atomic/coordinator.h): the intents that it
+// holds for others, and the commits that it has decided.
+//
+// An *intent* is the steps that one such write has on this group's keys, already checked, and
+// waiting for the write to be decided. It is stored as one *pin* on each key, present or absent, so
+// that a cut may divide it. A pin is exclusive if a step writes the key, and otherwise shared. A
+// *commit record* is filed under the deciding key.
+//
+// Both are replicated state, and move with their keys. They last some milliseconds, so they are
+// kept in memory, within a bound.
+//
+// Invariants:
+//
+//  1. A key has either one exclusive pin, or any number of shared ones.
+//  2. Only the resolution of its exclusive pin changes a pinned row. Not even an expired one is
+//     erased. A shift of the group's holds moves the ends of rows and of pins alike.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+#include <utility>
+
+#include "base/keys.h"
+#include "group/logged_write.h"
+#include "proto/atomic.pb.h"
+#include "tree/edit.h"
+
+namespace roamtree::group {
+
+// What somebody wants to do with a key. Only an exclusive pin blocks a read.
+enum class Access { kRead, kWrite };
+
+class Intents final : public tree::KeptRows {
+ public:
+  // A pin's *arrival* is the value of `arrivals` just after it was added, or zero if it came from a
+  // checkpoint or with a slice. That is not replicated.
+  using PinVisitor = absl::FunctionRef<void(const pb::Pin& pin, uint64_t arrival)>;
+
+  bool has_pins() const { return !exclusive_.empty() || !shared_.empty(); }
+  bool empty() const { return !has_pins() && commits_.empty(); }
+  uint64_t arrivals() const { return arrivals_; }
+  // Whether new intents and commits may be added. Those that end are never refused.
+  bool has_room() const;
+
+  // Pins.
+
+  bool blocks(std::string_view key, Access access) const;
+  // The same for any key in [low, high), counting only the pins that arrived by `last_arrival`.
+  bool blocks(std::string_view low, std::string_view high, Access access,
+              uint64_t last_arrival = UINT64_MAX) const;
+  // For a write that has no steps.
+  bool blocks(const LoggedWrite& write) const;
+  bool keeps(std::string_view key) const override { return blocks(key, Access::kWrite); }
+  // Visits the pins that block this access to [low, high): the exclusive ones first, and each kind
+  // in the order of their keys.
+  void visit_pins(std::string_view low, std::string_view high, Access access,
+                  PinVisitor visit) const;
+  // Null if the intent has no pin on the key.
+  const pb::Pin* find_pin(std::string_view key, uint64_t intent) const;
+  // No pin may block the new one.
+  void add(pb::Pin pin) { insert(std::move(pin), ++arrivals_); }
+  void remove_pin(std::string_view key, uint64_t intent);
+  // Moves the ends of the holds that the pins would write (hold_shift.h).
+  void shift_holds(int64_t by_ms);
+
+  // Commit records.
+
+  const pb::CommitRecord* find_commit(std::string_view deciding_key, uint64_t attempt) const;
+  void visit_commits(absl::FunctionRef<void(const pb::CommitRecord&)> visit) const;
+  void add(pb::CommitRecord commit);
+  void remove_commit(std::string_view deciding_key, uint64_t attempt);
+
+  // Checkpoints and moves.
+
+  void export_to(pb::IntentTable& table, const KeyRange& keys) const;
+  // Whether what these keys have is little enough to travel in one slice.
+  bool fit_in_slice(const KeyRange& keys) const;
+  void import_from(const pb::IntentTable& table);
+  void forget(const KeyRange& keys);
+
+ private:
+  // A key, whose bytes belong to the entry, and the name of an intent or of an attempt.
+  using Name = std::pair<std::string_view, uint64_t>;
+  template <typename Message>
+  struct Entry {
+    std::unique_ptr<Message> message;
+    uint64_t arrival = 0;
+    size_t bytes = 0;
+  };
+  template <typename Message>
+  using Map = absl::btree_map<Name, Entry<Message>>;
+
+  void insert(pb::Pin pin, uint64_t arrival);
+  template <typename Message>
+  void remove(Map<Message>& map, Name name);
+
+  Map<pb::Pin> exclusive_;
+  Map<pb::Pin> shared_;
+  Map<pb::CommitRecord> commits_;
+  // About the memory that they take. The figure is the same on every replica.
+  size_t bytes_ = 0;
+  uint64_t arrivals_ = 0;
+};
+
+// Whether a table that has come from another server, for these keys, is safe to import.
+bool is_well_formed(const pb::IntentTable& table, const KeyRange& keys);
+
+}  // namespace roamtree::group

@@ -1,0 +1,235 @@
+#include "group/step_run.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/probes.h"
+
+namespace roamtree::group {
+namespace {
+
+using ChangeKind = tree::RowChange::Kind;
+
+constexpr int kLocal = -1;
+// Holds that are made together begin together, at the latest time that any of their groups gives.
+// A group does not follow a time that is further ahead of its own than this, since a wrong time
+// must not spread.
+constexpr uint64_t kMostStartsApartMs = 1000;
+
+uint64_t common_start(uint64_t own_ms, uint64_t proposed_ms) {
+  return proposed_ms > own_ms && proposed_ms - own_ms <= kMostStartsApartMs ? proposed_ms : own_ms;
+}
+
+// A write's coordination was parsed when it arrived, or was made by its home.
+template <typename Message>
+void parse_coordination(const LoggedWrite& write, Message& message) {
+  RT_CHECK(message.ParseFromArray(write.coordination.data(),
+                                  static_cast<int>(write.coordination.size())));
+}
+
+}  // namespace
+
+void StepRun::clear() {
+  evaluation_.clear();
+  edits_.clear();
+  new_pins_.clear();
+  new_commit_.reset();
+  resolved_keys_.clear();
+}
+
+Verdict StepRun::decide(const LoggedWrite& write, std::string_view steps, uint64_t now_ms) {
+  clear();
+  results_.Clear();
+  decision_.Clear();
+  if (!write.coordination.empty()) {
+    parse_coordination(write, decision_);
+    results_.Swap(decision_.mutable_results());
+    if (results_.has_failure()) return Verdict::kFailed;
+    // The key may have been in another group meanwhile, which has called the attempt aborted.
+    if (branches_.find(Position{write.key})->epoch != decision_.epoch()) return Verdict::kHeldUp;
+  }
+  if (!add_local_steps(steps)) return Verdict::kHeldUp;
+
+  const uint64_t holds_from_ms =
+      common_start(std::max(now_ms, write.ttl_from_ms), decision_.holds_from_ms());
+  Verdict verdict = evaluation_.run(now_ms, holds_from_ms, results_);
+  if (verdict == Verdict::kPassed && !has_small_result(steps)) verdict = Verdict::kFailed;
+  if (verdict == Verdict::kFailed) erase_expired_rows();
+  if (verdict != Verdict::kPassed) return verdict;
+  write_rows();
+  if (!decision_.parts().empty()) record_commit(write.key, steps, holds_from_ms);
+  return verdict;
+}
+
+// False if the key of one of them is not served here.
+bool StepRun::add_local_steps(std::string_view steps) {
+  part_of_step_.clear();
+  for (int part = 0; part < decision_.parts_size(); part++) {
+    for (const uint32_t index : decision_.parts(part).steps()) {
+      part_of_step_.resize(std::max<size_t>(part_of_step_.size(), index + 1), kLocal);
+      part_of_step_[index] = part;
+    }
+  }
+  for (walk::StepReader reader(steps); const std::optional<walk::StepView> step = reader.next();) {
+    if (reader.index() < part_of_step_.size() && part_of_step_[reader.index()] != kLocal) continue;
+    OwnedBranch* owned = branches_.find_served(step->key);
+    if (owned == nullptr) return false;
+    evaluation_.add(reader.index(), *step, *owned);
+  }
+  return true;
+}
+
+// Puts the outputs in order. If they are too large, it replaces them by a failure.
+bool StepRun::has_small_result(std::string_view steps) {
+  auto& outputs = *results_.mutable_outputs();
+  std::sort(outputs.pointer_begin(), outputs.pointer_end(),
+            [](const auto* a, const auto* b) { return a->step() < b->step(); });
+  size_t bytes = 0;
+  walk::StepReader reader(steps);
+  for (auto output = outputs.begin(); output != outputs.end();) {
+    const std::optional<walk::StepView> step = reader.next();
+    if (!step) break;
+    if (reader.index() != output->step()) continue;
+    bytes += step->key.size() + (output++)->value().size();
+    if (bytes <= kMaxResultBytes) continue;
+    outputs.Clear();
+    results_.mutable_failure()->set_step(reader.index());
+    results_.mutable_failure()->set_cause(pb::StepResults::Failure::RESULT_TOO_LARGE);
+    return false;
+  }
+  return true;
+}
+
+void StepRun::erase_expired_rows() {
+  for (const Evaluation::Key& key : evaluation_.keys()) {
+    if (key.has_expired_row) edits_.add(*key.owned, {ChangeKind::kExpire, {.key = key.key}});
+  }
+}
+
+void StepRun::write_rows() {
+  for (const Evaluation::Key& key : evaluation_.keys()) {
+    if (key.value && key.change != pb::Pin::NONE) {
+      edits_.add(*key.owned, {ChangeKind::kPut, {key.key, *key.value, key.expiry_ms}});
+    } else if (key.has_row && !key.value) {
+      const ChangeKind kind = key.has_expired_row ? ChangeKind::kExpire : ChangeKind::kDelete;
+      edits_.add(*key.owned, {kind, {.key = key.key}});
+    }
+  }
+}
+
+// An intent that only reads is not listed, since for it to abort is the same as to commit.
+void StepRun::record_commit(std::string_view deciding_key, std::string_view steps,
+                            uint64_t holds_from_ms) {
+  std::vector<std::string> keys(decision_.parts_size());
+  std::vector<bool> writes(decision_.parts_size());
+  for (walk::StepReader reader(steps); const std::optional<walk::StepView> step = reader.next();) {
+    const int part = reader.index() < part_of_step_.size() ? part_of_step_[reader.index()] : kLocal;
+    if (part == kLocal) continue;
+    walk::append_step({.key = step->key}, keys[part]);
+    if (step->writes()) writes[part] = true;
+  }
+  pb::CommitRecord commit;
+  for (int part = 0; part < decision_.parts_size(); part++) {
+    if (!writes[part] || (planted(Bug::kCommitOneIntent) && !commit.intents().empty())) continue;
+    pb::CommitRecord::Intent& intent = *commit.add_intents();
+    intent.set_name(decision_.parts(part).intent());
+    intent.set_keys(std::move(keys[part]));
+  }
+  if (commit.intents().empty()) return;
+  commit.mutable_deciding_key()->assign(deciding_key);
+  commit.set_attempt(decision_.attempt());
+  commit.set_holds_from_ms(holds_from_ms);
+  new_commit_ = std::move(commit);
+}
+
+Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
+  clear();
+  part_result_.Clear();
+  for (walk::StepReader steps(write.value);
+       const std::optional<walk::StepView> step = steps.next();) {
+    if (OwnedBranch* owned = branches_.find_served(step->key)) {
+      evaluation_.add(steps.index(), *step, *owned);
+    } else {
+      part_result_.add_left_steps(steps.index());
+    }
+  }
+  const uint64_t holds_from_ms = std::max(now_ms, write.ttl_from_ms);
+  const Verdict verdict = evaluation_.run(now_ms, holds_from_ms, *part_result_.mutable_results());
+  erase_expired_rows();
+  if (verdict != Verdict::kPassed) return verdict;
+
+  pb::Prepare request;
+  parse_coordination(write, request);
+  part_result_.set_intent(request.intent());
+  for (const Evaluation::Key& key : evaluation_.keys()) {
+    pb::Pin& pin = new_pins_.emplace_back();
+    pin.mutable_key()->assign(key.key);
+    pin.set_intent(request.intent());
+    *pin.mutable_attempt() = request.attempt();
+    pin.set_is_exclusive(key.is_written);
+    pin.set_change(key.change);
+    if (key.change == pb::Pin::PUT) pin.mutable_value()->assign(key.value.value_or(""));
+    pin.set_expiry_ms(key.expiry_ms);
+    if (!key.is_new_hold) continue;
+    pin.set_holds_from_ms(holds_from_ms);
+    part_result_.set_holds_from_ms(holds_from_ms);
+  }
+  return verdict;
+}
+
+Verdict StepRun::resolve(const LoggedWrite& write) {
+  clear();
+  part_result_.Clear();
+  pb::Resolution resolution;
+  parse_coordination(write, resolution);
+  resolved_intent_ = resolution.intent();
+  for (walk::StepReader steps(write.value);
+       const std::optional<walk::StepView> step = steps.next();) {
+    if (branches_.find_served(step->key) != nullptr) {
+      resolved_keys_.push_back(step->key);
+    } else {
+      part_result_.add_left_steps(steps.index());
+    }
+  }
+  std::ranges::sort(resolved_keys_);
+  resolved_keys_.erase(std::ranges::unique(resolved_keys_).begin(), resolved_keys_.end());
+  if (!resolution.commits()) return Verdict::kPassed;
+
+  bool is_complete = true;
+  for (const std::string_view key : resolved_keys_) {
+    const pb::Pin* pin = intents_.find_pin(key, resolved_intent_);
+    if (pin == nullptr || pin->change() == pb::Pin::NONE) continue;
+    is_complete &= commit_pin(*pin, resolution.holds_from_ms(), *branches_.find_served(key));
+  }
+  return is_complete ? Verdict::kPassed : Verdict::kNodeMissing;
+}
+
+// False if a node is missing. Only a salvage can have taken the pinned row away.
+bool StepRun::commit_pin(const pb::Pin& pin, uint64_t holds_from_ms, OwnedBranch& owned) {
+  const tree::Node* leaf = tree::descend(nodes_, owned.branch, Position{pin.key()});
+  if (leaf == nullptr) return false;
+  tree::Row row{pin.key(), pin.value(), pin.expiry_ms()};
+  if (pin.holds_from_ms() != 0) {
+    row.expiry += common_start(pin.holds_from_ms(), holds_from_ms) - pin.holds_from_ms();
+  }
+  if (pin.change() != pb::Pin::PUT) {
+    const std::optional<tree::Row> before = leaf->find(pin.key());
+    if (!before) return true;
+    row.value = before->value;
+  }
+  if (pin.change() == pb::Pin::ERASE) {
+    edits_.add(owned, {ChangeKind::kDelete, {.key = row.key}});
+  } else {
+    edits_.add(owned, {ChangeKind::kPut, row});
+  }
+  return true;
+}
+
+bool StepRun::commit() {
+  for (pb::Pin& pin : new_pins_) intents_.add(std::move(pin));
+  for (const std::string_view key : resolved_keys_) intents_.remove_pin(key, resolved_intent_);
+  if (new_commit_) intents_.add(std::move(*new_commit_));
+  return edits_.commit();
+}
+
+}  // namespace roamtree::group

@@ -1,0 +1,72 @@
+// Applies one write that has steps: as the group that decides it, or as one that holds an intent
+// for it (home/atomic/coordinator.h).
+//
+// A run has three stages, since a missing node must leave the group as it was. One of `decide`,
+// `prepare` and `resolve` works out what is to happen, and changes nothing. `stage` changes the
+// rows in an edit. `commit` cannot fail, and changes the branches and the intents.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "group/evaluation.h"
+#include "group/logged_write.h"
+#include "group/row_edits.h"
+
+namespace roamtree::group {
+
+class StepRun {
+ public:
+  StepRun(tree::NodeSource& nodes, OwnedBranches& branches, Intents& intents)
+      : nodes_(nodes), branches_(branches), intents_(intents), evaluation_(nodes, intents) {}
+
+  // Runs those of the packed steps that the write's decision, if it has one, has not had run
+  // elsewhere. If all pass, the run changes their rows and commits the decision's intents. The
+  // group must serve the write's key. `now_ms` is the group's time.
+  Verdict decide(const LoggedWrite& write, std::string_view steps, uint64_t now_ms);
+  // What all the steps came to, after `decide` has passed or failed.
+  const pb::StepResults& results() const { return results_; }
+
+  // For a PREPARE: if the steps on keys that are served here pass, the run pins those keys.
+  Verdict prepare(const LoggedWrite& write, uint64_t now_ms);
+  // For a RESOLVE: the run ends an intent on those of its keys that are served here.
+  Verdict resolve(const LoggedWrite& write);
+  // The answer to either.
+  const pb::PartResult& part_result() const { return part_result_; }
+
+  // False if the run would add to the intents, and they are full.
+  bool has_room() const { return (new_pins_.empty() && !new_commit_) || intents_.has_room(); }
+  [[nodiscard]] bool stage(tree::Edit& edit) { return edits_.stage(edit); }
+  // Returns whether any branch has a new root.
+  bool commit();
+
+ private:
+  void clear();
+  bool add_local_steps(std::string_view steps);
+  bool has_small_result(std::string_view steps);
+  void erase_expired_rows();
+  void write_rows();
+  void record_commit(std::string_view deciding_key, std::string_view steps, uint64_t holds_from_ms);
+  bool commit_pin(const pb::Pin& pin, uint64_t holds_from_ms, OwnedBranch& owned);
+
+  tree::NodeSource& nodes_;
+  OwnedBranches& branches_;
+  Intents& intents_;
+
+  // All of these are reused from one run to the next.
+  Evaluation evaluation_;
+  RowEdits edits_;
+  pb::Decision decision_;
+  pb::StepResults results_;
+  pb::PartResult part_result_;
+  // For each step, the part of the decision that it is in, or kLocal. Later steps are local.
+  std::vector<int> part_of_step_;
+  std::vector<pb::Pin> new_pins_;
+  std::optional<pb::CommitRecord> new_commit_;
+  uint64_t resolved_intent_ = 0;
+  std::vector<std::string_view> resolved_keys_;
+};
+
+}  // namespace roamtree::group

@@ -1,0 +1,59 @@
+#include "home/atomic/atomic_writes.h"
+
+#include <algorithm>
+
+#include "base/serialize.h"
+
+namespace roamtree::home {
+
+bool AtomicWrites::write(pb::Continuation& continuation, const group::OwnedBranch& owned,
+                         Instant now) {
+  const pb::Write& write = continuation.write();
+  if (write.kind() == pb::Write::PREPARE) return prepare(continuation, owned, now);
+  if (write.kind() == pb::Write::RESOLVE) {
+    // The holds that a pin would write have been shifted already, and must not be again.
+    return !leadership_.is_shifting_holds() &&
+           writer_.write(continuation, owned, now, write.coordination());
+  }
+  if (gate_.is_in_use() && gate_.admit(continuation, nullptr, now) != PinGate::Passage::kGo) {
+    return false;
+  }
+  if (!walk::steps_of(continuation).empty() && coordinator_.needs_attempt(continuation)) {
+    return coordinator_.begin(continuation, owned, now);
+  }
+  return writer_.write(continuation, owned, now);
+}
+
+bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBranch& owned,
+                           Instant now) {
+  prepare_.ParseFromString(continuation.write().coordination());
+  const pb::Attempt* holder = prepare_.has_other_intents() ? &prepare_.attempt() : nullptr;
+  const PinGate::Passage passage = gate_.admit(continuation, holder, now);
+  if (passage == PinGate::Passage::kWait) return false;
+  if (passage == PinGate::Passage::kGiveWay) {
+    pb::PartResult result;
+    result.set_must_give_way(true);
+    pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
+    reply.set_status(pb::Reply::NO);
+    reply.set_value(serialize(result));
+    return true;
+  }
+  prepare_.set_intent(random_.nonzero());
+  const std::deque<LoggedWrites::Entry>& logged = writer_.logged().all();
+  const size_t logged_before = logged.size();
+  if (!writer_.write(continuation, owned, now, serialize(prepare_))) return false;
+  if (logged.size() > logged_before) {
+    gate_.note_logged(logged.back().continuation, logged.back().index);
+  }
+  return true;
+}
+
+Instant AtomicWrites::turn(Instant now) {
+  gate_.turn(now);
+  Instant wake = coordinator_.turn(now);
+  wake = std::min(wake, resolver_.turn(now));
+  requests_.flush();
+  return requests_.has_unsent() ? now : wake;
+}
+
+}  // namespace roamtree::home

@@ -1,0 +1,49 @@
+// All that a home does about writes of several steps, and about the pins that they leave. Every
+// write passes through here on its way to the Writer. coordinator.h tells the protocol.
+#pragma once
+
+#include <vector>
+
+#include "home/atomic/coordinator.h"
+
+namespace roamtree::home {
+
+class AtomicWrites {
+ public:
+  AtomicWrites(Leadership& leadership, Writer& writer, Responder& responder, WaitQueue& waiting,
+               walk::Walker& walker, const Clock& clock, Random& random)
+      : leadership_(leadership),
+        writer_(writer),
+        responder_(responder),
+        random_(random),
+        requests_(walker, random),
+        gate_(leadership),
+        resolver_(leadership, requests_),
+        coordinator_(leadership, writer, gate_, resolver_, requests_, responder, waiting, walker,
+                     clock, random) {}
+
+  // As Writer::write.
+  bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+  void tell_outcome(const pb::Continuation& query, const group::OwnedBranch& owned) {
+    coordinator_.tell_outcome(query, owned);
+  }
+  Instant turn(Instant now);
+  void step_down(std::vector<pb::Continuation>& waiting) { coordinator_.step_down(waiting); }
+
+ private:
+  bool prepare(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+
+  const Leadership& leadership_;
+  Writer& writer_;
+  Responder& responder_;
+  Random& random_;
+
+  Requests requests_;
+  PinGate gate_;
+  Resolver resolver_;
+  Coordinator coordinator_;
+  // Reused for each PREPARE.
+  pb::Prepare prepare_;
+};
+
+}  // namespace roamtree::home

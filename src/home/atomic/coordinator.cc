@@ -1,0 +1,277 @@
+#include "home/atomic/coordinator.h"
+
+#include <algorithm>
+
+#include "base/bound.h"
+#include "base/probes.h"
+#include "base/serialize.h"
+#include "home/eras.h"
+
+namespace roamtree::home {
+namespace {
+
+const Bound kMostOpenBytes{"bytes in a home's open attempts", 32 << 20, /*least=*/1};
+// An attempt that has given way pauses for about as long as the other needs to finish.
+constexpr Duration kShortestPause = 1ms;
+constexpr Duration kLongestPause = 5ms;
+// A part is given as long as its call has lasted, up to this, since a caller that is refused allows
+// its next attempt no more time.
+constexpr uint32_t kLongestTimeoutMs = 2000;
+
+uint32_t timeout_ms_of(const pb::Continuation& write) {
+  return std::min(std::max(write.timeout_ms(), write.age_ms()), kLongestTimeoutMs);
+}
+
+bool lists(const pb::CommitRecord* commit, uint64_t intent) {
+  return commit != nullptr &&
+         std::ranges::count(commit->intents(), intent, &pb::CommitRecord::Intent::name) > 0;
+}
+
+}  // namespace
+
+bool Coordinator::needs_attempt(const pb::Continuation& write) const {
+  const group::Group& group = leadership_.group();
+  const auto is_elsewhere = [&](std::string_view key) {
+    return group.owned_branches().find_served(key) == nullptr;
+  };
+  // A retry of a write that has run needs only to meet its record.
+  return walk::any_key_of(write, is_elsewhere) &&
+         !group.would_answer_unrun(group::LoggedWrite::of(write.key(), write.write()));
+}
+
+bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned, Instant now) {
+  if (leadership_.group().level() < walk::traits_of(write).level ||
+      !leadership_.takes_proposals() || kMostOpenBytes.is_reached_by(bytes_)) {
+    return false;
+  }
+  const uint64_t request = request_of(write);
+  if (!requests_under_way_.insert(request).second) return false;
+
+  const uint64_t id = random_.nonzero();
+  Attempt& attempt = attempts_[id];
+  attempt.request = request;
+  attempt.began_at = now;
+  attempt.bytes = 2 * walk::footprint(write);
+  bytes_ += attempt.bytes;
+  const uint64_t date_ms =
+      group::request_date_ms(group::LoggedWrite::of(write.key(), write.write()));
+  attempt.name.set_id(id);
+  attempt.name.set_deciding_key(write.key());
+  attempt.name.set_began_ms(date_ms - std::min<uint64_t>(date_ms, write.age_ms()));
+  attempt.name.set_era(raw(era_of_group(leadership_.group())));
+  attempt.decision.set_attempt(id);
+  attempt.decision.set_epoch(owned.epoch);
+  attempt.write = std::move(write);
+
+  Part elsewhere;
+  for (walk::StepReader steps(walk::steps_of(attempt.write)); const auto step = steps.next();) {
+    if (leadership_.group().owned_branches().find_served(step->key) != nullptr) continue;
+    elsewhere.indexes.push_back(steps.index());
+    walk::append_step(*step, elsewhere.steps);
+  }
+  prepare(attempt, elsewhere);
+  return true;
+}
+
+// Divides the steps by this server's routes. Those are only hints, but each group that is reached
+// takes at least the first step of its part.
+void Coordinator::prepare(Attempt& attempt, const Part& part) {
+  std::map<GroupId, Part> by_group;
+  for (walk::StepReader steps(part.steps); const auto step = steps.next();) {
+    const std::optional<routing::Owner> owner = walker_.routes().find(Position{step->key});
+    Part& smaller = by_group[owner ? owner->group : kTopGroup];
+    smaller.indexes.push_back(part.indexes[steps.index()]);
+    walk::append_step(*step, smaller.steps);
+  }
+  attempt.sent += static_cast<int>(by_group.size());
+  attempt.awaited += static_cast<int>(by_group.size());
+  pb::Prepare coordination;
+  *coordination.mutable_attempt() = attempt.name;
+  coordination.set_has_other_intents(attempt.sent > 1);
+  for (auto& [group, smaller] : by_group) {
+    pb::Continuation request =
+        requests_.make_write(pb::Write::PREPARE, smaller.steps, serialize(coordination));
+    request.set_owner(attempt.write.owner());
+    requests_.send(std::move(request), timeout_ms_of(attempt.write),
+                   [this, id = attempt.name.id(), sent = std::move(smaller)](
+                       const pb::Reply& reply) { take_answer(id, sent, reply); });
+  }
+}
+
+void Coordinator::take_answer(uint64_t id, const Part& part, const pb::Reply& reply) {
+  pb::PartResult result;
+  const bool has_result = (reply.status() == pb::Reply::DONE || reply.status() == pb::Reply::NO) &&
+                          result.ParseFromString(reply.value());
+  // The steps that the group has run, of which only the keys are kept, and those that it has left.
+  Part taken;
+  Part left;
+  for (walk::StepReader steps(part.steps); const auto step = steps.next();) {
+    const bool is_left = std::ranges::binary_search(result.left_steps(), steps.index());
+    (is_left ? left : taken).indexes.push_back(part.indexes[steps.index()]);
+    walk::append_step(is_left ? *step : walk::StepView{.key = step->key},
+                      (is_left ? left : taken).steps);
+  }
+  const bool has_intent = has_result && result.intent() != 0 && !taken.steps.empty();
+
+  const auto found = attempts_.find(id);
+  if (found == attempts_.end() || found->second.give_up_at != kNever) {
+    if (has_intent) resolver_.abort(result.intent(), std::move(taken.steps));
+    return;
+  }
+  Attempt& attempt = found->second;
+  if (has_result && result.must_give_way()) return give_way(attempt);
+  if (!has_intent && !(has_result && result.results().has_failure())) {
+    RT_REACHED("atomic: a part was refused or unanswered");
+    const bool is_overloaded = reply.status() == pb::Reply::OVERLOADED;
+    return refuse(attempt, is_overloaded ? pb::Reply::OVERLOADED : pb::Reply::UNAVAILABLE);
+  }
+  if (has_intent) {
+    pb::Decision::Part& listed = *attempt.decision.add_parts();
+    listed.set_intent(result.intent());
+    listed.mutable_steps()->Add(taken.indexes.begin(), taken.indexes.end());
+    attempt.keys.push_back(std::move(taken.steps));
+  }
+  take_results(attempt, part, result);
+  const bool has_failed = attempt.decision.results().has_failure();
+  if (!has_failed && !left.steps.empty()) {
+    RT_REACHED("atomic: some steps of a part had moved");
+    walker_.refresh_routes_at(Position{walk::first_key_of(left.steps)});
+    prepare(attempt, left);
+  }
+  if (--attempt.awaited > 0 && !has_failed) return;
+  attempt.give_up_at = clock_.now() + std::chrono::milliseconds(timeout_ms_of(attempt.write) / 2);
+  ready_.push_back(id);
+}
+
+// Adds a part's results to the decision, with the places that its steps have in the whole write.
+void Coordinator::take_results(Attempt& attempt, const Part& part, pb::PartResult& result) {
+  const auto renumber = [&](auto& about_step) {
+    about_step.set_step(part.indexes[std::min<size_t>(about_step.step(), part.indexes.size() - 1)]);
+  };
+  pb::Decision& decision = attempt.decision;
+  decision.set_holds_from_ms(std::max(decision.holds_from_ms(), result.holds_from_ms()));
+  pb::StepResults& results = *result.mutable_results();
+  for (pb::StepResults::Output& output : *results.mutable_outputs()) {
+    attempt.output_bytes += output.value().size();
+    if (attempt.output_bytes > kMaxResultBytes) {
+      results.mutable_failure()->set_step(output.step());
+      results.mutable_failure()->set_cause(pb::StepResults::Failure::RESULT_TOO_LARGE);
+      break;
+    }
+    renumber(output);
+    *decision.mutable_results()->add_outputs() = std::move(output);
+  }
+  if (!results.has_failure()) return;
+  renumber(*results.mutable_failure());
+  decision.mutable_results()->clear_outputs();
+  decision.mutable_results()->mutable_failure()->Swap(results.mutable_failure());
+}
+
+bool Coordinator::decide(Attempt& attempt, Instant now) {
+  if (!leadership_.is_followed(now)) return false;
+  const group::OwnedBranch* owned =
+      leadership_.group().owned_branches().find_served(attempt.write.key());
+  const bool has_moved = owned == nullptr || owned->epoch != attempt.decision.epoch();
+  const PinGate::Passage passage = attempt.decision.results().has_failure()
+                                       ? PinGate::Passage::kGo
+                                       : gate_.admit(attempt.write, &attempt.name, now);
+  if (RT_REACHED_IF("atomic: a deciding key moved during an attempt", has_moved) ||
+      passage == PinGate::Passage::kGiveWay) {
+    give_way(attempt);
+    return true;
+  }
+  const size_t logged_before = writer_.logged().all().size();
+  if (passage == PinGate::Passage::kWait ||
+      !writer_.write(attempt.write, *owned, now, serialize(attempt.decision))) {
+    return false;
+  }
+  if (writer_.logged().all().size() == logged_before) {
+    // The writer has refused it.
+    end(attempt);
+    return true;
+  }
+  attempt.is_logged = true;
+  logged_.emplace_back(writer_.logged().all().back().index, attempt.name.id());
+  return true;
+}
+
+// The writer answers the callers, or has their writes wait for another attempt.
+void Coordinator::finish_applied() {
+  for (; !logged_.empty() && leadership_.has_applied(logged_.front().first); logged_.pop_front()) {
+    Attempt& attempt = attempts_.at(logged_.front().second);
+    end(attempt,
+        leadership_.group().intents().find_commit(attempt.name.deciding_key(), attempt.name.id()));
+  }
+}
+
+void Coordinator::refuse(Attempt& attempt, pb::Reply::Status status) {
+  responder_.reject(attempt.write, status);
+  end(attempt);
+}
+
+// The time that the attempt took counts against the half of its timeout that a write may wait.
+void Coordinator::give_way(Attempt& attempt) {
+  RT_REACHED("atomic: an attempt gave way");
+  const Instant again = clock_.now() + random_.between(kShortestPause, kLongestPause);
+  const int64_t left_ms = attempt.write.timeout_ms() - 2 * ((again - attempt.began_at) / 1ms);
+  if (left_ms <= 0) return refuse(attempt, pb::Reply::UNAVAILABLE);
+  attempt.write.set_timeout_ms(left_ms);
+  paused_.emplace(again, std::move(attempt.write));
+  end(attempt);
+}
+
+// The attempt must not be one that may yet commit.
+void Coordinator::end(Attempt& attempt, const pb::CommitRecord* commit) {
+  if (commit != nullptr) resolver_.commit(*commit);
+  for (int part = 0; part < attempt.decision.parts_size(); part++) {
+    const uint64_t intent = attempt.decision.parts(part).intent();
+    if (!lists(commit, intent)) resolver_.abort(intent, std::move(attempt.keys[part]));
+  }
+  requests_under_way_.erase(attempt.request);
+  bytes_ -= attempt.bytes;
+  attempts_.erase(attempt.name.id());
+}
+
+void Coordinator::tell_outcome(const pb::Continuation& query, const group::OwnedBranch& owned) {
+  const pb::OutcomeQuery& about = query.outcome_query();
+  const pb::CommitRecord* commit =
+      leadership_.group().intents().find_commit(query.key(), about.attempt());
+  pb::AttemptOutcome outcome;
+  outcome.set_is_open(commit == nullptr && attempts_.contains(about.attempt()));
+  pb::Resolution& resolution = *outcome.mutable_resolution();
+  resolution.set_intent(about.intent());
+  resolution.set_commits(lists(commit, about.intent()));
+  if (commit != nullptr) resolution.set_holds_from_ms(commit->holds_from_ms());
+  responder_.answer(leadership_, query, owned).set_value(serialize(outcome));
+}
+
+Instant Coordinator::turn(Instant now) {
+  if ((attempts_.empty() && paused_.empty()) || !leadership_.is_held()) return kNever;
+  finish_applied();
+  Instant wake = kNever;
+  for (const uint64_t id : std::exchange(ready_, {})) {
+    Attempt& attempt = attempts_.at(id);
+    if (decide(attempt, now)) continue;
+    if (now >= attempt.give_up_at) {
+      refuse(attempt, pb::Reply::UNAVAILABLE);
+      continue;
+    }
+    ready_.push_back(id);
+    wake = std::min(wake, attempt.give_up_at);
+  }
+  for (; !paused_.empty() && paused_.begin()->first <= now; paused_.erase(paused_.begin())) {
+    waiting_.add(paused_.begin()->second);
+    wake = now;
+  }
+  return paused_.empty() ? wake : std::min(wake, paused_.begin()->first);
+}
+
+void Coordinator::step_down(std::vector<pb::Continuation>& waiting) {
+  for (auto& [id, attempt] : attempts_) {
+    RT_REACHED("atomic: a home was deposed with an open attempt");
+    if (!attempt.is_logged) waiting.push_back(std::move(attempt.write));
+  }
+  for (auto& [again, write] : paused_) waiting.push_back(std::move(write));
+}
+
+}  // namespace roamtree::home

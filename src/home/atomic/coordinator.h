@@ -1,0 +1,159 @@
+// Writes of several steps, such as Client::atomic: how they take effect at one instant, on any
+// keys.
+//
+// Such a write goes to the home of its own key, the *deciding key*, like any other. If that group
+// serves all its keys, it is one write in that group's log, and that is all. Otherwise that home
+// makes an *attempt*, which has a random ID and lives only in the home's memory:
+//
+//   1. Prepare. The home divides the other steps among their groups, and sends each part as a
+//      PREPARE write, all at once. A group runs the steps on the keys that it serves. If they pass,
+//      it changes no row, but keeps an *intent*, which pins those keys (group/intents.h). The home
+//      that logs an intent gives it a random name. Steps on keys that have moved are sent again.
+//   2. Decide. The home logs the write itself, with a *decision* that lists the intents. Applying
+//      that checks the request ID and runs the group's own steps. If they pass too, the same entry
+//      changes their rows, and stores the retry record and a *commit record*. That is the instant
+//      at which the whole write takes effect. If any step fails, only the retry record is stored.
+//   3. Answer. The caller is answered, as for any write.
+//   4. Resolve. The home sends each intent a RESOLVE write, by key, since a cut may have divided
+//   it.
+//      That makes the intent's changes if it is in the commit record, and removes its pins.
+//   5. Forget. Once every intent in a commit record has been resolved, the record is dropped.
+//
+// So a write never pins a key in its deciding group, and a counter that comes first is as fast as
+// in one group. This follows Sinfonia's minitransactions, with the coordinator's log as in
+// two-phase commit with presumed abort.
+//
+// An abort is never logged. A group whose intent grows old asks the deciding key's home, in a
+// confirmed read. That says "commit" if a commit record lists the intent, "open" if it is itself
+// making the attempt, and otherwise "abort" (resolver.h). The last is safe, because of 1 and 2
+// below.
+//
+// Invariants:
+//
+//   1. Only the home that began an attempt logs its decision, once, and in the same term. A later
+//      home has applied that entry before it answers anybody, or the entry never commits.
+//   2. A decision commits only if its key's branch has the epoch that it had when the attempt
+//   began.
+//      So no other group has served that key meanwhile.
+//   3. A commit record moves with its key, and is kept until all its intents have been resolved.
+//      An intent that is made again, by a repeated message, has another name, and so aborts.
+//   4. From an intent until its resolution, nobody changes its keys, and nobody reads those that it
+//      writes: not a lookup, a scan, a mirror or another step (pin_gate.h). Pins move with their
+//      keys.
+//   5. However many attempts a request has, each decision meets the same retry record, so at most
+//   one
+//      commits. An attempt that aborts leaves no record, and is not the request's outcome.
+//
+// Failures:
+//
+//   - If a part is refused or unanswered, the attempt ends, and the caller is told to try again.
+//   - If the attempt must give way to an earlier one, the home pauses, and makes another.
+//   - If the home is deposed, its attempts that it has not logged are over, and their writes are
+//     sent on. The next home resolves the commit records that it finds.
+//   - The caller has no part in any step, so its death changes nothing.
+//   - While the deciding group is away, the pinned keys wait, and are reported as an outage.
+//   - A rescue may lose a commit record or an intent. The rest of the write is then resolved by
+//   what
+//     is left, so nothing stays pinned, but the write may be half applied.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "home/atomic/pin_gate.h"
+#include "home/atomic/requests.h"
+#include "home/atomic/resolver.h"
+#include "home/writer.h"
+
+namespace roamtree::home {
+
+class Coordinator {
+ public:
+  // A write whose attempt has given way goes back to `waiting`.
+  Coordinator(Leadership& leadership, Writer& writer, PinGate& gate, Resolver& resolver,
+              Requests& requests, Responder& responder, WaitQueue& waiting, walk::Walker& walker,
+              const Clock& clock, Random& random)
+      : leadership_(leadership),
+        writer_(writer),
+        gate_(gate),
+        resolver_(resolver),
+        requests_(requests),
+        responder_(responder),
+        waiting_(waiting),
+        walker_(walker),
+        clock_(clock),
+        random_(random) {}
+
+  // Whether some of the write's steps are on keys that this group does not serve.
+  bool needs_attempt(const pb::Continuation& write) const;
+  // Takes the write, or returns false if it must wait. `owned` holds its key, and is not sealed.
+  bool begin(pb::Continuation& write, const group::OwnedBranch& owned, Instant now);
+  // Answers an OutcomeQuery that has been confirmed.
+  void tell_outcome(const pb::Continuation& query, const group::OwnedBranch& owned);
+  Instant turn(Instant now);
+  // Adds the writes that have not been logged.
+  void step_down(std::vector<pb::Continuation>& waiting);
+
+ private:
+  // Some steps of a write: their places in it, which rise, and the steps themselves, packed.
+  struct Part {
+    std::vector<uint32_t> indexes;
+    std::string steps;
+  };
+  struct Attempt {
+    pb::Continuation write;
+    pb::Attempt name;
+    uint64_t request = 0;
+    size_t bytes = 0;
+    Instant began_at;
+    // How many parts have been sent, and how many of those are yet to answer.
+    int sent = 0;
+    int awaited = 0;
+    pb::Decision decision;
+    // The keys of each of the decision's parts, as packed steps.
+    std::vector<std::string> keys;
+    size_t output_bytes = 0;
+    // Until when its decision may wait to be logged, once it is ready.
+    Instant give_up_at = kNever;
+    bool is_logged = false;
+  };
+
+  void prepare(Attempt& attempt, const Part& part);
+  void take_answer(uint64_t id, const Part& part, const pb::Reply& reply);
+  void take_results(Attempt& attempt, const Part& part, pb::PartResult& result);
+  // Returns false if the decision must wait.
+  bool decide(Attempt& attempt, Instant now);
+  void finish_applied();
+  void refuse(Attempt& attempt, pb::Reply::Status status);
+  void give_way(Attempt& attempt);
+  void end(Attempt& attempt, const pb::CommitRecord* commit = nullptr);
+
+  Leadership& leadership_;
+  Writer& writer_;
+  PinGate& gate_;
+  Resolver& resolver_;
+  Requests& requests_;
+  Responder& responder_;
+  WaitQueue& waiting_;
+  walk::Walker& walker_;
+  const Clock& clock_;
+  Random& random_;
+
+  // The open attempts, by ID. One stays open until its decision has been applied.
+  std::map<uint64_t, Attempt> attempts_;
+  // Hashes of their request IDs.
+  absl::flat_hash_set<uint64_t> requests_under_way_;
+  size_t bytes_ = 0;
+  // Those whose decisions are ready to be logged, and those that are in the log, in order.
+  std::vector<uint64_t> ready_;
+  std::deque<std::pair<replica::LogIndex, uint64_t>> logged_;
+  // Writes that have given way, by when they go on.
+  std::multimap<Instant, pb::Continuation> paused_;
+};
+
+}  // namespace roamtree::home

@@ -1,0 +1,65 @@
+// Who waits for a pin (group/intents.h), and who gives way.
+//
+// The group itself refuses any write that a pin blocks. The home looks first, so that such a write
+// waits in a queue and not in the log. One that holds no pins can wait for anybody. An attempt that
+// does hold some waits only for later attempts, and gives way to earlier ones, so no attempts wait
+// for each other in a cycle. That is the wait-die rule of Rosenkrantz, Stearns and Lewis.
+//
+// Shared pins that overlap could keep a writer out for ever. So while one waits, the key gets no
+// new shared pins.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+#include <string_view>
+
+#include "home/leadership.h"
+#include "walk/steps.h"
+
+namespace roamtree::home {
+
+class PinGate {
+ public:
+  // In the order of their strength.
+  enum class Passage { kGo, kWait, kGiveWay };
+
+  explicit PinGate(const Leadership& leadership) : leadership_(leadership) {}
+
+  // Whether `admit` could say anything but kGo.
+  bool is_in_use() const { return leadership_.group().intents().has_pins() || !contended_.empty(); }
+  // Looks at the write's keys in this group. `holder` is its attempt, if that may hold pins.
+  Passage admit(const pb::Continuation& write, const pb::Attempt* holder, Instant now);
+  // Call this when a PREPARE has been logged.
+  void note_logged(const pb::Continuation& prepare, replica::LogIndex index);
+  void turn(Instant now);
+
+ private:
+  // A key on which some write has lately had to wait.
+  struct Contended {
+    Instant forget_at;
+    // A writer that waits is tried in every turn. Until this turn it is taken to be waiting still.
+    uint64_t is_wanted_until_turn = 0;
+    // The latest entry that would give it an exclusive pin. Until that has been applied the others
+    // keep their places in the queue, since they could only be logged in vain.
+    replica::LogIndex pinned_at{};
+  };
+
+  Passage admit_step(const walk::StepView& step, bool makes_pin, const pb::Attempt* holder,
+                     Instant now);
+  bool has_expired_row(std::string_view key) const;
+
+  const Leadership& leadership_;
+  absl::btree_map<std::string, Contended, std::less<>> contended_;
+  uint64_t turns_ = 0;
+  Instant next_sweep_{};
+};
+
+// Whether a read of [low, high) must wait for an intent that would change one of those keys, since
+// its write may have been acknowledged. It waits only for those that were there when it first had
+// to, or it might wait for ever. A later one commits after the read began, and so may come after
+// it.
+bool awaits_intents(pb::Continuation& read, std::string_view low, std::string_view high,
+                    const group::Intents& intents);
+
+}  // namespace roamtree::home

@@ -1,0 +1,38 @@
+#include "home/atomic/requests.h"
+
+#include <utility>
+
+#include "walk/steps.h"
+
+namespace roamtree::home {
+
+pb::Continuation Requests::make_write(pb::Write::Kind kind, std::string steps,
+                                      std::string coordination) {
+  pb::Continuation request;
+  request.mutable_key()->assign(walk::first_key_of(steps));
+  pb::Write& write = *request.mutable_write();
+  write.set_kind(kind);
+  write.set_ttl_ms(walk::least_ttl_ms(steps));
+  write.set_value(std::move(steps));
+  write.set_coordination(std::move(coordination));
+  if (session_ == 0) session_ = random_.nonzero();
+  write.mutable_session_id()->set_session(session_);
+  write.mutable_session_id()->set_sequence(++sequence_);
+  return request;
+}
+
+void Requests::send(pb::Continuation request, uint32_t timeout_ms, Handler handler) {
+  unsent_.push_back({std::move(request), timeout_ms, std::move(handler)});
+}
+
+void Requests::flush() {
+  for (Unsent& unsent : std::exchange(unsent_, {})) {
+    walker_.request(unsent.request, unsent.timeout_ms,
+                    [alive = std::weak_ptr(alive_),
+                     handler = std::move(unsent.handler)](const pb::Reply& reply) {
+                      if (!alive.expired()) handler(reply);
+                    });
+  }
+}
+
+}  // namespace roamtree::home

@@ -1,0 +1,47 @@
+// The continuations that one home sends on its own behalf to the home of some key, which may be
+// itself. They are routed like any other, so they follow keys that have moved.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "walk/walker.h"
+
+namespace roamtree::home {
+
+class Requests {
+ public:
+  // It is called once, unless the home has ended, and never from inside `send`. A request that gets
+  // no answer in time is given the status UNAVAILABLE, though it may yet take effect.
+  using Handler = std::function<void(const pb::Reply&)>;
+
+  Requests(walk::Walker& walker, Random& random) : walker_(walker), random_(random) {}
+
+  // A write that only servers send, to the key of the first of its packed steps.
+  pb::Continuation make_write(pb::Write::Kind kind, std::string steps, std::string coordination);
+  // The request leaves at the next `flush`, since its sender may be in the middle of anything.
+  void send(pb::Continuation request, uint32_t timeout_ms, Handler handler);
+  void flush();
+  bool has_unsent() const { return !unsent_.empty(); }
+
+ private:
+  struct Unsent {
+    pb::Continuation request;
+    uint32_t timeout_ms = 0;
+    Handler handler;
+  };
+
+  walk::Walker& walker_;
+  Random& random_;
+  // These writes leave no retry record. Their IDs only tell them apart at their homes.
+  uint64_t session_ = 0;
+  uint64_t sequence_ = 0;
+  std::vector<Unsent> unsent_;
+  // The walker outlives this, and its handlers watch this pointer.
+  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace roamtree::home

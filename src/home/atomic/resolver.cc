@@ -1,0 +1,186 @@
+#include "home/atomic/resolver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <utility>
+
+#include "base/bound.h"
+#include "base/probes.h"
+#include "base/serialize.h"
+#include "walk/steps.h"
+
+namespace roamtree::home {
+namespace {
+
+// Ten times as long as an intent usually lasts, and half of what a read waits for one.
+constexpr Duration kSweepInterval = 50ms;
+// It spans an election.
+constexpr uint32_t kTimeoutMs = 1000;
+// For intents and for commits, each. Those that are left wait for the next sweep.
+const Bound kMostPerSweep{"resolutions in a sweep", 1000, /*least=*/1};
+// A command that forgets commits stays far smaller than a packet.
+constexpr size_t kMostForgottenBytes = 1 << 20;
+
+// The packed steps at these places, which rise.
+std::string steps_at(std::string_view packed, const google::protobuf::RepeatedField<uint32_t>& at) {
+  std::string chosen;
+  auto next = at.begin();
+  for (walk::StepReader steps(packed); const std::optional<walk::StepView> step = steps.next();) {
+    if (next == at.end() || *next != steps.index()) continue;
+    walk::append_step(*step, chosen);
+    ++next;
+  }
+  return chosen;
+}
+
+}  // namespace
+
+void Resolver::resolve(const pb::Resolution& resolution, std::string keys, Done done) {
+  pb::Continuation request = requests_.make_write(pb::Write::RESOLVE, keys, serialize(resolution));
+  auto handler = [this, resolution, keys = std::move(keys),
+                  done = std::move(done)](const pb::Reply& reply) {
+    pb::PartResult result;
+    if (reply.status() != pb::Reply::DONE || !result.ParseFromString(reply.value())) {
+      return done(false);
+    }
+    if (result.left_steps().empty()) return done(true);
+    RT_REACHED("atomic: a cut had divided an intent");
+    std::string left = steps_at(keys, result.left_steps());
+    if (left.empty() || left.size() == keys.size()) return done(false);
+    resolve(resolution, std::move(left), done);
+  };
+  requests_.send(std::move(request), kTimeoutMs, std::move(handler));
+}
+
+void Resolver::abort(uint64_t intent, std::string keys) {
+  pb::Resolution resolution;
+  resolution.set_intent(intent);
+  resolve(resolution, std::move(keys), [](bool /*has_ended*/) {});
+}
+
+void Resolver::commit(const pb::CommitRecord& record) {
+  const uint64_t attempt = record.attempt();
+  if (!commits_.try_emplace(attempt, Commit{record.deciding_key(), record.intents_size()}).second) {
+    return;
+  }
+  pb::Resolution resolution;
+  resolution.set_commits(true);
+  resolution.set_holds_from_ms(record.holds_from_ms());
+  for (const pb::CommitRecord::Intent& intent : record.intents()) {
+    resolution.set_intent(intent.name());
+    resolve(resolution, intent.keys(),
+            [this, attempt](bool has_ended) { note_resolved(attempt, has_ended); });
+  }
+}
+
+void Resolver::note_resolved(uint64_t attempt, bool has_ended) {
+  Commit& commit = commits_.at(attempt);
+  commit.has_failed |= !has_ended;
+  if (--commit.awaited > 0) return;
+  if (commit.has_failed) {
+    commits_.erase(attempt);
+  } else {
+    resolved_.push_back(attempt);
+  }
+}
+
+Instant Resolver::turn(Instant now) {
+  if (leadership_.group().intents().empty() && commits_.empty()) return next_sweep_ = kNever;
+  if (next_sweep_ == kNever) next_sweep_ = now + kSweepInterval;
+  if (now < next_sweep_) return next_sweep_;
+  next_sweep_ = now + kSweepInterval;
+  if (!leadership_.is_followed(now)) return next_sweep_;
+  forget_resolved_commits();
+  resume_commits();
+  ask_about_old_intents();
+  return next_sweep_;
+}
+
+void Resolver::forget_resolved_commits() {
+  if (!leadership_.has_applied(forgotten_at_)) return;
+  for (const uint64_t attempt : std::exchange(forgetting_, {})) commits_.erase(attempt);
+  if (resolved_.empty()) return;
+  pb::Command command;
+  size_t count = 0;
+  for (size_t bytes = 0; count < resolved_.size() && bytes < kMostForgottenBytes; count++) {
+    pb::CommitRecord& record = *command.mutable_forget_commits()->add_commits();
+    record.set_deciding_key(commits_.at(resolved_[count]).deciding_key);
+    record.set_attempt(resolved_[count]);
+    bytes += record.ByteSizeLong();
+  }
+  const std::optional<replica::LogIndex> index = leadership_.propose(command);
+  if (!index) return;
+  forgotten_at_ = *index;
+  const auto end = resolved_.begin() + static_cast<ptrdiff_t>(count);
+  forgetting_.assign(resolved_.begin(), end);
+  resolved_.erase(resolved_.begin(), end);
+}
+
+void Resolver::resume_commits() {
+  const group::Group& group = leadership_.group();
+  size_t count = 0;
+  group.intents().visit_commits([&](const pb::CommitRecord& record) {
+    if (commits_.contains(record.attempt()) ||
+        group.owned_branches().find_served(record.deciding_key()) == nullptr ||
+        kMostPerSweep.is_exceeded_by(++count)) {
+      return;
+    }
+    RT_REACHED("atomic: a sweep took up a commit");
+    commit(record);
+  });
+}
+
+void Resolver::ask_about_old_intents() {
+  const group::Group& group = leadership_.group();
+  // By intent: one of its pins, and the keys of all.
+  std::map<uint64_t, std::pair<const pb::Pin*, std::string>> old;
+  group.intents().visit_pins(
+      "", "", group::Access::kWrite, [&](const pb::Pin& pin, uint64_t arrival) {
+        if (arrival > swept_arrivals_ || asked_.contains(pin.intent()) ||
+            group.owned_branches().find_served(pin.key()) == nullptr ||
+            (!old.contains(pin.intent()) && kMostPerSweep.is_reached_by(old.size()))) {
+          return;
+        }
+        auto& [any_pin, keys] = old[pin.intent()];
+        any_pin = &pin;
+        walk::append_step({.key = pin.key()}, keys);
+      });
+  swept_arrivals_ = group.intents().arrivals();
+  for (auto& [intent, found] : old) ask_about(*found.first, std::move(found.second));
+}
+
+void Resolver::ask_about(const pb::Pin& pin, std::string keys) {
+  asked_.insert(pin.intent());
+  pb::Continuation query;
+  query.set_key(pin.attempt().deciding_key());
+  query.mutable_outcome_query()->set_attempt(pin.attempt().id());
+  query.mutable_outcome_query()->set_intent(pin.intent());
+  auto handler = [this, intent = pin.intent(), era = pin.attempt().era(),
+                  keys = std::move(keys)](const pb::Reply& reply) {
+    pb::AttemptOutcome outcome;
+    if (reply.status() != pb::Reply::DONE || !outcome.ParseFromString(reply.value()) ||
+        outcome.is_open() || outcome.resolution().intent() != intent) {
+      asked_.erase(intent);
+      return;
+    }
+    if (outcome.resolution().commits()) {
+      RT_REACHED("atomic: a sweep committed an intent");
+    } else {
+      RT_REACHED("atomic: a sweep aborted an intent");
+    }
+    const bool is_doubtful = !outcome.resolution().commits() && reply.era() > era;
+    for (walk::StepReader steps(is_doubtful ? keys : std::string_view());
+         auto step = steps.next();) {
+      spdlog::warn(
+          "The key {} is doubtful. A write of several keys was about to change it, and a rescue "
+          "may have lost the record that this write took effect. The key is left as it was.",
+          escape(step->key));
+    }
+    resolve(outcome.resolution(), keys,
+            [this, intent](bool /*has_ended*/) { asked_.erase(intent); });
+  };
+  requests_.send(std::move(query), kTimeoutMs, std::move(handler));
+}
+
+}  // namespace roamtree::home

@@ -1,0 +1,64 @@
+// Ends intents, and forgets the commits whose intents have all ended (coordinator.h, steps 4 and
+// 5).
+//
+// The coordinator starts each resolution, but its home may fail, and any message may be lost. So a
+// sweep finishes whatever has been in the group's table for long: it resolves the intents of each
+// commit record again, and asks the deciding group about each intent.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "home/atomic/requests.h"
+#include "home/leadership.h"
+
+namespace roamtree::home {
+
+class Resolver {
+ public:
+  Resolver(Leadership& leadership, Requests& requests)
+      : leadership_(leadership), requests_(requests) {}
+
+  // Resolves all the intents of one of this group's commits, unless that is under way.
+  void commit(const pb::CommitRecord& record);
+  // Tries once to end an intent that will never commit. `keys` are packed steps.
+  void abort(uint64_t intent, std::string keys);
+  Instant turn(Instant now);
+
+ private:
+  // It is told whether the intent is known to have ended on all the keys.
+  using Done = std::function<void(bool has_ended)>;
+  struct Commit {
+    std::string deciding_key;
+    int awaited = 0;
+    bool has_failed = false;
+  };
+
+  void resolve(const pb::Resolution& resolution, std::string keys, Done done);
+  void note_resolved(uint64_t attempt, bool has_ended);
+  void forget_resolved_commits();
+  void resume_commits();
+  void ask_about_old_intents();
+  void ask_about(const pb::Pin& pin, std::string keys);
+
+  Leadership& leadership_;
+  Requests& requests_;
+
+  // By attempt: the commits that are being resolved, or have been and are yet to be forgotten.
+  absl::flat_hash_map<uint64_t, Commit> commits_;
+  std::vector<uint64_t> resolved_;
+  // Those that the latest command to forget commits lists, and its index.
+  std::vector<uint64_t> forgetting_;
+  replica::LogIndex forgotten_at_{};
+  // The intents whose outcome is being asked for, or carried out.
+  absl::flat_hash_set<uint64_t> asked_;
+  // The pins that had arrived by the last sweep are old at the next.
+  uint64_t swept_arrivals_ = 0;
+  Instant next_sweep_ = kNever;
+};
+
+}  // namespace roamtree::home

@@ -1,0 +1,98 @@
+#include "walk/steps.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "roamtree/client.h"
+#include "tree/encoding.h"
+
+namespace roamtree::walk {
+namespace {
+
+// All of a step but its key and value: its kind, three varints and the three numbers of an `add`.
+constexpr size_t kMaxFramingBytes = 1 + 3 * tree::kMaxVarintBytes + 3 * sizeof(int64_t);
+
+bool take_step(std::string_view& from, StepView& step) {
+  if (!tree::take_fixed(from, step.kind) || step.kind > StepKind::kGet) return false;
+  if (!tree::take_sized(from, kMaxKeyBytes, step.key) || step.key.empty()) return false;
+  if (step.has_value() && !tree::take_sized(from, kMaxValueBytes, step.value)) return false;
+  if (step.has_ttl() && !tree::take_varint(from, step.ttl_ms)) return false;
+  if (step.ttl_ms > static_cast<uint64_t>(kMaxTtl.count())) return false;
+  return step.kind != StepKind::kAdd ||
+         (tree::take_fixed(from, step.delta) && tree::take_fixed(from, step.bounds.min) &&
+          tree::take_fixed(from, step.bounds.max));
+}
+
+}  // namespace
+
+StepView StepView::of(const AtomicStep& step) {
+  StepView view{.kind = step.kind, .key = step.key};
+  if (view.has_value()) view.value = step.value;
+  if (view.has_ttl() && step.ttl) view.ttl_ms = step.ttl->count();
+  if (step.kind == StepKind::kAdd) {
+    view.delta = step.delta;
+    view.bounds = step.bounds;
+  }
+  return view;
+}
+
+void append_step(const StepView& step, std::string& packed) {
+  const size_t start = packed.size();
+  packed.resize(start + kMaxFramingBytes + step.key.size() + step.value.size());
+  char* to = tree::put_sized(tree::put_fixed(&packed[start], step.kind), step.key);
+  if (step.has_value()) to = tree::put_sized(to, step.value);
+  if (step.has_ttl()) to = tree::put_varint(to, step.ttl_ms);
+  if (step.kind == StepKind::kAdd) {
+    to = tree::put_fixed(to, step.delta);
+    to = tree::put_fixed(tree::put_fixed(to, step.bounds.min), step.bounds.max);
+  }
+  packed.resize(to - packed.data());
+}
+
+std::optional<StepView> StepReader::next() {
+  std::optional<StepView> step;
+  if (malformed_ || rest_.empty()) return step;
+  malformed_ = !take_step(rest_, step.emplace());
+  if (malformed_) step.reset();
+  count_++;
+  return step;
+}
+
+bool are_well_formed_steps(std::string_view packed) {
+  size_t bytes = 0;
+  StepReader steps(packed);
+  while (const std::optional<StepView> step = steps.next()) {
+    bytes += step->key.size() + step->value.size();
+    if (steps.index() >= kMaxSteps || bytes > kMaxStepBytes) return false;
+  }
+  return !steps.malformed();
+}
+
+uint64_t least_ttl_ms(std::string_view packed) {
+  uint64_t least = 0;
+  for (StepReader steps(packed); const std::optional<StepView> step = steps.next();) {
+    if (step->ttl_ms != 0 && (least == 0 || step->ttl_ms < least)) least = step->ttl_ms;
+  }
+  return least;
+}
+
+bool may_store_a_value(std::string_view packed) {
+  for (StepReader steps(packed); const std::optional<StepView> step = steps.next();) {
+    if (step->kind <= StepKind::kPut || step->kind == StepKind::kAdd) return true;
+  }
+  return false;
+}
+
+KeyRanges keys_of_steps(std::string_view packed) {
+  std::vector<std::string_view> keys;
+  for (StepReader steps(packed); const std::optional<StepView> step = steps.next();) {
+    keys.push_back(step->key);
+  }
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  KeyRanges ranges;
+  for (const std::string_view key : keys) append(ranges, {std::string(key), successor_of(key)});
+  return ranges;
+}
+
+}  // namespace roamtree::walk

@@ -1,0 +1,93 @@
+// Packed steps: how a write of several steps (roamtree/steps.h) carries them, in a packet and in
+// the log (docs/formats/replica.md). They are read in place, so that a step allocates nothing.
+//
+// Each step stands alone, so two packed strings, one appended to the other, are a packed string.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/key_ranges.h"
+#include "proto/walk.pb.h"
+#include "roamtree/steps.h"
+
+namespace roamtree::walk {
+
+using StepKind = AtomicStep::Kind;
+
+// As AtomicStep, but it owns none of its bytes.
+struct StepView {
+  static StepView of(const AtomicStep& step);
+
+  StepKind kind = StepKind::kGet;
+  std::string_view key;
+  std::string_view value;
+  // Zero for none.
+  uint64_t ttl_ms = 0;
+  int64_t delta = 0;
+  Bounds bounds;
+
+  bool writes() const { return kind <= StepKind::kTouch; }
+  bool has_value() const { return kind <= StepKind::kPut || kind == StepKind::kExpect; }
+  bool has_ttl() const { return writes() && kind != StepKind::kErase; }
+  bool operator==(const StepView&) const = default;
+};
+
+void append_step(const StepView& step, std::string& packed);
+
+// Safe on any bytes:
+//   for (StepReader steps(packed); auto step = steps.next();) use(*step);
+class StepReader {
+ public:
+  explicit StepReader(std::string_view packed) : rest_(packed) {}
+
+  // Empty at the end, or at the first step that is malformed or beyond a limit.
+  std::optional<StepView> next();
+  // The place of the latest step, counted from zero.
+  uint32_t index() const { return count_ - 1; }
+  bool malformed() const { return malformed_; }
+
+ private:
+  std::string_view rest_;
+  uint32_t count_ = 0;
+  bool malformed_ = false;
+};
+
+// Whether all can be read, and they keep to kMaxSteps and kMaxStepBytes.
+bool are_well_formed_steps(std::string_view packed);
+// The shortest time to live among them, or zero. A write states that as its own, so that its home
+// treats it as one that takes a hold.
+uint64_t least_ttl_ms(std::string_view packed);
+inline std::string_view first_key_of(std::string_view packed) {
+  return StepReader(packed).next().value_or(StepView{}).key;
+}
+// Whether any of them is an insert, a put or an add.
+bool may_store_a_value(std::string_view packed);
+KeyRanges keys_of_steps(std::string_view packed);
+
+// The steps that a write of this kind and value carries. Empty if it has none.
+inline std::string_view steps_of(pb::Write::Kind kind, std::string_view value) {
+  const bool is_all_steps =
+      kind == pb::Write::ATOMIC || kind == pb::Write::PREPARE || kind == pb::Write::RESOLVE;
+  return is_all_steps ? value : std::string_view();
+}
+
+inline std::string_view steps_of(const pb::Continuation& write) {
+  return steps_of(write.write().kind(), write.write().value());
+}
+
+// Whether `test` is true of the write's own key, or of that of any of its steps.
+template <typename Test>
+bool any_key_of(const pb::Continuation& write, Test test) {
+  if (test(std::string_view(write.key()))) return true;
+  const std::string_view packed = steps_of(write);
+  if (packed.empty()) return false;
+  for (StepReader steps(packed); const std::optional<StepView> step = steps.next();) {
+    if (step->key != write.key() && test(step->key)) return true;
+  }
+  return false;
+}
+
+}  // namespace roamtree::walk
