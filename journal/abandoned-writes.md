@@ -40,6 +40,7 @@ The extra poll was measured with redis-benchmark, on a machine with a load of 55
 ## What went wrong
 
 - The first version gave cancellations no room of their own. In 3 of 80 seeds (5019, 5026, 5038) the request ID table was full, so a key stayed unreadable for as long as IDs are kept. They may now exceed each limit by a quarter.
+- The first version missed the close of a connection that still waited to be accepted, since a turn accepts only 64. Such a close is now dated back to when the backlog began.
 - One story failed under the fetch policy, and looked like a cancellation that had got through. Its attempts had named an old leaf, and would have failed anyway. The stories now refresh the leaf first.
 
 ## Clones
@@ -50,7 +51,7 @@ fingerprint covers it. A write with no nonce has the fingerprints that it always
 ## Limits
 
 - Another gateway, or a restarted one, knows nothing of the write. The background cancellation narrows that window, and cannot close it.
-- A close is not seen while its connection still waits to be accepted. The gateway accepts 64 in a turn.
+- A close that a proxy holds back, or that is stuck behind unread commands, is not seen. Then only a write that has been running for a second is waited for.
 - A write whose ID is over twenty minutes ahead is not cancelled. Its attempt would have to stay on its way for ten.
 
 ## Tests

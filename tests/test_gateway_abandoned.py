@@ -66,15 +66,20 @@ def test_a_write_that_its_client_gave_up_does_not_undo_a_sale(new_cluster, new_g
     assert_sales_last(gateway, buyers)
 
 
-def test_a_paused_gateway_finds_the_sale_before_the_write_that_was_given_up(new_cluster, new_gateway):
+@pytest.mark.parametrize("accepted", [True, False])
+def test_a_paused_gateway_finds_the_sale_before_the_write_that_was_given_up(new_cluster, new_gateway,
+                                                                            accepted):
     gateway = warm_gateway(new_cluster(), new_gateway)
     buyers = [gateway.wire() for _ in SEATS]
-    holders = [gateway.wire() for _ in SEATS]
+    holders = [gateway.wire() for _ in SEATS] if accepted else []
     for wire in buyers + holders:
         assert wire("ECHO", "here") == "here"
     gateway.process.send_signal(signal.SIGSTOP)
     try:
-        for number, (seat, holder, buyer) in enumerate(zip(SEATS, holders, buyers)):
+        # So many that they are not all accepted in one turn.
+        crowd = [gateway.wire() for _ in range(200)]
+        for number, (seat, buyer) in enumerate(zip(SEATS, buyers)):
+            holder = holders[number] if accepted else gateway.wire()
             buyer.send(("ECHO", "first"))
             holder.send(hold(number, seat))
             holder.close()
@@ -82,6 +87,7 @@ def test_a_paused_gateway_finds_the_sale_before_the_write_that_was_given_up(new_
     finally:
         gateway.process.send_signal(signal.SIGCONT)
     assert {wire.read() for wire in buyers} == {"first"}
+    assert crowd[-1]("ECHO", "here") == "here"
     assert_sales_last(gateway, buyers)
 
 

@@ -178,6 +178,7 @@ void Gateway::run() {
     if (tls_) clock_watch_.look(clock_.now());
     if (stopping_ && listener_) wind_down();
     if (may_accept_) accept_waiting();
+    sequencer_.note_backlog(std::exchange(had_backlog_, may_accept_) || may_accept_);
     sequencer_.start_added();
     take_completions();
     if (clock_.now() >= sweep_at_) {
@@ -220,7 +221,19 @@ void Gateway::wait() {
   lock.unlock();
   const Instant wake_at =
       std::min({sweep_at_, logins_.next_due(), ending_.empty() ? kNever : ending_.front().first});
-  for (const epoll_event& event : poller_.wait(sleeps ? wake_at - clock_.now() : 0ns)) {
+  // The sequencer must hear of every hang-up, and one poll may not have room for all.
+  size_t events = take_events(sleeps ? wake_at - clock_.now() : 0ns);
+  for (size_t taken = events; events == net::Poller::kMaxEvents && taken <= connections_.size();
+       taken += events) {
+    events = take_events(0ns);
+  }
+  if (!handshakes_) return;
+  for (const uint64_t id : handshakes_->take_done()) due_.push_back(id);
+}
+
+size_t Gateway::take_events(Duration timeout) {
+  const std::span<const epoll_event> events = poller_.wait(timeout);
+  for (const epoll_event& event : events) {
     const uint64_t tag = event.data.u64;
     may_accept_ |= tag == kListenerTag;
     if (const auto found = connections_.find(tag); found != connections_.end()) {
@@ -229,8 +242,7 @@ void Gateway::wait() {
       due_.push_back(tag);
     }
   }
-  if (!handshakes_) return;
-  for (const uint64_t id : handshakes_->take_done()) due_.push_back(id);
+  return events.size();
 }
 
 void Gateway::accept_waiting() {

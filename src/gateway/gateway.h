@@ -130,6 +130,8 @@ class Gateway {
   Duration ping_timeout() const;
   void take_snapshot();
   void wait();
+  // Polls once, and returns how many events there were.
+  size_t take_events(Duration timeout);
   void accept_waiting();
   bool has_room_for(const std::string& host) const;
   bool make_room(net::Descriptor& socket, const std::string& host);
@@ -158,6 +160,8 @@ class Gateway {
   std::unique_ptr<net::HandshakeWorker> handshakes_;
   net::Descriptor listener_;
   bool may_accept_ = false;
+  // Whether the last turn left connections waiting to be accepted.
+  bool had_backlog_ = false;
   std::atomic<bool> stopping_ = false;
   // When connections are next checked for timeouts, and when a stop gives up waiting for them.
   Instant sweep_at_{};

@@ -79,7 +79,7 @@ void Sequencer::judge(Waiting waiting) {
     }
     add_write(waiting);
   }
-  if (!departed_.empty()) uses_.note(waiting.origin, waiting.call);
+  if (needs_uses()) uses_.note(waiting.origin, waiting.call);
   start_or_wait(std::move(waiting), std::nullopt);
 }
 
@@ -137,9 +137,15 @@ void Sequencer::note_end(const Origin& origin) {
   }
 }
 
+void Sequencer::note_backlog(bool has_backlog) {
+  if (has_backlog == backlog_after_.has_value()) return;
+  backlog_after_ = has_backlog ? std::optional(last_number_) : std::nullopt;
+  if (!needs_uses()) uses_ = {};
+}
+
 void Sequencer::note_departure(uint64_t connection, Departure departure) {
   const auto [departed, is_new] =
-      departed_.try_emplace(connection, Departed{.after = last_number_});
+      departed_.try_emplace(connection, Departed{.after = backlog_after_.value_or(last_number_)});
   departed->second.how = departure;
   if (!is_new) return;
   for (const auto& [number, write] : writes_) {
@@ -151,7 +157,7 @@ void Sequencer::note_departure(uint64_t connection, Departure departure) {
 
 void Sequencer::forget(uint64_t connection) {
   departed_.erase(connection);
-  if (departed_.empty()) uses_ = {};
+  if (!needs_uses()) uses_ = {};
 }
 
 }  // namespace roamtree::gateway

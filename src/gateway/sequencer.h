@@ -12,7 +12,9 @@
 //  3. Such a client's running writes soon stop being retried. If one then ends in "unknown", the
 //     library keeps it before all later calls (client/abandoned_writes.h).
 //  4. A call is judged only after the gateway has polled its sockets once more, and so has heard of
-//     every hang-up that reached it before that call did.
+//     every hang-up that reached it before that call did. The exception is a connection that has
+//     yet to be accepted, so a hang-up during a backlog of those is dated back to the backlog's
+//     start.
 //
 // Other writes to one key run together, so a hot key is no slower for this.
 #pragma once
@@ -25,6 +27,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -81,6 +84,9 @@ class Sequencer {
   void start_added();
   void note_end(const Origin& origin);
 
+  // Whether the gateway has left connections waiting to be accepted. Say that it has not only once
+  // the last of them has been polled.
+  void note_backlog(bool has_backlog);
   // It may be called again for the same connection.
   void note_departure(uint64_t connection, Departure departure);
   // The connection has no calls left, and will add none.
@@ -107,6 +113,7 @@ class Sequencer {
     uint64_t after = 0;
   };
 
+  bool needs_uses() const { return backlog_after_ || !departed_.empty(); }
   void note_slow_writes(Instant now);
   void judge(Waiting waiting);
   bool may_mislead(const Waiting& write) const;
@@ -128,7 +135,9 @@ class Sequencer {
   absl::btree_set<std::pair<std::string, uint64_t>> late_;
   uint64_t first_recent_ = 0;
   absl::flat_hash_map<uint64_t, Departed> departed_;
-  // It is kept only while some connection that has hung up is still there.
+  // The number of the last call before the backlog, if there is one.
+  std::optional<uint64_t> backlog_after_;
+  // It is kept only during a backlog, and while some connection that has hung up is still there.
   KeyUses uses_;
 };
 

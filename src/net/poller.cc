@@ -12,9 +12,6 @@
 namespace roamtree::net {
 namespace {
 
-// More than a server's busy links. Any beyond these are reported by the next wait.
-constexpr int kMaxEvents = 1024;
-
 timespec to_timespec(Duration duration) {
   duration = std::max(duration, 0ns);
   return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};

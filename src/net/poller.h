@@ -19,6 +19,8 @@ class Poller {
  public:
   // The tag of the event that `wake` causes.
   static constexpr uint64_t kWakeTag = 0;
+  // More than a server's busy links. Any beyond these are reported by the next wait.
+  static constexpr int kMaxEvents = 1024;
 
   Poller();
   // False if the process had no descriptors to spare. Nothing can then be waited for.
