@@ -18,13 +18,15 @@ A relative path in settings is taken from the file's folder, and a server refuse
 Latin-1 is refused and not converted, since its bytes do not say which of the one-byte encodings they are in. A last line with no newline is still refused, since it
 may have lost its expiry time. Boost.Locale's `utf.hpp` does the decoding; it is a header, and Boost was a dependency already.
 
+Of 44 variants of a sample, three loaded differently with no message: decomposed accents, a no-break space, and swapped columns. All three are valid rows.
+
 ## A zone in Latin-1
 
 Protocol Buffers serialise a `string` that is not UTF-8, and refuse to parse it. A planner took its own report without parsing it, and logged a
 directory with its own zone. Every replica then aborted at that entry, at every start.
 
 - `serve` refuses such a zone, machine, address or host name.
-- `machine` and `zone` are now `bytes`, which is the same on the wire. So a poisoned log applies, and the planner then writes the mended names.
+- `machine` and `zone` are now `bytes`, which is the same on the wire. So a poisoned log applies, and the planner then writes the mended names. That was tried once, on a cluster that 0.4.0 had poisoned: it served, and verified.
 - That change alone would have made a rolling upgrade worse: a new planner would accept an old server's bad name, and log it for old replicas. So the planner escapes it.
 - A directory is the only entry with text. It is parsed before it is proposed, so that a mistake stops one server and not all.
 - `up --json` and `up --tls` refuse a folder whose path JSON cannot hold. With replacement characters, the output would name a folder that does not exist.

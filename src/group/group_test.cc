@@ -269,6 +269,14 @@ TEST_F(GroupTest, ALoadStopsAtItsBranchsEndAndItsRetrySaysTheSameAfterAJoin) {
   EXPECT_EQ(b->rows(), 2);
 }
 
+TEST(Command, ParsesADirectoryThatAnOlderProgramLoggedWithNamesInLatin1) {
+  pb::Command command;
+  pb::Directory::Server& server = *command.mutable_directory()->add_servers();
+  server.set_machine("Z\xfcrich");
+  server.set_zone("Z\xfcrich");
+  EXPECT_TRUE(Group::parse(command.SerializeAsString(), command));
+}
+
 TEST(Command, ParsesWhateverWasWithinTheLimitOfDepthInItsPacket) {
   // An unknown field, number 15, as groups within groups.
   const std::string nested = std::string(99, '\x7b') + std::string(99, '\x7c');
