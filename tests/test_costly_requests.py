@@ -18,7 +18,6 @@ ALLOWED_MIB = 150
 CHEAP_MESSAGES = {
     "directory": ("control { directory_query {} }", True),
     "nothing": ("continuations {}", True),
-    "old check": ("continuations { old_check { " + 'leaves: "" ' * 250 + "} timeout_ms: 9999 }", True),
     "top node": ("continuations { fetch { top: true level: 255 } timeout_ms: 9999 }", True),
     "scan": ("continuations { scan {} timeout_ms: 9999 }", True),
     "check": ('continuations { key: "a" check { items { key: "a" } } timeout_ms: 9999 }', True),

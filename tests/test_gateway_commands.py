@@ -109,7 +109,7 @@ def test_with_long_cursors_a_scan_goes_on_through_another_gateway(cluster, new_g
 
 
 def test_a_cursor_fits_a_double_and_is_refused_by_a_process_that_did_not_make_it(cluster, new_gateway, key):
-    here, there = new_gateway(cluster), new_gateway(cluster, "--short-cursors")
+    here, there = new_gateway(cluster), new_gateway(cluster)
     here.wire().pipeline(*(("SET", key + name, "") for name in "ab"))
     page = ("MATCH", key + "*", "COUNT", 1)
     cursor, _ = here.wire()("SCAN", 0, *page)

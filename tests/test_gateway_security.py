@@ -171,7 +171,7 @@ def test_a_web_page_cannot_post_commands(cluster, gateway):
 
 
 def test_a_client_that_never_reads_is_held_back_and_then_dropped(cluster, new_gateway, key):
-    gateway = new_gateway(cluster, "--patience", 2)
+    gateway = new_gateway(cluster, "--client-timeout", 2)
     bystander, glutton = gateway.wire(), gateway.wire()
     assert bystander("SET", key, "v" * MAX_VALUE_BYTES) == "OK"
     # All of it would be 16 GB of replies.

@@ -38,7 +38,7 @@ MESSAGES = {
     "Continuation.check": ("read-only", "continuations { group: 1 timeout_ms: 60000 check {} }", "replies"),
     "Continuation.dates_query": ("read-only", "continuations { timeout_ms: 60000 dates_query {} }", "replies"),
     "Packet.replies": ("server", "replies { call: 1 }", None),
-    "Packet.pace_us": ("server", "pace_us: 1", None),
+    "Packet.nearest_ms": ("server", "nearest_ms: 1", None),
     "ControlMessage.hello": ("server", 'control { hello { server { address: "x:1" } } }', None),
     "ControlMessage.directory_answer": ("server", "control { directory_answer {} }", None),
     "ControlMessage.roll_call": ("server", "control { roll_call { nonce: 1 } }", None),

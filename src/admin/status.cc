@@ -90,8 +90,7 @@ Table server_table(const ClusterStatus& status) {
     if (server.up) {
       row.insert(row.end(), {std::to_string(server.replicas), std::to_string(server.groups_led),
                              std::to_string(server.keys), mebibytes(server.bytes),
-                             server.safe_to_stop ? "yes" : "NO",
-                             server.version.empty() ? "before 0.3.0" : server.version});
+                             server.safe_to_stop ? "yes" : "NO", server.version});
     }
   }
   return table;

@@ -277,6 +277,7 @@ void Planner::raise_feature_level(pb::Directory& next) const {
       std::ranges::all_of(holders(next), [&](PeerId id) { return cluster_view_.is_present(id); })) {
     next.set_feature_level(offered);
   }
+  next.set_feature_level(std::max(next.feature_level(), raw(kOldestFeatureLevel)));
 }
 
 // Each drain is judged again, in turn: two drains that are each safe may not be safe together.

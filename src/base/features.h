@@ -7,12 +7,16 @@
 //  2. Once all offer a level, the planner writes it in the directory. A server that hears of this
 //     first marks its disk, so that an older program refuses the disk, and from then on ignores
 //     servers whose programs are older.
-//  3. Each home then logs the level in its group, so that all replicas change what they apply at
-//     the same entry.
+//  3. Each home that has heard of it logs the level in its group, so that all replicas change what
+//     they apply at the same entry.
 //
 // So what replicas apply depends on the group's level, and all else on the directory's. Until step
 // 2 a server may go back to the older program. A replica that meets a level or a command that it
 // does not know stops its server, and never skips the entry.
+//
+// Programs below kOldestFeatureLevel are always ignored, so that level needs no offers: planners
+// and homes raise old data to it at once, and a home serves nothing before its group has logged it.
+// Lower levels matter only to how the entries of old logs are applied.
 #pragma once
 
 #include <cstdint>
@@ -21,8 +25,11 @@ namespace roamtree {
 
 enum class FeatureLevel : uint32_t {};
 
-// Programs of this level know nothing of levels.
+// Every group begins at this level.
 inline constexpr FeatureLevel kFirstFeatureLevel{0};
+// The least that another program must know to run beside this one, and the release that has it.
+inline constexpr FeatureLevel kOldestFeatureLevel{3};
+inline constexpr char kOldestRelease[] = "0.4.0";
 // The newest that this program knows.
 inline constexpr FeatureLevel kNewestFeatureLevel{4};
 
@@ -46,16 +53,6 @@ inline constexpr FeatureLevel kGenerations{1};
 // of such changes.
 inline constexpr FeatureLevel kChangesInPlace{2};
 
-// A log entry may hold many writes (group/logged_write.h).
-inline constexpr FeatureLevel kWriteBatches{2};
-
-// Homes answer the checks by which mirrors are kept. An older server would take one for a lookup,
-// or close the connection of the client that sent it.
-inline constexpr FeatureLevel kMirrors{2};
-
-// A group whose time has gone ahead since it agreed to a move refuses the slice, if that has holds.
-inline constexpr FeatureLevel kTimeLimitOnAdoption{3};
-
 // A group stops if it has gone back to before one of its moves (home/move/history_check.h).
 inline constexpr FeatureLevel kForgottenMoves{3};
 
@@ -77,9 +74,6 @@ inline constexpr FeatureLevel kSessionReserve{3};
 // The top branch drops a leaf whose only row repeats the route before it.
 inline constexpr FeatureLevel kTopDropsBoundaries{3};
 
-// A continuation says how old its call is. With TLS, an older server would close the connection.
-inline constexpr FeatureLevel kCallAges{3};
-
 // Every replica that recovers claims its address first (raft/recovery.h).
 inline constexpr FeatureLevel kClaims{3};
 
@@ -93,9 +87,6 @@ inline constexpr FeatureLevel kNonces{4};
 // Retry records hold fingerprints in which no two differences can cancel (group/fingerprint.h).
 inline constexpr FeatureLevel kUnseededFingerprints{3};
 
-// A node store holds its checkpoint's record twice. An older program would take that for damage.
-inline constexpr FeatureLevel kSpareRecords{3};
-
 // A group whose time is right can drop the retry records of a wrong time (group/retry_records.h).
 inline constexpr FeatureLevel kPurgeAhead{3};
 
@@ -106,17 +97,6 @@ inline constexpr FeatureLevel kCheckedRescue{3};
 // Packets, continuations and results state their eras (home/eras.h). An older server states none,
 // so its results would all be refused.
 inline constexpr FeatureLevel kStatedEras{3};
-
-// Servers say which of their groups holds a key (client/locator.h). With TLS, an older server would
-// close the connection.
-inline constexpr FeatureLevel kRouteQueries{3};
-
-// A load may carry a request ID. An older server would call it malformed.
-inline constexpr FeatureLevel kLoadsWithRequestIds{3};
-
-// A backup asks for the dates of the request IDs that have been run, and a restore bars them
-// (group/group_time.h). An older server would take the one for a lookup, and refuse the other.
-inline constexpr FeatureLevel kDatesInBackups{3};
 
 // A load skips the rows that have ended, and can leave present keys alone (group/load.h). A group
 // lists the restores that have not finished (group/unfinished_restores.h).

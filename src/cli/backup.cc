@@ -76,32 +76,22 @@ class Output {
   net::Descriptor file_;
 };
 
-// Empty if the cluster's feature level is too low to tell.
-std::optional<pb::DateSet> find_used_dates(Client& client) {
-  const std::optional<pb::DateSet> found = ask_for_dates(client);
-  if (!found) return std::nullopt;
+pb::DateSet find_used_dates(Client& client) {
   pb::DateSet merged;
-  group::DateSet(*found, kMaxDateIntervals).save(merged);
+  group::DateSet(ask_for_dates(client), kMaxDateIntervals).save(merged);
   return merged;
 }
 
 uint64_t write_rows(Client& client, const KeyRange& range, BackupWriter::Sink sink) {
   ProgressLine progress;
-  const bool has_dates = find_used_dates(client).has_value();
-  BackupWriter writer(std::move(sink), has_dates, range);
+  BackupWriter writer(std::move(sink), range);
   uint64_t count = 0;
   for_each_row(client, {.from = range.low, .to = range.high}, [&](const Row& row) {
     writer.add(row);
     if (++count % kRowsPerProgress == 0) progress.show(fmt::format("Copied {} rows", count));
   });
-  // After the scan, so that they cover every write that it saw. By now the client has also heard
-  // the level of the servers that answered the scan.
-  const std::optional<pb::DateSet> dates = find_used_dates(client);
-  if (dates.has_value() != has_dates) {
-    throw Failure(Outcome::kRefused,
-                  "The cluster's feature level changed during the backup; run it again.");
-  }
-  writer.finish(dates.value_or(pb::DateSet()));
+  // After the scan, so that they cover every write that it saw.
+  writer.finish(find_used_dates(client));
   return count;
 }
 
@@ -117,9 +107,8 @@ KeyRange BackupRequest::range() const {
       "--from is not below --to, so the range is empty; give the lesser key to --from.");
 }
 
-std::optional<pb::DateSet> ask_for_dates(Client& client) {
+pb::DateSet ask_for_dates(Client& client) {
   const Result result = RequestDates::find_used(client);
-  if (result.outcome == Outcome::kNo) return std::nullopt;
   if (!result.ok()) throw Failure(result.outcome, result.message);
   pb::DateSet found;
   found.ParseFromString(result.value.value_or(""));

@@ -25,7 +25,7 @@ struct BackupRequest {
 // One scan of a live index, so not a point in time. A file is replaced only by a whole backup.
 void backup(Client& client, const BackupRequest& request);
 
-// What all branches answer to a pb::DatesQuery. Empty below the feature level kDatesInBackups.
-std::optional<pb::DateSet> ask_for_dates(Client& client);
+// What all branches answer to a pb::DatesQuery.
+pb::DateSet ask_for_dates(Client& client);
 
 }  // namespace roamtree::cli

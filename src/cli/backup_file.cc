@@ -37,9 +37,8 @@ uint64_t checksum_of(std::string_view bytes, uint64_t previous) {
 }
 
 // The oldest that will do, so that older programs can restore as much as possible.
-uint32_t version_for(bool has_dates, const KeyRange& range) {
-  if (range != KeyRange()) return kVersionWithRange;
-  return has_dates ? kVersionWithDates : kVersionWithoutDates;
+uint32_t version_for(const KeyRange& range) {
+  return range == KeyRange() ? kVersionWithDates : kVersionWithRange;
 }
 
 bool is_storable(const tree::Row& row) {
@@ -48,13 +47,10 @@ bool is_storable(const tree::Row& row) {
 
 }  // namespace
 
-BackupWriter::BackupWriter(Sink sink, bool has_dates, const KeyRange& range)
-    : sink_(std::move(sink)),
-      version_(version_for(has_dates, range)),
-      checksum_(checksum_of(header(version_), 0)),
-      rows_(block_) {
-  sink_(header(version_));
-  if (version_ != kVersionWithRange) return;
+BackupWriter::BackupWriter(Sink sink, const KeyRange& range)
+    : sink_(std::move(sink)), checksum_(checksum_of(header(version_for(range)), 0)), rows_(block_) {
+  sink_(header(version_for(range)));
+  if (version_for(range) != kVersionWithRange) return;
   for (const std::string& bound : {range.low, range.high}) {
     block_ = bound;
     sink_(close_block());
@@ -70,8 +66,6 @@ void BackupWriter::finish(const pb::DateSet& used_dates) {
   if (!block_.empty()) sink_(close_block());
   // An empty block marks the end of the rows.
   sink_(close_block());
-  RT_CHECK(version_ >= kVersionWithDates || used_dates.intervals().empty());
-  if (version_ == kVersionWithoutDates) return;
   for (const pb::DateSet::Interval& interval : used_dates.intervals()) {
     block_ += bytes_of(interval.first_ms()) + bytes_of(interval.last_ms());
   }

@@ -22,12 +22,10 @@ class BackupWriter {
  public:
   using Sink = std::function<void(std::string_view)>;
 
-  // The header says whether dates will follow the rows, so that a cut before them is noticed.
-  explicit BackupWriter(Sink sink, bool has_dates = false, const KeyRange& range = {});
+  explicit BackupWriter(Sink sink, const KeyRange& range = {});
 
   void add(const Row& row);
-  // Writes the end mark, without which the output is not a valid backup. There may be dates only
-  // if the header has said so.
+  // Writes the end mark and the dates, without which the output is not a valid backup.
   void finish(const pb::DateSet& used_dates = {});
 
  private:
@@ -35,7 +33,6 @@ class BackupWriter {
   std::string close_block();
 
   const Sink sink_;
-  const uint32_t version_;
   uint64_t checksum_;
   std::string block_;
   std::optional<tree::RowWriter> rows_;

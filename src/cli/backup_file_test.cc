@@ -16,8 +16,7 @@ using testing::HasSubstr;
 // The header, and then each block.
 std::vector<std::string> pieces_of(const std::vector<Row>& rows, const pb::DateSet& dates = {}) {
   std::vector<std::string> pieces;
-  BackupWriter writer([&](std::string_view bytes) { pieces.emplace_back(bytes); },
-                      !dates.intervals().empty());
+  BackupWriter writer([&](std::string_view bytes) { pieces.emplace_back(bytes); });
   for (const Row& row : rows) writer.add(row);
   writer.finish(dates);
   return pieces;
@@ -99,13 +98,20 @@ TEST(BackupFile, KeepsUsedDatesAndNoticesEveryCut) {
   EXPECT_THAT(problem_of(whole + whole), HasSubstr("past its end"));
 }
 
-TEST(BackupFile, StillReadsDatesBehindTheFirstVersion) {
+TEST(BackupFile, ReadsTheFirstVersionWithOrWithoutDates) {
   const auto bytes_of = [](auto number) {
     return std::string(reinterpret_cast<const char*>(&number), sizeof number);
   };
-  const std::string older = join(pieces_of(kSeats));
+  std::string rows;
+  tree::RowWriter(rows).add({"seat", "sold", 0});
+  std::string older = "roamtree backup\n" + bytes_of(uint32_t{1});
+  uint64_t seed = XXH3_64bits(older.data(), older.size());
+  for (const std::string& each : {rows, std::string()}) {
+    seed = XXH3_64bits_withSeed(each.data(), each.size(), seed);
+    older += bytes_of(static_cast<uint32_t>(each.size())) + each + bytes_of(seed);
+  }
+  EXPECT_EQ(read(older), (std::vector<Row>{{"seat", "sold"}}));
   const std::string block = bytes_of(uint64_t{1000}) + bytes_of(uint64_t{1007});
-  const auto seed = tree::load<uint64_t>(&older[older.size() - sizeof(uint64_t)]);
   const std::string whole = older + "dates\n" + bytes_of(uint32_t{16}) + block +
                             bytes_of(XXH3_64bits_withSeed(block.data(), block.size(), seed));
   std::istringstream input(whole);

@@ -69,7 +69,7 @@ class Restore {
   }
 
   void require_no_keys() {
-    const pb::Restores unfinished = ask_for_dates(client_).value_or(pb::DateSet()).unfinished();
+    const pb::Restores unfinished = ask_for_dates(client_).unfinished();
     const auto is_unfinished_at = [&](std::string_view key) {
       return std::ranges::any_of(unfinished.restores(), [&](const pb::Restore& restore) {
         return restore.backup() == backup_->checksum() &&
@@ -198,11 +198,7 @@ class Restore {
           "Below feature level 4 a restore may overwrite a write that is made meanwhile; finish "
           "the upgrade, or stop all writers and give --replace.");
     }
-    if (!dates.intervals().empty() && !is_supported(RequestDates::bar(client_, serialize(dates)))) {
-      print_aside(
-          "This cluster is below feature level 3, so a request ID from before the backup would run "
-          "again here while it is under ten minutes old.\n");
-    }
+    if (!dates.intervals().empty()) is_supported(RequestDates::bar(client_, serialize(dates)));
     return false;
   }
 

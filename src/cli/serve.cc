@@ -145,7 +145,8 @@ server::ServerSettings server_settings(const ServeRequest& request) {
   }
   if (request.repair_after) settings.control_plane.placement.repair_after = *request.repair_after;
   if (request.feature_level) {
-    settings.control_plane.feature_level = FeatureLevel{*request.feature_level};
+    settings.control_plane.feature_level =
+        std::max(FeatureLevel{*request.feature_level}, kOldestFeatureLevel);
   }
   if (request.scrub_pause) settings.replica.scrub.pause = *request.scrub_pause;
   if (request.stop_wait) settings.control_plane.stop_timeout = *request.stop_wait;

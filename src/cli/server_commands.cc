@@ -120,7 +120,7 @@ std::vector<CLI::Option*> add_tuning_flags(CLI::App& command, ServeRequest& requ
                      "Override the part of that which holds cached nodes, for experiments"),
           add_parsed(command, "--feature-level", "N", request.feature_level,
                      between(0, static_cast<int>(kNewestFeatureLevel)),
-                     "Offer no higher level, so that an upgrade can still be rolled back"),
+                     "Offer no higher level (3 at least), so that an upgrade can be undone"),
           add_parsed(command, "--clock-jump-wait", "SECONDS", request.clock_jump_wait_s,
                      between(0.0, 1e6), "How long a clock's jump is ignored (default: 600)"),
           add_parsed(command, "--demote-after", "SECONDS", request.demote_after, parse_seconds,
@@ -241,8 +241,6 @@ void add_gateway(CLI::App& app, ClusterFlags& cluster) {
              "Which pipelined commands run together: none, reads or all (default: none)");
   command.add_flag("--long-cursors", settings->cursors.are_long,
                    "SCAN's cursors are good at any gateway, but too wide for many clients");
-  // It asks for the default, and is kept, unlisted, so that older command lines still work.
-  command.add_flag("--short-cursors")->group("");
   add_parsed(command, "--max-connections", "N", settings->max_connections,
              between<uint64_t>(1, 1'000'000), "In all (default: 10000)");
   add_parsed(command, "--max-per-host", "N", settings->max_connections_per_host,
@@ -251,9 +249,6 @@ void add_gateway(CLI::App& app, ClusterFlags& cluster) {
              "For all clients' commands and unread replies (default: 512)");
   add_parsed(command, "--client-timeout", "SECONDS", settings->client_timeout, parse_seconds,
              "How long a client may take to authenticate, or to read (default: 30)");
-  // Its former name, which --help leaves out.
-  add_parsed(command, "--patience", "SECONDS", settings->client_timeout, parse_seconds, "")
-      ->group("");
   cluster.add_policy_to(command);
 }
 

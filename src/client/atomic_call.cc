@@ -70,9 +70,7 @@ class AtomicCall final : public Call {
     return options_.make_request_id && !options_.request_id;
   }
   void set_request_id(const RequestId& id) override { result_.request_id = id; }
-  bool switch_to_request_id(FeatureLevel /*level*/) override {
-    return options_.make_request_id = true;
-  }
+  void switch_to_request_id() override { options_.make_request_id = true; }
 
   Next take(pb::Reply& reply) override {
     pb::StepResults results;

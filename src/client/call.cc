@@ -108,9 +108,7 @@ class WriteCall final : public ResultCall {
   bool should_give_up() const override {
     return options_.should_give_up && options_.should_give_up();
   }
-  bool switch_to_request_id(FeatureLevel /*level*/) override {
-    return options_.make_request_id = true;
-  }
+  void switch_to_request_id() override { options_.make_request_id = true; }
 
  private:
   static bool is_shorter(const std::string& a, const std::string& b) { return a.size() < b.size(); }
@@ -207,9 +205,7 @@ class BulkWriteCall : public ResultCall {
   bool is_bulk() const override { return true; }
   bool wants_request_id() const override { return wants_request_id_; }
   void set_request_id(const RequestId& id) override { request_id_ = id; }
-  bool switch_to_request_id(FeatureLevel level) override {
-    return wants_request_id_ = level >= kLoadsWithRequestIds;
-  }
+  void switch_to_request_id() override { wants_request_id_ = true; }
 
  protected:
   pb::Write& begin_write(pb::Write::Kind kind, const std::string& key,
@@ -341,7 +337,6 @@ class UsedDatesCall final : public ResultCall {
   using ResultCall::ResultCall;
 
   std::string input_error() const override { return ""; }
-  bool is_optional() const override { return true; }
   bool is_bulk() const override { return true; }
 
   void describe(pb::Continuation& continuation) const override {

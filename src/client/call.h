@@ -48,9 +48,8 @@ class Call {
   // True for a write whose caller has asked the engine to make its RequestId.
   virtual bool wants_request_id() const { return false; }
   virtual void set_request_id(const RequestId& /*id*/) {}
-  // Makes `wants_request_id` true from now on. Returns false if the call can only use a session in
-  // a cluster of this level.
-  virtual bool switch_to_request_id(FeatureLevel /*level*/) { return false; }
+  // Makes `wants_request_id` true from now on. Every call that writes overrides this.
+  virtual void switch_to_request_id() {}
   // True if the caller no longer wants any attempt to be made.
   virtual bool should_give_up() const { return false; }
   // True if the call should wait out an overload rather than be refused.

@@ -368,7 +368,7 @@ void Engine::attempt(PendingCall& pending) {
   attempt_timeout = std::clamp(pending.deadline - now, Duration(0), attempt_timeout);
   continuation_.set_timeout_ms(
       std::chrono::ceil<std::chrono::milliseconds>(attempt_timeout).count());
-  if (pending.attempt > 1 && directory_.get().feature_level() >= raw(kCallAges)) {
+  if (pending.attempt > 1) {
     continuation_.set_age_ms(least_age_ms(now - pending.started_at));
   }
   pending_calls_.set_timer(pending, now + attempt_timeout);
@@ -438,9 +438,7 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
         std::chrono::ceil<std::chrono::milliseconds>(std::max(due - now, Duration{})).count());
     pending_calls_.set_timer(*pending, due);
   }
-  if (*demand != 1 && transport_.has_stated_signal(pending->sent_to->link)) {
-    continuation.set_demand(*demand);
-  }
+  if (*demand != 1) continuation.set_demand(*demand);
   if (!walk::changes_state(continuation)) return true;
 
   if (abandoned_writes_.are_too_many_for(continuation, group)) {
@@ -614,8 +612,8 @@ void Engine::rejected(PendingCall& pending, const pb::Reply& reply) {
     return attempt(pending);
   }
   // A request ID is recorded on the group's disk, where there is far more room.
-  if (reply.no_room_for_session() && pending.write.uses_session && pending.may_be_redated() &&
-      pending.call->switch_to_request_id(FeatureLevel{directory_.get().feature_level()})) {
+  if (reply.no_room_for_session() && pending.write.uses_session && pending.may_be_redated()) {
+    pending.call->switch_to_request_id();
     sessions_.close(pending.write);
   }
   // The group refused the date of the ID, because the group's time is not the cluster's, or because

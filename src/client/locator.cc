@@ -17,7 +17,6 @@ constexpr size_t kMostRounds = 8;
 }  // namespace
 
 void Locator::want(Position at) {
-  if (directory_.get().feature_level() < raw(kRouteQueries)) return;
   auto& places = *query_.mutable_places();
   const auto is_same = [&](const auto& place) {
     return place.key() == at.key && place.before() == at.before;

@@ -1,8 +1,8 @@
 // The calls by which a backup takes the dates of a cluster's request IDs to another cluster, so
 // that no retry runs again there (group/group_time.h). They are not part of the public interface.
 //
-// Dates are the bytes of a pb::DateSet. The first two calls block, visit every branch in turn, and
-// end in kNo if the cluster is below the feature level kDatesInBackups.
+// Dates are the bytes of a pb::DateSet. The first two calls block, and visit every branch in turn.
+// A bar that names a restore ends in kNo below the feature level kCarefulLoads.
 #pragma once
 
 #include <string>

@@ -165,6 +165,7 @@ void Gossip::adopt(const pb::Directory& directory) {
              directory.version() > directory_.get().version() &&
              !is_of_another_halted_era(directory.version())) {
     if (directory.feature_level() > directory_.get().feature_level()) {
+      directory_.note_level(FeatureLevel{directory.feature_level()});
       // The identity must be saved first, so that older programs refuse the disk before anything of
       // the new level is written on it.
       return identity_.save(directory, [this, directory] { use(directory); });

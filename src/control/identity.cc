@@ -59,8 +59,8 @@ std::optional<pb::Directory> Identity::load() {
     fatal_error_ = status;
   } else if (identity && identity->has_directory()) {
     claimed_ = true;
-    format_ = identity->format();
-    may_lack_spare_ = format_ < format_for(kNewestFeatureLevel);
+    format_ = std::max(format_, identity->format());
+    may_lack_spare_ = identity->format() < format_for(kOldestFeatureLevel);
     lineage_ = identity->lineage();
     if (identity->jumped_from_ms() != identity->jumped_to_ms()) {
       jump_ = {from_unix_ms(identity->jumped_from_ms()), from_unix_ms(identity->jumped_to_ms())};

@@ -73,7 +73,7 @@ class Identity {
   store::Disk& disk_;
   const std::string address_;
   // Rises with the cluster's feature level, so that older programs refuse the disk.
-  uint32_t format_ = format_for(kFirstFeatureLevel);
+  uint32_t format_ = format_for(kOldestFeatureLevel);
   pb::Lineage lineage_;
   std::optional<Leap> jump_;
   bool is_draining_ = false;

@@ -100,7 +100,7 @@ TEST_F(BoundedEdit, APurgeOfLongKeysTakesManyShortEntries) {
 
 // As in a log that an older program wrote, or that it shares.
 TEST_F(BoundedEdit, AtAnOlderLevelAPurgeIsAsLongAsEverButKeepsNoReplacedNodes) {
-  begin(kWriteBatches);
+  begin(kChangesInPlace);
   record_ids_of_long_keys(500);
   nodes.watch();
   purge();

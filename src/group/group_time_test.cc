@@ -92,8 +92,8 @@ pb::Write bar_of(const pb::DateSet& dates) {
 
 TEST_P(GroupTimeTest, ARestoreBarsTheDatesThatItsSourceUsedAndNoOthers) {
   TestGroup restored(kFirstGroup);
-  a.raise_to(kDatesInBackups);
-  b.raise_to(kDatesInBackups);
+  a.raise_to(kOldestFeatureLevel);
+  b.raise_to(kOldestFeatureLevel);
   const pb::Write past = put(kStartMs - kMinuteMs);
   const pb::Write ahead = put(kStartMs + kMinuteMs);
   for (TestGroup* group : {&a, &restored}) group->write("known", past);
@@ -116,7 +116,7 @@ TEST_P(GroupTimeTest, ARestoreBarsTheDatesThatItsSourceUsedAndNoOthers) {
 }
 
 TEST_P(GroupTimeTest, NoClientCanBarTheDistantFuture) {
-  a.raise_to(kDatesInBackups);
+  a.raise_to(kOldestFeatureLevel);
   pb::DateSet dates;
   dates.add_intervals()->set_last_ms(kStartMs + kDayMs);
   a.write("a", bar_of(dates));

@@ -6,7 +6,7 @@
 // Each write in it is still applied by itself, in order, and has a result of its own.
 //
 // walk/operation.h says which kinds of write fit. The others are logged singly, as a pb::Command.
-// So are versioned writes, and all writes below the feature level kWriteBatches.
+// So are versioned writes, and all writes in logs from before feature level 2.
 #pragma once
 
 #include <cstdint>

@@ -232,7 +232,7 @@ TEST_F(RetryRecordsTest, ASessionsRecordAnswersNoWriteOfAnotherDateToAnotherShor
 }
 
 TEST(RetryRecords, ARecordWithAnOldFingerprintStillAnswersItsRetry) {
-  TestGroup group{kFirstGroup, 1, kRetentionMs, kWriteBatches};
+  TestGroup group{kFirstGroup, 1, kRetentionMs, kChangesInPlace};
   const pb::Write in_a_session = session_write(kInsert, "alice", 1, 1);
   const pb::Write with_an_id = caller_write(kInsert, "bob", 1);
   group.write("a", in_a_session);

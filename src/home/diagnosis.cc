@@ -10,10 +10,8 @@ namespace {
 
 // A session that is refused for holding more than its share has only itself to blame.
 bool has_room_for_smallest_records(const group::Group& group) {
-  return group.level() < kBoundedRetryRecords ||
-         (group::has_room_in_request_id_table(group.request_id_table_usage(), 0) &&
-          group::has_room_for_session(group.session_usage(),
-                                      group.sessions().bytes_needed({}, "")));
+  return group::has_room_in_request_id_table(group.request_id_table_usage(), 0) &&
+         group::has_room_for_session(group.session_usage(), group.sessions().bytes_needed({}, ""));
 }
 
 std::optional<Obstacle> diagnose_whole_group(const replica::Replica& replica,

@@ -103,7 +103,7 @@ void Home::serve(pb::Continuation& continuation) {
 }
 
 bool Home::run(pb::Continuation& continuation) {
-  if (!leadership_.group().has_begun()) return false;
+  if (!leadership_.group().has_begun() || is_below_oldest_level()) return false;
   const Instant now = clock_.now();
   leadership_.refresh_clocks(now);
   const group::OwnedBranch* owned =
@@ -142,14 +142,12 @@ bool Home::run(pb::Continuation& continuation) {
       return reader_.scan(continuation, *owned, now);
     case pb::Continuation::kFetch:
       return reader_.fetch(continuation, *owned);
-    case pb::Continuation::kOldCheck:
-      responder_.answer(leadership_, continuation, *owned);
-      return true;
     case pb::Continuation::kInspect:
       return reader_.inspect(continuation, *owned);
     case pb::Continuation::kDatesQuery:
       return reader_.tell_used_dates(continuation, *owned);
     case pb::Continuation::kCheck:
+    case pb::Continuation::kOldCheck:
     case pb::Continuation::OPERATION_NOT_SET:
       break;
   }
@@ -192,7 +190,7 @@ void Home::back_up(pb::Continuation& continuation, Instant now) {
 void Home::reset_time() {
   const Instant now = clock_.now();
   leadership_.refresh_clocks(now);
-  if (leadership_.group().level() < kResettableTime || !leadership_.is_followed(now)) return;
+  if (is_below_oldest_level() || !leadership_.is_followed(now)) return;
   const std::chrono::milliseconds ahead = leadership_.time_ahead();
   if (ahead == 0ms && leadership_.group().may_be_filled_by_records_ahead()) {
     pb::Command purge;
@@ -213,6 +211,7 @@ void Home::applied(replica::LogIndex index, replica::Term term, group::ApplyResu
 }
 
 void Home::receive(PeerId from, pb::MoveMessage& message) {
+  if (is_below_oldest_level()) return;
   mover_.receive(message);
   receiver_.receive(from, message);
 }

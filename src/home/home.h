@@ -84,6 +84,8 @@ class Home {
   tree::NodeSource& nodes() const { return leadership_.nodes(); }
 
  private:
+  // Until its group has logged that level, a home answers neither calls nor other groups.
+  bool is_below_oldest_level() const { return leadership_.group().level() < kOldestFeatureLevel; }
   bool needs_confirmation(const pb::Continuation& continuation) const;
   // Goes on with a continuation that has been confirmed, or needs no confirmation.
   void serve(pb::Continuation& continuation);

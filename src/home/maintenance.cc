@@ -16,7 +16,7 @@ Instant Maintenance::turn(Instant now) {
   if (!leadership_.has_applied(logged_at_)) return kNever;
   // A rise in the feature level does not wait until it is due, because slices from groups that have
   // risen stay sealed until this group has risen too.
-  if (now < due_ && leadership_.group().level() >= cluster_level()) return due_;
+  if (now < due_ && leadership_.group().level() >= directory_.highest_level()) return due_;
   std::optional<pb::Command> task = next();
   if (!task) {
     due_ = now + tidy_interval_;
@@ -29,14 +29,10 @@ Instant Maintenance::turn(Instant now) {
   return due_;
 }
 
-FeatureLevel Maintenance::cluster_level() const {
-  return FeatureLevel{directory_.get().feature_level()};
-}
-
 std::optional<pb::Command> Maintenance::next() {
   pb::Command command;
-  if (leadership_.group().level() < cluster_level()) {
-    command.set_feature_level(raw(cluster_level()));
+  if (leadership_.group().level() < directory_.highest_level()) {
+    command.set_feature_level(raw(directory_.highest_level()));
   } else if (!leadership_.group().has_begun()) {
     *command.mutable_begin() = config_;
   } else if (leadership_.group().has_old_records(leadership_.clocks().earliest_ms())) {

@@ -26,7 +26,6 @@ class Maintenance {
   Instant turn(Instant now);
 
  private:
-  FeatureLevel cluster_level() const;
   std::optional<pb::Command> next();
 
   const MoveSettings& pacing_;

@@ -128,7 +128,7 @@ void OutageTracker::watch(GroupId group, const pb::Continuation& operation, pb::
 void OutageTracker::narrow_watches(const pb::Continuation& operation) {
   const auto watches = watches_.find(GroupId{operation.group()});
   // A version check is answered even if the home cannot read the leaf.
-  if (watches == watches_.end() || operation.has_check() || operation.has_old_check()) return;
+  if (watches == watches_.end() || operation.has_check()) return;
   std::erase_if(watches->second, [&](Watch& watch) {
     if (!stops(watch.episode.obstacle, operation)) return false;
     const std::string& served = operation.key();

@@ -207,9 +207,8 @@ void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_
   auto write = group::LoggedWrite::of(continuation.key(), continuation.write(), ttl_from_ms);
   write.coordination = coordination;
   if (leaf != nullptr) write.leaf_hint = leaf->id();
-  const bool joins_batch = write.fits_in_batch() && leadership_.group().level() >= kWriteBatches;
   const std::optional<replica::LogIndex> index =
-      joins_batch ? leadership_.propose(write) : propose_alone(continuation, ttl_from_ms);
+      write.fits_in_batch() ? leadership_.propose(write) : propose_alone(continuation, ttl_from_ms);
   if (!index) {
     outages_.note_refusal(leadership_.replica(), continuation, pb::Outage::LOG_FULL, now);
     return responder_.reject(continuation, pb::Reply::OVERLOADED);

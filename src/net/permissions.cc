@@ -25,7 +25,7 @@ using enum Role;
 // same, so that a test can insist that somebody has thought about each new field.
 constexpr Permission kPermissions[] = {
     {kReadOnly, "Packet", "cluster sender number continuations control calls signal"},
-    {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms pace_us leaving"},
+    {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms leaving"},
     {kServer, "Packet", "replies replication moves feature_level recipient padding"},
     // A client that could state an era could stop every group.
     {kServer, "Packet", "era lineage"},
@@ -68,7 +68,6 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "NodeVersion", "id version"},
     {kReadOnly, "Check", "items takes_pins"},
     {kReadOnly, "Check.Item", "key before feed version reads"},
-    {kReadOnly, "OldCheck", "leaves takes_patches"},
     {kReadOnly, "Trace", "steps"},
     {kReadOnly, "Step", "process level group node move why"},
     {kReadOnly, "Step.Move", "COPY FETCH CHECK SHIP HOME"},

@@ -278,7 +278,7 @@ Instant Transport::flush() {
 void Transport::send(Peer& peer, Instant now) {
   if (const LinkId link = link_to(peer); link != kNoLink) {
     network_.note_gap(link, peer.due_at - peer.sent_at);
-    if (peer.path.has_news(meter_) && (!address_.empty() || has_stated_signal(link))) {
+    if (peer.path.has_news(meter_)) {
       peer.path.tell(meter_, now, *peer.packet.mutable_signal());
     }
     pad_if_due(peer, link, now);
@@ -344,7 +344,6 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
     peer.clock.add_echo(packet, now);
   }
   if (!address_.empty() && peer.address.empty()) {
-    packet.set_pace_us(wanted_gap_ / 1us);
     const Duration distance = std::max(nearest_, farthest_majority_);
     if (distance >= kNotableDistance) packet.set_nearest_ms(distance / 1ms);
   }
@@ -413,10 +412,7 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   if ((packet.wall_ms() != 0 || address_.empty()) && !peer.address.empty()) {
     peer.clock.read_stamps(packet, *peer.packet_at, clock_);
   }
-  if (packet.has_signal()) {
-    state.has_brought_signal = true;
-    hear_signal(peer);
-  }
+  if (packet.has_signal()) hear_signal(peer);
   // A newer link from this peer may have come and gone. And the copies of a cloned client share an
   // ID until they notice each other, so a client is answered where it last spoke.
   const bool is_client = !address_.empty() && peer.address.empty() && packet.wall_ms() == 0;
@@ -438,7 +434,7 @@ void Transport::hear_signal(Peer& peer) {
 }
 
 // Either end can tell. The dialler may never hear anything on the link, so it names the recipient.
-// But a client cannot do that, and an older server does not look.
+// But a client cannot do that.
 bool Transport::is_misdirected(LinkState& state, Instant now) {
   const pb::Packet& packet = incoming_.packet();
   if (packet.recipient() != 0 && PeerId{packet.recipient()} != self_) return true;
@@ -454,8 +450,16 @@ bool Transport::is_from_outdated_server() const {
   if (packet.wall_ms() == 0 || packet.feature_level() >= raw(least_level_)) return false;
   if (may_warn()) {
     const std::string& address = address_of(PeerId{packet.sender()});
-    spdlog::warn("Ignoring {}, whose roamtree is too old for feature level {}; upgrade it.",
-                 address.empty() ? "a new server" : address, raw(least_level_));
+    const std::string name = address.empty() ? "a new server" : address;
+    if (FeatureLevel{packet.feature_level()} < kOldestFeatureLevel) {
+      spdlog::warn(
+          "Ignoring {0}, whose roamtree is older than {1}, and cannot run beside this one. Upgrade "
+          "every server to {1} first, or stop them all and start them with this program.",
+          name, kOldestRelease);
+    } else {
+      spdlog::warn("Ignoring {}, whose roamtree is too old for feature level {}; upgrade it.", name,
+                   raw(least_level_));
+    }
   }
   return true;
 }
@@ -569,11 +573,6 @@ Duration Transport::gap_to(PeerId peer) const {
 Instant Transport::unanswered_since(PeerId peer) const {
   const Peer* found = find(peer);
   return found != nullptr ? found->unanswered_since : kNever;
-}
-
-bool Transport::has_stated_signal(LinkId link) const {
-  const auto found = links_.find(link);
-  return found != links_.end() && found->second.has_brought_signal;
 }
 
 Instant Transport::last_sent_to(PeerId peer) const {

@@ -191,8 +191,6 @@ class Transport {
   Duration gap_to(PeerId peer) const;
   // When the first request left that was sent since the peer's last packet; or kNever.
   Instant unanswered_since(PeerId peer) const;
-  // Whether the link to a server has brought its signal. If not, that server's program may be old.
-  bool has_stated_signal(LinkId link) const;
 
  private:
   struct Peer {
@@ -234,7 +232,6 @@ class Transport {
     Instant large_due_at{};
     Instant jumbo_due_at{};
     DuplicateFilter duplicates;
-    bool has_brought_signal = false;
   };
 
   bool is_permitted(LinkId from, const Principal& principal, std::string_view bytes);
@@ -268,7 +265,7 @@ class Transport {
   uint64_t cluster_ = 0;
   std::optional<Instant> other_cluster_heard_at_;
   std::string other_cluster_address_;
-  FeatureLevel least_level_ = kFirstFeatureLevel;
+  FeatureLevel least_level_ = kOldestFeatureLevel;
   pb::Lineage lineage_;
   bool leaving_ = false;
   Duration wanted_gap_{};

@@ -61,6 +61,7 @@ class TransportTest : public ::testing::Test {
     packet.set_sender(raw(sender));
     packet.set_cluster(cluster);
     packet.set_wall_ms(wall_ms);
+    packet.set_feature_level(raw(kOldestFeatureLevel));
     return packet.SerializeAsString();
   }
   void send_to(PeerId peer) {
@@ -199,20 +200,19 @@ TEST_F(Batching, NothingWaitsOnceAllOfAClientsCallsAreHeld) {
   EXPECT_EQ(transport.flush(), kNever);
 }
 
-// An older server would close the link.
-TEST_F(TransportTest, AClientStatesItsSignalOnlyToAServerThatHasStatedOne) {
-  Transport client(network, clock, kClient);
-  const auto states_signal = [&] {
-    client.to(client.introduce("b:1"));
-    client.flush();
-    return network.last_sent.has_signal();
+TEST_F(TransportTest, IgnoresServersThatAreOlderThanItsRequiredLevel) {
+  const auto is_heard_at = [&](FeatureLevel level) {
+    pb::Packet packet;
+    packet.set_sender(raw(server));
+    packet.set_wall_ms(1);
+    packet.set_feature_level(raw(level));
+    return transport.open(kDialled, packet.SerializeAsString()) != nullptr;
   };
-  EXPECT_FALSE(states_signal());
-  pb::Packet packet;
-  packet.set_sender(raw(server));
-  packet.mutable_signal();
-  client.open(kDialled, packet.SerializeAsString());
-  EXPECT_TRUE(states_signal());
+  EXPECT_FALSE(is_heard_at(FeatureLevel{raw(kOldestFeatureLevel) - 1}));
+  EXPECT_TRUE(is_heard_at(kOldestFeatureLevel));
+  transport.require_feature_level(kNewestFeatureLevel);
+  EXPECT_FALSE(is_heard_at(kOldestFeatureLevel));
+  EXPECT_TRUE(is_heard_at(kNewestFeatureLevel));
 }
 
 TEST_F(TransportTest, DividesMessagesThatAreTooMuchForOnePacket) {

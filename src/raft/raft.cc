@@ -284,7 +284,7 @@ void Raft::on_question(PeerId via, PeerId from, const pb::RaftMessage::Question&
 
 void Raft::owe_answer(PeerId via, PeerId to, const pb::RaftMessage::Question& question) {
   if (owed_answers_.size() >= kMaxOwedAnswers) return;
-  owed_answers_.insert({to, question.nonce(), question.takes_unsynced(), via});
+  owed_answers_.insert({to, question.nonce(), via});
 }
 
 // The asker counts on its predecessors being ignored from now on, also after a power cut here. But
@@ -301,9 +301,7 @@ void Raft::send_owed_answers() {
     if (state_.now - *answers_held_since_ < state_.settings.demote_after) return;
   }
   if (!recovering() || recovering()->recovery.may_answer()) {
-    for (const OwedAnswer& owed : owed_answers_) {
-      if (is_durable || owed.takes_unsynced) send_answer(owed);
-    }
+    for (const OwedAnswer& owed : owed_answers_) send_answer(owed);
   }
   owed_answers_.clear();
 }

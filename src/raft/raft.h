@@ -216,7 +216,6 @@ class Raft {
   struct OwedAnswer {
     PeerId asker;
     uint64_t nonce;
-    bool takes_unsynced;
     // The member that passed the question on, if any.
     PeerId via;
     auto operator<=>(const OwedAnswer&) const = default;

@@ -29,6 +29,7 @@ Host::Host(const Settings& settings, const Clock& clock, Random& random, store::
                .log = store::Log(disk, settings.log,
                                  [this](const store::Status& status) { log_synced(status); }),
                .room = DiskRoom(disk)} {
+  disk_.keep_spare_records();
   const auto [listed, stores] = disk_.list_stores();
   fail_if_fatal(listed);
   if (!failure_.ok()) return;
@@ -312,7 +313,6 @@ void Host::release_quarantined() {
 Instant Host::flush() {
   if (!failure_.ok()) return kNever;
   const Instant now = context_.clock.now();
-  if (context_.transport.required_feature_level() >= kSpareRecords) disk_.keep_spare_records();
   context_.room.measure(context_.cache.dirty_bytes(), context_.log.room_bytes(), now);
   for (Replica* replica : open_) replica->flush(now);
   // A server that does not know its cluster cannot tell which stores have vanished.

@@ -50,10 +50,7 @@ void SnapshotSender::receive(const pb::SnapshotAck& ack, Instant now) {
   heard_at_ = now;
   ended_ = ack.ended();
   if (ended_) return;
-  if (!is_accepted()) {
-    peer_takes_entries_ = ack.takes_entries();
-    open_store(now);
-  }
+  if (!is_accepted()) open_store(now);
   for (; received_ < ack.received() && !chunks_.empty(); ++received_) {
     delivered_through_ = chunks_.front().entries_through;
     chunks_.pop_front();
@@ -85,9 +82,7 @@ void SnapshotSender::checkpointed(uint64_t stored_bytes) {
 
 void SnapshotSender::resend_if_lost(const pb::SnapshotAck& ack) {
   if (next_to_send_ == received_ || ack.received() != received_) return;
-  // An older program does not say which probe it answers.
-  const uint64_t answered = ack.has_probe() ? ack.probe() : probes_;
-  if (answered < chunks_.front().next_probe) return;
+  if (ack.probe() < chunks_.front().next_probe) return;
   RT_REACHED("replica: a snapshot's chunks were sent again");
   next_to_send_ = received_;
 }
@@ -126,7 +121,6 @@ bool SnapshotSender::succeeded(const store::Status& status) {
 }
 
 size_t SnapshotSender::waiting_entry_bytes() const {
-  if (!peer_takes_entries_) return 0;
   return raft_.bytes_after(*packed_through_) - raft_.bytes_after(raft_.commit_index());
 }
 

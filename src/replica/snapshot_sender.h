@@ -92,7 +92,6 @@ class SnapshotSender {
   bool reading_ = false;
   Instant waits_for_disk_since_ = kNever;
   bool read_all_ = false;
-  bool peer_takes_entries_ = false;
   // The last entry in the copy or in a chunk. Empty until the store has said what it copies.
   std::optional<LogIndex> packed_through_;
   LogIndex delivered_through_;

@@ -6,8 +6,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <vector>
 
+#include "base/features.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "net/transport.h"
@@ -26,6 +28,13 @@ class Directory {
   const pb::Directory& get() const { return directory_; }
   bool known() const { return directory_.version() != 0; }
   const std::vector<PeerId>& servers() const { return servers_; }
+
+  // The level that groups should have. It may be that of a directory which this server has seen but
+  // cannot yet use, because its disk is too full to be marked (base/features.h).
+  FeatureLevel highest_level() const {
+    return std::max(noted_level_, FeatureLevel{directory_.feature_level()});
+  }
+  void note_level(FeatureLevel level) { noted_level_ = std::max(noted_level_, level); }
 
   // The group's last known leader or, if that server is suspected, another member, which will know
   // better. kNobody if the group is unknown or no member can be reached. Never this process.
@@ -67,6 +76,7 @@ class Directory {
 
   net::Transport& transport_;
   pb::Directory directory_;
+  FeatureLevel noted_level_ = kOldestFeatureLevel;
   std::vector<PeerId> servers_;
   absl::flat_hash_map<GroupId, Group> groups_;
   // Each suspect's value gives the order in which it came under suspicion.

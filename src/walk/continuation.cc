@@ -124,7 +124,7 @@ bool is_well_formed(const pb::Continuation& continuation) {
     case pb::Continuation::kCheck:
       return is_well_formed_check(continuation.check());
     case pb::Continuation::kOldCheck:
-      return continuation.old_check().leaves_size() <= kMaxItemsPerCheck;
+      return false;
     case pb::Continuation::kInspect:
     case pb::Continuation::kDatesQuery:
       return !at.before;
@@ -144,8 +144,6 @@ size_t footprint(const pb::Continuation& continuation) {
   for (const pb::Check::Item& item : continuation.check().items()) {
     bytes += kPartBytes + slack_of(item.key());
   }
-  for (const std::string& leaf : continuation.old_check().leaves())
-    bytes += kPartBytes + slack_of(leaf);
   return bytes;
 }
 

@@ -59,9 +59,8 @@ constexpr Traits traits_of(pb::Write::Kind kind) {
     case pb::Write::CANCEL:
       return {.changes_state = true, .level = kNonces, .fits_in_batch = true};
     case pb::Write::LOAD:
-      return {.changes_state = true, .reach = Reach::kOnwards};
     case pb::Write::BAR_DATES:
-      return {.changes_state = true, .reach = Reach::kOnwards, .level = kDatesInBackups};
+      return {.changes_state = true, .reach = Reach::kOnwards};
     case pb::Write::ATOMIC:
     case pb::Write::PREPARE:
     case pb::Write::RESOLVE:
@@ -97,13 +96,11 @@ inline Traits traits_of(const pb::Continuation& continuation) {
       return {.reach = Reach::kOnwards, .heading = Heading::kScan};
     case pb::Continuation::kFetch:
     case pb::Continuation::kInspect:
+    case pb::Continuation::kDatesQuery:
       return {.reach = Reach::kOnwards};
     case pb::Continuation::kCheck:
-      return {.reach = Reach::kNamedKeys, .level = kMirrors};
     case pb::Continuation::kOldCheck:
       return {.reach = Reach::kNamedKeys};
-    case pb::Continuation::kDatesQuery:
-      return {.reach = Reach::kOnwards, .level = kDatesInBackups};
     case pb::Continuation::kOutcomeQuery:
       return {.level = kAtomicWrites};
     case pb::Continuation::OPERATION_NOT_SET:

@@ -103,14 +103,11 @@ Choice Walker::choose_for_leaf(pb::Continuation& continuation) {
   if (changes_state(continuation)) return {Move::kShip, "a write has to reach the home anyway"};
   if (!is_read(continuation)) return {Move::kShip, "only the home can do this"};
   if (policy == Policy::kRoute || policy == Policy::kShip) return choose(policy, {});
-  if (!may_mirror()) return {Move::kShip, "some servers are too old to keep a mirror up to date"};
   if (caller_ != nullptr && caller_->is_retry(continuation.call())) {
     return {Move::kShip, "an earlier attempt failed, perhaps for want of a check"};
   }
   return mirror_reader_.take(continuation);
 }
-
-bool Walker::may_mirror() const { return directory_.get().feature_level() >= raw(kMirrors); }
 
 // The fetch policy descends node by node, where the others ask for a leaf by its key. Its write
 // goes on to the leaf, and commits only against that version. Returns true if a node has to be
@@ -338,7 +335,7 @@ void Walker::note_top_fetch(const Fetch& fetch, bool has_failed) {
 
 void Walker::receive(pb::Reply& reply) {
   note_work(reply.updates().empty() ? Work::kReplyIn : Work::kCheckMessage);
-  if (reply.has_offer() && may_mirror()) mirror_reader_.take_offer(reply);
+  if (reply.has_offer()) mirror_reader_.take_offer(reply);
   if (!reply.path().empty()) {
     take_corrections(reply);
     mirror_reader_.requote(reply);

@@ -135,7 +135,6 @@ class Walker {
   bool is_delayed(const Fetch& fetch) const;
 
   // Reading from mirrors (checks.h).
-  bool may_mirror() const;
   Choice choose_for_leaf(pb::Continuation& continuation);
   void send_checks();
   void run_checked_reads();

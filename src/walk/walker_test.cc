@@ -114,14 +114,6 @@ TEST_F(WalkerTest, ARetryIsShippedInCaseItsCheckWasAtFault) {
   EXPECT_TRUE(is_lookup(turn().at(0).continuation));
 }
 
-TEST_F(WalkerTest, NoCheckIsSentWhileAServerMayBeTooOldToReadIt) {
-  pb::Directory old = routing::directory_of({"a:1", "b:1"}, 2);
-  old.set_feature_level(raw(kMirrors) - 1);
-  directory.update(old);
-  start(lookup(1, "a"));
-  EXPECT_TRUE(is_lookup(turn().at(0).continuation));
-}
-
 TEST_F(WalkerTest, TheNextCheckWaitsForTheLastOnesAnswerButNotForLong) {
   start(lookup(1, "a"));
   const auto first = turn();

@@ -2,7 +2,6 @@
 #include <ranges>
 
 #include "base/features.h"
-#include "base/known_issue.h"
 #include "home/group_state_machine.h"
 #include "sim/testing.h"
 
@@ -15,7 +14,7 @@ class FeatureLevelStory : public testing::Test {
 
   static ClusterSettings held_back() {
     ClusterSettings settings{.servers = 4};
-    settings.server.control_plane.feature_level = kFirstFeatureLevel;
+    settings.server.control_plane.feature_level = kOldestFeatureLevel;
     return settings;
   }
 
@@ -48,12 +47,12 @@ TEST(FeatureLevel, ANewClusterHasTheNewest) {
 TEST_F(FeatureLevelStory, ItRisesOnlyOnceEveryServerOffersItAndNeverFalls) {
   ASSERT_TRUE(alice.put("seat", "alice").ok());
   for (size_t i = 0; i < 3; i++) restart(cluster.servers()[i], kNewestFeatureLevel);
-  expect_level_after_a_while(kFirstFeatureLevel);
+  expect_level_after_a_while(kOldestFeatureLevel);
   EXPECT_NE(cluster.status().to_text().find("until server3:1 can offer"), std::string::npos);
 
   restart(cluster.servers()[3], kNewestFeatureLevel);
   expect_level_after_a_while(kNewestFeatureLevel);
-  for (SimulatedServer& server : cluster.servers()) restart(server, kFirstFeatureLevel);
+  for (SimulatedServer& server : cluster.servers()) restart(server, kOldestFeatureLevel);
   expect_level_after_a_while(kNewestFeatureLevel);
   EXPECT_EQ(alice.get("seat").value, "alice");
   expect_all_to_be_well(cluster);
@@ -62,11 +61,11 @@ TEST_F(FeatureLevelStory, ItRisesOnlyOnceEveryServerOffersItAndNeverFalls) {
 TEST_F(FeatureLevelStory, AMemberThatIsAwayHoldsItBack) {
   for (size_t i = 0; i < 3; i++) restart(cluster.servers()[i], kNewestFeatureLevel);
   cluster.servers()[3].kill();
-  expect_level_after_a_while(kFirstFeatureLevel);
+  expect_level_after_a_while(kOldestFeatureLevel);
 }
 
-// A full simulated disk saves no identity, like a real one that has no spare copy of it yet.
-TEST_F(FeatureLevelStory, KnownIssueADiskThatWasFullBeforehandHoldsNoGroupBack) {
+// A full simulated disk saves no identity, and so cannot be marked with the new level.
+TEST_F(FeatureLevelStory, ADiskThatWasFullBeforehandHoldsNoGroupBack) {
   ASSERT_TRUE(alice.put("seat", "alice").ok());
   // Only checkpoints take room on a simulated disk.
   cluster.wait(2min);
@@ -74,13 +73,11 @@ TEST_F(FeatureLevelStory, KnownIssueADiskThatWasFullBeforehandHoldsNoGroupBack) 
   full.set_disk_behaviour({.capacity_bytes = 1});
   for (SimulatedServer& server : cluster.servers()) restart(server, kNewestFeatureLevel);
   cluster.wait(20s);
-  const admin::ClusterStatus status = cluster.status();
+  for (const auto& group : cluster.status().groups) {
+    EXPECT_EQ(group.feature_level, raw(kNewestFeatureLevel)) << raw(group.id);
+  }
   full.set_disk_behaviour({});
   expect_level_after_a_while(kNewestFeatureLevel);
-  EXPECT_KNOWN_ISSUE("a-full-disk-holds-an-upgrade-back",
-                     std::ranges::all_of(status.groups, [&](const auto& group) {
-                       return group.feature_level == status.feature_level;
-                     }));
 }
 
 // A slice stays sealed until its target has the level of its source.

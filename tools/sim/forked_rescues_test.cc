@@ -12,13 +12,7 @@ using testing::HasSubstr;
 // The first rescue's survivor sells the seat to Bob, and is lost. The second's sells it to Alice.
 class Fork : public testing::Test {
  protected:
-  explicit Fork(FeatureLevel level = kNewestFeatureLevel) : cluster(settings_at(level)) {}
-
-  static ClusterSettings settings_at(FeatureLevel level) {
-    ClusterSettings settings{.servers = 3};
-    settings.server.control_plane.feature_level = level;
-    return settings;
-  }
+  Fork() : cluster({.servers = 3}) {}
 
   void SetUp() override {
     found(cluster);
@@ -102,20 +96,6 @@ TEST_F(Fork, AFastClockDoesNotLetTheFirstRescueOverwriteTheSecond) {
   EXPECT_EQ(refusal.outcome, Outcome::kBadInput);
   EXPECT_THAT(refusal.message, HasSubstr("Stop the servers whose writes you give up"));
   expect_to_keep(second, "alice");
-}
-
-class ForkBeforeTheUpgradeIsFinished : public Fork {
- protected:
-  ForkBeforeTheUpgradeIsFinished() : Fork(FeatureLevel{2}) {}
-};
-
-TEST_F(ForkBeforeTheUpgradeIsFinished, KnownIssueIsDecidedByTheClocks) {
-  ASSERT_NO_FATAL_FAILURE(rescue_first(10min));
-  ASSERT_NO_FATAL_FAILURE(rescue_second());
-  first.start_trusting_disk();
-  cluster.wait(30s);
-  EXPECT_KNOWN_ISSUE("a-fast-clock-dates-a-rescue",
-                     cluster.add_client().get("seat").value != "bob");
 }
 
 TEST_F(Fork, TheOperatorMayKeepTheFirstInstead) {

@@ -232,24 +232,6 @@ TEST(Outage, OfAGroupWithNoRoomForRetryRecordsEndsWhenTheyAreDropped) {
   EXPECT_TRUE(cluster.status().healthy());
 }
 
-// A session of the empty key would still fit, so the group's state alone does not show this.
-TEST(Outage, OfAGroupWithNoRoomForAnotherSession) {
-  ClusterSettings settings{.server = {.home = {.session_bytes = 64 << 10}}};
-  settings.server.control_plane.feature_level = FeatureLevel{raw(kLoadsWithRequestIds) - 1};
-  Cluster cluster(settings);
-  found(cluster);
-  SimulatedClient& alice = cluster.add_client();
-  const std::string key(100, 'k');
-  // Any other write would take a request ID instead, and so would a load at a later level.
-  Result last = alice.load({{key, ""}});
-  for (int sessions = 0; last.ok() && sessions < 2000; sessions++) {
-    alice.restart();
-    last = alice.load({{key, ""}});
-  }
-  ASSERT_EQ(last.outcome, Outcome::kRefused);
-  EXPECT_TRUE(names_key(only_outage(cluster, pb::Outage::RETRY_RECORDS_FULL), key));
-}
-
 // Nothing looks for this cause. A home is set to believe its own clock however far ahead that is,
 // so a write to a hold that has ended by that clock waits for the group's time to get there.
 TEST(Outage, WithACauseThatNobodyForesawIsNarrowedToItsKeys) {

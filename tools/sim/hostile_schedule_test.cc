@@ -52,15 +52,11 @@ ClusterSettings with_one_data_group(ClusterSettings settings) {
   return settings;
 }
 
-class SwapWithinAMachine : public testing::TestWithParam<FeatureLevel> {};
-
-TEST_P(SwapWithinAMachine, LosesNothingWithThatMachinesDisksAtAnyStep) {
+TEST(SwapWithinAMachine, LosesNothingWithThatMachinesDisksAtAnyStep) {
   for (const bool are_empty : {false, true}) {
     for (int changes = 1; changes <= 5; changes++) {
       SCOPED_TRACE(fmt::format("empty: {}, changes: {}", are_empty, changes));
-      ClusterSettings settings = with_one_data_group({.servers = 6, .servers_per_machine = 2});
-      settings.server.control_plane.feature_level = GetParam();
-      Cluster cluster(settings);
+      Cluster cluster(with_one_data_group({.servers = 6, .servers_per_machine = 2}));
       found(cluster);
       cluster.wait(3s);
       SimulatedClient& alice = cluster.add_client();
@@ -83,9 +79,6 @@ TEST_P(SwapWithinAMachine, LosesNothingWithThatMachinesDisksAtAnyStep) {
     }
   }
 }
-
-INSTANTIATE_TEST_SUITE_P(Level, SwapWithinAMachine,
-                         testing::Values(FeatureLevel{2}, kNewestFeatureLevel));
 
 TEST(GrowthAfterARescue, NeverGoesBackInSilenceWithTheSurvivorsDiskAtAnyStep) {
   for (const bool is_empty : {false, true}) {

@@ -33,11 +33,9 @@ TEST(LostSurvivor, DoesNotHelpTheLostServersToServeTheirOldCopies) {
   EXPECT_KNOWN_ISSUE("L13", !is_sold_twice);
 }
 
-// Below feature level 3 the identity tells of no rescue, and the node stores are from before it.
-TEST(LostSurvivor, NorDoesOneThatHasLostOnlyItsLog) {
-  ClusterSettings settings{.servers = 3};
-  settings.server.control_plane.feature_level = FeatureLevel{2};
-  DamagedSite site(settings);
+// Its node stores are from before the rescue.
+TEST(LostSurvivor, OneThatHasLostOnlyItsLogStillKnowsOfTheRescue) {
+  DamagedSite site({.servers = 3});
   site.put("other", "v");
   site.cluster.wait(5s);
   site.stop_checkpoints();
@@ -51,7 +49,7 @@ TEST(LostSurvivor, NorDoesOneThatHasLostOnlyItsLog) {
   site.servers[0].drive.log.clear();
   for (const int each : {0, 1, 2}) site.servers[each].start();
   site.cluster.wait(10s);
-  EXPECT_KNOWN_ISSUE("L13", site.cluster.add_client().get("seat").outcome != Outcome::kNo);
+  EXPECT_NE(site.cluster.add_client().get("seat").outcome, Outcome::kNo);
 }
 
 // A seat has been sold since the rescue, on the survivor alone.

@@ -242,7 +242,7 @@ TEST(DrainedServer, IsANewServerIfItsDiskIsReplacedAtOnce) {
 
 TEST(DrainedServer, IsGivenNothingWhenItStartsTwiceAfterAnUpgrade) {
   ClusterSettings settings{.servers = 4};
-  settings.server.control_plane.feature_level = FeatureLevel{2};
+  settings.server.control_plane.feature_level = kOldestFeatureLevel;
   Cluster cluster(settings);
   found(cluster);
   SimulatedServer& drained = cluster.servers()[3];

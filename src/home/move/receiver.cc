@@ -123,11 +123,9 @@ void Receiver::receive_offer(const ReturnPath& path, pb::Slice& slice) {
     pb::Command command;
     // Its voters or its time may have changed since it agreed. The refusal must be logged, since
     // only that lets the source take the keys back.
-    const bool can_refuse = leadership_.group().level() >= kTimeLimitOnAdoption;
     if (commits_on_one_disk()) {
-      if (!can_refuse) return;
       command.mutable_adopt()->set_time_limit_ms(kPassedLimitMs);
-    } else if (can_refuse && group::has_holds(slice)) {
+    } else if (group::has_holds(slice)) {
       // An entry with no stamp would be judged by a time that may be long past.
       if (leadership_.clocks().earliest_ms() == 0) return;
       command.mutable_adopt()->set_time_limit_ms(time_limit_for(slice));
@@ -158,7 +156,7 @@ void Receiver::record(const ReturnPath& path, const pb::Route& route) {
 pb::MoveMessage& Receiver::answer(const ReturnPath& path) {
   const group::Group& group = leadership_.group();
   pb::MoveMessage& message = move_channel_.answer(leadership_.replica(), path);
-  if (group.id() != kTopGroup && group.level() >= kForgottenMoves) {
+  if (group.id() != kTopGroup) {
     const uint64_t number =
         group.owned_branches().partner(GroupId{path.asker.group()}).last_received.number();
     message.set_last_received(group.is_from_before_rescue(number) ? 0 : number);
