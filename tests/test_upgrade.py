@@ -1,28 +1,27 @@
-"""Upgrades a cluster from the last programs of feature levels 0 and 2, a server at a time, under load.
+"""Upgrades a cluster from release 0.4.0, a server at a time, under load.
 
-`scripts/test processes` builds those programs from the git history. See src/base/features.h for what
-a feature level is.
+`scripts/test processes` builds that release from the git history. See src/base/features.h for what
+a feature level is, and test_old_data.py for the data of earlier releases.
 """
 
 import functools
 import itertools
 import os
 import shutil
-import time
 from pathlib import Path
 
 import pytest
 from harness import (BAD_INPUT, BENCH, DONE, NO, TIMEOUT_S, PATIENTLY, ROAMTREE, ROOT,
                      assert_promises_kept, in_background, lines, request_id, roamtree,
                      save_history, wait_until)
-from known_issues import known_issue, promise
+from hostile import Link
 from load import Caller, contend_for_seats, under_load
 from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
 
-OLD_BIN = Path(os.environ.get("ROAMTREE_OLD_BIN", ROOT / "build" / "old" / "bin"))
+OLD_BIN = Path(os.environ.get("ROAMTREE_OLD_BIN", ROOT / "build" / "previous" / "bin"))
 OLD, NEW = OLD_BIN / "roamtree", ROAMTREE
 OLD_BENCH = OLD_BIN / "roamtree-bench"
-PREVIOUS = ROOT / "build" / "previous" / "bin" / "roamtree"
+OLD_LEVEL = 3
 HOUR_S = 3600
 
 pytestmark = pytest.mark.skipif(
@@ -36,9 +35,9 @@ class Upgrade:
     keep branches moving.
     """
 
-    def __init__(self, fleet, old=OLD):
+    def __init__(self, fleet):
         self.fleet = fleet
-        self.programs = (old, NEW)
+        self.programs = (OLD, NEW)
         self.calls = []
         self.clients = [Caller(fleet, self.calls, program) for program in self.programs]
         self.answered_writes = []
@@ -111,10 +110,18 @@ def levels(status):
 
 
 def await_newest_level(fleet):
-    status = fleet.await_health()
-    newest = max(server["feature_level"] for server in status["servers"])
-    assert newest > 0
-    fleet.await_status(lambda status: levels(status) == {newest})
+    def newest(status):
+        return max(server["feature_level"] for server in status["servers"])
+
+    fleet.await_status(lambda status: newest(status) > OLD_LEVEL and levels(status) == {newest(status)})
+
+
+def switch_all(fleet, program, *flags):
+    for server in fleet.servers:
+        server.stop()
+        server.program = program
+        server.start(*flags)
+        fleet.await_health()
 
 
 def contents_of(disk):
@@ -148,7 +155,7 @@ def test_an_upgrade_with_a_roll_back(fleet, bench, is_rebuilt):
                 upgrade.switch(server, NEW, load)
             upgrade.switch(first, OLD, load)
             upgrade.switch(first, NEW, load)
-            assert levels(fleet.await_health()) == {0}
+            assert levels(fleet.await_health()) == {OLD_LEVEL}
 
             upgrade.switch(last, NEW, load)
             await_newest_level(fleet)
@@ -157,29 +164,23 @@ def test_an_upgrade_with_a_roll_back(fleet, bench, is_rebuilt):
     assert HOUR_S / 2 < float(fleet("ttl", "a-long-hold", *PATIENTLY).stdout) < HOUR_S
 
 
-def test_verify_says_what_it_cannot_ask_of_older_servers(fleet):
-    assert "keys with two owners are not looked for" in fleet("verify", *PATIENTLY).stdout
-
-
-@pytest.mark.skipif(not PREVIOUS.exists(), reason=f"{PREVIOUS} is missing")
-@pytest.mark.parametrize("old, level", [(OLD, 0), (PREVIOUS, 2)], ids=["from-level-0", "from-level-2"])
-def test_an_upgrade_with_tls(new_fleet, tmp_path, monkeypatch, old, level):
+@pytest.mark.parametrize("bench", [OLD_BENCH, BENCH], ids=["old-library", "new-library"])
+def test_an_upgrade_with_tls(new_fleet, tmp_path, monkeypatch, bench):
     """Over TLS, an older server may hang up on a field that it does not know."""
     certs = tmp_path / "certs"
     roamtree("certs", "--dir", certs)
     monkeypatch.setenv("ROAMTREE_CREDENTIALS", str(certs / "read-write"))
-    fleet = new_fleet(4, {"--stop-wait": TIMEOUT_S, "--credentials": certs / "server"}, program=old,
+    fleet = new_fleet(4, {"--stop-wait": TIMEOUT_S, "--credentials": certs / "server"}, program=OLD,
                       prepare=lambda fleet: setattr(fleet, "credentials", certs / "operator"))
     fleet.program = NEW
-    fleet.await_status(lambda status: levels(status) == {level})
     first, second, third, last = fleet.servers
-    upgrade = Upgrade(fleet, old)
+    upgrade = Upgrade(fleet)
 
-    with under_load(fleet, callers_programs=(old, NEW)) as load:
+    with under_load(fleet, bench_program=bench, callers_programs=(OLD, NEW)) as load:
         with in_background(upgrade.jobs()):
-            for server, program in [(first, NEW), (second, NEW), (first, old), (first, NEW), (third, NEW)]:
+            for server, program in [(first, NEW), (second, NEW), (first, OLD), (first, NEW), (third, NEW)]:
                 upgrade.switch(server, program, load)
-            assert levels(fleet.await_health()) == {level}
+            assert levels(fleet.await_health()) == {OLD_LEVEL}
 
             upgrade.switch(last, NEW, load)
             await_newest_level(fleet)
@@ -217,48 +218,10 @@ def test_backups_pass_between_the_programs(new_fleet, new_cluster, tmp_path):
         new("restore", file, *PATIENTLY, program=restorer)
         new("delete", "seat", "--if-value", "ann", *PATIENTLY)
 
-    # Only the new program reads the dates of request IDs, and only a new cluster can bar them.
     new("put", "seat", "bob", *PATIENTLY)
     new("backup", file, *PATIENTLY)
-    old("restore", file, expect=BAD_INPUT)
-    assert "below feature level 3" in old("restore", file, "--replace", *PATIENTLY, program=NEW).stderr
+    old("restore", file, "--replace", *PATIENTLY, program=NEW)
     assert old("get", "seat", *PATIENTLY).stdout == "bob\n"
-
-
-@pytest.mark.parametrize("wish", [
-    "has its dates",
-    pytest.param("is made", marks=known_issue("a-full-disk-spoils-backups", always=False))])
-def test_a_backup_beside_a_disk_that_filled_during_an_upgrade(mount_small_disk, new_fleet, tmp_path,
-                                                              wish):
-    fleet = new_fleet(3, program=OLD, prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk))
-    full = fleet.servers[0]
-    rows = lines((b"%05d" % number, b"v" * 300) for number in range(20_000))
-    fleet("load", "-", *PATIENTLY, stdin=rows)
-
-    def owners_levels(status):
-        return {group["feature_level"] for group in status["groups"] if group["keys"]}
-
-    fleet.await_status(lambda status: len({
-        group["leader"] for group in status["groups"] if group["keys"]}) == 3)
-    fleet.program = NEW
-    for server in fleet.servers:
-        server.stop()
-        server.program = NEW
-        server.start()
-        fleet.await_health()
-        if server is full:
-            # As if there had been no room for it since this start.
-            wait_until((full.disk / "identity.spare").exists)
-            (full.disk / "identity.spare").unlink()
-            fill_up(full)
-    fleet.await_status(lambda status: max(owners_levels(status), default=0) >= 3)
-
-    file = tmp_path / "backup"
-    # The client learns the cluster's level from the server that cannot save it.
-    made = roamtree("backup", file, "--timeout", 3, cluster=full.address, expect=None)
-    assert made.returncode != DONE or file.read_bytes()[16] == 2
-    if wish == "is made":
-        promise(made.returncode == DONE, made.stderr)
 
 
 def test_a_cluster_that_went_back_can_still_be_rescued(new_fleet, tmp_path):
@@ -268,26 +231,19 @@ def test_a_cluster_that_went_back_can_still_be_rescued(new_fleet, tmp_path):
     fleet = new_fleet(3, {"--credentials": certs / "server"}, program=OLD,
                       prepare=lambda fleet: setattr(fleet, "credentials", certs / "operator"))
     fleet("put", "kept", "old", *PATIENTLY)
-    held_back, lost, _ = fleet.servers
-    for program in (NEW, OLD):
-        for server in fleet.servers:
-            server.stop()
-            server.program = program
-            server.start(*(["--feature-level", "0"] if (server, program) == (held_back, NEW) else []))
-            fleet.await_health()
+    *lost, _ = fleet.servers
+    switch_all(fleet, NEW, "--feature-level", str(OLD_LEVEL))
+    assert levels(fleet.await_health()) == {OLD_LEVEL}
+    switch_all(fleet, OLD)
 
-    fleet.kill(held_back, lost)
+    fleet.kill(*lost)
     fleet.await_status(lambda status: not any(group["leader"] for group in status["groups"]))
-    fleet("rescue", "--lost", f"{held_back},{lost}", "--accept-data-loss", *PATIENTLY)
+    fleet("rescue", "--lost", ",".join(map(str, lost)), "--accept-data-loss", *PATIENTLY)
     assert fleet("get", "kept", *PATIENTLY).stdout == "old\n"
 
 
 def test_the_old_program_is_shut_out_afterwards(fleet):
-    for server in fleet.servers:
-        server.stop()
-        server.program = NEW
-        server.start()
-        fleet.await_health()
+    switch_all(fleet, NEW)
     await_newest_level(fleet)
     outdated, *others = fleet.servers
 
@@ -317,32 +273,24 @@ def test_the_old_program_is_shut_out_afterwards(fleet):
     await_newest_level(fleet)
 
 
-@pytest.mark.skipif(not PREVIOUS.exists(), reason=f"{PREVIOUS} is missing")
-@pytest.mark.parametrize("upgraded", [2, 3])
-def test_a_hold_taken_after_a_correction_in_the_middle_of_an_upgrade(new_fleet, upgraded):
-    wait_s = 8
-    fleet = new_fleet(flags={"--clock-jump-wait": wait_s, "--feature-level": 2}, program=PREVIOUS)
-    fleet.program = NEW
-    for server in fleet.servers[:upgraded]:
-        server.stop()
-        server.program = NEW
-        server.start()
-        fleet.await_health()
-    # Only a home that runs the new program knows of the danger.
-    for server in fleet.servers[upgraded:]:
-        server.stop()
-        fleet("put", "plain", "bob", *PATIENTLY)
-    for server in fleet.servers:
-        server.set_dials(wall_error_s=HOUR_S)
-    fleet("insert", "seat", "alice", "--ttl", HOUR_S // 2, *PATIENTLY)
-    wait_until(lambda: "jumped" not in fleet("status", expect=None).stdout)
-    time.sleep(1)
+def test_a_server_from_before_the_last_release_is_told_the_way_forward(new_fleet):
+    server = new_fleet().servers[0]
+    link = Link(server.address)
+    link.send(f"wall_ms: 1 feature_level: {OLD_LEVEL - 1} control {{ directory_query {{}} }}")
+    wait_until(lambda: "Upgrade every server to 0.4.0 first, or stop them all" in server.log())
+
+
+def test_a_cluster_that_was_held_below_the_last_level_rises_to_it(new_fleet):
+    fleet = new_fleet(flags={"--feature-level": OLD_LEVEL - 1}, program=OLD)
+    fleet("insert", "seat", "alice", "--ttl", HOUR_S, *PATIENTLY)
+    assert levels(fleet.await_health()) == {OLD_LEVEL - 1}
+    switch_all(fleet, NEW)
+    fleet.await_status(lambda status: levels(status) == {OLD_LEVEL})
     assert fleet("get", "seat", *PATIENTLY).stdout == "alice\n"
 
 
-@pytest.mark.skipif(not PREVIOUS.exists(), reason=f"{PREVIOUS} is missing")
 def test_a_disk_that_fills_during_an_upgrade_holds_no_group_back(mount_small_disk, new_fleet):
-    fleet = new_fleet(program=PREVIOUS, prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk))
+    fleet = new_fleet(program=OLD, prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk))
     fleet.program = NEW
     for server in fleet.servers:
         server.stop()
