@@ -6,6 +6,7 @@ Why each setting is as it is: journal/peers.md.
 
 import json
 import os
+import re
 import socket
 import subprocess
 import tempfile
@@ -21,11 +22,23 @@ def output_of(*command, check=True):
                           check=check).stdout
 
 
+def disk_interrupt_cores() -> set[int]:
+    """Those that take most of a disk's interrupts. A client there would seem to have late answers."""
+    heading, *lines = Path("/proc/interrupts").read_text().splitlines()
+    cores = [int(name.removeprefix("CPU")) for name in heading.split()]
+    taken = dict.fromkeys(cores, 0)
+    for line in filter(re.compile(r"virtio\d+-req|nvme|ahci").search, lines):
+        for core, count in zip(cores, line.split()[1:], strict=False):
+            taken[core] += int(count)
+    return {core for core, count in taken.items() if 2 * count > sum(taken.values())}
+
+
 def share_cores(server_cores=None):
     """Returns the servers' and the clients'. They have none in common, unless none is left over."""
     cpus = sorted(os.sched_getaffinity(0))
     count = server_cores or (12 if len(cpus) >= 24 else (len(cpus) + 1) // 2)
-    return cpus[:count], cpus[count:] or cpus
+    quiet = sorted(set(cpus[count:]) - disk_interrupt_cores())
+    return cpus[:count], quiet or cpus[count:] or cpus
 
 
 def data_folder():
@@ -102,6 +115,8 @@ class Roamtree(System):
             "--base-port", self.base_port, *self.flags))
         self.addresses = report["cluster"].split(",")
         self.pids = [server["pid"] for server in report["servers"]]
+        if report.get("credentials"):
+            os.environ["ROAMTREE_CREDENTIALS"] = report["credentials"]
 
     def settle(self):
         """A load outruns the balancer. Waits until no server's keys have changed for a while."""

@@ -1,0 +1,184 @@
+"""The standard measurements of scripts/measure. Each is a row of a table of results."""
+
+import os
+import random
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from statistics import mean
+
+from figures import Figures
+from trial import REFUSED, Flags, NoResult, Trial, result_of
+
+# What the benchmark printed, and the row's own figures.
+Measured = tuple[dict, Figures]
+
+PAUSE_S = 0.1
+HOLDS = 1_000_000
+# In which to store those holds.
+HOLD_LEAD_S = 30
+OVERLOAD_FACTOR = 3
+# The calm before an overload, the overload, and what follows it.
+CALM_S, OVERLOAD_S, AFTER_S = 5, 30, 15
+TICKS_PER_S = 10
+# As in a p99.
+SLOW_SHARE = 0.01
+
+
+def run_once(trial: Trial) -> Measured:
+    return trial.run(), {}
+
+
+@dataclass(frozen=True)
+class Row:
+    about: str
+    flags: str
+    # The figure that the row is for.
+    headline: str
+    measure: Callable[[Trial], Measured] = run_once
+
+    def flags_of_round(self, number: int, given: Flags) -> Flags:
+        own = {f"--{name}": values for name, *values in map(str.split, self.flags.split("--")[1:])}
+        flags = own | given
+        # Each round of this row takes the next shape.
+        if "--shape" in own:
+            flags["--shape"] = [int(flags["--shape"][0]) + number]
+        return flags
+
+
+def known_or_found_capacity(trial: Trial) -> float:
+    """A --rate is taken for the capacity. Otherwise it is found by short trials."""
+    if "--rate" in trial.flags:
+        return float(trial.flags["--rate"][0])
+    search = trial.run({"--find-capacity": [], "--seconds": [10]})
+    if not search["capacity_per_s"]:
+        raise NoResult(1 if search["wrong_answers"] else REFUSED)
+    return search["capacity_per_s"]
+
+
+def beside(first: dict, second: dict, figures: Figures) -> Measured:
+    """Reports the second run. A wrong answer in either counts."""
+    return second, figures | {"wrong": first["wrong_answers"] + second["wrong_answers"]}
+
+
+def over_route(trial: Trial) -> Measured:
+    route, adaptive = (trial.run({"--policy": [policy]}) for policy in ("route", "adaptive"))
+    figures = {"route_capacity": route["capacity_per_s"]}
+    if route["capacity_per_s"]:
+        figures["over_route"] = adaptive["capacity_per_s"] / route["capacity_per_s"]
+    return beside(route, adaptive, figures)
+
+
+def pause_servers_during(run: subprocess.Popen, pids: list[int]) -> dict:
+    while True:
+        pid = random.choice(pids)
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            time.sleep(PAUSE_S)
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        try:
+            run.communicate(timeout=1 - PAUSE_S)
+            return result_of(run)
+        except subprocess.TimeoutExpired:
+            continue
+
+
+def stalls(trial: Trial) -> Measured:
+    def reads_p99(result: dict) -> float:
+        return max(result["p99_ms"]["lookup"], result["p99_ms"]["scan"])
+
+    rate = {"--rate": [known_or_found_capacity(trial) / 2]}
+    calm = trial.run(rate)
+    paused = pause_servers_during(trial.start_run(rate), trial.cluster.pids)
+    return beside(calm, paused, {"calm_reads_p99_ms": reads_p99(calm),
+                                 "over_calm": reads_p99(paused) / reads_p99(calm)})
+
+
+def disk_growth(trial: Trial) -> Measured:
+    """Holds and retry records last ten minutes, so only a longer run can level off."""
+    run = trial.start_run()
+    sizes = []
+    while True:
+        try:
+            run.communicate(timeout=1)
+            break
+        except subprocess.TimeoutExpired:
+            sizes.append(trial.disk_mib())
+    fifth = max(len(sizes) // 5, 1)
+    return result_of(run), {"disk_growth_in_last_fifth": sizes[-1] / sizes[-fifth] - 1}
+
+
+def expiry(trial: Trial) -> Measured:
+    def has_holds() -> bool:
+        """Every leader reports the earliest expiry that it still holds, so this reads no row."""
+        return any(group["next_expiry_ms"] or not group["leader"]
+                   for group in trial.status()["groups"])
+
+    until = int(time.time()) + HOLD_LEAD_S
+    holding = trial.start("hold", {"--holds": [HOLDS], "--spread": [1], "--until": [until]})
+    if holding.wait() != 0:
+        raise NoResult(holding.returncode)
+    sale = trial.start_run({"--start-at": [until - float(trial.flags["--warmup"][0])]})
+    time.sleep(max(0, until + 1 - time.time()))
+    while has_holds():
+        time.sleep(0.1)
+    gone_after_s = time.time() - until
+    return result_of(sale), {"gone_after_s": gone_after_s}
+
+
+def overload(trial: Trial) -> Measured:
+    capacity = known_or_found_capacity(trial)
+    result = trial.run({"--rate": [capacity / 2], "--seconds": [CALM_S + OVERLOAD_S + AFTER_S],
+                        "--surge": [OVERLOAD_FACTOR * capacity, CALM_S, OVERLOAD_S]})
+    ticks = result["raw"]["tally"]["ticks"][CALM_S * TICKS_PER_S:]
+    during, after = ticks[:OVERLOAD_S * TICKS_PER_S], ticks[OVERLOAD_S * TICKS_PER_S:]
+    bad = [number + 1 for number, tick in enumerate(after)
+           if tick["errors"] or tick["slow"] > SLOW_SHARE * tick["offered"]]
+    return result, {
+        "capacity": capacity,
+        "served_over_capacity": mean(tick["served"] for tick in during) * TICKS_PER_S / capacity,
+        "slowest_refusal_ms": max(tick.get("max_error_us", 0) for tick in during) / 1000,
+        "normal_after_s": max(bad, default=0) / TICKS_PER_S}
+
+
+def fair_rate(trial: Trial) -> Measured:
+    result = trial.run()
+    return result, {"shape": result["shape"], "passed": int(result["passed"])}
+
+
+DENSE = "--servers 12 --clients 20"
+FAR = "--servers 12 --rtt-ms 2 --p99-ms 50"
+SEARCH = "--find-capacity --rate 200000"
+WORKLOADS = "browse hotkey onsale append shift uniform paper80 paper50".split()
+
+ROWS = {
+    "capacity": Row("Capacity on onsale", f"{DENSE} {SEARCH}", "capacity"),
+    "busy": Row("Latency at 850,000", f"{DENSE} --rate 850000", "lookup_p50_ms"),
+    "idle": Row("Latency of an idle cluster", "--servers 12 --clients 1 --rate 500 --batch-ms 0",
+                "lookup_p50_ms"),
+    "many-clients": Row("200 clients at 500,000, 2 ms away", f"{FAR} --clients 200 --rate 500000",
+                        "lookup_p50_ms"),
+    **{f"fetch-{name}": Row(f"Capacity of adaptive over route on {name}",
+                            f"{FAR} --clients 100 {SEARCH} --workload {name}", "over_route", over_route)
+       for name in WORKLOADS},
+    "drop": Row("Three openings of drop at 850,000",
+                f"{DENSE} --workload drop --rate 850000 --skip-seconds 28 --seconds 75",
+                "opening_max_ms"),
+    "stalls": Row("A server pauses for 100 ms in every second, at half of capacity",
+                  "--servers 24 --clients 200 --rtt-ms 2 --p99-ms 50", "over_calm", stalls),
+    "holds": Row("Capacity on onsale with holds and request IDs",
+                 f"{DENSE} {SEARCH} --holds --request-ids", "capacity"),
+    "holds-disk": Row("The disk after 15 minutes of that",
+                      f"{DENSE} --rate 100000 --holds --request-ids --seconds 900",
+                      "disk_growth_in_last_fifth", disk_growth),
+    "shapes": Row("A shape of random in each round, from --shape on",
+                  f"{DENSE} --workload random --shape 1 --at-fair-rate", "passed", fair_rate),
+    "wide": Row("Capacity with wide records", f"{DENSE} {SEARCH} --records wide", "capacity"),
+    "append": Row("Capacity on append", f"{FAR} --clients 100 {SEARCH} --workload append", "capacity"),
+    "expiry": Row("A million scattered holds end in one second",
+                  f"{DENSE} --rate 50000 --warmup 3 --seconds 10", "gone_after_s", expiry),
+    "overload": Row("Three times the capacity for 30 s", DENSE, "served_over_capacity", overload),
+}
