@@ -1,12 +1,13 @@
 """The benchmark's command, on a real cluster. Nothing here judges speed."""
 
 import json
+import re
 import subprocess
 import time
 
 import pytest
 
-from harness import BENCH, TIMEOUT_S
+from harness import BENCH, ROOT, TIMEOUT_S, free_ports
 
 
 def start(cluster, command, index, *flags):
@@ -40,3 +41,27 @@ def test_a_shape_is_run_in_parts_and_every_answer_is_right(new_cluster, tmp_path
     assert run["audited_calls"] > 0 and run["rows_per_s"] > 0
     assert len(run["p99_ms_by_second"]["scan"]) == 2
     finish(start(cluster, "count", index))
+
+
+def test_holds_with_request_ids_are_made_and_checked(new_cluster, tmp_path):
+    cluster, index, history = new_cluster(), ["--workload", "onsale"], tmp_path / "history"
+    finish(start(cluster, "load", index))
+    flags = ["--clients", 2, "--rate", 1000, "--seconds", 2, "--warmup", 0]
+    run = finish(start(cluster, "run", index, *flags, "--holds", "--request-ids", "--history", history))
+    assert (run["holds"], run["request_ids"], run["errors"]) == (True, True, 0)
+    assert '"ttl_ms":600000' in history.read_text()
+    assert any(group["next_expiry_ms"] for group in cluster.status()["groups"])
+    # Those holds mislead no later run.
+    assert finish(start(cluster, "run", index, *flags))["errors"] == 0
+    finish(start(cluster, "count", index))
+
+
+def test_the_script_alternates_between_builds(tmp_path):
+    results = tmp_path / "results"
+    words = [ROOT / "scripts" / "measure", "--row", "idle", "--rounds", 2, "--results", results,
+             "--programs", BENCH.parent, "--programs", BENCH.parent, "--servers", 3,
+             "--keys", 20_000, "--seconds", 1, "--warmup", 0, "--base-port", free_ports(3)]
+    last = subprocess.check_output([*map(str, words)], text=True).splitlines()[-1]
+    assert re.search(r" errors=0 wrong=0 .* ratio=[0-9.]+ figure=[0-9.]+$", last)
+    seeds = [json.loads(line)["seed"] for line in results.read_text().splitlines()]
+    assert seeds[0] == seeds[1] != seeds[2] == seeds[3]

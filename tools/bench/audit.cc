@@ -98,8 +98,13 @@ size_t finish_audit(const Settings& settings, const HistoryFile& file, Tally& ta
     if (call.kind != check::Kind::kGet && call.kind != check::Kind::kScan) written.insert(call.key);
   }
   std::optional<Result> unanswered;
+  const std::unique_ptr<Target> target = connect(settings);
   for (check::Call& read :
-       read_finally(*connect(settings), written, settings.workload.clients, kFinalReadTimeout)) {
+       read_finally(*target, written, settings.workload.clients, kFinalReadTimeout)) {
+    // In a later run's history this hold would be a permanent value, and its end a lost write.
+    if (read.result.expires_at) {
+      target->call({.verb = Verb::kDelete, .key = read.key, .timeout = settings.client.timeout});
+    }
     // The checker would take a final read that failed for a lost write.
     read.final = is_answered(read);
     if (!read.final) unanswered = read.result;

@@ -23,7 +23,7 @@ int hold(const Settings& settings, const Holds& holds) {
     seat = std::max<uint64_t>(seat, holds.spread * seating.seats() * n / holds.count);
     while (seating.role_of(Seating::key_of(seat)) != Role::kOpen) ++seat;
     const Key key = Seating::key_of(seat);
-    rows.push_back({records.encode(key), records.make_value(key, kLoader, n),
+    rows.push_back({records.encode(key), records.make_value(key, kLoader | kHoldWriter, n),
                     from_unix_ms(holds.until_s * kMsInSecond + mix(n) % kMsInSecond)});
     if (rows.size() < kBatchRows && n + 1 < holds.count) continue;
     const Result result = target->load(std::exchange(rows, {}), settings.client.timeout);

@@ -90,6 +90,10 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_flag("--at-fair-rate", settings.at_fair_rate,
                "Find a shape's fair rate, and run it at that")
       ->excludes("--find-capacity", "--held-still");
+  // These two make the writes those of the tutorial. They cost speed, and are off so that figures
+  // can be compared with those of earlier releases and of other systems.
+  app.add_flag("--holds", settings.workload.holds, "Each insert is a hold of ten minutes");
+  app.add_flag("--request-ids", settings.workload.request_ids, "Each write has a request ID");
   app.add_option("--p99-ms", settings.p99_limit_ms, "The limit")->check(CLI::Range(0.01, 1e6));
   app.add_option("--step-seconds", settings.step_seconds,
                  "For each step of a search; 0 only confirms")
@@ -159,6 +163,11 @@ int check_and_run(Settings& settings) {
   require(settings.workload.name == "random" ||
               !(settings.at_fair_rate || settings.workload.held_still),
           "--at-fair-rate and --held-still are for --workload random.");
+  require(
+      settings.system == "roamtree" || !(settings.workload.holds || settings.workload.request_ids),
+      "Only roamtree's driver takes --holds and --request-ids.");
+  require(settings.workload.name != "random" || !settings.workload.holds,
+          "A shape's keys must stay until they are deleted, so leave out --holds.");
   require(settings.workload.clients >= settings.part.of,
           "--clients is the total over all parts, so give at least one for each.");
   require(alone || !searches,

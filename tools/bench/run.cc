@@ -94,6 +94,8 @@ Run describe_run(const Settings& settings) {
                     .policy = std::string(name_of(settings.client.policy)),
                     .shape = is_random ? settings.workload.shape : 0,
                     .held_still = settings.workload.held_still,
+                    .holds = settings.workload.holds,
+                    .request_ids = settings.workload.request_ids,
                     .keys = settings.workload.keys,
                     .seed = settings.workload.seed,
                     .clients = settings.workload.clients,

@@ -144,6 +144,8 @@ std::string heading(const Run& run) {
   std::string text = fmt::format("{} on {}: {} {} keys, {} clients, policy {}, seed {}, {} s\n",
                                  setup.workload, setup.system, setup.keys, setup.records,
                                  setup.clients, setup.policy, setup.seed, setup.seconds);
+  if (setup.holds) text += "each insert is a hold\n";
+  if (setup.request_ids) text += "each write has a request ID\n";
   if (is_random(run)) {
     text += fmt::format("shape {}{}: {}\n", setup.shape, setup.held_still ? ", held still" : "",
                         describe_shape(run));

@@ -19,6 +19,8 @@ struct Setup {
   // For `random`.
   uint64_t shape = 0;
   bool held_still = false;
+  bool holds = false;
+  bool request_ids = false;
   uint64_t keys = 0;
   uint64_t seed = 0;
   uint32_t clients = 0;
@@ -54,9 +56,10 @@ struct Run {
   bool at_fair_rate = false;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setup, system, workload, records, policy, shape, held_still,
-                                   keys, seed, clients, parts, seconds, rate, p99_limit_ms,
-                                   batch_ms, opening_seconds, start_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Setup, system, workload, records, policy, shape,
+                                                held_still, holds, request_ids, keys, seed, clients,
+                                                parts, seconds, rate, p99_limit_ms, batch_ms,
+                                                opening_seconds, start_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, setup, parts_present, client_cores, measured_from,
                                    audited_calls, servers_left_out, tally, steps, capacity,
                                    at_fair_rate)

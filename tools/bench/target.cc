@@ -16,24 +16,25 @@ class Roamtree final : public Target {
   explicit Roamtree(const Settings& settings) : client_(settings.client) {}
 
   void start(Request request, Callback done) override {
-    auto& [verb, key, value, to, limit, reverse, timeout] = request;
-    switch (verb) {
+    std::string& key = request.key;
+    switch (request.verb) {
       case Verb::kLookup:
-        return client_.get(std::move(key), {.timeout = timeout}, std::move(done));
+        return client_.get(std::move(key), {.timeout = request.timeout}, std::move(done));
       case Verb::kScan:
         return client_.scan({.from = std::move(key),
-                             .to = std::move(to),
-                             .limit = limit,
-                             .reverse = reverse,
-                             .timeout = timeout},
+                             .to = std::move(request.to),
+                             .limit = request.limit,
+                             .reverse = request.reverse,
+                             .timeout = request.timeout},
                             std::move(done));
       case Verb::kInsert:
-        return client_.insert(std::move(key), std::move(value), {.timeout = timeout},
+        return client_.insert(std::move(key), std::move(request.value), request.write_options(),
                               std::move(done));
       case Verb::kDelete:
-        return client_.erase(std::move(key), {.timeout = timeout}, std::move(done));
+        return client_.erase(std::move(key), request.write_options(), std::move(done));
       case Verb::kPut:
-        return client_.put(std::move(key), std::move(value), {.timeout = timeout}, std::move(done));
+        return client_.put(std::move(key), std::move(request.value), request.write_options(),
+                           std::move(done));
     }
   }
 

@@ -47,7 +47,7 @@ void TrafficClient::send(traffic::Caller::Call call) {
   };
   traffic::Request& request = call.request;
   std::string& key = request.key;
-  const WriteOptions write{.timeout = request.timeout};
+  const WriteOptions write = request.write_options();
   switch (request.verb) {
     case traffic::Verb::kLookup:
       return engine_.get(std::move(key), {.timeout = request.timeout}, done);

@@ -27,9 +27,12 @@ bool AnswerChecker::must_be_absent(Key key, Instant sent) const {
   return seating_.role_of(key) == Role::kAlwaysFree || (key.item != 0 && own_.is_absent(key, sent));
 }
 
-Fault AnswerChecker::check_value(Key key, std::string_view value) const {
+Fault AnswerChecker::check_value(Key key, std::string_view value, bool expires) const {
   const std::optional<uint32_t> writer = records_.writer_of(key, value);
   if (!writer) return "a value is damaged, or belongs to another key";
+  if (expires != ((*writer & kHoldWriter) != 0)) {
+    return expires ? "a permanent value has an expiry time" : "a hold has no expiry time";
+  }
   const Role role = seating_.role_of(key);
   if (role == Role::kAlwaysFree) return "a key that nobody writes is present";
   if (role == Role::kAlwaysHeld &&
@@ -46,7 +49,9 @@ Fault AnswerChecker::check_lookup(const Operation& lookup, const Result& result,
     const bool missed = lookup.own_key || must_be_present(lookup.key, sent);
     return missed ? "a lookup missed a key that nobody deletes" : nullptr;
   }
-  if (const Fault fault = check_value(lookup.key, *result.value)) return fault;
+  if (const Fault fault = check_value(lookup.key, *result.value, result.expires_at.has_value())) {
+    return fault;
+  }
   return must_be_absent(lookup.key, sent) ? "a lookup found a key that was deleted" : nullptr;
 }
 
@@ -57,7 +62,9 @@ Fault AnswerChecker::check_insert(const Operation& insert, uint32_t writer, uint
   }
   if (insert.own_key) return "an insert of a new key lost";
   if (!result.value) return "a losing insert named no holder";
-  if (const Fault fault = check_value(insert.key, *result.value)) return fault;
+  if (const Fault fault = check_value(insert.key, *result.value, result.expires_at.has_value())) {
+    return fault;
+  }
   const bool is_own =
       records_.writer_of(insert.key, *result.value) == writer &&
       *result.value == records_.make_value(insert.key, writer, nonce, insert.recorded);
@@ -112,7 +119,7 @@ Fault AnswerChecker::check_ascending(Key from, std::optional<Key> until, const R
     if (!key) return kStrangeKey;
     if (*key < from) return "a scan's rows are out of order, repeated or below its range";
     if (until && *key >= *until) return "a scan's rows are out of order or above its range";
-    if (const Fault fault = check_value(*key, row.value)) return fault;
+    if (const Fault fault = check_value(*key, row.value, row.expires_at.has_value())) return fault;
     const uint64_t seat = seating_.seats_below(*key);
     if (seat > expected) return kMissed;
     if (key->item != 0) {

@@ -31,7 +31,7 @@ class AnswerChecker {
  private:
   bool must_be_present(Key key, Instant sent) const;
   bool must_be_absent(Key key, Instant sent) const;
-  Fault check_value(Key key, std::string_view value) const;
+  Fault check_value(Key key, std::string_view value, bool expires) const;
   Fault check_lookup(const Operation& lookup, const Result& result, Instant sent) const;
   Fault check_insert(const Operation& insert, uint32_t writer, uint64_t nonce, const Result& result,
                      Instant sent) const;

@@ -41,6 +41,19 @@ class AnswersTest : public testing::TestWithParam<Format> {
   const Key appended_ = {uint64_t{1} << 50, 3};
 };
 
+TEST_P(AnswersTest, OnlyAHoldHasAnExpiryTimeAndItAlwaysHas) {
+  for (const bool is_hold : {false, true}) {
+    for (const bool expires : {false, true}) {
+      const std::string stored = value(open_, is_hold ? kHoldWriter | 1 : 1);
+      const auto expiry = expires ? std::optional(from_unix_ms(1)) : std::nullopt;
+      const bool is_wrong = is_hold != expires;
+      EXPECT_EQ(wrong({Verb::kLookup, open_}, {.value = stored, .expires_at = expiry}), is_wrong);
+      EXPECT_EQ(wrong({Verb::kInsert, open_}, {kNo, stored, expiry}), is_wrong);
+      EXPECT_EQ(wrong_scan(10, 1, {{records_.encode(open_), stored, expiry}}), is_wrong);
+    }
+  }
+}
+
 TEST_P(AnswersTest, KeysHaveTheirSizeAndSortAsNumbers) {
   const std::vector<Key> keys = {{0, 9}, {0, 10}, {0, 256}, {1, 0}, {255, 0}, appended_};
   for (size_t i = 1; i < keys.size(); ++i) {

@@ -79,6 +79,7 @@ Operation Caller::draw_operation() {
     operation.key = *operation.audit_key;
     operation.own_key = false;
   }
+  operation.is_hold = settings_.workload.holds && operation.verb == Verb::kInsert;
   operation.recorded = recorder_.is_watched(operation.key);
   return operation;
 }
@@ -109,9 +110,12 @@ Request Caller::request_for(const Flight& flight, Duration timeout) const {
                   .key = records_.encode(operation.key),
                   .limit = operation.limit,
                   .reverse = operation.reverse,
-                  .timeout = timeout};
+                  .timeout = timeout,
+                  .has_request_id = settings_.workload.request_ids};
+  if (operation.is_hold) request.ttl = kHoldLength;
   if (operation.verb == Verb::kInsert || operation.verb == Verb::kPut) {
-    request.value = records_.make_value(operation.key, writer(), flight.nonce, operation.recorded);
+    request.value =
+        records_.make_value(operation.key, writer_for(operation), flight.nonce, operation.recorded);
   }
   if (operation.bound) request.to = records_.encode(*operation.bound);
   if (operation.reverse) request.key = std::exchange(request.to, successor_of(request.key));
@@ -121,13 +125,14 @@ Request Caller::request_for(const Flight& flight, Duration timeout) const {
 void Caller::answered(uint32_t slot, const Result& result, Instant now) {
   const Flight& flight = flights_[slot];
   const Operation& operation = flight.operation;
-  if (const Fault fault = checker_.check(operation, writer(), flight.nonce, result, flight.sent)) {
+  if (const Fault fault =
+          checker_.check(operation, writer_for(operation), flight.nonce, result, flight.sent)) {
     ++tally_.wrong_answers;
     bump(live_.wrong_answers);
     tally_.add_example(
         fmt::format("wrong answer at {}: {}", escape(records_.encode(operation.key)), fault));
   }
-  recorder_.record(operation, writer(), flight.nonce, flight.sent, now, result);
+  recorder_.record(operation, writer_for(operation), flight.nonce, flight.sent, now, result);
   if (operation.own_key && operation.key.item != 0 && result.ok()) {
     if (operation.verb == Verb::kInsert) checker_.own_keys().inserted(operation.key, now);
     if (operation.verb == Verb::kDelete) checker_.own_keys().deleted(operation.key, now);

@@ -35,6 +35,13 @@ struct Request {
   uint64_t limit = 0;
   bool reverse = false;
   Duration timeout{};
+  // For a write.
+  std::optional<std::chrono::milliseconds> ttl;
+  bool has_request_id = false;
+
+  WriteOptions write_options() const {
+    return {.timeout = timeout, .make_request_id = has_request_id, .ttl = ttl};
+  }
 };
 
 struct CallerSettings {
@@ -90,7 +97,9 @@ class Caller {
   Request request_for(const Flight& flight, Duration timeout) const;
   void count(const Flight& flight, const Result& result, Instant at);
   void count_latency(const Flight& flight, Duration latency, bool failed);
-  uint32_t writer() const { return client_ + 1; }
+  uint32_t writer_for(const Operation& operation) const {
+    return (client_ + 1) | (operation.is_hold ? kHoldWriter : 0);
+  }
   Tick* tick_at(Instant at);
 
   const CallerSettings settings_;

@@ -31,6 +31,7 @@ void Recorder::record(const Operation& operation, uint32_t writer, uint64_t nonc
                    .key = records_.encode(operation.key),
                    .value = records_.make_value(operation.key, writer, nonce, operation.recorded),
                    .result = result};
+  if (operation.is_hold) call.ttl = kHoldLength;
   if (is_scan) narrow_scan(operation, call);
   calls_.push_back(std::move(call));
 }

@@ -19,6 +19,9 @@ namespace roamtree::traffic {
 
 // Clients are writers 1 and up.
 inline constexpr uint32_t kLoader = 0;
+// Set in the writer of a value that is stored with a time to live, so that any reader can tell
+// whether the row should have an expiry time.
+inline constexpr uint32_t kHoldWriter = 1U << 31;
 // From this size a value names its writer, and no two writes have the same.
 inline constexpr size_t kUniqueValueBytes = 16;
 

@@ -29,6 +29,8 @@ struct Operation {
   bool own_key = false;
   // Whether the key's calls go into the history. The Caller sets it.
   bool recorded = false;
+  // Whether an insert is a hold. The Caller sets that too.
+  bool is_hold = false;
   // For an auditor: an audit key that may stand in for `key` without moving the heat elsewhere.
   std::optional<Key> audit_key;
 };
@@ -55,7 +57,12 @@ struct WorkloadSettings {
   // For `random`: the number of its shape, and whether that is held still (see random_workload.h).
   uint64_t shape = 1;
   bool held_still = false;
+  // Whether each insert is a hold of kHoldLength, and whether each write has a caller's request ID.
+  bool holds = false;
+  bool request_ids = false;
 };
+
+inline constexpr std::chrono::milliseconds kHoldLength = 10min;
 
 // The operations due within `exempt` of an opening are reported apart. They are not held to the p99
 // limit, but none may take longer than `longest`.
