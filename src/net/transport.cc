@@ -378,7 +378,7 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
     reject(from, parsed && foreign ? "another cluster's traffic" : "a malformed packet");
     return nullptr;
   }
-  if (is_from_outdated_server()) return nullptr;
+  if (is_from_outdated_server(now)) return nullptr;
   meter_.note_packet();
   traffic_.packets_received++;
   traffic_.bytes_received += bytes.size();
@@ -445,10 +445,11 @@ bool Transport::is_misdirected(LinkState& state, Instant now) {
 }
 
 // Only servers stamp their packets with the time.
-bool Transport::is_from_outdated_server() const {
+bool Transport::is_from_outdated_server(Instant now) {
   const pb::Packet& packet = incoming_.packet();
   if (packet.wall_ms() == 0 || packet.feature_level() >= raw(least_level_)) return false;
-  if (may_warn()) {
+  if (now >= may_warn_of_level_at_ && may_warn()) {
+    may_warn_of_level_at_ = now + 1s;
     const std::string& address = address_of(PeerId{packet.sender()});
     const std::string name = address.empty() ? "a new server" : address;
     if (FeatureLevel{packet.feature_level()} < kOldestFeatureLevel) {

@@ -235,7 +235,7 @@ class Transport {
   };
 
   bool is_permitted(LinkId from, const Principal& principal, std::string_view bytes);
-  bool is_from_outdated_server() const;
+  bool is_from_outdated_server(Instant now);
   bool is_misdirected(LinkState& state, Instant now);
   void detach(PeerId id, LinkId link);
   Peer& peer_for(PeerId id);
@@ -266,6 +266,7 @@ class Transport {
   std::optional<Instant> other_cluster_heard_at_;
   std::string other_cluster_address_;
   FeatureLevel least_level_ = kOldestFeatureLevel;
+  Instant may_warn_of_level_at_{};
   pb::Lineage lineage_;
   bool leaving_ = false;
   Duration wanted_gap_{};
