@@ -5,6 +5,8 @@ from statistics import median
 Figures = dict[str, float]
 
 KINDS = ("lookup", "scan", "write")
+# One bad run must not vanish among good ones.
+NOT_BY_MEDIAN = {"errors": max, "wrong": max, "failed": max, "passed": sum}
 
 
 def figures_of(result: dict) -> Figures:
@@ -30,9 +32,7 @@ def in_digits(number: float) -> str:
 def medians(runs: list[Figures]) -> Figures:
     names = dict.fromkeys(name for run in runs for name in run)
     found = {name: [run[name] for run in runs if name in run] for name in names}
-    # One bad run must not vanish among good ones.
-    return {name: (max if name in ("errors", "wrong", "failed") else median)(values)
-            for name, values in found.items()}
+    return {name: NOT_BY_MEDIAN.get(name, median)(values) for name, values in found.items()}
 
 
 def table(builds: list[str], runs: list[list[Figures]]) -> str:

@@ -23,6 +23,8 @@ OVERLOAD_FACTOR = 3
 # The calm before an overload, the overload, and what follows it.
 CALM_S, OVERLOAD_S, AFTER_S = 5, 30, 15
 TICKS_PER_S = 10
+# The length of each trial in the search for a shape's fair rate.
+FAIR_RATE_S = 5
 # As in a p99.
 SLOW_SHARE = 0.01
 
@@ -144,9 +146,22 @@ def overload(trial: Trial) -> Measured:
         "normal_after_s": max(bad, default=0) / TICKS_PER_S}
 
 
+# The highest capacity that any build so far has had for each shape, held still.
+still_capacities: dict[int, float] = {}
+
+
 def fair_rate(trial: Trial) -> Measured:
-    result = trial.run()
-    return result, {"shape": result["shape"], "passed": int(result["passed"])}
+    """A build must carry the fair rate of those before it too, if that is higher than its own."""
+    still = trial.run({"--held-still": [], "--find-capacity": [], "--step-seconds": [FAIR_RATE_S],
+                       "--seconds": [FAIR_RATE_S]})
+    shape, capacity = still["shape"], still["capacity_per_s"]
+    if not capacity:
+        return still, {"shape": shape, "passed": 0}
+    still_capacities[shape] = max(capacity, still_capacities.get(shape, 0))
+    rate = still_capacities[shape] / 2
+    result = trial.run({"--rate": [rate]})
+    return result, {"shape": shape, "capacity": capacity, "fair_rate": rate,
+                    "passed": int(result["within_limit"])}
 
 
 DENSE = "--servers 12 --clients 20"
@@ -175,7 +190,7 @@ ROWS = {
                       f"{DENSE} --rate 100000 --holds --request-ids --seconds 900",
                       "disk_growth_in_last_fifth", disk_growth),
     "shapes": Row("A shape of random in each round, from --shape on",
-                  f"{DENSE} --workload random --shape 1 --at-fair-rate", "passed", fair_rate),
+                  f"{DENSE} --workload random --shape 1", "passed", fair_rate),
     "wide": Row("Capacity with wide records", f"{DENSE} {SEARCH} --records wide", "capacity"),
     "append": Row("Capacity on append", f"{FAR} --clients 100 {SEARCH} --workload append", "capacity"),
     "expiry": Row("A million scattered holds end in one second",
