@@ -73,8 +73,8 @@ struct Result {
   // is permanent.
   std::optional<WallTime> expires_at;
   std::optional<std::chrono::milliseconds> ttl;
-  // The rows that scan found. If it failed, the rows found until then. After atomic, a row for each
-  // add, and for each get that found its key.
+  // The rows that scan found, that take removed or that claim inserted. If a scan failed, the rows
+  // found until then. Steps add a row for each add, and for each get that found its key.
   Rows rows;
   // Unless the outcome is kDone or kNo, a sentence that says what went wrong.
   std::string message;
@@ -82,10 +82,13 @@ struct Result {
   std::optional<RequestId> request_id;
   // How many rows a load skipped because their expiry times had passed.
   uint64_t ended_rows = 0;
-  // After atomic: for each row, the number of its step. Steps are counted from 1.
+  // After atomic or claim: for each row, the number of its step, counted from 1. It is zero for the
+  // claimed keys, which come first.
   std::vector<uint32_t> row_steps;
   // The number of a step that failed, or zero. `value` is then what its key held at that step.
   uint32_t failed_step = 0;
+  // What count found.
+  uint64_t count = 0;
 
   bool ok() const { return outcome == Outcome::kDone; }
 };
@@ -167,6 +170,58 @@ struct ScanOptions {
   Timeout timeout;
 };
 
+// The keys that are `prefix` followed by each number from `first` to `last`, both included. A
+// number takes `width` bytes, with zeros before it: {"row-a/", 1, 20, 2} is "row-a/01" to
+// "row-a/20".
+struct Span {
+  std::string prefix;
+  uint64_t first = 0;
+  uint64_t last = 0;
+  uint32_t width = 0;
+  // The numbers are binary, most significant byte first, and not decimal.
+  bool big_endian = false;
+
+  bool operator==(const Span&) const = default;
+};
+
+// The most spans in a claim, the most keys in all of them, and the most keys that it inserts.
+inline constexpr uint32_t kMaxSpans = 4096;
+inline constexpr uint32_t kMaxSpanKeys = 262'144;
+inline constexpr uint32_t kMaxClaimKeys = 256;
+inline constexpr uint32_t kMaxTakeRows = 1000;
+
+// In these three, `request_id`, `timeout` and `make_request_id` are as in WriteOptions. The ID
+// covers the whole operation, and belongs to the first span's first key, or to `from`.
+struct ClaimOptions {
+  // The claimed keys are erased this long after the claim.
+  Ttl ttl;
+  // Steps, as for atomic, that happen with the claim or stop it, such as a limit for each customer.
+  // They may name no key of the spans. With the claimed rows they take at most kMaxStepBytes.
+  std::vector<AtomicStep> with;
+  // Also passes over a run that would leave one absent key alone beside it. A span's ends count as
+  // present keys. It is off because it can say no though there is room. Turn it on where a single
+  // seat is hard to sell. There is no gain to measure (journal/travelling-operations.md).
+  bool leave_no_single = false;
+  std::optional<RequestId> request_id;
+  Timeout timeout;
+  bool make_request_id = false;
+};
+
+struct TakeOptions {
+  // The most rows to take, from 1 to kMaxTakeRows.
+  uint32_t limit = 1;
+  std::optional<RequestId> request_id;
+  Timeout timeout;
+  bool make_request_id = false;
+};
+
+struct EraseRangeOptions {
+  std::optional<RequestId> request_id;
+  // It counts from the last progress, so that a range may be of any size.
+  Timeout timeout;
+  bool make_request_id = false;
+};
+
 // One node on the path of a lookup.
 struct Step {
   // Such as "leaf" or "top branch, level 1".
@@ -245,6 +300,21 @@ class Client {
   // with one key, the later wins. Not atomic: after kUnknown, any of them may have been stored.
   // A row whose expiry time has passed changes nothing, and is counted in Result::ended_rows.
   Result load(std::vector<Row> rows, Timeout timeout = {});
+  // Goes up through each span in turn, and inserts the first `count` consecutive absent keys that
+  // it finds, all at one instant and with this value. kNo if it found none, or if a step failed.
+  // Rivals do not fail each other: each gets the next run.
+  Result claim(std::vector<Span> spans, uint32_t count, std::string value,
+               ClaimOptions options = {});
+  // These three work on the keys in [from, to). An empty bound is open.
+  //
+  // Removes and returns the first rows, as from the head of a queue. No row goes to two callers. It
+  // may return fewer than there are, and at most 1 MiB. kNo if there was none.
+  Result take(std::string from, std::string to, TakeOptions options = {});
+  // As exact as a scan, and its timeout counts as a scan's does.
+  Result count(std::string from, std::string to, ReadOptions options = {});
+  // Removes every key that is present throughout. Not atomic: after kUnknown, any first part of the
+  // range may be gone. No late or repeated attempt removes what was written afterwards.
+  Result erase_range(std::string from, std::string to, EraseRangeOptions options = {});
   // A lookup that also reports the path that it took.
   Explanation explain_get(std::string key, ReadOptions options = {});
   // kDone if a server of the cluster has answered within the last second, or does so in time;
@@ -262,6 +332,11 @@ class Client {
   void touch(std::string key, Ttl ttl, TouchOptions options, Callback done);
   void scan(ScanOptions options, Callback done);
   void load(std::vector<Row> rows, Timeout timeout, Callback done);
+  void claim(std::vector<Span> spans, uint32_t count, std::string value, ClaimOptions options,
+             Callback done);
+  void take(std::string from, std::string to, TakeOptions options, Callback done);
+  void count(std::string from, std::string to, ReadOptions options, Callback done);
+  void erase_range(std::string from, std::string to, EraseRangeOptions options, Callback done);
   void explain_get(std::string key, ReadOptions options, std::function<void(Explanation)> done);
   void ping(Timeout timeout, Callback done);
 

@@ -105,4 +105,7 @@ inline constexpr FeatureLevel kCarefulLoads{4};
 // A write may have several steps, and leave intents in other groups (home/atomic/coordinator.h).
 inline constexpr FeatureLevel kAtomicWrites{4};
 
+// Count, and the operations that travel from home to home (walk/travel.h).
+inline constexpr FeatureLevel kTravel{4};
+
 }  // namespace roamtree

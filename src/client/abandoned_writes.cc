@@ -85,6 +85,8 @@ bool AbandonedWrites::meets(pb::Continuation& attempt) {
   KeyRanges keys;
   if (traits.changes_state) {
     keys = rows_touched(attempt);
+  } else if (attempt.has_count()) {
+    keys = {{attempt.key(), attempt.count().bound()}};
   } else if (traits.heading != walk::Heading::kOther) {
     const bool has_one_key = traits.reach == walk::Reach::kOneKey;
     keys = {{attempt.key(), has_one_key ? successor_of(attempt.key()) : ""}};

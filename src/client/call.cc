@@ -8,6 +8,7 @@
 #include "base/keys.h"
 #include "base/serialize.h"
 #include "base/work.h"
+#include "client/result_call.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
 
@@ -16,44 +17,6 @@ namespace {
 
 // How many chunks a scan keeps while it waits for an earlier chunk.
 const Bound kMostEarlyChunks{"a scan's early chunks", 64, /*least=*/0};
-
-std::string key_error(std::string_view key) {
-  if (is_key(key)) return "";
-  return fmt::format("The key is {} bytes long; use a key of 1 to {} bytes.", key.size(),
-                     kMaxKeyBytes);
-}
-
-std::string row_error(std::string_view key, std::string_view value) {
-  if (value.size() <= kMaxValueBytes) return key_error(key);
-  return fmt::format("The value is {} bytes long; use a value of at most {} bytes.", value.size(),
-                     kMaxValueBytes);
-}
-
-// A call that ends in a Result.
-class ResultCall : public Call {
- public:
-  explicit ResultCall(Client::Callback done) : done_(std::move(done)) {}
-
-  Next take(pb::Reply& reply) override {
-    if (reply.has_value()) result_.value = std::move(*reply.mutable_value());
-    result_.expires_at = expires_at(reply.expiry_ms());
-    return Next::kFinish;
-  }
-
-  void set_ttl(std::chrono::milliseconds ttl) override { result_.ttl = ttl; }
-
-  void finish(Outcome outcome, std::string message) override {
-    result_.outcome = outcome;
-    result_.message = std::move(message);
-    done_(std::move(result_));
-  }
-
- protected:
-  Result result_;
-
- private:
-  Client::Callback done_;
-};
 
 class LookupCall : public ResultCall {
  public:
@@ -80,9 +43,7 @@ class WriteCall final : public ResultCall {
       return "An insert needs an absent key; use put with if_value or if_present.";
     }
     if (options_.ttl && kind_ == pb::Write::DELETE) return "An erase takes no time to live.";
-    if (options_.ttl && (*options_.ttl < 1ms || *options_.ttl > kMaxTtl)) {
-      return "The time to live is out of range; use one from a millisecond to a hundred years.";
-    }
+    if (std::string wrong = ttl_error(options_.ttl); !wrong.empty()) return wrong;
     if (!options_.if_value) return row_error(row_.key, row_.value);
     return row_error(row_.key, std::max(row_.value, *options_.if_value, is_shorter));
   }

@@ -26,6 +26,8 @@ class Call {
     kFinish,
     // The request has been answered, and the call has another.
     kRequest,
+    // The same, but earlier attempts may still get further, so the request ID must stay.
+    kResume,
     // More of the answer is on its way.
     kWait,
     // The reply brought nothing new.
@@ -48,12 +50,16 @@ class Call {
   // True for a write whose caller has asked the engine to make its RequestId.
   virtual bool wants_request_id() const { return false; }
   virtual void set_request_id(const RequestId& /*id*/) {}
+  // True if that ID should be replaced only when a home refuses its date.
+  virtual bool keeps_request_id() const { return false; }
   // Makes `wants_request_id` true from now on. Every call that writes overrides this.
   virtual void switch_to_request_id() {}
   // True if the caller no longer wants any attempt to be made.
   virtual bool should_give_up() const { return false; }
   // True if the call should wait out an overload rather than be refused.
   virtual bool is_bulk() const { return false; }
+  // True if the call's timeout counts from its last progress.
+  virtual bool renews_deadline() const { return true; }
   // True if an answer may be so long that a needless second copy would hold up the call.
   virtual bool has_long_answers() const { return false; }
   // Writes the present request into an empty continuation.

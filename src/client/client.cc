@@ -354,6 +354,24 @@ Result Client::load(std::vector<Row> rows, Timeout timeout) {
   return impl_->await(&Engine::load, std::move(rows), timeout);
 }
 
+Result Client::claim(std::vector<Span> spans, uint32_t count, std::string value,
+                     ClaimOptions options) {
+  return impl_->await(&Engine::claim, std::move(spans), count, std::move(value),
+                      std::move(options));
+}
+
+Result Client::take(std::string from, std::string to, TakeOptions options) {
+  return impl_->await(&Engine::take, std::move(from), std::move(to), options);
+}
+
+Result Client::count(std::string from, std::string to, ReadOptions options) {
+  return impl_->await(&Engine::count, std::move(from), std::move(to), options);
+}
+
+Result Client::erase_range(std::string from, std::string to, EraseRangeOptions options) {
+  return impl_->await(&Engine::erase_range, std::move(from), std::move(to), options);
+}
+
 Explanation Client::explain_get(std::string key, ReadOptions options) {
   return impl_->await<Explanation>(&Engine::explain_get, std::move(key), options);
 }
@@ -396,6 +414,25 @@ void Client::scan(ScanOptions options, Callback done) {
 void Client::load(std::vector<Row> rows, Timeout timeout, Callback done) {
   client::sort_for_load(rows);
   impl_->post(std::move(done), &Engine::load, std::move(rows), timeout);
+}
+
+void Client::claim(std::vector<Span> spans, uint32_t count, std::string value, ClaimOptions options,
+                   Callback done) {
+  impl_->post(std::move(done), &Engine::claim, std::move(spans), count, std::move(value),
+              std::move(options));
+}
+
+void Client::take(std::string from, std::string to, TakeOptions options, Callback done) {
+  impl_->post(std::move(done), &Engine::take, std::move(from), std::move(to), options);
+}
+
+void Client::count(std::string from, std::string to, ReadOptions options, Callback done) {
+  impl_->post(std::move(done), &Engine::count, std::move(from), std::move(to), options);
+}
+
+void Client::erase_range(std::string from, std::string to, EraseRangeOptions options,
+                         Callback done) {
+  impl_->post(std::move(done), &Engine::erase_range, std::move(from), std::move(to), options);
 }
 
 void Client::explain_get(std::string key, ReadOptions options,

@@ -10,6 +10,7 @@
 #include "base/work.h"
 #include "client/atomic_call.h"
 #include "client/request_id.h"
+#include "client/travel_calls.h"
 #include "net/fork_gate.h"
 #include "walk/distance.h"
 #include "walk/operation.h"
@@ -121,6 +122,27 @@ void Engine::load(std::vector<Row> rows, Timeout timeout, Callback done) {
 void Engine::load_absent(std::vector<Row> rows, Callback done) {
   start(load_call(std::move(rows), settings_.load_chunk_bytes, /*if_absent=*/true, std::move(done)),
         {});
+}
+
+void Engine::claim(std::vector<Span> spans, uint32_t count, std::string value, ClaimOptions options,
+                   Callback done) {
+  const Timeout timeout = options.timeout;
+  start(claim_call(std::move(spans), count, std::move(value), std::move(options), std::move(done)),
+        timeout);
+}
+
+void Engine::take(std::string from, std::string to, TakeOptions options, Callback done) {
+  start(take_call(std::move(from), std::move(to), options, std::move(done)), options.timeout);
+}
+
+void Engine::count(std::string from, std::string to, ReadOptions options, Callback done) {
+  start(count_call(std::move(from), std::move(to), std::move(done)), options.timeout);
+}
+
+void Engine::erase_range(std::string from, std::string to, EraseRangeOptions options,
+                         Callback done) {
+  start(erase_range_call(std::move(from), std::move(to), options, std::move(done)),
+        options.timeout);
 }
 
 void Engine::explain_get(std::string key, ReadOptions options,
@@ -318,6 +340,17 @@ void Engine::begin_request(PendingCall& pending) {
   attempt(pending);
 }
 
+// The attempt has only passed some homes, and has ended. Replies to the others still count.
+void Engine::resume(PendingCall& pending, uint64_t answered_attempt) {
+  pending.write.rule_out(&OpenWrite::Doubt::attempt, answered_attempt);
+  pending.timeouts = 0;
+  pending.refusals = 0;
+  if (is_too_late(pending, clock_.now())) return back_off(pending);
+  // The next attempt is then not counted as a retry.
+  pending.queued = true;
+  attempt(pending);
+}
+
 void Engine::attempt(PendingCall& pending) {
   if (++pending.attempt > pending.first_attempt && !pending.queued) retries_++;
   pending.queued = false;
@@ -325,7 +358,8 @@ void Engine::attempt(PendingCall& pending) {
   pending.backing_off = false;
   if (pending.call->should_give_up()) return give_up(pending);
   if (pending.write.in_doubt.empty()) pending.too_old_since = kNever;
-  if (pending.call->wants_request_id() && pending.may_be_redated()) {
+  if (pending.call->wants_request_id() && pending.may_be_redated() &&
+      (!pending.call->keeps_request_id() || pending.write.home_time)) {
     if (!discovery_.is_sure_of_time()) return back_off(pending);
     pending.call->set_request_id(make_request_id(
         pending.write.home_time.value_or(discovery_.cluster_time()), random_, drawn_));
@@ -345,6 +379,10 @@ void Engine::attempt(PendingCall& pending) {
   // A cancellation has the request ID and the nonce of another call.
   const bool is_new_write = traits.changes_state && continuation_.write().nonce() == 0;
   if (is_new_write) continuation_.mutable_write()->set_nonce(pending.nonce);
+  // The fault may lie with any home on the way. Going to each in turn shows the client which.
+  if (pending.timeouts + pending.refusals > 0 || pending.write.home_time) {
+    continuation_.clear_onward();
+  }
   continuation_.set_call(pending.on_wire());
   continuation_.set_policy(
       raw(pending.conflicts < kMostConflicts ? settings_.options.policy : Policy::kRoute));
@@ -590,8 +628,9 @@ void Engine::answered(PendingCall& pending, pb::Reply& reply) {
     return finish(pending, reply.status() == pb::Reply::DONE ? Outcome::kDone : Outcome::kNo, "");
   }
   const Instant now = clock_.now();
-  pending.deadline = now + pending.timeout;
+  if (pending.call->renews_deadline()) pending.deadline = now + pending.timeout;
   if (next == Call::Next::kRequest) return begin_request(pending);
+  if (next == Call::Next::kResume) return resume(pending, pending.attempt_of(reply.call()));
   // The scan has gone on to a home that this client did not choose.
   leave_window(pending);
   pending.awaited_since = now;

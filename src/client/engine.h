@@ -124,6 +124,11 @@ class Engine final : public Process, private walk::Caller {
   void touch(std::string key, Ttl ttl, TouchOptions options, Callback done);
   void scan(ScanOptions options, Callback done);
   void load(std::vector<Row> rows, Timeout timeout, Callback done);
+  void claim(std::vector<Span> spans, uint32_t count, std::string value, ClaimOptions options,
+             Callback done);
+  void take(std::string from, std::string to, TakeOptions options, Callback done);
+  void count(std::string from, std::string to, ReadOptions options, Callback done);
+  void erase_range(std::string from, std::string to, EraseRangeOptions options, Callback done);
   void explain_get(std::string key, ReadOptions options, std::function<void(Explanation)> done);
   void ping(Timeout timeout, Callback done);
   // Has a home check the tree's invariants over a stretch that begins at `from`.
@@ -156,6 +161,7 @@ class Engine final : public Process, private walk::Caller {
   void launch_waiting();
   void launch(PendingCall& pending);
   void begin_request(PendingCall& pending);
+  void resume(PendingCall& pending, uint64_t answered_attempt);
   void attempt(PendingCall& pending);
   void doubt_route_of(const PendingCall& pending);
   void skip_top();

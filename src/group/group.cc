@@ -17,6 +17,7 @@
 #include "group/unfinished_restores.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
+#include "walk/travel.h"
 
 namespace roamtree::group {
 namespace {
@@ -308,10 +309,14 @@ bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply
   if (write.kind == pb::Write::PREPARE || write.kind == pb::Write::RESOLVE) {
     return write_part(write, edit, apply_result);
   }
+  if (planted(Bug::kRepeatDeleteRange) && write.kind == pb::Write::DELETE_RANGE) {
+    return visit(write, edit, apply_result);
+  }
   if (const IdCheck check = check_request_id(write, apply_result); check != IdCheck::kMayRun) {
     return check == IdCheck::kAnswered;
   }
   if (write.kind == pb::Write::ATOMIC) return write_steps(write, edit, apply_result);
+  if (walk::travels(write.kind)) return visit(write, edit, apply_result);
   if (intents_.has_pins() && intents_.blocks(write)) {
     RT_REACHED("atomic: a write admitted before a pin landed after it");
     apply_result.held_up = true;
@@ -379,6 +384,43 @@ bool Group::write_steps(const LoggedWrite& write, tree::Edit& edit, ApplyResult&
   // The caller is told how long one row has left: that of a failed step, or of a lone output.
   apply_result.result.set_expiry_ms(results.outputs_size() == 1 ? results.outputs(0).expiry_ms()
                                                                 : results.failure().expiry_ms());
+  return conclude(write, edit, apply_result);
+}
+
+VisitPlan Group::plan_visit(const LoggedWrite& write, uint64_t now_ms) const {
+  const std::optional<pb::Travel> travel = walk::parse_travel(write.kind, write.key, write.value);
+  RT_CHECK(travel.has_value());
+  return group::plan_visit(write.kind, *travel, {nodes_, owned_branches_, intents_, now_ms});
+}
+
+bool Group::visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
+  VisitPlan plan = plan_visit(write, time_.now_ms());
+  step_run_.clear();
+  // The steps must live until they have been staged.
+  std::string steps;
+  if (plan.result.has_claimed()) {
+    steps.append(walk::steps_of(write.kind, write.value)).append(plan.inserts);
+    plan.verdict = step_run_.decide(write, steps, time_.now_ms());
+    *plan.result.mutable_steps() = step_run_.results();
+  }
+  apply_result.held_up = plan.verdict == Verdict::kHeldUp;
+  if (apply_result.held_up || plan.verdict == Verdict::kNodeMissing) return apply_result.held_up;
+
+  pb::WriteResult& result = apply_result.result;
+  result.set_done(plan.verdict == Verdict::kPassed);
+  serialize(plan.result, *result.mutable_value());
+  if (!result.done()) {
+    result.set_expiry_ms(plan.result.steps().failure().expiry_ms());
+  } else if (plan.ttl_ms != 0) {
+    result.set_expiry_ms(step_run_.holds_from_ms() + plan.ttl_ms);
+  }
+  if (planted(Bug::kForgetPasses) && write.kind != pb::Write::DELETE_RANGE &&
+      plan.result.has_next()) {
+    return true;
+  }
+  if (plan.erased) {
+    step_run_.erase_range(*owned_branches_.find(Position{write.key}), *plan.erased, time_.now_ms());
+  }
   return conclude(write, edit, apply_result);
 }
 

@@ -29,6 +29,7 @@
 #include "group/retry_records.h"
 #include "group/step_run.h"
 #include "group/untouched_slices.h"
+#include "group/visit.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
 
@@ -96,6 +97,8 @@ class Group {
   // Whether the write would be answered from its request ID alone, as far as is known without
   // waiting for a node.
   bool would_answer_unrun(const LoggedWrite& write) const;
+  // What a write that travels would do at this time. The group must serve its key.
+  VisitPlan plan_visit(const LoggedWrite& write, uint64_t now_ms) const;
   // Begins to load the nodes that a write will need.
   void prefetch(const LoggedWrite& write) const;
 
@@ -165,6 +168,7 @@ class Group {
   bool write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
   bool write_steps(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
   bool write_part(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
+  bool visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
   bool seal(const pb::Command::Seal& seal, tree::Edit& edit);
   bool adopt(const pb::Command::Adopt& adoption, tree::Edit& edit);
   bool end_move(const pb::Command::EndMove& end, tree::Edit& edit);

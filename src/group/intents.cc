@@ -62,6 +62,15 @@ bool Intents::blocks(std::string_view low, std::string_view high, Access access,
          (has_any(exclusive_) || (access == Access::kWrite && has_any(shared_)));
 }
 
+std::optional<std::string_view> Intents::first_pinned(const KeyRange& range) const {
+  std::optional<std::string_view> first;
+  for (const Map<pb::Pin>* pins : {&exclusive_, &shared_}) {
+    const auto inside = entries_in(*pins, range.low, first.value_or(range.high));
+    if (inside.begin() != inside.end()) first = inside.begin()->first.first;
+  }
+  return first;
+}
+
 bool Intents::blocks(const LoggedWrite& write) const {
   if (!has_pins()) return false;
   if (write.kind == pb::Write::LOAD) {

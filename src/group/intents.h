@@ -21,6 +21,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <utility>
 
@@ -52,6 +53,8 @@ class Intents final : public tree::KeptRows {
   // The same for any key in [low, high), counting only the pins that arrived by `last_arrival`.
   bool blocks(std::string_view low, std::string_view high, Access access,
               uint64_t last_arrival = UINT64_MAX) const;
+  // The least key in the range that has a pin of either kind.
+  std::optional<std::string_view> first_pinned(const KeyRange& range) const;
   // For a write that has no steps.
   bool blocks(const LoggedWrite& write) const;
   bool keeps(std::string_view key) const override { return blocks(key, Access::kWrite); }

@@ -110,12 +110,7 @@ bool could_be_leaf(const tree::Node& leaf) {
 }
 
 bool erase(tree::Edit& edit, tree::Branch& request_id_table, const KeyRange& keys) {
-  const KeyRange rows = rows_for(keys);
-  const std::optional<tree::Pieces> pieces = edit.cut_out(request_id_table, rows);
-  if (!pieces || !edit.drop(pieces->middle)) return false;
-  const auto whole = edit.rejoin({pieces->left, edit.create(rows), pieces->right});
-  if (whole) request_id_table = *whole;
-  return whole.has_value();
+  return edit.drop_range(request_id_table, rows_for(keys));
 }
 
 }  // namespace roamtree::group::request_id_table

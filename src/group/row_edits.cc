@@ -6,10 +6,14 @@ namespace roamtree::group {
 
 void RowEdits::clear() {
   changes_.clear();
+  erasure_.reset();
   copies_.clear();
 }
 
 bool RowEdits::stage(tree::Edit& edit) {
+  if (erasure_) {
+    return edit.erase_range(copy_of(*erasure_->owned), erasure_->range, erasure_->now_ms);
+  }
   note_work(Work::kLeafChange, changes_.size());
   for (const auto& [owned, change] : changes_) edit.note(change);
   if (changes_.size() == 1 && stage_in_place(edit)) return true;

@@ -3,6 +3,7 @@
 // committed.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -20,16 +21,27 @@ class RowEdits {
   void add(OwnedBranch& owned, const tree::RowChange& change) {
     changes_.emplace_back(&owned, change);
   }
+  // Has the range erased, as by Edit::erase_range. It must be the only change.
+  void add_range(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms) {
+    erasure_ = {&owned, range, now_ms};
+  }
   // Returns false if a node is missing. The edit must make no other use of these branches.
   [[nodiscard]] bool stage(tree::Edit& edit);
   // Gives the owned branches their new roots. Returns whether any has one.
   bool commit();
 
  private:
+  struct Erasure {
+    OwnedBranch* owned;
+    KeyRange range;
+    uint64_t now_ms;
+  };
+
   bool stage_in_place(tree::Edit& edit);
   tree::Branch& copy_of(OwnedBranch& owned);
 
   std::vector<std::pair<OwnedBranch*, tree::RowChange>> changes_;
+  std::optional<Erasure> erasure_;
   std::vector<std::pair<OwnedBranch*, tree::Branch>> copies_;
   // A row that is changed in place is read only when the edit is committed.
   std::string key_;

@@ -14,17 +14,9 @@ namespace {
 constexpr size_t kMaxSliceBytes = kMaxPacketBytes - (64 << 10);
 
 bool pack_rows(tree::NodeSource& nodes, NodeId id, const KeyRange& range, tree::RowWriter& rows) {
-  const tree::Node* node = nodes.get(id);
-  if (node == nullptr) return false;
-  if (node->is_leaf()) {
-    return rows.add_leaf(*node, range.low, range.high, tree::Direction::kForwards);
-  }
-  bool complete = true;
-  for (size_t index = 0; index < node->count(); index++) {
-    const tree::Child child = node->child_at(index);
-    if (child.range.overlaps(range)) complete &= pack_rows(nodes, child.id, range, rows);
-  }
-  return complete;
+  return tree::for_each_leaf(nodes, id, range, [&](const tree::Node& leaf) {
+    rows.add_leaf(leaf, range.low, range.high, tree::Direction::kForwards);
+  });
 }
 
 }  // namespace

@@ -50,14 +50,13 @@ Verdict StepRun::decide(const LoggedWrite& write, std::string_view steps, uint64
   }
   if (!add_local_steps(steps)) return Verdict::kHeldUp;
 
-  const uint64_t holds_from_ms =
-      common_start(std::max(now_ms, write.ttl_from_ms), decision_.holds_from_ms());
-  Verdict verdict = evaluation_.run(now_ms, holds_from_ms, results_);
+  holds_from_ms_ = common_start(std::max(now_ms, write.ttl_from_ms), decision_.holds_from_ms());
+  Verdict verdict = evaluation_.run(now_ms, holds_from_ms_, results_);
   if (verdict == Verdict::kPassed && !has_small_result(steps)) verdict = Verdict::kFailed;
   if (verdict == Verdict::kFailed) erase_expired_rows();
   if (verdict != Verdict::kPassed) return verdict;
   write_rows();
-  if (!decision_.parts().empty()) record_commit(write.key, steps, holds_from_ms);
+  if (!decision_.parts().empty()) record_commit(write.key, steps, holds_from_ms_);
   return verdict;
 }
 

@@ -28,6 +28,15 @@ class StepRun {
   Verdict decide(const LoggedWrite& write, std::string_view steps, uint64_t now_ms);
   // What all the steps came to, after `decide` has passed or failed.
   const pb::StepResults& results() const { return results_; }
+  // When their new holds begin.
+  uint64_t holds_from_ms() const { return holds_from_ms_; }
+
+  // Makes a run that changes nothing, or that only erases a range in which no key is pinned.
+  void clear();
+  void erase_range(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms) {
+    clear();
+    edits_.add_range(owned, range, now_ms);
+  }
 
   // For a PREPARE: if the steps on keys that are served here pass, the run pins those keys.
   Verdict prepare(const LoggedWrite& write, uint64_t now_ms);
@@ -43,7 +52,6 @@ class StepRun {
   bool commit();
 
  private:
-  void clear();
   bool add_local_steps(std::string_view steps);
   bool has_small_result(std::string_view steps);
   void erase_expired_rows();
@@ -60,6 +68,7 @@ class StepRun {
   RowEdits edits_;
   pb::Decision decision_;
   pb::StepResults results_;
+  uint64_t holds_from_ms_ = 0;
   pb::PartResult part_result_;
   // For each step, the part of the decision that it is in, or kLocal. Later steps are local.
   std::vector<int> part_of_step_;

@@ -8,6 +8,7 @@
 #include "base/work.h"
 #include "home/eras.h"
 #include "walk/operation.h"
+#include "walk/travel.h"
 
 namespace roamtree::home {
 namespace {
@@ -51,6 +52,10 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
 
 void Home::take(pb::Continuation& continuation) {
   continuation.clear_pins_seen();
+  if (walk::travels(continuation.write().kind())) {
+    leadership_.refresh_clocks(clock_.now());
+    writer_.note_arrival(continuation);
+  }
   if (needs_confirmation(continuation)) {
     unconfirmed_.add(continuation, leadership_.take_read_ticket());
   } else {
@@ -140,6 +145,8 @@ bool Home::run(pb::Continuation& continuation) {
       return true;
     case pb::Continuation::kScan:
       return reader_.scan(continuation, *owned, now);
+    case pb::Continuation::kCount:
+      return reader_.count(continuation, *owned);
     case pb::Continuation::kFetch:
       return reader_.fetch(continuation, *owned);
     case pb::Continuation::kInspect:
@@ -220,6 +227,7 @@ Instant Home::turn() {
   const Instant now = clock_.now();
   leadership_.refresh_clocks(now);
   writer_.end_turn();
+  for (pb::Continuation& leaving : writer_.traveller().take_all()) walker_.walk(leaving);
   receiver_.turn();
   mirror_service_.turn(now);
   leap_follower_.turn(now);
@@ -255,6 +263,7 @@ Instant Home::retry_waiting() {
 std::vector<pb::Continuation> Home::step_down() {
   writer_.step_down();
   std::vector<pb::Continuation> waiting = waiting_.take_all();
+  std::ranges::move(writer_.traveller().take_all(), std::back_inserter(waiting));
   std::ranges::move(held_.take_all(), std::back_inserter(waiting));
   std::ranges::move(disputed_.take_all(), std::back_inserter(waiting));
   std::ranges::move(unconfirmed_.take_all(), std::back_inserter(waiting));

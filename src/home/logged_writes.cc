@@ -19,6 +19,10 @@ constexpr uint64_t kScatter = 0x9e3779b97f4a7c15;
 template <typename Use>
 void for_each_hold(const pb::Continuation& continuation, uint64_t ttl_from_ms, Use use) {
   const pb::Write& write = continuation.write();
+  if (write.kind() == pb::Write::CLAIM) {
+    if (write.ttl_ms() != 0) use(LoggedWrites::kAnyKey, ttl_from_ms + write.ttl_ms());
+    return;
+  }
   if (const std::string_view packed = walk::steps_of(continuation); !packed.empty()) {
     for (walk::StepReader steps(packed); const std::optional<walk::StepView> step = steps.next();) {
       if (step->ttl_ms != 0) use(step->key, ttl_from_ms + step->ttl_ms);
@@ -58,8 +62,11 @@ bool LoggedWrites::has_attempt_at(const pb::Continuation& write) {
 
 bool LoggedWrites::has_outlasted_a_hold(std::string_view key, const Clock& clock) const {
   if (holds_.empty()) return false;
-  const auto holds = holds_.find(absl::string_view(key.data(), key.size()));
-  return holds != holds_.end() && to_unix_ms(clock.wall()) >= holds->second.first_end_ms;
+  const auto has_outlasted = [&](std::string_view held) {
+    const auto holds = holds_.find(absl::string_view(held.data(), held.size()));
+    return holds != holds_.end() && to_unix_ms(clock.wall()) >= holds->second.first_end_ms;
+  };
+  return has_outlasted(key) || has_outlasted(kAnyKey);
 }
 
 void LoggedWrites::add(replica::LogIndex index, pb::Continuation& continuation, Instant now,
@@ -75,6 +82,7 @@ void LoggedWrites::add(replica::LogIndex index, pb::Continuation& continuation, 
   session.highest_sequence = std::max(session.highest_sequence, id.sequence());
   entry.bytes = walk::footprint(continuation);
   for_each_hold(continuation, ttl_from_ms, [&](std::string_view key, uint64_t end_ms) {
+    earliest_end_ms_ = tree::earlier_expiry(earliest_end_ms(), end_ms);
     KeyHolds& of_key = *holds_.try_emplace(std::string(key)).first;
     Holds& holds = of_key.second;
     holds.count++;

@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "proto/walk.pb.h"
 #include "replica/state_machine.h"
+#include "tree/node.h"
 
 namespace roamtree::home {
 
@@ -20,6 +21,9 @@ uint64_t request_of(const pb::Continuation& continuation);
 
 class LoggedWrites {
  public:
+  // A claim's holds are listed under this, since only applying it will tell their keys.
+  static inline const std::string kAnyKey;
+
   struct Entry {
     // The writes of a batch share an index.
     replica::LogIndex index;
@@ -41,8 +45,11 @@ class LoggedWrites {
   bool has_attempt_at(const pb::Continuation& write);
   bool has_holds() const { return !holds_.empty(); }
   bool has_hold_on(std::string_view key) const {
-    return has_holds() && holds_.contains(absl::string_view(key.data(), key.size()));
+    return has_holds() &&
+           (holds_.contains(absl::string_view(key.data(), key.size())) || holds_.contains(kAnyKey));
   }
+  // No later than the end of any of their holds, or kNoExpiry.
+  uint64_t earliest_end_ms() const { return has_holds() ? earliest_end_ms_ : tree::kNoExpiry; }
   // Whether one of them gives the key a time to live that may have run out already.
   bool has_outlasted_a_hold(std::string_view key, const Clock& clock) const;
 
@@ -85,6 +92,7 @@ class LoggedWrites {
   absl::flat_hash_set<uint64_t> requests_;
   size_t unlisted_ = 0;
   absl::node_hash_map<std::string, Holds> holds_;
+  uint64_t earliest_end_ms_ = 0;
   // These point into `holds_`, whose elements never move.
   std::deque<KeyHolds*> holds_in_order_;
 };

@@ -2,10 +2,12 @@
 
 #include "base/bound.h"
 #include "base/probes.h"
+#include "base/work.h"
 #include "group/top.h"
 #include "home/atomic/pin_gate.h"
 #include "tree/inspect.h"
 #include "walk/continuation.h"
+#include "walk/travel.h"
 
 namespace roamtree::home {
 namespace {
@@ -18,6 +20,8 @@ constexpr uint32_t kBranchBytes = 4096;
 // A long scan that misses a leaf asks for this many, which it will soon need.
 const Bound kLeavesReadAhead{"leaves read ahead", 32, /*least=*/1};
 constexpr uint64_t kShortScanRows = 256;
+// A count is answered once it has read this many leaves, which takes about a millisecond.
+const Bound kLeavesPerCount{"leaves in a count", 4096, /*least=*/1};
 
 }  // namespace
 
@@ -115,6 +119,36 @@ bool Reader::scan(pb::Continuation& continuation, const group::OwnedBranch& owne
   return true;
 }
 
+// A count that has got anywhere is answered rather than wait, since it would lose that if it were
+// refused.
+bool Reader::count(pb::Continuation& continuation, const group::OwnedBranch& owned) {
+  pb::Count& count = *continuation.mutable_count();
+  const tree::Node* leaf = if_readable(continuation, descend(continuation, owned));
+  bool is_due = false;
+  for (; leaf != nullptr && !is_due; leaf = is_due ? leaf : next_leaf(continuation, owned, *leaf)) {
+    note_work(Work::kLeafRead);
+    count.set_rows(count.rows() + leaf->count_below(count.bound()) -
+                   leaf->lower_bound(continuation.key()));
+    count.set_leaves(count.leaves() + 1);
+    continuation.mutable_key()->assign(lower_high(leaf->high(), count.bound()));
+    is_due = continuation.key() == count.bound() || kLeavesPerCount.is_reached_by(count.leaves());
+  }
+  if (!is_due && owned.branch.range.contains(continuation.key())) {
+    read_ahead(continuation, owned);
+    if (count.leaves() == 0) return false;
+  } else if (!is_due && walk::may_go_onward(continuation)) {
+    RT_REACHED("count: a home sent it on");
+    walk::go_onward(continuation);
+    walker_.walk(continuation);
+    return true;
+  }
+  counters_.scans++;
+  pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
+  reply.set_counted(count.rows());
+  reply.set_value(continuation.key());
+  return true;
+}
+
 bool Reader::route(pb::Continuation& continuation, const group::OwnedBranch& top) {
   const tree::Node* leaf = descend(continuation, top);
   if (leaf == nullptr) return false;
@@ -159,9 +193,10 @@ const tree::Node* Reader::next_leaf(pb::Continuation& continuation, const group:
 const tree::Node* Reader::if_readable(pb::Continuation& continuation, const tree::Node* node) {
   if (node == nullptr || !node->is_leaf()) return node;
   if (const group::Intents& intents = leadership_.group().intents();
-      intents.has_pins() && continuation.has_scan()) {
+      intents.has_pins() && (continuation.has_scan() || continuation.has_count())) {
     const std::string_view cursor = continuation.key();
-    const std::string_view bound = continuation.scan().bound();
+    const std::string_view bound =
+        continuation.has_count() ? continuation.count().bound() : continuation.scan().bound();
     const std::string_view low = continuation.before() ? std::max(node->low(), bound) : cursor;
     const std::string_view high = continuation.before() ? cursor : lower_high(node->high(), bound);
     if (awaits_intents(continuation, low, high, intents)) return nullptr;

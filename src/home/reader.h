@@ -1,4 +1,5 @@
-// Lookups, scans, fetches and inspections, at the home of the branch that they have reached.
+// Lookups, scans, counts, fetches and inspections, at the home of the branch that they have
+// reached.
 //
 // Home has already checked that it may serve, and that the branch is not sealed. Each method
 // returns false, with nothing sent, if the read must wait for a node to load, for expired rows to
@@ -35,6 +36,7 @@ class Reader {
   // If a scan has sent some rows and must then wait, this also returns false, with its cursor moved
   // on.
   bool scan(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+  bool count(pb::Continuation& continuation, const group::OwnedBranch& owned);
   // At the top branch's home: sends the continuation on to the group that owns its key.
   bool route(pb::Continuation& continuation, const group::OwnedBranch& top);
 

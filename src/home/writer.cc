@@ -7,6 +7,7 @@
 #include "base/work.h"
 #include "walk/operation.h"
 #include "walk/steps.h"
+#include "walk/travel.h"
 
 namespace roamtree::home {
 namespace {
@@ -42,6 +43,13 @@ bool may_hold(const pb::Continuation& continuation) {
 
 // The value of a write to several keys holds its rows or steps, and any part of those may be keys.
 size_t most_stored_bytes(const pb::Continuation& continuation) {
+  if (continuation.write().kind() == pb::Write::CLAIM) {
+    const pb::Travel claim =
+        walk::parse_travel(pb::Write::CLAIM, continuation.key(), continuation.write().value())
+            .value_or(pb::Travel());
+    return claim.count() * (kCopiesOfAKey * continuation.key().size() + claim.value().size()) +
+           kCopiesOfAKey * walk::steps_of(continuation).size();
+  }
   const size_t copies_of_value =
       walk::traits_of(continuation).reach == walk::Reach::kOneKey ? 1 : kCopiesOfAKey;
   return kCopiesOfAKey * continuation.key().size() +
@@ -58,6 +66,7 @@ bool may_grow_the_data(const pb::Continuation& continuation, const tree::Node* l
       write.kind() == pb::Write::RESOLVE) {
     return walk::may_store_a_value(write.value());
   }
+  if (walk::travels(write.kind())) return write.kind() == pb::Write::CLAIM;
   if (write.kind() == pb::Write::LOAD || leaf == nullptr) return true;
   const std::optional<tree::Row> row = leaf->find(continuation.key());
   return !row || (write.kind() == pb::Write::PUT && write.value().size() > row->value.size());
@@ -70,11 +79,25 @@ bool Writer::may_have_holds() const {
          !leadership_.has_applied_earlier_terms();
 }
 
+void Writer::note_arrival(pb::Continuation& travel) const {
+  const uint64_t now_ms = expirer_.latest_write_ms();
+  travel.set_began_by_ms(now_ms - std::min<uint64_t>(now_ms, travel.age_ms()));
+}
+
+bool Writer::awaits_ended_holds(const pb::Continuation& travel) const {
+  const uint64_t began_ms = std::min(travel.began_by_ms(), expirer_.latest_write_ms());
+  const uint64_t earliest_ms =
+      tree::earlier_expiry(leadership_.group().earliest_expiry_ms(), logged_.earliest_end_ms());
+  return RT_REACHED_IF(
+      "travel: a visit waited for the group's time",
+      leadership_.time_ms() < began_ms && tree::has_expired(earliest_ms, began_ms));
+}
+
 bool Writer::depends_on_time(const pb::Continuation& write) const {
   if (write.write().ttl_ms() != 0) return true;
   if (write.write().kind() == pb::Write::RESOLVE) return false;
   if (!may_have_holds() && !leadership_.group().intents().has_pins()) return false;
-  return !leadership_.has_applied_earlier_terms() ||
+  return !leadership_.has_applied_earlier_terms() || walk::travels(write.write().kind()) ||
          walk::any_key_of(write, [this](std::string_view key) { return may_meet_hold(key); });
 }
 
@@ -174,6 +197,7 @@ bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBra
   if (logged_.has_holds() && walk::any_key_of(continuation, has_ended)) return false;
   if (continuation.write().ttl_ms() != 0 && !leadership_.clocks().are_fresh()) return false;
   if (is_dated_after_a_stale_time(continuation)) return false;
+  if (continuation.began_by_ms() != 0 && awaits_ended_holds(continuation)) return false;
   if (leadership_.group().level() < walk::traits_of(continuation).level) return false;
   if (continuation.write().nonce() != 0 && leadership_.group().level() < kNonces) return false;
   // A group whose time is wrong would erase a load's holds at once.
@@ -245,7 +269,8 @@ void Writer::finish(LoggedWrites::Entry& logged, group::ApplyResult& apply_resul
   }
   if (!apply_result.owned || apply_result.held_up) {
     waiting_.add(continuation);
-  } else {
+  } else if (apply_result.status != pb::Reply::DONE ||
+             !traveller_.take(continuation, apply_result.result.value())) {
     answer(continuation, apply_result);
   }
 }

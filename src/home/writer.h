@@ -22,6 +22,7 @@
 #include "home/move/load_spreader.h"
 #include "home/outage_tracker.h"
 #include "home/responder.h"
+#include "home/traveller.h"
 #include "home/wait_queue.h"
 
 namespace roamtree::home {
@@ -92,6 +93,9 @@ class Writer {
         counters_(counters),
         max_logged_bytes_(max_logged_bytes) {}
 
+  // Call this when a write that travels (walk/travel.h) arrives. It may meet any hold, so it will
+  // wait until the group's time has reached the start of its call, if some hold ends by then.
+  void note_arrival(pb::Continuation& travel) const;
   // Whether the write takes a hold, or may meet one, so that its outcome depends on the time.
   bool depends_on_time(const pb::Continuation& write) const;
   // Whether the group has any hold, or may have one once its log has been applied.
@@ -104,6 +108,7 @@ class Writer {
   // Call this for each command, and each write of a batch, that is applied in this home's term.
   void applied(replica::LogIndex index, group::ApplyResult& apply_result);
   void end_turn() { contention_.end_turn(); }
+  Traveller& traveller() { return traveller_; }
   // Tells the callers of logged writes that their outcome is in doubt.
   void step_down();
 
@@ -112,6 +117,7 @@ class Writer {
   bool is_a_step_about_to_end(const pb::Continuation& write);
   bool may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool is_dated_after_a_stale_time(const pb::Continuation& continuation) const;
+  bool awaits_ended_holds(const pb::Continuation& travel) const;
   bool may_conflict(const pb::Continuation& continuation) const;
   // `leaf` covers the key, and is null if it is not in memory.
   void log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,
@@ -134,6 +140,7 @@ class Writer {
 
   LoggedWrites logged_;
   Contention contention_;
+  Traveller traveller_;
   // For writes that are logged alone.
   pb::Command command_;
 };

@@ -46,10 +46,11 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "Continuation", "call key before group epoch policy timeout_ms trace"},
     {kReadOnly, "Continuation", "relay_to relayed demand scan fetch check old_check"},
     {kReadOnly, "Continuation", "age_ms era dates_query"},
+    {kReadOnly, "Continuation", "count onward"},
     {kReadWrite, "Continuation", "write"},
     {kOperator, "Continuation", "inspect"},
     // With a path of its own making, a client could have its replies sent to another.
-    {kServer, "Continuation", "path detoured owner priority"},
+    {kServer, "Continuation", "path detoured owner priority began_by_ms"},
 
     {kReadWrite, "Write", "kind value if_value session_id caller_id leaf"},
     {kReadWrite, "Write", "ttl_ms if_present return_previous if_absent"},
@@ -61,9 +62,12 @@ constexpr Permission kPermissions[] = {
     {kServer, "Write.Kind", "PREPARE RESOLVE"},
     {kServer, "Write", "coordination"},
     {kServer, "Continuation", "outcome_query pins_seen"},
+    {kReadWrite, "Write.Kind", "CLAIM TAKE DELETE_RANGE"},
     {kReadWrite, "SessionId", "session sequence acknowledged created_ms"},
 
     {kReadOnly, "Scan", "bound limit sent_bytes"},
+    {kReadOnly, "Count", "bound"},
+    {kServer, "Count", "rows leaves"},
     {kReadOnly, "Fetch", "held top from_home level"},
     {kReadOnly, "NodeVersion", "id version"},
     {kReadOnly, "Check", "items takes_pins"},

@@ -72,6 +72,22 @@ const Node* descend(NodeSource& source, const Branch& branch, Position at, uint3
   return node;
 }
 
+bool for_each_leaf(NodeSource& source, NodeId id, const KeyRange& range,
+                   absl::FunctionRef<void(const Node&)> use) {
+  const Node* node = source.get(id);
+  if (node == nullptr) return false;
+  if (node->is_leaf()) {
+    use(*node);
+    return true;
+  }
+  bool complete = true;
+  const size_t end = node->count_below(range.high);
+  for (size_t child = node->floor({range.low}).value_or(0); child < end; ++child) {
+    complete &= for_each_leaf(source, node->child_id(child), range, use);
+  }
+  return complete;
+}
+
 std::optional<std::string> key_pages_away(NodeSource& source, const Branch& branch, Position from,
                                           uint64_t pages) {
   if (branch.root_level == 0) return from.before ? branch.range.low : branch.range.high;

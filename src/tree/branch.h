@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <optional>
@@ -46,6 +47,11 @@ using Path = absl::InlinedVector<const Node*, 8>;
 // reached, the result included.
 const Node* descend(NodeSource& source, const Branch& branch, Position at, uint32_t level = 0,
                     Path* path = nullptr);
+
+// Calls `use` with each leaf below the node `id` that overlaps the range, in order. If a node is
+// missing this returns false, but carries on, so that all that can be foreseen begin to load.
+bool for_each_leaf(NodeSource& source, NodeId id, const KeyRange& range,
+                   absl::FunctionRef<void(const Node&)> use);
 
 // A fence about `pages` away from `from`, which must be in the branch: to the left if `from` is the
 // gap before a key, else to the right. So Position{range.low} measures from the branch's start and

@@ -1,5 +1,7 @@
 #include "tree/edit.h"
 
+#include <numeric>
+
 #include "base/bound.h"
 #include "base/check.h"
 #include "tree/reshape.h"
@@ -313,6 +315,40 @@ bool Edit::erase_expired_in_leaf(Branch& branch, std::string_view low, std::stri
   }
   row_change_ -= std::ssize(expired);
   return install_shrunken(nodes_, branch, path, write_without(nodes_, *leaf, expired));
+}
+
+bool Edit::erase_range(Branch& branch, const KeyRange& range, uint64_t now_ms) {
+  nodes_.release_replaced();
+  size_t rows = 0;
+  const auto count = [&](const Node& leaf) {
+    const size_t begin = leaf.lower_bound(range.low);
+    const size_t end = leaf.count_below(range.high);
+    rows += end - begin;
+    for (size_t index = begin; index < end && lists_changes(); ++index) {
+      const bool has_ended = has_expired(leaf.expiry_at(index), now_ms);
+      note({has_ended ? RowChange::Kind::kExpire : RowChange::Kind::kDelete,
+            {.key = leaf.key_at(index)}});
+    }
+  };
+  if (!for_each_leaf(nodes_, branch.root, range, count)) return false;
+  if (rows == 0) return true;
+  row_change_ -= static_cast<int64_t>(rows);
+
+  Path path;
+  const Node& leaf = *descend(nodes_, branch, {range.low}, 0, &path);
+  const size_t begin = leaf.lower_bound(range.low);
+  if (leaf.count_below(range.high) - begin < rows) return drop_range(branch, range);
+  Indexes erased(rows);
+  std::iota(erased.begin(), erased.end(), begin);
+  return install_shrunken(nodes_, branch, path, write_without(nodes_, leaf, erased));
+}
+
+bool Edit::drop_range(Branch& branch, const KeyRange& range) {
+  const std::optional<Pieces> pieces = cut_out(branch, range);
+  if (!pieces || !drop(pieces->middle)) return false;
+  const std::optional<Branch> whole = rejoin({pieces->left, create(range), pieces->right});
+  if (whole) branch = *whole;
+  return whole.has_value();
 }
 
 std::optional<std::pair<Branch, Branch>> Edit::cut(const Branch& branch, std::string_view key) {

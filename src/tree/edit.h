@@ -81,6 +81,12 @@ class Edit final : public NodeSource {
                                            std::string_view high, uint64_t now_ms);
   // Makes `erase_expired_in_leaf` pass over these.
   void keep_rows(const KeptRows& kept) { kept_ = &kept; }
+  // Erases every row of a range that lies within the branch. The nodes between its ends are freed
+  // whole, but its leaves are read, since only they know how many rows go. A row that has expired
+  // by `now_ms` is noted as such, and any other as deleted.
+  [[nodiscard]] bool erase_range(Branch& branch, const KeyRange& range, uint64_t now_ms);
+  // The same, but it reads only the leaves at the ends, and neither counts nor notes the rows.
+  [[nodiscard]] bool drop_range(Branch& branch, const KeyRange& range);
   // Whether so much has been written that further erasures should be left to another edit.
   bool has_erased_enough() const;
 
@@ -99,8 +105,8 @@ class Edit final : public NodeSource {
   [[nodiscard]] bool drop(const Branch& branch);
 
   // From now on, `note` appends to this list of changes (row_changes.h) until it is full, and so
-  // does `erase_expired_in_leaf`. The other operations cannot tell a user's rows from a group's
-  // own.
+  // do `erase_expired_in_leaf` and `erase_range`. The other operations cannot tell a user's rows
+  // from a group's own.
   void list_changes_in(std::string* list) { change_list_ = list; }
   bool lists_changes() const { return change_list_ != nullptr && !is_full(*change_list_); }
   void note(const RowChange& change) {

@@ -8,6 +8,7 @@
 #include "tree/rows.h"
 #include "walk/operation.h"
 #include "walk/steps.h"
+#include "walk/travel.h"
 
 namespace roamtree::walk {
 namespace {
@@ -59,6 +60,12 @@ bool is_well_formed_write_of_steps(std::string_view key, const pb::Write& write)
   return first_key_of(write.value()) == key && least_ttl_ms(write.value()) == write.ttl_ms();
 }
 
+bool is_well_formed_visit(std::string_view key, const pb::Write& write) {
+  const std::optional<pb::Travel> travel = parse_travel(write.kind(), key, write.value());
+  return travel && !write.has_if_value() && !write.has_leaf() &&
+         write.ttl_ms() == least_ttl_ms(*travel, steps_of(write.kind(), write.value()));
+}
+
 bool is_well_formed_write(std::string_view key, const pb::Write& write) {
   if (!is_key(key) || write.value().size() > kMaxArgumentBytes) return false;
   if (write.ttl_ms() > static_cast<uint64_t>(kMaxTtl.count())) return false;
@@ -80,6 +87,10 @@ bool is_well_formed_write(std::string_view key, const pb::Write& write) {
     case pb::Write::PREPARE:
     case pb::Write::RESOLVE:
       return is_well_formed_write_of_steps(key, write);
+    case pb::Write::CLAIM:
+    case pb::Write::TAKE:
+    case pb::Write::DELETE_RANGE:
+      return is_well_formed_visit(key, write);
     case pb::Write_Kind_Write_Kind_INT_MIN_SENTINEL_DO_NOT_USE_:
     case pb::Write_Kind_Write_Kind_INT_MAX_SENTINEL_DO_NOT_USE_:
       break;
@@ -118,6 +129,8 @@ bool is_well_formed(const pb::Continuation& continuation) {
       return !at.before && is_well_formed_write(at.key, continuation.write());
     case pb::Continuation::kScan:
       return is_well_formed_scan(at, continuation.scan().bound());
+    case pb::Continuation::kCount:
+      return !at.before && is_well_formed_scan(at, continuation.count().bound());
     case pb::Continuation::kFetch:
       return continuation.fetch().level() <= kRootLevel &&
              (!continuation.fetch().top() || is_in_top(continuation));
@@ -137,7 +150,7 @@ size_t footprint(const pb::Continuation& continuation) {
   size_t bytes = kOverheadBytes + continuation.ByteSizeLong() + slack_of(continuation.key()) +
                  slack_of(write.value()) + slack_of(write.if_value()) +
                  slack_of(write.caller_id()) + slack_of(write.coordination()) +
-                 slack_of(continuation.scan().bound());
+                 slack_of(continuation.scan().bound()) + slack_of(continuation.count().bound());
   for (const pb::Step& step : continuation.trace().steps()) {
     bytes += kPartBytes + slack_of(step.why());
   }

@@ -1,6 +1,7 @@
 #include "walk/operation.h"
 
 #include "walk/steps.h"
+#include "walk/travel.h"
 
 namespace roamtree::walk {
 
@@ -18,6 +19,13 @@ KeyRanges keys_touched(pb::Write::Kind kind, std::string_view key, std::string_v
     case pb::Write::PREPARE:
     case pb::Write::RESOLVE:
       return union_of(keys_of_steps(value), {{std::string(key), successor_of(key)}});
+    case pb::Write::CLAIM:
+    case pb::Write::TAKE:
+    case pb::Write::DELETE_RANGE:
+      if (const auto travel = parse_travel(kind, key, value)) {
+        return union_of(keys_ahead(*travel), keys_of_steps(steps_of(kind, value)));
+      }
+      break;
     case pb::Write_Kind_Write_Kind_INT_MIN_SENTINEL_DO_NOT_USE_:
     case pb::Write_Kind_Write_Kind_INT_MAX_SENTINEL_DO_NOT_USE_:
       break;

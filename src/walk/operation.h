@@ -70,6 +70,16 @@ constexpr Traits traits_of(pb::Write::Kind kind) {
               .fits_in_batch = true,
               .is_conditional = true,
               .heading = Heading::kWrite};
+    case pb::Write::CLAIM:
+    case pb::Write::TAKE:
+      return {.changes_state = true,
+              .reach = Reach::kNamedKeys,
+              .level = kTravel,
+              .fits_in_batch = true,
+              .is_conditional = true,
+              .heading = Heading::kWrite};
+    case pb::Write::DELETE_RANGE:
+      return {.changes_state = true, .reach = Reach::kNamedKeys, .level = kTravel};
     case pb::Write_Kind_Write_Kind_INT_MIN_SENTINEL_DO_NOT_USE_:
     case pb::Write_Kind_Write_Kind_INT_MAX_SENTINEL_DO_NOT_USE_:
       break;
@@ -94,6 +104,8 @@ inline Traits traits_of(const pb::Continuation& continuation) {
     }
     case pb::Continuation::kScan:
       return {.reach = Reach::kOnwards, .heading = Heading::kScan};
+    case pb::Continuation::kCount:
+      return {.reach = Reach::kOnwards, .level = kTravel};
     case pb::Continuation::kFetch:
     case pb::Continuation::kInspect:
     case pb::Continuation::kDatesQuery:

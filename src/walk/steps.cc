@@ -63,7 +63,8 @@ bool are_well_formed_steps(std::string_view packed) {
   StepReader steps(packed);
   while (const std::optional<StepView> step = steps.next()) {
     bytes += step->key.size() + step->value.size();
-    if (steps.index() >= kMaxSteps || bytes > kMaxStepBytes) return false;
+    if (steps.index() >= kMaxSteps + kMaxClaimKeys + kStepsBesideRun || bytes > kMaxStepBytes)
+      return false;
   }
   return !steps.malformed();
 }

@@ -11,11 +11,15 @@
 
 #include "base/key_ranges.h"
 #include "proto/walk.pb.h"
-#include "roamtree/steps.h"
+#include "roamtree/client.h"
+#include "tree/encoding.h"
 
 namespace roamtree::walk {
 
 using StepKind = AtomicStep::Kind;
+
+// The most steps that a claim adds to its caller's and to its inserts.
+inline constexpr uint32_t kStepsBesideRun = 5;
 
 // As AtomicStep, but it owns none of its bytes.
 struct StepView {
@@ -55,7 +59,8 @@ class StepReader {
   bool malformed_ = false;
 };
 
-// Whether all can be read, and they keep to kMaxSteps and kMaxStepBytes.
+// Whether all can be read, and they keep to kMaxStepBytes, and to kMaxSteps and those that a claim
+// may add (client/border_run.h).
 bool are_well_formed_steps(std::string_view packed);
 // The shortest time to live among them, or zero. A write states that as its own, so that its home
 // treats it as one that takes a hold.
@@ -69,6 +74,10 @@ KeyRanges keys_of_steps(std::string_view packed);
 
 // The steps that a write of this kind and value carries. Empty if it has none.
 inline std::string_view steps_of(pb::Write::Kind kind, std::string_view value) {
+  if (kind == pb::Write::CLAIM) {
+    std::string_view travel;
+    return tree::take_sized(value, value.size(), travel) ? value : std::string_view();
+  }
   const bool is_all_steps =
       kind == pb::Write::ATOMIC || kind == pb::Write::PREPARE || kind == pb::Write::RESOLVE;
   return is_all_steps ? value : std::string_view();

@@ -34,9 +34,13 @@ bool Coordinator::needs_attempt(const pb::Continuation& write) const {
   const auto is_elsewhere = [&](std::string_view key) {
     return group.owned_branches().find_served(key) == nullptr;
   };
-  // A retry of a write that has run needs only to meet its record.
-  return walk::any_key_of(write, is_elsewhere) &&
-         !group.would_answer_unrun(group::LoggedWrite::of(write.key(), write.write()));
+  if (!walk::any_key_of(write, is_elsewhere)) return false;
+  // A retry of a write that has run needs only to meet its record, and a claim that finds no run
+  // here runs no step. If it finds one after all, it is held up, and comes here again.
+  const auto logged = group::LoggedWrite::of(write.key(), write.write());
+  return !group.would_answer_unrun(logged) &&
+         (logged.kind != pb::Write::CLAIM ||
+          !group.plan_visit(logged, leadership_.time_ms()).result.has_next());
 }
 
 bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned, Instant now) {

@@ -22,13 +22,17 @@ PinGate::Passage PinGate::admit(const pb::Continuation& write, const pb::Attempt
                                 Instant now) {
   if (!is_in_use()) return Passage::kGo;
   const pb::Write::Kind kind = write.write().kind();
-  if (kind <= pb::Write::DELETE) {
+  // A range is cleared only as far as its first pin, so only its own key can hold it up.
+  if (kind <= pb::Write::DELETE || kind == pb::Write::TAKE || kind == pb::Write::DELETE_RANGE) {
     return admit_step({.kind = walk::StepKind::kPut, .key = write.key()}, false, holder, now);
   }
   const group::Group& group = leadership_.group();
-  Passage passage = group.intents().blocks(group::LoggedWrite::of(write.key(), write.write()))
-                        ? Passage::kWait
-                        : Passage::kGo;
+  const auto logged = group::LoggedWrite::of(write.key(), write.write());
+  Passage passage = group.intents().blocks(logged) ? Passage::kWait : Passage::kGo;
+  if (kind == pb::Write::CLAIM && group.intents().has_pins() &&
+      group.plan_visit(logged, leadership_.time_ms()).verdict == group::Verdict::kHeldUp) {
+    passage = holder != nullptr ? Passage::kGiveWay : Passage::kWait;
+  }
   for (walk::StepReader steps(walk::steps_of(write)); const auto step = steps.next();) {
     if (group.owned_branches().find_served(step->key) == nullptr) continue;
     passage = std::max(passage, admit_step(*step, kind == pb::Write::PREPARE, holder, now));

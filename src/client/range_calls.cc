@@ -1,0 +1,146 @@
+// The calls on a range of keys: take, delete-range and count.
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/serialize.h"
+#include "client/travel_call.h"
+#include "client/travel_calls.h"
+#include "tree/rows.h"
+#include "walk/travel.h"
+
+namespace roamtree::client {
+namespace {
+
+// A bound may be a byte longer than a key, so that a caller can begin just after the longest.
+std::string range_error(std::string_view from, std::string_view to) {
+  if (std::max(from.size(), to.size()) <= kMaxKeyBytes + 1) return "";
+  return fmt::format("A bound of the range is too long; use at most {} bytes.", kMaxKeyBytes);
+}
+
+class RangeCall : public TravelCall {
+ public:
+  std::string input_error() const override { return range_error(from_, travel_.bound()); }
+  bool is_empty() const override { return walk::key_at(travel_, place()).empty(); }
+
+ protected:
+  RangeCall(pb::Write::Kind kind, std::string from, std::string to, uint32_t limit,
+            const auto& options, Client::Callback done)
+      : TravelCall(kind, options, std::move(done)), from_(std::move(from)) {
+    travel_.set_bound(std::move(to));
+    travel_.set_count(limit);
+    travel_.mutable_place()->set_key(walk::first_key_from(from_));
+    const std::string whole = serialize(travel_);
+    travel_.set_digest(XXH3_64bits(whole.data(), whole.size()));
+  }
+
+  void restart() override {
+    travel_.clear_place();
+    travel_.mutable_place()->set_key(walk::first_key_from(from_));
+  }
+
+ private:
+  const std::string from_;
+};
+
+class TakeCall final : public RangeCall {
+ public:
+  TakeCall(std::string from, std::string to, const TakeOptions& options, Client::Callback done)
+      : RangeCall(pb::Write::TAKE, std::move(from), std::move(to), options.limit, options,
+                  std::move(done)) {}
+
+  std::string input_error() const override {
+    if (travel_.count() >= 1 && travel_.count() <= kMaxTakeRows) return RangeCall::input_error();
+    return fmt::format("The limit is {}; take 1 to {} rows at a time.", travel_.count(),
+                       kMaxTakeRows);
+  }
+
+  bool has_long_answers() const override { return true; }
+
+  // An empty range is done without being asked about.
+  void finish(Outcome outcome, std::string message) override {
+    const bool found_none = outcome == Outcome::kDone && result_.rows.empty();
+    RangeCall::finish(found_none ? Outcome::kNo : outcome, std::move(message));
+  }
+
+ private:
+  void conclude(const pb::Visit& visit, const pb::Reply& /*reply*/) override {
+    for (tree::RowReader rows(visit.taken()); const auto row = rows.next();) {
+      result_.rows.push_back({row->key, row->value, expires_at(row->expiry)});
+    }
+  }
+};
+
+class EraseRangeCall final : public RangeCall {
+ public:
+  EraseRangeCall(std::string from, std::string to, const EraseRangeOptions& options,
+                 Client::Callback done)
+      : RangeCall(pb::Write::DELETE_RANGE, std::move(from), std::move(to), /*limit=*/0, options,
+                  std::move(done)) {}
+
+  bool is_bulk() const override { return true; }
+  // Groups that accept no date in common would otherwise keep the call going for ever.
+  bool renews_deadline() const override { return !has_restarted_; }
+
+  void finish(Outcome outcome, std::string message) override {
+    const bool has_begun = has_restarted_ || place().visits() > 0;
+    if (has_begun && (outcome == Outcome::kRefused || outcome == Outcome::kBadInput)) {
+      outcome = Outcome::kUnknown;
+      message = "Only a part of the range was deleted; delete it again. " + message;
+    }
+    RangeCall::finish(outcome, std::move(message));
+  }
+
+ private:
+  void restart() override {
+    has_restarted_ = true;
+    RangeCall::restart();
+  }
+
+  bool has_restarted_ = false;
+};
+
+// Each request is answered once, with the rows from the cursor to the key at which to go on.
+class CountCall final : public ResultCall {
+ public:
+  CountCall(std::string from, std::string to, Client::Callback done)
+      : ResultCall(std::move(done)), cursor_(std::move(from)), bound_(std::move(to)) {}
+
+  std::string input_error() const override { return range_error(cursor_, bound_); }
+  bool is_empty() const override { return !is_below(cursor_, bound_); }
+
+  void describe(pb::Continuation& continuation) const override {
+    continuation.set_key(cursor_);
+    continuation.mutable_count()->set_bound(bound_);
+    continuation.set_onward(walk::kMostOnwardVisits);
+  }
+
+  Next take(pb::Reply& reply) override {
+    result_.count += reply.counted();
+    cursor_ = reply.value();
+    return cursor_ == bound_ ? Next::kFinish : Next::kRequest;
+  }
+
+ private:
+  std::string cursor_;
+  const std::string bound_;
+};
+
+}  // namespace
+
+std::unique_ptr<Call> take_call(std::string from, std::string to, const TakeOptions& options,
+                                Client::Callback done) {
+  return std::make_unique<TakeCall>(std::move(from), std::move(to), options, std::move(done));
+}
+
+std::unique_ptr<Call> erase_range_call(std::string from, std::string to,
+                                       const EraseRangeOptions& options, Client::Callback done) {
+  return std::make_unique<EraseRangeCall>(std::move(from), std::move(to), options, std::move(done));
+}
+
+std::unique_ptr<Call> count_call(std::string from, std::string to, Client::Callback done) {
+  return std::make_unique<CountCall>(std::move(from), std::move(to), std::move(done));
+}
+
+}  // namespace roamtree::client

@@ -1,0 +1,55 @@
+#include "client/travel_call.h"
+
+#include "base/probes.h"
+#include "walk/travel.h"
+
+namespace roamtree::client {
+
+void TravelCall::describe(pb::Continuation& continuation) const {
+  continuation.set_key(walk::key_at(travel_, place()));
+  if (kind_ != pb::Write::DELETE_RANGE) continuation.set_onward(walk::kMostOnwardVisits);
+  pb::Write& write = *continuation.mutable_write();
+  write.set_kind(kind_);
+  write.set_value(walk::travel_value(travel_, steps_));
+  write.set_ttl_ms(walk::least_ttl_ms(travel_, steps_));
+  identify(write);
+}
+
+void TravelCall::identify(pb::Write& write) const {
+  const std::optional<RequestId>& id = wants_request_id() ? result_.request_id : given_id_;
+  if (!id) return;
+  write.set_caller_id(id->bytes.data(), sizeof *id);
+  walk::vary_caller_id(travel_.digest(), place().visits(), write);
+}
+
+void TravelCall::set_request_id(const RequestId& id) {
+  result_.request_id = id;
+  if (RT_REACHED_IF("travel: a call began again with a new ID", place().visits() > 0)) restart();
+}
+
+bool TravelCall::go_to(const pb::Place& next) {
+  *travel_.mutable_place() = next;
+  return !walk::key_at(travel_, next).empty();
+}
+
+Call::Next TravelCall::take(pb::Reply& reply) {
+  pb::Visit visit;
+  if (!visit.ParseFromString(reply.value())) return Next::kNothing;
+  if (!visit.has_next()) {
+    conclude(visit, reply);
+    return Next::kFinish;
+  }
+  if (visit.next().visits() <= place().visits()) {
+    RT_REACHED("travel: an attempt was overtaken");
+    return Next::kNothing;
+  }
+  if (go_to(visit.next())) {
+    // No attempt goes further than this by itself, so none is in doubt any longer.
+    const bool ends_attempts = kind_ == pb::Write::DELETE_RANGE || place().at_border();
+    return ends_attempts ? Next::kRequest : Next::kResume;
+  }
+  reply.set_status(kind_ == pb::Write::DELETE_RANGE ? pb::Reply::DONE : pb::Reply::NO);
+  return Next::kFinish;
+}
+
+}  // namespace roamtree::client

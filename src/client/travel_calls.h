@@ -1,0 +1,20 @@
+// The calls for the operations that go from home to home (walk/travel.h), and for a count.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/call.h"
+
+namespace roamtree::client {
+
+std::unique_ptr<Call> claim_call(std::vector<Span> spans, uint32_t count, std::string value,
+                                 ClaimOptions options, Client::Callback done);
+std::unique_ptr<Call> take_call(std::string from, std::string to, const TakeOptions& options,
+                                Client::Callback done);
+std::unique_ptr<Call> erase_range_call(std::string from, std::string to,
+                                       const EraseRangeOptions& options, Client::Callback done);
+std::unique_ptr<Call> count_call(std::string from, std::string to, Client::Callback done);
+
+}  // namespace roamtree::client

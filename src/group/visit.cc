@@ -1,0 +1,213 @@
+#include "group/visit.h"
+
+#include "base/bound.h"
+#include "base/probes.h"
+#include "group/run_search.h"
+#include "roamtree/client.h"
+#include "tree/rows.h"
+#include "walk/spans.h"
+#include "walk/travel.h"
+
+namespace roamtree::group {
+namespace {
+
+using Found = RunFound::Verdict;
+
+// Each of these takes a few milliseconds at most.
+const Bound kLeavesPerSearch{"leaves in a visit of a claim or a take", 256, /*least=*/1};
+const Bound kPagesPerErasure{"pages in a visit of a delete-range", 1024, /*least=*/1};
+// What a packed row takes besides its key and value, and a result besides its rows.
+constexpr size_t kFramingBytes = 16;
+
+class ClaimSearch final : private SpanKeys {
+ public:
+  ClaimSearch(const pb::Travel& travel, const Visited& group) : travel_(travel), group_(group) {}
+
+  VisitPlan plan() {
+    pb::Place place = travel_.place();
+    place.clear_at_border();
+    for (; walk::span_at(travel_, place.span()) != nullptr; place.set_span(place.span() + 1)) {
+      if (walk::has_passed(place, place.span())) continue;
+      const RunFound found = search(place.span(), place.offset());
+      place.set_offset(found.offset);
+      switch (found.verdict) {
+        case Found::kNone:
+          continue;
+        case Found::kFree:
+          return claim(place);
+        case Found::kAtBorder:
+          RT_REACHED("claim: a run reached beyond its branch");
+          place.set_at_border(true);
+          return pass(place);
+        case Found::kLeftToNextVisit:
+          if (!look_ahead(place)) return {.verdict = Verdict::kNodeMissing};
+          return pass(place);
+        case Found::kPinned:
+          RT_REACHED("claim: a run was pinned by an intent");
+          return {.verdict = Verdict::kHeldUp};
+        case Found::kMissing:
+          return {.verdict = Verdict::kNodeMissing};
+      }
+    }
+    return pass(place);
+  }
+
+ private:
+  RunFound search(uint32_t span, uint32_t from) {
+    span_ = walk::span_at(travel_, span);
+    return find_run(*this, {walk::size_of(*span_), travel_.count(), travel_.leave_no_single()},
+                    from);
+  }
+
+  // Notes the later spans that are full here, as far as the first that may not be. Otherwise a list
+  // that alternates between groups would cost a visit for each span. False if a node is missing.
+  bool look_ahead(pb::Place& place) {
+    for (uint32_t span = place.span() + 1; walk::span_at(travel_, span) != nullptr; span++) {
+      if (walk::has_passed(place, span)) continue;
+      const Found verdict = search(span, 0).verdict;
+      if (verdict == Found::kLeftToNextVisit) continue;
+      if (verdict != Found::kNone) return verdict != Found::kMissing;
+      RT_REACHED("claim: a full span was passed ahead of its turn");
+      walk::note_passed(place, span);
+    }
+    return true;
+  }
+
+  VisitPlan claim(const pb::Place& place) const {
+    VisitPlan plan{.ttl_ms = travel_.ttl_ms()};
+    plan.result.mutable_claimed()->set_span(place.span());
+    plan.result.mutable_claimed()->set_offset(place.offset());
+    walk::append_inserts(travel_, *span_, place.offset(), plan.inserts);
+    return plan;
+  }
+
+  static VisitPlan pass(const pb::Place& place) {
+    VisitPlan plan;
+    *plan.result.mutable_next() = place;
+    plan.result.mutable_next()->set_visits(place.visits() + 1);
+    return plan;
+  }
+
+  bool begin_run(uint32_t offset) override {
+    if (kLeavesPerSearch.is_reached_by(leaves_)) return false;
+    walk::spell_key(*span_, offset, key_);
+    if (branch_ != nullptr && branch_->range.contains(key_)) return true;
+    const OwnedBranch* owned = group_.branches.find(Position{key_});
+    branch_ = owned == nullptr || owned->sealed_for ? nullptr : &owned->branch;
+    return branch_ != nullptr;
+  }
+
+  State probe(uint32_t offset) override {
+    walk::spell_key(*span_, offset, key_);
+    if (!branch_->range.contains(key_)) return State::kElsewhere;
+    if (leaf_ == nullptr || !leaf_->covers(Position{key_})) {
+      leaf_ = tree::descend(group_.nodes, *branch_, Position{key_});
+      if (leaf_ == nullptr) return State::kMissing;
+      leaves_++;
+    }
+    const std::optional<tree::Row> row = leaf_->find(key_);
+    const bool is_present = row && !RT_REACHED_IF("claim: a hold had ended",
+                                                  tree::has_expired(row->expiry, group_.now_ms));
+    if (group_.intents.has_pins() &&
+        group_.intents.blocks(key_, is_present ? Access::kRead : Access::kWrite)) {
+      return planted(Bug::kClaimPastIntents) ? State::kPresent : State::kPinned;
+    }
+    return is_present ? State::kPresent : State::kAbsent;
+  }
+
+  const pb::Travel& travel_;
+  const Visited& group_;
+  const pb::Span* span_ = nullptr;
+  // That of the run which is being tested.
+  const tree::Branch* branch_ = nullptr;
+  const tree::Node* leaf_ = nullptr;
+  size_t leaves_ = 0;
+  std::string key_;
+};
+
+// Erases the range from the travel's place to `end`, and goes on from there.
+VisitPlan clear_up_to(std::string_view end, const pb::Travel& travel) {
+  VisitPlan plan{.erased = KeyRange{travel.place().key(), std::string(end)}};
+  pb::Place& next = *plan.result.mutable_next();
+  next.set_visits(travel.place().visits() + 1);
+  if (!end.empty()) next.set_key(walk::first_key_from(end));
+  return plan;
+}
+
+VisitPlan plan_erasure(const pb::Travel& travel, const KeyRange& range, const tree::Branch& branch,
+                       const Visited& group) {
+  const std::optional<std::string> furthest =
+      tree::key_pages_away(group.nodes, branch, Position{range.low}, kPagesPerErasure.value());
+  if (!furthest) return {.verdict = Verdict::kNodeMissing};
+  const std::string_view end = lower_high(range.high, *furthest);
+  if (end != range.high) kPagesPerErasure.note_use(kPagesPerErasure.value());
+  return clear_up_to(end, travel);
+}
+
+// The rows that a take has found so far.
+class TakenRows {
+ public:
+  explicit TakenRows(size_t limit) : limit_(limit) {}
+
+  // Adds the leaf's rows in the range that have not ended. False if there is no room for more.
+  bool add(const tree::Node& leaf, const KeyRange& range, uint64_t now_ms) {
+    const size_t end = leaf.count_below(range.high);
+    for (size_t index = leaf.lower_bound(range.low); index < end; index++) {
+      const tree::Node::Entry entry = leaf.entry_at(index);
+      if (RT_REACHED_IF("take: a hold had ended", tree::has_expired(entry.expiry, now_ms)))
+        continue;
+      const std::string key = leaf.key_at(index);
+      bytes_ += kFramingBytes + key.size() + entry.value.size();
+      if (bytes_ > kMaxResultBytes) return false;
+      writer_.add({key, entry.value, entry.expiry});
+      if (writer_.count() == limit_) return false;
+    }
+    return true;
+  }
+
+  bool empty() const { return writer_.count() == 0; }
+  // Erases these rows, and those before them from `low` on, which have all ended.
+  VisitPlan plan(const std::string& low) {
+    VisitPlan plan{.erased = KeyRange{low, successor_of(writer_.last_key())}};
+    plan.result.set_taken(std::move(packed_));
+    return plan;
+  }
+
+ private:
+  const size_t limit_;
+  std::string packed_;
+  tree::RowWriter writer_{packed_};
+  size_t bytes_ = kFramingBytes;
+};
+
+// The ended holds that a take passes are erased, since a key that was seen gone must not return.
+VisitPlan plan_take(const pb::Travel& travel, const KeyRange& range, const tree::Branch& branch,
+                    const Visited& group) {
+  TakenRows rows(travel.count());
+  std::string_view reached = range.low;
+  size_t leaves = 0;
+  do {
+    const tree::Node* leaf = tree::descend(group.nodes, branch, Position{reached});
+    if (leaf == nullptr) return {.verdict = Verdict::kNodeMissing};
+    if (!rows.add(*leaf, range, group.now_ms)) break;
+    reached = lower_high(leaf->high(), range.high);
+  } while (reached != range.high && !kLeavesPerSearch.is_reached_by(++leaves));
+  return rows.empty() ? clear_up_to(reached, travel) : rows.plan(range.low);
+}
+
+}  // namespace
+
+VisitPlan plan_visit(pb::Write::Kind kind, const pb::Travel& travel, const Visited& group) {
+  if (kind == pb::Write::CLAIM) return ClaimSearch(travel, group).plan();
+  const tree::Branch& branch = group.branches.find(Position{travel.place().key()})->branch;
+  KeyRange range{travel.place().key(), std::string(lower_high(travel.bound(), branch.range.high))};
+  if (const std::optional<std::string_view> pinned = group.intents.first_pinned(range)) {
+    RT_REACHED("travel: a range held a pinned key");
+    if (*pinned == range.low) return {.verdict = Verdict::kHeldUp};
+    range.high = *pinned;
+  }
+  return kind == pb::Write::TAKE ? plan_take(travel, range, branch, group)
+                                 : plan_erasure(travel, range, branch, group);
+}
+
+}  // namespace roamtree::group

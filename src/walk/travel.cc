@@ -1,0 +1,159 @@
+#include "walk/travel.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "base/serialize.h"
+#include "roamtree/client.h"
+#include "tree/encoding.h"
+#include "walk/continuation.h"
+#include "walk/spans.h"
+#include "walk/steps.h"
+
+namespace roamtree::walk {
+namespace {
+
+// A value, a page of spans and a place take less. This bounds the memory that they take, parsed.
+constexpr size_t kMaxTravelBytes = 32 << 10;
+
+bool is_well_formed_claim(const pb::Travel& travel, std::string_view steps) {
+  const pb::Place& place = travel.place();
+  if (travel.count() == 0 || travel.count() > kMaxClaimKeys) return false;
+  if (travel.value().size() > kMaxValueBytes || !place.key().empty()) return false;
+  if (travel.ttl_ms() > static_cast<uint64_t>(kMaxTtl.count())) return false;
+  if (!are_well_formed_steps(steps)) return false;
+  if (size_t{travel.first_span()} + travel.spans().size() > kMaxSpans) return false;
+  uint64_t keys = 0;
+  for (const pb::Span& span : travel.spans()) {
+    if (!span_error(span).empty()) return false;
+    keys += size_of(span);
+    if (run_bytes(travel, span) > kMaxStepBytes) return false;
+  }
+  const pb::Span* span = span_at(travel, place.span());
+  return keys <= kMaxSpanKeys && span != nullptr && place.offset() < size_of(*span);
+}
+
+bool is_well_formed_range(pb::Write::Kind kind, const pb::Travel& travel) {
+  const bool has_limit = travel.count() > 0 && travel.count() <= kMaxTakeRows;
+  return travel.spans().empty() && travel.ttl_ms() == 0 &&
+         travel.bound().size() <= kMaxKeyBytes + 1 &&
+         (kind == pb::Write::DELETE_RANGE || has_limit);
+}
+
+}  // namespace
+
+std::optional<pb::Travel> parse_travel(pb::Write::Kind kind, std::string_view key,
+                                       std::string_view value) {
+  pb::Travel travel;
+  std::string_view bytes;
+  if (!tree::take_sized(value, kMaxTravelBytes, bytes) ||
+      !travel.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return std::nullopt;
+  }
+  const bool is_sound = kind == pb::Write::CLAIM
+                            ? is_well_formed_claim(travel, value)
+                            : is_well_formed_range(kind, travel) && value.empty();
+  if (!is_sound || travel.place().passed_spans().size() > kMaxSpans / CHAR_BIT) return std::nullopt;
+  if (!is_key(key) || key != key_at(travel, travel.place())) return std::nullopt;
+  return travel;
+}
+
+std::string travel_value(const pb::Travel& travel, std::string_view steps) {
+  const std::string bytes = serialize(travel);
+  std::string value(tree::kMaxVarintBytes, '\0');
+  value.resize(tree::put_varint(value.data(), bytes.size()) - value.data());
+  return value.append(bytes).append(steps);
+}
+
+uint64_t least_ttl_ms(const pb::Travel& travel, std::string_view steps) {
+  return tree::earlier_expiry(travel.ttl_ms(), least_ttl_ms(steps));
+}
+
+size_t run_bytes(const pb::Travel& travel, const pb::Span& span) {
+  const size_t key_bytes = span.prefix().size() + span.width();
+  return travel.count() * (key_bytes + travel.value().size()) + kStepsBesideRun * key_bytes;
+}
+
+void append_inserts(const pb::Travel& travel, const pb::Span& span, uint32_t offset,
+                    std::string& steps) {
+  std::string key;
+  for (uint32_t index = 0; index < travel.count(); index++) {
+    spell_key(span, offset + index, key);
+    append_step({StepKind::kInsert, key, travel.value(), travel.ttl_ms()}, steps);
+  }
+}
+
+const pb::Span* span_at(const pb::Travel& travel, uint32_t index) {
+  const int64_t on_page = int64_t{index} - travel.first_span();
+  if (on_page < 0 || on_page >= travel.spans_size()) return nullptr;
+  return &travel.spans(static_cast<int>(on_page));
+}
+
+bool has_passed(const pb::Place& place, uint32_t span) {
+  const std::string& bits = place.passed_spans();
+  return span / CHAR_BIT < bits.size() && (bits[span / CHAR_BIT] >> span % CHAR_BIT & 1) != 0;
+}
+
+void note_passed(pb::Place& place, uint32_t span) {
+  std::string& bits = *place.mutable_passed_spans();
+  bits.resize(std::max<size_t>(bits.size(), span / CHAR_BIT + 1));
+  bits[span / CHAR_BIT] = static_cast<char>(bits[span / CHAR_BIT] | 1 << span % CHAR_BIT);
+}
+
+std::string first_key_from(std::string_view bound) {
+  if (bound.empty()) return successor_of("");
+  if (bound.size() <= kMaxKeyBytes) return std::string(bound);
+  return end_of_prefix(std::string(bound.substr(0, kMaxKeyBytes)));
+}
+
+std::string key_at(const pb::Travel& travel, const pb::Place& place) {
+  if (travel.spans().empty()) return is_below(place.key(), travel.bound()) ? place.key() : "";
+  const pb::Span* span = span_at(travel, place.span());
+  return span != nullptr && place.offset() < size_of(*span) ? key_of(*span, place.offset()) : "";
+}
+
+KeyRanges keys_ahead(const pb::Travel& travel) {
+  if (travel.spans().empty()) return {{travel.place().key(), travel.bound()}};
+  std::vector<KeyRange> spans;
+  for (uint32_t index = travel.place().span(); span_at(travel, index) != nullptr; index++) {
+    spans.push_back(range_of(*span_at(travel, index)));
+  }
+  std::ranges::sort(spans, {}, &KeyRange::low);
+  KeyRanges keys;
+  for (KeyRange& span : spans) {
+    if (keys.empty() || keys.back().high < span.low) {
+      keys.push_back(std::move(span));
+    } else if (keys.back().high < span.high) {
+      keys.back().high = std::move(span.high);
+    }
+  }
+  return keys;
+}
+
+void go_onward(pb::Continuation& continuation) {
+  continuation.set_onward(std::min(continuation.onward(), kMostOnwardVisits) - 1);
+  continuation.clear_demand();
+  return_to_top(continuation);
+}
+
+// The ID's date is in its first half, and stays.
+void vary_caller_id(uint64_t digest, uint32_t visits, pb::Write& write) {
+  if (!write.has_caller_id() || visits == 0) return;
+  std::array<char, sizeof digest + sizeof visits> visit{};
+  tree::put_fixed(tree::put_fixed(visit.data(), digest), visits);
+  char* half = write.mutable_caller_id()->data() + sizeof(RequestId) - sizeof(uint64_t);
+  tree::put_fixed(half, tree::load<uint64_t>(half) ^ XXH3_64bits(visit.data(), visit.size()));
+}
+
+void go_to(const pb::Place& next, pb::Travel& travel, pb::Continuation& continuation) {
+  pb::Write& write = *continuation.mutable_write();
+  vary_caller_id(travel.digest(), travel.place().visits(), write);
+  vary_caller_id(travel.digest(), next.visits(), write);
+  *travel.mutable_place() = next;
+  write.set_value(travel_value(travel, steps_of(continuation)));
+  continuation.set_key(key_at(travel, next));
+}
+
+}  // namespace roamtree::walk
