@@ -11,6 +11,7 @@ from fleet import Fleet  # noqa: E402
 from gateway import Gateway, Wire  # noqa: E402
 from harness import ROAMTREE, Cluster, free_ports  # noqa: E402
 from hostile import Locked  # noqa: E402
+from spread import SMALL_NODES, fill  # noqa: E402
 from switchboard import Switchboard  # noqa: E402
 
 HAS_FAILED = pytest.StashKey()
@@ -64,6 +65,18 @@ def locked(tmp_path_factory):
     with running_cluster(tmp_path_factory.mktemp("locked"), flags=["--tls"]) as cluster:
         pids = cluster.pids()
         yield Locked(cluster)
+        cluster.up()
+        assert cluster.pids() == pids
+        cluster("verify")
+
+
+@pytest.fixture(scope="session", params=[[], ["--tls"]], ids=["plain", "tls"])
+def spread(request, tmp_path_factory):
+    """Shared likewise, with and without TLS. Its keys lie in several groups; see spread.py."""
+    with running_cluster(tmp_path_factory.mktemp("spread"), flags=SMALL_NODES + request.param) as cluster:
+        fill(cluster)
+        pids = cluster.pids()
+        yield cluster
         cluster.up()
         assert cluster.pids() == pids
         cluster("verify")

@@ -13,9 +13,27 @@ namespace {
 
 // As for a host's name. Every copy of the directory holds every server's names.
 constexpr size_t kMaxNameBytes = 255;
+constexpr double kLeastTtlSeconds = 0.001;
+constexpr double kMostTtlSeconds = kMaxTtl / 1s;
 
 std::vector<std::string> split_at_commas(std::string_view text) {
   return absl::StrSplit(std::string(text), ',');
+}
+
+template <typename Number>
+std::optional<Number> to_number(std::string_view text, Number least, Number most) {
+  Number number{};
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error == std::errc{} && end == text.end() && least <= number && number <= most) return number;
+  return std::nullopt;
+}
+
+std::chrono::milliseconds to_milliseconds(double seconds) {
+  return std::chrono::round<std::chrono::milliseconds>(seconds * 1.0s);
+}
+
+std::string_view without_plus(std::string_view text) {
+  return text.starts_with('+') && !text.starts_with("+-") ? text.substr(1) : text;
 }
 
 }  // namespace
@@ -28,9 +46,7 @@ std::string parse_name(std::string_view flag, const std::string& text) {
 
 template <typename Number>
 Number parse_number(std::string_view flag, std::string_view text, Number least, Number most) {
-  Number number{};
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  if (error == std::errc{} && end == text.end() && least <= number && number <= most) return number;
+  if (const std::optional<Number> number = to_number(text, least, most)) return *number;
   throw bad_input("{} cannot be '{}'; give a {}number from {} to {}.", flag, escape(text),
                   std::is_integral_v<Number> ? "whole " : "", least, most);
 }
@@ -41,6 +57,23 @@ template double parse_number(std::string_view, std::string_view, double, double)
 
 Duration parse_seconds(std::string_view flag, std::string_view text) {
   return std::chrono::round<Duration>(parse_number(flag, text, 0.001, 1e6) * 1.0s);
+}
+
+std::chrono::milliseconds parse_ttl(std::string_view flag, std::string_view text) {
+  return to_milliseconds(parse_number(flag, text, kLeastTtlSeconds, kMostTtlSeconds));
+}
+
+int64_t parse_integer(std::string_view flag, std::string_view text) {
+  return parse_number<int64_t>(flag, without_plus(text), INT64_MIN, INT64_MAX);
+}
+
+Ttl to_ttl(std::string_view text) {
+  const std::optional<double> seconds = to_number(text, kLeastTtlSeconds, kMostTtlSeconds);
+  return seconds ? Ttl(to_milliseconds(*seconds)) : std::nullopt;
+}
+
+std::optional<int64_t> to_integer(std::string_view text) {
+  return to_number<int64_t>(without_plus(text), INT64_MIN, INT64_MAX);
 }
 
 std::string parse_address(std::string_view flag, std::string_view text) {

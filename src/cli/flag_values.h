@@ -37,6 +37,12 @@ auto between(Number least, Number most) {
 }
 
 Duration parse_seconds(std::string_view flag, std::string_view text);
+std::chrono::milliseconds parse_ttl(std::string_view flag, std::string_view text);
+// Signed, of 64 bits, and perhaps with a plus.
+int64_t parse_integer(std::string_view flag, std::string_view text);
+// The same two for the words of a file. These do not throw.
+Ttl to_ttl(std::string_view text);
+std::optional<int64_t> to_integer(std::string_view text);
 
 // HOST:PORT.
 std::string parse_address(std::string_view flag, std::string_view text);

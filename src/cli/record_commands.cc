@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "cli/backup.h"
+#include "cli/client_commands.h"
 #include "cli/commands.h"
 #include "cli/load.h"
 #include "cli/records.h"
@@ -9,22 +10,6 @@
 
 namespace roamtree::cli {
 namespace {
-
-std::chrono::milliseconds parse_ttl(std::string_view flag, std::string_view text) {
-  return std::chrono::round<std::chrono::milliseconds>(
-      parse_number<double>(flag, text, 0.001, kMaxTtl / 1s) * 1.0s);
-}
-
-// A command that connects to the cluster, and hands `action` the request that its flags filled in.
-template <typename Request>
-CLI::App& add_client_command(CLI::App& parent, ClusterFlags& cluster, const char* name,
-                             const char* help, std::shared_ptr<Request> request,
-                             void (*action)(Client&, const Request&)) {
-  return cluster.add_command(parent, name, help, [&cluster, request, action] {
-    Client client(cluster.client_options());
-    action(client, *request);
-  });
-}
 
 void add_write_flags(CLI::App* inserting, CLI::App* putting, CLI::App* deleting,
                      RecordRequest& request) {
@@ -38,8 +23,7 @@ void add_write_flags(CLI::App* inserting, CLI::App* putting, CLI::App* deleting,
                "Only if the key holds exactly this");
   }
   for (CLI::App* command : {inserting, putting, deleting}) {
-    add_parsed(*command, "--request-id", "ID", request.request_id, verbatim,
-               "A UUIDv7. For ten minutes, a repeat with it gets the first attempt's result");
+    add_request_id_flag(*command, request.request_id);
   }
 }
 
@@ -47,11 +31,7 @@ void add_key_commands(CLI::App& app, ClusterFlags& cluster) {
   const auto request = std::make_shared<RecordRequest>();
   const auto add = [&](CLI::App& parent, const char* name, const char* help, auto action) {
     CLI::App& command = add_client_command(parent, cluster, name, help, request, action);
-    add_parsed(command, "KEY", "", request->key, verbatim, "1 to 1,024 bytes")->required();
-    // This lets a shell pass any byte. It is off so that a backslash means itself. Turn it on for
-    // binary keys or values. There is no gain to measure, and no journal entry.
-    command.add_flag("--escaped", request->escaped,
-                     "Keys and values, given and printed, use \\xNN");
+    add_key_operand(command, *request);
     cluster.add_policy_to(command);
     return &command;
   };
@@ -67,13 +47,6 @@ void add_key_commands(CLI::App& app, ClusterFlags& cluster) {
   CLI::App& explain = *app.add_subcommand("explain", "Show an operation's path through the tree");
   cluster.add_to(*explain.require_subcommand(1));
   add(explain, "get", "Look a key up, and show each node on the way", explain_get);
-}
-
-void add_range_flags(CLI::App& command, auto& request) {
-  add_parsed(command, "--from", "KEY", request.from, verbatim, "The least key, included");
-  add_parsed(command, "--to", "KEY", request.to, verbatim, "The key to stop before");
-  // Off by default, for the same reason as in add_key_commands.
-  command.add_flag("--escaped", request.escaped, "--from and --to use \\xNN");
 }
 
 void add_scan_commands(CLI::App& app, ClusterFlags& cluster) {

@@ -7,54 +7,31 @@
 #include "cli/failure.h"
 #include "cli/row_text.h"
 #include "cli/terminal.h"
-#include "client/request_id.h"
-#include "net/system_clock.h"
+#include "cli/write_outcome.h"
 
 namespace roamtree::cli {
 namespace {
 
 // Enough to hide the round trips, and 35 MB if every row is of the largest size.
 constexpr uint64_t kPageRows = 2048;
-// As promised in roamtree/client.h.
-constexpr std::chrono::minutes kRequestIdLife = 10min;
-constexpr std::string_view kNotFound = "The key was not found.";
 
-// Prints the value, if the result has one, and fails unless it is done. `no` is what kNo means.
-void conclude(const Result& result, const RecordRequest& request, std::string_view no) {
-  if (result.value) print((request.escaped ? escape(*result.value) : *result.value) + '\n');
-  if (result.outcome == Outcome::kNo) throw Failure(result.outcome, std::string(no));
+// Prints the value, if the lookup found one, and otherwise fails.
+void conclude(const Result& result, const RecordRequest& request) {
+  print(value_line(result, request.escaped));
+  if (result.outcome == Outcome::kNo) throw Failure(result.outcome, std::string(kNotFound));
   if (!result.ok()) throw Failure(result.outcome, result.message);
 }
 
-// Every write gets an ID, since only afterwards is it known whether the user will need one.
 WriteOptions write_options(const RecordRequest& request) {
-  WriteOptions options{.make_request_id = true, .ttl = request.ttl};
+  WriteOptions options{.ttl = request.ttl};
   if (request.if_value) options.if_value = bytes_of(*request.if_value, request.escaped);
-  if (!request.request_id) return options;
-  options.request_id = RequestId::parse(*request.request_id);
-  if (!options.request_id) {
-    throw bad_input(
-        "The request ID is not a UUID of version 7; give one, such as {}, or leave it out.",
-        RequestId::generate().to_string());
-  }
-  return options;
+  return identified(std::move(options), request.request_id);
 }
 
-bool is_worth_retrying(const RequestId& id) {
-  return net::SystemClock().wall() - client::created_at(id) < kRequestIdLife;
-}
-
-void conclude_write(Result result, const RecordRequest& request, const WriteOptions& options,
+void conclude_write(const Result& result, const RecordRequest& request, const WriteOptions& options,
                     std::string_view conflict) {
-  if (options.request_id && is_worth_retrying(*options.request_id)) {
-    result.request_id = options.request_id;
-  }
-  if (result.outcome == Outcome::kUnknown && result.request_id) {
-    result.message +=
-        fmt::format(" To find out, repeat the command with --request-id {} within {} minutes.",
-                    result.request_id->to_string(), kRequestIdLife.count());
-  }
-  conclude(result, request, result.value ? conflict : kNotFound);
+  report_write(result, options.request_id, value_line(result, request.escaped),
+               result.value ? conflict : kNotFound);
 }
 
 // The least key after `key` that a user may store, or "" if there is none.
@@ -86,21 +63,26 @@ std::string bytes_of(const std::string& argument, bool escaped) {
   throw bad_input("With --escaped, each backslash must begin a \\xNN; write a backslash as \\x5c.");
 }
 
+std::string value_line(const Result& result, bool escaped) {
+  if (!result.value) return "";
+  return (escaped ? escape(*result.value) : *result.value) + '\n';
+}
+
 void get(Client& client, const RecordRequest& request) {
-  conclude(client.get(bytes_of(request.key, request.escaped)), request, kNotFound);
+  conclude(client.get(bytes_of(request.key, request.escaped)), request);
 }
 
 void show_ttl(Client& client, const RecordRequest& request) {
   Result result = client.get(bytes_of(request.key, request.escaped));
   if (result.ok()) result.value = result.ttl ? fmt::format("{:.3f}", *result.ttl / 1.0s) : "never";
-  conclude(result, request, kNotFound);
+  conclude(result, request);
 }
 
 void explain_get(Client& client, const RecordRequest& request) {
   const Explanation explanation = client.explain_get(bytes_of(request.key, request.escaped));
   print_path(explanation.path);
   if (explanation.result.value) print("\nValue: ");
-  conclude(explanation.result, request, kNotFound);
+  conclude(explanation.result, request);
 }
 
 void insert(Client& client, const RecordRequest& request) {
@@ -114,13 +96,13 @@ void put(Client& client, const RecordRequest& request) {
   const WriteOptions options = write_options(request);
   conclude_write(client.put(bytes_of(request.key, request.escaped),
                             bytes_of(request.value, request.escaped), options),
-                 request, options, "The key holds another value.");
+                 request, options, kHoldsAnotherValue);
 }
 
 void erase(Client& client, const RecordRequest& request) {
   const WriteOptions options = write_options(request);
   conclude_write(client.erase(bytes_of(request.key, request.escaped), options), request, options,
-                 "The key holds another value.");
+                 kHoldsAnotherValue);
 }
 
 void scan(Client& client, const ScanRequest& request) {

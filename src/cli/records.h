@@ -5,10 +5,14 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "roamtree/client.h"
 
 namespace roamtree::cli {
+
+inline constexpr std::string_view kNotFound = "The key was not found.";
+inline constexpr std::string_view kHoldsAnotherValue = "The key holds another value.";
 
 struct RecordRequest {
   std::string key;
@@ -31,6 +35,8 @@ struct ScanRequest {
 
 // An argument's bytes. If `escaped`, it is written with \xNN.
 std::string bytes_of(const std::string& argument, bool escaped);
+// The result's value and a newline, or nothing if it has no value.
+std::string value_line(const Result& result, bool escaped);
 
 void get(Client& client, const RecordRequest& request);
 // Prints the seconds until a key expires, or "never".

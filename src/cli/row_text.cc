@@ -28,15 +28,21 @@ bool is_title(std::string_view field) {
 
 bool has_digit(std::string_view field) { return std::ranges::any_of(field, absl::ascii_isdigit); }
 
+}  // namespace
+
 bool is_quoted(std::string_view field) {
   return field.size() >= 2 && field.starts_with('"') && field.ends_with('"');
 }
 
 bool is_padded(std::string_view field) { return field.starts_with(' ') || field.ends_with(' '); }
 
-}  // namespace
-
 std::string format_row(const Row& row) { return escape(row.key) + '\t' + escape(row.value) + '\n'; }
+
+std::string format_rows(const Rows& rows) {
+  std::string text;
+  for (const RowView row : rows) text += format_row(Row(row));
+  return text;
+}
 
 std::string format_row_with_expiry(const Row& row) {
   if (!row.expires_at) return format_row(row);
@@ -68,13 +74,10 @@ void RowReader::note_doubts(std::string_view key, std::string_view value) {
     header_.clear();
   }
   if (quotes_.empty() && (is_quoted(key) || is_quoted(value))) {
-    quotes_ = lines_.describe(
-        "has quotes, which are taken as a part of its key or value; if they are not, save the file "
-        "without them");
+    quotes_ = lines_.describe(kQuotesDoubt);
   }
   if (spaces_.empty() && (is_padded(key) || is_padded(value))) {
-    spaces_ = lines_.describe(
-        "has a space at an end of its key or value, which is taken as a part of that");
+    spaces_ = lines_.describe(kSpacesDoubt);
   }
 }
 

@@ -17,6 +17,16 @@ namespace roamtree::cli {
 // One row as a line, with its newline.
 std::string format_row(const Row& row);
 std::string format_row_with_expiry(const Row& row);
+std::string format_rows(const Rows& rows);
+
+// What a spreadsheet or an editor may have added to a key or a value, and the warning for each.
+bool is_quoted(std::string_view field);
+bool is_padded(std::string_view field);
+inline constexpr std::string_view kQuotesDoubt =
+    "has quotes, which are taken as a part of its key or value; if they are not, save the file "
+    "without them";
+inline constexpr std::string_view kSpacesDoubt =
+    "has a space at an end of its key or value, which is taken as a part of that";
 
 // Reads any number of lines, in bounded memory.
 class RowReader {

@@ -1,0 +1,45 @@
+// What the declarations of the commands that use the client library share.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cli/flags.h"
+
+namespace roamtree::cli {
+
+// A command that connects to the cluster, and hands `action` the request that its flags filled in.
+template <typename Request>
+CLI::App& add_client_command(CLI::App& parent, ClusterFlags& cluster, const char* name,
+                             const char* help, std::shared_ptr<Request> request,
+                             void (*action)(Client&, const Request&)) {
+  return cluster.add_command(parent, name, help, [&cluster, request, action] {
+    Client client(cluster.client_options());
+    action(client, *request);
+  });
+}
+
+inline void add_request_id_flag(CLI::App& command, std::optional<std::string>& request_id) {
+  add_parsed(command, "--request-id", "ID", request_id, verbatim,
+             "A UUIDv7. For ten minutes, a repeat with it gets the first attempt's result");
+}
+
+// `request` has `key` and `escaped`.
+void add_key_operand(CLI::App& command, auto& request) {
+  add_parsed(command, "KEY", "", request.key, verbatim, "1 to 1,024 bytes")->required();
+  // This lets a shell pass any byte. It is off so that a backslash means itself. Turn it on for
+  // binary keys or values. There is no gain to measure, and no journal entry.
+  command.add_flag("--escaped", request.escaped, "Keys and values, given and printed, use \\xNN");
+}
+
+// `request` has `from`, `to` and `escaped`.
+void add_range_flags(CLI::App& command, auto& request) {
+  add_parsed(command, "--from", "KEY", request.from, verbatim, "The least key, included");
+  add_parsed(command, "--to", "KEY", request.to, verbatim, "The key to stop before");
+  // Off by default, for the same reason as in add_key_operand.
+  command.add_flag("--escaped", request.escaped, "--from and --to use \\xNN");
+}
+
+}  // namespace roamtree::cli
