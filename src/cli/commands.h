@@ -9,6 +9,8 @@ namespace roamtree::cli {
 
 // get, ttl, insert, put, delete, explain; scan, dump, load; backup, restore.
 void add_record_commands(CLI::App& app, ClusterFlags& cluster);
+// atomic, add, touch.
+void add_step_commands(CLI::App& app, ClusterFlags& cluster);
 // init, status, verify, drain, reset-time, rescue.
 void add_operator_commands(CLI::App& app, ClusterFlags& cluster);
 // up, down; serve, gateway; certs.
