@@ -11,6 +11,7 @@ namespace roamtree::cli {
 void add_record_commands(CLI::App& app, ClusterFlags& cluster);
 // atomic, add, touch.
 void add_step_commands(CLI::App& app, ClusterFlags& cluster);
+void add_claim_command(CLI::App& app, ClusterFlags& cluster);
 // init, status, verify, drain, reset-time, rescue.
 void add_operator_commands(CLI::App& app, ClusterFlags& cluster);
 // up, down; serve, gateway; certs.

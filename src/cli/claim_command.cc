@@ -1,0 +1,93 @@
+// The command that finds a run of absent keys, and inserts them.
+#include "cli/client_commands.h"
+#include "cli/commands.h"
+#include "cli/records.h"
+#include "cli/row_text.h"
+#include "cli/span_file.h"
+#include "cli/step_file.h"
+#include "cli/write_outcome.h"
+
+namespace roamtree::cli {
+namespace {
+
+struct ClaimRequest {
+  std::string spans_path;
+  uint32_t count = 0;
+  std::string value;
+  Ttl ttl;
+  std::optional<std::string> steps_path;
+  bool leave_no_single = false;
+  bool print_steps = false;
+  std::optional<std::string> request_id;
+  bool escaped = false;
+};
+
+std::string output_of(const Result& result, bool print_steps) {
+  std::string output;
+  for (size_t index = 0; index < result.rows.size(); index++) {
+    if (result.row_steps[index] == 0) {
+      output += escape(result.rows[index].key) + '\n';
+    } else if (print_steps) {
+      output += format_row(Row(result.rows[index]));
+    }
+  }
+  return output;
+}
+
+void claim(Client& client, const ClaimRequest& request) {
+  if (request.spans_path == "-" && request.steps_path == "-") {
+    throw bad_input("Standard input cannot hold both the spans and the steps; put one in a file.");
+  }
+  auto options =
+      identified(ClaimOptions{.ttl = request.ttl, .leave_no_single = request.leave_no_single},
+                 request.request_id);
+  const SpanFile spans(request.spans_path);
+  std::optional<StepFile> steps;
+  if (request.steps_path) options.with = steps.emplace(*request.steps_path).steps();
+
+  const Result result =
+      client.claim(spans.spans(), request.count, bytes_of(request.value, request.escaped), options);
+  if (result.outcome != Outcome::kBadInput) {
+    spans.source().print_doubt();
+    if (steps) steps->source().print_doubt();
+  }
+  if (steps) steps->report_failed_step(result);
+  report_write(result, options.request_id, output_of(result, request.print_steps),
+               fmt::format("No span has a run of {} absent key{}{}.", request.count,
+                           request.count == 1 ? "" : "s",
+                           request.leave_no_single ? " that leaves none alone" : ""));
+}
+
+}  // namespace
+
+void add_claim_command(CLI::App& app, ClusterFlags& cluster) {
+  const auto request = std::make_shared<ClaimRequest>();
+  CLI::App& command = add_client_command(
+      app, cluster, "claim", "Insert the first run of absent keys in some spans, and print them",
+      request, claim);
+  add_parsed(command, "FILE", "", request->spans_path, parse_path,
+             "Spans in order of preference, as PREFIX<tab>FIRST<tab>LAST; - is standard input")
+      ->required();
+  add_parsed(command, "COUNT", "", request->count, between<int>(1, kMaxClaimKeys),
+             "How many consecutive keys, up to 256")
+      ->required();
+  add_parsed(command, "VALUE", "", request->value, verbatim, "What each key is to hold")
+      ->required();
+  add_parsed(command, "--ttl", "SECONDS", request->ttl, parse_ttl, "Erase the keys after so long");
+  CLI::Option* with = add_parsed(command, "--with", "FILE", request->steps_path, parse_path,
+                                 "Steps, as for atomic, that happen with the claim or stop it");
+  // It is off so that each line of the output is a key. Turn it on to read what a step found.
+  // There is no gain to measure (journal/several-keys-interfaces.md).
+  command
+      .add_flag("--print-steps", request->print_steps,
+                "After the keys, print what atomic would print for those steps")
+      ->needs(with);
+  // Off by default; see ClaimOptions::leave_no_single.
+  command.add_flag("--leave-no-single", request->leave_no_single,
+                   "Pass over a run that would leave one absent key alone beside it");
+  add_request_id_flag(command, request->request_id);
+  // Off by default, for the same reason as in add_key_operand.
+  command.add_flag("--escaped", request->escaped, "VALUE uses \\xNN, as the files always do");
+}
+
+}  // namespace roamtree::cli
