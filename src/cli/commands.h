@@ -12,6 +12,8 @@ void add_record_commands(CLI::App& app, ClusterFlags& cluster);
 // atomic, add, touch.
 void add_step_commands(CLI::App& app, ClusterFlags& cluster);
 void add_claim_command(CLI::App& app, ClusterFlags& cluster);
+// take, count, delete-range.
+void add_range_commands(CLI::App& app, ClusterFlags& cluster);
 // init, status, verify, drain, reset-time, rescue.
 void add_operator_commands(CLI::App& app, ClusterFlags& cluster);
 // up, down; serve, gateway; certs.

@@ -1,0 +1,73 @@
+// The commands that work on a whole range where it is stored: take, count and delete-range.
+#include "cli/client_commands.h"
+#include "cli/commands.h"
+#include "cli/records.h"
+#include "cli/row_text.h"
+#include "cli/terminal.h"
+#include "cli/write_outcome.h"
+
+namespace roamtree::cli {
+namespace {
+
+struct RangeRequest {
+  std::string from;
+  std::string to;
+  uint32_t limit = 1;
+  std::optional<std::string> request_id;
+  bool escaped = false;
+
+  std::string lower() const { return bytes_of(from, escaped); }
+  std::string upper() const { return bytes_of(to, escaped); }
+};
+
+// To the library an empty bound is open, but here it is most likely a variable that was not set.
+void require_both_bounds(const RangeRequest& request) {
+  if (!request.from.empty() && !request.to.empty()) return;
+  throw bad_input("{} is empty; give a key, since this command removes what lies in the range.",
+                  request.from.empty() ? "--from" : "--to");
+}
+
+void take(Client& client, const RangeRequest& request) {
+  require_both_bounds(request);
+  const auto options = identified(TakeOptions{.limit = request.limit}, request.request_id);
+  const Result result = client.take(request.lower(), request.upper(), options);
+  report_write(result, options.request_id, format_rows(result.rows), "The range holds no key.");
+}
+
+void count(Client& client, const RangeRequest& request) {
+  const Result result = client.count(request.lower(), request.upper());
+  if (!result.ok()) throw Failure(result.outcome, result.message);
+  print(fmt::format("{}\n", result.count));
+}
+
+void delete_range(Client& client, const RangeRequest& request) {
+  require_both_bounds(request);
+  const auto options = identified(EraseRangeOptions{}, request.request_id);
+  report_write(client.erase_range(request.lower(), request.upper(), options), options.request_id,
+               /*output=*/"", /*no=*/"");
+}
+
+}  // namespace
+
+void add_range_commands(CLI::App& app, ClusterFlags& cluster) {
+  const auto request = std::make_shared<RangeRequest>();
+  const auto add = [&](const char* name, const char* help, auto action) -> CLI::App& {
+    CLI::App& command = add_client_command(app, cluster, name, help, request, action);
+    add_range_flags(command, *request);
+    return command;
+  };
+  const auto add_removing = [&](const char* name, const char* help, auto action) -> CLI::App& {
+    CLI::App& command = add(name, help, action);
+    for (const char* bound : {"--from", "--to"}) command.get_option(bound)->required();
+    add_request_id_flag(command, request->request_id);
+    return command;
+  };
+
+  add_parsed(add_removing("take", "Remove the first rows of a range, and print them", take),
+             "--limit", "N", request->limit, between<int>(1, kMaxTakeRows),
+             "The most rows to take, up to 1,000 (default: 1)");
+  add("count", "Print the number of keys in a range", count);
+  add_removing("delete-range", "Remove every key of a range; not at one instant", delete_range);
+}
+
+}  // namespace roamtree::cli
