@@ -7,8 +7,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#define CHECK(condition) \
-  ((condition) ? (void)0 : (fprintf(stderr, "line %d: %s\n", __LINE__, #condition), abort()))
+#include "c_checks.h"
 
 enum { kCalls = 2000, kTakers = 4 };
 
@@ -21,16 +20,6 @@ static roamtree_bytes key(int number) {
   static char text[256];
   snprintf(text, sizeof text, "%s%05d", prefix, number);
   return roamtree_text(text);
-}
-
-/* Checks a result and frees it. */
-static void expect(roamtree_result* result, int outcome, const char* value) {
-  CHECK(result->outcome == outcome);
-  CHECK((result->message[0] != 0) == (outcome > ROAMTREE_NO));
-  CHECK((result->value != NULL) == (value != NULL));
-  CHECK(!value || (result->value->size == strlen(value) &&
-                   memcmp(result->value->data, value, strlen(value)) == 0));
-  roamtree_result_free(result);
 }
 
 static int is_readable(roamtree_queue* queue, int wait_ms) {

@@ -19,7 +19,7 @@ HAS_FAILED = pytest.StashKey()
 
 def pytest_ignore_collect(collection_path, config):
     """A build with sanitizers has no Python package to import."""
-    if collection_path.name == "test_python.py" and config.option.markexpr == "sanitized":
+    if collection_path.name.startswith("test_python") and config.option.markexpr == "sanitized":
         return True
 
 

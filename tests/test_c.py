@@ -6,7 +6,8 @@ import shutil
 import subprocess
 
 import pytest
-from harness import BUILD, ROOT, TIMEOUT_S
+from harness import BUILD, ROOT, TIMEOUT_S, roamtree
+from spread import apart
 
 
 def run(*command, **options):
@@ -19,6 +20,13 @@ def run(*command, **options):
     pytest.param(name, marks=pytest.mark.sanitized) for name in ("operations", "versions", "queues")])
 def test_from_c(cluster, key, scenario):
     run(BUILD / "tests/c_client", cluster.addresses, key, scenario)
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("scenario", ["steps"])
+def test_several_keys_from_c(spread, key, scenario):
+    roamtree(scenario, *apart(spread, key), program=BUILD / "tests/c_several_keys",
+             cluster=spread.addresses, credentials=spread.credentials)
 
 
 def test_the_library_exports_what_the_header_declares_and_no_more():

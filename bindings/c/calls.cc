@@ -1,60 +1,18 @@
-// The clients and operations of the C interface. An asynchronous call is the C++ library's, with a
-// callback that pushes to a queue. A blocking call is an asynchronous one with a queue of its own.
+// The clients of the C interface, and its calls on one key, scans and loads.
 #include <algorithm>
 #include <cstring>
 
-#include "options.h"
-#include "queue.h"
+#include "start.h"
 
 using namespace roamtree;
-using c::copy_of;
-
-struct roamtree_client : Client {
-  using Client::Client;
-};
-
-namespace {
-
-// The callback of every call.
-struct Completion {
-  std::shared_ptr<c::Queue> queue;
-  uint64_t tag;
-
-  void operator()(Result result) const { (*this)(Explanation{std::move(result)}); }
-  void operator()(Explanation ended) const {
-    queue->push(
-        std::make_unique<c::OwnedResult>(tag, std::move(ended.result), std::move(ended.path)));
-  }
-};
-
-// Runs `begin(options, completion)` if the options are good, and otherwise ends the call at once.
-template <typename Struct, typename Begin>
-void start(const Struct* given, roamtree_queue* queue, uint64_t tag, Begin begin) noexcept {
-  Completion done{queue->own(), tag};
-  auto options = c::convert(given);
-  if (const auto* problem = std::get_if<const char*>(&options)) {
-    return done(Result{.outcome = Outcome::kBadInput, .message = *problem});
-  }
-  begin(std::get<0>(std::move(options)), std::move(done));
-}
-
-template <typename Function, typename... Arguments>
-roamtree_result* await(Function asynchronous, Arguments... arguments) noexcept {
-  roamtree_queue queue;
-  asynchronous(arguments..., &queue, 0);
-  roamtree_result* result = nullptr;
-  roamtree_queue_take(&queue, &result, 1, /*wait_ms=*/-1);
-  return result;
-}
-
-}  // namespace
+using namespace roamtree::c;
 
 roamtree_client* roamtree_open(const roamtree_client_options* options, const char** problem) {
   const auto fail = [problem](const char* sentence) {
     if (problem != nullptr) *problem = sentence;
     return nullptr;
   };
-  auto converted = c::convert(options);
+  auto converted = convert(options);
   if (const auto* wrong = std::get_if<const char*>(&converted)) return fail(*wrong);
   return new roamtree_client(std::get<ClientOptions>(std::move(converted)));
 }
@@ -83,7 +41,7 @@ void roamtree_new_request_id(char id[ROAMTREE_REQUEST_ID_SIZE]) {
 
 void roamtree_get_async(roamtree_client* client, roamtree_bytes key,
                         const roamtree_call_options* options, roamtree_queue* queue, uint64_t tag) {
-  start(options, queue, tag, [&](ReadOptions read, Completion done) {
+  start(convert(options), queue, tag, [&](ReadOptions read, Completion done) {
     client->get(copy_of(key), read, std::move(done));
   });
 }
@@ -91,7 +49,7 @@ void roamtree_get_async(roamtree_client* client, roamtree_bytes key,
 void roamtree_insert_async(roamtree_client* client, roamtree_bytes key, roamtree_bytes value,
                            const roamtree_write_options* options, roamtree_queue* queue,
                            uint64_t tag) {
-  start(options, queue, tag, [&](WriteOptions write, Completion done) {
+  start(convert(options), queue, tag, [&](WriteOptions write, Completion done) {
     client->insert(copy_of(key), copy_of(value), std::move(write), std::move(done));
   });
 }
@@ -99,7 +57,7 @@ void roamtree_insert_async(roamtree_client* client, roamtree_bytes key, roamtree
 void roamtree_put_async(roamtree_client* client, roamtree_bytes key, roamtree_bytes value,
                         const roamtree_write_options* options, roamtree_queue* queue,
                         uint64_t tag) {
-  start(options, queue, tag, [&](WriteOptions write, Completion done) {
+  start(convert(options), queue, tag, [&](WriteOptions write, Completion done) {
     client->put(copy_of(key), copy_of(value), std::move(write), std::move(done));
   });
 }
@@ -107,7 +65,7 @@ void roamtree_put_async(roamtree_client* client, roamtree_bytes key, roamtree_by
 void roamtree_delete_async(roamtree_client* client, roamtree_bytes key,
                            const roamtree_write_options* options, roamtree_queue* queue,
                            uint64_t tag) {
-  start(options, queue, tag, [&](WriteOptions write, Completion done) {
+  start(convert(options), queue, tag, [&](WriteOptions write, Completion done) {
     client->erase(copy_of(key), std::move(write), std::move(done));
   });
 }
@@ -115,7 +73,7 @@ void roamtree_delete_async(roamtree_client* client, roamtree_bytes key,
 void roamtree_scan_async(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
                          const roamtree_scan_options* options, roamtree_queue* queue,
                          uint64_t tag) {
-  start(options, queue, tag, [&](ScanOptions scan, Completion done) {
+  start(convert(options), queue, tag, [&](ScanOptions scan, Completion done) {
     scan.from = copy_of(from);
     scan.to = copy_of(to);
     client->scan(std::move(scan), std::move(done));
@@ -125,7 +83,7 @@ void roamtree_scan_async(roamtree_client* client, roamtree_bytes from, roamtree_
 void roamtree_load_async(roamtree_client* client, const roamtree_row* rows, size_t row_count,
                          const roamtree_call_options* options, roamtree_queue* queue,
                          uint64_t tag) {
-  start(options, queue, tag, [&](ReadOptions call, Completion done) {
+  start(convert(options), queue, tag, [&](ReadOptions call, Completion done) {
     std::vector<Row> copies;
     copies.reserve(row_count);
     for (const roamtree_row& row : std::span(rows, row_count)) {
@@ -140,7 +98,7 @@ void roamtree_load_async(roamtree_client* client, const roamtree_row* rows, size
 void roamtree_explain_get_async(roamtree_client* client, roamtree_bytes key,
                                 const roamtree_call_options* options, roamtree_queue* queue,
                                 uint64_t tag) {
-  start(options, queue, tag, [&](ReadOptions read, Completion done) {
+  start(convert(options), queue, tag, [&](ReadOptions read, Completion done) {
     client->explain_get(copy_of(key), read, std::move(done));
   });
 }

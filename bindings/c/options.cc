@@ -34,6 +34,13 @@ Timeout timeout_of(int64_t timeout_ms) {
   return std::min(milliseconds(timeout_ms), kMaxTtl);
 }
 
+// The kinds are in the same order, but C's begin at one, so that a step without any is bad input.
+AtomicStep::Kind kind_of(const roamtree_step& step) {
+  static_assert(static_cast<int>(AtomicStep::Kind::kGet) == ROAMTREE_STEP_GET - 1);
+  const bool is_known = step.kind >= ROAMTREE_STEP_INSERT && step.kind <= ROAMTREE_STEP_GET;
+  return static_cast<AtomicStep::Kind>(is_known ? step.kind - 1 : UINT8_MAX);
+}
+
 }  // namespace
 
 Converted<ClientOptions> convert(const roamtree_client_options* given) {
@@ -78,7 +85,7 @@ Converted<WriteOptions> convert(const roamtree_write_options* given) {
                        .if_present = (known.flags & ROAMTREE_IF_PRESENT) != 0,
                        .return_previous = (known.flags & ROAMTREE_RETURN_PREVIOUS) != 0};
   if (known.if_value != nullptr) options.if_value = copy_of(*known.if_value);
-  if (known.ttl_ms != 0) options.ttl = milliseconds(known.ttl_ms);
+  options.ttl = ttl_of(known.ttl_ms);
   if (known.request_id != nullptr) {
     options.request_id = RequestId::parse(known.request_id);
     if (!options.request_id) return "The request ID is not a UUID of version 7; make a new one.";
@@ -94,6 +101,32 @@ Converted<ScanOptions> convert(const roamtree_scan_options* given) {
   return ScanOptions{.limit = known.limit,
                      .reverse = (known.flags & ROAMTREE_REVERSE) != 0,
                      .timeout = timeout_of(known.timeout_ms)};
+}
+
+Converted<WriteOptions> convert(const roamtree_write_options* given, Takes takes) {
+  Converted<WriteOptions> converted = convert(given);
+  const auto* options = std::get_if<WriteOptions>(&converted);
+  if (options == nullptr) return converted;
+  if (options->if_present || options->return_previous) return kUnknownFlag;
+  if (options->if_value && !takes.if_value) return "This call takes no if_value; clear it.";
+  if (options->ttl && !takes.ttl) return "This call takes no ttl_ms in its options; clear it.";
+  return converted;
+}
+
+Ttl ttl_of(int64_t ttl_ms) { return ttl_ms == 0 ? Ttl() : milliseconds(ttl_ms); }
+
+Bounds bounds_of(const roamtree_bounds* given) {
+  return given == nullptr ? Bounds{} : Bounds{given->min, given->max};
+}
+
+std::vector<AtomicStep> copy_of(std::span<const roamtree_step> steps) {
+  std::vector<AtomicStep> copies;
+  copies.reserve(steps.size());
+  for (const roamtree_step& step : steps) {
+    copies.push_back({kind_of(step), copy_of(step.key), copy_of(step.value), ttl_of(step.ttl_ms),
+                      step.delta, bounds_of(step.bounds)});
+  }
+  return copies;
 }
 
 }  // namespace roamtree::c

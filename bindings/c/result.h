@@ -29,6 +29,9 @@ class OwnedResult : public roamtree_result {
       request_id = request_id_.c_str();
     }
     ended_rows = result_.ended_rows;
+    if (!result_.row_steps.empty()) row_steps = result_.row_steps.data();
+    failed_step = result_.failed_step;
+    count = result_.count;
     point_at_rows();
     point_at_path();
   }

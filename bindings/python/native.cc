@@ -79,14 +79,17 @@ PyObject* tuple_of(std::span<Item> items, Convert convert) {
 }
 
 PyObject* from_result(const roamtree_result* result) {
+  const std::span row_steps(result->row_steps,
+                            result->row_steps != nullptr ? result->row_count : 0);
   // A message may quote a path, which need not be UTF-8.
-  return Py_BuildValue("(KiNLLNNNzK)", result->tag, result->outcome,
+  return Py_BuildValue("(KiNLLNNNzKNKK)", result->tag, result->outcome,
                        result->value != nullptr ? from_bytes(*result->value) : Py_NewRef(Py_None),
                        result->expires_at_ms, result->ttl_ms,
                        tuple_of(std::span(result->rows, result->row_count), from_row),
                        tuple_of(std::span(result->path, result->path_length), from_step),
                        PyUnicode_DecodeFSDefault(result->message), result->request_id,
-                       result->ended_rows);
+                       result->ended_rows, tuple_of(row_steps, PyLong_FromUnsignedLong),
+                       result->failed_step, result->count);
 }
 
 PyObject* open_client(PyObject* /*module*/, PyObject* arguments) {
@@ -178,6 +181,13 @@ bool start_lookup(const Call& call) {
   return true;
 }
 
+// Unless `given` is None, points the options at `expected`, which it fills in.
+bool set_if_value(PyObject* given, roamtree_bytes& expected, roamtree_write_options& options) {
+  if (given == Py_None) return true;
+  options.if_value = &expected;
+  return to_bytes(given, &expected) != 0;
+}
+
 template <auto Function>
 bool start_write(const Call& call) {
   roamtree_bytes key{};
@@ -187,12 +197,9 @@ bool start_write(const Call& call) {
   roamtree_write_options options{sizeof options};
   if (!PyArg_ParseTuple(call.arguments, "O&O&OLKzL", to_bytes, &key, to_bytes, &value, &if_value,
                         &options.ttl_ms, &options.flags, &options.request_id,
-                        &options.timeout_ms)) {
+                        &options.timeout_ms) ||
+      !set_if_value(if_value, expected, options)) {
     return false;
-  }
-  if (if_value != Py_None) {
-    if (!to_bytes(if_value, &expected)) return false;
-    options.if_value = &expected;
   }
   Function(call.client, key, value, &options, call.queue, call.tag);
   return true;
@@ -232,6 +239,77 @@ bool start_load(const Call& call) {
   return true;
 }
 
+// The calls from here on have the flags, the request ID and the timeout as their last argument.
+template <typename Options>
+int to_identity(PyObject* object, Options* options) {
+  return PyArg_ParseTuple(object, "KzL", &options->flags, &options->request_id,
+                          &options->timeout_ms);
+}
+
+constexpr auto* kToWriteOptions = to_identity<roamtree_write_options>;
+
+struct Steps {
+  std::vector<roamtree_step> steps;
+  std::vector<roamtree_bounds> bounds;
+};
+
+int to_steps(PyObject* tuple, Steps* list) {
+  const Py_ssize_t size = PyTuple_Size(tuple);
+  if (size < 0) return 0;
+  list->steps.resize(size);
+  list->bounds.resize(size);
+  for (Py_ssize_t index = 0; index < size; index++) {
+    roamtree_step& step = list->steps[index];
+    roamtree_bounds& bounds = list->bounds[index];
+    step.bounds = &bounds;
+    if (!PyArg_ParseTuple(PyTuple_GetItem(tuple, index), "iO&O&LL(LL)", &step.kind, to_bytes,
+                          &step.key, to_bytes, &step.value, &step.ttl_ms, &step.delta, &bounds.min,
+                          &bounds.max)) {
+      return 0;
+    }
+  }
+  return 1;
+}
+
+bool start_atomic(const Call& call) {
+  Steps list;
+  roamtree_write_options options{sizeof options};
+  if (!PyArg_ParseTuple(call.arguments, "O&O&", to_steps, &list, kToWriteOptions, &options)) {
+    return false;
+  }
+  roamtree_atomic_async(call.client, list.steps.data(), list.steps.size(), &options, call.queue,
+                        call.tag);
+  return true;
+}
+
+bool start_add(const Call& call) {
+  roamtree_bytes key{};
+  int64_t delta = 0;
+  roamtree_bounds bounds{};
+  roamtree_write_options options{sizeof options};
+  if (!PyArg_ParseTuple(call.arguments, "O&L(LL)LO&", to_bytes, &key, &delta, &bounds.min,
+                        &bounds.max, &options.ttl_ms, kToWriteOptions, &options)) {
+    return false;
+  }
+  roamtree_add_async(call.client, key, delta, &bounds, &options, call.queue, call.tag);
+  return true;
+}
+
+bool start_touch(const Call& call) {
+  roamtree_bytes key{};
+  int64_t ttl_ms = 0;
+  PyObject* if_value = nullptr;
+  roamtree_bytes expected{};
+  roamtree_write_options options{sizeof options};
+  if (!PyArg_ParseTuple(call.arguments, "O&LOO&", to_bytes, &key, &ttl_ms, &if_value,
+                        kToWriteOptions, &options) ||
+      !set_if_value(if_value, expected, options)) {
+    return false;
+  }
+  roamtree_touch_async(call.client, key, ttl_ms, &options, call.queue, call.tag);
+  return true;
+}
+
 PyMethodDef functions[] = {
     {"open", open_client, METH_VARARGS},
     {"counters", counters, METH_O},
@@ -247,6 +325,9 @@ PyMethodDef functions[] = {
     {"delete", operation<start_write<delete_as_write>>, METH_VARARGS},
     {"scan", operation<start_scan>, METH_VARARGS},
     {"load", operation<start_load>, METH_VARARGS},
+    {"atomic", operation<start_atomic>, METH_VARARGS},
+    {"add", operation<start_add>, METH_VARARGS},
+    {"touch", operation<start_touch>, METH_VARARGS},
     {}};
 
 PyModuleDef definition = {PyModuleDef_HEAD_INIT, "roamtree._native", nullptr, 0, functions};

@@ -94,7 +94,8 @@ typedef struct roamtree_result {
   int64_t ttl_ms;
   /* After UNKNOWN, the ID that ROAMTREE_MAKE_REQUEST_ID asked for. Otherwise it may be NULL. */
   const char* request_id;
-  /* The rows that a scan found. If it failed, the rows found until then. */
+  /* The rows that a scan found, that a take removed or that a claim inserted. If a scan failed, the
+   * rows found until then. Steps add a row for each add, and for each get that found its key. */
   const roamtree_row* rows;
   size_t row_count;
   /* The path that roamtree_explain_get took. */
@@ -102,6 +103,13 @@ typedef struct roamtree_result {
   size_t path_length;
   /* How many rows a load skipped because their expiry times had passed. */
   uint64_t ended_rows;
+  /* After atomic or claim: for each row, the number of its step, counted from 1. It is zero for the
+   * claimed keys, which come first. NULL if there are no such rows. */
+  const uint32_t* row_steps;
+  /* The number of a step that failed, or zero. `value` is then what its key held at that step. */
+  uint64_t failed_step;
+  /* What roamtree_count found. */
+  uint64_t count;
 } roamtree_result;
 
 /* Like the other functions that free or close something, it accepts NULL. */
@@ -259,6 +267,73 @@ void roamtree_load_async(roamtree_client* client, const roamtree_row* rows, size
 void roamtree_explain_get_async(roamtree_client* client, roamtree_bytes key,
                                 const roamtree_call_options* options, roamtree_queue* queue,
                                 uint64_t tag);
+
+/* Steps, which happen at one instant. See docs/several-keys.md.
+ *
+ * The calls from here on take from roamtree_write_options the timeout, the request ID and
+ * ROAMTREE_MAKE_REQUEST_ID. Any other option is bad input, unless the call says that it takes it.
+ */
+
+/* The least and the greatest that a sum may be. Set both; INT64_MIN and INT64_MAX leave one open.
+ */
+typedef struct roamtree_bounds {
+  int64_t min;
+  int64_t max;
+} roamtree_bounds;
+
+/* The kinds of step. Each ignores the fields, other than `key`, that are not named here. */
+enum {
+  /* `value`, `ttl_ms`. Fails if the key is present. */
+  ROAMTREE_STEP_INSERT = 1,
+  /* `value`, `ttl_ms`. */
+  ROAMTREE_STEP_PUT = 2,
+  /* Succeeds if the key is absent too. */
+  ROAMTREE_STEP_DELETE = 3,
+  /* `delta`, `bounds`, and `ttl_ms` if it creates the key. Fails if the sum is out of bounds. */
+  ROAMTREE_STEP_ADD = 4,
+  /* `ttl_ms`. Fails if the key is absent. */
+  ROAMTREE_STEP_TOUCH = 5,
+  /* `value`. Fails unless the key holds exactly that. */
+  ROAMTREE_STEP_EXPECT = 6,
+  ROAMTREE_STEP_EXPECT_PRESENT = 7,
+  ROAMTREE_STEP_EXPECT_ABSENT = 8,
+  ROAMTREE_STEP_GET = 9
+};
+
+typedef struct roamtree_step {
+  int32_t kind;
+  roamtree_bytes key;
+  roamtree_bytes value;
+  /* Zero for a permanent key. */
+  int64_t ttl_ms;
+  int64_t delta;
+  /* NULL for none. */
+  const roamtree_bounds* bounds;
+} roamtree_step;
+
+/* Runs up to 1,000 steps, on any keys, at one instant. If one fails, none has any effect, and the
+ * outcome is NO. */
+roamtree_result* roamtree_atomic(roamtree_client* client, const roamtree_step* steps,
+                                 size_t step_count, const roamtree_write_options* options);
+void roamtree_atomic_async(roamtree_client* client, const roamtree_step* steps, size_t step_count,
+                           const roamtree_write_options* options, roamtree_queue* queue,
+                           uint64_t tag);
+
+/* Adds to a signed 64-bit decimal number, or to zero if the key is absent. The result's `value` is
+ * the sum, as text. `bounds` may be NULL. It takes `ttl_ms`, for a key that it creates. */
+roamtree_result* roamtree_add(roamtree_client* client, roamtree_bytes key, int64_t delta,
+                              const roamtree_bounds* bounds, const roamtree_write_options* options);
+void roamtree_add_async(roamtree_client* client, roamtree_bytes key, int64_t delta,
+                        const roamtree_bounds* bounds, const roamtree_write_options* options,
+                        roamtree_queue* queue, uint64_t tag);
+
+/* Gives a key that is present a new time to live, or with zero makes it permanent. It takes
+ * `if_value`. */
+roamtree_result* roamtree_touch(roamtree_client* client, roamtree_bytes key, int64_t ttl_ms,
+                                const roamtree_write_options* options);
+void roamtree_touch_async(roamtree_client* client, roamtree_bytes key, int64_t ttl_ms,
+                          const roamtree_write_options* options, roamtree_queue* queue,
+                          uint64_t tag);
 
 #ifdef __cplusplus
 }

@@ -10,14 +10,16 @@ Client blocks, and AsyncClient has the same methods for asyncio. Every call retr
 its deadline, and a write takes effect at most once however often it is retried.
 """
 
-from . import _native
+from . import _native, steps
 from ._asyncio import AsyncClient
 from ._blocking import Client
 from ._calls import new_request_id
 from ._results import (AlreadyExists, BadInput, ConditionNotMet, Counters, EndedRowsWarning, Entry,
                        Error, Explanation, No, NotFound, Refused, Row, Step, Unknown)
+from ._step_calls import OutOfBounds, StepFailed
 
 __version__ = _native.version()
 __all__ = ["AlreadyExists", "AsyncClient", "BadInput", "Client", "ConditionNotMet", "Counters",
            "EndedRowsWarning", "Entry", "Error", "Explanation", "No", "NotFound", "Refused", "Row",
-           "Step", "Unknown", "new_request_id"]
+           "Step", "Unknown", "new_request_id",
+           "OutOfBounds", "StepFailed", "steps"]

@@ -6,9 +6,9 @@ A wrong type is a TypeError, and a value out of range is BadInput.
 import math
 import numbers
 import operator
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from decimal import Decimal
-from typing import Any
+from typing import Any, TypeVar
 
 from ._results import BadInput, Row
 
@@ -17,6 +17,7 @@ Data = bytes | str
 Loadable = Row | tuple[Data, Data] | tuple[Data, Data, float | None]
 # A key and a value, and an expiry time in milliseconds or zero.
 PackedRow = tuple[Data, Data, int]
+Item = TypeVar("Item")
 
 MOST_INT64 = 2**63 - 1
 # The latest time that a row can hold, in the year 10889.
@@ -38,6 +39,33 @@ def whole_number(name: str, given: Any) -> int:
     if isinstance(given, bool) or not hasattr(given, "__index__"):
         raise wrong_type(name, "a whole number", given)
     return operator.index(given)
+
+
+def int64(name: str, given: object) -> int:
+    number = whole_number(name, given)
+    if not -MOST_INT64 - 1 <= number <= MOST_INT64:
+        raise BadInput(f"The {name} is out of range; use a signed 64-bit number.")
+    return number
+
+
+def unsigned(name: str, given: object, bits: int) -> int:
+    """Python's C interface would cut a larger number short, with no error."""
+    number = whole_number(name, given)
+    if number >> bits:
+        raise BadInput(f"The {name} is {'negative' if number < 0 else 'far too large'}.")
+    return number
+
+
+def bounds_of(least: int | None, most: int | None) -> tuple[int, int]:
+    return (-MOST_INT64 - 1 if least is None else int64("min", least),
+            MOST_INT64 if most is None else int64("max", most))
+
+
+def items_of(name: str, given: Iterable[Item]) -> tuple[Item, ...]:
+    """Their order matters, and a set has none."""
+    if isinstance(given, (str, bytes, Set, Mapping)) or not isinstance(given, Iterable):
+        raise wrong_type(name, "a list", given)
+    return tuple(given)
 
 
 def seconds_of(name: str, given: object) -> float:

@@ -5,14 +5,16 @@ import itertools
 import os
 import weakref
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from typing import Any, Self
 
 from . import _native
 from ._arguments import Data, milliseconds
-from ._calls import (Arguments, BaseClient, Operation, Pages, RequestId, Rows, Write, finish_load,
-                     load_arguments)
+from ._calls import (Answer, Arguments, BaseClient, Call, Identity, Operation, Pages, RequestId,
+                     Rows, Write, finish_load, load_arguments)
 from ._results import Entry, Explanation, Result, Row, entry_of, explanation_of, rows_of, value_of
+from ._step_calls import StepResults, add_call, atomic_call, touch_call
+from .steps import AtomicStep
 
 # Some type checkers do not know its eventfd functions.
 _linux: Any = os
@@ -125,6 +127,33 @@ class AsyncClient(BaseClient):
         """
         return finish_load(await self._call(_native.load, load_arguments(rows, timeout)))
 
+    async def atomic(
+        self, steps: Iterable[AtomicStep], *,
+        request_id: RequestId | None = None, make_request_id: bool = False,
+        timeout: float | None = None,
+    ) -> StepResults:
+        """Runs the steps at one instant and returns each one's result, or raises StepFailed."""
+        identity = Identity(request_id, make_request_id, timeout)
+        return await self._run(atomic_call(steps, identity))
+
+    async def add(
+        self, key: Data, delta: int, *, min: int | None = None, max: int | None = None,
+        ttl: float | None = None, request_id: RequestId | None = None, make_request_id: bool = False,
+        timeout: float | None = None,
+    ) -> int:
+        """Returns the sum, or raises OutOfBounds. An absent key is 0, and only it gets `ttl`."""
+        identity = Identity(request_id, make_request_id, timeout)
+        return await self._run(add_call(key, delta, min, max, ttl, identity))
+
+    async def touch(
+        self, key: Data, *, ttl: float | None, if_value: Data | None = None,
+        request_id: RequestId | None = None, make_request_id: bool = False,
+        timeout: float | None = None,
+    ) -> None:
+        """Changes only when the key expires; None makes it permanent. Raises as delete does."""
+        identity = Identity(request_id, make_request_id, timeout)
+        await self._run(touch_call(key, ttl, if_value, identity))
+
     async def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
         """A lookup that also reports the path that it took."""
         return explanation_of(await self._call(_native.explain_get, (key, milliseconds(timeout))))
@@ -134,6 +163,9 @@ class AsyncClient(BaseClient):
 
     async def __aexit__(self, *exception: object) -> None:
         self.close()
+
+    async def _run(self, call: Call[Answer]) -> Answer:
+        return call.finish(await self._call(call.operation, call.arguments))
 
     def _call(self, operation: Operation, arguments: Arguments) -> asyncio.Future[Result]:
         loop = asyncio.get_running_loop()

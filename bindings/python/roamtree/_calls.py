@@ -7,7 +7,7 @@ import math
 import os
 import warnings
 from collections.abc import Callable, Iterable, Mapping
-from typing import Any, Self
+from typing import Any, Generic, NamedTuple, Self, TypeVar
 from uuid import UUID
 
 from . import _native
@@ -20,6 +20,7 @@ RequestId = UUID | str
 Rows = Iterable[Loadable] | Mapping[str, Data] | Mapping[bytes, Data]
 Arguments = tuple[Any, ...]
 Operation = Callable[["_native.Handle | None", "_native.Queue", int, Arguments], None]
+Answer = TypeVar("Answer")
 
 # The flags of roamtree/c.h.
 IF_PRESENT, RETURN_PREVIOUS, MAKE_REQUEST_ID = 1, 2, 4
@@ -75,6 +76,32 @@ class Write:
         raise NotFound("The key is absent.") if entry is None else AlreadyExists(entry)
 
 
+class Identity(NamedTuple):
+    """The arguments that every write has."""
+
+    request_id: RequestId | None
+    make_request_id: bool
+    timeout: float | None
+
+
+class Call(Generic[Answer]):
+    """A call on several keys. `read` is given its result, if the outcome is DONE or NO."""
+
+    __slots__ = ("operation", "arguments", "_request_id", "_read")
+
+    def __init__(self, operation: Operation, arguments: Arguments, identity: Identity,
+                 read: Callable[[Result], Answer]) -> None:
+        flags = MAKE_REQUEST_ID if flag("make_request_id", identity.make_request_id) else 0
+        self._request_id = None if identity.request_id is None else str(identity.request_id)
+        self._read = read
+        self.operation = operation
+        self.arguments = (*arguments, (flags, self._request_id, milliseconds(identity.timeout)))
+
+    def finish(self, result: Result) -> Answer:
+        raise_unless_answered(result, self._request_id)
+        return self._read(result)
+
+
 class Pages:
     """Divides a scan into calls of at most PAGE_ROWS rows, each beginning where the last ended."""
 
@@ -82,10 +109,7 @@ class Pages:
                  timeout: float | None) -> None:
         if limit is not None and (limit := whole_number("limit", limit)) < 0:
             raise BadInput("The limit is negative; use None for no limit.")
-        start, end, prefix = bytes_of("start", start), bytes_of("end", end), bytes_of("prefix", prefix)
-        self._start = max(start, prefix)
-        # An empty end is open, and so lies above every other.
-        self._end = min(filter(None, (end, end_of_prefix(prefix))), default=b"")
+        self._start, self._end = range_of(start, end, prefix)
         self._reverse = flag("reverse", reverse)
         self._timeout_ms = milliseconds(timeout)
         self._rows_left = math.inf if limit is None else limit
@@ -109,6 +133,13 @@ class Pages:
             self._end = last_key
         else:
             self._start = last_key + b"\0"
+
+
+def range_of(start: Data, end: Data, prefix: Data) -> tuple[bytes, bytes]:
+    """The bounds of the keys in [start, end) that begin with `prefix`."""
+    start, end, prefix = bytes_of("start", start), bytes_of("end", end), bytes_of("prefix", prefix)
+    # An empty end is open, and so lies above every other.
+    return max(start, prefix), min(filter(None, (end, end_of_prefix(prefix))), default=b"")
 
 
 def end_of_prefix(prefix: bytes) -> bytes:

@@ -7,7 +7,8 @@ DONE, NO, BAD_INPUT, REFUSED, UNKNOWN = range(5)
 
 # A roamtree_result as a plain tuple, which is several times quicker to make than a named one.
 Result = tuple[int, int, bytes | None, int, int, tuple[tuple[bytes, bytes, int], ...],
-               tuple[tuple[str, int, str, str, str], ...], str, str | None, int]
+               tuple[tuple[str, int, str, str, str], ...], str, str | None, int,
+               tuple[int, ...], int, int]
 
 
 class Entry(NamedTuple):
@@ -64,7 +65,7 @@ class No(Error):
 
 
 class NotFound(No):
-    """There was no such key to delete."""
+    """There was no such key to delete or to touch."""
 
 
 class AlreadyExists(No):
@@ -107,7 +108,7 @@ class Unknown(Error):
 
 def raise_unless_answered(result: Result, request_id: str | None = None) -> None:
     """Returns only if the outcome is DONE or NO."""
-    _, outcome, _, _, _, _, _, message, made_id, _ = result
+    _, outcome, _, _, _, _, _, message, made_id, _, _, _, _ = result
     if outcome == BAD_INPUT:
         raise BadInput(message)
     if outcome == REFUSED:

@@ -1,0 +1,83 @@
+/* The calls of roamtree/c.h on several keys, for tests/test_c.py:
+ * c_several_keys SCENARIO PREFIX PREFIX PREFIX. The cluster is named as for the command. */
+#include <roamtree/c.h>
+
+#include "c_checks.h"
+
+enum { kMostSteps = 1000, kMostSpans = 4096 };
+
+static roamtree_client* client;
+static roamtree_bytes a, b, c;
+
+static int equal(roamtree_bytes left, roamtree_bytes right) {
+  return left.size == right.size && memcmp(left.data, right.data, left.size) == 0;
+}
+
+/* `prefix` and then `rest`. Valid until the next call. */
+static roamtree_bytes after(roamtree_bytes prefix, const char* rest) {
+  static char text[256];
+  snprintf(text, sizeof text, "%s%s", prefix.data, rest);
+  return roamtree_text(text);
+}
+
+static void steps(void) {
+  const roamtree_bounds up_to_four = {0, 4};
+  const roamtree_step sale[] = {{ROAMTREE_STEP_INSERT, a, roamtree_text("alice"), .ttl_ms = 600000},
+                                {ROAMTREE_STEP_ADD, b, .delta = 4, .bounds = &up_to_four},
+                                {ROAMTREE_STEP_GET, c},
+                                {ROAMTREE_STEP_GET, a}};
+  roamtree_result* result = roamtree_atomic(client, sale, 4, NULL);
+  CHECK(result->row_count == 2 && result->row_steps[0] == 2 && result->row_steps[1] == 4);
+  CHECK(equal(result->rows[0].value, roamtree_text("4")) && result->rows[1].expires_at_ms > 0);
+  expect(result, ROAMTREE_DONE, NULL);
+  const roamtree_step more[] = {{ROAMTREE_STEP_DELETE, a}, sale[1]};
+  result = roamtree_atomic(client, more, 2, NULL);
+  CHECK(result->failed_step == 2 && result->row_steps == NULL);
+  expect(result, ROAMTREE_NO, "4");
+
+  char id[ROAMTREE_REQUEST_ID_SIZE];
+  roamtree_new_request_id(id);
+  const roamtree_write_options once = {sizeof once, .request_id = id};
+  expect(roamtree_add(client, b, -5, NULL, &once), ROAMTREE_DONE, "-1");
+  expect(roamtree_add(client, b, -5, NULL, &once), ROAMTREE_DONE, "-1");
+  expect(roamtree_add(client, b, 0, &up_to_four, NULL), ROAMTREE_NO, "-1");
+
+  const roamtree_write_options if_held = {sizeof if_held, .if_value = &sale[0].value};
+  expect(roamtree_touch(client, b, 0, &if_held), ROAMTREE_NO, "-1");
+  expect(roamtree_touch(client, a, 0, &if_held), ROAMTREE_DONE, NULL);
+  result = roamtree_get(client, a, NULL);
+  CHECK(result->expires_at_ms == 0);
+  expect(result, ROAMTREE_DONE, "alice");
+
+  /* A condition that a call does not take must not be ignored. */
+  const roamtree_write_options hold = {sizeof hold, .ttl_ms = 1000};
+  expect(roamtree_add(client, b, 1, NULL, &if_held), ROAMTREE_BAD_INPUT, NULL);
+  expect(roamtree_touch(client, a, 0, &hold), ROAMTREE_BAD_INPUT, NULL);
+  const int32_t no_kinds[] = {0, -1, ROAMTREE_STEP_GET + 1, 256 + ROAMTREE_STEP_PUT};
+  for (size_t i = 0; i < sizeof no_kinds / sizeof *no_kinds; i++) {
+    const roamtree_step step = {no_kinds[i], c};
+    expect(roamtree_atomic(client, &step, 1, NULL), ROAMTREE_BAD_INPUT, NULL);
+  }
+  static roamtree_step many[kMostSteps + 1];
+  for (int i = 0; i <= kMostSteps; i++) {
+    many[i] = (roamtree_step){ROAMTREE_STEP_ADD, i % 2 ? b : c, .delta = 1};
+  }
+  expect(roamtree_atomic(client, many, kMostSteps + 1, NULL), ROAMTREE_BAD_INPUT, NULL);
+  expect(roamtree_atomic(client, many, kMostSteps, NULL), ROAMTREE_DONE, NULL);
+  expect(roamtree_get(client, c, NULL), ROAMTREE_DONE, "500");
+}
+
+int main(int count, char** arguments) {
+  CHECK(count == 5);
+  const roamtree_client_options options = {sizeof options, .cluster = getenv("ROAMTREE_CLUSTER"),
+                                           .credentials = getenv("ROAMTREE_CREDENTIALS"),
+                                           .timeout_ms = INT64_MAX};
+  client = roamtree_open(&options, NULL);
+  a = roamtree_text(arguments[2]);
+  b = roamtree_text(arguments[3]);
+  c = roamtree_text(arguments[4]);
+  if (strcmp(arguments[1], "steps") == 0) {
+    steps();
+  }
+  roamtree_close(client);
+}

@@ -1,0 +1,59 @@
+"""The Python package's calls on several keys, blocking and for asyncio."""
+
+import contextlib
+import pickle
+import time
+
+import pytest
+from harness import TIMEOUT_S, request_id
+from spread import apart
+from test_python import client_type, raised, roamtree  # noqa: F401
+
+steps = roamtree.steps
+MOST = 2**63 - 1
+
+
+@pytest.fixture
+def index(spread, client_type):  # noqa: F811
+    with contextlib.closing(client_type(spread.addresses, credentials=spread.credentials or "",
+                                        timeout=TIMEOUT_S)) as client:
+        yield client
+
+
+@pytest.fixture
+def prefixes(spread, key):
+    return [prefix.encode() for prefix in apart(spread, key)]
+
+
+def test_atomic(index, prefixes):
+    a, b, c = prefixes
+    assert index.atomic(iter([
+        steps.insert(a, "é", ttl=1000), steps.put(b, b"\0", ttl=5), steps.touch(b, ttl=None),
+        steps.add(c, -3, min=-3), steps.expect(b, b"\0"), steps.expect_present(a), steps.get(a),
+        steps.delete(a), steps.expect_absent(a), steps.get(a), steps.get(c),
+    ])) == [None, None, None, -3, None, None, "é".encode(), None, None, None, b"-3"]
+    assert index.get_entry(b) == (b"\0", None, None)
+
+    failing = steps.add(c, 4, max=0)
+    no = raised(roamtree.StepFailed, index.atomic, [steps.delete(b), failing])
+    no = pickle.loads(pickle.dumps(no))
+    assert (no.number, no.step, no.entry.value) == (2, failing, b"-3")
+    assert raised(roamtree.StepFailed, index.atomic, [steps.expect_present(a)]).entry is None
+    assert "Step 2" in str(raised(roamtree.BadInput, index.atomic, [steps.get(a), steps.add(b, 1)]))
+
+    many = [steps.add(a, 1), steps.add(c, 1)] * 500
+    assert "Step 1001" in str(raised(roamtree.BadInput, index.atomic, many + many[:1]))
+    once = request_id()
+    assert [index.atomic(many, request_id=once)[-2:] for _ in range(2)] == [[500, 497]] * 2
+
+
+def test_add_and_touch(index, key):
+    raised(roamtree.NotFound, index.touch, key, ttl=5)
+    assert raised(roamtree.OutOfBounds, index.add, key, -1, min=0).entry is None
+    assert index.add(key, MOST, ttl=1000) == MOST
+    raised(roamtree.BadInput, index.add, key, 1)
+    assert raised(roamtree.OutOfBounds, index.add, key, -1, max=0).entry.ttl > 900
+    assert index.add(key, -MOST) == 0
+    assert raised(roamtree.ConditionNotMet, index.touch, key, ttl=None, if_value="").entry.value == b"0"
+    index.touch(key, ttl=None, if_value="0")
+    assert index.get_entry(key) == (b"0", None, None)
