@@ -67,6 +67,29 @@ static void steps(void) {
   expect(roamtree_get(client, c, NULL), ROAMTREE_DONE, "500");
 }
 
+static void claims(void) {
+  const roamtree_bytes alice = roamtree_text("alice");
+  const roamtree_span rows[] = {{c, 1, 5, 2}, {a, 0x4141, 0x4144, 2, .big_endian = 1}};
+  const roamtree_bounds limit = {0, 4};
+  const roamtree_step count_them = {ROAMTREE_STEP_ADD, b, .delta = 4, .bounds = &limit};
+  const roamtree_claim_options options = {sizeof options, .flags = ROAMTREE_LEAVE_NO_SINGLE,
+                                          .ttl_ms = 600000, .with = &count_them, .with_count = 1};
+  roamtree_result* result = roamtree_claim(client, rows, 2, 4, alice, &options);
+  CHECK(result->row_count == 5 && result->row_steps[3] == 0 && result->row_steps[4] == 1);
+  CHECK(equal(result->rows[3].key, after(a, "AD")) && result->rows[3].expires_at_ms > 0);
+  expect(result, ROAMTREE_DONE, NULL);
+  result = roamtree_claim(client, rows, 2, 2, alice, &options);
+  CHECK(result->failed_step == 1);
+  expect(result, ROAMTREE_NO, "4");
+  expect(roamtree_claim(client, rows, 2, 6, alice, NULL), ROAMTREE_NO, NULL);
+
+  static roamtree_span many[kMostSpans + 1];
+  for (int i = 0; i <= kMostSpans; i++) many[i] = rows[0];
+  expect(roamtree_claim(client, many, kMostSpans + 1, 5, alice, NULL), ROAMTREE_BAD_INPUT, NULL);
+  expect(roamtree_claim(client, many, kMostSpans, 5, alice, NULL), ROAMTREE_DONE, NULL);
+  expect(roamtree_get(client, after(c, "05"), NULL), ROAMTREE_DONE, "alice");
+}
+
 int main(int count, char** arguments) {
   CHECK(count == 5);
   const roamtree_client_options options = {sizeof options, .cluster = getenv("ROAMTREE_CLUSTER"),
@@ -78,6 +101,8 @@ int main(int count, char** arguments) {
   c = roamtree_text(arguments[4]);
   if (strcmp(arguments[1], "steps") == 0) {
     steps();
+  } else if (strcmp(arguments[1], "claims") == 0) {
+    claims();
   }
   roamtree_close(client);
 }

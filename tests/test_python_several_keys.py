@@ -9,7 +9,7 @@ from harness import TIMEOUT_S, request_id
 from spread import apart
 from test_python import client_type, raised, roamtree  # noqa: F401
 
-steps = roamtree.steps
+steps, Span = roamtree.steps, roamtree.Span
 MOST = 2**63 - 1
 
 
@@ -57,3 +57,19 @@ def test_add_and_touch(index, key):
     assert raised(roamtree.ConditionNotMet, index.touch, key, ttl=None, if_value="").entry.value == b"0"
     index.touch(key, ttl=None, if_value="0")
     assert index.get_entry(key) == (b"0", None, None)
+
+
+def test_claim(index, prefixes):
+    a, b, c = prefixes
+    spans = [Span(c, 1, 5, 2), Span(a, 255, 258, 2, big_endian=True)]
+    limit = [steps.put(b + b"order", "x"), steps.add(b, 4, max=4)]
+    claim = index.claim(spans, 4, "alice", ttl=1000, steps=limit, leave_no_single=True)
+    assert claim.keys == [a + number.to_bytes(2, "big") for number in range(255, 259)]
+    assert claim.results == [None, 4] and abs(claim.expires_at - time.time() - 1000) < 500
+    assert raised(roamtree.StepFailed, index.claim, spans, 4, "alice", steps=limit).number == 2
+    raised(roamtree.SoldOut, index.claim, spans, 6, "bob")
+    assert index.claim(spans * 2048, 1, "bob") == ([c + b"01"], None, [])
+    raised(roamtree.BadInput, index.claim, spans * 2048 + spans[:1], 1, "bob")
+    raised(roamtree.BadInput, index.claim, [Span(b, 0, 262144, 6)], 1, "bob")
+    raised(roamtree.BadInput, index.claim, [Span(b, 1, 262144, 6)], 257, "bob")
+    assert len(index.claim([Span(b, 1, 262144, 6)], 256, "bob").keys) == 256

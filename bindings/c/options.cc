@@ -113,6 +113,24 @@ Converted<WriteOptions> convert(const roamtree_write_options* given, Takes takes
   return converted;
 }
 
+Converted<ClaimOptions> convert(const roamtree_claim_options* given) {
+  roamtree_claim_options known{};
+  const size_t first_size = END_OF(roamtree_claim_options, with_count);
+  if (const char* problem = read_struct(given, first_size, known)) return problem;
+  const roamtree_write_options as_write{.size = sizeof as_write,
+                                        .timeout_ms = known.timeout_ms,
+                                        .flags = known.flags & ~uint64_t{ROAMTREE_LEAVE_NO_SINGLE},
+                                        .request_id = known.request_id};
+  const Converted<WriteOptions> write = convert(&as_write, {});
+  if (const auto* problem = std::get_if<const char*>(&write)) return *problem;
+
+  auto options = common_part<ClaimOptions>(std::get<WriteOptions>(write));
+  options.ttl = ttl_of(known.ttl_ms);
+  options.with = copy_of({known.with, known.with_count});
+  options.leave_no_single = (known.flags & ROAMTREE_LEAVE_NO_SINGLE) != 0;
+  return options;
+}
+
 Ttl ttl_of(int64_t ttl_ms) { return ttl_ms == 0 ? Ttl() : milliseconds(ttl_ms); }
 
 Bounds bounds_of(const roamtree_bounds* given) {

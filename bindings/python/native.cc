@@ -310,6 +310,33 @@ bool start_touch(const Call& call) {
   return true;
 }
 
+bool start_claim(const Call& call) {
+  PyObject* given = nullptr;
+  uint32_t count = 0;
+  roamtree_bytes value{};
+  Steps with;
+  uint64_t flags = 0;
+  roamtree_claim_options options{sizeof options};
+  if (!PyArg_ParseTuple(call.arguments, "O!IO&LO&KO&", &PyTuple_Type, &given, &count, to_bytes,
+                        &value, &options.ttl_ms, to_steps, &with, &flags,
+                        to_identity<roamtree_claim_options>, &options)) {
+    return false;
+  }
+  options.flags |= flags;
+  options.with = with.steps.data();
+  options.with_count = with.steps.size();
+  std::vector<roamtree_span> spans(PyTuple_Size(given));
+  for (Py_ssize_t index = 0; roamtree_span & span : spans) {
+    if (!PyArg_ParseTuple(PyTuple_GetItem(given, index++), "O&KKII", to_bytes, &span.prefix,
+                          &span.first, &span.last, &span.width, &span.big_endian)) {
+      return false;
+    }
+  }
+  roamtree_claim_async(call.client, spans.data(), spans.size(), count, value, &options, call.queue,
+                       call.tag);
+  return true;
+}
+
 PyMethodDef functions[] = {
     {"open", open_client, METH_VARARGS},
     {"counters", counters, METH_O},
@@ -328,6 +355,7 @@ PyMethodDef functions[] = {
     {"atomic", operation<start_atomic>, METH_VARARGS},
     {"add", operation<start_add>, METH_VARARGS},
     {"touch", operation<start_touch>, METH_VARARGS},
+    {"claim", operation<start_claim>, METH_VARARGS},
     {}};
 
 PyModuleDef definition = {PyModuleDef_HEAD_INIT, "roamtree._native", nullptr, 0, functions};

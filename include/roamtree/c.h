@@ -335,6 +335,45 @@ void roamtree_touch_async(roamtree_client* client, roamtree_bytes key, int64_t t
                           const roamtree_write_options* options, roamtree_queue* queue,
                           uint64_t tag);
 
+/* Claims */
+
+/* The keys that are `prefix` followed by each number from `first` to `last`, both included. A
+ * number takes `width` bytes, with zeros before it. */
+typedef struct roamtree_span {
+  roamtree_bytes prefix;
+  uint64_t first;
+  uint64_t last;
+  uint32_t width;
+  /* Unless this is zero, the numbers are binary, most significant byte first, and not decimal. */
+  uint32_t big_endian;
+} roamtree_span;
+
+/* Off by default; see ClaimOptions::leave_no_single in client.h. */
+enum { ROAMTREE_LEAVE_NO_SINGLE = 8 };
+
+/* Fields may be added. The first five are as in roamtree_write_options. */
+typedef struct roamtree_claim_options {
+  size_t size;
+  int64_t timeout_ms;
+  /* ROAMTREE_LEAVE_NO_SINGLE and ROAMTREE_MAKE_REQUEST_ID. */
+  uint64_t flags;
+  int64_t ttl_ms;
+  const char* request_id;
+  /* Steps that happen with the claim or stop it. They may name no key of the spans. */
+  const roamtree_step* with;
+  size_t with_count;
+} roamtree_claim_options;
+
+/* Goes up through each span in turn, and inserts the first `count` consecutive absent keys that it
+ * finds, at one instant. The outcome is NO if it found none, or if a step failed. */
+roamtree_result* roamtree_claim(roamtree_client* client, const roamtree_span* spans,
+                                size_t span_count, uint32_t count, roamtree_bytes value,
+                                const roamtree_claim_options* options);
+void roamtree_claim_async(roamtree_client* client, const roamtree_span* spans, size_t span_count,
+                          uint32_t count, roamtree_bytes value,
+                          const roamtree_claim_options* options, roamtree_queue* queue,
+                          uint64_t tag);
+
 #ifdef __cplusplus
 }
 #endif

@@ -14,6 +14,7 @@ from . import _native, steps
 from ._asyncio import AsyncClient
 from ._blocking import Client
 from ._calls import new_request_id
+from ._claim_call import Claim, SoldOut, Span
 from ._results import (AlreadyExists, BadInput, ConditionNotMet, Counters, EndedRowsWarning, Entry,
                        Error, Explanation, No, NotFound, Refused, Row, Step, Unknown)
 from ._step_calls import OutOfBounds, StepFailed
@@ -22,4 +23,5 @@ __version__ = _native.version()
 __all__ = ["AlreadyExists", "AsyncClient", "BadInput", "Client", "ConditionNotMet", "Counters",
            "EndedRowsWarning", "Entry", "Error", "Explanation", "No", "NotFound", "Refused", "Row",
            "Step", "Unknown", "new_request_id",
-           "OutOfBounds", "StepFailed", "steps"]
+           "OutOfBounds", "StepFailed", "steps",
+           "Claim", "SoldOut", "Span"]

@@ -6,6 +6,7 @@ from . import _native
 from ._arguments import Data, milliseconds
 from ._calls import (Answer, Arguments, BaseClient, Call, Identity, Operation, Pages, RequestId,
                      Rows, Write, finish_load, load_arguments)
+from ._claim_call import Claim, Span, claim_call
 from ._results import Entry, Explanation, Result, Row, entry_of, explanation_of, rows_of, value_of
 from ._step_calls import StepResults, add_call, atomic_call, touch_call
 from .steps import AtomicStep
@@ -105,6 +106,16 @@ class Client(BaseClient):
         """Changes only when the key expires; None makes it permanent. Raises as delete does."""
         identity = Identity(request_id, make_request_id, timeout)
         self._run(touch_call(key, ttl, if_value, identity))
+
+    def claim(
+        self, spans: Iterable[Span], count: int, value: Data, *, ttl: float | None = None,
+        steps: Iterable[AtomicStep] = (), leave_no_single: bool = False,
+        request_id: RequestId | None = None, make_request_id: bool = False,
+        timeout: float | None = None,
+    ) -> Claim:
+        """Inserts the first `count` consecutive absent keys, or raises SoldOut or StepFailed."""
+        identity = Identity(request_id, make_request_id, timeout)
+        return self._run(claim_call(spans, count, value, ttl, steps, leave_no_single, identity))
 
     def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
         """A lookup that also reports the path that it took."""

@@ -21,3 +21,4 @@ def get(client: Handle | None, queue: Queue, tag: int, arguments: tuple[Any, ...
 
 explain_get = insert = put = delete = scan = load = get
 atomic = add = touch = get
+claim = get
