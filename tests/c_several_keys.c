@@ -90,6 +90,30 @@ static void claims(void) {
   expect(roamtree_get(client, after(c, "05"), NULL), ROAMTREE_DONE, "alice");
 }
 
+static uint64_t count_of(roamtree_bytes from, roamtree_bytes to) {
+  roamtree_result* result = roamtree_count(client, from, to, NULL);
+  const uint64_t count = result->count;
+  expect(result, ROAMTREE_DONE, NULL);
+  return count;
+}
+
+static void ranges(void) {
+  expect(roamtree_put(client, a, b, NULL), ROAMTREE_DONE, NULL);
+  expect(roamtree_put(client, after(a, "1"), b, NULL), ROAMTREE_DONE, NULL);
+  const roamtree_bytes end = after(a, "~");
+  CHECK(count_of(a, end) == 2 && count_of(a, c) > 500);
+  expect(roamtree_take(client, a, end, 0, NULL), ROAMTREE_BAD_INPUT, NULL);
+  expect(roamtree_take(client, a, end, 1001, NULL), ROAMTREE_BAD_INPUT, NULL);
+  roamtree_result* result = roamtree_take(client, a, end, 1, NULL);
+  CHECK(result->row_count == 1 && equal(result->rows[0].key, a) && equal(result->rows[0].value, b));
+  expect(result, ROAMTREE_DONE, NULL);
+  const roamtree_write_options only_if = {sizeof only_if, .if_value = &a};
+  expect(roamtree_delete_range(client, a, end, &only_if), ROAMTREE_BAD_INPUT, NULL);
+  CHECK(count_of(a, end) == 1);
+  expect(roamtree_delete_range(client, a, end, NULL), ROAMTREE_DONE, NULL);
+  expect(roamtree_take(client, a, end, 1000, NULL), ROAMTREE_NO, NULL);
+}
+
 int main(int count, char** arguments) {
   CHECK(count == 5);
   const roamtree_client_options options = {sizeof options, .cluster = getenv("ROAMTREE_CLUSTER"),
@@ -103,6 +127,9 @@ int main(int count, char** arguments) {
     steps();
   } else if (strcmp(arguments[1], "claims") == 0) {
     claims();
+  } else {
+    CHECK(strcmp(arguments[1], "ranges") == 0);
+    ranges();
   }
   roamtree_close(client);
 }

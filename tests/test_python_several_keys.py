@@ -73,3 +73,39 @@ def test_claim(index, prefixes):
     raised(roamtree.BadInput, index.claim, [Span(b, 0, 262144, 6)], 1, "bob")
     raised(roamtree.BadInput, index.claim, [Span(b, 1, 262144, 6)], 257, "bob")
     assert len(index.claim([Span(b, 1, 262144, 6)], 256, "bob").keys) == 256
+
+
+def test_ranges(index, prefixes):
+    a, _, c = prefixes
+    rows = [roamtree.Row(a + b"%04d" % number, b"job", 4e9) for number in range(1010)]
+    index.load(rows)
+    assert index.count(a, c) == len(list(index.scan(a, c))) > index.count(prefix=a) == 1010
+    assert index.take(prefix=a) == rows[:1]
+    raised(roamtree.BadInput, index.take, prefix=a, limit=1001)
+    taken = index.take(a, a + b"~", limit=1000)
+    assert taken == rows[1:1 + len(taken)] != []
+    index.delete_range(end=rows[-1].key, prefix=a)
+    assert index.take(prefix=a, limit=5) == rows[-1:]
+    assert index.take(prefix=a) == []
+
+
+def test_arguments_of_the_wrong_shape_change_nothing(index, key):
+    index.put(key, "1")
+    span, delete = Span(key, 1, 2, 1), steps.delete(key)
+    for call in [lambda: index.atomic(delete), lambda: index.atomic({delete}),
+                 lambda: index.atomic([delete, ("put", key, "x")]), lambda: steps.put(key, 5),
+                 lambda: index.add(key, 1.5), lambda: index.add(key, True),
+                 lambda: index.add(key, 1, max="4"), lambda: index.touch(key),
+                 lambda: index.claim(span, 1, "x"), lambda: index.claim([tuple(span)], 1, "x"),
+                 lambda: index.claim([Span(key, "01", "20", 2)], 1, "x"),
+                 lambda: index.claim([span], 1, "x", leave_no_single="false"),
+                 lambda: index.take(prefix=key, limit=None), lambda: index.delete_range(key, None)]:
+        raised(TypeError, call)
+    for call in [lambda: index.add(key, MOST + 1), lambda: index.add(key, 1, min=5, max=4),
+                 lambda: index.touch(key, ttl=0), lambda: steps.touch(key, ttl=0),
+                 lambda: index.claim([span], 2**32 + 1, "x"), lambda: index.claim([], 1, "x"),
+                 lambda: index.claim([Span(key, 2**64 + 1, 2, 1)], 1, "x"),
+                 lambda: index.take(prefix=key, limit=-1), lambda: index.take(key),
+                 lambda: index.delete_range(key), lambda: index.delete_range(prefix="")]:
+        raised(roamtree.BadInput, call)
+    assert list(index.scan(prefix=key)) == [(key.encode(), b"1", None)]

@@ -337,6 +337,38 @@ bool start_claim(const Call& call) {
   return true;
 }
 
+bool start_take(const Call& call) {
+  roamtree_bytes from{};
+  roamtree_bytes to{};
+  uint32_t limit = 0;
+  roamtree_write_options options{sizeof options};
+  if (!PyArg_ParseTuple(call.arguments, "O&O&IO&", to_bytes, &from, to_bytes, &to, &limit,
+                        kToWriteOptions, &options)) {
+    return false;
+  }
+  roamtree_take_async(call.client, from, to, limit, &options, call.queue, call.tag);
+  return true;
+}
+
+template <auto Function>
+bool start_on_range(const Call& call) {
+  roamtree_bytes from{};
+  roamtree_bytes to{};
+  roamtree_write_options options{sizeof options};
+  if (!PyArg_ParseTuple(call.arguments, "O&O&O&", to_bytes, &from, to_bytes, &to, kToWriteOptions,
+                        &options)) {
+    return false;
+  }
+  Function(call.client, from, to, &options, call.queue, call.tag);
+  return true;
+}
+
+void count_as_write(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                    const roamtree_write_options* options, roamtree_queue* queue, uint64_t tag) {
+  const roamtree_call_options read{sizeof read, options->timeout_ms};
+  roamtree_count_async(client, from, to, &read, queue, tag);
+}
+
 PyMethodDef functions[] = {
     {"open", open_client, METH_VARARGS},
     {"counters", counters, METH_O},
@@ -356,6 +388,9 @@ PyMethodDef functions[] = {
     {"add", operation<start_add>, METH_VARARGS},
     {"touch", operation<start_touch>, METH_VARARGS},
     {"claim", operation<start_claim>, METH_VARARGS},
+    {"take_rows", operation<start_take>, METH_VARARGS},
+    {"count", operation<start_on_range<count_as_write>>, METH_VARARGS},
+    {"delete_range", operation<start_on_range<roamtree_delete_range_async>>, METH_VARARGS},
     {}};
 
 PyModuleDef definition = {PyModuleDef_HEAD_INIT, "roamtree._native", nullptr, 0, functions};

@@ -374,6 +374,30 @@ void roamtree_claim_async(roamtree_client* client, const roamtree_span* spans, s
                           const roamtree_claim_options* options, roamtree_queue* queue,
                           uint64_t tag);
 
+/* Ranges: the keys in [from, to). An empty bound is open. */
+
+/* Removes and returns the first rows, at most `limit`, which is from 1 to 1,000. No row goes to two
+ * callers. The outcome is NO if there was none. */
+roamtree_result* roamtree_take(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                               uint32_t limit, const roamtree_write_options* options);
+void roamtree_take_async(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                         uint32_t limit, const roamtree_write_options* options,
+                         roamtree_queue* queue, uint64_t tag);
+
+/* As exact as a scan. */
+roamtree_result* roamtree_count(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                                const roamtree_call_options* options);
+void roamtree_count_async(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                          const roamtree_call_options* options, roamtree_queue* queue,
+                          uint64_t tag);
+
+/* Removes every key that is present throughout. Not atomic: after UNKNOWN, a part may be gone. */
+roamtree_result* roamtree_delete_range(roamtree_client* client, roamtree_bytes from,
+                                       roamtree_bytes to, const roamtree_write_options* options);
+void roamtree_delete_range_async(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                                 const roamtree_write_options* options, roamtree_queue* queue,
+                                 uint64_t tag);
+
 #ifdef __cplusplus
 }
 #endif

@@ -7,6 +7,7 @@ from ._arguments import Data, milliseconds
 from ._calls import (Answer, Arguments, BaseClient, Call, Identity, Operation, Pages, RequestId,
                      Rows, Write, finish_load, load_arguments)
 from ._claim_call import Claim, Span, claim_call
+from ._range_calls import count_call, delete_range_call, take_call
 from ._results import Entry, Explanation, Result, Row, entry_of, explanation_of, rows_of, value_of
 from ._step_calls import StepResults, add_call, atomic_call, touch_call
 from .steps import AtomicStep
@@ -116,6 +117,31 @@ class Client(BaseClient):
         """Inserts the first `count` consecutive absent keys, or raises SoldOut or StepFailed."""
         identity = Identity(request_id, make_request_id, timeout)
         return self._run(claim_call(spans, count, value, ttl, steps, leave_no_single, identity))
+
+    def take(
+        self, start: Data = b"", end: Data = b"", *, prefix: Data = b"", limit: int = 1,
+        request_id: RequestId | None = None, make_request_id: bool = False,
+        timeout: float | None = None,
+    ) -> list[Row]:
+        """Removes and returns the first rows, if there are any. No row goes to two callers."""
+        identity = Identity(request_id, make_request_id, timeout)
+        return self._run(take_call(start, end, prefix, limit, identity))
+
+    def count(
+        self, start: Data = b"", end: Data = b"", *, prefix: Data = b"",
+        timeout: float | None = None,
+    ) -> int:
+        """How many rows such a scan would find."""
+        return self._run(count_call(start, end, prefix, timeout))
+
+    def delete_range(
+        self, start: Data = b"", end: Data = b"", *, prefix: Data = b"",
+        request_id: RequestId | None = None, make_request_id: bool = False,
+        timeout: float | None = None,
+    ) -> None:
+        """Removes every key of the range. Not atomic: after Unknown, a part may be gone."""
+        identity = Identity(request_id, make_request_id, timeout)
+        self._run(delete_range_call(start, end, prefix, identity))
 
     def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
         """A lookup that also reports the path that it took."""

@@ -1,0 +1,29 @@
+"""The arguments and results of the calls on a whole range: take, count and delete_range."""
+
+from . import _native
+from ._arguments import Data, unsigned
+from ._calls import Call, Identity, range_of
+from ._results import BadInput, Row, rows_of
+
+
+def closed_range(start: Data, end: Data, prefix: Data) -> tuple[bytes, bytes]:
+    """An empty bound is open to a scan, but here it could remove far more than was meant."""
+    bounds = range_of(start, end, prefix)
+    if not (prefix or (start and end)):
+        raise BadInput("This call removes rows, so give both start and end, or a prefix.")
+    return bounds
+
+
+def take_call(start: Data, end: Data, prefix: Data, limit: int,
+              identity: Identity) -> Call[list[Row]]:
+    arguments = (*closed_range(start, end, prefix), unsigned("limit", limit, 32))
+    return Call(_native.take_rows, arguments, identity, rows_of)
+
+
+def count_call(start: Data, end: Data, prefix: Data, timeout: float | None) -> Call[int]:
+    return Call(_native.count, range_of(start, end, prefix), Identity(None, False, timeout),
+                lambda result: result[12])
+
+
+def delete_range_call(start: Data, end: Data, prefix: Data, identity: Identity) -> Call[None]:
+    return Call(_native.delete_range, closed_range(start, end, prefix), identity, lambda _: None)
