@@ -15,6 +15,8 @@ def figures_of(result: dict) -> Figures:
     figures |= {"served": result["served_per_s"], "within_limit": int(result["within_limit"])}
     for quantile in "p50", "p99":
         figures |= {f"{kind}_{quantile}_ms": result[f"{quantile}_ms"][kind] for kind in KINDS}
+    if "claims_won_share" in result:
+        figures["claims_won_share"] = result["claims_won_share"]
     figures["max_ms"] = max(result["max_ms"].values())
     figures["opening_max_ms"] = max(result["opening"]["max_ms"].values())
     for side in "server", "client":

@@ -193,6 +193,8 @@ ROWS = {
                   f"{DENSE} --workload random --shape 1", "passed", fair_rate),
     "wide": Row("Capacity with wide records", f"{DENSE} {SEARCH} --records wide", "capacity"),
     "append": Row("Capacity on append", f"{FAR} --clients 100 {SEARCH} --workload append", "capacity"),
+    "checkout": Row("Capacity on checkout", f"{DENSE} --find-capacity --workload checkout", "capacity"),
+    "payments": Row("Capacity on payments", f"{DENSE} --find-capacity --workload payments", "capacity"),
     "expiry": Row("A million scattered holds end in one second",
                   f"{DENSE} --rate 50000 --warmup 3 --seconds 10", "gone_after_s", expiry),
     "overload": Row("Three times the capacity for 30 s", DENSE, "served_over_capacity", overload),

@@ -1,13 +1,14 @@
 """The benchmark's command, on a real cluster. Nothing here judges speed."""
 
 import json
+import os
 import re
 import subprocess
 import time
 
 import pytest
 
-from harness import BENCH, ROOT, TIMEOUT_S, free_ports
+from harness import BENCH, NO, ROOT, TIMEOUT_S, free_ports, wait_until
 
 
 def start(cluster, command, index, *flags):
@@ -65,3 +66,41 @@ def test_the_script_alternates_between_builds(tmp_path):
     assert re.search(r" errors=0 wrong=0 .* ratio=[0-9.]+ figure=[0-9.]+$", last)
     seeds = [json.loads(line)["seed"] for line in results.read_text().splitlines()]
     assert seeds[0] == seeds[1] != seeds[2] == seeds[3]
+
+
+@pytest.mark.parametrize("workload, flags", [("checkout", []), ("checkout", ["--request-ids"]),
+                                             ("payments", []), ("payments", ["--counter"])])
+def test_purchases_keep_the_books_balanced(new_cluster, workload, flags):
+    cluster, index = new_cluster(), ["--workload", workload]
+    finish(start(cluster, "load", index))
+    # So that seats and orders lie in different groups.
+    wait_until(lambda: sum(group["keys"] > 0 for group in cluster.status()["groups"]) > 1)
+    for _ in range(2):
+        run = finish(start(cluster, "run", index, *flags, "--clients", 2, "--rate", 500,
+                           "--seconds", 2, "--warmup", 0))
+        assert (run["errors"], run["wrong_answers"]) == (0, 0), run["examples"]
+        assert run["audited_keys"] > 20_000
+    assert workload == "payments" or run["claims_won_share"] > 0.25
+    finish(start(cluster, "count", index))
+    if workload == "payments":
+        # The keys of orders begin with this byte.
+        cluster("take", "--from", os.fsdecode(b"\x80"), "--to", os.fsdecode(b"\x81"))
+        assert start(cluster, "count", index).wait() == NO
+
+
+@pytest.mark.parametrize("workload, flags", [("checkout", []), ("payments", ["--counter"])])
+def test_the_books_balance_though_every_server_is_killed_in_turn(new_cluster, tmp_path, workload, flags):
+    cluster, index, stop = new_cluster(4), ["--workload", workload], tmp_path / "stop"
+    finish(start(cluster, "load", index))
+    run = start(cluster, "run", index, *flags, "--clients", 4, "--rate", 1000, "--seconds", 900,
+                "--warmup", 0, "--stop-file", stop)
+    try:
+        for victim in range(4):
+            time.sleep(1)
+            cluster.kill(victim)
+            time.sleep(1)
+            cluster.up()
+    finally:
+        stop.touch()
+    result = finish(run)
+    assert result["wrong_answers"] == 0 and result["audited_keys"] > 20_000, result["examples"]

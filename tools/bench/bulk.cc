@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/keys.h"
+#include "bench/books.h"
 #include "bench/commands.h"
 #include "bench/target.h"
 #include "cli/terminal.h"
@@ -56,12 +57,15 @@ Result Job::insist(const auto& call) const {
 }
 
 void Job::load_stream(Target& target, uint64_t begin, uint64_t end) {
+  const bool is_of_purchases = settings_.workload.is_of_purchases();
   while (begin < end && !failed_) {
     const uint64_t count = std::min(batch_rows_, end - begin);
     insist([&] {
       std::vector<Row> rows;
       rows.reserve(count);
-      for (uint64_t n = begin; n < begin + count; ++n) rows.push_back(loaded_row(records_, n));
+      for (uint64_t n = begin; n < begin + count; ++n) {
+        rows.push_back(is_of_purchases ? aisle_row(n) : loaded_row(records_, n));
+      }
       return target.load(std::move(rows), settings_.client.timeout);
     });
     begin += count;
@@ -144,6 +148,14 @@ int load(const Settings& settings) {
 }
 
 int count(const Settings& settings) {
+  if (settings.workload.is_of_purchases()) {
+    const auto [imbalance, keys] = audit_books(settings);
+    if (!imbalance.empty())
+      throw Failure(Outcome::kNo, "The books do not balance: " + imbalance + ".");
+    fmt::print("{}\n", settings.json ? nlohmann::json{{"keys", keys}}.dump()
+                                     : fmt::format("counted {} keys, and the books balance", keys));
+    return 0;
+  }
   Job(settings).run("counted", &Job::count_stream);
   return 0;
 }

@@ -51,7 +51,9 @@ void add_index_options(CLI::App& app, Settings& settings) {
       ->envname("ROAMTREE_CREDENTIALS");
   app.add_option("--system", settings.system, "What runs there")
       ->check(CLI::IsMember(system_names()));
-  app.add_option("--workload", settings.workload.name)->check(CLI::IsMember(workload_names()));
+  std::vector<std::string> workloads = workload_names();
+  workloads.insert(workloads.end(), {"checkout", "payments"});
+  app.add_option("--workload", settings.workload.name)->check(CLI::IsMember(workloads));
   app.add_option("--shape", settings.workload.shape, "The number of a shape of `random`");
   app.add_option("--keys", settings.workload.keys,
                  "As loaded; fewer for the paper workloads and for large shapes")
@@ -94,6 +96,8 @@ void add_run_options(CLI::App& app, Settings& settings) {
   // can be compared with those of earlier releases and of other systems.
   app.add_flag("--holds", settings.workload.holds, "Each insert is a hold of ten minutes");
   app.add_flag("--request-ids", settings.workload.request_ids, "Each write has a request ID");
+  // Off because it makes one key the limit. Turn it on to measure just that.
+  app.add_flag("--counter", settings.workload.counter, "Each of `payments` first adds to one key");
   app.add_option("--p99-ms", settings.p99_limit_ms, "The limit")->check(CLI::Range(0.01, 1e6));
   app.add_option("--step-seconds", settings.step_seconds,
                  "For each step of a search; 0 only confirms")
@@ -168,6 +172,11 @@ int check_and_run(Settings& settings) {
       "Only roamtree's driver takes --holds and --request-ids.");
   require(settings.workload.name != "random" || !settings.workload.holds,
           "A shape's keys must stay until they are deleted, so leave out --holds.");
+  require(settings.workload.name == "payments" || !settings.workload.counter,
+          "--counter is for --workload payments.");
+  require(
+      !settings.workload.is_of_purchases() || !(settings.workload.holds || settings.sample > 0),
+      "Purchases make their own holds and audit their own books; leave out --holds and --sample.");
   require(settings.workload.clients >= settings.part.of,
           "--clients is the total over all parts, so give at least one for each.");
   require(alone || !searches,
@@ -225,6 +234,12 @@ int dispatch(int argc, char** argv) {
   require(is_random == (command.count("--shape") > 0),
           "--workload random and --shape go together.");
   require(!is_random || settings.system == "roamtree", "Only roamtree's driver can run `random`.");
+  if (settings.workload.is_of_purchases()) {
+    require(settings.system == "roamtree" && !settings.workload.wide,
+            "Purchases need roamtree's driver and small records.");
+    require(!*holding, "`hold` is for the index of the other workloads.");
+    require(!*counting || settings.part.of == 1, "The books are read whole; leave out --part.");
+  }
   if (command.count("--keys") == 0) {
     settings.workload.keys = default_keys(settings.workload);
   }

@@ -6,6 +6,7 @@
 #include <iostream>
 #include <thread>
 
+#include "bench/books.h"
 #include "bench/client_processes.h"
 #include "bench/commands.h"
 #include "bench/server_costs.h"
@@ -42,13 +43,15 @@ Instant first_warmup_start(const Settings& settings) {
 void require_loaded(const Settings& settings) {
   const Seating seating(settings.workload.keys);
   const uint64_t seat = Seating::next_always_held((seating.whole_rows() - 1) * kSeatsPerRow);
-  const Result result =
-      connect(settings)->call({.key = records_of(settings.workload).encode(Seating::key_of(seat)),
-                               .timeout = settings.client.timeout});
+  const Result result = connect(settings)->call(
+      {.key = settings.workload.is_of_purchases()
+                  ? aisle_row(settings.workload.keys - 1).key
+                  : records_of(settings.workload).encode(Seating::key_of(seat)),
+       .timeout = settings.client.timeout});
   if (result.outcome == Outcome::kNo) {
     throw Failure(Outcome::kBadInput,
                   "The index does not hold these keys. Run `roamtree-bench load` first, with the "
-                  "same --keys, and --records or --shape.");
+                  "same --workload and --keys, and --records or --shape.");
   }
   if (!result.ok()) throw Failure(result.outcome, result.message);
 }
@@ -96,6 +99,7 @@ Run describe_run(const Settings& settings) {
                     .held_still = settings.workload.held_still,
                     .holds = settings.workload.holds,
                     .request_ids = settings.workload.request_ids,
+                    .counter = settings.workload.counter,
                     .keys = settings.workload.keys,
                     .seed = settings.workload.seed,
                     .clients = settings.workload.clients,
@@ -118,6 +122,10 @@ class Conductor {
 
   Run conduct() && {
     require_loaded(settings_);
+    // Other parts may still be writing when this one ends.
+    const bool audits_books = settings_.workload.is_of_purchases() && settings_.part.of == 1;
+    const std::optional<Books> before =
+        audits_books ? std::optional(read_accounts(settings_)) : std::nullopt;
     next_start_ = first_warmup_start(settings_);
     const Duration skip = std::chrono::seconds(settings_.skip_seconds);
     if (settings_.find_capacity) {
@@ -127,6 +135,7 @@ class Conductor {
       report(0, measure(only).tally);
     }
     run_.audited_calls = finish_audit(settings_, history_, run_.tally);
+    if (before) check_books_against(*before);
     if (run_.tally.wrong_answers > 0) run_.capacity = 0;
     return std::move(run_);
   }
@@ -137,6 +146,15 @@ class Conductor {
     Stage stage;
     uint32_t servers_left_out = 0;
   };
+
+  void check_books_against(const Books& before) {
+    const auto [imbalance, keys] = audit_books(settings_, &before, takings_);
+    run_.audited_keys = keys;
+    if (imbalance.empty()) return;
+    ++run_.tally.wrong_answers;
+    run_.tally.examples.insert(run_.tally.examples.begin(),
+                               "the books do not balance: " + imbalance);
+  }
 
   void search(Duration skip) {
     const auto show = [&](const SearchStep& step) {
@@ -172,6 +190,7 @@ class Conductor {
     const uint32_t lasted = watch(client_processes_, stage, settings_, trial.confirming);
     if (lasted < trial.seconds) cut_short.set_value();
     Tally tally = client_processes_.collect();
+    takings_.merge(tally.takings);
     const ServerCosts costs = measuring.get();
     tally.server_costs = costs.spent;
     past_.push_back({stage, costs.servers_left_out});
@@ -193,6 +212,8 @@ class Conductor {
   Run run_;
   Instant next_start_;
   std::vector<Past> past_;
+  // Over all trials.
+  Takings takings_;
 };
 
 // The clients begin afresh for the shape itself. If it has no capacity, the search is the result.

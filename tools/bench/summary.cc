@@ -80,6 +80,10 @@ Json figures(const Run& run) {
   json["warmup_errors"] = tally.warmup_errors;
   json["wrong_answers"] = tally.wrong_answers;
   json["audited_calls"] = run.audited_calls;
+  if (run.audited_keys > 0) json["audited_keys"] = run.audited_keys;
+  if (const Takings& takings = tally.takings; takings.claims > 0) {
+    json["claims_won_share"] = ratio(takings.claims_won, takings.claims);
+  }
   add_verdict(tally, run.setup.limits(), json);
   if (has_second_verdict(run)) {
     add_verdict(tally, {run.setup.p99_limit_ms, kQuarterSecondRule}, json["by_drop_rule"]);
@@ -144,6 +148,7 @@ std::string heading(const Run& run) {
   std::string text = fmt::format("{} on {}: {} {} keys, {} clients, policy {}, seed {}, {} s\n",
                                  setup.workload, setup.system, setup.keys, setup.records,
                                  setup.clients, setup.policy, setup.seed, setup.seconds);
+  if (setup.counter) text += "each payment adds to one counter\n";
   if (setup.holds) text += "each insert is a hold\n";
   if (setup.request_ids) text += "each write has a request ID\n";
   if (is_random(run)) {
@@ -185,6 +190,11 @@ std::string to_table(const Run& run) {
       "\noffered {:.0f}/s, served {:.0f}/s, {:.0f} rows/s; {:.0f}% of writes changed something\n",
       number("offered_per_s"), number("served_per_s"), number("rows_per_s"),
       100 * number("writes_changed_share"));
+  if (json.contains("claims_won_share")) {
+    text += fmt::format("{:.0f}% of claims won\n", 100 * number("claims_won_share"));
+  }
+  if (run.audited_keys > 0)
+    text += fmt::format("the books were audited: {} keys\n", run.audited_keys);
   text += cost_rows(json);
   text += fmt::format("{:.0f} errors, {:.0f} wrong answers; {} recorded calls checked\n",
                       number("errors"), number("wrong_answers"), run.audited_calls);

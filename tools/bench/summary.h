@@ -21,6 +21,7 @@ struct Setup {
   bool held_still = false;
   bool holds = false;
   bool request_ids = false;
+  bool counter = false;
   uint64_t keys = 0;
   uint64_t seed = 0;
   uint32_t clients = 0;
@@ -47,6 +48,8 @@ struct Run {
   // When the measurement began, in seconds since 1970.
   double measured_from = 0;
   uint64_t audited_calls = 0;
+  // Those that the audit of the books read, after purchases.
+  uint64_t audited_keys = 0;
   // Those that are missing from the servers' costs.
   uint32_t servers_left_out = 0;
   Tally tally;
@@ -57,12 +60,13 @@ struct Run {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Setup, system, workload, records, policy, shape,
-                                                held_still, holds, request_ids, keys, seed, clients,
-                                                parts, seconds, rate, p99_limit_ms, batch_ms,
-                                                opening_seconds, start_at)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, setup, parts_present, client_cores, measured_from,
-                                   audited_calls, servers_left_out, tally, steps, capacity,
-                                   at_fair_rate)
+                                                held_still, holds, request_ids, counter, keys, seed,
+                                                clients, parts, seconds, rate, p99_limit_ms,
+                                                batch_ms, opening_seconds, start_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Run, audited_keys, setup, parts_present,
+                                                client_cores, measured_from, audited_calls,
+                                                servers_left_out, tally, steps, capacity,
+                                                at_fair_rate)
 
 // The figures, and under "raw" the Run itself, which `report` reads.
 nlohmann::ordered_json summarise(const Run& run);

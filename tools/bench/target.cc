@@ -11,6 +11,15 @@ namespace {
 // How long a result may lie unnoticed while somebody waits for it.
 constexpr Duration kWaitStep = 200us;
 
+template <typename Options>
+Options options_of(const Request& request) {
+  Options options;
+  options.timeout = request.timeout;
+  options.make_request_id = request.has_request_id;
+  if constexpr (requires { options.ttl; }) options.ttl = request.ttl;
+  return options;
+}
+
 class Roamtree final : public Target {
  public:
   explicit Roamtree(const Settings& settings) : client_(settings.client) {}
@@ -35,6 +44,18 @@ class Roamtree final : public Target {
       case Verb::kPut:
         return client_.put(std::move(key), std::move(request.value), request.write_options(),
                            std::move(done));
+      case Verb::kCount:
+        return client_.count(std::move(key), std::move(request.to), {.timeout = request.timeout},
+                             std::move(done));
+      case Verb::kClaim:
+        return client_.claim(std::move(request.spans), static_cast<uint32_t>(request.limit),
+                             std::move(request.value), options_of<ClaimOptions>(request),
+                             std::move(done));
+      case Verb::kAtomic:
+        return client_.atomic(std::move(request.steps), options_of<AtomicOptions>(request),
+                              std::move(done));
+      case Verb::kAdd:
+        return client_.add(std::move(key), 1, options_of<AddOptions>(request), std::move(done));
     }
   }
 

@@ -64,6 +64,11 @@ void TrafficClient::send(traffic::Caller::Call call) {
       return engine_.erase(std::move(key), write, done);
     case traffic::Verb::kPut:
       return engine_.put(std::move(key), std::move(request.value), write, done);
+    case traffic::Verb::kCount:
+    case traffic::Verb::kClaim:
+    case traffic::Verb::kAtomic:
+    case traffic::Verb::kAdd:
+      RT_CHECK(false);
   }
 }
 

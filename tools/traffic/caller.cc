@@ -21,7 +21,8 @@ constexpr Duration kAuditGap = 2ms;
 constexpr size_t kMaxInFlight = 50'000;
 
 Category category_of(Verb verb) {
-  return verb == Verb::kLookup ? kLookups : verb == Verb::kScan ? kScans : kWrites;
+  if (verb == Verb::kLookup) return kLookups;
+  return verb == Verb::kScan || verb == Verb::kCount ? kScans : kWrites;
 }
 
 // With one writer, this needs no locked instruction.
@@ -38,7 +39,8 @@ Caller::Caller(const CallerSettings& settings, uint32_t client, LiveCounts& live
       rule_(rule_of(settings.workload.name)),
       records_(records_of(settings.workload)),
       checker_(records_, Seating(settings.workload.keys)),
-      workload_(make_workload(settings.workload, client)),
+      workload_(make_workload(settings.workload, client, settings.first_nonce)),
+      purchases_(dynamic_cast<Purchases*>(workload_.get())),
       recorder_(settings.workload, settings.sample, client),
       live_(live),
       random_(mix(settings.workload.seed, client)),
@@ -72,7 +74,8 @@ Operation Caller::draw_operation() {
   const Moment moment{
       .elapsed = stage_.elapsed_at(next_due_),
       .unix_us = static_cast<uint64_t>(unix_time / 1us),
-      .may_audit = is_auditor_ && next_due_ >= next_audit_ && random_.chance(kAuditShare)};
+      .may_audit = is_auditor_ && next_due_ >= next_audit_ && random_.chance(kAuditShare),
+      .due = next_due_};
   Operation operation = workload_->next(moment, random_);
   if (moment.may_audit && operation.audit_key) {
     next_audit_ = next_due_ + kAuditGap;
@@ -80,7 +83,7 @@ Operation Caller::draw_operation() {
     operation.own_key = false;
   }
   operation.is_hold = settings_.workload.holds && operation.verb == Verb::kInsert;
-  operation.recorded = recorder_.is_watched(operation.key);
+  operation.recorded = purchases_ == nullptr && recorder_.is_watched(operation.key);
   return operation;
 }
 
@@ -113,6 +116,7 @@ Request Caller::request_for(const Flight& flight, Duration timeout) const {
                   .timeout = timeout,
                   .has_request_id = settings_.workload.request_ids};
   if (operation.is_hold) request.ttl = kHoldLength;
+  if (purchases_ != nullptr) purchases_->describe(operation, request);
   if (operation.verb == Verb::kInsert || operation.verb == Verb::kPut) {
     request.value =
         records_.make_value(operation.key, writer_for(operation), flight.nonce, operation.recorded);
@@ -125,14 +129,18 @@ Request Caller::request_for(const Flight& flight, Duration timeout) const {
 void Caller::answered(uint32_t slot, const Result& result, Instant now) {
   const Flight& flight = flights_[slot];
   const Operation& operation = flight.operation;
-  if (const Fault fault =
-          checker_.check(operation, writer_for(operation), flight.nonce, result, flight.sent)) {
+  const Fault fault = purchases_ != nullptr ? purchases_->check(operation, result, flight.sent, now)
+                                            : checker_.check(operation, writer_for(operation),
+                                                             flight.nonce, result, flight.sent);
+  if (fault != nullptr) {
     ++tally_.wrong_answers;
     bump(live_.wrong_answers);
     tally_.add_example(
         fmt::format("wrong answer at {}: {}", escape(records_.encode(operation.key)), fault));
   }
-  recorder_.record(operation, writer_for(operation), flight.nonce, flight.sent, now, result);
+  if (purchases_ == nullptr) {
+    recorder_.record(operation, writer_for(operation), flight.nonce, flight.sent, now, result);
+  }
   if (operation.own_key && operation.key.item != 0 && result.ok()) {
     if (operation.verb == Verb::kInsert) checker_.own_keys().inserted(operation.key, now);
     if (operation.verb == Verb::kDelete) checker_.own_keys().deleted(operation.key, now);
@@ -140,6 +148,11 @@ void Caller::answered(uint32_t slot, const Result& result, Instant now) {
   workload_->ended(operation, result.outcome);
   count(flight, result, now);
   free_slots_.push_back(slot);
+}
+
+Tally Caller::finish() {
+  if (purchases_ != nullptr) tally_.takings = purchases_->take_takings();
+  return std::move(tally_);
 }
 
 void Caller::note(const ClientCounters& counters, Instant now) {

@@ -18,31 +18,13 @@
 
 #include "traffic/answers.h"
 #include "traffic/live_counts.h"
+#include "traffic/purchases.h"
 #include "traffic/recorder.h"
+#include "traffic/request.h"
 #include "traffic/stage.h"
 #include "traffic/tally.h"
 
 namespace roamtree::traffic {
-
-struct Request {
-  Verb verb = Verb::kLookup;
-  std::string key;
-  // For an insert or a put.
-  std::string value;
-  // A scan asks for the first `limit` rows in [key, to), or for the last if it is in reverse. An
-  // empty bound is open.
-  std::string to;
-  uint64_t limit = 0;
-  bool reverse = false;
-  Duration timeout{};
-  // For a write.
-  std::optional<std::chrono::milliseconds> ttl;
-  bool has_request_id = false;
-
-  WriteOptions write_options() const {
-    return {.timeout = timeout, .make_request_id = has_request_id, .ttl = ttl};
-  }
-};
 
 struct CallerSettings {
   WorkloadSettings workload;
@@ -82,7 +64,7 @@ class Caller {
   void note(const ClientCounters& counters, Instant now);
   // The calls for the audit, since this was last asked.
   std::vector<check::Call> take_recorded() { return recorder_.take(); }
-  Tally finish() { return std::move(tally_); }
+  Tally finish();
 
  private:
   struct Flight {
@@ -109,6 +91,8 @@ class Caller {
   const Records records_;
   AnswerChecker checker_;
   const std::unique_ptr<Workload> workload_;
+  // The same workload, or null if it is not one of purchases.
+  Purchases* const purchases_;
   Recorder recorder_;
   LiveCounts& live_;
   Random random_;

@@ -33,7 +33,17 @@ void merge_into(std::vector<Element>& into, const std::vector<Element>& from) {
 
 }  // namespace
 
+void Takings::merge(const Takings& other) {
+  least_orders += other.least_orders;
+  most_orders += other.most_orders;
+  least_sum += other.least_sum;
+  most_sum += other.most_sum;
+  claims += other.claims;
+  claims_won += other.claims_won;
+}
+
 void Tally::merge(const Tally& other) {
+  takings.merge(other.takings);
   merge_into(windows, other.windows);
   merge_into(opening, other.opening);
   for (const auto& [second, latencies] : other.settling) merge_into(settling[second], latencies);

@@ -41,6 +41,19 @@ struct Tick {
 // Such as CPU seconds and packets, by name.
 using Costs = std::map<std::string, double>;
 
+// What the clients of purchases were told. A call that ended in unknown widens a range.
+struct Takings {
+  // The change in the number of orders, and in the sum of the counters of `checkout`.
+  int64_t least_orders = 0;
+  int64_t most_orders = 0;
+  int64_t least_sum = 0;
+  int64_t most_sum = 0;
+  int64_t claims = 0;
+  int64_t claims_won = 0;
+
+  void merge(const Takings& other);
+};
+
 // A measurement's latencies as one rule for openings divides them.
 struct JudgedLatencies {
   // What is held to the p99 limit: by the second in which it was due, and all together.
@@ -75,6 +88,7 @@ struct Tally {
   // Also those of the warm-up, which counts for nothing else.
   uint64_t wrong_answers = 0;
   uint64_t warmup_errors = 0;
+  Takings takings;
   uint64_t rows = 0;
   uint64_t writes_answered = 0;
   uint64_t writes_done = 0;
@@ -85,8 +99,10 @@ struct Tally {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tick, offered, errors, slow, max_us, max_error_us,
                                                 served, in_flight, ships, fetches)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, windows, opening, settling, ticks, wrong_answers,
-                                   warmup_errors, rows, writes_answered, writes_done, client_costs,
-                                   server_costs, examples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Takings, least_orders, most_orders, least_sum, most_sum, claims,
+                                   claims_won)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tally, takings, windows, opening, settling, ticks,
+                                                wrong_answers, warmup_errors, rows, writes_answered,
+                                                writes_done, client_costs, server_costs, examples)
 
 }  // namespace roamtree::traffic

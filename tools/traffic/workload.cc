@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "traffic/purchases.h"
 #include "traffic/random_workload.h"
 #include "traffic/zipf.h"
 
@@ -291,9 +292,11 @@ Row loaded_row(const Records& records, uint64_t n) {
   return {records.encode(key), records.make_value(key, kLoader, n, is_audited)};
 }
 
-std::unique_ptr<Workload> make_workload(const WorkloadSettings& settings, uint32_t client) {
+std::unique_ptr<Workload> make_workload(const WorkloadSettings& settings, uint32_t client,
+                                        uint64_t first_nonce) {
   RT_CHECK(settings.keys >= kMinKeys);
   const std::string& name = settings.name;
+  if (settings.is_of_purchases()) return std::make_unique<Purchases>(settings, first_nonce);
   if (name == "onsale") return std::make_unique<Onsale>(settings);
   if (name == "drop") return std::make_unique<Drop>(settings);
   if (name == "random") return make_random_workload(draw_shape(settings.shape), settings, client);

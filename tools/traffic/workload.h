@@ -15,7 +15,8 @@
 
 namespace roamtree::traffic {
 
-enum class Verb { kLookup, kScan, kInsert, kDelete, kPut };
+// Only purchases use those after kPut.
+enum class Verb { kLookup, kScan, kInsert, kDelete, kPut, kCount, kClaim, kAtomic, kAdd };
 
 struct Operation {
   Verb verb = Verb::kLookup;
@@ -33,6 +34,8 @@ struct Operation {
   bool is_hold = false;
   // For an auditor: an audit key that may stand in for `key` without moving the heat elsewhere.
   std::optional<Key> audit_key;
+  // Names what else Purchases knows of it.
+  uint64_t deal = 0;
 };
 
 // When an operation is due.
@@ -42,6 +45,7 @@ struct Moment {
   uint64_t unix_us = 0;
   // Whether the client is an auditor that will turn to the operation's audit key, if it has one.
   bool may_audit = false;
+  Instant due{};
 };
 
 struct WorkloadSettings {
@@ -60,6 +64,10 @@ struct WorkloadSettings {
   // Whether each insert is a hold of kHoldLength, and whether each write has a caller's request ID.
   bool holds = false;
   bool request_ids = false;
+  // For `payments`: whether each first adds to one counter.
+  bool counter = false;
+
+  bool is_of_purchases() const { return name == "checkout" || name == "payments"; }
 };
 
 inline constexpr std::chrono::milliseconds kHoldLength = 10min;
@@ -93,13 +101,15 @@ class Workload {
 // Two whole rows.
 inline constexpr uint64_t kMinKeys = kSeatsPerRow;
 
+// Those that share one loaded index or have a shape; not those of purchases.h.
 const std::vector<std::string>& workload_names();
 uint64_t default_keys(const WorkloadSettings& settings);
 OpeningRule rule_of(std::string_view workload);
 Records records_of(const WorkloadSettings& settings);
 // The nth of the rows that an index holds before a run, in the order of their keys.
 Row loaded_row(const Records& records, uint64_t n);
-// The name must be one of workload_names(), and there must be at least kMinKeys.
-std::unique_ptr<Workload> make_workload(const WorkloadSettings& settings, uint32_t client);
+// There must be at least kMinKeys. Only purchases need `first_nonce`.
+std::unique_ptr<Workload> make_workload(const WorkloadSettings& settings, uint32_t client,
+                                        uint64_t first_nonce = 0);
 
 }  // namespace roamtree::traffic

@@ -1,5 +1,6 @@
 #include "bench/peers/etcd.h"
 
+#include "base/check.h"
 #include "bench/peers/calls.h"
 #include "bench/peers/grpc.h"
 #include "etcd.pb.h"
@@ -49,6 +50,11 @@ class Etcd final : public Target {
         return erase(call, request);
       case Verb::kPut:
         return put(call, request);
+      case Verb::kCount:
+      case Verb::kClaim:
+      case Verb::kAtomic:
+      case Verb::kAdd:
+        RT_CHECK(false);
     }
   }
 

@@ -112,7 +112,7 @@ class Redis final : public Target {
         return rows.empty() ? Result{} : Result{Outcome::kNo, std::move(rows[0].value)};
       case Verb::kDelete:
         return {reply.integer == 0 ? Outcome::kNo : Outcome::kDone};
-      case Verb::kPut:
+      default:
         break;
     }
     return {};
