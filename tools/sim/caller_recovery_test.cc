@@ -59,7 +59,10 @@ TEST(ShortTimeout, DoesNotTurnAClientFromAHealthyHome) {
   cluster.wait(1s);
   const double passed_on = total_of("shipped_on", cluster);
   for (int call = 0; call < 20; call++) {
+    Trap& answer = cluster.intercept([](const Message& each) { return each.reply().has_value(); });
     EXPECT_FALSE(alice.call(kLookup, 1ms).ok());
+    ASSERT_TRUE(cluster.wait_for(answer));
+    answer.release();
     cluster.wait(300ms);
   }
   EXPECT_EQ(total_of("shipped_on", cluster), passed_on);

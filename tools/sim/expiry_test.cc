@@ -313,9 +313,13 @@ TEST_F(ExpiryStory, AMirrorThatIsMadeOverAnErasureFollowsIt) {
 
 TEST_F(ExpiryStory, AnOverdueHoldIsNotReadFromAMirrorAndHoldsBackOnlyItsOwnLeaf) {
   for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(bob.put(key, std::string(150, 'v')).ok());
+  const Instant earliest_end = cluster.now() + 299ms;
   hold(300ms);
   ASSERT_TRUE(comes_to_mirror(alice, "seat") && comes_to_mirror(alice, "a"));
-  Trap& erasure = cluster.intercept(carries_entries);
+  // Before that, the hold itself may still be on its way to a follower.
+  Trap& erasure = cluster.intercept([this, earliest_end](const Message& message) {
+    return cluster.now() >= earliest_end && carries_entries(message);
+  });
   ASSERT_TRUE(cluster.wait_for(erasure));
   cluster.wait(110ms);
 
