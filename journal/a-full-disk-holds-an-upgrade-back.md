@@ -1,6 +1,6 @@
 # One full disk kept groups at the old feature level, and moving keys were not served
 
-**Status: partly fixed.** A disk that fills after its server was upgraded holds nothing back. One that was full already still can, until there is room. No data is lost.
+**Status: fixed.** A home logs any level that its server has heard of, whether or not that could be saved: see [the oldest program](oldest-program.md). The rest of this entry is about the first, partial fix.
 
 ## How it showed
 
@@ -34,7 +34,6 @@ One more save of the identity at each start, until the cluster has the newest le
 
 The two changed tests were read. That of a full disk keeps its case, asks for a more exact message and adds a second case. That of backups deletes the spare copy to keep its fault, and checks the same.
 
-## Known issue
+## The end of it
 
-If a server's disk is completely full when it is upgraded, the groups that it leads can stay at the old feature level, and keys that are moving to them are not served. A backup may then [be refused](a-full-disk-spoils-backups.md). No data is lost, and it ends by itself once there is room.
-Make room on any disk that `status` names before you upgrade.
+`FeatureLevelStory.ADiskThatWasFullBeforehandHoldsNoGroupBack` now expects every group to rise, and `test_a_full_disk_holds_no_group_back_and_spoils_no_backup` does so with the data of each earlier release.

@@ -1,6 +1,6 @@
 # A disk that filled during an upgrade made backups fail, or leave out their dates
 
-**Status: partly fixed.** Such a backup no longer leaves out its dates in silence. It is still refused until there is room.
+**Status: fixed.** Every group that serves has [level 3 at least](oldest-program.md), so a backup always has its dates, and tests no level. The rest of this entry is about the first, partial fix.
 
 ## How it showed
 
@@ -31,6 +31,6 @@ A backup of a cluster below level 3 asks each server twice, and a restore of dat
 
 The change to `backup` was only read. Since a new program now saves an older one's identity at its start, servers were upgraded and rolled back in turn with both older releases; all started, and no write was lost.
 
-## Known issue
+## The end of it
 
-If a server's disk is already full when it is upgraded from an older feature level, the groups that it leads may stay at that level, and `backup` is refused though `status` says healthy. Make room on that disk, and back up again.
+`test_a_full_disk_holds_no_group_back_and_spoils_no_backup` backs up the data of each earlier release, by way of a server whose disk is full.
