@@ -13,7 +13,7 @@ The guard lived in the process. A server that started believed its own clock, th
 
 ## Fix
 
-Packets carry the standing of the sender's clock ([`guarded_clock.h`](../src/control/guarded_clock.h)).
+Packets carry the standing of the sender's clock (`guarded_clock.h`).
 
 - A *starting* clock is left out of every group's time. So two servers that restart together cannot second each other, and a home cannot log their word.
 - A clock is *confirmed* once it has agreed with the others'. Only those are witnesses, so one wrong clock is not copied by the servers that start after it.

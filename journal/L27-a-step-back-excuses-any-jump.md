@@ -14,7 +14,7 @@ Group 0 seldom logs a time, which shielded its members, and so every server of a
 
 ## Fix
 
-`catches_up_with` in [`guarded_clock.cc`](../src/control/guarded_clock.cc) also bounds how far beyond the logged time the jump may go.
+`catches_up_with` in `guarded_clock.cc` also bounds how far beyond the logged time the jump may go.
 
 A review of that fix found that the bound is only as small as the clocks' error. If all servers started three hours slow, a jump to two hours ahead was followed at once, and erased every hold of an hour though it lasted 3 s.
 The servers see the same as after a true correction, so they still follow it. But the group now logs it as a leap, from its logged time, and no hold ends.

@@ -1,6 +1,7 @@
 # Below feature level 3, a lasting jump of the clocks ended the holds from before it
 
-**Status: partly fixed.** A server whose groups have holds that they cannot shift follows no jump ahead: not because it has lasted or others have, not at a restart or a reboot, and not at `reset-time`. What is left takes an older program.
+**Status: fixed, but for reboots.** Programs below feature level 3 no longer run beside this one, and [measured time](measured-time.md) replaced the guard that is described below.
+Until the upgrade from release 0.4.0 is finished, groups can log no anchors, so two members that reboot with clocks that are ahead still end holds early (`TimeInAnUpgrade.KnownIssueAHoldOutlastsTwoRebootsWithWrongClocks`).
 
 ## How it showed
 
@@ -12,7 +13,7 @@ To [shift its holds](wrong-clocks-end-holds.md#fix), a group must log entries th
 
 ## Fix
 
-Such a server goes on by its monotonic clock until those holds have ended on time, or the upgrade is finished ([`unshiftable_holds.h`](../src/control/unshiftable_holds.h)). A home that runs this program takes no new holds meanwhile.
+Such a server goes on by its monotonic clock until those holds have ended on time, or the upgrade is finished (`unshiftable_holds.h`). A home that runs this program takes no new holds meanwhile.
 Nor does it follow because other servers have, since those may have no holds or run an older program.
 
 - A replica counts as having holds until it has recovered and applied its log.

@@ -1,6 +1,6 @@
 # A power cut soon after a correction of the clocks ended every hold
 
-**Status: partly fixed.** A server keeps on its disk a jump ahead that it is ignoring, and after a reboot counts that jump as no time that has passed. If it guesses wrong, holds end late.
+**Status: replaced.** [Measured time](measured-time.md) stores and guesses no jump. Holds gain at most the outage, and only if no synchronised clocks vouch for it. The rest describes release 0.4.0.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Holds ended late after a machine was paused with its clocks, while another member was away
 
-**Status: open.** With two clocks that differ, a group must go by the earlier one, or end holds early if the later one is wrong.
+**Status: a stated limit.** Of two clocks that differ, a group must go by the earlier. With [measured time](measured-time.md) a slow wall clock costs nothing, and a pause lengthens only the holds from before it. The rest describes release 0.4.0.
 
 ## How it showed
 

@@ -10,7 +10,7 @@ The first was then found by a tester of the clocks too: two servers were paused 
 
 ## Cause
 
-- [The guard](../src/control/guarded_clock.cc) allowed a second for a step *plus* an eighth of the time for drift. So it followed a jump after eight times its size less a second.
+- The guard allowed a second for a step *plus* an eighth of the time for drift. So it followed a jump after eight times its size less a second.
 - It counted that time from its last reading of the clock. A process that had been paused for 80 s took a jump of 10 s for drift, and told of no leap.
 - With one other server in reach, that server's time was the median. So a server followed its own jump at once if its only peer had the same wrong time.
 

@@ -1,6 +1,6 @@
 # Holds ended 3 s late after a server with a slow monotonic clock restarted
 
-**Status: open.** A restarted server takes the drift of its monotonic clock for a jump of its wall clock. Beside a rebooted member, its groups then lengthen their holds.
+**Status: fixed.** [Measured time](measured-time.md) takes nothing for a jump. The rest describes release 0.4.0.
 
 ## How it showed
 
@@ -9,7 +9,7 @@ That server logged a jump of 4 s as it started, and followed it 13 ms later. Ano
 
 ## Cause
 
-A restarted process carries on from a note of its last reading of both clocks, and allows no drift for the note's age ([`guarded_clock.cc`](../src/control/guarded_clock.cc)). At 9%, a note that is 12 s old makes a jump.
+A restarted process carries on from a note of its last reading of both clocks, and allows no drift for the note's age (`guarded_clock.cc`). At 9%, a note that is 12 s old makes a jump.
 In that run the server had been down only briefly, but its disk was being replaced again and again. It probably found the note of a disk from 39 s before. That was not confirmed.
 
 The others bear its wall clock out, so it follows the jump and tells of a [leap](wrong-clocks-end-holds.md#fix). One member's leap moves nothing. But a member that has just rebooted cannot know what its own clock skipped, and presumes the same leap.

@@ -1,6 +1,6 @@
 # A jump back that was followed, and its return, make holds end late
 
-**Status: partly fixed.** The time for which a group's time stood still now counts towards its holds, once the clocks return or the operator resets it. No hold ends early by what is left.
+**Status: fixed.** With [measured time](measured-time.md), a group's time never stands still for a wall clock. The rest describes release 0.4.0.
 
 ## How it showed
 

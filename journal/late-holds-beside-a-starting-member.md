@@ -1,6 +1,6 @@
 # Holds ended a little late while one member was starting and another was silent
 
-**Status: open.** With right clocks, reads found holds up to 168 ms after their time. The promise is 100 ms.
+**Status: fixed.** With [measured time](measured-time.md), a member that starts is anchored within a round trip, and its clock counts from then. The rest describes release 0.4.0.
 
 ## How it showed
 

@@ -13,7 +13,7 @@ A starting server's clock counted for nothing, though it had measured the jump. 
 
 ## Fix
 
-A starting server that tells of a jump has a note, so its time counts in the vote. And a clock that has carried on from a note is outvoted only as a confirmed one is, until it follows a jump ([`guarded_clock.cc`](../src/control/guarded_clock.cc)).
+A starting server that tells of a jump has a note, so its time counts in the vote. And a clock that has carried on from a note is outvoted only as a confirmed one is, until it follows a jump (`guarded_clock.cc`).
 
 ## Cost
 

@@ -15,7 +15,7 @@ When the clocks came back, all stepped ahead by the sum, which was too little to
 
 The first fix added half the round trip. No exchange of packets can tell on which way the delay lay, so that could err to either side, and the errors still added up.
 
-Clocks mostly jump alike. If the round trip bears that out, a server now takes its own clock less the witness's jump, which loses nothing ([`guarded_clock.cc`](../src/control/guarded_clock.cc)).
+Clocks mostly jump alike. If the round trip bears that out, a server now takes its own clock less the witness's jump, which loses nothing (`guarded_clock.cc`).
 Otherwise it takes the witness's stamp, which is never ahead, so no standing hold is shortened. Its *lag* is then at most the round trip plus the witness's own lag. Packets and the note of the clocks carry that bound
 until the jump ends, and the home adds the median member's to each new hold. A lag of over a second ends as a leap, so the bound stops there.
 

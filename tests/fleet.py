@@ -14,7 +14,7 @@ from harness import (BUILD, DONE, TIMEOUT_S, ROAMTREE, free_ports, process_state
 SHIM = BUILD / "tests" / "libshim.so"
 # The fields of Dials in shim.cc.
 DIALS = ("wall_error_s", "log_error", "store_error", "log_delay_ms", "disk_hung", "skipped_s",
-         "clock_sets")
+         "clock_sets", "has_no_time_daemon")
 
 
 def shimmed(**variables):

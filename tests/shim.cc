@@ -7,6 +7,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/timerfd.h>
+#include <sys/timex.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -31,6 +32,8 @@ struct Dials {
   std::atomic<int64_t> skipped_s;
   // A change of this says that the wall clock has been set, even if it is back where it was.
   std::atomic<int64_t> clock_sets;
+  // Unless this is set, the kernel says that the wall clock is synchronised whenever it is right.
+  std::atomic<int64_t> has_no_time_daemon;
 };
 
 Dials at_rest;
@@ -65,6 +68,10 @@ int clock_gettime(clockid_t clock, timespec* time) noexcept {
   if (clock == CLOCK_REALTIME) time->tv_sec += dials->wall_error_s;
   if (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) time->tv_sec += dials->skipped_s;
   return result;
+}
+
+int adjtimex(timex* /*state*/) noexcept {
+  return dials->wall_error_s == 0 && dials->has_no_time_daemon == 0 ? TIME_OK : TIME_ERROR;
 }
 
 // OpenSSL reads the clock with this.

@@ -72,7 +72,7 @@ def test_many_holds_go_without_being_read(new_cluster):
 
 @pytest.mark.sanitized
 def test_holds_under_load_while_homes_fail(new_fleet):
-    # Otherwise the server would hide the jump of its clock from its groups.
+    # Groups would follow at once, if they took one wrong clock for most.
     fleet = new_fleet(flags={"--clock-jump-wait": 0})
     calls = []
 

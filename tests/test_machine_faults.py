@@ -124,7 +124,7 @@ def test_a_replaced_machine_wakes(new_fleet, new_disk):
 
 @pytest.mark.parametrize("error_s", [YEAR_S, -YEAR_S], ids=["fast", "slow"])
 def test_a_wrong_wall_clock(new_fleet, error_s):
-    # Otherwise the server would hide the first jump from its groups.
+    # Groups would follow at once, if they took one wrong clock for most.
     fleet = new_fleet(flags={"--clock-jump-wait": 0})
     with under_load(fleet) as load:
         hold = ("insert", "a-seat", "alice", "--request-id", request_id(), *PATIENTLY)

@@ -167,8 +167,8 @@ def test_a_client_cannot_take_a_servers_id(locked, role):
     victim, target = sorted(locked.addresses, key=server_id)[:2]
     link = Link(target, tls_context(locked.certs / role), sender=server_id(victim))
     link.send("control { directory_query {} }")
-    # Only another server is told the wall clock.
-    assert ("wall_ms" in link.receive()) == (role == "server")
+    # Only another server is told the steady clock.
+    assert ("steady_ms" in link.receive()) == (role == "server")
 
 
 @pytest.mark.parametrize("same_holder", [False, True])
@@ -189,7 +189,6 @@ def test_a_clients_clock_moves_no_time(new_cluster):
     locked = Locked(new_cluster(3, "--tls"))
     next_year_ms = int(time.time() * 1000) + YEAR_MS
     home, group = locked.home_of("k")
-    others = [server_id(address) for address in locked.addresses if address != home]
 
     def groups_time_ms():
         return field("time_ms", locked.link("read-write", home).call(write("k", "v", created_ms=1)))
@@ -197,13 +196,20 @@ def test_a_clients_clock_moves_no_time(new_cluster):
     assert "ID_FROM_FUTURE" in locked.link("read-write", home).call(
         write("k", "v", created_ms=next_year_ms))
     for role in ROLES[:-1]:
-        assert_forbidden(locked, role, f"wall_ms: {next_year_ms}", "Packet.wall_ms", home)
+        assert_forbidden(locked, role, f"steady_ms: {next_year_ms}", "Packet.steady_ms", home)
     assert groups_time_ms() < next_year_ms - YEAR_MS / 2
 
+    def clock_of(address):
+        link = Link(address, tls_context(locked.certs / "server"), sender=server_id(home))
+        link.send("control { directory_query {} }")
+        return f"sender: {server_id(address)} steady_id: {field('steady_id', link.receive())}"
+
     # Those who can speak for a majority can.
+    others = [clock_of(address) for address in locked.addresses if address != home]
+
     def has_moved():
         writer = locked.link("server", home)
-        lies = [protoc("encode", f"sender: {other} wall_ms: {next_year_ms} feature_level: 999".encode())
+        lies = [protoc("encode", f"{other} steady_ms: {next_year_ms} feature_level: 999".encode())
                 for other in others]
         writer.write(b"".join(map(frame, lies)) + writer.encode(
             f"continuations {{ group: {group} timeout_ms: 60000 {write('k', 'v')} }}"))

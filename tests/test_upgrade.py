@@ -8,6 +8,7 @@ import functools
 import itertools
 import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -240,6 +241,42 @@ def test_a_cluster_that_went_back_can_still_be_rescued(new_fleet, tmp_path):
     fleet.await_status(lambda status: not any(group["leader"] for group in status["groups"]))
     fleet("rescue", "--lost", ",".join(map(str, lost)), "--accept-data-loss", *PATIENTLY)
     assert fleet("get", "kept", *PATIENTLY).stdout == "old\n"
+
+
+@pytest.mark.parametrize("upgraded", [1, 2])
+@pytest.mark.parametrize("jump_s", [3, 2 * HOUR_S])
+def test_a_lasting_jump_in_the_middle_of_an_upgrade_ends_no_hold(new_fleet, upgraded, jump_s):
+    """The old programs follow the jump, and the hold's home runs the new one."""
+    fleet = new_fleet(3, {"--clock-jump-wait": 1}, program=OLD)
+    began = time.monotonic()
+    fleet("insert", "seat", "alice", "--ttl", HOUR_S, *PATIENTLY)
+    home = fleet.home_of("seat")
+    in_turn = sorted(fleet.servers, key=lambda server: server is not home)
+    fleet.program = NEW
+
+    def upgrade(servers):
+        for server in servers:
+            server.stop()
+            server.program = NEW
+            server.start()
+            wait_until(lambda: fleet("put", "plain", "bob", expect=None).returncode == DONE)
+
+    def assert_the_hold_has_its_time():
+        left_s = float(fleet("ttl", "seat", *PATIENTLY).stdout)
+        # The client reckons the time left, and may be a moment behind.
+        assert HOUR_S - (time.monotonic() - began) - 1 <= left_s <= HOUR_S
+
+    upgrade(in_turn[:upgraded])
+    wait_until(lambda: fleet.home_of("seat") is home)
+    for server in fleet.servers:
+        server.set_dials(wall_error_s=jump_s)
+    wait_until(lambda: all("followed again" in server.log() for server in in_turn[upgraded:]))
+    for _ in range(5):
+        time.sleep(1)
+        assert_the_hold_has_its_time()
+    upgrade(in_turn[upgraded:])
+    fleet.await_status(lambda status: OLD_LEVEL not in levels(status))
+    assert_the_hold_has_its_time()
 
 
 def test_the_old_program_is_shut_out_afterwards(fleet):

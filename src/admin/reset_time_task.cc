@@ -1,9 +1,8 @@
 // `roamtree reset-time`: makes the cluster go by its servers' wall clocks as they are now.
 //
-// Each server follows any jump of its clock that it was ignoring, and each group whose time is
-// ahead of its members' clocks goes back to them (group/group_time.h). Following a wrong clock
-// would expire rows early, so nothing is asked unless every server's clock agrees with the
-// operator's own. Nor is it if a group's holds would end because it cannot shift them yet.
+// Each group whose time differs from its members' wall clocks is relabelled to them
+// (group/group_time.h). Following a wrong clock would make request IDs too old, so nothing is asked
+// unless every server's clock agrees with the operator's own.
 #include <fmt/format.h>
 
 #include "admin/task.h"
@@ -15,8 +14,7 @@ namespace {
 // How far a server's clock may be from the operator's. This is well above the age of a server's
 // answer.
 constexpr std::chrono::milliseconds kMostDisagreement = 10s;
-// A home learns within a heartbeat that its members have followed their clocks, and only then can
-// tell that its group is ahead.
+// A home that has only just been elected cannot tell yet how its group's time differs.
 constexpr Duration kSettlingTime = 1s;
 
 class ResetTimeTask final : public AdminTask {
@@ -47,7 +45,7 @@ class ResetTimeTask final : public AdminTask {
 
  private:
   std::string check_clocks(const ClusterStatus& status) const {
-    if (FeatureLevel{status.feature_level} < kResettableTime) {
+    if (FeatureLevel{status.feature_level} < kAnchoredTime) {
       return "Some servers run an older roamtree, which cannot do this; finish the upgrade first.";
     }
     const WallTime own = context_.clock.wall();
@@ -59,31 +57,14 @@ class ResetTimeTask final : public AdminTask {
           "again.",
           server.address, std::chrono::abs(ahead) / 1s, ahead > 0s ? "ahead of" : "behind");
     }
-    return check_holds(status);
-  }
-
-  static std::string check_holds(const ClusterStatus& status) {
-    if (FeatureLevel{status.feature_level} >= kShiftedHolds) return "";
-    for (const ClusterStatus::Server& server : status.servers) {
-      if (server.ignored_clock_jump <= 0s) continue;
-      for (const ClusterStatus::Group& group : status.groups) {
-        if (group.next_expiry_ms == 0 || !group.names(server.address)) continue;
-        return fmt::format(
-            "The clock of {} has jumped ahead, and to follow it now could end holds early; finish "
-            "the upgrade first, or wait until those holds have ended.",
-            server.address);
-      }
-    }
     return "";
   }
 
   static bool is_unfinished(const ClusterStatus& status) {
     bool remains = false;
-    for (const ClusterStatus::Server& server : status.servers) {
-      remains |= server.ignored_clock_jump != 0s;
-    }
     for (const ClusterStatus::Group& group : status.groups) {
-      remains |= group.time_ahead != 0s || (group.founded && group.leader.empty());
+      remains |= group.time_ahead != 0s || group.time_behind != 0s ||
+                 (group.founded && group.leader.empty());
     }
     return remains;
   }

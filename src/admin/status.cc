@@ -240,6 +240,7 @@ std::string ClusterStatus::to_json() const {
                               {"bytes", group.bytes},
                               {"branches", group.branches},
                               {"time_ahead_ms", group.time_ahead.count()},
+                              {"time_behind_ms", group.time_behind.count()},
                               {"next_expiry_ms", group.next_expiry_ms}});
   }
   return json.dump(2, ' ', false, Json::error_handler_t::replace);

@@ -85,8 +85,9 @@ struct ClusterStatus {
     // When its next row expires, in milliseconds since 1970; zero if no row does. A time that is
     // long past shows a backlog.
     uint64_t next_expiry_ms = 0;
-    // How far its time is ahead of its members' clocks; zero unless it plainly is.
+    // How far its time is ahead of its members' wall clocks, or behind; zero unless it plainly is.
     std::chrono::milliseconds time_ahead{};
+    std::chrono::milliseconds time_behind{};
     // The time by which it judges request IDs, if its leader has told, and how long it keeps them.
     std::optional<WallTime> time;
     std::chrono::milliseconds retention{};

@@ -226,6 +226,7 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   group.feature_level = report.feature_level();
   group.next_expiry_ms = report.next_expiry_ms();
   group.time_ahead = std::chrono::milliseconds(report.time_ahead_ms());
+  group.time_behind = std::chrono::milliseconds(report.time_behind_ms());
   if (report.time_ms() != 0) group.time = from_unix_ms(report.time_ms());
   group.retention = std::chrono::milliseconds(report.retention_ms());
   status_.keys += group.keys;
@@ -644,13 +645,14 @@ Addresses Summary::awaited_for_upgrade() const {
 void Summary::write_notes_on_time() {
   for (const ClusterStatus::Server& server : status_.servers) {
     if (server.ignored_clock_jump == 0s) continue;
-    const bool would_end_holds =
-        server.ignored_clock_jump > 0s && FeatureLevel{status_.feature_level} < kShiftedHolds;
+    const bool is_ahead = server.ignored_clock_jump > 0s;
     status_.notes.push_back(fmt::format(
-        "The wall clock of {} has jumped by {:+} s, which that server ignores for a while. If "
-        "the new time is wrong, correct it now. If it is right, {}run `roamtree reset-time`.",
-        server.address, std::chrono::round<std::chrono::seconds>(server.ignored_clock_jump).count(),
-        would_end_holds ? "finish the upgrade, and then " : ""));
+        "The wall clock of {} is {} s {} the time that its groups go by. If the clock is wrong, "
+        "correct it. If it is right, run `roamtree reset-time`.",
+        server.address,
+        std::chrono::abs(std::chrono::round<std::chrono::seconds>(server.ignored_clock_jump))
+            .count(),
+        is_ahead ? "ahead of" : "behind"));
   }
   std::vector<GroupId> ahead;
   std::chrono::milliseconds furthest{};
@@ -660,8 +662,9 @@ void Summary::write_notes_on_time() {
   }
   if (ahead.empty()) return;
   status_.notes.push_back(fmt::format(
-      "The time is up to {} s ahead of the servers' clocks in {}, so holds there last too long "
-      "or are refused. Once all clocks are right, run `roamtree reset-time`.",
+      "The time is up to {} s ahead of the servers' clocks in {}, so `expires_at` there is too "
+      "late, and loads and request IDs may be refused. Once all clocks are right, run `roamtree "
+      "reset-time`.",
       furthest / 1s, groups_in_words(ahead)));
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <optional>
 #include <vector>
 
@@ -18,41 +19,17 @@ using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;
 
 inline constexpr Instant kNever = Instant::max();
 
-// How far a server's wall clock has been compared with others (control/guarded_clock.h).
-enum class ClockStanding {
-  // It has agreed with other servers' clocks, so a server that starts may take its word.
-  kConfirmed,
-  // It counts towards a group's time, but no other server has agreed with it.
-  kUnconfirmed,
-  // Its server has just started, and it counts for nothing yet.
-  kStarting,
-};
+constexpr uint64_t to_unix_ms(WallTime time) { return time.time_since_epoch().count(); }
+constexpr WallTime from_unix_ms(uint64_t ms) { return WallTime{std::chrono::milliseconds{ms}}; }
 
-// A wall clock went from one time to a later one, though no time passed.
-struct Leap {
-  WallTime from;
-  WallTime to;
-  // The clock was not measured across a reboot, and is only presumed to have leapt as another did.
-  bool is_presumed = false;
-
-  bool operator==(const Leap&) const = default;
-};
-
-// A clock tells of at most this many leaps.
-inline constexpr size_t kMostLeaps = 4;
-
-// The reasons to doubt a wall clock.
-struct ClockDoubts {
-  ClockStanding standing = ClockStanding::kConfirmed;
-  // Those that some group may not have allowed for yet.
-  std::vector<Leap> leaps;
-  // How far the system's wall clock is ahead of it, or behind if negative. It may leap by this.
-  std::chrono::milliseconds ignored_jump{};
-  // The most time that it has lost by being taken from other clocks. It regains that unnoticed if
-  // the jump ends, so a hold that it dates is given as much more.
-  std::chrono::milliseconds most_lag{};
-  // False for a server whose program is too old to tell of any of these.
-  bool are_told = true;
+// A reading of a server's steady clock, which never jumps (group/group_time.h).
+struct SteadyTime {
+  // Readings can be compared only if they have one ID. It is zero for release 0.4.0.
+  uint64_t id = 0;
+  int64_t ms = 0;
+  // How far the machine's wall clock is ahead of it, or behind if negative.
+  int64_t wall_lead_ms = 0;
+  bool is_synchronised = false;
 };
 
 class Clock {
@@ -61,10 +38,15 @@ class Clock {
   // Read afresh at every call: leases depend on it.
   virtual Instant now() const = 0;
   virtual WallTime wall() const = 0;
-  virtual ClockDoubts doubts() const { return {}; }
+  // The wall clock less the monotonic one, as exactly as it can be read. Only a step changes it.
+  virtual Duration wall_less_monotonic() const {
+    const Instant monotonic = now();
+    return wall().time_since_epoch() - monotonic.time_since_epoch();
+  }
+  // Whether the kernel says that a time daemon is keeping the wall clock right.
+  virtual bool is_synchronised() const { return false; }
+  // Only a server has a steady clock of its own (control/steady_clock.h).
+  virtual SteadyTime steady() const { return {.ms = wall().time_since_epoch().count()}; }
 };
-
-constexpr uint64_t to_unix_ms(WallTime time) { return time.time_since_epoch().count(); }
-constexpr WallTime from_unix_ms(uint64_t ms) { return WallTime{std::chrono::milliseconds{ms}}; }
 
 }  // namespace roamtree

@@ -108,4 +108,7 @@ inline constexpr FeatureLevel kAtomicWrites{4};
 // Count, and the operations that travel from home to home (walk/travel.h).
 inline constexpr FeatureLevel kTravel{4};
 
+// A group logs anchors for its members' steady clocks, and goes by those (group/group_time.h).
+inline constexpr FeatureLevel kAnchoredTime{4};
+
 }  // namespace roamtree

@@ -64,6 +64,8 @@ enum class Bug {
   kServeUncheckedKeys,
   kExpireByOwnClock,
   kCountTtlFromGroupTime,
+  kTrustUnsynchronisedClocks,
+  kMoveHoldsUnshifted,
   kBarNoDates,
   kClaimPastIntents,
   kForgetPasses,

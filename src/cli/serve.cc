@@ -141,7 +141,7 @@ server::ServerSettings server_settings(const ServeRequest& request) {
   if (request.cache_mib) settings.replica.cache_bytes = size_t{*request.cache_mib} << 20;
   if (request.demote_after) settings.replica.raft.demote_after = *request.demote_after;
   if (request.clock_jump_wait_s) {
-    settings.clock_jump_wait = std::chrono::round<Duration>(*request.clock_jump_wait_s * 1.0s);
+    settings.home.jump_wait = std::chrono::round<Duration>(*request.clock_jump_wait_s * 1.0s);
   }
   if (request.repair_after) settings.control_plane.placement.repair_after = *request.repair_after;
   if (request.feature_level) {

@@ -121,13 +121,6 @@ void ControlPlane::receive(PeerId from, const pb::RouteQuery& query) {
   if (!known.routes().empty()) *answer(from).mutable_route_answer() = std::move(known);
 }
 
-// A save that is under way may hold a later directory, so this waits for it.
-void ControlPlane::store_jump(const std::optional<Leap>& jump) {
-  if (jump == identity_.jump() || !directory_.known() || !identity_.is_saved()) return;
-  identity_.set_jump(jump);
-  identity_.save(directory_.get());
-}
-
 Instant ControlPlane::turn() {
   const Instant now = clock_.now();
   if (now >= tick_at_) {

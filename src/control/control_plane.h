@@ -35,9 +35,6 @@ class ControlPlane {
   // May propose commands, so call it between the host's `apply` and `flush`. Returns when there is
   // next something to do; until then a call costs one comparison.
   Instant turn();
-  // The jump of the clock that is kept in the identity. Call `store_jump` in every turn.
-  const std::optional<Leap>& stored_jump() const { return identity_.jump(); }
-  void store_jump(const std::optional<Leap>& jump);
 
   // The planner's latest advice; empty while there is no planner.
   const pb::PlannerAdvice& planner_advice() const { return reporter_.planner_advice(); }

@@ -66,7 +66,7 @@ void Gossip::receive(PeerId from, const pb::Hello& hello) {
 void Gossip::receive(PeerId from, const pb::DirectoryQuery& query) {
   pb::DirectoryAnswer& answer = *transport_.to(from).add_control()->mutable_directory_answer();
   answer.set_initialised(directory_.known());
-  answer.set_time_ms(to_unix_ms(transport_.median_wall_clock()));
+  answer.set_time_ms(to_unix_ms(transport_.groups_time()));
   if (directory_.get().version() > query.known_version()) {
     *answer.mutable_directory() = directory_.get();
   }

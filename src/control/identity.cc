@@ -62,9 +62,6 @@ std::optional<pb::Directory> Identity::load() {
     format_ = std::max(format_, identity->format());
     may_lack_spare_ = identity->format() < format_for(kOldestFeatureLevel);
     lineage_ = identity->lineage();
-    if (identity->jumped_from_ms() != identity->jumped_to_ms()) {
-      jump_ = {from_unix_ms(identity->jumped_from_ms()), from_unix_ms(identity->jumped_to_ms())};
-    }
     is_draining_ = identity->draining();
     note_draining(identity->directory());
     return std::move(*identity->mutable_directory());
@@ -81,10 +78,6 @@ void Identity::save(const pb::Directory& directory, std::function<void()> saved)
   pb::Identity identity;
   *identity.mutable_directory() = directory;
   if (lineage_.ByteSizeLong() != 0) *identity.mutable_lineage() = lineage_;
-  if (jump_) {
-    identity.set_jumped_from_ms(to_unix_ms(jump_->from));
-    identity.set_jumped_to_ms(to_unix_ms(jump_->to));
-  }
   note_draining(directory);
   identity.set_draining(is_draining_);
   claimed_ = true;

@@ -34,9 +34,6 @@ class Identity {
   // The rescues that the server knows of (net/lineage.h). Each save includes them.
   const pb::Lineage& lineage() const { return lineage_; }
   void set_lineage(const pb::Lineage& lineage) { lineage_ = lineage; }
-  // See GuardedClock::jump_to_store. Each save includes it.
-  const std::optional<Leap>& jump() const { return jump_; }
-  void set_jump(const std::optional<Leap>& jump) { jump_ = jump; }
   // As of the last directory that listed this server. The planner forgets a drained server that has
   // stopped, and would take it for a new one if it did not say so.
   bool is_draining() const { return is_draining_; }
@@ -75,7 +72,6 @@ class Identity {
   // Rises with the cluster's feature level, so that older programs refuse the disk.
   uint32_t format_ = format_for(kOldestFeatureLevel);
   pb::Lineage lineage_;
-  std::optional<Leap> jump_;
   bool is_draining_ = false;
   bool claimed_ = false;
   bool may_lack_spare_ = false;

@@ -7,7 +7,6 @@
 #include "balance/layout.h"
 #include "base/era.h"
 #include "base/probes.h"
-#include "control/unshiftable_holds.h"
 #include "home/group_state_machine.h"
 
 namespace roamtree::control {
@@ -63,9 +62,7 @@ void ReplicaReconciler::tick(bool directory_is_current) {
       assignment.trial_entry.reset();
       continue;
     }
-    if (directory_is_current && !would_a_vote_end_holds(*replica, assignment.members, transport_)) {
-      replica->reconfigure(assignment.members, are_apart);
-    }
+    if (directory_is_current) replica->reconfigure(assignment.members, are_apart);
     if (hand_over_if_slow(*replica, assignment)) continue;
     if (assignment.members.front() != self_) return_leadership(*replica, assignment);
   }

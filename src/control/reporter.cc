@@ -28,7 +28,9 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   report.set_next_expiry_ms(group.earliest_expiry_ms());
   if (const home::Home* home = home::GroupStateMachine::of(replica).home();
       home && report.serving()) {
-    report.set_time_ahead_ms(home->time_ahead().count());
+    const int64_t wall_lead_ms = home->wall_lead_ms();
+    report.set_time_ahead_ms(std::max<int64_t>(-wall_lead_ms, 0));
+    report.set_time_behind_ms(std::max<int64_t>(wall_lead_ms, 0));
     report.set_time_ms(home->time_ms());
     report.set_retention_ms(group.retention_ms());
   }

@@ -182,6 +182,23 @@ TEST_P(ExpiryTest, HoldsKeepTheirTimeLeftThroughALeapAndAReset) {
   finish_and_expect(kStartMs);
 }
 
+TEST_P(ExpiryTest, ARelabellingMovesEveryHoldByExactlyItsLength) {
+  a.write("seat", request(kPut, "alice", 1000));
+  const uint64_t end_ms = a.leaf_at({"seat"}).find("seat").value().expiry;
+  int64_t total_ms = 0;
+  for (const int64_t by_ms : {5000, -90'000, 1}) {
+    a.clock_ms = 0;
+    pb::Command command;
+    command.mutable_keep_time()->set_relabel_ms(by_ms);
+    a.apply(command);
+    command.mutable_shift_holds();
+    while (a->hold_shift().is_under_way()) a.apply(command);
+    total_ms += by_ms;
+    EXPECT_EQ(a->time().now_ms(), kStartMs + total_ms);
+    EXPECT_EQ(a.leaf_at({"seat"}).find("seat").value().expiry, end_ms + total_ms);
+  }
+}
+
 TEST_P(ExpiryTest, NoLeapMovesAHoldBeyondWhatABackupCanRestore) {
   a.write("seat", request(kPut, "alice", 1000));
   pb::Command command;

@@ -35,11 +35,13 @@ pb::Reply::Status status_of(const pb::WriteResult& result) {
   return result.done() ? pb::Reply::DONE : pb::Reply::NO;
 }
 
-bool has_hold_beyond(std::string_view packed, uint64_t now_ms) {
+// Zero if none of the rows is a hold.
+uint64_t last_end_in(std::string_view packed) {
+  uint64_t last_ms = 0;
   for (tree::RowReader rows(packed); const std::optional<tree::Row> row = rows.next();) {
-    if (row->expiry != tree::kNoExpiry && !tree::has_expired(row->expiry, now_ms)) return true;
+    if (row->expiry != tree::kNoExpiry) last_ms = std::max(last_ms, row->expiry);
   }
-  return false;
+  return last_ms;
 }
 
 }  // namespace
@@ -107,7 +109,7 @@ template <typename Run>
 bool Group::transact(uint64_t time_ms, tree::Changes& changes, Run run) {
   const uint64_t time_before = time_.advance(time_ms);
   std::optional<HoldShift> shift_before;
-  if (hold_shift_.can_go_back()) {
+  if (level_ < kAnchoredTime && hold_shift_.can_go_back()) {
     shift_before = hold_shift_;
     hold_shift_.note_advance(time_.now_ms() - time_before, has_holds());
   }
@@ -224,6 +226,8 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       return true;
     case pb::Command::kFeatureLevel:
       return raise_level(FeatureLevel{command.feature_level()});
+    case pb::Command::kKeepTime:
+      return keep_time(command.keep_time(), edit);
     case pb::Command::kResetTime:
       return reset_time(command.time_ms(), command.reset_time().stood_still_ms(), edit);
     case pb::Command::kLeap:
@@ -268,6 +272,21 @@ bool Group::raise_level(FeatureLevel level) {
   return true;
 }
 
+bool Group::keep_time(const pb::Command::KeepTime& command, tree::Edit& edit) {
+  const uint64_t from_ms = time_.now_ms();
+  const uint64_t to_ms = from_ms + command.relabel_ms();
+  if (command.relabel_ms() > 0) {
+    time_.advance(to_ms);
+    hold_shift_.begin_ahead(from_ms, to_ms);
+  } else if (command.relabel_ms() < 0) {
+    if (!time_.can_go_back_to(to_ms)) return true;
+    if (!set_time_back(to_ms, edit)) return false;
+    hold_shift_.begin_back(from_ms, to_ms);
+  }
+  time_.set_timekeeping(command.timekeeping());
+  return true;
+}
+
 bool Group::leap(const pb::Command::Leap& leap) {
   const uint64_t before_ms = time_.advance(leap.from_ms());
   hold_shift_.note_advance(time_.now_ms() - before_ms, has_holds());
@@ -277,11 +296,18 @@ bool Group::leap(const pb::Command::Leap& leap) {
   return true;
 }
 
+bool Group::reset_time(uint64_t now_ms, uint64_t stood_still_ms, tree::Edit& edit) {
+  if (!time_.can_go_back_to(now_ms)) return true;
+  const uint64_t from_ms = time_.now_ms() + stood_still_ms;
+  if (!set_time_back(now_ms, edit)) return false;
+  hold_shift_.begin_old_reset(from_ms, now_ms);
+  return true;
+}
+
 // Records that were dated by the wrong time are normally kept until that time really comes, which
 // may be in a year, because dropping them means refusing every ID with their dates. They are
 // dropped only if they take so much room that new records might not fit.
-bool Group::reset_time(uint64_t now_ms, uint64_t stood_still_ms, tree::Edit& edit) {
-  if (!time_.can_go_back_to(now_ms)) return true;
+bool Group::set_time_back(uint64_t now_ms, tree::Edit& edit) {
   const auto is_too_full = [](Usage usage) {
     return usage.used > usage.limit / kWrongRecordsDivisor;
   };
@@ -292,7 +318,6 @@ bool Group::reset_time(uint64_t now_ms, uint64_t stood_still_ms, tree::Edit& edi
     RT_REACHED("time: a reset dropped all retry records");
     time_.bar_all_used();
   }
-  hold_shift_.begin_back(time_.now_ms() + stood_still_ms, now_ms);
   time_.reset(now_ms);
   return true;
 }
@@ -343,9 +368,9 @@ bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply
 
   // Nothing can fail from here on, so the write takes effect.
   time_.note_used(request_date_ms(write));
-  if (write.kind == pb::Write::LOAD && hold_shift_.can_go_back() &&
-      has_hold_beyond(write.value, time_.now_ms())) {
-    hold_shift_.forget_leaps();
+  if (write.kind == pb::Write::LOAD) {
+    const uint64_t until_ms = last_end_in(write.value);
+    if (until_ms > time_.now_ms()) hold_shift_.note_load(level_ >= kAnchoredTime ? until_ms : 0);
   }
   if (write.kind == pb::Write::BAR_DATES) {
     time_.bar_restored({std::string(write.key), owned->branch.range.high}, write.value);
@@ -643,6 +668,7 @@ bool Group::take_rescue_step(const pb::Rescue& step, tree::Edit& edit) {
   rescue_.set_frozen(!step.has_settle());
   if (step.has_settle()) rescue_.set_went_back(false);
   if (!step.has_freeze()) rescue_.set_revived(step.has_revive());
+  if (step.has_revive()) time_.drop_anchors();
   if (step.revive().has_directory()) {
     directory_ = step.revive().directory();
     directory_.set_version(first_of(Era{step.era()}));

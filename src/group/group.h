@@ -117,8 +117,6 @@ class Group {
   // Whether any branch has a row with a time to live, though it be sealed.
   bool has_holds() const;
   const HoldShift& hold_shift() const { return hold_shift_; }
-  // As last logged. A leap of the time clears them.
-  const pb::ClockLeads& clock_leads() const { return clock_leads_; }
   // For how long after its date a request ID is honoured. This is never longer than in any group
   // that a key came from, since that group may have purged older records.
   uint64_t retention_ms() const { return config_.retention_ms(); }
@@ -163,6 +161,8 @@ class Group {
   bool run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply_result);
   bool begin(const pb::Config& config, tree::Edit& edit);
   bool raise_level(FeatureLevel level);
+  bool keep_time(const pb::Command::KeepTime& command, tree::Edit& edit);
+  bool set_time_back(uint64_t now_ms, tree::Edit& edit);
   bool leap(const pb::Command::Leap& leap);
   bool reset_time(uint64_t now_ms, uint64_t stood_still_ms, tree::Edit& edit);
   bool write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);

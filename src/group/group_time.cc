@@ -17,6 +17,7 @@ constexpr size_t kDefaultMaxIntervals = 32;
 
 void GroupTime::save(pb::SavedGroup& saved) const {
   saved.set_time_ms(now_ms_);
+  if (timekeeping_) *saved.mutable_timekeeping() = *timekeeping_;
   if (!notes_dates_) return;
   used_.save(*saved.mutable_used_dates());
   for (const Bar& bar : bars_) {
@@ -29,6 +30,7 @@ void GroupTime::save(pb::SavedGroup& saved) const {
 
 void GroupTime::restore(const pb::SavedGroup& saved) {
   now_ms_ = saved.time_ms();
+  if (saved.has_timekeeping()) timekeeping_ = saved.timekeeping();
   notes_dates_ = saved.has_used_dates();
   used_ = DateSet(saved.used_dates(), max_intervals());
   for (const pb::SavedGroup::Bar& entry : saved.bars()) {

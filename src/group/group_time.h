@@ -1,29 +1,56 @@
-// The group's time: the one wall-clock time by which all of a group's replicas expire rows and
-// forget request IDs. Replicas never read their own clocks for this, or they would disagree.
+// The group's time: the one time by which all of a group's replicas end holds (rows with a time to
+// live) and forget request IDs. This header tells all of it.
 //
-// Where the time comes from. Each server ignores a jump of its wall clock until the jump has lasted
-// some minutes (control/guarded_clock.h). The home stamps every command with a time that a majority
-// of the members' clocks have reached (home/member_clocks.h), and the group's time is the latest
-// stamp that has been applied. So the group's time is wrong only if most of its members' clocks are
-// wrong, and either stay wrong or were wrong from the start.
+// Replicas never read their own clocks, or they would disagree. The home stamps each command, and
+// the group's time is the latest stamp that has been applied. It is written as Unix time, but it
+// advances only by what most members have measured. So no step of any wall clock ends a hold early.
 //
-// How the time leaps. When most members follow a jump ahead, the home logs that as a leap, and the
-// group moves the ends of its holds by as much (hold_shift.h). So no jump that a running server can
-// measure ends a hold early, whether it was a fault or a correction.
+// 1. Votes (home/votes.h). Each server has a *steady clock*, which never jumps, and which has a new
+//    ID after each reboot (control/steady_clock.h). Every packet between servers carries it. The
+//    group logs an *anchor* for each member: that ID and an offset. The member's *vote* is its
+//    steady clock plus the offset. It has none while the IDs differ.
 //
-// A wrong time does not spread. A slice of keys that moves to another group does not change that
-// group's time. And a group whose time is well ahead of another group's clocks declines slices from
-// that group (home/move/receiver.h).
+// 2. Stamps and dates (home/member_clocks.h). The home stamps the time that most votes have
+// reached.
+//    It dates a hold by the latest vote, once a majority has spoken since the call began. Any two
+//    majorities share a member, and no clock runs fast. So from a hold's date to any later stamp is
+//    no more than has really passed, whichever clocks were paused and whoever is the home.
+//
+// 3. Anchoring (home/timekeeper.h). The home anchors a member that is new, has rebooted or has
+//    strayed, at no later a time than most votes have reached. So that never advances the time. Of
+//    two votes that differ, it is the later that moves.
+//
+// 4. Outages. If most members have no vote, nobody has measured the time since the last stamp. The
+//    group logs how far synchronised wall clocks (as the kernel reports them) are ahead of its
+//    time, and no hold is dated while that entry is wrong. If most clocks are synchronised again,
+//    they vouch for the outage. Otherwise it counts as nothing, and holds last longer by as much.
+//    Nothing better exists, since wrong clocks after a short outage look like right ones after a
+//    long one.
+//
+// 5. Relabelling. Wall clocks only name the time. If most stay over a second ahead of it for some
+//    minutes, or are ahead after an outage, the home logs that the time, every anchor and the end
+//    of every hold all move by that much (hold_shift.h). Only `roamtree reset-time` moves them
+//    back.
+//
+// 6. Moves (home/move/receiver.h). An offer states its source's present time, and the target adds
+//    the most by which its own can be ahead to the ends of the holds. A group that is seconds ahead
+//    declines slices, so a wrong time does not spread.
+//
+// A round trip leaves a clock in doubt by its length. In 3 and 6 that doubt would add up, so within
+// it the wall clocks decide: if they are synchronised, or if no more than 20 ms are at stake.
+//
+// Below the feature level kAnchoredTime, as in an upgrade from release 0.4.0, every offset is zero
+// and nothing is relabelled. Two members that reboot with wrong clocks can then end holds early.
 //
 // What the time decides. A row is erased, by a logged command, once the group's time has reached
 // the row's expiry time. Every request ID holds the *date* on which it was made. The *horizon* is
 // the group's time less the retention time. An ID dated at or before the horizon is too old: its
 // retry record may be purged, and so a write with that ID is not run (retry_records.h).
 //
-// How the time goes back. Only the operator's `roamtree reset-time` sets it back, to the members'
-// clocks. No expired key returns, because a key is seen to be gone only after it has been erased.
-// But the horizon goes back too, past IDs whose records have been purged, and those IDs must not
-// run again. The same danger arises for keys that move to a group whose time is behind.
+// How the time goes back. No expired key returns, because a key is seen to be gone only after it
+// has been erased. But the horizon goes back too, past IDs whose records have been purged, and
+// those IDs must not run again. The same danger arises for keys that move to a group whose time is
+// behind.
 //
 // So a group notes the dates of the IDs that it has run, which are its *used* dates. On a reset or
 // a move, the used dates behind the old horizon become *barred* for the keys concerned: an ID with
@@ -65,6 +92,13 @@ class GroupTime {
   void restore(const pb::SavedGroup& saved);
 
   uint64_t now_ms() const { return now_ms_; }
+  // Null until the group has logged one, which it does from the feature level kAnchoredTime.
+  const pb::Timekeeping* timekeeping() const { return timekeeping_ ? &*timekeeping_ : nullptr; }
+  void set_timekeeping(const pb::Timekeeping& timekeeping) { timekeeping_ = timekeeping; }
+  // For a rescue, after which one member's vote would be a majority.
+  void drop_anchors() {
+    if (timekeeping_) timekeeping_->clear_anchors();
+  }
   uint64_t horizon_ms() const { return horizon_at(now_ms_); }
   uint64_t horizon_at(uint64_t now_ms) const {
     return now_ms - std::min(now_ms, config_.retention_ms());
@@ -131,6 +165,7 @@ class GroupTime {
 
   const pb::Config& config_;
   uint64_t now_ms_ = 0;
+  std::optional<pb::Timekeeping> timekeeping_;
   bool notes_dates_ = false;
   DateSet used_;
   // Sorted by the low ends of their keys, which may overlap. Empty unless some clocks have been

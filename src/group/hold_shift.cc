@@ -12,6 +12,7 @@ namespace {
 
 // A step reads no more leaves than this, and may rewrite fewer (tree::Edit::put_some_sorted).
 constexpr size_t kLeavesPerStep = 32;
+// These two are for the entries of release 0.4.0.
 // A time that a home logs lags its members' clocks by the delay of a packet. Holds go back by this
 // much less than the time does, so that the lag cannot shorten them.
 constexpr uint64_t kResetMarginMs = 500;
@@ -73,6 +74,7 @@ void HoldShift::save(pb::SavedGroup& saved) const {
   saved.set_shifted_since_gap_ms(since_gap_ms_);
   saved.set_gaps_since_shift_ms(gaps_ms_);
   saved.set_shifted_at_ms(shifted_at_ms_);
+  saved.set_loaded_until_ms(loaded_until_ms_);
 }
 
 void HoldShift::restore(const pb::SavedGroup& saved) {
@@ -83,6 +85,7 @@ void HoldShift::restore(const pb::SavedGroup& saved) {
   since_gap_ms_ = saved.shifted_since_gap_ms();
   gaps_ms_ = saved.gaps_since_shift_ms();
   shifted_at_ms_ = saved.shifted_at_ms();
+  loaded_until_ms_ = saved.loaded_until_ms();
 }
 
 void HoldShift::begin_ahead(uint64_t from_ms, uint64_t to_ms) {
@@ -91,6 +94,21 @@ void HoldShift::begin_ahead(uint64_t from_ms, uint64_t to_ms) {
   ahead_ms_ = std::min(ahead_ms_ + by_ms_, kLatestExpiryMs);
   since_gap_ms_ = std::min(since_gap_ms_ + by_ms_, kLatestExpiryMs);
   shifted_at_ms_ = to_ms;
+  if (loaded_until_ms_ != 0) loaded_until_ms_ = shifted(loaded_until_ms_, by_ms_);
+}
+
+void HoldShift::begin_back(uint64_t from_ms, uint64_t to_ms) {
+  if (loaded_until_ms_ <= from_ms) loaded_until_ms_ = 0;
+  const uint64_t back_ms = std::min(from_ms - to_ms, loaded_until_ms_ != 0 ? ahead_ms_ : from_ms);
+  by_ms_ = -static_cast<int64_t>(back_ms);
+  ahead_ms_ -= std::min(ahead_ms_, back_ms);
+  shifted_at_ms_ = to_ms;
+  if (loaded_until_ms_ != 0) loaded_until_ms_ = shifted(loaded_until_ms_, by_ms_);
+}
+
+void HoldShift::note_load(uint64_t until_ms) {
+  forget_leaps();
+  loaded_until_ms_ = std::max(loaded_until_ms_, until_ms);
 }
 
 void HoldShift::note_advance(uint64_t by_ms, bool had_holds) {
@@ -107,15 +125,17 @@ void HoldShift::export_to(pb::Slice& slice) const {
   slice.set_shifted_ahead_ms(ahead_ms_);
   slice.set_shifted_since_gap_ms(since_gap_ms_);
   slice.set_gaps_since_shift_ms(gaps_ms_);
+  slice.set_loaded_until_ms(loaded_until_ms_);
 }
 
 void HoldShift::import_from(const pb::Slice& slice) {
   ahead_ms_ = std::min(ahead_ms_, slice.shifted_ahead_ms());
+  loaded_until_ms_ = std::max(loaded_until_ms_, slice.loaded_until_ms());
   since_gap_ms_ = std::min({since_gap_ms_, slice.shifted_since_gap_ms(), ahead_ms_});
   gaps_ms_ = can_go_back() ? std::max(gaps_ms_, slice.gaps_since_shift_ms()) : 0;
 }
 
-void HoldShift::begin_back(uint64_t from_ms, uint64_t to_ms) {
+void HoldShift::begin_old_reset(uint64_t from_ms, uint64_t to_ms) {
   const uint64_t back_ms = from_ms - std::min(from_ms, to_ms + kResetMarginMs);
   // A reset that is far smaller than the leaps, and stops short of them, mends some later error.
   const bool undoes_leaps = to_ms < shifted_at_ms_ || back_ms >= ahead_ms_ / 2;
@@ -144,6 +164,31 @@ bool HoldShift::take_step(tree::Edit& edit, OwnedBranches& branches) {
   from_key_ = std::move(*rest);
   if (from_key_.empty()) finished_ms_ += std::exchange(by_ms_, 0);
   return true;
+}
+
+void shift_hold(pb::Pin& pin, int64_t by_ms) {
+  if (pin.expiry_ms() != tree::kNoExpiry) pin.set_expiry_ms(shifted(pin.expiry_ms(), by_ms));
+  if (pin.holds_from_ms() != 0) pin.set_holds_from_ms(shifted(pin.holds_from_ms(), by_ms));
+}
+
+void shift_holds(pb::Slice& slice, int64_t by_ms) {
+  if (by_ms == 0) return;
+  std::string packed;
+  tree::RowWriter writer(packed);
+  for (tree::RowReader rows(slice.rows()); std::optional<tree::Row> row = rows.next();) {
+    if (row->expiry != tree::kNoExpiry) row->expiry = shifted(row->expiry, by_ms);
+    writer.add(*row);
+  }
+  slice.set_rows(std::move(packed));
+  if (slice.has_intents()) {
+    for (pb::Pin& pin : *slice.mutable_intents()->mutable_pins()) shift_hold(pin, by_ms);
+  }
+  // Unsigned, since a peer gave the sum.
+  slice.set_total_shift_ms(
+      static_cast<int64_t>(static_cast<uint64_t>(slice.total_shift_ms()) + by_ms));
+  if (slice.loaded_until_ms() != 0) {
+    slice.set_loaded_until_ms(shifted(slice.loaded_until_ms(), by_ms));
+  }
 }
 
 }  // namespace roamtree::group

@@ -1,4 +1,4 @@
-// Moves the ends of all a group's holds (rows with a time to live) when the group's time leaps.
+// Moves the ends of all a group's holds (rows with a time to live) when its time is relabelled.
 //
 // A time to live is a length of time, but a row stores the wall-clock time at which it ends. So
 // when the group's time is changed with no time passing, every such row is rewritten, and keeps the
@@ -11,11 +11,9 @@
 // Sealed branches are shifted too, since they may be taken back, and each offer of one states the
 // time that its rows fit.
 //
-// A reset takes back only what leaps have added. If the time went ahead unnoticed, the holds from
-// before have the right ends as they are. That can have happened in any *gap* between two logged
-// times, since all the members may have rebooted in it. So a reset is taken to mend the gaps before
-// it undoes an earlier leap. To keep gaps rare, the home logs the time often while a reset could
-// move holds (home/leap_follower.h).
+// A loaded row is given its end as a wall-clock time, which may have been right though the group's
+// time was not. So until such rows have ended, holds go back no further than they have been moved
+// ahead since the load.
 #pragma once
 
 #include <cstdint>
@@ -41,34 +39,43 @@ class HoldShift {
   // The sum of all shifts, with the one that is under way. Retry records are not rewritten. Each
   // notes this sum, and so tells how far its expiry time has fallen behind.
   int64_t total_ms() const { return finished_ms_ + by_ms_; }
-  // The group's time has leapt ahead.
+  // The group's time is relabelled from the one to the other.
   void begin_ahead(uint64_t from_ms, uint64_t to_ms);
-  // Whether a reset may move holds.
-  bool can_go_back() const { return ahead_ms_ != 0; }
-  // The group's time has advanced by this much at once, and not by a leap.
-  void note_advance(uint64_t by_ms, bool had_holds);
-  // Holds have been stored with the ends that a caller gave, which no leap has moved.
-  void forget_leaps() { ahead_ms_ = since_gap_ms_ = gaps_ms_ = 0; }
+  void begin_back(uint64_t from_ms, uint64_t to_ms);
+  // Holds have been loaded, of which the last ends at this time.
+  void note_load(uint64_t until_ms);
   // A slice says how far a reset may move its holds back. The group that adopts those holds then
   // moves none further than that.
   void export_to(pb::Slice& slice) const;
   void import_from(const pb::Slice& slice);
-  // The operator has set the group's time back.
-  void begin_back(uint64_t from_ms, uint64_t to_ms);
   // Returns false, having changed nothing, if a node is missing.
   [[nodiscard]] bool take_step(tree::Edit& edit, OwnedBranches& branches);
+
+  // The rest is for the entries of release 0.4.0, in which wall clocks could take the time ahead
+  // unnoticed in any *gap* between two stamps. A reset mends the gaps before it undoes a leap.
+  bool can_go_back() const { return ahead_ms_ != 0; }
+  // The group's time has advanced by this much at once, and not by a leap.
+  void note_advance(uint64_t by_ms, bool had_holds);
+  void forget_leaps() { ahead_ms_ = since_gap_ms_ = gaps_ms_ = 0; }
+  void begin_old_reset(uint64_t from_ms, uint64_t to_ms);
 
  private:
   // The holds from `from_key_` on are still to be moved by this. Zero if there is no shift.
   int64_t by_ms_ = 0;
   std::string from_key_;
   int64_t finished_ms_ = 0;
-  // The sum of the leaps since the time was last set back.
+  // How far holds have been moved ahead since the last load, and when all loaded ones have ended.
   uint64_t ahead_ms_ = 0;
+  uint64_t loaded_until_ms_ = 0;
   // The sum of those that came after the latest gap, and of the gaps since the first.
   uint64_t since_gap_ms_ = 0;
   uint64_t gaps_ms_ = 0;
   uint64_t shifted_at_ms_ = 0;
 };
+
+// Moves the end of the hold that a pin would write, if any (intents.h).
+void shift_hold(pb::Pin& pin, int64_t by_ms);
+// Moves the ends of the holds in a slice, and what its retry records say of them.
+void shift_holds(pb::Slice& slice, int64_t by_ms);
 
 }  // namespace roamtree::group

@@ -122,11 +122,7 @@ void Intents::remove_pin(std::string_view key, uint64_t intent) {
 }
 
 void Intents::shift_holds(int64_t by_ms) {
-  for (auto& [name, entry] : exclusive_) {
-    pb::Pin& pin = *entry.message;
-    if (pin.expiry_ms() != tree::kNoExpiry) pin.set_expiry_ms(shifted(pin.expiry_ms(), by_ms));
-    if (pin.holds_from_ms() != 0) pin.set_holds_from_ms(shifted(pin.holds_from_ms(), by_ms));
-  }
+  for (auto& [name, entry] : exclusive_) shift_hold(*entry.message, by_ms);
 }
 
 const pb::CommitRecord* Intents::find_commit(std::string_view deciding_key,

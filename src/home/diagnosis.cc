@@ -8,6 +8,13 @@
 namespace roamtree::home {
 namespace {
 
+// Whether the wall clocks are with the group's time, or have gone behind it only lately.
+bool is_in_a_brief_jump(const group::Group& group) {
+  const pb::Timekeeping* timekeeping = group.time().timekeeping();
+  return timekeeping != nullptr && timekeeping->walls() != pb::Timekeeping::STAYED_BEHIND &&
+         timekeeping->walls() != pb::Timekeeping::UNCOMPARED;
+}
+
 // A session that is refused for holding more than its share has only itself to blame.
 bool has_room_for_smallest_records(const group::Group& group) {
   return group::has_room_in_request_id_table(group.request_id_table_usage(), 0) &&
@@ -28,7 +35,8 @@ std::optional<Obstacle> diagnose_whole_group(const replica::Replica& replica,
   if (group.rescue().went_back()) return {{pb::Outage::WENT_BACK}};
   if (holds_keys_from_before(era, group)) return {{pb::Outage::GIVEN_UP}};
   if (!replica.is_warm()) return {{pb::Outage::KEYS_UNCHECKED}};
-  if (group.time().now_ms() >= to_unix_ms(cluster_time) + group.retention_ms()) {
+  if (!is_in_a_brief_jump(group) &&
+      group.time().now_ms() >= to_unix_ms(cluster_time) + group.retention_ms()) {
     return {{.cause = pb::Outage::TIME_AHEAD, .reads = false}};
   }
   if (!replica.voters_without_room().empty()) {
@@ -142,14 +150,6 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
               std::max(from_unix_ms(obstacle.end_ms) - transport.median_wall_clock(), 0ms))
               .count());
     case pb::Outage::CLOCKS_DISAGREE:
-      if (group_of(replica).level() < kShiftedHolds) {
-        return say(
-            "the clocks of the group's members have jumped ahead or disagree, so a write with a "
-            "time to live might end too early, or far too late",
-            "Correct any clock that is wrong, and start any member that is down. If the clocks "
-            "have jumped to the right time, finish the upgrade, and then run `roamtree "
-            "reset-time`.");
-      }
       return say(
           "the clocks of the group's members disagree, so a write with a time to live might end "
           "far too late",

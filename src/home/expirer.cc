@@ -8,7 +8,7 @@
 namespace roamtree::home {
 namespace {
 
-// Wall clocks can step, so nothing is scheduled further ahead than this.
+// The time can be relabelled, so nothing is scheduled further ahead than this.
 constexpr std::chrono::milliseconds kLongestForecast = 1s;
 // Even a saturated server sweeps, since each row that it leaves will make a read wait.
 constexpr float kHighestPrice = 40;
@@ -43,7 +43,7 @@ bool Expirer::is_about_to_end(const tree::Node* leaf, std::string_view key) {
   const uint64_t earliest =
       leaf == nullptr ? leadership_.group().earliest_expiry_ms() : leaf->summary().earliest_expiry;
   if (earliest == tree::kNoExpiry) return false;
-  const uint64_t now_ms = latest_write_ms();
+  const uint64_t now_ms = latest_ms();
   if (!tree::has_expired(earliest, now_ms)) return false;
   if (leaf == nullptr) return true;
   const std::optional<tree::Row> row = leaf->find(key);

@@ -62,31 +62,22 @@ class Expirer {
   // are being shifted, none may be seen, since its end may not fit the time.
   uint64_t overdue_ms() const {
     if (leadership_.is_shifting_holds()) return UINT64_MAX;
-    const uint64_t now_ms = latest_read_ms();
+    const uint64_t now_ms = latest_ms();
     return now_ms - std::min<uint64_t>(now_ms, settings_.grace / 1ms);
   }
-  // The latest that the time can be, for writes.
-  uint64_t latest_write_ms() const { return latest_ms(settings_.most_lag, settings_.most_lag); }
+  // The latest that the time can be.
+  uint64_t latest_ms() const {
+    return std::max(leadership_.group().time().now_ms(), leadership_.clocks().latest_ms());
+  }
   // False if a write that may add holds must wait for the sweep.
   bool admits_holds() const;
   void note_holds(size_t bytes);
   Instant turn(Instant now);
 
  private:
-  // A read of a hold waits at most this long for the earlier of two clocks.
-  static constexpr Duration kLongestReadWait = 1s;
-
   bool prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry, uint32_t age_ms);
   bool is_in_log() const { return !leadership_.has_applied(logged_at_); }
   uint64_t time_ms() const { return leadership_.time_ms(); }
-  uint64_t latest_ms(Duration tolerance, Duration longest_wait) const {
-    const MemberClocks& clocks = leadership_.clocks();
-    return std::max({leadership_.group().time().now_ms(), clocks.latest_ms(tolerance),
-                     clocks.unsettled_ms(longest_wait)});
-  }
-  // The latest that the time can be, for reads. This server's clock is believed unless it is proved
-  // fast by more than three quarters of the grace, which leaves reads the last quarter.
-  uint64_t latest_read_ms() const { return latest_ms(settings_.grace * 3 / 4, kLongestReadWait); }
   Duration backlog_age() const;
   Instant next_sweep_at() const;
   Duration pause_per_leaf(float highest_price) const;

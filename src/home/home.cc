@@ -1,7 +1,5 @@
 #include "home/home.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/probes.h"
@@ -28,7 +26,8 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       walker_(server.walker),
       responder_(server.responder),
       outages_(server.outages),
-      leadership_(replica, group, clock_, transport_, settings.most_time_ahead),
+      least_relabelling_(settings.least_relabelling),
+      leadership_(replica, group, clock_, transport_),
       expirer_(settings.expiry, leadership_, transport_, server.expiry_budget),
       mirror_service_(settings.feeds, leadership_, responder_, expirer_, transport_, server.random,
                       server.counters),
@@ -36,11 +35,10 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
               transport_.self(), settings.scan_window_bytes),
       mover_(settings, leadership_, server.move_channel, walker_.routes(), clock_, transport_,
              server.recorder, server.counters),
-      receiver_(leadership_, server.move_channel, mover_, server.meter, settings.most_time_apart),
+      receiver_(leadership_, server.move_channel, mover_, server.meter, clock_),
       order_follower_(settings, leadership_, mover_, server.meter, server.planner_advice),
       spreader_(settings, leadership_, mover_, server.planner_advice),
       unconfirmed_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
-      disputed_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       waiting_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       held_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       writer_(leadership_, responder_, expirer_, spreader_, waiting_, outages_, clock_,
@@ -48,7 +46,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       atomic_writes_(leadership_, writer_, responder_, waiting_, walker_, clock_, server.random),
       maintenance_(settings, leadership_, server.directory, config_for(settings),
                    settings.tidy_interval),
-      leap_follower_(leadership_) {}
+      timekeeper_(settings, leadership_, clock_, transport_) {}
 
 void Home::take(pb::Continuation& continuation) {
   continuation.clear_pins_seen();
@@ -75,21 +73,10 @@ bool Home::needs_confirmation(const pb::Continuation& continuation) const {
 }
 
 Instant Home::serve_confirmed() {
-  if (unconfirmed_.size() == 0 && disputed_.size() == 0) return kNever;
+  if (unconfirmed_.size() == 0) return kNever;
   leadership_.reread_clocks();
-  const Instant wake =
-      unconfirmed_.run_confirmed(leadership_.confirmed_reads(), [this](pb::Continuation& each) {
-        if (leadership_.clocks().are_disputed() &&
-            (walk::changes_state(each) || writer_.may_have_holds())) {
-          RT_REACHED("time: a call waited for every member's clock");
-          disputed_.add(each, leadership_.ask_all_voters());
-        } else {
-          serve_timed(each);
-        }
-      });
-  return std::min(wake,
-                  disputed_.run_confirmed(leadership_.confirmed_by_all(),
-                                          [this](pb::Continuation& each) { serve_timed(each); }));
+  return unconfirmed_.run_confirmed(leadership_.confirmed_reads(),
+                                    [this](pb::Continuation& each) { serve_timed(each); });
 }
 
 void Home::serve_timed(pb::Continuation& continuation) {
@@ -198,23 +185,17 @@ void Home::reset_time() {
   const Instant now = clock_.now();
   leadership_.refresh_clocks(now);
   if (is_below_oldest_level() || !leadership_.is_followed(now)) return;
-  const std::chrono::milliseconds ahead = leadership_.time_ahead();
-  if (ahead == 0ms && leadership_.group().may_be_filled_by_records_ahead()) {
+  if (wall_lead_ms() != 0) return timekeeper_.follow_wall_clocks(now);
+  if (leadership_.group().may_be_filled_by_records_ahead()) {
     pb::Command purge;
     purge.mutable_purge_ahead();
     leadership_.propose(purge);
   }
-  if (ahead == 0ms || leadership_.is_shifting_holds()) return;
-  pb::Command command;
-  command.mutable_reset_time()->set_stood_still_ms(leadership_.stood_still_ms(now));
-  if (!leadership_.propose(command)) return;
-  spdlog::warn("The operator is setting group {}'s time back by {} s.", raw(id()), ahead / 1s);
 }
 
 void Home::applied(replica::LogIndex index, replica::Term term, group::ApplyResult& apply_result) {
-  if (term == leadership_.term()) return writer_.applied(index, apply_result);
-  // Whether the clocks have leapt is judged by the group's state, which this entry has changed.
-  leadership_.reread_clocks();
+  leadership_.applied(index);
+  if (term == leadership_.term()) writer_.applied(index, apply_result);
 }
 
 void Home::receive(PeerId from, pb::MoveMessage& message) {
@@ -230,7 +211,7 @@ Instant Home::turn() {
   for (pb::Continuation& leaving : writer_.traveller().take_all()) walker_.walk(leaving);
   receiver_.turn();
   mirror_service_.turn(now);
-  leap_follower_.turn(now);
+  timekeeper_.turn(now);
   Instant wake = maintenance_.turn(now);
   if (leadership_.group().id() != kTopGroup) wake = std::min(wake, order_follower_.turn(now));
   wake = std::min(wake, mover_.turn(now));
@@ -265,7 +246,6 @@ std::vector<pb::Continuation> Home::step_down() {
   std::vector<pb::Continuation> waiting = waiting_.take_all();
   std::ranges::move(writer_.traveller().take_all(), std::back_inserter(waiting));
   std::ranges::move(held_.take_all(), std::back_inserter(waiting));
-  std::ranges::move(disputed_.take_all(), std::back_inserter(waiting));
   std::ranges::move(unconfirmed_.take_all(), std::back_inserter(waiting));
   atomic_writes_.step_down(waiting);
   return waiting;

@@ -17,7 +17,6 @@
 #include "home/atomic/atomic_writes.h"
 #include "home/expirer.h"
 #include "home/leadership.h"
-#include "home/leap_follower.h"
 #include "home/maintenance.h"
 #include "home/mirror_service.h"
 #include "home/move/load_spreader.h"
@@ -25,6 +24,7 @@
 #include "home/move/order_follower.h"
 #include "home/move/receiver.h"
 #include "home/reader.h"
+#include "home/timekeeper.h"
 #include "home/wait_queue.h"
 #include "home/writer.h"
 
@@ -66,13 +66,12 @@ class Home {
   // continuations that were waiting.
   std::vector<pb::Continuation> step_down();
 
-  // Logs that the group's time goes back to its members' clocks, if it is ahead of them.
+  // Relabels the group's time to its members' wall clocks, if they plainly differ from it.
   void reset_time();
-  std::chrono::milliseconds time_ahead() const { return leadership_.time_ahead(); }
+  // How far those are ahead of it, or behind if negative. Zero unless they plainly differ.
+  int64_t wall_lead_ms() const { return leadership_.wall_lead_ms(least_relabelling_); }
   // About the time that a write would be judged by. The logged time of an idle group is earlier.
-  uint64_t time_ms() const {
-    return std::max(leadership_.group().time().now_ms(), leadership_.clocks().median_ms());
-  }
+  uint64_t time_ms() const { return leadership_.time_ms(); }
 
   GroupId id() const { return leadership_.group().id(); }
   const group::OwnedBranches& owned_branches() const {
@@ -104,6 +103,7 @@ class Home {
   walk::Walker& walker_;
   Responder& responder_;
   OutageTracker& outages_;
+  const Duration least_relabelling_;
 
   Leadership leadership_;
   Expirer expirer_;
@@ -115,8 +115,6 @@ class Home {
   LoadSpreader spreader_;
   // Continuations that wait for a majority, in the order of their arrival.
   WaitQueue unconfirmed_;
-  // Those that then wait for the other members too, because the time is disputed.
-  WaitQueue disputed_;
   // Continuations that are retried at every turn.
   WaitQueue waiting_;
   // Continuations that wait for a move. There may be thousands, so they are retried only when the
@@ -126,7 +124,7 @@ class Home {
   Writer writer_;
   AtomicWrites atomic_writes_;
   Maintenance maintenance_;
-  LeapFollower leap_follower_;
+  Timekeeper timekeeper_;
 };
 
 }  // namespace roamtree::home

@@ -13,6 +13,8 @@ namespace {
 
 // A member that has lost its leader asks the others for their votes more often than this.
 constexpr Duration kLongestMemberSilence = 1s;
+// The time that this server tells its clients follows a relabelling within this.
+constexpr Duration kTellTimeInterval = 50ms;
 
 // For a member that does not hear its leader: another member that may, or kNobody.
 PeerId member_in_touch(const replica::Replica& replica, GroupId group,
@@ -107,6 +109,10 @@ Instant Homes::turn() {
   recorder_.note_turn(clock_, now, transport_.meter().last_turn());
   if (load_meter_.end_turn(now)) load_balancer_.act(homes, now);
   outages_.check(now);
+  if (now >= tell_time_at_) {
+    tell_time_at_ = now + kTellTimeInterval;
+    transport_.set_groups_offset(median_offset_ms(replicas_, transport_.self(), clock_.steady()));
+  }
   wait_budget_->retry_until = now + settings_.max_retry_time;
   Instant wake = election_queue_.retry([this](pb::Continuation& waiting) {
     if (awaits_leader(GroupId{waiting.group()})) return false;

@@ -72,6 +72,7 @@ class Homes final : private walk::LocalHomes {
 
   // Whether a continuation has been taken since this turn began.
   bool taken_ = false;
+  Instant tell_time_at_{};
 };
 
 }  // namespace roamtree::home

@@ -13,8 +13,7 @@ const Bound kMaxBatchBytes{"bytes in a batch of writes", 16 << 10, /*least=*/1};
 
 }  // namespace
 
-// Whether the clocks have leapt depends on the group's time, so nothing is stamped while the log
-// may hold an entry that sets that time back.
+// Nothing is stamped while the log may hold an entry that relabels the time.
 uint64_t Leadership::stamp_ms() const {
   return has_applied(std::max(time_set_at_, first_index_)) ? clocks_.earliest_ms() : 0;
 }
@@ -25,9 +24,8 @@ std::optional<replica::LogIndex> Leadership::propose(pb::Command& command) {
   using enum raft::EntryKind;
   const std::optional<replica::LogIndex> index =
       replica_.propose(serialize(command), command.has_feature_level() ? kUpgrade : kCommand);
-  if (index && (command.has_leap() || command.has_reset_time())) time_set_at_ = *index;
-  // The holds of a slice have not been here for all of the standstill.
-  if (index && command.has_adopt()) standstill_.reset();
+  if (index && command.has_keep_time()) anchors_set_at_ = *index;
+  if (index && command.keep_time().relabel_ms() != 0) time_set_at_ = *index;
   return index;
 }
 
@@ -57,26 +55,16 @@ bool Leadership::hand_over() {
   });
 }
 
-uint64_t Leadership::stood_still_ms(Instant now) const {
-  if (!standstill_ || standstill_->time_ms != group_.time().now_ms()) return 0;
-  const Duration length = std::max(now - standstill_->since, Duration{});
-  return static_cast<uint64_t>(length * (1 - replica_.drift_margin()) / 1ms);
+std::optional<uint64_t> Leadership::hold_start_ms() {
+  if (!has_applied(anchors_set_at_) || is_shifting_holds()) return std::nullopt;
+  const std::optional<uint64_t> start_ms = clocks_.hold_start_ms();
+  is_date_wanted_ |= !start_ms;
+  return start_ms;
 }
 
-void Leadership::watch_for_standstill(Instant now) {
-  const uint64_t logged_ms = group_.time().now_ms();
-  if (standstill_ && (standstill_->time_ms != logged_ms || clocks_.earliest_ms() >= logged_ms)) {
-    standstill_.reset();
-  }
-  if (!standstill_ && group_.level() >= kShiftedHolds && time_ahead() != 0ms) {
-    standstill_ = {logged_ms, now};
-  }
-}
-
-std::chrono::milliseconds Leadership::time_ahead() const {
-  if (group_.time().now_ms() <= clocks_.earliest_ms()) return 0ms;
-  const auto ahead = from_unix_ms(group_.time().now_ms()) - from_unix_ms(clocks_.median_ms());
-  return ahead.count() > most_time_ahead_ / 1ms ? ahead : 0ms;
+int64_t Leadership::wall_lead_ms(Duration least) const {
+  const HeardMembers heard = clocks_.heard();
+  return clocks_.votes_of(heard).plain_wall_lead_ms(least);
 }
 
 }  // namespace roamtree::home

@@ -14,14 +14,13 @@ namespace roamtree::home {
 
 class Leadership {
  public:
-  // The replica must lead. `most_time_ahead` is described in Settings.
+  // The replica must lead.
   Leadership(replica::Replica& replica, const group::Group& group, const Clock& clock,
-             const net::Transport& transport, Duration most_time_ahead)
+             const net::Transport& transport)
       : replica_(replica),
         group_(group),
         term_(replica.term()),
         first_index_(replica.last_index()),
-        most_time_ahead_(most_time_ahead),
         clocks_(clock, transport, replica, group) {}
 
   replica::Term term() const { return term_; }
@@ -37,11 +36,8 @@ class Leadership {
   raft::ReadTicket confirmed_reads() const {
     return is_held() ? replica_.confirmed_reads() : raft::ReadTicket::min();
   }
-  // A ticket that `confirmed_by_all` reaches once every member whose clock counts has answered too.
-  raft::ReadTicket ask_all_voters() { return replica_.ask_all_voters(); }
-  raft::ReadTicket confirmed_by_all() const {
-    return std::min(confirmed_reads(), clocks_.answered_by_all());
-  }
+  // Has every voter answer at once, and not only a majority.
+  void ask_all_voters() { replica_.ask_all_voters(); }
 
   // False while the leadership is being transferred.
   bool takes_proposals() const { return replica_.takes_proposals(); }
@@ -72,19 +68,17 @@ class Leadership {
   void reread_clocks() { clocks_.reread(); }
   // The group's time as a command that is logged now will find it.
   uint64_t time_ms() const { return std::max(group_.time().now_ms(), clocks_.earliest_ms()); }
-  // How far the group's time is ahead of its members' clocks. Zero unless that is more than
-  // `most_time_ahead`.
-  std::chrono::milliseconds time_ahead() const;
-  // While the group's time is ahead it stands still, and its holds do not age. This is for how long
-  // it has surely done so in this term. A new hold counts from as much later, and the leap or reset
-  // that ends the standstill takes as much from every hold.
-  uint64_t stood_still_ms(Instant now) const;
-  // Call this often, once the home can serve.
-  void watch_for_standstill(Instant now);
-  // Whether the group's time is so far ahead that holds (rows with a time to live) are refused,
-  // since each would last that much too long.
-  bool refuses_holds() const {
-    return time_ahead() / 1ms > static_cast<int64_t>(group_.retention_ms());
+  // The time that a hold counts from, if it is logged now. Empty if it must wait, as it does for
+  // any change of the anchors.
+  std::optional<uint64_t> hold_start_ms();
+  // Whether a hold has had to wait for its date since that was last forgotten.
+  bool is_date_wanted() const { return is_date_wanted_; }
+  void forget_wanted_date() { is_date_wanted_ = false; }
+  // See Votes::plain_wall_lead_ms.
+  int64_t wall_lead_ms(Duration least) const;
+  // Call this after each entry has been applied.
+  void applied(replica::LogIndex index) {
+    if (index <= first_index_ || index == anchors_set_at_) clocks_.reread();
   }
 
  private:
@@ -95,15 +89,11 @@ class Leadership {
   const replica::Term term_;
   // The entry that began this term, or one soon after it.
   const replica::LogIndex first_index_;
-  const Duration most_time_ahead_;
   MemberClocks clocks_;
-  // The latest leap or reset of the group's time.
+  // The latest entry that changes the anchors, and the latest that relabels the time as well.
+  replica::LogIndex anchors_set_at_{};
   replica::LogIndex time_set_at_{};
-  struct Standstill {
-    uint64_t time_ms = 0;
-    Instant since;
-  };
-  std::optional<Standstill> standstill_;
+  bool is_date_wanted_ = false;
 
   struct Batch {
     replica::LogIndex index{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "group/fingerprint.h"
+#include "home/member_clocks.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
 #include "walk/steps.h"
@@ -60,11 +61,11 @@ bool LoggedWrites::has_attempt_at(const pb::Continuation& write) {
   return requests_.contains(request_of(write));
 }
 
-bool LoggedWrites::has_outlasted_a_hold(std::string_view key, const Clock& clock) const {
+bool LoggedWrites::has_outlasted_a_hold(std::string_view key, const MemberClocks& clocks) const {
   if (holds_.empty()) return false;
   const auto has_outlasted = [&](std::string_view held) {
     const auto holds = holds_.find(absl::string_view(held.data(), held.size()));
-    return holds != holds_.end() && to_unix_ms(clock.wall()) >= holds->second.first_end_ms;
+    return holds != holds_.end() && clocks.latest_ms() >= holds->second.first_end_ms;
   };
   return has_outlasted(key) || has_outlasted(kAnyKey);
 }

@@ -16,6 +16,8 @@
 
 namespace roamtree::home {
 
+class MemberClocks;
+
 // A hash of the library's request ID, or else of the caller's own with its key.
 uint64_t request_of(const pb::Continuation& continuation);
 
@@ -51,7 +53,7 @@ class LoggedWrites {
   // No later than the end of any of their holds, or kNoExpiry.
   uint64_t earliest_end_ms() const { return has_holds() ? earliest_end_ms_ : tree::kNoExpiry; }
   // Whether one of them gives the key a time to live that may have run out already.
-  bool has_outlasted_a_hold(std::string_view key, const Clock& clock) const;
+  bool has_outlasted_a_hold(std::string_view key, const MemberClocks& clocks) const;
 
   // Takes the continuation's contents. The write's time to live counts from `ttl_from_ms`.
   void add(replica::LogIndex index, pb::Continuation& continuation, Instant now,

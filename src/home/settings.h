@@ -21,9 +21,6 @@ struct ExpirySettings {
   // No read sees a row that is further overdue. Far above the interval and a commit, so that reads
   // wait only when something has held the erasure up.
   Duration grace = 100ms;
-  // A write to a row that has ended by the home's own clock waits for the group's time to agree,
-  // unless that clock is proved to be ahead of another member's by more than this.
-  Duration most_lag = 250ms;
 };
 
 struct OutageSettings {
@@ -78,8 +75,6 @@ struct MoveSettings {
   Duration slice_pause = 10ms;
   // A bulk load is handed on to a lighter group after at least this many bytes.
   uint64_t load_streak_bytes = 1 << 20;
-  // A group adopts no holds in a slice whose time is further behind its own than this.
-  Duration most_time_apart = 10s;
 };
 
 struct LoadSettings {
@@ -103,8 +98,10 @@ struct Settings : WaitSettings, MoveSettings, LoadSettings {
   ExpirySettings expiry;
   OutageSettings outages;
 
-  // A group whose time is further ahead of its members' clocks than this is reported.
-  Duration most_time_ahead = 1s;
+  // Wall clocks that differ from a group's time by more than this are reported. If they are ahead,
+  // and stay so for `jump_wait`, the time is relabelled (group/group_time.h).
+  Duration least_relabelling = 1s;
+  Duration jump_wait = 10min;
   // A write waits while the writes that its home has logged, and not yet applied, take this much
   // memory.
   size_t max_logged_bytes = 32 << 20;

@@ -80,12 +80,12 @@ bool Writer::may_have_holds() const {
 }
 
 void Writer::note_arrival(pb::Continuation& travel) const {
-  const uint64_t now_ms = expirer_.latest_write_ms();
+  const uint64_t now_ms = expirer_.latest_ms();
   travel.set_began_by_ms(now_ms - std::min<uint64_t>(now_ms, travel.age_ms()));
 }
 
 bool Writer::awaits_ended_holds(const pb::Continuation& travel) const {
-  const uint64_t began_ms = std::min(travel.began_by_ms(), expirer_.latest_write_ms());
+  const uint64_t began_ms = std::min(travel.began_by_ms(), expirer_.latest_ms());
   const uint64_t earliest_ms =
       tree::earlier_expiry(leadership_.group().earliest_expiry_ms(), logged_.earliest_end_ms());
   return RT_REACHED_IF(
@@ -118,7 +118,7 @@ bool Writer::may_meet_hold(std::string_view key) const {
 
 bool Writer::is_a_step_about_to_end(const pb::Continuation& write) {
   const group::Group& group = leadership_.group();
-  if (!tree::has_expired(group.earliest_expiry_ms(), expirer_.latest_write_ms())) return false;
+  if (!tree::has_expired(group.earliest_expiry_ms(), expirer_.latest_ms())) return false;
   return walk::any_key_of(write, [&](std::string_view key) {
     const group::OwnedBranch* owned = group.owned_branches().find_served(key);
     return owned != nullptr &&
@@ -129,16 +129,14 @@ bool Writer::is_a_step_about_to_end(const pb::Continuation& write) {
 bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now,
                    std::string_view coordination) {
   if (!may_log(continuation, owned)) return false;
-  uint64_t ttl_from_ms =
-      continuation.write().ttl_ms() != 0 ? leadership_.clocks().hold_start_ms() : 0;
-  if (ttl_from_ms > leadership_.time_ms() + kMostHoldExcessMs ||
-      (ttl_from_ms != 0 && leadership_.clocks().may_leap_unlogged_beyond(ttl_from_ms))) {
+  const std::optional<uint64_t> start_ms =
+      continuation.write().ttl_ms() != 0 ? leadership_.hold_start_ms() : 0;
+  if (!start_ms) return false;
+  const uint64_t ttl_from_ms = *start_ms;
+  if (ttl_from_ms > leadership_.time_ms() + kMostHoldExcessMs) {
     outages_.note_refusal(leadership_.replica(), continuation, pb::Outage::CLOCKS_DISAGREE, now);
     responder_.reject(continuation, pb::Reply::UNAVAILABLE);
     return true;
-  }
-  if (const uint64_t still_ms = ttl_from_ms != 0 ? leadership_.stood_still_ms(now) : 0) {
-    ttl_from_ms = std::max(ttl_from_ms, leadership_.group().time().now_ms() + still_ms);
   }
 
   // A node that is missing now loads while the entry is being replicated.
@@ -192,16 +190,16 @@ bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBra
   // A logged hold on this key may have ended. The expirer can tell whether to wait for the group's
   // time only once that hold has been applied to its leaf.
   const auto has_ended = [&](std::string_view key) {
-    return logged_.has_outlasted_a_hold(key, clock_);
+    return logged_.has_outlasted_a_hold(key, leadership_.clocks());
   };
   if (logged_.has_holds() && walk::any_key_of(continuation, has_ended)) return false;
-  if (continuation.write().ttl_ms() != 0 && !leadership_.clocks().are_fresh()) return false;
   if (is_dated_after_a_stale_time(continuation)) return false;
   if (continuation.began_by_ms() != 0 && awaits_ended_holds(continuation)) return false;
   if (leadership_.group().level() < walk::traits_of(continuation).level) return false;
   if (continuation.write().nonce() != 0 && leadership_.group().level() < kNonces) return false;
-  // A group whose time is wrong would erase a load's holds at once.
-  if (may_hold(continuation) && leadership_.refuses_holds()) return false;
+  // A group whose time is far ahead would erase a load's holds at once.
+  const std::chrono::milliseconds retention(leadership_.group().retention_ms());
+  if (walk::is_load(continuation) && leadership_.wall_lead_ms(retention) < 0) return false;
   if (may_hold(continuation) && !expirer_.admits_holds()) return false;
   if (walk::is_load(continuation) && !spreader_.admits(continuation, owned)) return false;
   return true;
@@ -213,7 +211,7 @@ bool Writer::is_dated_after_a_stale_time(const pb::Continuation& continuation) c
   const uint64_t date_ms =
       group::request_date_ms(group::LoggedWrite::of(continuation.key(), continuation.write()));
   return date_ms > leadership_.time_ms() + kMostFutureMs &&
-         date_ms <= expirer_.latest_write_ms() + kMostFutureMs;
+         date_ms <= expirer_.latest_ms() + kMostFutureMs;
 }
 
 // A write that may have taken effect already is logged, so that it meets its retry record.

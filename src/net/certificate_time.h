@@ -1,6 +1,6 @@
 // The time by which a peer's certificates are judged.
 //
-// A brief jump of the wall clock must be harmless (control/guarded_clock.h), but one that left the
+// A brief jump of the wall clock must be harmless (group/group_time.h), but one that left the
 // certificates' dates would keep a process from making any link. So for ten minutes from when a
 // jump is first seen, a certificate is also good if it is good by the clock's former course. That
 // admits only certificates which this process would have admitted without the jump.

@@ -1,8 +1,8 @@
-// What a server knows of another server's wall clock, and of the round trip to that server.
+// What a server knows of another server's steady clock, and of the round trip to that server.
 //
-// Servers stamp each packet between them with their own wall clock, and echo the receiver's last
-// stamp, advanced by the time for which they held it. The stamp gives the peer's time, and the age
-// of the echo gives the round trip, so neither needs a message of its own.
+// Servers stamp each packet between them with their own steady clock (group/group_time.h), and echo
+// the receiver's last stamp, advanced by the time for which they held it. The stamp gives the
+// peer's time, and the age of the echo gives the round trip, so neither needs a message of its own.
 #pragma once
 
 #include <chrono>
@@ -13,6 +13,9 @@
 
 namespace roamtree::net {
 
+// No two clocks that a packet tells of are further apart, so sums of a few cannot overflow.
+inline constexpr int64_t kFarthestMs = int64_t{1} << 50;
+
 // How far away another server is, as of its last packet.
 struct Distance {
   Duration round_trip{};
@@ -20,47 +23,37 @@ struct Distance {
   Duration its_nearest{};
 };
 
+// A server's steady clock, as another has last heard of it.
+struct HeardClock {
+  SteadyTime stamp;
+  Instant heard_at{};
+  // It is between these two ahead of the hearer's steady clock, however long the packets took.
+  int64_t least_ahead_ms = 0;
+  int64_t most_ahead_ms = 2 * kFarthestMs;
+  // The round trip that gave the second began after the hearer's steady clock had said this.
+  int64_t echoed_ms = 0;
+  // From release 0.4.0 only: where the latest jump ahead that this clock tells of has ended.
+  uint64_t leapt_to_ms = 0;
+};
+
 class PeerClock {
  public:
-  static void add_stamp(pb::Packet& packet, const Clock& local);
-  // Learns from a stamped packet that came from the peer at `now`. `local` is this server's clock.
+  static void add_stamp(pb::Packet& packet, const SteadyTime& local);
+  // Learns from a packet that came from the peer at `now`. `local` is this server's clock.
   void read_stamps(const pb::Packet& packet, Instant now, const Clock& local);
   // Echoes the peer's last stamp in a packet for it, if that stamp is recent.
   void add_echo(pb::Packet& packet, Instant now) const;
 
+  const std::optional<HeardClock>& heard() const { return heard_; }
   // What the peer's wall clock says at `now`. Empty if its last stamp came long ago, or never.
   std::optional<WallTime> wall_at(Instant now) const;
-  // As of its last stamp. A peer cannot know of a leap that its clock made while it rebooted, so
-  // that is measured here.
-  const ClockDoubts& doubts() const { return doubts_; }
-  // How much the peer last said that this server's clock had skipped while it restarted.
-  uint64_t local_skip_ms() const { return local_skip_ms_; }
-  // This server's wall clock had passed this time when the peer last echoed it.
-  WallTime last_echo() const { return last_echo_; }
-  // A lower bound on how far this server's wall clock is ahead of the peer's.
-  std::chrono::milliseconds local_lead() const { return local_lead_; }
   // Empty until the peer has echoed a stamp.
   std::optional<Distance> distance() const { return distance_; }
 
  private:
-  struct Stamp {
-    Instant at;
-    WallTime wall;
-  };
+  void note_stamp(const pb::Packet& packet, Instant now, int64_t local_ms);
 
-  void read_doubts(const pb::Packet& packet);
-  std::optional<Leap> measure_restart() const;
-
-  Instant heard_at_{};
-  std::optional<WallTime> wall_when_heard_;
-  ClockDoubts doubts_;
-  // The most that the peer's clock can have said, when it was last heard and was not starting.
-  // It comes from a round trip, so that a late packet cannot pass for a leap.
-  std::optional<Stamp> last_counted_;
-  std::optional<Leap> leap_at_restart_;
-  uint64_t local_skip_ms_ = 0;
-  WallTime last_echo_{};
-  std::chrono::milliseconds local_lead_{};
+  std::optional<HeardClock> heard_;
   std::optional<Distance> distance_;
 };
 

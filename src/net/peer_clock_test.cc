@@ -14,47 +14,44 @@ struct LocalClock : Clock {
 
 class PeerClockTest : public testing::Test {
  protected:
-  void hear(std::chrono::milliseconds error, ClockStanding standing) {
+  // Both times are relative to the local clock. An echo of zero is none.
+  void hear(uint64_t id, int64_t stamp_ms, int64_t echo_ms) {
     pb::Packet packet;
-    packet.set_wall_ms(to_unix_ms(local.wall() + error));
-    packet.set_echoed_wall_ms(to_unix_ms(local.wall()));
-    packet.set_clock_standing(static_cast<uint32_t>(standing));
+    PeerClock::add_stamp(packet, {.id = id, .ms = local.steady().ms + stamp_ms});
+    if (echo_ms != 0) packet.set_echoed_steady_ms(local.steady().ms + echo_ms);
     peer.read_stamps(packet, local.now(), local);
   }
-  uint64_t echoed_skip_ms() const {
-    pb::Packet packet;
-    peer.add_echo(packet, local.now());
-    return packet.skipped_at_restart_ms();
-  }
+  HeardClock heard() const { return peer.heard().value_or(HeardClock()); }
 
   LocalClock local;
   PeerClock peer;
 };
 
-TEST_F(PeerClockTest, MeasuresWhatAPeersClockSkipsInAReboot) {
-  hear(-30s, ClockStanding::kUnconfirmed);
-  local.elapsed += 3s;
-  hear(0s, ClockStanding::kStarting);
-  EXPECT_EQ(echoed_skip_ms(), 30'000U);
-  hear(0s, ClockStanding::kUnconfirmed);
-  EXPECT_EQ(peer.doubts().leaps, (std::vector<Leap>{{local.wall() - 30s, local.wall()}}));
+TEST_F(PeerClockTest, ARoundTripBoundsThePeersClock) {
+  hear(7, 5000, -40);
+  EXPECT_EQ(heard().least_ahead_ms, 4999);
+  EXPECT_EQ(heard().most_ahead_ms, 5041);
 }
 
-TEST_F(PeerClockTest, AnEchoOfAnEarlierProcessWhoseClockWasAheadIsNoAnswer) {
-  pb::Packet packet;
-  packet.set_wall_ms(to_unix_ms(local.wall() + 1h));
-  packet.set_echoed_wall_ms(to_unix_ms(local.wall() + 1h));
-  peer.read_stamps(packet, local.now(), local);
-  EXPECT_LT(peer.last_echo(), local.wall());
+TEST_F(PeerClockTest, AnEchoOfAnEarlierClockThatWasAheadIsNoAnswer) {
+  hear(7, 0, 3'600'000);
+  EXPECT_EQ(heard().echoed_ms, 0);
 }
 
-TEST_F(PeerClockTest, ALongOutageIsNoLeap) {
-  hear(0s, ClockStanding::kConfirmed);
-  local.elapsed += 1h;
-  hear(0s, ClockStanding::kStarting);
-  EXPECT_EQ(echoed_skip_ms(), 0U);
-  hear(0s, ClockStanding::kUnconfirmed);
-  EXPECT_TRUE(peer.doubts().leaps.empty());
+TEST_F(PeerClockTest, NoRoundTripFromBeforeARebootBoundsTheNewClock) {
+  hear(7, 0, -1);
+  hear(8, -30'000, 0);
+  EXPECT_EQ(heard().least_ahead_ms, -30'001);
+  EXPECT_EQ(heard().echoed_ms, 0);
+}
+
+TEST_F(PeerClockTest, AnOvertakenStampIsIgnoredButAClockThatStaysEarlierIsNot) {
+  hear(7, 0, 0);
+  hear(7, -5000, 0);
+  EXPECT_EQ(heard().least_ahead_ms, -1);
+  local.elapsed += 1s;
+  hear(7, -5000, 0);
+  EXPECT_EQ(heard().least_ahead_ms, -5001);
 }
 
 }  // namespace

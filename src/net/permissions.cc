@@ -25,12 +25,11 @@ using enum Role;
 // same, so that a test can insist that somebody has thought about each new field.
 constexpr Permission kPermissions[] = {
     {kReadOnly, "Packet", "cluster sender number continuations control calls signal"},
-    {kServer, "Packet", "wall_ms echoed_wall_ms nearest_ms leaving"},
+    {kServer, "Packet", "steady_ms echoed_steady_ms nearest_ms leaving"},
     {kServer, "Packet", "replies replication moves feature_level recipient padding"},
     // A client that could state an era could stop every group.
     {kServer, "Packet", "era lineage"},
-    {kServer, "Packet",
-     "leaps_ms presumed_leaps ignored_jump_ms clock_lag_ms skipped_at_restart_ms clock_standing"},
+    {kServer, "Packet", "steady_id wall_lead_ms wall_is_synchronised leaps_ms"},
 
     {kReadOnly, "ControlMessage", "directory_query route_query"},
     {kOperator, "ControlMessage", "init_request drain_request status_query audit_query rescue"},

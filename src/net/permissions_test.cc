@@ -73,7 +73,7 @@ bool is_harmless(const pb::Packet& packet) {
   };
   return std::ranges::all_of(packet.continuations(), only_reads) &&
          std::ranges::all_of(packet.control(), only_asks) && packet.replies().empty() &&
-         packet.replication().empty() && packet.moves().empty() && packet.wall_ms() == 0;
+         packet.replication().empty() && packet.moves().empty() && packet.steady_ms() == 0;
 }
 
 // Bytes that the screen and the parser read differently would be a way in.

@@ -1,6 +1,8 @@
 // The machine's own clocks. Safe to share between threads.
 #pragma once
 
+#include <sys/timex.h>
+
 #include <ctime>
 
 #include "base/clock.h"
@@ -19,6 +21,25 @@ class SystemClock final : public Clock {
 
   WallTime wall() const override {
     return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
+  }
+
+  Duration wall_less_monotonic() const override {
+    // A reading that takes longer was interrupted.
+    constexpr Duration kLongestReading = 100us;
+    while (true) {
+      const Instant before = now();
+      const Duration wall = std::chrono::system_clock::now().time_since_epoch();
+      const Instant after = now();
+      if (after - before < kLongestReading) return wall - after.time_since_epoch();
+    }
+  }
+
+  // With no modes set, this changes nothing and needs no privilege. A step of the wall clock makes
+  // the kernel say no until a time daemon has confirmed it. So does a call that is forbidden.
+  bool is_synchronised() const override {
+    timex state{};
+    const int result = adjtimex(&state);
+    return result >= 0 && result != TIME_ERROR;
   }
 };
 

@@ -337,7 +337,7 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
   if (!lineage_.rescues().empty()) *packet.mutable_lineage() = lineage_;
   if (!address_.empty() && !peer.address.empty()) {
     const Instant now = clock_.now();
-    PeerClock::add_stamp(packet, clock_);
+    PeerClock::add_stamp(packet, clock_.steady());
     packet.set_feature_level(raw(kNewestFeatureLevel));
     packet.set_nearest_ms(nearest_ / 1ms);
     if (peer.is_advertised && state.heard != peer.id) packet.set_recipient(raw(peer.id));
@@ -409,13 +409,13 @@ pb::Packet* Transport::open(LinkId from, std::string_view bytes, Instant now) {
   peer.packet_at = now;
   if (packet.feature_level() != 0) peer.feature_level = FeatureLevel{packet.feature_level()};
   peer.unanswered_since = kNever;
-  if ((packet.wall_ms() != 0 || address_.empty()) && !peer.address.empty()) {
+  if ((packet.steady_ms() != 0 || address_.empty()) && !peer.address.empty()) {
     peer.clock.read_stamps(packet, *peer.packet_at, clock_);
   }
   if (packet.has_signal()) hear_signal(peer);
   // A newer link from this peer may have come and gone. And the copies of a cloned client share an
   // ID until they notice each other, so a client is answered where it last spoke.
-  const bool is_client = !address_.empty() && peer.address.empty() && packet.wall_ms() == 0;
+  const bool is_client = !address_.empty() && peer.address.empty() && packet.steady_ms() == 0;
   if (peer.dialled == kNoLink && (peer.accepted == kNoLink || is_client)) peer.accepted = from;
   return &packet;
 }
@@ -447,7 +447,7 @@ bool Transport::is_misdirected(LinkState& state, Instant now) {
 // Only servers stamp their packets with the time.
 bool Transport::is_from_outdated_server(Instant now) {
   const pb::Packet& packet = incoming_.packet();
-  if (packet.wall_ms() == 0 || packet.feature_level() >= raw(least_level_)) return false;
+  if (packet.steady_ms() == 0 || packet.feature_level() >= raw(least_level_)) return false;
   if (now >= may_warn_of_level_at_ && may_warn()) {
     may_warn_of_level_at_ = now + 1s;
     const std::string& address = address_of(PeerId{packet.sender()});
@@ -593,31 +593,19 @@ size_t Transport::arriving_bytes(PeerId peer) const {
   return has_link(peer) ? network_.arriving_bytes(open_link_to(*find(peer))) : 0;
 }
 
-std::optional<WallTime> Transport::wall_clock_of(PeerId server) const {
-  if (server == self_) return clock_.wall();
+std::optional<HeardClock> Transport::clock_of(PeerId server) const {
+  if (server == self_) {
+    const Instant now = clock_.now();
+    const SteadyTime own = clock_.steady();
+    return HeardClock{.stamp = own, .heard_at = now, .most_ahead_ms = 0, .echoed_ms = own.ms};
+  }
   const Peer* peer = find(server);
-  return peer != nullptr ? peer->clock.wall_at(clock_.now()) : std::nullopt;
+  return peer != nullptr ? peer->clock.heard() : std::nullopt;
 }
 
-ClockDoubts Transport::clock_doubts_of(PeerId server) const {
-  if (server == self_) return clock_.doubts();
-  const Peer* peer = find(server);
-  return peer != nullptr ? peer->clock.doubts() : ClockDoubts{};
-}
-
-uint64_t Transport::skip_measured_by_ms(PeerId server) const {
-  const Peer* peer = find(server);
-  return peer != nullptr ? peer->clock.local_skip_ms() : 0;
-}
-
-bool Transport::has_answered_since(PeerId server, WallTime time) const {
-  const Peer* peer = find(server);
-  return peer != nullptr && peer->clock.last_echo() >= time;
-}
-
-std::chrono::milliseconds Transport::clock_lead_over(PeerId server) const {
-  const Peer* peer = find(server);
-  return peer != nullptr ? peer->clock.local_lead() : 0ms;
+WallTime Transport::groups_time() const {
+  if (!groups_offset_ms_) return median_wall_clock();
+  return WallTime((clock_.steady().ms + *groups_offset_ms_) * 1ms);
 }
 
 std::optional<Distance> Transport::distance_of(PeerId server) const {

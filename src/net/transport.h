@@ -163,20 +163,16 @@ class Transport {
   // These two are as in Network.
   Duration time_since_transfer(PeerId peer) const;
   size_t arriving_bytes(PeerId peer) const;
-  // What a server's wall clock says now, going by its last packet. Empty if that was long ago.
-  std::optional<WallTime> wall_clock_of(PeerId server) const;
-  ClockDoubts clock_doubts_of(PeerId server) const;
-  // How much that server says this one's clock has skipped while it restarted.
-  uint64_t skip_measured_by_ms(PeerId server) const;
-  // Whether a round trip proves that a packet left `server` after this server's clock said `time`.
-  bool has_answered_since(PeerId server, WallTime time) const;
-  // A lower bound on how far this server's wall clock is ahead of `server`'s, from the last round
-  // trip. No delay and no pause can make it more than the truth.
-  std::chrono::milliseconds clock_lead_over(PeerId server) const;
+  // Empty if the server has never been heard. This server's own clock is read now, and is exact.
+  std::optional<HeardClock> clock_of(PeerId server) const;
   std::optional<Distance> distance_of(PeerId server) const;
-  // The median of this server's clock and those it hears.
+  // The median of this server's wall clock and those it hears.
   WallTime median_wall_clock() const { return median_wall_clock(clock_.now()); }
   WallTime median_wall_clock(Instant now) const;
+  // The time that this server's groups go by (group/group_time.h), given as an offset from its
+  // steady clock. Without one, it is taken to be the median wall clock.
+  void set_groups_offset(std::optional<int64_t> offset_ms) { groups_offset_ms_ = offset_ms; }
+  WallTime groups_time() const;
   std::string last_refusal() const { return network_.last_refusal(); }
   const Traffic& traffic() const { return traffic_; }
 
@@ -270,6 +266,7 @@ class Transport {
   pb::Lineage lineage_;
   bool leaving_ = false;
   Duration wanted_gap_{};
+  std::optional<int64_t> groups_offset_ms_;
   Duration nearest_{};
   Duration farthest_majority_{};
   absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;

@@ -60,7 +60,7 @@ class TransportTest : public ::testing::Test {
     pb::Packet packet;
     packet.set_sender(raw(sender));
     packet.set_cluster(cluster);
-    packet.set_wall_ms(wall_ms);
+    packet.set_steady_ms(wall_ms);
     packet.set_feature_level(raw(kOldestFeatureLevel));
     return packet.SerializeAsString();
   }
@@ -91,7 +91,7 @@ TEST_F(TransportTest, OnlyAModestCallerMayAddToAQueueBetweenServers) {
   network.unread_bytes = 0;
   pb::Packet late;
   late.ParseFromString(packet_from(server, kCluster, to_unix_ms(clock.wall())));
-  late.set_echoed_wall_ms(to_unix_ms(clock.wall() - 500ms));
+  late.set_echoed_steady_ms(to_unix_ms(clock.wall() - 500ms));
   ASSERT_NE(transport.open(kDialled, late.SerializeAsString(), clock.now()), nullptr);
   EXPECT_TRUE(transport.would_clog(server, greedy));
   clock.elapsed += 2s;
@@ -432,7 +432,7 @@ TEST_F(TransportTest, OneWildClockDoesNotMoveTheMedian) {
   EXPECT_EQ(transport.median_wall_clock(), clock.wall() + 5ms);
 
   clock.elapsed += 1min;
-  EXPECT_EQ(transport.wall_clock_of(server), std::nullopt);
+  EXPECT_EQ(transport.median_wall_clock(), clock.wall());
 }
 
 // The name of b:1 is stale, and leads to c:1.

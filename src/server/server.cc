@@ -5,7 +5,6 @@
 
 #include "base/probes.h"
 #include "base/work.h"
-#include "control/unshiftable_holds.h"
 #include "home/maintenance.h"
 #include "store/bytes.h"
 #include "walk/continuation.h"
@@ -49,7 +48,8 @@ uint64_t rows_asked_by(const pb::Continuation& continuation) {
 Server::Server(const ServerSettings& settings, Network& network, const Clock& clock, Random& random,
                store::Disk& disk)
     : settings_(settings),
-      clock_(clock, settings.clock_jump_wait),
+      clock_(clock, random),
+      disk_(disk),
       network_(network),
       transport_(network, clock_, server_id(settings.control_plane.address),
                  settings.control_plane.address, settings.transport),
@@ -66,24 +66,23 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
       control_admission_(clock_, random, settings.max_control_time) {
   control_plane_.set_describer(std::bind_front(&Server::describe_self, this));
   control_plane_.set_load_meter(homes_.load_meter());
-  keep_clock_notes(disk);
-  clock_.recall(control_plane_.stored_jump());
+  const std::string note = disk.load_clock_note();
+  if (const std::string owner = owner_of_clock_note(); note.starts_with(owner)) {
+    clock_.resume(std::string_view(note).substr(owner.size()));
+  }
 }
 
 // A note names its server and cluster, since a new directory may be given a deleted one's notes.
-void Server::keep_clock_notes(store::Disk& disk) {
-  const auto owner = [this] {
-    std::string bytes;
-    store::put(bytes, transport_.self());
-    store::put(bytes, transport_.cluster());
-    return bytes;
-  };
-  const std::string last = disk.load_clock_note();
-  if (transport_.cluster() != 0 && last.starts_with(owner())) {
-    clock_.resume(std::string_view(last).substr(owner().size()));
-  }
-  clock_.keep_notes(
-      [owner, &disk](std::string_view note) { disk.save_clock_note(owner().append(note)); });
+std::string Server::owner_of_clock_note() const {
+  std::string bytes;
+  store::put(bytes, transport_.self());
+  store::put(bytes, transport_.cluster());
+  return bytes;
+}
+
+void Server::save_clock_note() {
+  noted_cluster_ = transport_.cluster();
+  disk_.save_clock_note(owner_of_clock_note() + clock_.note());
 }
 
 void Server::receive(LinkId from, std::string_view bytes) {
@@ -168,8 +167,7 @@ Instant Server::run_due_work() {
   operation_admission_.end_turn();
   control_admission_.end_turn();
   demand_.decay(working.began());
-  clock_.compare_with_others([this] { return time_sources(); });
-  control_plane_.store_jump(clock_.jump_to_store());
+  if (noted_cluster_ != transport_.cluster()) save_clock_note();
   replicas_.apply();
   salvage_.turn();
   Instant wake = control_plane_.turn();
@@ -187,66 +185,6 @@ bool Server::move_range(const KeyRange& range, GroupId target) {
   return homes_.move_range(range, target);
 }
 
-void Server::reset_time() {
-  if (clock_.ignored_jump() < 0ms || !control::may_have_unshiftable_holds(replicas_, transport_)) {
-    clock_.follow_jump();
-  }
-  homes_.reset_time();
-}
-
-control::GuardedClock::TimeSources Server::time_sources() const {
-  control::GuardedClock::TimeSources sources;
-  const auto has_answered = [&](PeerId server) {
-    return server == transport_.self() ||
-           transport_.has_answered_since(server, clock_.started_at());
-  };
-  const std::vector<PeerId> listed =
-      control::fellows_yet_to_be_met(replicas_, directory_.get(), transport_);
-  const auto shares_a_group = [&](PeerId server) {
-    return std::ranges::count(listed, server) != 0 ||
-           std::ranges::any_of(replicas_.replicas(), [&](const replica::Replica* replica) {
-             return std::ranges::count(replica->members(), server) != 0;
-           });
-  };
-  for (const PeerId server : directory_.servers()) {
-    const std::optional<WallTime> time = transport_.wall_clock_of(server);
-    if (!time || server == transport_.self()) continue;
-    const ClockDoubts doubts = transport_.clock_doubts_of(server);
-    const ClockStanding standing = doubts.standing;
-    if (standing != ClockStanding::kStarting || doubts.ignored_jump != 0ms) {
-      sources.servers.push_back(*time);
-    }
-    const bool is_fellow = shares_a_group(server);
-    if (is_fellow) sources.fellows.push_back({*time, doubts.ignored_jump});
-    if (!has_answered(server)) continue;
-    sources.witnesses.push_back({.earliest = *time,
-                                 .latest = clock_.wall() - transport_.clock_lead_over(server),
-                                 .is_confirmed = standing == ClockStanding::kConfirmed,
-                                 .skipped_ms = transport_.skip_measured_by_ms(server),
-                                 .doubts = doubts,
-                                 .shares_a_group = is_fellow});
-  }
-  sources.has_heard_all = sources.is_leaderless = !replicas_.replicas().empty();
-  for (const replica::Replica* replica : replicas_.replicas()) {
-    const bool has_heard_all = std::ranges::all_of(replica->members(), has_answered);
-    sources.has_fellows |= replica->members().size() > 1;
-    sources.has_heard_all &= has_heard_all;
-    sources.awaits_a_member |= !has_heard_all && replica->leader() == kNobody;
-    sources.is_leaderless &= replica->leader() == kNobody;
-    const uint64_t time_ms = home::group_of(*replica).time().now_ms();
-    sources.has_group_without_time |= time_ms == 0;
-    if (time_ms != 0) sources.groups.push_back(from_unix_ms(time_ms));
-  }
-  sources.has_heard_all &= std::ranges::all_of(listed, has_answered);
-  sources.has_unshiftable_holds =
-      !listed.empty() || control::may_have_unshiftable_holds(replicas_, transport_);
-  sources.has_a_fellow_jumped =
-      sources.has_unshiftable_holds && control::has_a_fellow_jumped(replicas_, transport_);
-  // The members of a group that is still being opened are not known.
-  if (sources.has_unshiftable_holds && !replicas_.has_started()) sources.has_heard_all = false;
-  return sources;
-}
-
 void Server::describe_self(const pb::StatusQuery& query, pb::ServerStatus& status) {
   for (const auto& [name, value] : counters()) {
     pb::ServerStatus::Counter& counter = *status.add_counters();
@@ -261,9 +199,13 @@ void Server::describe_self(const pb::StatusQuery& query, pb::ServerStatus& statu
   status.set_program_version(settings_.program_version);
   for (pb::Outage& outage : outages()) *status.add_outages() = std::move(outage);
   status.set_page(settings_.page);
-  const std::chrono::milliseconds jump = clock_.ignored_jump();
-  status.set_system_clock_ms(to_unix_ms(clock_.wall() + jump));
-  status.set_ignored_clock_jump_ms(jump.count());
+  const WallTime wall = clock_.wall();
+  const std::chrono::milliseconds error = wall - transport_.groups_time();
+  status.set_system_clock_ms(to_unix_ms(wall));
+  if (std::chrono::abs(error) >
+      std::chrono::floor<std::chrono::milliseconds>(settings_.home.least_relabelling)) {
+    status.set_ignored_clock_jump_ms(error.count());
+  }
   salvage_.describe(status);
   if (query.has_activity()) {
     *status.mutable_activity() = homes_.recorder().answer(query.activity(), clock_.wall());

@@ -11,8 +11,8 @@
 #include "base/network.h"
 #include "base/random.h"
 #include "control/control_plane.h"
-#include "control/guarded_clock.h"
 #include "control/salvage_service.h"
+#include "control/steady_clock.h"
 #include "home/homes.h"
 #include "net/admission.h"
 #include "net/transport.h"
@@ -36,8 +36,6 @@ struct ServerSettings {
   // because whoever needs an answer to one asks again.
   Duration max_control_time = 5ms;
   net::TransportSettings transport;
-  // A jump of the wall clock is ignored until it has lasted this long (control/guarded_clock.h).
-  Duration clock_jump_wait = 10min;
   // The URL of its status page, for `roamtree status`.
   std::string page;
   // The release and commit of the program, likewise.
@@ -68,7 +66,7 @@ class Server final : public Process {
   // to `target`, and returns true. Homes decide such moves by themselves; tests force them.
   bool move_range(const KeyRange& range, GroupId target);
   // This server's part in `roamtree reset-time`.
-  void reset_time();
+  void reset_time() { homes_.reset_time(); }
   replica::Host& replicas() { return replicas_; }
   std::vector<std::pair<std::string, double>> counters();
   // Figures of the moment, which may fall as well as rise.
@@ -82,12 +80,15 @@ class Server final : public Process {
   Instant run_due_work();
   void receive_control(LinkId from, const pb::Packet& packet);
   void admit(PeerId sender, pb::Continuation& continuation, bool backlogged);
-  void keep_clock_notes(store::Disk& disk);
-  control::GuardedClock::TimeSources time_sources() const;
+  std::string owner_of_clock_note() const;
+  void save_clock_note();
   void describe_self(const pb::StatusQuery& query, pb::ServerStatus& status);
 
   const ServerSettings settings_;
-  control::GuardedClock clock_;
+  control::SteadyClock clock_;
+  store::Disk& disk_;
+  // The cluster that the clock's note names.
+  uint64_t noted_cluster_ = 0;
   const Network& network_;
   net::Transport transport_;
   routing::Directory directory_;

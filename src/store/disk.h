@@ -89,7 +89,7 @@ class Disk {
   // was last saved, or nothing. Neither call blocks (replica/restart_token.h).
   virtual std::string load_restart_token() = 0;
   virtual void save_restart_token(std::string_view bytes) = 0;
-  // A second such place, for the last reading of the clocks (control/guarded_clock.h).
+  // A second such place, for the base of the steady clock (control/steady_clock.h).
   virtual std::string load_clock_note() = 0;
   virtual void save_clock_note(std::string_view bytes) = 0;
 

@@ -147,7 +147,7 @@ constexpr Duration kLargeJump = 10min;
 constexpr Duration kSmallJump = 3s;
 
 Duration draw_jump(Nemesis& nemesis) {
-  const bool is_followed = nemesis.model.cluster.server.clock_jump_wait < nemesis.model.length;
+  const bool is_followed = nemesis.model.cluster.server.home.jump_wait < nemesis.model.length;
   if (is_followed && nemesis.random.chance(0.5)) {
     return nemesis.random.between(kSmallJump, 4 * kSmallJump);
   }
@@ -175,7 +175,7 @@ bool jump_for_good(Nemesis& nemesis) {
   return true;
 }
 
-// A group that has both servers logs no later time until the clock is mended. The silence outlasts
+// A group that has both servers hears only two clocks, and one is wrong. The silence outlasts
 // an election, and the second for which a silent member's clock still counts.
 bool slow_beside_silence(Nemesis& nemesis) {
   SimulatedServer& slow = nemesis.cluster.servers().front();
@@ -189,11 +189,48 @@ bool slow_beside_silence(Nemesis& nemesis) {
   return true;
 }
 
+// Most members of a group may be among them, so that its time falls behind other groups'.
+bool pause_several_with_clocks(Nemesis& nemesis) {
+  const Duration length = nemesis.random.between(10ms, 1500ms);
+  for (SimulatedServer& server : nemesis.cluster.servers()) {
+    Host& host = server.host();
+    if (!host.running() || host.paused() || nemesis.random.chance(0.5)) continue;
+    spdlog::info("{} is paused, and its clocks stop", host.address());
+    host.freeze();
+    nemesis.after(length, [&host] { host.resume(); });
+  }
+  return true;
+}
+
+// Too small to be followed, but more than wall clocks may decide (group/group_time.h).
+bool step_clocks_a_little(Nemesis& nemesis) {
+  const Duration error = nemesis.random.between(50ms, 1s) * (nemesis.random.chance(0.5) ? 1 : -1);
+  for (SimulatedServer& server : nemesis.cluster.servers()) {
+    if (nemesis.random.chance(0.6)) misset(nemesis, server.host(), error, nemesis.draw_length());
+  }
+  return true;
+}
+
+bool reboot_with_wrong_clocks(Nemesis& nemesis) {
+  const Duration error = draw_jump(nemesis) * (nemesis.random.chance(0.7) ? 1 : -1);
+  const double share = nemesis.random.chance(0.5) ? 1 : 0.5;
+  for (SimulatedServer& server : nemesis.cluster.servers()) {
+    if (!server.running() || !nemesis.random.chance(share)) continue;
+    server.cut_power();
+    misset(nemesis, server.host(), error, nemesis.model.longest_fault + nemesis.draw_length());
+    nemesis.restart_later(server);
+  }
+  return true;
+}
+
 }  // namespace
 
 Faults jump_faults() {
   return {{"clocks jump and return", jump_and_return},
           {"all clocks jump for good", jump_for_good},
+          {"several pauses in which the clocks stop", pause_several_with_clocks},
+          {"small steps of clocks", step_clocks_a_little},
+          {"reboots with wrong clocks", reboot_with_wrong_clocks},
           {"slow clock beside a silent server", slow_beside_silence}};
 }
 

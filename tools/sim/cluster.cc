@@ -61,6 +61,7 @@ SimulatedServer& Cluster::add_server(std::string zone) {
   Host& machine = world_.fabric.add_host(settings.control_plane.address);
   SimulatedServer& server = servers_.emplace_back(world_, machine, std::move(settings));
   server.after_turn = watch_;
+  machine.clock().set_daemon(settings_.time_daemon);
   set_wall_error(machine, 0s);
   server.start();
   return server;
@@ -72,6 +73,7 @@ SimulatedServer& Cluster::replace(SimulatedServer& server, store::Drive drive) {
   replacement.settings.control_plane.join = addresses();
   replacement.drive = std::move(drive);
   replacement.after_turn = watch_;
+  machine.clock().set_daemon(settings_.time_daemon);
   set_wall_error(machine, 0s);
   world_.fabric.give_address_to(machine);
   replacement.start();
@@ -240,7 +242,7 @@ WallTime Cluster::right_time() const {
 Instant Cluster::when_a_skip_now_is_known() const {
   // A client goes on by a server's word on the time for a quarter of a second.
   constexpr Duration kClientsHearWithin = 500ms;
-  return now() + settings_.server.clock_jump_wait + kClientsHearWithin;
+  return now() + settings_.server.home.jump_wait + kClientsHearWithin;
 }
 
 void Cluster::skip_ahead(Duration length) {
@@ -260,6 +262,7 @@ void Cluster::skip_ahead(Duration length) {
 }
 
 void Cluster::pass_time(Duration length) {
+  history_.clocks_wrong_from = std::min(history_.clocks_wrong_from, now());
   for (Host* host : hosts()) host->clock().skip(length);
   skip_ahead(length);
 }
@@ -275,17 +278,38 @@ void Cluster::set_wall_error(Host& host, Duration error) {
   const auto is_its_server = [&](SimulatedServer& server) { return &server.host() == &host; };
   const bool is_server = std::ranges::any_of(servers_, is_its_server) ||
                          std::ranges::any_of(replacements_, is_its_server);
-  if (skipped_ + error != 0s && is_server) {
-    history_.clocks_wrong_from = std::min(history_.clocks_wrong_from, now());
-  }
+  if (skipped_ + error != 0s && is_server) walls_wrong_from_ = std::min(walls_wrong_from_, now());
 }
 
 RequestId Cluster::new_request_id() { return client::make_request_id(right_time(), world_.random); }
 
+// A hold may outlast its expiry time by the time that servers' clocks have not measured. Without
+// right and synchronised wall clocks, that time says nothing exact.
+Duration Cluster::excused_lateness(Instant end) const {
+  if (end >= walls_wrong_from_ || settings_.time_daemon == MachineClock::Daemon::kNever) {
+    return Duration::max();
+  }
+  Duration lost{};
+  for (const auto* machines : {&servers_, &replacements_}) {
+    for (const SimulatedServer& server : *machines) {
+      if (end >= server.host().clock().slow_since()) lost += server.host().clock().lost();
+    }
+  }
+  return lost;
+}
+
+// No fault of a wall clock lets a hold end early. Only a load's rows end at the wall-clock times
+// that they are given, which a group whose time is wrong may have passed.
 std::string Cluster::check_history() const {
-  const check::Verdict verdict = check::check_history(history_);
-  if (!verdict.ok()) return describe(verdict.violations.front(), history_);
-  return find_late_hold(history_, settings_.server.home.expiry.grace);
+  check::History judged = history_;
+  for (check::Call& call : judged.calls) {
+    if (call.kind == check::Kind::kLoad && call.ttl && call.end >= walls_wrong_from_)
+      call.ttl = 1ms;
+  }
+  const check::Verdict verdict = check::check_history(judged);
+  if (!verdict.ok()) return describe(verdict.violations.front(), judged);
+  return find_late_hold(history_, settings_.server.home.expiry.grace,
+                        [this](Instant end) { return excused_lateness(end); });
 }
 
 }  // namespace roamtree::sim

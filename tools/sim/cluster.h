@@ -37,9 +37,12 @@ struct ClusterSettings {
   size_t servers_per_machine = 1;
   // Each server is set to keep request IDs for up to this many times as long as `server` says.
   double retention_spread = 1;
-  // The addresses in these are filled in. Servers follow every step of their clocks at once, unless
-  // a story says otherwise, so that a wrong clock need not last for minutes to be put to the test.
-  server::ServerSettings server{.clock_jump_wait = 0s};
+  // When the servers' kernels say that their clocks are synchronised.
+  MachineClock::Daemon time_daemon = MachineClock::Daemon::kWhileRight;
+  // The addresses in these are filled in. Groups are relabelled to their wall clocks at once,
+  // unless a story says otherwise, so that a wrong clock need not last for minutes to be put to the
+  // test.
+  server::ServerSettings server{.home = {.jump_wait = 0s}};
   client::EngineSettings client;
   // For the servers and the clients, if their hosts are not to be plain ones.
   Fabric::HostMaker host_maker;
@@ -120,7 +123,8 @@ class Cluster {
   WallTime right_time() const;
   // Steps every wall clock ahead for good, so that retry records grow old without the wait.
   void skip_ahead(Duration length);
-  // The same, but the monotonic clocks step too, as if every machine had been suspended.
+  // The same, but the monotonic clocks step too, as if every machine had been suspended. The
+  // history does not show that time, so from now on its check lets any hold end early.
   void pass_time(Duration length);
   // As far as any clock has been ahead, so that no group's time is in the future.
   void skip_to_furthest_clock();
@@ -129,12 +133,16 @@ class Cluster {
   // A write that begins before this may get a date which skips of any kind have made too old.
   Instant outdates_ids_until() const { return outdates_ids_until_; }
   void set_wall_error(Host& host, Duration error);
+  // Has `check_history` insist that holds end on time although wall clocks have been wrong.
+  void excuse_no_wall_clock() { walls_wrong_from_ = kNever; }
   Host& operators_host() { return admin_.host(); }
   RequestId new_request_id();
 
   // What the clients have sent and got back.
   check::History& history() { return history_; }
   [[nodiscard]] std::string check_history() const;
+  // How long after its expiry time that lets a call which ended then find a hold.
+  Duration excused_lateness(Instant end) const;
 
  private:
   Instant when_a_skip_now_is_known() const;
@@ -146,6 +154,8 @@ class Cluster {
   check::History history_;
   pb::Directory directory_;
   std::function<void(SimulatedServer&)> watch_;
+  // When the wall clock of a server was first wrong.
+  Instant walls_wrong_from_ = kNever;
   Duration skipped_{};
   Duration furthest_{};
   Instant skip_is_known_at_{};

@@ -1,83 +1,13 @@
 // Stories in which the servers cannot tell which of two times is right. A hold must last for its
-// time to live all the same. Where even that cannot be measured it may last longer, or be refused.
+// time to live all the same. Where even that cannot be measured it may last longer.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
 #include "home/group_state_machine.h"
-#include "sim/testing.h"
+#include "sim/time_story.h"
 
 namespace roamtree::sim {
 namespace {
-
-constexpr auto kJumpWait = 30s;
-
-class DoubtfulTime : public testing::Test {
- protected:
-  explicit DoubtfulTime(FeatureLevel level = kNewestFeatureLevel) : cluster(three_at(level)) {}
-
-  static ClusterSettings three_at(FeatureLevel level) {
-    ClusterSettings settings{.servers = 3, .server = {.clock_jump_wait = kJumpWait}};
-    settings.server.control_plane.feature_level = level;
-    return settings;
-  }
-  void SetUp() override {
-    found(cluster);
-    ASSERT_TRUE(alice.put("other", "v").ok());
-  }
-
-  void set_clocks(Duration error) {
-    for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), error);
-  }
-  // As a reboot would, this loses the last reading of the clocks.
-  void stop(SimulatedServer& server) {
-    server.kill();
-    server.clock_note.clear();
-  }
-  void restart(SimulatedServer& server) {
-    stop(server);
-    server.start();
-  }
-  SimulatedServer& follower(size_t number) {
-    std::vector<SimulatedServer*> others;
-    for (SimulatedServer& server : cluster.servers()) {
-      if (&server != &cluster.home_of("seat")) others.push_back(&server);
-    }
-    return *others.at(number);
-  }
-  Result hold(std::chrono::milliseconds ttl) {
-    hold_ends_at = cluster.now() + ttl;
-    return alice.insert("seat", "alice", {.timeout = 3s, .ttl = ttl});
-  }
-  void expect_the_hold_to_end_on_time() {
-    ASSERT_LT(cluster.now(), hold_ends_at - 100ms);
-    cluster.wait(hold_ends_at - 100ms - cluster.now());
-    EXPECT_EQ(alice.insert("seat", "bob").value, "alice");
-    cluster.wait(300ms);
-    EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
-  }
-  void expect_a_hold_to_last_its_time() {
-    ASSERT_EQ(alice.insert("brief", "alice", {.ttl = 2s}).outcome, Outcome::kDone);
-    const WallTime end = alice.get("brief").expires_at.value();
-    EXPECT_LT(std::chrono::abs(end - cluster.right_time() - 2s), 300ms);
-  }
-  // By steps that are too small to be taken for a jump. The groups' logged times are older still.
-  void let_fall_behind(SimulatedServer& server) {
-    for (int step = 1; step <= 10; step++) {
-      cluster.set_wall_error(server.host(), step * -900ms);
-      cluster.wait(2s);
-    }
-  }
-  void expect_a_hold_to_end_on_time() {
-    expect_a_hold_to_last_its_time();
-    cluster.wait(2300ms);
-    EXPECT_EQ(alice.insert("brief", "bob", {.timeout = 1s}).outcome, Outcome::kDone);
-  }
-
-  Cluster cluster;
-  SimulatedClient& alice = cluster.add_client();
-  Instant hold_ends_at;
-};
 
 TEST_F(DoubtfulTime, AHoldTakenAfterACorrectionOutlastsTheMomentWhenItIsFollowed) {
   cluster.skip_ahead(50s);
@@ -327,9 +257,8 @@ TEST_F(DoubtfulTime, AFastClockMakesNoHoldLastLongWhileAnotherMemberIsDown) {
   expect_a_hold_to_end_on_time();
   ASSERT_TRUE(alice.erase("brief").ok());
   cluster.wait(kJumpWait);
-  const Result refused = hold(10s);
-  EXPECT_EQ(refused.outcome, Outcome::kRefused);
-  EXPECT_NE(refused.message.find("Correct any clock"), std::string::npos) << refused.message;
+  ASSERT_TRUE(hold(10s).ok());
+  expect_the_hold_to_end_on_time();
   cluster.set_wall_error(fast.host(), 0s);
   cluster.wait(1s);
   expect_a_hold_to_last_its_time();
@@ -526,7 +455,7 @@ TEST_F(DoubtfulTime, TwoThatAreDownWhileTheThirdFollowsAJumpEndNoHold) {
   set_clocks(2h);
   cluster.wait(kJumpWait + 2s);
   for (SimulatedServer* server : down) server->start();
-  expect_the_hold_to_end_on_time();
+  expect_the_hold_to_end_on_time(kJumpWait + 2s + kRestart);
 }
 
 // The second process carries on from the first one's note, and must still take word of a leap.
@@ -563,7 +492,7 @@ TEST_F(DoubtfulTime, NorDoTwoThatFindTheThirdRestarted) {
     cluster.wait(lasts);
     cluster.servers()[0].kill();
     for (SimulatedServer& server : cluster.servers()) server.start();
-    expect_the_hold_to_end_on_time();
+    expect_the_hold_to_end_on_time(1s + lasts + kRestart);
   }
 }
 
@@ -574,7 +503,7 @@ TEST_F(DoubtfulTime, NorDoTwoThatAreDownForLongAcrossASmallJump) {
   set_clocks(5s);
   cluster.wait(60s);
   for (const size_t number : {1, 2}) cluster.servers()[number].start();
-  expect_the_hold_to_end_on_time();
+  expect_the_hold_to_end_on_time(60s + kRestart);
 }
 
 // The group has logged times beyond the start of the third's leap, and that clock's lead.
@@ -587,13 +516,13 @@ TEST_F(DoubtfulTime, TwoThatRebootIntoAJumpThatTheThirdMadeEarlierEndNoHold) {
   for (const size_t number : {1, 2}) stop(cluster.servers()[number]);
   set_clocks(1h);
   for (SimulatedServer& server : cluster.servers()) server.start();
-  expect_the_hold_to_end_on_time();
+  expect_the_hold_to_end_on_time(kRestart);
 }
 
 // The group's time has passed all that the third skipped.
 TEST_F(DoubtfulTime, NorDoTwoThatRebootIntoASmallOne) {
   SimulatedServer& third = cluster.servers()[0];
-  third.settings.clock_jump_wait = 1s;
+  third.settings.home.jump_wait = 1s;
   restart(third);
   cluster.wait(12s);
   ASSERT_TRUE(hold(30s).ok());
@@ -612,7 +541,7 @@ TEST_F(DoubtfulTime, NorDoTwoThatRebootIntoASmallOne) {
 
 // The other two presume its first leap, which is long over when it leads by as much again.
 TEST_F(DoubtfulTime, AnOldLeapThatIsPresumedIsNotRevivedByOneClocksLead) {
-  cluster.servers()[0].settings.clock_jump_wait = 1s;
+  cluster.servers()[0].settings.home.jump_wait = 1s;
   restart(cluster.servers()[0]);
   cluster.wait(5s);
   Host& wrong = cluster.servers()[0].host();
@@ -646,7 +575,7 @@ TEST_F(DoubtfulTime, OneThatBootsSlowAfterAPowerCutLengthensNoHold) {
 // The servers outside the group have forgotten the leap, and answer the two first.
 TEST(TwoThatRebootAcrossALeap, TakeWordOfItFromTheThirdThoughOthersAnswerFirst) {
   for (const Duration delay : {Duration(500ms), Duration(6s)}) {
-    Cluster cluster({.servers = 8, .server = {.clock_jump_wait = 3s}});
+    Cluster cluster({.servers = 8, .server = {.home = {.jump_wait = 3s}}});
     found(cluster);
     cluster.wait(2s);
     ASSERT_TRUE(cluster.add_client().insert("seat", "alice", {.ttl = 10min}).ok());
@@ -678,7 +607,7 @@ TEST(TwoThatRebootAcrossALeap, TakeWordOfItFromTheThirdThoughOthersAnswerFirst) 
 }
 
 // The processes carry on from their notes, so the hold is dated by the wrong time.
-TEST_F(DoubtfulTime, KnownIssueAHoldTakenAfterAWrongStartIsCorrectedByARestartEndsOnTime) {
+TEST_F(DoubtfulTime, AHoldTakenAfterAWrongStartIsCorrectedByARestartEndsOnTime) {
   for (SimulatedServer& server : cluster.servers()) stop(server);
   set_clocks(1h);
   for (SimulatedServer& server : cluster.servers()) server.start();
@@ -687,11 +616,14 @@ TEST_F(DoubtfulTime, KnownIssueAHoldTakenAfterAWrongStartIsCorrectedByARestartEn
   set_clocks(0s);
   for (SimulatedServer& server : cluster.servers()) server.start();
   cluster.wait(2s);
+  hold_ends_at = cluster.now() + 10s;
   ASSERT_TRUE(cluster.add_client().insert("seat", "alice", {.ttl = 10s}).ok());
   ASSERT_EQ(cluster.reset_time(), "");
-  cluster.wait(30s);
-  EXPECT_KNOWN_ISSUE("holds-are-late-around-leaps",
-                     cluster.add_client().get("seat").outcome == Outcome::kNo);
+  cluster.wait(hold_ends_at - 100ms - cluster.now());
+  SimulatedClient& bob = cluster.add_client();
+  EXPECT_EQ(bob.get("seat").value, "alice");
+  cluster.wait(400ms);
+  EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
 }
 
 TEST_F(DoubtfulTime, ProcessesThatAllRestartDuringAJumpEndNoHold) {
@@ -720,7 +652,7 @@ TEST_F(DoubtfulTime, NorDoOnesThatRestartJustAfterFollowingIt) {
 // The new home hears the rival before it has applied its log, and so the group's feature level.
 TEST(SlowSinceTheFounding, TwoThatAreCorrectedByAJointRestartEndNoHold) {
   for (uint64_t seed = 1; seed <= 8; seed++) {
-    Cluster cluster({.seed = seed, .servers = 3, .server = {.clock_jump_wait = kJumpWait}});
+    Cluster cluster({.seed = seed, .servers = 3, .server = {.home = {.jump_wait = kJumpWait}}});
     const std::array slow = {&cluster.servers()[0], &cluster.servers()[1]};
     const auto restart_with = [&](Duration error) {
       for (SimulatedServer* server : slow) {
@@ -761,8 +693,10 @@ class ResetAfterAWrongStart : public DoubtfulTime {
   }
 };
 
+// Their kernels falsely say that the clocks are synchronised.
 TEST_F(ResetAfterAWrongStart, BringsBackNoHoldThatEndedEarly) {
   ASSERT_TRUE(hold(50s).ok());
+  for (Host* host : cluster.hosts()) host->clock().set_daemon(MachineClock::Daemon::kAlways);
   start_ahead();
   ASSERT_EQ(alice.get("seat").outcome, Outcome::kNo);
   reset();
@@ -775,7 +709,7 @@ TEST_F(ResetAfterAWrongStart, TakesNoEarlierCorrectionBack) {
   ASSERT_TRUE(hold(75s).ok());
   start_ahead();
   reset();
-  expect_the_hold_to_end_on_time();
+  expect_the_hold_to_end_on_time(kRestart);
 }
 
 TEST_F(ResetAfterAWrongStart, NorOneOfAboutItsOwnSize) {
@@ -783,15 +717,14 @@ TEST_F(ResetAfterAWrongStart, NorOneOfAboutItsOwnSize) {
   ASSERT_TRUE(hold(75s).ok());
   start_ahead();
   reset();
-  expect_the_hold_to_end_on_time();
+  expect_the_hold_to_end_on_time(kRestart);
 }
 
-// The group's time must stand still until the clocks have caught up with it.
 TEST_F(ResetAfterAWrongStart, IsNotNeededForAnEarlierHoldToEndOnTime) {
   ASSERT_TRUE(hold(150s).ok());
   start_ahead();
   set_clocks(0s);
-  expect_the_hold_to_end_on_time();
+  expect_the_hold_to_end_on_time(kRestart);
 }
 
 // The power cut might have hidden an error, so it does not count towards the hold.
@@ -823,7 +756,7 @@ TEST_F(DoubtfulTime, AResetLeavesTheEndOfARowThatWasLoadedAfterTheJump) {
 
 // Large enough that its branch is not given back as a sliver.
 TEST(AReset, LeavesTheEndOfALoadedRowThatHasMovedToAnotherGroup) {
-  Cluster cluster({.servers = 6, .server = {.clock_jump_wait = 3s}});
+  Cluster cluster({.servers = 6, .server = {.home = {.jump_wait = 3s}}});
   found(cluster);
   SimulatedClient& alice = cluster.add_client();
   for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 5min);
@@ -890,7 +823,7 @@ class AStandstill : public testing::Test {
     ASSERT_TRUE(cluster.add_client().insert("seat", "alice", {.ttl = 30s}).ok());
   }
 
-  Cluster cluster{{.servers = 4, .server = {.clock_jump_wait = 2s}}};
+  Cluster cluster{{.servers = 4, .server = {.home = {.jump_wait = 2s}}}};
   std::vector<SimulatedServer*> members;
   Instant ends_at;
 };
@@ -923,7 +856,7 @@ TEST_F(AStandstill, ThatEndsWhenAllRebootWithRightClocksEndsNoHoldEarly) {
 
 // The first member's lead is measured while its clock is still behind the logged time.
 TEST(AStandstillOfAll, ThatEndsByAStepAndAReplacementEndsNoHoldEarly) {
-  Cluster cluster({.servers = 4, .server = {.clock_jump_wait = 2s}});
+  Cluster cluster({.servers = 4, .server = {.home = {.jump_wait = 2s}}});
   found(cluster);
   cluster.wait(2s);
   SimulatedClient& alice = cluster.add_client();
@@ -953,8 +886,8 @@ TEST(AStandstillOfAll, ThatEndsByAStepAndAReplacementEndsNoHoldEarly) {
   EXPECT_EQ(bob.get("seat").value, "alice");
 }
 
-// The restarted process takes the drift of its monotonic clock for a jump of its wall clock.
-TEST_F(DoubtfulTime, KnownIssueAHoldEndsOnTimeAfterADriftBesideARebootedMember) {
+// The monotonic clock of the restarted process has drifted from its wall clock.
+TEST_F(DoubtfulTime, AHoldEndsOnTimeAfterADriftBesideARebootedMember) {
   SimulatedServer& slow = follower(0);
   SimulatedServer& rebooted = follower(1);
   ASSERT_TRUE(hold(60s).ok());
@@ -963,20 +896,17 @@ TEST_F(DoubtfulTime, KnownIssueAHoldEndsOnTimeAfterADriftBesideARebootedMember) 
   cluster.wait(45s);
   restart(rebooted);
   cluster.wait(500ms);
-  // The rebooted server hears of the leap before the home can log a time beyond it.
   cluster.world().fabric.set_lag(slow.host(), cluster.home_of("seat").host(), 300ms);
   slow.start();
   cluster.wait(2s);
   cluster.world().fabric.clear_lags();
   cluster.wait(hold_ends_at + 1s - cluster.now());
   const Result found = alice.get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("drift-is-taken-for-a-jump", found.outcome == Outcome::kNo);
+  EXPECT_EQ(found.outcome, Outcome::kNo);
 }
 
-// The starting member makes a quorum, but its clock does not count while it waits for the other.
-// It waits only if that one leads some group, so the two take turns.
-TEST_F(DoubtfulTime, KnownIssueAHoldEndsOnTimeBesideAStartingAndASilentMember) {
+// The member that has just rebooted makes the quorum. The two followers take turns.
+TEST_F(DoubtfulTime, AHoldEndsOnTimeBesideAStartingAndASilentMember) {
   bool was_seen_late = false;
   for (size_t round = 0; round < 6 && !was_seen_late; round++) {
     SimulatedServer& silent = follower(round % 2);
@@ -999,27 +929,36 @@ TEST_F(DoubtfulTime, KnownIssueAHoldEndsOnTimeBesideAStartingAndASilentMember) {
     cluster.heal();
     cluster.wait(5s);
   }
-  EXPECT_KNOWN_ISSUE("late-holds-beside-a-starting-member", !was_seen_late);
+  EXPECT_FALSE(was_seen_late);
 }
 
-TEST_F(DoubtfulTime, KnownIssueAHoldEndsWhileItsGroupsTimeStandsStill) {
+TEST_F(DoubtfulTime, AHoldEndsOnTimeThoughAllClocksAreSetBackForGood) {
   ASSERT_TRUE(hold(kJumpWait + 5s).ok());
   set_clocks(-1h);
-  cluster.wait(kJumpWait + 10s);
-  EXPECT_KNOWN_ISSUE("holds-are-late-around-leaps", alice.get("seat").outcome == Outcome::kNo);
+  expect_the_hold_to_end_on_time();
 }
 
-TEST_F(DoubtfulTime, KnownIssueAHoldEndsOnTimeAfterAPauseBesideADeadMember) {
+// Of the two clocks that are left, either may be the wrong one.
+TEST_F(DoubtfulTime, APauseBesideADeadMemberLengthensNoLaterHold) {
+  Host& paused = follower(0).host();
+  follower(1).kill();
+  paused.freeze();
+  cluster.wait(5s);
+  cluster.set_wall_error(paused, -5s);
+  paused.resume();
+  cluster.wait(3s);
+  ASSERT_TRUE(hold(8s).ok());
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(DoubtfulTime, NorAnEarlierOneByMoreThanThePause) {
   ASSERT_TRUE(hold(8s).ok());
   Host& paused = follower(0).host();
   follower(1).kill();
   paused.freeze();
   cluster.wait(5s);
   paused.resume();
-  cluster.wait(4s);
-  const Result found = alice.get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("a-slow-clock-beside-a-silent-member", found.outcome == Outcome::kNo);
+  expect_the_hold_to_end_on_time(/*unmeasured=*/5s);
 }
 
 TEST_F(DoubtfulTime, TheTimeLeftIsRightJustAfterALeap) {
@@ -1051,9 +990,8 @@ TEST_F(PowerCutInAJump, EndsNoHoldThatWasTakenAfterTheCorrection) {
   cluster.wait(1s);
   ASSERT_TRUE(hold(30s).ok());
   cut_power_to_all(3s);
-  // The jump has been logged, so it is not counted again.
   cut_power_to_all(3s);
-  expect_the_hold_to_end_on_time();
+  expect_the_hold_to_end_on_time(2 * (3s + kRestart));
 }
 
 // The groups have no checkpoint, so they know no time until they have elected a leader.
@@ -1085,11 +1023,6 @@ TEST_F(PowerCutInAJump, NorIfTheClocksWereCorrectedByRebootsInTurn) {
   }
   ASSERT_TRUE(hold(60s).ok());
   cluster.wait(1s);
-  for (SimulatedServer& server : cluster.servers()) {
-    pb::Identity identity;
-    ASSERT_TRUE(identity.ParseFromString(server.drive.identity.value()));
-    EXPECT_GT(identity.jumped_to_ms(), identity.jumped_from_ms()) << server.address();
-  }
   cut_power_to_all(3s);
 }
 
@@ -1167,6 +1100,7 @@ TEST_F(PowerCutInAJump, NorIfTheJumpWasOverOrFollowed) {
   set_clocks(0s);
   cluster.wait(400ms);
   cut_power_to_all(20s);
+  for (Host* host : cluster.hosts()) host->clock().set_daemon(MachineClock::Daemon::kAlways);
   cluster.skip_ahead(10s);
   cluster.wait(1s);
   ASSERT_EQ(cluster.reset_time(), "");
@@ -1175,18 +1109,14 @@ TEST_F(PowerCutInAJump, NorIfTheJumpWasOverOrFollowed) {
   expect_the_hold_to_end_on_time();
 }
 
-// The servers see just what they would if the jump had lasted, and the power cut had been shorter.
-TEST_F(PowerCutInAJump, KnownIssueLengthensNoHoldIfItOutlastsTheJump) {
+TEST_F(PowerCutInAJump, LengthensNoHoldIfItOutlastsTheJump) {
   ASSERT_TRUE(hold(30s).ok());
   set_clocks(10s);
   cluster.wait(1s);
   for (SimulatedServer& server : cluster.servers()) server.cut_power();
   set_clocks(0s);
   cut_power_to_all(15s);
-  cluster.wait(hold_ends_at + 1s - cluster.now());
-  const Result found = alice.get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("a-power-cut-after-a-correction", found.outcome == Outcome::kNo);
+  expect_the_hold_to_end_on_time();
 }
 
 TEST_F(DoubtfulTime, OneThatRebootsInABriefJumpMakesNoRestartedProcessFollowIt) {
@@ -1213,16 +1143,15 @@ TEST_F(DoubtfulTime, OneThatRebootsInABriefJumpMakesNoRestartedProcessFollowIt) 
   }
 }
 
-// The servers see just what they would after a power cut of two hours.
-TEST_F(DoubtfulTime, KnownIssueClocksThatAreAheadWhenAllStartEndHoldsEarly) {
-  ASSERT_TRUE(hold(1h).ok());
+// Only their kernels tell this from a power cut of two hours.
+TEST_F(DoubtfulTime, ClocksThatAreAheadWhenAllStartEndNoHold) {
+  ASSERT_TRUE(hold(1min).ok());
   for (SimulatedServer& server : cluster.servers()) server.cut_power();
   set_clocks(2h);
   for (SimulatedServer& server : cluster.servers()) server.start();
   cluster.wait(5s);
-  const Result found = alice.get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("wrong-clocks", found.value == "alice");
+  EXPECT_EQ(alice.get("seat").value, "alice");
+  expect_the_hold_to_end_on_time(kRestart);
 }
 
 // Two of the target's servers lose power during a move, and start with their clocks a day ahead.

@@ -51,7 +51,7 @@ class Backlog : public testing::Test {
     signal.costs[flow::Work::kErase] = cost_of_a_leaf;
     cluster.world().fabric.set_filter([this](Parcel& parcel) {
       pb::Packet packet;
-      if (!packet.ParseFromString(parcel.bytes) || packet.wall_ms() == 0) return true;
+      if (!packet.ParseFromString(parcel.bytes) || packet.steady_ms() == 0) return true;
       packet.clear_signal();
       signal.state(*packet.mutable_signal());
       parcel.bytes = serialize(packet);

@@ -172,9 +172,9 @@ TEST_F(ExpiryStory, AHoldTakenWhileTheOthersArePausedIsNoLongerForIt) {
 
 TEST_F(ExpiryStory, AKeyStaysGoneThoughTheClocksGoBackAndItsHomeDies) {
   hold(10s);
-  for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 11s);
+  cluster.pass_time(11s);
   ASSERT_TRUE(cluster.wait_until([&] { return !alice.get("seat").value; }, 1s));
-  for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 0s);
+  cluster.skip_ahead(-11s);
   home->cut_power();
   EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
 }
@@ -291,20 +291,17 @@ TEST_F(ExpiryStory, AMirrorLosesAHoldWhenItEnds) {
 TEST_F(ExpiryStory, AMirrorLosesAHoldThatTheClocksCutShort) {
   hold(10s);
   ASSERT_TRUE(comes_to_mirror(alice, "seat"));
-  cluster.skip_ahead(10s);
-  ASSERT_TRUE(cluster.wait_until([&] { return !holds_remain(); }));
+  cluster.pass_time(10s);
+  ASSERT_TRUE(cluster.wait_until([&] { return !holds_remain(); }, 2s));
   EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
 }
 
-// The clocks go back while the erasure is in the log, so the hold may still be read until it
-// applies.
+// While the erasure is in the log, the hold may still be read for the rest of the grace.
 TEST_F(ExpiryStory, AMirrorThatIsMadeOverAnErasureFollowsIt) {
-  hold(10s);
+  hold(500ms);
   Trap& erasure = cluster.intercept(carries_entries);
-  for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 10s);
-  ASSERT_TRUE(cluster.wait_for(erasure));
-  for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 0s);
-  cluster.wait(80ms);
+  cluster.wait(bob.get("seat").expires_at.value() - cluster.right_time() + 15ms);
+  ASSERT_GT(erasure.caught(), 0);
   EXPECT_TRUE(comes_to_mirror(alice, "seat"));
   erasure.release();
   ASSERT_TRUE(cluster.wait_until([&] { return !holds_remain(); }));

@@ -12,6 +12,9 @@
 namespace roamtree::sim {
 namespace {
 
+// In one run of so many, no kernel ever says that its clock is synchronised.
+constexpr uint64_t kSeedsPerRunWithoutDaemon = 5;
+
 // Most settings matter by their order of magnitude, so these draw evenly over the logarithm.
 class Dice {
  public:
@@ -199,10 +202,11 @@ void draw_holds(Dice& dice, FaultModel& model) {
 }
 
 void draw_time(Dice& dice, server::ServerSettings& server) {
-  if (dice.chance(0.3)) server.clock_jump_wait = dice.time(50ms, 3s);
+  if (dice.chance(0.3)) server.home.jump_wait = dice.time(50ms, 3s);
   server.home.max_date_intervals = dice.count(1, 32);
-  server.home.most_time_ahead = dice.time(100ms, 1s);
-  server.home.most_time_apart = dice.time(1s, 1h);
+  server.home.least_relabelling = dice.time(100ms, 1s);
+  // This keeps the later draws of the seeds that have failed.
+  dice.time(1s, 1h);
 }
 
 void draw_health(Dice dice, server::ServerSettings& server) {
@@ -345,6 +349,8 @@ FaultModel FaultModel::draw(uint64_t seed) {
   model.founding_faults = draw_founding_faults(dice);
   if (dice.chance(0.15)) model.workload.most_load_rows = model.workload.keys;
   if (dice.chance(0.3)) model.cluster.retention_spread = dice.number(1, 10);
+  if (seed % kSeedsPerRunWithoutDaemon == 0)
+    model.cluster.time_daemon = MachineClock::Daemon::kNever;
   if (dice.chance(0.3)) {
     model.cluster.server.transport.max_pending_bytes = dice.count(16 * kKiB, kMiB);
     model.cluster.server.home.leader_silence =

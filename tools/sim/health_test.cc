@@ -232,12 +232,10 @@ TEST(Outage, OfAGroupWithNoRoomForRetryRecordsEndsWhenTheyAreDropped) {
   EXPECT_TRUE(cluster.status().healthy());
 }
 
-// Nothing looks for this cause. A home is set to believe its own clock however far ahead that is,
-// so a write to a hold that has ended by that clock waits for the group's time to get there.
+// Nothing looks for this cause. A member's clock runs far faster than it can be anchored, so a
+// write to a hold that has ended by that clock waits for the group's time to get there.
 TEST(Outage, WithACauseThatNobodyForesawIsNarrowedToItsKeys) {
-  ClusterSettings settings = eager_to_mirror();
-  settings.server.home.expiry.most_lag = 1h;
-  Cluster cluster(settings);
+  Cluster cluster(eager_to_mirror());
   found(cluster);
   SimulatedClient& writer = cluster.add_client(Policy::kShip);
   for (const char* key : {"a", "b", "c", "seat", "x", "y", "z"}) {
@@ -245,7 +243,12 @@ TEST(Outage, WithACauseThatNobodyForesawIsNarrowedToItsKeys) {
   }
   cluster.wait(10s);
   ASSERT_TRUE(writer.put("seat", std::string(150, 'v'), {.ttl = 8s}).ok());
-  cluster.set_wall_error(cluster.home_of("seat").host(), 8s);
+  SimulatedServer& home = cluster.home_of("seat");
+  MachineClock& racing = cluster.servers()[&home == &cluster.servers()[2] ? 1 : 2].host().clock();
+  for (Duration at{}; at < 8s; at += 200us) {
+    cluster.world().scheduler.after(at, [&racing] { racing.skip(8s); });
+  }
+  cluster.wait(100ms);
 
   const auto& stuck = writer.begin({.kind = check::Kind::kPut, .key = "seat", .value = "sold"});
   for (int round = 0; round < 25; round++, cluster.wait(100ms)) {
@@ -259,9 +262,7 @@ TEST(Outage, WithACauseThatNobodyForesawIsNarrowedToItsKeys) {
   ASSERT_TRUE(cluster.wait_for(stuck));
   EXPECT_TRUE(stuck->ok());
   EXPECT_THAT(cluster.status().outages, testing::IsEmpty());
-  cluster.set_wall_error(cluster.home_of("seat").host(), 0s);
-  cluster.wait(100ms);
-  EXPECT_TRUE(cluster.status().healthy());
+  EXPECT_EQ(cluster.wait_until_healthy(), "");
 }
 
 class UncachedCluster : public testing::Test {

@@ -14,7 +14,10 @@ std::vector<pb::Packet> take_apart(pb::Packet& packet) {
   envelope.set_cluster(packet.cluster());
   envelope.set_sender(packet.sender());
   envelope.set_era(packet.era());
-  envelope.set_wall_ms(packet.wall_ms());
+  envelope.set_steady_ms(packet.steady_ms());
+  envelope.set_steady_id(packet.steady_id());
+  envelope.set_wall_lead_ms(packet.wall_lead_ms());
+  envelope.set_wall_is_synchronised(packet.wall_is_synchronised());
   envelope.set_feature_level(packet.feature_level());
   std::vector<pb::Packet> singles;
   const auto take = [&](auto field) {

@@ -123,7 +123,7 @@ TEST(FindLateHold, AllowsReadsTheirGraceAndWritesNone) {
   EXPECT_NE(verdict(kExtension, 0ms), "");
 }
 
-// Two clocks that disagree end nothing, and the check must know that one of them was wrong.
+// Of two clocks the earlier counts, and the check must know that one of them has stopped.
 TEST(FindLateHold, CountsTheClockOfAReplacementButNotThatOfAClient) {
   Cluster cluster({});
   found(cluster);
@@ -135,16 +135,17 @@ TEST(FindLateHold, CountsTheClockOfAReplacementButNotThatOfAClient) {
   cluster.wait(5s);
   cluster.servers()[1].kill();
   cluster.wait(2s);
-  ASSERT_TRUE(alice.put("seat", "held", {.ttl = 500ms}).ok());
-  EXPECT_EQ(cluster.history().clocks_wrong_from, kNever);
+  ASSERT_TRUE(alice.put("seat", "held", {.ttl = 2s}).ok());
+  EXPECT_EQ(cluster.excused_lateness(cluster.now()), 0s);
 
-  cluster.set_wall_error(replacement.host(), -1min);
-  cluster.wait(1s);
+  replacement.host().freeze();
+  cluster.wait(3s);
+  replacement.host().resume();
   EXPECT_EQ(alice.get("seat").value, "held");
+  EXPECT_EQ(cluster.excused_lateness(cluster.now()) / 100ms, 30);
   EXPECT_EQ(cluster.check_history(), "");
 
-  cluster.set_wall_error(replacement.host(), 0s);
-  cluster.wait(200ms);
+  cluster.wait(2s);
   EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
 }
 

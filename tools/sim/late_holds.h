@@ -1,10 +1,10 @@
 // Finds a call that saw a hold after the hold should have been gone (promise 7).
 //
 // The history checker lets a hold last for ever, since it knows no wall clock. The simulator knows
-// the right time, and answers carry each hold's expiry time, so here the bound is exact. It applies
-// only to calls that ended before any server's wall clock was stepped.
+// the right time, and answers carry each hold's expiry time, so here the bound is exact.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "check/history.h"
@@ -12,7 +12,9 @@
 namespace roamtree::sim {
 
 // Describes the first such call, or returns "". A write may find no hold whose time had come when
-// the write began, and a read none whose time had come `grace` earlier.
-std::string find_late_hold(const check::History& history, Duration grace);
+// the write began, and a read none whose time had come `grace` earlier. Faults of clocks add
+// `excused(end)` to that, for a call that ended then.
+std::string find_late_hold(const check::History& history, Duration grace,
+                           const std::function<Duration(Instant)>& excused = nullptr);
 
 }  // namespace roamtree::sim

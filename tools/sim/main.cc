@@ -79,6 +79,8 @@ void add_flags(CLI::App& app, Options& options) {
       {"claim-past-intents", Bug::kClaimPastIntents},
       {"forget-passes", Bug::kForgetPasses},
       {"repeat-delete-range", Bug::kRepeatDeleteRange},
+      {"trust-unsynchronised-clocks", Bug::kTrustUnsynchronisedClocks},
+      {"move-holds-unshifted", Bug::kMoveHoldsUnshifted},
       {"bar-no-dates", Bug::kBarNoDates},
       {"commit-one-intent", Bug::kCommitOneIntent},
       {"drop-intents-in-move", Bug::kDropIntentsInMove},

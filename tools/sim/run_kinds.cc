@@ -57,8 +57,8 @@ void leave_one_fault(FaultModel& model) {
   server.home.request_id_table_bytes = usual.home.request_id_table_bytes;
 }
 
-// Servers that start together with wrong clocks have nothing to measure the error by, so none is
-// restarted. A load's rows end at the wall-clock times that they are given.
+// No machine reboots, since holds might then last longer. A load's rows end at the wall-clock times
+// that they are given.
 void let_clocks_jump(FaultModel& model, bool are_followed) {
   const std::set<std::string> kept = {"network storm",     "partition",   "partial partition",
                                       "one-way partition", "pause",       "disk slow",
@@ -67,12 +67,24 @@ void let_clocks_jump(FaultModel& model, bool are_followed) {
   model.faults.insert(model.faults.end(), model.faults.size() / 3 + 1, "clocks jump and return");
   model.founding_faults.clear();
   model.workload.holds = std::max(model.workload.holds, 0.3);
-  model.cluster.server.clock_jump_wait = 1min;
-  if (!are_followed) return;
+  model.cluster.server.home.jump_wait = 1min;
+  if (!are_followed) {
+    model.cluster.time_daemon = MachineClock::Daemon::kWhileRight;
+    return;
+  }
   model.faults.insert(model.faults.end(), {"all clocks jump for good", "time reset"});
   model.workload.loads = 0;
   model.workload.longest_ttl += 5s;
-  model.cluster.server.clock_jump_wait = model.longest_fault / 8;
+  model.cluster.server.home.jump_wait = model.longest_fault / 8;
+}
+
+void upset_all_clocks(FaultModel& model) {
+  let_clocks_jump(model, /*are_followed=*/true);
+  model.faults.insert(model.faults.end(),
+                      {"kill", "power cut", "power cut to all", "server added", "clock drift",
+                       "pause in which the clocks stop", "several pauses in which the clocks stop",
+                       "small steps of clocks", "reboots with wrong clocks",
+                       "reboots with wrong clocks", "slow clock beside a silent server"});
 }
 
 // A storm or a slow path may reorder packets, and a hold may lose the delay of a late one.
@@ -98,6 +110,7 @@ std::map<std::string, RunKind> run_kinds() {
                                           {"brief-jumps", {RunKind::kBriefJumps}},
                                           {"followed-jumps", {RunKind::kFollowedJumps}},
                                           {"slow-clock", {RunKind::kSlowClock}},
+                                          {"wrong-clocks", {RunKind::kWrongClocks}},
                                           {"two-bad-disks", {RunKind::kTwoBadDisks}}};
   for (const auto& [name, fault] : lasting_faults()) {
     kinds["lasting-" + name] = {RunKind::kLastingFault, fault};
@@ -116,6 +129,8 @@ FaultModel draw_model(uint64_t seed, const RunKind& kind) {
   if (kind.family == RunKind::kDisksOfDifferentAges) make_two_sets_of_servers(model);
   if (kind.family == RunKind::kSlowClock) {
     slow_one_clock(model);
+  } else if (kind.family == RunKind::kWrongClocks) {
+    upset_all_clocks(model);
   } else if (kind.has_jumps()) {
     let_clocks_jump(model, kind.family == RunKind::kFollowedJumps);
   }

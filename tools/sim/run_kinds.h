@@ -33,9 +33,13 @@ struct RunKind {
     kBriefJumps,
     // Wall clocks jump and are followed, and the operator resets times. No hold may end early.
     kFollowedJumps,
-    // One wall clock is slow while another server is silent, so that groups' times stand still. No
+    // One wall clock is slow while another server is silent, so that only two are heard. No
     // hold may end early.
     kSlowClock,
+    // The same jumps, small steps, slow and paused clocks, and reboots with wrong clocks. No hold
+    // may
+    // end early.
+    kWrongClocks,
   };
 
   Family family = kPassingFaults;
@@ -46,8 +50,9 @@ struct RunKind {
     return family == kTwoBadDisks || family == kLostServersReturn ||
            family == kDisksOfDifferentAges;
   }
+  bool has_followed_jumps() const { return family == kFollowedJumps || family == kWrongClocks; }
   bool has_jumps() const {
-    return family == kBriefJumps || family == kFollowedJumps || family == kSlowClock;
+    return family == kBriefJumps || family == kSlowClock || has_followed_jumps();
   }
 };
 

@@ -18,6 +18,7 @@ class SimulatedServer final : private Process {
   const std::string& address() const { return host_.address(); }
   PeerId id() const { return server_id(address()); }
   Host& host() { return host_; }
+  const Host& host() const { return host_; }
   const std::string& machine() const {
     return settings.control_plane.machine.empty() ? address() : settings.control_plane.machine;
   }

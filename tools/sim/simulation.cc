@@ -29,9 +29,6 @@ constexpr Duration kCallLimit = 10s;
 constexpr Duration kSettlingTime = 45s;
 // For the groups that can serve after the loss of two disks to do so.
 constexpr Duration kTimeToServeAgain = 15s;
-// How much of its time a hold may lose when clocks are followed: the most by which two groups may
-// differ when it moves between them.
-constexpr std::chrono::milliseconds kMostLostToJumps = 1s;
 constexpr std::array kOutcomeNames = {"done", "no", "bad input", "refused", "unknown"};
 
 // In any replica, and also in a branch that is sealed.
@@ -325,25 +322,17 @@ class Simulation {
 
   // A last jump passes every time that a group has had, and every date that it has barred.
   std::string pass_the_wrong_times() {
-    if (kind_.family != RunKind::kFollowedJumps) return "";
+    if (!kind_.has_followed_jumps()) return "";
     cluster_.skip_to_furthest_clock();
     cluster_.skip_ahead(1h);
-    cluster_.wait(model_.cluster.server.clock_jump_wait + 1s);
+    cluster_.wait(model_.cluster.server.home.jump_wait + 1s);
     return "";
   }
 
-  // The usual check excuses every hold once a server's clock has been wrong. This one does not.
+  // No group follows a brief jump, so there holds must end on time as well.
   std::string check_holds() {
-    checked_ = true;
-    check::History& history = cluster_.history();
-    history.clocks_wrong_from = kNever;
-    if (kind_.family == RunKind::kBriefJumps) return cluster_.check_history();
-    for (Call& call : history.calls) {
-      if (!call.ttl || kind_.family != RunKind::kFollowedJumps) continue;
-      call.ttl = std::max(*call.ttl - kMostLostToJumps, 1ms);
-    }
-    const check::Verdict verdict = check::check_history(history);
-    return verdict.ok() ? "" : describe(verdict.violations.front(), history);
+    if (kind_.family == RunKind::kBriefJumps) cluster_.excuse_no_wall_clock();
+    return check_promises();
   }
 
   // The checker lets a hold last for ever. Here each must go, unread, and nothing else with it.
@@ -359,28 +348,22 @@ class Simulation {
       return call.final && call.kind == Kind::kScan && !call.scan.reverse;
     });
     std::set<std::string> ending;
-    WallTime latest = cluster_.right_time();
     for (const RowView view : last_scan->result.rows) {
       const Row row(view);
       if (row.expires_at.has_value() != holds.contains(row.value)) return misdated(row);
       if (row.expires_at) ending.insert(row.value);
-      latest = std::max(latest, row.expires_at.value_or(latest));
     }
 
-    if (model_.cluster.server.clock_jump_wait == 0s) {
-      cluster_.skip_ahead(latest - cluster_.right_time());
-    } else if (std::string failure = pass_the_time_of_holds(); !failure.empty()) {
-      return failure;
-    }
+    if (std::string failure = pass_the_time_of_holds(); !failure.empty()) return failure;
     const auto all_gone = [&] { return std::ranges::none_of(cluster_.servers(), stores_holds); };
     if (!cluster_.wait_until(all_gone, kRecoveryLimit)) return "A hold outlived its time.";
     return scan_after_holds(holds, ending);
   }
 
-  // Servers that guard their clocks take no jump for time that has passed. They move the ends of
-  // their holds by it, so those are read again once the last jump has been followed.
+  // Groups take no jump for time that has passed. They move the ends of their holds by it, so those
+  // are read again once the last jump has been followed.
   std::string pass_the_time_of_holds() {
-    cluster_.wait(model_.cluster.server.clock_jump_wait + 1s);
+    cluster_.wait(model_.cluster.server.home.jump_wait + 1s);
     std::string failure = demand_answers({{.kind = Kind::kScan, .scan = {.timeout = kCallLimit}}});
     WallTime latest = cluster_.right_time();
     for (const RowView row : cluster_.history().calls.back().result.rows) {

@@ -21,7 +21,7 @@ class TimeLeft : public testing::Test {
   static ClusterSettings settings(bool at_relay) {
     ClusterSettings settings = eager_to_mirror();
     settings.servers = 5;
-    settings.server.clock_jump_wait = kJumpWait;
+    settings.server.home.jump_wait = kJumpWait;
     if (!at_relay) return settings;
     settings.server.home.comfortable_load = 1;
     std::swap(settings.client.walker.ranges, settings.server.walker.ranges);

@@ -16,7 +16,7 @@ constexpr auto kJumpWait = 20s;
 
 ClusterSettings six_that_ignore_jumps() {
   ClusterSettings settings{.servers = 6};
-  settings.server.clock_jump_wait = kJumpWait;
+  settings.server.home.jump_wait = kJumpWait;
   return settings;
 }
 
@@ -179,7 +179,6 @@ TEST_F(WrongTime, TheOperatorSetsItBackAndNothingReturnsOrRunsTwice) {
   ASSERT_TRUE(alice.insert("hold", "alice", {.ttl = kJumpWait + 3s}).ok());
   ASSERT_TRUE(alice.insert("long hold", "alice", {.ttl = 1h}).ok());
   const WallTime end = alice.get("long hold").expires_at.value();
-  const WallTime followed_at = cluster.right_time() + kJumpWait;
   set_clocks_ahead_for_a_while();
   ASSERT_EQ(bob.get("hold").outcome, Outcome::kNo);
   EXPECT_NE(cluster.reset_time().find("ahead of this machine's"), std::string::npos);
@@ -188,13 +187,15 @@ TEST_F(WrongTime, TheOperatorSetsItBackAndNothingReturnsOrRunsTwice) {
   cluster.wait(1s);
   EXPECT_TRUE(status_advises_a_reset());
   EXPECT_EQ(bob.put("plain", "bob").outcome, Outcome::kDone);
-  EXPECT_EQ(bob.insert("seat 1", "early", {.ttl = 2s}).outcome, Outcome::kRefused);
+  ASSERT_EQ(bob.insert("seat 0", "early", {.ttl = 1s}).outcome, Outcome::kDone);
+  cluster.wait(900ms);
+  EXPECT_EQ(alice.get("seat 0").value, "early");
+  cluster.wait(250ms);
+  EXPECT_EQ(alice.get("seat 0").outcome, Outcome::kNo);
 
   ASSERT_EQ(cluster.reset_time(), "");
   EXPECT_FALSE(status_advises_a_reset());
-  // What has passed since the group last logged a time does not count towards a hold.
-  EXPECT_THAT(bob.get("long hold").expires_at.value(),
-              AllOf(Ge(end), Le(end + (cluster.right_time() - followed_at))));
+  EXPECT_EQ(bob.get("long hold").expires_at, end);
   for (SimulatedServer& server : cluster.servers()) server.cut_power();
   for (SimulatedServer& server : cluster.servers()) server.start();
   ASSERT_EQ(cluster.wait_until_healthy(), "");
@@ -276,7 +277,7 @@ class WrongAtBoot : public testing::Test {
     EXPECT_EQ(alice.get("hold").outcome, Outcome::kNo);
   }
 
-  Cluster cluster{{.servers = 3, .server = {.clock_jump_wait = 10min}}};
+  Cluster cluster{{.servers = 3, .server = {.home = {.jump_wait = 10min}}}};
   SimulatedClient& alice = cluster.add_client();
 };
 

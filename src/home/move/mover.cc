@@ -7,6 +7,7 @@
 #include "base/probes.h"
 #include "base/serialize.h"
 #include "group/slice.h"
+#include "home/move/moved_holds.h"
 
 namespace roamtree::home {
 namespace {
@@ -143,7 +144,7 @@ void Mover::advance(GroupId target, Move& move, Instant now) {
       return measure(move);
     case Stage::kAsking:
       if (now < move.ask_at) return;
-      move.purpose.burden.set_source_time_ms(leadership_.clocks().median_ms());
+      move.purpose.burden.set_source_time_ms(leadership_.time_ms());
       *ask(target, move, now).mutable_ask() = move.purpose.burden;
       return;
     case Stage::kAgreed:
@@ -201,7 +202,9 @@ void Mover::offer(GroupId target, Move& move, Instant now) {
       leadership_.group().owned_branches().find(Position{move.range.low})->branch.summary.pages;
   packed->slice.set_number(partner(target).last_sent);
   const size_t bytes = std::max(packed->slice.ByteSizeLong(), kUsualOfferBytes);
-  *ask(target, move, now).mutable_offer() = std::move(packed->slice);
+  pb::MoveMessage& message = ask(target, move, now);
+  *message.mutable_offer() = std::move(packed->slice);
+  *message.mutable_present() = present_time_of(leadership_);
   move.ask_at += kTimePerFurtherByte * static_cast<int64_t>(bytes - kUsualOfferBytes);
 }
 

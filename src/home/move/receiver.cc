@@ -1,19 +1,18 @@
 #include "home/move/receiver.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/probes.h"
 #include "group/slice.h"
+#include "home/move/moved_holds.h"
 
 namespace roamtree::home {
 namespace {
 
-// A hold ends by the time of the group that it is in, so it moves only between groups whose times
-// agree to within this. A source gives up sooner on a question that is so long on its way.
-constexpr uint64_t kMostDisagreementMs = 1000;
-// No hold moves for this long after either group has shifted its holds, since the times may have
-// been compared before that, and the other group may be about to shift too.
-constexpr uint64_t kRestAfterShiftMs = 10'000;
+// Two groups whose times need no relabelling differ by no more than this. If they differ by more,
+// one of them is wrong, and the keys are better left where they are.
+constexpr int64_t kMostDisagreementMs = 2000;
 // The time of every group is beyond this.
 constexpr uint64_t kPassedLimitMs = 1;
 
@@ -34,11 +33,14 @@ void Receiver::receive(PeerId from, pb::MoveMessage& message) {
   } else if (message.has_ask()) {
     answer(path).set_agree(agrees_to(message.ask()));
   } else if (message.has_offer()) {
-    receive_offer(path, *message.mutable_offer());
+    receive_offer(path, message);
   }
 }
 
 void Receiver::turn() {
+  for (auto offer = offers_.begin(); offer != offers_.end();) {
+    offer = adopt_holds(offer->second) ? offers_.erase(offer) : std::next(offer);
+  }
   std::erase_if(adoptions_, [&](const auto& entry) {
     const auto& [source, adoption] = entry;
     const pb::MoveOutcome& outcome =
@@ -57,11 +59,12 @@ void Receiver::turn() {
 bool Receiver::agrees_to(const pb::Burden& burden) {
   if (!leadership_.replica().is_warm()) return false;
   if (commits_on_one_disk() || !leadership_.replica().voters_without_room().empty()) return false;
-  if (is_ahead_of(burden.source_time_ms())) {
+  const auto ahead_ms = static_cast<int64_t>(leadership_.time_ms() - burden.source_time_ms());
+  if (ahead_ms > kMostDisagreementMs) {
     RT_REACHED("time: a group that was ahead declined a slice");
     return false;
   }
-  if (burden.has_holds() && is_behind(burden.source_time_ms())) return false;
+  if (burden.has_holds() && ahead_ms < -kMostDisagreementMs) return false;
   if (burden.has_joins_at()) {
     const Position neighbour{burden.joins_at(), burden.joins_left()};
     if (leadership_.group().owned_branches().find(neighbour) == nullptr ||
@@ -79,62 +82,61 @@ bool Receiver::commits_on_one_disk() const {
   return leadership_.replica().status().membership.quorum() < 2;
 }
 
-// Whether this group's time is so far ahead of the source's clocks that the slice's rows would
-// expire early here.
-bool Receiver::is_ahead_of(uint64_t source_ms) const {
-  return source_ms != 0 && leadership_.time_ms() > source_ms + kMostDisagreementMs;
-}
-
-// The same if they would expire late. A reset of the source's time would not mend that.
-bool Receiver::is_behind(uint64_t source_ms) const {
-  return source_ms >
-         std::max(leadership_.time_ms(), leadership_.clocks().median_ms()) + kMostDisagreementMs;
-}
-
-// The latest time at which this group may adopt a slice that has holds. The slice's time may be
-// old, so it shows only a large lead of this group's.
-uint64_t Receiver::time_limit_for(const pb::Slice& slice) const {
-  const uint64_t shifted_at_ms =
-      std::max(slice.shifted_at_ms(), leadership_.group().hold_shift().shifted_at_ms());
-  if (slice.time_ms() < shifted_at_ms + kRestAfterShiftMs || is_behind(slice.time_ms())) {
-    return kPassedLimitMs;
-  }
-  return slice.time_ms() + most_time_apart_ / 1ms;
-}
-
-void Receiver::receive_offer(const ReturnPath& path, pb::Slice& slice) {
+// An offer that has been logged already is answered once that entry has been applied.
+bool Receiver::is_new(const ReturnPath& path, uint64_t number) {
   const GroupId source{path.asker.group()};
-  const uint64_t number = slice.number();
   const uint64_t settled =
       leadership_.group().owned_branches().partner(source).last_received.number();
   const auto proposed = adoptions_.find(source);
   const uint64_t newest = proposed == adoptions_.end() ? settled : proposed->second.number;
-  if (number < newest) {
-    RT_REACHED("move: an offer came after its move was over");
+  if (number < newest) RT_REACHED("move: an offer came after its move was over");
+  if (number == newest) adoptions_[source] = {path, number};
+  return number > newest;
+}
+
+void Receiver::receive_offer(const ReturnPath& path, pb::MoveMessage& message) {
+  pb::Slice& slice = *message.mutable_offer();
+  // If the slice needs a higher feature level, the source will offer it again, and by then this
+  // group's level will have risen too.
+  if (!is_new(path, slice.number()) || !group::is_well_formed(slice) ||
+      slice.feature_level() > raw(leadership_.group().level())) {
     return;
   }
-  if (number > newest) {
-    // If the slice needs a higher feature level, the source will offer it again, and by then this
-    // group's level will have risen too.
-    if (!group::is_well_formed(slice) || slice.feature_level() > raw(leadership_.group().level())) {
-      return;
-    }
-    if (leadership_.is_shifting_holds()) return;
-    pb::Command command;
-    // Its voters or its time may have changed since it agreed. The refusal must be logged, since
-    // only that lets the source take the keys back.
-    if (commits_on_one_disk()) {
-      command.mutable_adopt()->set_time_limit_ms(kPassedLimitMs);
-    } else if (group::has_holds(slice)) {
-      // An entry with no stamp would be judged by a time that may be long past.
-      if (leadership_.clocks().earliest_ms() == 0) return;
-      command.mutable_adopt()->set_time_limit_ms(time_limit_for(slice));
-    }
-    command.mutable_adopt()->set_source(raw(source));
-    command.mutable_adopt()->mutable_slice()->Swap(&slice);
-    if (!leadership_.propose(command)) return;
-  }
-  adoptions_[source] = {path, number};
+  if (!group::has_holds(slice)) return adopt(path, slice, /*refuses=*/false);
+  const GroupId source{path.asker.group()};
+  const auto waiting = offers_.find(source);
+  if (waiting != offers_.end() && waiting->second.slice.number() >= slice.number()) return;
+  // Release 0.4.0 states only its latest stamp.
+  if (!message.has_present()) message.mutable_present()->set_earliest_ms(slice.time_ms());
+  offers_[source] = {path, std::move(slice), message.present(), clock_.now(),
+                     leadership_.take_read_ticket()};
+}
+
+// Returns false if the offer must wait.
+bool Receiver::adopt_holds(Offer& offer) {
+  if (leadership_.group().is_frozen() || !is_new(offer.path, offer.slice.number())) return true;
+  if (leadership_.confirmed_reads() < offer.ticket) return false;
+  leadership_.reread_clocks();
+  const Duration age = clock_.now() - offer.came_at;
+  const std::optional<int64_t> shift_ms = shift_for(offer.present, leadership_, age);
+  if (!shift_ms) return false;
+  const bool refuses = std::abs(*shift_ms) > kMostDisagreementMs;
+  if (!refuses) group::shift_holds(offer.slice, *shift_ms);
+  adopt(offer.path, offer.slice, refuses);
+  return true;
+}
+
+// This group's voters or its time may have changed since it agreed. A refusal must be logged, since
+// only that lets the source take the keys back.
+void Receiver::adopt(const ReturnPath& path, pb::Slice& slice, bool refuses) {
+  if (leadership_.is_shifting_holds()) return;
+  const GroupId source{path.asker.group()};
+  const uint64_t number = slice.number();
+  pb::Command command;
+  if (refuses || commits_on_one_disk()) command.mutable_adopt()->set_time_limit_ms(kPassedLimitMs);
+  command.mutable_adopt()->set_source(raw(source));
+  command.mutable_adopt()->mutable_slice()->Swap(&slice);
+  if (leadership_.propose(command)) adoptions_[source] = {path, number};
 }
 
 void Receiver::record(const ReturnPath& path, const pb::Route& route) {

@@ -17,12 +17,12 @@ namespace roamtree::home {
 class Receiver {
  public:
   Receiver(Leadership& leadership, MoveChannel& move_channel, const Mover& mover,
-           balance::LoadMeter& meter, Duration most_time_apart)
+           balance::LoadMeter& meter, const Clock& clock)
       : leadership_(leadership),
         move_channel_(move_channel),
         mover_(mover),
         meter_(meter),
-        most_time_apart_(most_time_apart) {}
+        clock_(clock) {}
 
   // May take bytes out of the message.
   void receive(PeerId from, pb::MoveMessage& message);
@@ -33,6 +33,14 @@ class Receiver {
     ReturnPath path;
     uint64_t number = 0;
   };
+  // An offer of holds waits until a majority has told the time (home/member_clocks.h).
+  struct Offer {
+    ReturnPath path;
+    pb::Slice slice;
+    pb::PresentTime present;
+    Instant came_at;
+    raft::ReadTicket ticket;
+  };
   struct Recording {
     ReturnPath path;
     pb::Route route;
@@ -40,10 +48,10 @@ class Receiver {
 
   bool agrees_to(const pb::Burden& burden);
   bool commits_on_one_disk() const;
-  bool is_ahead_of(uint64_t source_ms) const;
-  bool is_behind(uint64_t source_ms) const;
-  uint64_t time_limit_for(const pb::Slice& slice) const;
-  void receive_offer(const ReturnPath& path, pb::Slice& slice);
+  void receive_offer(const ReturnPath& path, pb::MoveMessage& message);
+  bool is_new(const ReturnPath& path, uint64_t number);
+  bool adopt_holds(Offer& offer);
+  void adopt(const ReturnPath& path, pb::Slice& slice, bool refuses);
   void record(const ReturnPath& path, const pb::Route& route);
   pb::MoveMessage& answer(const ReturnPath& path);
 
@@ -51,8 +59,10 @@ class Receiver {
   MoveChannel& move_channel_;
   const Mover& mover_;
   balance::LoadMeter& meter_;
-  const Duration most_time_apart_;
+  const Clock& clock_;
 
+  // By source.
+  std::map<GroupId, Offer> offers_;
   // Entries that are proposed and not yet answered: adoptions by source, and routes by log index.
   std::map<GroupId, Adoption> adoptions_;
   std::map<replica::LogIndex, Recording> recordings_;

@@ -47,6 +47,7 @@ class Host : public Network {
 
   const std::string& address() const { return address_; }
   MachineClock& clock() { return clock_; }
+  const MachineClock& clock() const { return clock_; }
   // The host whose turn is running, if any. For log lines.
   static const Host* current();
 

@@ -26,16 +26,26 @@ WallTime MachineClock::wall() const {
   return kBeginning + std::chrono::floor<std::chrono::milliseconds>(elapsed);
 }
 
+Duration MachineClock::wall_less_monotonic() const {
+  return kBeginning.time_since_epoch() + wall_error_ + (busy_until() - reading_at(busy_until()));
+}
+
+bool MachineClock::is_synchronised() const {
+  return daemon_ == Daemon::kWhileRight ? wall_error_ == 0s : daemon_ == Daemon::kAlways;
+}
+
 void MachineClock::set_rate(double rate) {
   reading_then_ = reading_at(busy_until());
   rate_set_at_ = busy_until();
   rate_ = rate;
+  if (rate < 1) slow_since_ = std::min(slow_since_, scheduler_.now());
 }
 
 void MachineClock::set_stopped(bool stopped) {
   if (stopped == stopped_) return;
   set_rate(rate_);
   stopped_ = stopped;
+  slow_since_ = std::min(slow_since_, scheduler_.now());
 }
 
 void MachineClock::set_stalls(double chance, Duration longest) {

@@ -21,15 +21,23 @@ class MachineClock final : public Clock {
 
   Instant now() const override;
   WallTime wall() const override;
+  Duration wall_less_monotonic() const override;
+  bool is_synchronised() const override;
 
   // From now on the monotonic clock shows `rate` seconds for each true one.
   void set_rate(double rate);
   // While it is stopped, the monotonic clock stands still. It never makes up for that time.
   void set_stopped(bool stopped);
   // Steps the monotonic clock ahead, as a machine's does while it is suspended.
-  void skip(Duration length) { reading_then_ += length; }
+  void skip(Duration length) {
+    reading_then_ += length;
+    origin_ += length;
+  }
   // Steps the wall clock to the right time plus `error`.
   void set_wall_error(Duration error) { wall_error_ = error; }
+  // When the kernel says that the wall clock is synchronised.
+  enum class Daemon { kWhileRight, kNever, kAlways };
+  void set_daemon(Daemon daemon) { daemon_ = daemon; }
   // Each reading has this chance of taking up to `longest`.
   void set_stalls(double chance, Duration longest);
 
@@ -38,6 +46,9 @@ class MachineClock final : public Clock {
     busy_until_ = busy_until() + work;
     spent_ += work;
   }
+  // When the monotonic clock first ran slow or stopped, and how much time it has lost by now.
+  Instant slow_since() const { return slow_since_; }
+  Duration lost() const { return busy_until() - reading_at(busy_until()) + origin_; }
   Duration spent() const { return spent_; }
   Instant busy_until() const { return std::max(busy_until_, scheduler_.now()); }
   // The first moment at which `now` returns at least `reading`.
@@ -52,9 +63,13 @@ class MachineClock final : public Clock {
   mutable Duration spent_{};
   Instant rate_set_at_{};
   Instant reading_then_;
+  // What the monotonic clock would have said at the beginning, had it never lost time.
+  Duration origin_ = reading_then_.time_since_epoch();
+  Instant slow_since_ = kNever;
   double rate_ = 1;
   bool stopped_ = false;
   Duration wall_error_{};
+  Daemon daemon_ = Daemon::kWhileRight;
   double stall_chance_ = 0;
   Duration longest_stall_{};
 };

@@ -1,0 +1,108 @@
+#include "home/anchoring.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/probes.h"
+
+namespace roamtree::home {
+namespace {
+
+// Operations on holds wait for as long as one vote is ahead, so no patience goes beyond this.
+constexpr int64_t kMostSpreadMs = 1000;
+
+bool is_bounded(const net::HeardClock& clock) { return clock.echoed_ms != 0; }
+
+}  // namespace
+
+Anchoring::Anchoring(std::span<const PeerId> voters, const HeardMembers& heard, uint64_t logged_ms,
+                     const SteadyTime& own, pb::Timekeeping& timekeeping)
+    : voters_(voters),
+      heard_(heard),
+      logged_ms_(static_cast<int64_t>(logged_ms) - own.ms),
+      own_(own),
+      timekeeping_(timekeeping) {}
+
+// No hold counts from before the latest stamp, so the time may always go on from there.
+Anchoring::Bounds Anchoring::bounds() const {
+  const Bounds logged{logged_ms_, logged_ms_, own_.wall_lead_ms - logged_ms_, own_.is_synchronised};
+  const Votes cast = votes();
+  if (!cast.has_majority()) return logged;
+  const int64_t least_ms = cast.reached_by_most(
+      [](const Votes::Vote& vote) { return vote.clock->least_ahead_ms + vote.offset_ms; });
+  const int64_t most_ms = cast.reached_by_most(
+      [](const Votes::Vote& vote) { return vote.clock->most_ahead_ms + vote.offset_ms; });
+  if (most_ms + kClockToleranceMs < logged_ms_) return logged;
+  const std::optional<int64_t> synchronised_ms = cast.synchronised_lead_ms();
+  return {least_ms, most_ms, synchronised_ms.value_or(cast.wall_lead_ms()),
+          synchronised_ms.has_value()};
+}
+
+bool Anchoring::needs_anchor(const HeardMember& member, const Bounds& time,
+                             int64_t most_ahead_ms) const {
+  const std::optional<int64_t> offset_ms = offset_of(member.id, member.clock.stamp, &timekeeping_);
+  return !offset_ms || member.clock.least_ahead_ms + *offset_ms > time.most_ms + most_ahead_ms ||
+         member.clock.most_ahead_ms + *offset_ms < time.least_ms - kClockToleranceMs;
+}
+
+bool Anchoring::is_voter(const pb::Timekeeping::Anchor& anchor) const {
+  return std::ranges::count(voters_, PeerId{anchor.member()}) != 0;
+}
+
+bool Anchoring::is_needed() const {
+  const Bounds time = bounds();
+  const auto has_need = [&](const HeardMember& member) {
+    return needs_anchor(member, time, kClockToleranceMs);
+  };
+  return std::ranges::any_of(heard_, has_need) ||
+         !std::ranges::all_of(timekeeping_.anchors(), std::bind_front(&Anchoring::is_voter, this));
+}
+
+bool Anchoring::begin_anew(std::optional<int64_t> lead_ms, bool trusts_any_clock) {
+  timekeeping_.clear_anchors();
+  const auto is_trusted = [&](const HeardMember& member) {
+    return trusts_any_clock || member.clock.stamp.is_synchronised;
+  };
+  if (!lead_ms ||
+      std::cmp_less_equal(std::ranges::count_if(heard_, is_trusted), voters_.size() / 2)) {
+    return false;
+  }
+  for (const HeardMember& member : heard_) {
+    if (is_trusted(member)) set_anchor(member, member.clock.stamp.wall_lead_ms - *lead_ms);
+  }
+  return true;
+}
+
+void Anchoring::mend(bool is_patient) {
+  const Bounds time = bounds();
+  const bool can_outvote = votes().all().size() > votes().majority();
+  const int64_t most_ahead_ms = is_patient && !can_outvote ? kMostSpreadMs : kClockToleranceMs;
+  for (const HeardMember& member : heard_) {
+    const net::HeardClock& clock = member.clock;
+    if (!is_bounded(clock) || !needs_anchor(member, time, most_ahead_ms)) continue;
+    const int64_t safe_ms = time.least_ms - clock.most_ahead_ms;
+    const int64_t by_walls_ms = clock.stamp.wall_lead_ms - time.wall_lead_ms;
+    const bool is_possible =
+        safe_ms < by_walls_ms && by_walls_ms <= time.most_ms - clock.least_ahead_ms;
+    const bool are_synchronised = time.is_synchronised && clock.stamp.is_synchronised;
+    RT_REACHED("time: a member was anchored");
+    set_anchor(member, is_possible && prefers_wall_clocks(by_walls_ms - safe_ms, are_synchronised)
+                           ? by_walls_ms
+                           : safe_ms);
+  }
+  auto& anchors = *timekeeping_.mutable_anchors();
+  const auto is_former = [&](const pb::Timekeeping::Anchor& anchor) { return !is_voter(anchor); };
+  anchors.erase(std::remove_if(anchors.begin(), anchors.end(), is_former), anchors.end());
+}
+
+void Anchoring::set_anchor(const HeardMember& member, int64_t offset_ms) {
+  auto& anchors = *timekeeping_.mutable_anchors();
+  const auto found = std::ranges::find(anchors, raw(member.id), &pb::Timekeeping::Anchor::member);
+  pb::Timekeeping::Anchor& anchor = found != anchors.end() ? *found : *anchors.Add();
+  anchor.set_member(raw(member.id));
+  anchor.set_steady_id(member.clock.stamp.id);
+  anchor.set_offset_ms(offset_ms);
+}
+
+}  // namespace roamtree::home

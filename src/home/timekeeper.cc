@@ -1,0 +1,225 @@
+#include "home/timekeeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <vector>
+
+#include "base/probes.h"
+#include "base/serialize.h"
+#include "home/anchoring.h"
+#include "home/group_state_machine.h"
+
+namespace roamtree::home {
+namespace {
+
+constexpr Duration kLookInterval = 50ms;
+constexpr uint64_t kTimeIntervalMs = 1000;
+// Of two votes that differ a little, the later stays for this long, in case the third returns.
+constexpr Duration kPatience = 2s;
+// Several heartbeats.
+constexpr Duration kWaitForOldHome = 250ms;
+
+// The logged lead stays true of the holds that were dated under it. So it is dropped only when the
+// clocks can no longer bear it out, and it is in the way of a new hold.
+void note_synchronised_lead(std::optional<int64_t> lead_ms, bool is_in_the_way,
+                            pb::Timekeeping& wanted) {
+  if (!lead_ms) {
+    if (is_in_the_way) wanted.clear_synchronised_lead_ms();
+  } else if (!wanted.has_synchronised_lead_ms() ||
+             std::abs(*lead_ms - wanted.synchronised_lead_ms()) > kClockToleranceMs) {
+    wanted.set_synchronised_lead_ms(*lead_ms);
+  }
+}
+
+void bridge_outage(Anchoring& anchoring, pb::Timekeeping& wanted) {
+  std::optional<int64_t> lead_ms;
+  if (wanted.has_synchronised_lead_ms()) lead_ms = wanted.synchronised_lead_ms();
+  if (anchoring.begin_anew(lead_ms, planted(Bug::kTrustUnsynchronisedClocks))) {
+    RT_REACHED("time: synchronised clocks vouched for an outage");
+    return;
+  }
+  RT_REACHED("time: an outage counted as nothing");
+  wanted.clear_synchronised_lead_ms();
+  wanted.set_walls(pb::Timekeeping::UNCOMPARED);
+}
+
+void relabel(int64_t by_ms, pb::Timekeeping& wanted) {
+  for (pb::Timekeeping::Anchor& anchor : *wanted.mutable_anchors()) {
+    anchor.set_offset_ms(anchor.offset_ms() + by_ms);
+  }
+  if (wanted.has_synchronised_lead_ms()) {
+    wanted.set_synchronised_lead_ms(wanted.synchronised_lead_ms() - by_ms);
+  }
+  wanted.clear_walls();
+  wanted.clear_walls_since_ms();
+}
+
+}  // namespace
+
+bool Timekeeper::may_log(Instant now) const {
+  return leadership_.has_applied(logged_at_) && leadership_.is_followed(now);
+}
+
+void Timekeeper::turn(Instant now) {
+  const bool is_shifting = leadership_.is_shifting_holds();
+  if ((!is_shifting && now < look_at_ && !leadership_.is_date_wanted()) || !may_log(now)) return;
+  if (!is_shifting) {
+    look_at_clocks(now, /*follows_at_once=*/false);
+  } else if (leadership_.group().hold_shift().is_under_way()) {
+    pb::Command command;
+    command.mutable_shift_holds();
+    log(command);
+  }
+}
+
+void Timekeeper::follow_wall_clocks(Instant now) {
+  if (may_log(now) && !leadership_.is_shifting_holds()) {
+    look_at_clocks(now, /*follows_at_once=*/true);
+  }
+}
+
+void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
+  look_at_ = now + kLookInterval;
+  const group::Group& group = leadership_.group();
+  if (group.level() < kAnchoredTime) {
+    // Only a jump that members of release 0.4.0 have followed leaves such a group without a time,
+    // and only a home of that release can log it.
+    if (!group.has_begun() || leadership_.clocks().earliest_ms() != 0) return need_.reset();
+    if (!need_) need_ = {.since = now};
+    if (now >= need_->since + kWaitForOldHome && leadership_.hand_over()) need_.reset();
+    return;
+  }
+  const pb::Timekeeping* logged = group.time().timekeeping();
+  pb::Timekeeping wanted = logged != nullptr ? *logged : pb::Timekeeping();
+  HeardMembers heard = leadership_.clocks().heard();
+  mend_anchors(heard, wanted, now);
+  const bool is_date_wanted = leadership_.is_date_wanted();
+  leadership_.forget_wanted_date();
+  const Votes votes(leadership_.replica().members(), heard, &wanted);
+  if (!votes.has_majority()) return;
+  note_synchronised_lead(votes.synchronised_lead_ms(), is_date_wanted, wanted);
+  const int64_t due_ms = judge_wall_clocks(votes, wanted);
+  const int64_t by_ms =
+      follows_at_once ? votes.plain_wall_lead_ms(settings_.least_relabelling) : due_ms;
+  if (by_ms != 0) relabel(by_ms, wanted);
+
+  pb::Command command;
+  if (logged == nullptr || serialize(wanted) != serialize(*logged)) {
+    *command.mutable_keep_time()->mutable_timekeeping() = std::move(wanted);
+    command.mutable_keep_time()->set_relabel_ms(by_ms);
+    if (!log(command)) return;
+    need_.reset();
+    if (by_ms == 0) return;
+    spdlog::warn("Group {}'s time moves by {:+} s, to its wall clocks', and so do its holds' ends.",
+                 raw(group.id()), by_ms / 1000);
+  } else if (group.has_holds() &&
+             leadership_.time_ms() >= group.time().now_ms() + kTimeIntervalMs) {
+    // Any entry logs the time.
+    command.mutable_purge();
+    log(command);
+  }
+}
+
+// An older round trip may be from before a pause of this machine. Returns false while some member
+// that is in touch has yet to answer.
+bool Timekeeper::keep_only_new_round_trips(HeardMembers& heard, Instant now) {
+  if (!need_) {
+    need_ = {now, clock_.steady().ms};
+    leadership_.ask_all_voters();
+  }
+  const auto is_awaited = [&](PeerId member) {
+    const auto found = std::ranges::find(heard, member, &HeardMember::id);
+    return (found == heard.end() || found->clock.echoed_ms < need_->since_ms) &&
+           transport_.silence_of(member) < MemberClocks::kVoteLife;
+  };
+  if (now < need_->since + MemberClocks::kVoteLife &&
+      std::ranges::any_of(leadership_.replica().members(), is_awaited)) {
+    look_at_ = now;
+    return false;
+  }
+  for (auto& [id, clock] : heard) {
+    if (clock.echoed_ms >= need_->since_ms) continue;
+    clock.echoed_ms = 0;
+    clock.most_ahead_ms = net::HeardClock().most_ahead_ms;
+  }
+  return true;
+}
+
+void Timekeeper::mend_anchors(HeardMembers& heard, pb::Timekeeping& wanted, Instant now) {
+  const group::GroupTime& time = leadership_.group().time();
+  const std::vector<PeerId>& voters = leadership_.replica().members();
+  const SteadyTime own = clock_.steady();
+  const bool has_votes = Votes(voters, heard, &wanted).has_majority();
+  const bool is_new = time.now_ms() == 0 && !has_votes;
+  const uint64_t first_ms = is_new ? first_time_ms(own) : 0;
+  Anchoring anchoring(voters, heard, time.now_ms() + first_ms, own, wanted);
+  if (!anchoring.is_needed()) return need_.reset();
+  if (!keep_only_new_round_trips(heard, now) || heard.size() <= voters.size() / 2) return;
+
+  if (is_new) {
+    if (first_ms == 0) anchoring.begin_anew(0, /*trusts_any_clock=*/true);
+    wanted.set_walls(first_ms == 0 ? pb::Timekeeping::UNCOMPARED : pb::Timekeeping::AGREE);
+  } else if (time.timekeeping() == nullptr) {
+    // The group has just been upgraded, and the votes stay as they were.
+    for (const HeardMember& member : heard) anchoring.set_anchor(member, 0);
+  } else if (!has_votes) {
+    bridge_outage(anchoring, wanted);
+  }
+  anchoring.mend(/*is_patient=*/now < need_->since + kPatience);
+}
+
+// A new group begins at its members' wall clocks, and this is then zero. But if this server's wall
+// clock has jumped, and its other groups have not followed, it begins at their time.
+uint64_t Timekeeper::first_time_ms(const SteadyTime& own) const {
+  const int64_t wall_ms = own.ms + own.wall_lead_ms;
+  const int64_t first_ms =
+      std::clamp<int64_t>(transport_.groups_time().time_since_epoch().count(),
+                          std::min(own.ms, wall_ms), std::max(own.ms, wall_ms));
+  return std::abs(first_ms - wall_ms) > settings_.least_relabelling / 1ms ? first_ms : 0;
+}
+
+// Notes where the wall clocks are. Returns by how much the time is due to be relabelled.
+int64_t Timekeeper::judge_wall_clocks(const Votes& votes, pb::Timekeeping& wanted) const {
+  using Walls = pb::Timekeeping;
+  const int64_t lead_ms = votes.plain_wall_lead_ms(settings_.least_relabelling);
+  if (lead_ms == 0) {
+    const int64_t off_ms = -votes.reached_by_most(
+        [](const Votes::Vote& vote) { return -std::abs(vote.wall_lead_ms()); });
+    if (off_ms <= settings_.least_relabelling / 1ms) relabel(0, wanted);
+    return 0;
+  }
+  if (wanted.walls() == Walls::UNCOMPARED) return std::max<int64_t>(lead_ms, 0);
+  if (wanted.walls() == Walls::STAYED_BEHIND && lead_ms < 0) return 0;
+  const Walls::Walls side = lead_ms > 0 ? Walls::AHEAD : Walls::BEHIND;
+  if (wanted.walls() != side || wanted.walls_since_ms() == 0) {
+    RT_REACHED("time: most of a group's wall clocks differed from its time");
+    wanted.set_walls(side);
+    wanted.set_walls_since_ms(leadership_.time_ms());
+  }
+  if (leadership_.time_ms() < wanted.walls_since_ms() + settings_.jump_wait / 1ms) return 0;
+  if (lead_ms < 0) wanted.set_walls(Walls::STAYED_BEHIND);
+  return std::max<int64_t>(lead_ms, 0);
+}
+
+bool Timekeeper::log(pb::Command& command) {
+  const std::optional<replica::LogIndex> index = leadership_.propose(command);
+  logged_at_ = index.value_or(logged_at_);
+  return index.has_value();
+}
+
+std::optional<int64_t> median_offset_ms(const replica::Host& replicas, PeerId self,
+                                        const SteadyTime& own) {
+  std::vector<int64_t> offsets_ms;
+  for (const replica::Replica* replica : replicas.replicas()) {
+    const pb::Timekeeping* timekeeping = group_of(*replica).time().timekeeping();
+    const std::optional<int64_t> offset_ms = offset_of(self, own, timekeeping);
+    if (timekeeping != nullptr && offset_ms) offsets_ms.push_back(*offset_ms);
+  }
+  if (offsets_ms.empty()) return std::nullopt;
+  std::ranges::sort(offsets_ms);
+  return offsets_ms[(offsets_ms.size() - 1) / 2];
+}
+
+}  // namespace roamtree::home

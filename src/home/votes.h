@@ -1,0 +1,65 @@
+// The members' votes on their group's time, which group/group_time.h explains.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <span>
+
+#include "base/ids.h"
+#include "net/peer_clock.h"
+#include "proto/group.pb.h"
+
+namespace roamtree::home {
+
+// Clocks that differ by no more than this are taken to agree, since right ones differ a little.
+inline constexpr int64_t kClockToleranceMs = 20;
+
+// What a member adds to its steady clock to get its vote. Empty if it has no vote. `timekeeping` is
+// null for a group that has logged none.
+std::optional<int64_t> offset_of(PeerId member, const SteadyTime& steady,
+                                 const pb::Timekeeping* timekeeping);
+
+// A member that the home has heard lately, or the home itself.
+struct HeardMember {
+  PeerId id;
+  net::HeardClock clock;
+};
+using HeardMembers = absl::InlinedVector<HeardMember, 4>;
+
+class Votes {
+ public:
+  struct Vote {
+    const net::HeardClock* clock;
+    int64_t offset_ms;
+
+    // How far the member's wall clock is ahead of its vote. No delay of a packet blurs that.
+    int64_t wall_lead_ms() const { return clock->stamp.wall_lead_ms - offset_ms; }
+  };
+
+  // `heard` must outlive this.
+  Votes(std::span<const PeerId> voters, const HeardMembers& heard,
+        const pb::Timekeeping* timekeeping);
+
+  std::span<const Vote> all() const { return votes_; }
+  size_t majority() const { return majority_; }
+  bool has_majority() const { return votes_.size() >= majority_; }
+  // The highest value that a majority reaches. There must be a majority of votes.
+  int64_t reached_by_most(absl::FunctionRef<int64_t(const Vote&)> value_of) const;
+
+  // Most wall clocks are no further ahead than this of the time that most votes have reached. There
+  // must be a majority of votes.
+  int64_t wall_lead_ms() const;
+  // The same for synchronised clocks. Empty unless most members have one, and a vote.
+  std::optional<int64_t> synchronised_lead_ms() const;
+  // How far most wall clocks are ahead of the votes, or behind if negative. Zero unless most are
+  // further off than `least`, and on one side.
+  int64_t plain_wall_lead_ms(Duration least) const;
+
+ private:
+  absl::InlinedVector<Vote, 4> votes_;
+  size_t majority_;
+};
+
+}  // namespace roamtree::home
