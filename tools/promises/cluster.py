@@ -21,6 +21,7 @@ p.add_argument(
 p.add_argument("--watch", type=int, default=75, help="seconds for which a lasting fault is watched")
 p.add_argument("--group", type=int, help="aim every fault at this group")
 p.add_argument("--skew", action="store_true", help="half of the machines count leases 9%% slow")
+p.add_argument("--no-time-daemon", action="store_true", help="no clock is ever synchronised")
 p.add_argument("--tls", action="store_true")
 p.add_argument(
     "--large", action="store_true", help="keys of up to 1,024 bytes, and values of up to 16,384"
@@ -49,6 +50,8 @@ class Run:
     epoch = BEGAN  # Of the hot spots' schedule.
     program = A.old or NEW  # For commands and gateways.
     blind_since = None  # While the probe is cut off from a running server.
+    rebooted_at = None  # The first reboot of the present fault.
+    had_a_wrong_clock = False  # On a server, in the present fault.
 
 
 def sh(command, **how):
@@ -102,7 +105,7 @@ def wait(condition, seconds):
 
 class Host:
     DIALS = (
-        "wall_ns slow_ppm packet_us sync_us sync_errno bad_inode bad_offset".split()
+        "wall_ns slow_ppm packet_us sync_us sync_errno bad_inode bad_offset no_time_daemon".split()
     )  # As in shim.cc.
     count = 0
 
@@ -115,7 +118,7 @@ class Host:
             f"02:00:00:00:00:{Host.count:02x}",
         )
         open(name + ".dials", "wb").write(bytes(8 * len(Host.DIALS)))
-        self.turn(slow_ppm=90000 if A.skew and number % 2 else 0)
+        self.turn(slow_ppm=90000 if A.skew and number % 2 else 0, no_time_daemon=A.no_time_daemon)
         sh(
             f"ip netns add {name} && ip link add name {name} type veth peer name eth address {self.mac} netns {name} && ip link set dev {name} master hub up"
             f" && ip -n {name} addr add {self.ip}/24 dev eth && ip -n {name} link set eth up && ip -n {name} link set lo up"
@@ -194,7 +197,20 @@ class Server(Host):
     def send(self, number):
         self.process.send_signal(number)
 
+    def set_clock(self, seconds):
+        super().set_clock(seconds)
+        Run.had_a_wrong_clock |= seconds != 0
+
+    def lose_steady_clock(self):
+        """As a reboot does. docs/formats/data-directory.md tells where its note is."""
+        Run.rebooted_at = Run.rebooted_at or now()
+        lock = self.disk + "/data/lock"
+        if os.path.exists(lock):
+            about = os.stat(lock)
+            sh(f"rm -f /dev/shm/roamtree-0/{about.st_dev}-{about.st_ino}.clock.token")
+
     def wipe(self):
+        self.lose_steady_clock()
         shutil.rmtree(self.disk + "/data")
 
     def save(self):
@@ -207,6 +223,7 @@ class Server(Host):
         self.send(signal.SIGCONT)
 
     def roll_back(self):
+        self.lose_steady_clock()
         sh(
             f"rm -rf {self.disk}/data && cp -a {self.disk}.old {self.disk}/data && sync -f {self.disk}"
         )
@@ -270,6 +287,7 @@ def power_off(*victims):
     for s in victims:
         s.expected = False
         s.send(signal.SIGSTOP)
+        s.lose_steady_clock()
     for s in victims:
         fd = os.open(s.disk, os.O_RDONLY)
         fcntl.ioctl(

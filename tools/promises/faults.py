@@ -531,7 +531,7 @@ def unreadable(s, folder):
     s.turn(bad_inode=0)
 
 
-# Clocks. '@clock' tells the checker how early and how late a hold may end meanwhile.
+# Clocks. '@clock' tells the checker that some clock is not synchronised meanwhile.
 JUMPS = [-86400, -900, -60, 60, 900, 86400]
 
 
@@ -541,7 +541,7 @@ def one_clock_wrong(a, error, meanwhile):
     meanwhile()
     a.set_clock(0)
     sleep(3)
-    note("@clock", a.name, began, early=20, late=5100)
+    note("@clock", a.name, began)
 
 
 @tests("G29")
@@ -565,16 +565,14 @@ def wall_clock(a, b, c):
 def wrong_at_boot(a, b, c):
     def meanwhile():
         a.kill()
+        a.lose_steady_clock()
         a.set_clock(error)
         start(a)
         wait(is_healthy, 30)
         hold()
-        began = now()
+        Run.rebooted_at = None  # The other two have measured that.
         pause(b, a, c)
         pause(c, a, b)
-        sleep(0.5)
-        if error > 0:
-            note("@fast clock alone", a.name, began, late=error * 1000)
 
     one_clock_wrong(a, error := rng.choice(JUMPS + [100 - time.time()]), meanwhile)
 
@@ -594,18 +592,20 @@ def client_clock(a, b, c):
 @tests("G30")
 def all_clocks_jump(a, b, c):
     jump, victims = rng.choice(JUMPS), rng.choice([[a, b], [a, b, c], servers])
+    began = now()
     say("  ", victims, "by", jump, "s")
     for s in victims:
         s.set_clock(jump)
     expect(
         "G32",
-        wait(lambda: any("has jumped" in text for text in status().get("notes", [])), 5),
+        wait(lambda: any("The wall clock of" in text for text in status().get("notes", [])), 5),
         "status named the jump",
     )
     pause(a, b, c)
     hold(0.5, 2)
     for s in victims:
         s.set_clock(0)
+    note("@clock", "", began)
 
 
 @tests("O6")
@@ -635,8 +635,13 @@ def two_wrong_at_boot(a, b, c):
     say("  by", error, "s")
     for s in a, b:
         s.kill()
+        s.lose_steady_clock()
         s.set_clock(error)
     start(a, b)
+    # Only the outage counts as nothing, and not the time for which the clocks then stay wrong.
+    wait(lambda: not unserved(), 30)
+    note("@unmeasured", "", Run.rebooted_at, late=(now() - Run.rebooted_at) // 1000 + 1000)
+    Run.rebooted_at = None
     hold(8, 14)
     look()
     for s in a, b:
@@ -652,7 +657,8 @@ def two_wrong_at_boot(a, b, c):
         expect("G32", not status().get("healthy"), "status is not healthy while groups are ahead")
     reset_time(a, b, c)
     sleep(2)
-    note("@clock", "", began, early=10**9, late=10**9)
+    note("@clock", "", began)
+    note("@wrong time", "", began, late=abs(error) * 1000)
 
 
 # A second machine at one address.
@@ -1012,18 +1018,12 @@ def hurricane(a, b, c):
 @tests("G29")
 def wrong_clock_in_a_storm(a, b, c):
     def meanwhile():
-        began = now()
         a.kill()
+        a.lose_steady_clock()
         a.set_clock(error)
         start(a)
         storm(victim=rng.choice([None, a, b]), seconds=25)
         wait(is_healthy, 30)
-        note(
-            "@fast clock alone",
-            a.name,
-            began,
-            late=error * 1000 if error > 0 else (now() - began) // 1000,
-        )  # A slow one: until it is mended.
 
     one_clock_wrong(a, error := rng.choice(JUMPS + [-3, 3]), meanwhile)
 
@@ -1260,7 +1260,7 @@ SETS = {
         pause_clients kill_client kill_gateway rolling_restart kill_two kill_all stop_all power_all""",
     "damage": """rot_running rot_stopped rot_stopped lag_then_rot lag_then_rot rot_log rot_identity borrow_log swap_stores unreadable_log
         unreadable_log unreadable_store save_disks""",
-    "clocks": "wall_clock wall_clock wrong_at_boot wrong_at_boot client_clock all_clocks_jump all_clocks_jump reset_time two_wrong_at_boot",
+    "clocks": "wall_clock wall_clock wrong_at_boot wrong_at_boot client_clock all_clocks_jump all_clocks_jump reset_time two_wrong_at_boot power_all",
     "twins": "twin_empty twin_clone twin_empty twin_clone twin_glimpsed",
     "demotions": "dead_then_restart dead_then_wipe dead_then_roll_back dead_then_pause",
     "limits": "second_within_5s blackout_loses_one voter_lost hang_then_restart",

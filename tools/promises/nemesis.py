@@ -85,7 +85,7 @@ def set_up():
     say("seed", A.seed, sys.argv[2:])
     note(
         "@run",
-        "skew" if A.skew else "",
+        "skew" if A.skew else "no time daemon" if A.no_time_daemon else "",
         promises=["G28"] * A.skew + ["S1"] * A.tls + ["C1"] * A.large,
     )
     if A.tls:
@@ -125,6 +125,10 @@ def make(kind):
         healthy=now() if well else 0,
         promises=getattr(fault, "promises", []),
     )
+    if Run.rebooted_at and (A.no_time_daemon or Run.had_a_wrong_clock):
+        # A group also loses the second since it last logged its time.
+        note("@unmeasured", kind, Run.rebooted_at, late=(now() - Run.rebooted_at) // 1000 + 1000)
+    Run.rebooted_at, Run.had_a_wrong_clock = None, False
     if not well:
         expect(
             "I2",

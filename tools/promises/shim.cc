@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/timex.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -20,6 +21,8 @@ struct Dials {
   long packet_us;  // The cost of a send. It makes a few clients a crowd, which then uses relays.
   long sync_us, sync_errno;
   long bad_inode, bad_offset;  // A block that cannot be read until it is written.
+  long no_time_daemon;  // Without this, the kernel says synchronised whenever the wall clock is
+                        // right.
 };
 
 volatile Dials& dials() {
@@ -54,6 +57,10 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) {
   if (clock == CLOCK_BOOTTIME) ns -= long(__int128(ns) * dials().slow_ppm / 1'000'000);
   *time = {ns / 1'000'000'000, ns % 1'000'000'000};
   return 0;
+}
+
+extern "C" int adjtimex(timex* /*state*/) {
+  return dials().wall_ns == 0 && dials().no_time_daemon == 0 ? TIME_OK : TIME_ERROR;
 }
 
 extern "C" ssize_t send(int socket, const void* bytes, size_t size, int flags) {
