@@ -313,7 +313,7 @@ def test_the_old_program_is_shut_out_afterwards(fleet):
 def test_a_server_from_before_the_last_release_is_told_the_way_forward(new_fleet):
     server = new_fleet().servers[0]
     link = Link(server.address)
-    link.send(f"wall_ms: 1 feature_level: {OLD_LEVEL - 1} control {{ directory_query {{}} }}")
+    link.send(f"steady_ms: 1 feature_level: {OLD_LEVEL - 1} control {{ directory_query {{}} }}")
     wait_until(lambda: "Upgrade every server to 0.4.0 first, or stop them all" in server.log())
 
 

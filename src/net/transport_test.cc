@@ -204,7 +204,7 @@ TEST_F(TransportTest, IgnoresServersThatAreOlderThanItsRequiredLevel) {
   const auto is_heard_at = [&](FeatureLevel level) {
     pb::Packet packet;
     packet.set_sender(raw(server));
-    packet.set_wall_ms(1);
+    packet.set_steady_ms(1);
     packet.set_feature_level(raw(level));
     return transport.open(kDialled, packet.SerializeAsString()) != nullptr;
   };
