@@ -56,11 +56,25 @@ void ReplayDoubts::check_write(const group::Group& group, const pb::Command::Key
   const auto write = group::LoggedWrite::of(logged);
   // Whether such a write took effect depends on every one of its keys.
   if (write.traits().reach == walk::Reach::kNamedKeys) {
-    doubtful_ranges_ = union_of(doubtful_ranges_, write.keys_touched());
+    KeyRanges wide;
+    for (KeyRange& range : write.keys_touched()) {
+      if (range.high != successor_of(range.low)) {
+        wide.push_back(std::move(range));
+        continue;
+      }
+      if (write.kind == pb::Write::PREPARE) maybe_pinned_.insert(range.low);
+      doubtful_keys_.insert(std::move(range.low));
+    }
+    if (!wide.empty()) doubtful_ranges_ = union_of(doubtful_ranges_, wide);
     return;
   }
-  const bool is_doubtful = may_have_another_result(group, write);
-  for (std::string& key : keys_of(write)) {
+  std::vector<std::string> keys = keys_of(write);
+  // One pin holds up a whole load, and the group may not have had the same pins.
+  const bool is_doubtful = may_have_another_result(group, write) ||
+                           std::ranges::any_of(keys, [&](const std::string& key) {
+                             return maybe_pinned_.contains(key);
+                           });
+  for (std::string& key : keys) {
     if (is_doubtful || contains_key(unsure_seals_, key)) doubtful_keys_.insert(key);
     if (write.kind == pb::Write::LOAD) loaded_.insert(std::move(key));
   }

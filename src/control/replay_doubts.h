@@ -48,6 +48,7 @@ class ReplayDoubts {
   KeyRanges unsure_seals_;
   std::set<Request> skipped_;
   absl::flat_hash_set<std::string> loaded_;
+  absl::flat_hash_set<std::string> maybe_pinned_;
 
   std::set<std::string> doubtful_keys_;
   KeyRanges doubtful_ranges_;

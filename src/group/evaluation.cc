@@ -44,7 +44,8 @@ std::optional<int64_t> parse_number(std::string_view text) {
 
 }  // namespace
 
-void Evaluation::clear() {
+void Evaluation::clear(NodeId leaf_hint) {
+  leaf_hint_ = leaf_hint;
   steps_.clear();
   keys_.clear();
   places_.clear();
@@ -62,10 +63,12 @@ void Evaluation::add(uint32_t index, const walk::StepView& step, OwnedBranch& ow
 Verdict Evaluation::read_rows(uint64_t now_ms) {
   bool is_complete = true;
   bool is_pinned = false;
-  const tree::Node* leaf = nullptr;
+  const tree::Node* leaf = nodes_.peek(leaf_hint_);
+  if (leaf != nullptr && !leaf->is_leaf()) leaf = nullptr;
   for (Key& key : keys_) {
     const Position at{key.key};
     if (leaf == nullptr || !leaf->covers(at)) leaf = tree::descend(nodes_, key.owned->branch, at);
+    key.leaf = leaf;
     is_complete &= leaf != nullptr;
     if (const std::optional<tree::Row> row = leaf != nullptr ? leaf->find(key.key) : std::nullopt) {
       key.has_row = true;

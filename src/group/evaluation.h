@@ -34,6 +34,7 @@ class Evaluation {
   struct Key {
     std::string_view key;
     OwnedBranch* owned = nullptr;
+    const tree::Node* leaf = nullptr;
     bool is_written = false;
     // Whether its leaf has a row for it, and whether that has expired. An expired row counts as
     // absent, so it must be erased even if a step fails: no later read may find it.
@@ -48,7 +49,8 @@ class Evaluation {
 
   Evaluation(tree::NodeSource& nodes, const Intents& intents) : nodes_(nodes), intents_(intents) {}
 
-  void clear();
+  // `leaf_hint` is as in LoggedWrite.
+  void clear(NodeId leaf_hint);
   // `index` is the step's place in its write, and `owned` holds its key. The step's bytes must live
   // until the next `clear`.
   void add(uint32_t index, const walk::StepView& step, OwnedBranch& owned);
@@ -74,6 +76,7 @@ class Evaluation {
   tree::NodeSource& nodes_;
   const Intents& intents_;
 
+  NodeId leaf_hint_ = kNoNode;
   std::vector<Step> steps_;
   std::vector<Key> keys_;
   absl::flat_hash_map<std::string_view, size_t> places_;

@@ -27,16 +27,15 @@ bool RowEdits::stage(tree::Edit& edit) {
 
 bool RowEdits::stage_in_place(tree::Edit& edit) {
   const auto& [owned, change] = changes_.front();
-  const tree::Node* leaf = tree::descend(edit, owned->branch, Position{change.row.key});
-  if (leaf == nullptr) return false;
-  tree::Splice splice{.index = leaf->lower_bound(change.row.key)};
-  splice.removes = leaf->key_is(splice.index, change.row.key);
+  const tree::Node& leaf = *first_leaf_;
+  tree::Splice splice{.index = leaf.lower_bound(change.row.key)};
+  splice.removes = leaf.key_is(splice.index, change.row.key);
   if (change.kind == tree::RowChange::Kind::kPut) {
     key_ = change.row.key;
     value_ = change.row.value;
     splice.adds = {key_, value_, change.row.expiry};
   }
-  return edit.change_in_place(owned->branch, *leaf, splice);
+  return edit.change_in_place(owned->branch, leaf, splice);
 }
 
 tree::Branch& RowEdits::copy_of(OwnedBranch& owned) {

@@ -16,9 +16,10 @@ namespace roamtree::group {
 class RowEdits {
  public:
   void clear();
-  // The row's bytes must live until `stage`. No key may be given twice, and one that is to be
-  // erased must be present.
-  void add(OwnedBranch& owned, const tree::RowChange& change) {
+  // `leaf` covers the row, whose bytes must live until `stage`. No key may be given twice, and one
+  // that is to be erased must be present.
+  void add(OwnedBranch& owned, const tree::Node& leaf, const tree::RowChange& change) {
+    first_leaf_ = changes_.empty() ? &leaf : first_leaf_;
     changes_.emplace_back(&owned, change);
   }
   // Has the range erased, as by Edit::erase_range. It must be the only change.
@@ -42,6 +43,7 @@ class RowEdits {
 
   std::vector<std::pair<OwnedBranch*, tree::RowChange>> changes_;
   std::optional<Erasure> erasure_;
+  const tree::Node* first_leaf_ = nullptr;
   std::vector<std::pair<OwnedBranch*, tree::Branch>> copies_;
   // A row that is changed in place is read only when the edit is committed.
   std::string key_;

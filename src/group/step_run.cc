@@ -29,8 +29,8 @@ void parse_coordination(const LoggedWrite& write, Message& message) {
 
 }  // namespace
 
-void StepRun::clear() {
-  evaluation_.clear();
+void StepRun::clear(NodeId leaf_hint) {
+  evaluation_.clear(leaf_hint);
   edits_.clear();
   new_pins_.clear();
   new_commit_.reset();
@@ -38,7 +38,7 @@ void StepRun::clear() {
 }
 
 Verdict StepRun::decide(const LoggedWrite& write, std::string_view steps, uint64_t now_ms) {
-  clear();
+  clear(write.leaf_hint);
   results_.Clear();
   decision_.Clear();
   if (!write.coordination.empty()) {
@@ -101,17 +101,18 @@ bool StepRun::has_small_result(std::string_view steps) {
 
 void StepRun::erase_expired_rows() {
   for (const Evaluation::Key& key : evaluation_.keys()) {
-    if (key.has_expired_row) edits_.add(*key.owned, {ChangeKind::kExpire, {.key = key.key}});
+    if (key.has_expired_row)
+      edits_.add(*key.owned, *key.leaf, {ChangeKind::kExpire, {.key = key.key}});
   }
 }
 
 void StepRun::write_rows() {
   for (const Evaluation::Key& key : evaluation_.keys()) {
     if (key.value && key.change != pb::Pin::NONE) {
-      edits_.add(*key.owned, {ChangeKind::kPut, {key.key, *key.value, key.expiry_ms}});
+      edits_.add(*key.owned, *key.leaf, {ChangeKind::kPut, {key.key, *key.value, key.expiry_ms}});
     } else if (key.has_row && !key.value) {
       const ChangeKind kind = key.has_expired_row ? ChangeKind::kExpire : ChangeKind::kDelete;
-      edits_.add(*key.owned, {kind, {.key = key.key}});
+      edits_.add(*key.owned, *key.leaf, {kind, {.key = key.key}});
     }
   }
 }
@@ -142,7 +143,7 @@ void StepRun::record_commit(std::string_view deciding_key, std::string_view step
 }
 
 Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
-  clear();
+  clear(write.leaf_hint);
   part_result_.Clear();
   for (walk::StepReader steps(write.value);
        const std::optional<walk::StepView> step = steps.next();) {
@@ -177,7 +178,7 @@ Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
 }
 
 Verdict StepRun::resolve(const LoggedWrite& write) {
-  clear();
+  clear(write.leaf_hint);
   part_result_.Clear();
   pb::Resolution resolution;
   parse_coordination(write, resolution);
@@ -217,9 +218,9 @@ bool StepRun::commit_pin(const pb::Pin& pin, uint64_t holds_from_ms, OwnedBranch
     row.value = before->value;
   }
   if (pin.change() == pb::Pin::ERASE) {
-    edits_.add(owned, {ChangeKind::kDelete, {.key = row.key}});
+    edits_.add(owned, *leaf, {ChangeKind::kDelete, {.key = row.key}});
   } else {
-    edits_.add(owned, {ChangeKind::kPut, row});
+    edits_.add(owned, *leaf, {ChangeKind::kPut, row});
   }
   return true;
 }

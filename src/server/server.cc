@@ -133,8 +133,11 @@ void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogge
   continuation.add_path(raw(sender));
   // Admission comes first, because even to check a load takes long.
   const bool is_costly = walk::is_load(continuation);
+  // It ends work that has been admitted already, and that others may be waiting for.
+  const bool is_resolution = continuation.write().kind() == pb::Write::RESOLVE;
   const bool is_admitted =
-      !backlogged && operation_admission_.try_admit(continuation.priority(), is_costly);
+      !backlogged &&
+      (is_resolution || operation_admission_.try_admit(continuation.priority(), is_costly));
   if (!is_admitted) return walker.refuse(continuation, pb::Reply::OVERLOADED);
   if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);
   if (!is_counted_on_arrival(continuation)) return walker.arrive(continuation);

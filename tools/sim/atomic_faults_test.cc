@@ -60,6 +60,19 @@ TEST_F(AtomicStory, ACommitOutlivesBothItsHomes) {
   EXPECT_EQ(run(kAudit).rows, kOnce);
 }
 
+TEST_F(AtomicStory, OnlyTheResolutionsThatFailedAreSentAgain) {
+  int sent_for_m = 0;
+  Trap& lost = cluster.intercept([&](const Message& message) {
+    if (message.continuation().write().kind() != pb::Write::RESOLVE) return false;
+    sent_for_m += message.continuation().key() == "m" ? 1 : 0;
+    return message.continuation().key() == "x";
+  });
+  ASSERT_TRUE(run({S::put("a", ""), S::put("m", ""), S::put("x", "")}).ok());
+  ASSERT_TRUE(cluster.wait_until([&] { return lost.caught() == 3; }));
+  lost.release();
+  EXPECT_EQ(sent_for_m, 1);
+}
+
 TEST_F(AtomicStory, AnIntentIsNotUndoneWhileItsAttemptIsOpen) {
   alice.settings.attempt_timeout = 2s;
   alice.restart();

@@ -19,6 +19,8 @@ constexpr Duration kSweepInterval = 50ms;
 constexpr uint32_t kTimeoutMs = 1000;
 // For intents and for commits, each. Those that are left wait for the next sweep.
 const Bound kMostPerSweep{"resolutions in a sweep", 1000, /*least=*/1};
+// A busy key's records are forgotten sooner than at a sweep, or it would have too many to move.
+constexpr size_t kCommitsWorthAnEntry = 256;
 // A command that forgets commits stays far smaller than a packet.
 constexpr size_t kMostForgottenBytes = 1 << 20;
 
@@ -42,12 +44,12 @@ void Resolver::resolve(const pb::Resolution& resolution, std::string keys, Done 
                   done = std::move(done)](const pb::Reply& reply) {
     pb::PartResult result;
     if (reply.status() != pb::Reply::DONE || !result.ParseFromString(reply.value())) {
-      return done(false);
+      return done(keys);
     }
-    if (result.left_steps().empty()) return done(true);
+    if (result.left_steps().empty()) return done("");
     RT_REACHED("atomic: a cut had divided an intent");
     std::string left = steps_at(keys, result.left_steps());
-    if (left.empty() || left.size() == keys.size()) return done(false);
+    if (left.empty() || left.size() == keys.size()) return done(keys);
     resolve(resolution, std::move(left), done);
   };
   requests_.send(std::move(request), kTimeoutMs, std::move(handler));
@@ -56,7 +58,7 @@ void Resolver::resolve(const pb::Resolution& resolution, std::string keys, Done 
 void Resolver::abort(uint64_t intent, std::string keys) {
   pb::Resolution resolution;
   resolution.set_intent(intent);
-  resolve(resolution, std::move(keys), [](bool /*has_ended*/) {});
+  resolve(resolution, std::move(keys), [](const std::string& /*left*/) {});
 }
 
 void Resolver::commit(const pb::CommitRecord& record) {
@@ -69,25 +71,26 @@ void Resolver::commit(const pb::CommitRecord& record) {
   resolution.set_holds_from_ms(record.holds_from_ms());
   for (const pb::CommitRecord::Intent& intent : record.intents()) {
     resolution.set_intent(intent.name());
-    resolve(resolution, intent.keys(),
-            [this, attempt](bool has_ended) { note_resolved(attempt, has_ended); });
+    resolve_for_commit({attempt, resolution, intent.keys()});
   }
 }
 
-void Resolver::note_resolved(uint64_t attempt, bool has_ended) {
-  Commit& commit = commits_.at(attempt);
-  commit.has_failed |= !has_ended;
-  if (--commit.awaited > 0) return;
-  if (commit.has_failed) {
-    commits_.erase(attempt);
-  } else {
-    resolved_.push_back(attempt);
-  }
+void Resolver::resolve_for_commit(Remainder remainder) {
+  auto done = [this, attempt = remainder.attempt,
+               resolution = remainder.resolution](std::string left) {
+    if (!left.empty()) {
+      failed_.push_back({attempt, resolution, std::move(left)});
+    } else if (--commits_.at(attempt).unresolved == 0) {
+      resolved_.push_back(attempt);
+    }
+  };
+  resolve(remainder.resolution, std::move(remainder.keys), std::move(done));
 }
 
 Instant Resolver::turn(Instant now) {
   if (leadership_.group().intents().empty() && commits_.empty()) return next_sweep_ = kNever;
   if (next_sweep_ == kNever) next_sweep_ = now + kSweepInterval;
+  if (resolved_.size() >= kCommitsWorthAnEntry) forget_resolved_commits();
   if (now < next_sweep_) return next_sweep_;
   next_sweep_ = now + kSweepInterval;
   if (!leadership_.is_followed(now)) return next_sweep_;
@@ -119,6 +122,10 @@ void Resolver::forget_resolved_commits() {
 
 void Resolver::resume_commits() {
   const group::Group& group = leadership_.group();
+  for (size_t left = kMostPerSweep.clamp(failed_.size()); left > 0; left--, failed_.pop_front()) {
+    RT_REACHED("atomic: a resolution was sent again");
+    resolve_for_commit(std::move(failed_.front()));
+  }
   size_t count = 0;
   group.intents().visit_commits([&](const pb::CommitRecord& record) {
     if (commits_.contains(record.attempt()) ||
@@ -178,7 +185,7 @@ void Resolver::ask_about(const pb::Pin& pin, std::string keys) {
           escape(step->key));
     }
     resolve(outcome.resolution(), keys,
-            [this, intent](bool /*has_ended*/) { asked_.erase(intent); });
+            [this, intent](const std::string& /*left*/) { asked_.erase(intent); });
   };
   requests_.send(std::move(query), kTimeoutMs, std::move(handler));
 }

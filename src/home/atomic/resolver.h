@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <functional>
 #include <string>
 #include <vector>
@@ -30,16 +31,22 @@ class Resolver {
   Instant turn(Instant now);
 
  private:
-  // It is told whether the intent is known to have ended on all the keys.
-  using Done = std::function<void(bool has_ended)>;
+  // It is given the keys, as packed steps, on which the intent is not known to have ended.
+  using Done = std::function<void(std::string left)>;
   struct Commit {
     std::string deciding_key;
-    int awaited = 0;
-    bool has_failed = false;
+    // How many of its intents are not known to have ended.
+    int unresolved = 0;
+  };
+  // What is left of one of a commit's intents.
+  struct Remainder {
+    uint64_t attempt = 0;
+    pb::Resolution resolution;
+    std::string keys;
   };
 
   void resolve(const pb::Resolution& resolution, std::string keys, Done done);
-  void note_resolved(uint64_t attempt, bool has_ended);
+  void resolve_for_commit(Remainder remainder);
   void forget_resolved_commits();
   void resume_commits();
   void ask_about_old_intents();
@@ -51,6 +58,8 @@ class Resolver {
   // By attempt: the commits that are being resolved, or have been and are yet to be forgotten.
   absl::flat_hash_map<uint64_t, Commit> commits_;
   std::vector<uint64_t> resolved_;
+  // Only what has failed is sent again, oldest first. The rest would compete with it for admission.
+  std::deque<Remainder> failed_;
   // Those that the latest command to forget commits lists, and its index.
   std::vector<uint64_t> forgetting_;
   replica::LogIndex forgotten_at_{};
