@@ -154,9 +154,13 @@ bool Homes::take(pb::Continuation& continuation) {
     }
     home->take(continuation);
   } else if (awaits_leader(group)) {
-    // Under this policy the caller cannot try another member itself: all its attempts come here.
+    // All attempts come here if the caller is this server, or under the ship policy, so the caller
+    // cannot try another member itself.
     const replica::Replica* top = replicas_.find(kTopGroup);
-    if (walk::policy_of(continuation) == Policy::kShip && top != nullptr && top->leads() &&
+    const bool has_no_other_way =
+        (continuation.path().empty() && walk::is_between_homes(continuation)) ||
+        (walk::policy_of(continuation) == Policy::kShip && top != nullptr && top->leads());
+    if (has_no_other_way &&
         member_in_touch(*replicas_.find(group), group, directory_, transport_) != kNobody) {
       return false;
     }

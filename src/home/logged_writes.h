@@ -37,9 +37,11 @@ class LoggedWrites {
     uint64_t request = 0;
     size_t bytes = 0;
     size_t holds = 0;
+    bool is_congested = false;
   };
 
   const std::deque<Entry>& all() const { return entries_; }
+  Entry& latest() { return entries_.back(); }
   // About the memory that the entries take.
   size_t bytes() const { return bytes_; }
   // Whether an earlier attempt at the same request is among them. Requests are known by a hash, so

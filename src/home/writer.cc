@@ -269,15 +269,17 @@ void Writer::finish(LoggedWrites::Entry& logged, group::ApplyResult& apply_resul
     waiting_.add(continuation);
   } else if (apply_result.status != pb::Reply::DONE ||
              !traveller_.take(continuation, apply_result.result.value())) {
-    answer(continuation, apply_result);
+    answer(continuation, apply_result, logged.is_congested);
   }
 }
 
-void Writer::answer(const pb::Continuation& continuation, group::ApplyResult& apply_result) {
+void Writer::answer(const pb::Continuation& continuation, group::ApplyResult& apply_result,
+                    bool is_congested) {
   const Position at = walk::position_of(continuation);
   const group::OwnedBranch& owned = *leadership_.group().owned_branches().find(at);
   pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
   reply.set_status(apply_result.status);
+  if (is_congested) reply.set_congested(true);
   if (apply_result.status == pb::Reply::DONE || apply_result.status == pb::Reply::NO) {
     outages_.note_served(continuation);
   } else {

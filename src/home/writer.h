@@ -105,6 +105,8 @@ class Writer {
   bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now,
              std::string_view coordination = {});
   const LoggedWrites& logged() const { return logged_; }
+  // The write that was logged last has found another home congested, and its reply is to say so.
+  void mark_latest_as_congested() { logged_.latest().is_congested = true; }
   // Call this for each command, and each write of a batch, that is applied in this home's term.
   void applied(replica::LogIndex index, group::ApplyResult& apply_result);
   void end_turn() { contention_.end_turn(); }
@@ -125,7 +127,8 @@ class Writer {
   std::optional<replica::LogIndex> propose_alone(const pb::Continuation& continuation,
                                                  uint64_t ttl_from_ms);
   void finish(LoggedWrites::Entry& logged, group::ApplyResult& apply_result);
-  void answer(const pb::Continuation& continuation, group::ApplyResult& apply_result);
+  void answer(const pb::Continuation& continuation, group::ApplyResult& apply_result,
+              bool is_congested = false);
 
   Leadership& leadership_;
   Responder& responder_;

@@ -1,5 +1,7 @@
 #include "routing/detours.h"
 
+#include <algorithm>
+
 #include "base/probes.h"
 
 namespace roamtree::routing {
@@ -17,6 +19,8 @@ constexpr Duration kSilenceBeforeRelaying = 150ms;
 // A server suspects another that has left its probe unanswered for this long. That is less than an
 // attempt's timeout, so the caller's retry already takes another way.
 constexpr Duration kProbeTimeout = 150ms;
+// How long a server's own requests avoid another that has left one unanswered.
+constexpr Duration kAvoidance = 10s;
 
 }  // namespace
 
@@ -40,6 +44,30 @@ bool Detours::has_stopped_answering(PeerId server) {
   if (silence < now - detour.began) detour = {.began = now};
   probe_if_due(server, detour, now);
   return now - detour.began >= kProbeTimeout;
+}
+
+// A server that has answered others meanwhile is only busy, and a detour would make that worse.
+void Detours::note_timeout(PeerId server, Instant sent_at) {
+  Requests& requests = requests_[server];
+  if (requests.answered_at <= sent_at) requests.avoided_until = clock_.now() + kAvoidance;
+}
+
+// If all the members are avoided, they take turns.
+PeerId Detours::way_to(GroupId group, PeerId server, Random& random) const {
+  const Instant now = clock_.now();
+  const auto usable_at = [&](PeerId member) {
+    const auto found = requests_.find(member);
+    return found == requests_.end() ? now : std::max(now, found->second.avoided_until);
+  };
+  if (usable_at(server) == now) return server;
+  std::vector<PeerId> members = directory_.members_of(group);
+  std::erase_if(members, [&](PeerId member) {
+    return member == transport_.self() || transport_.is_down(member);
+  });
+  if (members.empty()) return server;
+  RT_REACHED("walk: a server's own request went around a home");
+  std::swap(members.front(), members[random.below(members.size())]);
+  return std::ranges::min(members, {}, usable_at);
 }
 
 void Detours::probe_if_due(PeerId server, Detour& detour, Instant now) {

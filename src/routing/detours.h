@@ -9,10 +9,15 @@
 // A server that passes a continuation on never sees the reply, and hears nothing of the elections
 // of a group that it is not in. So it probes a silent server to which it passes one, and turns to
 // the group's other members if the probe goes unanswered.
+//
+// A server does see the replies to its own requests (walk::Walker::request). If one goes
+// unanswered, it sends those that follow by way of another member for a while, whose replies come
+// back that way.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/random.h"
 #include "net/transport.h"
 #include "routing/directory.h"
 
@@ -30,7 +35,17 @@ class Detours {
   // overdue.
   bool has_stopped_answering(PeerId server);
 
+  // These are for a server's own requests. `server` is where one was, or would be, sent first.
+  void note_answer(PeerId server) { requests_[server].answered_at = clock_.now(); }
+  void note_timeout(PeerId server, Instant sent_at);
+  PeerId way_to(GroupId group, PeerId server, Random& random) const;
+
  private:
+  struct Requests {
+    Instant answered_at{};
+    Instant avoided_until{};
+  };
+
   struct Detour {
     // The home has not been heard from since this time.
     Instant began{};
@@ -43,6 +58,7 @@ class Detours {
   net::Transport& transport_;
   const Directory& directory_;
   absl::flat_hash_map<PeerId, Detour> detours_;
+  absl::flat_hash_map<PeerId, Requests> requests_;
 };
 
 }  // namespace roamtree::routing

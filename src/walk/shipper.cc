@@ -6,6 +6,7 @@
 #include "base/probes.h"
 #include "walk/distance.h"
 #include "walk/operation.h"
+#include "walk/steps.h"
 
 namespace roamtree::walk {
 namespace {
@@ -37,6 +38,12 @@ void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
   const flow::Timing timing(transport_.meter(), flow::Work::kForward,
                             continuation.has_check() ? 0 : 1);
   PeerId server = next_server(continuation);
+  if (local_homes_ != nullptr && is_between_homes(continuation)) {
+    // Its sender may be unable to hear the home, so the reply must come back this way.
+    continuation.set_relayed(!continuation.path().empty());
+    if (!continuation.relayed())
+      server = detours_.way_to(GroupId{continuation.group()}, server, random_);
+  }
   if (server == kNobody || transport_.is_down(server) ||
       kMostHops.is_reached_by(continuation.path_size())) {
     return refuse(continuation, pb::Reply::UNAVAILABLE);

@@ -44,6 +44,7 @@ class Shipper {
   // nest. `replies` must be empty. Returns false if there were none.
   bool take_own_replies(Replies& replies);
 
+  routing::Detours& detours() { return detours_; }
   routing::Relays& relays() { return relays_; }
 
  private:

@@ -87,6 +87,13 @@ inline std::string_view steps_of(const pb::Continuation& write) {
   return steps_of(write.write().kind(), write.write().value());
 }
 
+// Whether it is one that only a home sends, on its own behalf (home/atomic/requests.h).
+inline bool is_between_homes(const pb::Continuation& continuation) {
+  const pb::Write::Kind kind = continuation.write().kind();
+  return kind == pb::Write::PREPARE || kind == pb::Write::RESOLVE ||
+         continuation.has_outcome_query();
+}
+
 // Whether `test` is true of the write's own key, or of that of any of its steps.
 template <typename Test>
 bool any_key_of(const pb::Continuation& write, Test test) {

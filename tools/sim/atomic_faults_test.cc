@@ -73,6 +73,25 @@ TEST_F(AtomicStory, OnlyTheResolutionsThatFailedAreSentAgain) {
   EXPECT_EQ(sent_for_m, 1);
 }
 
+TEST_F(AtomicStory, TwoHomesThatCannotReachEachOtherGoByAnotherMember) {
+  int transfers = 0;
+  for (const auto& [from, to] : {std::pair("a", "m"), std::pair("m", "a")}) {
+    const std::string sender = cluster.home_of(from).address();
+    const std::string receiver = cluster.home_of(to).address();
+    Trap& lost = cluster.intercept([=](const Message& message) {
+      return message.from == sender && message.to == receiver &&
+             message.packet.continuations_size() + message.packet.replies_size() > 0;
+    });
+    ASSERT_TRUE(run(kTransfer).ok());
+    EXPECT_EQ(get("m"), std::to_string(++transfers));
+    lost.disarm();
+    cluster.wait(15s);
+  }
+  cluster.cut_between(cluster.home_of("a").host(), cluster.home_of("m").host());
+  ASSERT_TRUE(run(kTransfer).ok());
+  EXPECT_EQ(get("m"), std::to_string(++transfers));
+}
+
 TEST_F(AtomicStory, AnIntentIsNotUndoneWhileItsAttemptIsOpen) {
   alice.settings.attempt_timeout = 2s;
   alice.restart();

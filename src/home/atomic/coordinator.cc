@@ -123,6 +123,7 @@ void Coordinator::take_answer(uint64_t id, const Part& part, const pb::Reply& re
     return;
   }
   Attempt& attempt = found->second;
+  attempt.met_congestion |= reply.congested();
   if (has_result && result.must_give_way()) return give_way(attempt);
   if (!has_intent && !(has_result && result.results().has_failure())) {
     RT_REACHED("atomic: a part was refused or unanswered");
@@ -195,6 +196,7 @@ bool Coordinator::decide(Attempt& attempt, Instant now) {
     return true;
   }
   attempt.is_logged = true;
+  if (attempt.met_congestion) writer_.mark_latest_as_congested();
   logged_.emplace_back(writer_.logged().all().back().index, attempt.name.id());
   return true;
 }

@@ -50,6 +50,7 @@
 //   - If the attempt must give way to an earlier one, the home pauses, and makes another.
 //   - If the home is deposed, its attempts that it has not logged are over, and their writes are
 //     sent on. The next home resolves the commit records that it finds.
+//   - If two homes cannot reach each other, they go by other members (routing/detours.h).
 //   - The caller has no part in any step, so its death changes nothing.
 //   - While the deciding group is away, the pinned keys wait, and are reported as an outage.
 //   - A rescue may lose a commit record or an intent. The rest of the write is then resolved by
@@ -121,6 +122,7 @@ class Coordinator {
     // Until when its decision may wait to be logged, once it is ready.
     Instant give_up_at = kNever;
     bool is_logged = false;
+    bool met_congestion = false;
   };
 
   void prepare(Attempt& attempt, const Part& part);
