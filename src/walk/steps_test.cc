@@ -36,7 +36,8 @@ TEST(PackedSteps, AreMalformedIfCutShortOrTooMany) {
   }
   EXPECT_EQ(whole, kSteps.size());
   std::string packed;
-  for (size_t count = 0; count < kMaxSteps; count++) append_step({.key = "k"}, packed);
+  constexpr size_t kMostWithAClaim = kMaxSteps + kMaxClaimKeys + kStepsBesideRun;
+  for (size_t count = 0; count < kMostWithAClaim; count++) append_step({.key = "k"}, packed);
   EXPECT_TRUE(are_well_formed_steps(packed));
   append_step({.key = "k"}, packed);
   EXPECT_FALSE(are_well_formed_steps(packed));
