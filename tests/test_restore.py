@@ -96,6 +96,19 @@ def test_an_interrupted_restore_can_be_run_again(halted, tmp_path):
     cluster("verify", *PATIENTLY)
 
 
+def test_an_interrupted_restore_that_was_finished_in_parts_does_not_run_again(halted, tmp_path):
+    cluster, job = halted
+    job.kill()
+    middle = ("--from", "03000", "--to", "06000")
+    cluster("restore", tmp_path / "backup", *middle, *PATIENTLY)
+    cluster("restore", tmp_path / "backup", *middle, *PATIENTLY, expect=BAD_INPUT)
+    cluster("restore", tmp_path / "backup", "--to", "03000", *PATIENTLY)
+    cluster("restore", tmp_path / "backup", "--from", "06000", *PATIENTLY)
+    cluster("delete", "00007")
+    cluster("restore", tmp_path / "backup", *PATIENTLY, expect=BAD_INPUT)
+    cluster("get", "00007", expect=NO)
+
+
 @pytest.mark.parametrize("flags", [(), ("--feature-level", 3)])
 def test_a_loaded_row_that_has_ended_erases_nothing(new_cluster, flags):
     cluster, in_seconds = new_cluster(3, *flags), int(time.time()) + 600

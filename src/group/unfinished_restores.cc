@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/keys.h"
+#include "base/key_ranges.h"
 
 namespace roamtree::group {
 namespace {
@@ -10,27 +10,29 @@ namespace {
 // Beyond this the oldest is forgotten. It allows for one backup that is restored in many parts.
 constexpr int kMostUnfinishedRestores = 64;
 
-bool is_within(const pb::Restore& inner, const pb::Restore& outer) {
-  return outer.low() <= inner.low() && lower_high(inner.high(), outer.high()) == inner.high();
-}
-
 }  // namespace
 
 void note_restore(std::string_view dates, pb::Restores& unfinished) {
   pb::DateSet parsed;
   if (!parsed.ParseFromArray(dates.data(), static_cast<int>(dates.size()))) return;
-  if (!parsed.has_restore()) return;
   const pb::Restore& restore = parsed.restore();
+  if (!parsed.has_restore() || !is_below(restore.low(), restore.high())) return;
 
-  auto& list = *unfinished.mutable_restores();
-  const auto is_superseded = [&](const pb::Restore& listed) {
-    return is_within(listed, restore) &&
-           (restore.finished() || listed.backup() == restore.backup());
-  };
-  list.erase(std::remove_if(list.begin(), list.end(), is_superseded), list.end());
-  if (restore.finished()) return;
-  if (list.size() == kMostUnfinishedRestores) list.erase(list.begin());
-  *list.Add() = restore;
+  const KeyRanges keys = {{restore.low(), restore.high()}};
+  pb::Restores kept;
+  for (const pb::Restore& listed : unfinished.restores()) {
+    KeyRanges left = {{listed.low(), listed.high()}};
+    if (restore.finished() || listed.backup() == restore.backup()) left = difference_of(left, keys);
+    for (const KeyRange& range : left) {
+      pb::Restore& part = *kept.add_restores() = listed;
+      part.set_low(range.low);
+      part.set_high(range.high);
+    }
+  }
+  if (!restore.finished()) *kept.add_restores() = restore;
+  kept.mutable_restores()->DeleteSubrange(
+      0, std::max(kept.restores_size() - kMostUnfinishedRestores, 0));
+  unfinished = std::move(kept);
 }
 
 }  // namespace roamtree::group

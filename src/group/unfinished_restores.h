@@ -12,7 +12,7 @@
 namespace roamtree::group {
 
 // `dates` is the value of a BAR_DATES write. The restore that it names is added to the list. Or, if
-// that has finished, every restore within its range is removed.
+// that has finished, its range is taken out of every restore that is listed.
 void note_restore(std::string_view dates, pb::Restores& unfinished);
 
 }  // namespace roamtree::group
