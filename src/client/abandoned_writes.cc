@@ -10,7 +10,9 @@ namespace roamtree::client {
 namespace {
 
 // Few, because writes are abandoned when the cluster is in trouble.
-constexpr size_t kMostInBackground = 8;
+constexpr size_t kFewInBackground = 8;
+// Each that succeeds makes room for one more, up to this, since the trouble is then over.
+constexpr size_t kMostInBackground = 512;
 // A cancellation may also fail at once, as when the client's queue for its group is full.
 constexpr Duration kPauseAfterFailure = 100ms;
 // Bounds the memory that a long outage takes.
@@ -27,6 +29,8 @@ KeyRanges rows_touched(const pb::Continuation& attempt) {
   for (tree::RowReader rows(write.value()); const auto row = rows.next();) last = row->key;
   return {{attempt.key(), successor_of(last)}};
 }
+
+bool is_one_key(const KeyRange& range) { return range.high == successor_of(range.low); }
 
 }  // namespace
 
@@ -64,10 +68,12 @@ void AbandonedWrites::add(const pb::Continuation& attempt, GroupId group) {
     *write.cancellation.mutable_session_id() = attempt.write().session_id();
   }
   const uint64_t number = next_number_++;
-  if (walk::traits_of(attempt).reach == walk::Reach::kOneKey) {
-    by_key_.emplace(write.key, number);
-  } else {
-    wide_.insert(number);
+  for (const KeyRange& range : write.changes) {
+    if (is_one_key(range)) {
+      by_key_.emplace(range.low, number);
+    } else {
+      by_range_[{range.low, range.high}].insert(number);
+    }
   }
   count_by_group_[group]++;
   writes_.emplace(number, std::move(write));
@@ -131,7 +137,10 @@ std::optional<AbandonedWrites::Overlap> AbandonedWrites::nearest_in(const KeyRan
   } else if (const auto first = by_key_.lower_bound({range.low, 0}); first != by_key_.end()) {
     consider(first->second);
   }
-  std::ranges::for_each(wide_, consider);
+  for (const auto& [bounds, numbers] : by_range_) {
+    if (!is_below(bounds.first, range.high)) break;
+    if (is_below(range.low, bounds.second)) consider(*numbers.begin());
+  }
   return nearest;
 }
 
@@ -159,7 +168,8 @@ std::unique_ptr<Call> AbandonedWrites::next_cancellation() {
 }
 
 Instant AbandonedWrites::next_due() const {
-  return being_cancelled_ < std::min(writes_.size(), kMostInBackground) ? paused_until_ : kNever;
+  const size_t most = std::min(kFewInBackground + successes_, kMostInBackground);
+  return being_cancelled_ < std::min(writes_.size(), most) ? paused_until_ : kNever;
 }
 
 void AbandonedWrites::note_outcome(uint64_t write, Outcome outcome) {
@@ -168,12 +178,21 @@ void AbandonedWrites::note_outcome(uint64_t write, Outcome outcome) {
   if (outcome != Outcome::kDone) {
     ended.is_being_cancelled = false;
     paused_until_ = clock_.now() + kPauseAfterFailure;
+    successes_ = 0;
     return;
   }
-  by_key_.erase({ended.key, write});
-  wide_.erase(write);
+  for (const KeyRange& range : ended.changes) {
+    if (is_one_key(range)) {
+      by_key_.erase({range.low, write});
+      continue;
+    }
+    const auto sharers = by_range_.find({range.low, range.high});
+    sharers->second.erase(write);
+    if (sharers->second.empty()) by_range_.erase(sharers);
+  }
   if (--count_by_group_[ended.group] == 0) count_by_group_.erase(ended.group);
   writes_.erase(write);
+  successes_ = writes_.empty() ? 0 : successes_ + 1;
 }
 
 }  // namespace roamtree::client

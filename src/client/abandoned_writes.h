@@ -9,8 +9,8 @@
 // Until then, no attempt of this client reads or writes any key that the write may change. A scan
 // stops short of such a key, and waits only if it needs to go on.
 //
-// A few cancellations run at a time in the background, for as long as any are left. One that a call
-// is waiting for starts at once.
+// A few cancellations run at a time in the background, for as long as any are left, and more once
+// they succeed. One that a call is waiting for starts at once.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -76,9 +76,9 @@ class AbandonedWrites {
   const Sessions& sessions_;
   uint64_t next_number_ = 0;
   absl::btree_map<uint64_t, Write> writes_;
-  // Each write is in one of these two: by its key if it can change no other.
+  // Each range that a write may change is in one of these two: in the first if it is one key.
   absl::btree_set<std::pair<std::string, uint64_t>> by_key_;
-  absl::btree_set<uint64_t> wide_;
+  absl::btree_map<std::pair<std::string, std::string>, absl::btree_set<uint64_t>> by_range_;
   absl::flat_hash_map<GroupId, size_t> count_by_group_;
 
   // The writes that calls are waiting for.
@@ -86,6 +86,8 @@ class AbandonedWrites {
   // The background work goes round `writes_`, and has got to this number.
   uint64_t cursor_ = 0;
   size_t being_cancelled_ = 0;
+  // How many cancellations in a row have succeeded.
+  size_t successes_ = 0;
   Instant paused_until_{};
 };
 
