@@ -3,7 +3,7 @@
 **Decision.** The gateway answers what it can: any number of keys, in waves of 1,024, and keys that cannot exist as absent.
 What Redis accepts and the gateway does not gets the code `UNSUPPORTED`, at which phpredis throws.
 `ERR` stays for what Redis rejects too, and for misuse of the gateway's own commands.
-An `MGET` or `KEYS` that may be phpredis's and still fails closes the connection.
+An `MGET`, or another command whose error phpredis would hide, closes the connection if it fails and may be phpredis's.
 A reply is sent whole, and so may be at most 17 MiB.
 
 ## The problem
@@ -13,7 +13,7 @@ A reply is sent whole, and so may be at most 17 MiB.
 ## What phpredis does
 
 Each method of 5.3.7 was called against a server that answers `-UNSUPPORTED`. Most threw. 33 that expect an array returned `false`. Of those, `mget()` and `keys()` are about strings and keys.
-The others are for hashes, lists, sets and streams, which cannot exist here, or are `time()`. They keep their error, since closing costs other clients its text.
+The others are for hashes, lists, sets and streams, which cannot exist here, or are `time()`. They first kept their error, since closing costs other clients its text, and [now close too](attempts-to-break-0.5.0-inputs-and-recovery.md#phpredis).
 
 ## Options
 

@@ -71,6 +71,36 @@ def test_every_call_on_strings_and_keys_answers_as_redis_does_or_throws(gateway,
     assert {"mget($many)", "mget([$K, '', $long])", "exists($many)", "del($many)", "get('')"} <= answered
 
 
+def test_no_method_returns_false_for_a_command_that_the_gateway_lacks(gateway, real_redis):
+    """Tries each method with arguments of many shapes, and looks for an error that it has hidden."""
+    program = """
+        $shapes = [[], ['k'], ['k', 2], ['k', ['a']], [['k'], 1], [['k' => '0']], ['k', 0, 1], ['k', '-', '+'],
+                   ['STREAM', 'k'], ['g', 'c', ['k' => '>']], ['k', 'g', 'c', 1, ['1-1']], [['k'], 'max'],
+                   ['k', 1, 1, 1, 'km'], ['k', 'a', 1, 'km'], ['k', 'a', 'b'], ['get'], ['users'], ['channels']];
+        function threw($method, $shape, $port) {
+            // Some wrong arguments are fatal.
+            if (pcntl_fork() != 0) return pcntl_wait($status) && pcntl_wexitstatus($status) == 7;
+            $redis = new Redis();
+            $redis->connect('127.0.0.1', $port);
+            try {
+                $redis->$method(...$shape);
+            } catch (RedisException) {
+                exit(7);
+            }
+            exit(str_starts_with($redis->getLastError() ?? '', 'UNSUPPORTED') ? "$method " : 0);
+        }
+        foreach (array_slice($argv, 2) as $method) {
+            foreach ($shapes as $shape) if (threw($method, $shape, (int)$argv[1])) break;
+        }"""
+    methods = subprocess.check_output(["php", "-r", "echo implode(' ', get_class_methods('Redis'));"], text=True)
+    lacking = set(real_redis("COMMAND", "LIST")) - set(gateway.wire()("COMMAND", "LIST"))
+    methods = [method for method in methods.split() if method.lower() in lacking]
+    assert len(methods) > 100
+    hidden = subprocess.check_output(["php", "-d", "error_reporting=0", "-r", program, str(gateway.port), *methods],
+                                     text=True, timeout=TIMEOUT_S)
+    assert set(hidden.split()) == set()
+
+
 def test_mget_throws_before_auth(cluster, new_gateway, tmp_path):
     (tmp_path / "password").write_text("sesame\n")
     gateway = new_gateway(cluster, "--password-file", tmp_path / "password")

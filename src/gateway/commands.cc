@@ -1,5 +1,6 @@
 #include "gateway/commands.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -84,14 +85,20 @@ bool is_another_library(std::string_view name) {
 bool might_mislead_phpredis(std::string_view name, const Context& context) {
   constexpr auto kNames =
       std::to_array<std::string_view>({"MGET", "KEYS", "SCAN", "HSCAN", "SSCAN", "ZSCAN"});
-  return std::ranges::count(kNames, name) > 0 && context.protocol == Protocol::kResp2 &&
-         !is_another_library(context.library);
+  if (context.protocol != Protocol::kResp2 || std::ranges::any_of(name, absl::ascii_islower)) {
+    return false;
+  }
+  const bool is_silent =
+      std::ranges::count(kNames, name) > 0 ||
+      (find_command(name) == nullptr && is_among(name, kMissingWithSilentErrors));
+  return is_silent && !is_another_library(context.library);
 }
 
 // For one of those commands.
 bool has_the_form_of_phpredis(const Words& words) {
   if (words.front() == "MGET") return words.size() > 1;
   if (words.front() == "KEYS") return words.size() == 2;
+  if (!words.front().ends_with("SCAN")) return true;
   const size_t options = words.front() == "SCAN" ? 2 : 3;
   if (words.size() < options || (words.size() - options) % 2 != 0) return false;
   for (size_t option = options; option < words.size(); option += 2) {

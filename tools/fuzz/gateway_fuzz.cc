@@ -1,5 +1,6 @@
 // Any stream is safe to send to the gateway. However it is cut it holds the same commands, each
 // gets one well-formed reply, and a stranger's reach the cluster only after the password.
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <fuzzer/FuzzedDataProvider.h>
 
@@ -13,6 +14,7 @@
 #include "base/check.h"
 #include "gateway/commands.h"
 #include "gateway/conversation.h"
+#include "gateway/missing_commands.h"
 
 namespace roamtree::gateway {
 namespace {
@@ -157,10 +159,13 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
   size_t replies = 0;
   for (std::string_view rest = output; !rest.empty(); replies++) skip_reply(rest);
   if (conversation.is_broken_off()) {
-    // Only a scan, KEYS or MGET in capitals that has failed may end the connection with no reply.
+    // Only a command in capitals that has failed, and whose error phpredis would hide, may end the
+    // connection with no reply.
     RT_CHECK(replies <= shared_state.counters.commands);
     const auto may_close = [](std::string_view name) {
-      return name.ends_with("SCAN") || name == "KEYS" || name == "MGET";
+      return name.ends_with("SCAN") || name == "KEYS" || name == "MGET" ||
+             (is_among(name, kMissingWithSilentErrors) &&
+              absl::AsciiStrToUpper(std::string(name)) == name);
     };
     if (replies == shared_state.counters.commands) {
       // The next command was never read whole, so it must be one that is too large.
