@@ -53,7 +53,7 @@ TEST_F(AbandonedWritesTest, AWriteOfSeveralKeysHoldsUpEachUntilItIsCancelled) {
   for (const char* key : {"b", "d", "m", "oz", "z"}) EXPECT_FALSE(holds_up_lookup(key)) << key;
 }
 
-// A dead group collects this many. To look at each would take half a minute.
+// A dead group collects this many. To look at each would take over a minute.
 TEST_F(AbandonedWritesTest, ThoseOfADeadGroupDoNotSlowTheCallsOfOthers) {
   for (int number = 0; number < 8000; number++) {
     abandon(add_call(fmt::format("counter{}", number), 1, {}, {}));
