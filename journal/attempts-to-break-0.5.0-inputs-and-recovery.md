@@ -64,10 +64,11 @@ Of 28 calls in Python with odd arguments, each was right or raised, except that 
 | A power cut, after which one of five servers has an empty disk | Served in 1.2 s |
 | A power cut, after which one of three or of six stays dead | Its fellows wait for it before they vote, as in 0.4.0. With `--trust-disk` on those two alone, all keys were served in 4.4 s, so the check waits for no dead server |
 
-The salvage's page size and the rescue of a stalled group were only read.
+With pages of 8 and of 64 KiB, a rescue of three damaged copies kept all 1,000 rows. The rescue of a stalled group was only read.
 
 ## Tests that were replaced
 
 - **The checker's loads** are stricter if no row or every row was skipped, and weaker otherwise: the rest may then take effect at any later time. That is not simple to mend, since the checker has no write that happens within its call or never, and a load does not say which rows it skipped. It takes a load of several chunks whose rows end between two of them. The outside check has the same gap, for all holds of such a load.
 - **`gateway_fuzz`** allows a close exactly where the new rule does, and still judges `MGET` by the calls' outcomes. It now also allows one for the commands above, which always fail.
 - **`[restore-cut]`**, K3, `LargeWritesWaitForRoomOnTheLink` and the two tests of phpredis assert as much as before, or more. The first now runs with `--only-absent`, so no test cuts a file during the comparison that the other modes make.
+- **`SourceRestored.*`** are as strict, or stricter. **Two tests of `WithoutTheTop` ask for less:** they cut the power to every server, and now only kill the survivors. That is the price of the check. After a power cut, two dead members of one data group keep all other groups waiting, where 0.4.0 served those.
