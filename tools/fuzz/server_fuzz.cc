@@ -8,7 +8,10 @@
 #include <optional>
 
 #include "base/check.h"
+#include "base/serialize.h"
+#include "proto/atomic.pb.h"
 #include "sim/cluster.h"
+#include "walk/steps.h"
 
 namespace roamtree::sim {
 namespace {
@@ -56,7 +59,7 @@ class Forger {
     if (rarely()) continuation.set_policy(number());
     if (rarely()) continuation.mutable_trace();
     while (rarely()) continuation.add_path(number());
-    switch (input_.ConsumeIntegralInRange(0, 5)) {
+    switch (input_.ConsumeIntegralInRange(0, 6)) {
       case 0:
         break;
       case 1:
@@ -67,6 +70,10 @@ class Forger {
         break;
       case 3:
         continuation.mutable_inspect();
+        break;
+      case 4:
+        fill(*continuation.mutable_write());
+        fill_with_steps(continuation);
         break;
       default:
         fill(*continuation.mutable_write());
@@ -99,6 +106,36 @@ class Forger {
     id.set_sequence(number());
     id.set_acknowledged(number());
     id.set_created_ms(number());
+  }
+
+  void fill_with_steps(pb::Continuation& continuation) {
+    std::string packed;
+    do {
+      const std::string key = bytes();
+      const std::string value = bytes();
+      walk::append_step({.kind = static_cast<walk::StepKind>(input_.ConsumeIntegralInRange(0, 9)),
+                         .key = key,
+                         .value = value,
+                         .ttl_ms = rarely() ? number() : 0,
+                         .delta = static_cast<int64_t>(number())},
+                        packed);
+    } while (input_.ConsumeBool());
+    continuation.mutable_key()->assign(walk::first_key_of(packed));
+    pb::Write& write = *continuation.mutable_write();
+    write.set_kind(pb::Write::ATOMIC);
+    write.set_ttl_ms(walk::least_ttl_ms(packed));
+    write.set_value(packed);
+    // Without credentials, a client can send what only homes should.
+    if (rarely()) {
+      pb::Prepare prepare;
+      prepare.mutable_attempt()->set_id(number());
+      prepare.mutable_attempt()->set_deciding_key(bytes());
+      write.set_kind(pb::Write::PREPARE);
+      write.set_coordination(serialize(prepare));
+    } else if (rarely()) {
+      write.set_kind(pb::Write::RESOLVE);
+      write.set_coordination(bytes());
+    }
   }
 
   void fill(pb::NodeVersion& version) {

@@ -620,6 +620,30 @@ TEST(Salvage, NamesAConditionalWriteToARowThatALoadMayNotHaveReached) {
   EXPECT_THAT(site.rescue().message, HasSubstr(doubt_of("k010a")));
 }
 
+TEST(Salvage, NamesEveryKeyOfAnAtomicAndRunsNoneThatFailedOnALostRow) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  const auto atomic = [&](const std::vector<AtomicStep>& steps) {
+    std::optional<Result> result;
+    site.alice.host().post([&] {
+      site.alice.engine().atomic(steps, {}, [&](Result done) { result = std::move(done); });
+    });
+    return site.cluster.wait_for(result) ? result->outcome : Outcome::kUnknown;
+  };
+  ASSERT_EQ(atomic({AtomicStep::put("k010", "new"), AtomicStep::put("k020", "new")}),
+            Outcome::kDone);
+  ASSERT_EQ(atomic({AtomicStep::put("k030", "new"), AtomicStep::insert("k100", "new")}),
+            Outcome::kNo);
+  site.cluster.wait(1s);
+  site.kill_all();
+  site.rot(site.servers[0], "k100");
+  site.start_the_last();
+  const std::string message = site.rescue().message;
+  for (const char* key : {"k010", "k020", "k030"}) EXPECT_THAT(message, HasSubstr(doubt_of(key)));
+  EXPECT_EQ(site.alice.get("k020").value, "new");
+  EXPECT_EQ(site.alice.get("k030").value, "old");
+}
+
 TEST(Salvage, DoesNotTakeAnUnreadableCopyForAnEmptyOne) {
   DamagedSite site;
   site.kill_all();
