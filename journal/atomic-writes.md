@@ -30,7 +30,7 @@ Letting the deciding home drive the attempt costs one more hop, and removes all 
 read, knows that an attempt with no commit record will never have one. **My first version of this argument was wrong:** the key can move to another group, which rightly says "abort", and
 come back in the same term. Hence the epoch in the decision. A join also raises the epoch, and costs the attempts in flight one retry.
 
-An intent's name was first a counter of its group. A salvage that skipped one `PREPARE` would have renamed all later intents, so the home draws the name, and logs it.
+An intent's name was going to be a counter of its group. A salvage that skipped one `PREPARE` would have renamed all later intents, so the home draws the name, and logs it.
 
 ## Waiting
 

@@ -1,7 +1,6 @@
 #include "group/intents.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/bound.h"
 #include "group/hold_shift.h"
@@ -25,11 +24,21 @@ size_t bytes_of(const pb::Pin& pin) {
 
 size_t bytes_of(const pb::CommitRecord& commit) { return kBytesPerEntry + commit.ByteSizeLong(); }
 
+// Clang 16 cannot compile std::ranges::subrange over these iterators.
+template <typename Iterator>
+struct Entries {
+  Iterator first;
+  Iterator last;
+
+  Iterator begin() const { return first; }
+  Iterator end() const { return last; }
+};
+
 // The entries of a map for the keys in [low, high), which must not be reversed.
 auto entries_in(auto& map, std::string_view low, std::string_view high) {
   using Name = std::pair<std::string_view, uint64_t>;
-  return std::ranges::subrange(map.lower_bound(Name{low, 0}),
-                               high.empty() ? map.end() : map.lower_bound(Name{high, 0}));
+  return Entries<decltype(map.end())>{map.lower_bound(Name{low, 0}),
+                                      high.empty() ? map.end() : map.lower_bound(Name{high, 0})};
 }
 
 bool has_key(const auto& map, std::string_view key) {
@@ -54,9 +63,9 @@ bool Intents::blocks(std::string_view key, Access access) const {
 bool Intents::blocks(std::string_view low, std::string_view high, Access access,
                      uint64_t last_arrival) const {
   const auto has_any = [&](const Map<pb::Pin>& pins) {
-    return std::ranges::any_of(entries_in(pins, low, high), [&](const auto& entry) {
-      return entry.second.arrival <= last_arrival;
-    });
+    const auto entries = entries_in(pins, low, high);
+    return std::any_of(entries.begin(), entries.end(),
+                       [&](const auto& entry) { return entry.second.arrival <= last_arrival; });
   };
   return has_pins() && is_below(low, high) &&
          (has_any(exclusive_) || (access == Access::kWrite && has_any(shared_)));
