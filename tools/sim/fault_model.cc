@@ -291,6 +291,18 @@ void draw_races(Dice& dice, FaultModel& model) {
   }
 }
 
+JointShape draw_joint_calls(Dice& dice) {
+  return {.lanes = dice.count(1, 3),
+          .adds = dice.maybe(0.02, 0.2),
+          .touches = dice.maybe(0.02, 0.15),
+          .most_steps = dice.count(2, 8),
+          .long_batches = dice.maybe(0.003, 0.03),
+          .counters = dice.count(1, 6),
+          .counter_steps = dice.maybe(0.05, 0.5),
+          .conditions = dice.number(0.05, 0.5),
+          .races = dice.number(0.05, 0.5)};
+}
+
 // No disk is lost before there is a second copy of anything.
 std::vector<std::string> draw_founding_faults(Dice& dice) {
   const std::vector<std::string> choices = {"network storm",
@@ -362,6 +374,7 @@ FaultModel FaultModel::draw(uint64_t seed) {
   if (Dice chain(seed + 91); chain.chance(0.2)) {
     model.workload.callbacks_before_call = chain.count(1, 4);
   }
+  if (Dice joint(seed + 92); joint.chance(0.5)) model.workload.joint = draw_joint_calls(joint);
   draw_time(dice, model.cluster.server);
   model.cluster.server.replica.raft.superseded_pause = Dice(seed + 55).time(50ms, 2s);
   model.cluster.server.replica.raft.max_former_members = Dice(seed + 56).count(1, 8) - 1;
@@ -373,10 +386,11 @@ std::string FaultModel::describe() const {
   std::vector<std::string_view> policies;
   for (const auto& client : clients) policies.push_back(name_of(client.options.policy));
   return fmt::format(
-      "{} servers in {} zones, clients ({}), {} keys, nodes of {} bytes, a lease of {:.3f} s, IDs "
+      "{} servers in {} zones, clients ({}), {} lanes of batches, {} keys, nodes of {} bytes, a "
+      "lease of {:.3f} s, IDs "
       "kept for {:.1f} s, and {:.1f} s of: {}. Small bounds: {}",
-      cluster.servers, cluster.zones, fmt::join(policies, ", "), workload.keys,
-      cluster.server.home.node_bytes, to_seconds(raft().lease),
+      cluster.servers, cluster.zones, fmt::join(policies, ", "), workload.joint.lanes,
+      workload.keys, cluster.server.home.node_bytes, to_seconds(raft().lease),
       to_seconds(cluster.server.home.retention), to_seconds(length), fmt::join(faults, ", "),
       small_bounds);
 }

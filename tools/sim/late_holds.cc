@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "sim/world/machine_clock.h"
+#include "sim/written_holds.h"
 
 namespace roamtree::sim {
 namespace {
@@ -22,14 +23,16 @@ void for_each_row_found(const Call& call, Visit visit) {
   const Result& result = call.result;
   for (const RowView row : result.rows) visit({row.key, row.value}, row.expires_at);
   if (result.value) {
-    visit({call.key, *result.value}, result.expires_at);
+    const size_t step = call.steps.empty() ? 0 : result.failed_step;
+    visit({step != 0 ? call.steps[step - 1].key : call.key, *result.value}, result.expires_at);
   } else if (result.ok() && call.if_value) {
     visit({call.key, *call.if_value}, std::nullopt);
   }
 }
 
 // A conditional write that succeeds is not told when the hold would have ended, but some other call
-// may have been. A value that was written twice may have had two times, and is left out.
+// may have been. A value that was written twice, or touched, may have had two times, and is left
+// out.
 std::map<KeyValue, WallTime> known_expiry_times(const check::History& history) {
   std::map<KeyValue, WallTime> times;
   std::map<KeyValue, std::set<std::string>> writers;
@@ -42,7 +45,10 @@ std::map<KeyValue, WallTime> known_expiry_times(const check::History& history) {
       if (expiry) times[row] = *expiry;
     });
   }
-  std::erase_if(times, [&](const auto& entry) { return writers[entry.first].size() > 1; });
+  const WrittenHolds holds(history);
+  std::erase_if(times, [&](const auto& entry) {
+    return writers[entry.first].size() > 1 || holds.is_retimed(entry.first.first);
+  });
   return times;
 }
 

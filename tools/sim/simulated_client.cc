@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "sim/joint_calls.h"
 
 namespace roamtree::sim {
 namespace {
@@ -38,7 +39,7 @@ void SimulatedClient::begin(Call call, Done done, Timeout timeout) {
   call.client = number_;
   call.start = scheduler_.now();
   call.end = kNever;
-  call.result = {.outcome = Outcome::kUnknown};
+  record_result({.outcome = Outcome::kUnknown}, call);
   const size_t index = history_.calls.size();
   history_.calls.push_back(std::move(call));
   in_flight_.insert(index);
@@ -47,7 +48,7 @@ void SimulatedClient::begin(Call call, Done done, Timeout timeout) {
     if (in_flight_.erase(index) == 0) return;
     Call& finished = history_.calls[index];
     finished.end = scheduler_.now();
-    finished.result = std::move(result);
+    record_result(std::move(result), finished);
     if (spdlog::should_log(spdlog::level::trace)) spdlog::trace("{}", describe(finished));
     // A copy, because `done` may add to the history.
     done(Call(finished));
@@ -95,7 +96,7 @@ void SimulatedClient::submit(const Call& call, Timeout timeout, client::Engine::
     case Kind::kScan:
       return engine_->scan(call.scan, std::move(done));
     default:
-      RT_CHECK(!is_joint(call));
+      return submit_joint_call(*engine_, call, timeout, std::move(done));
   }
 }
 

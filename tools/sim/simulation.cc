@@ -14,6 +14,7 @@
 #include "sim/nemesis.h"
 #include "sim/small_bounds.h"
 #include "sim/staggered_restore.h"
+#include "sim/written_holds.h"
 
 namespace roamtree::sim {
 namespace {
@@ -40,6 +41,14 @@ bool stores_holds(SimulatedServer& server) {
     }
   }
   return false;
+}
+
+bool leads_with_intents(SimulatedServer& server) {
+  return server.running() &&
+         std::ranges::any_of(
+             server.process().replicas().replicas(), [](const replica::Replica* replica) {
+               return replica->leads() && !home::group_of(*replica).intents().empty();
+             });
 }
 
 std::string misdated(const Row& row) {
@@ -69,6 +78,7 @@ class Simulation {
     for (const Stage stage : stages()) {
       if (failure.empty()) failure = (this->*stage)();
     }
+    if (failure.empty()) failure = outlast_intents();
     if (!failure.empty() && kind_.family == RunKind::kLastingFault) {
       failure += "\n" + cluster_.status().to_text();
     }
@@ -338,20 +348,15 @@ class Simulation {
   // The checker lets a hold last for ever. Here each must go, unread, and nothing else with it.
   std::string outlast_holds() {
     if (model_.workload.holds == 0) return "";
-    std::set<std::string> holds;
-    for (const Call& call : cluster_.history().calls) {
-      if (!call.ttl) continue;
-      holds.insert(call.value);
-      for (const Row& row : call.rows) holds.insert(row.value);
-    }
+    const WrittenHolds holds(cluster_.history());
     const auto last_scan = std::ranges::find_if(cluster_.history().calls, [](const Call& call) {
       return call.final && call.kind == Kind::kScan && !call.scan.reverse;
     });
     std::set<std::string> ending;
     for (const RowView view : last_scan->result.rows) {
       const Row row(view);
-      if (row.expires_at.has_value() != holds.contains(row.value)) return misdated(row);
-      if (row.expires_at) ending.insert(row.value);
+      if (!holds.explains_expiry_of(view)) return misdated(row);
+      if (row.expires_at && !holds.is_retimed(row.key)) ending.insert(row.value);
     }
 
     if (std::string failure = pass_the_time_of_holds(); !failure.empty()) return failure;
@@ -374,13 +379,12 @@ class Simulation {
   }
 
   // The checker judges the other rows, since an unknown write may land even after the final reads.
-  std::string scan_after_holds(const std::set<std::string>& holds,
-                               const std::set<std::string>& ended) {
+  std::string scan_after_holds(const WrittenHolds& holds, const std::set<std::string>& ended) {
     std::string failure = demand_answers({{.kind = Kind::kScan, .scan = {.timeout = kCallLimit}}});
     for (const RowView view : cluster_.history().calls.back().result.rows) {
       const Row row(view);
       if (ended.contains(row.value)) return fmt::format("Key {} outlived its time.", row.key);
-      if (row.expires_at.has_value() != holds.contains(row.value)) return misdated(row);
+      if (!holds.explains_expiry_of(view)) return misdated(row);
     }
     return failure.empty() ? cluster_.check_history() : failure;
   }
@@ -403,6 +407,16 @@ class Simulation {
     // They would make the final reads of a saved history not final.
     cluster_.history().calls.resize(checked);
     return failure;
+  }
+
+  // Whatever became of their callers and their homes.
+  std::string outlast_intents() {
+    const auto all_gone = [&] {
+      return std::ranges::none_of(cluster_.servers(), leads_with_intents);
+    };
+    if (all_gone() || cluster_.wait_until(all_gone, kCallLimit)) return "";
+    return "A key stayed pinned, or a commit record was never dropped.\n" +
+           cluster_.status().to_text();
   }
 
   std::string verify() { return cluster_.verify(); }

@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 namespace roamtree::sim {
 namespace {
 
 using check::Call;
+using check::CallStep;
 using check::Kind;
 
 // Some seconds' worth, so that repeats come after fail-overs and moves, and some come too late.
@@ -15,6 +17,9 @@ constexpr size_t kRepeatableWrites = 64;
 constexpr size_t kMostSmallValueBytes = 48;
 constexpr size_t kMostShortScanRows = 20;
 constexpr size_t kMostOtherKeysInRace = 3;
+constexpr size_t kMostLongBatchSteps = 100;
+// A counter that is bounded meets its bounds often.
+constexpr int64_t kCounterBound = 6;
 
 }  // namespace
 
@@ -24,6 +29,9 @@ Workload::Workload(Cluster& cluster, const WorkloadShape& shape)
     std::string key = fmt::format("k{:04}", i);
     key.append(random_.below(shape_.most_key_padding + 1), '.');
     keys_.push_back(key.substr(0, kMaxKeyBytes));
+  }
+  for (size_t i = 0; shape_.joint.lanes > 0 && i < shape_.joint.counters; i++) {
+    counters_.push_back(fmt::format("k{:04}c", random_.below(shape_.keys)));
   }
 }
 
@@ -52,19 +60,22 @@ void Workload::crash(SimulatedClient& client) {
 
 void Workload::start_lanes(SimulatedClient& client) {
   client.callbacks_before_call = shape_.callbacks_before_call;
-  for (size_t i = 0; i < shape_.lanes; i++) next_call(client, clients_[client.number()].life);
+  const uint64_t life = clients_[client.number()].life;
+  for (size_t i = 0; i < shape_.lanes; i++) next_call(client, life, Lane::kPlain);
+  for (size_t i = 0; i < shape_.joint.lanes; i++) next_call(client, life, Lane::kJoint);
 }
 
-void Workload::next_call(SimulatedClient& client, uint64_t life) {
-  cluster_.world().scheduler.after(random_.between(0s, shape_.most_rest), [this, &client, life] {
-    if (stopped_ || clients_[client.number()].life != life) return;
-    Call call = draw_call();
-    const auto read_again = race(call);
-    begin(client, std::move(call), [this, &client, life, read_again]() {
-      read_again();
-      next_call(client, life);
-    });
-  });
+void Workload::next_call(SimulatedClient& client, uint64_t life, Lane lane) {
+  cluster_.world().scheduler.after(
+      random_.between(0s, shape_.most_rest), [this, &client, life, lane] {
+        if (stopped_ || clients_[client.number()].life != life) return;
+        Call call = lane == Lane::kPlain ? draw_call() : draw_joint_call();
+        const auto read_again = race(call);
+        begin(client, std::move(call), [this, &client, life, lane, read_again]() {
+          read_again();
+          next_call(client, life, lane);
+        });
+      });
 }
 
 void Workload::begin(SimulatedClient& client, Call call, std::function<void()> then) {
@@ -80,11 +91,12 @@ void Workload::begin(SimulatedClient& client, Call call, std::function<void()> t
 // If the call is a write to be raced, begins the first reads, and returns what begins the second.
 // Reads that begin together share a version check, which is routed by the first of them.
 std::function<void()> Workload::race(const Call& call) {
-  const bool is_write = !call.key.empty() && call.kind != Kind::kGet;
-  if (shape_.races == 0 || !is_write || !random_.chance(shape_.races)) return [] {};
+  const bool is_write = (!call.key.empty() && call.kind != Kind::kGet) || !call.steps.empty();
+  const double races = is_joint(call) ? shape_.joint.races : shape_.races;
+  if (races == 0 || !is_write || !random_.chance(races)) return [] {};
   std::vector<std::string> keys(random_.below(kMostOtherKeysInRace + 1));
   for (std::string& key : keys) key = random_.pick(keys_);
-  keys.push_back(call.key);
+  keys.push_back(call.steps.empty() ? call.key : random_.pick(call.steps).key);
   const auto read = [this, &reader = random_.pick(cluster_.clients()), keys] {
     if (stopped_) return;
     for (const std::string& key : keys) begin(reader, {.kind = Kind::kGet, .key = key}, [] {});
@@ -96,6 +108,9 @@ std::function<void()> Workload::race(const Call& call) {
 }
 
 void Workload::returned(const Call& call) {
+  for (const CallStep& step : call.steps) {
+    if (call.result.ok() && step.has_value()) last_seen_[step.key] = step.value;
+  }
   if (call.result.ok() && !call.value.empty()) {
     last_seen_[call.key] = call.value;
   } else if (call.result.value) {
@@ -109,13 +124,84 @@ Call Workload::draw_call() {
   if ((draw -= shape_.lookups) < 0) return {.kind = Kind::kGet, .key = keys_[draw_key_index()]};
   if ((draw -= shape_.scans) < 0) return draw_scan();
   if ((draw -= shape_.loads) < 0) return draw_load();
-  if (!random_.chance(shape_.caller_ids)) return draw_write();
+  return with_or_without_id(&Workload::draw_write);
+}
+
+Call Workload::with_or_without_id(Call (Workload::*draw)()) {
+  if (!random_.chance(shape_.caller_ids)) return (this->*draw)();
   if (!repeatable_.empty() && random_.chance(0.4)) return random_.pick(repeatable_);
 
   if (repeatable_.size() == kRepeatableWrites) repeatable_.pop_front();
-  Call& call = repeatable_.emplace_back(draw_write());
+  Call& call = repeatable_.emplace_back((this->*draw)());
   call.request_id = cluster_.new_request_id().to_string();
   return call;
+}
+
+Call Workload::draw_joint_call() {
+  Call call = with_or_without_id(&Workload::draw_joint_write);
+  // Now and then an ID is used for a different request, which differs only in another group.
+  if (call.kind == Kind::kAtomic && !call.request_id.empty() && random_.chance(0.03)) {
+    call.steps.push_back({CallStep::kPut, random_.pick(keys_), draw_value()});
+  }
+  return call;
+}
+
+Call Workload::draw_joint_write() {
+  const JointShape& joint = shape_.joint;
+  double draw = random_.fraction();
+  if ((draw -= joint.adds) < 0) {
+    // Another key seldom holds a number.
+    const std::string& key =
+        random_.chance(0.95) ? random_.pick(counters_) : keys_[draw_key_index()];
+    return {.kind = Kind::kAdd, .key = key, .ttl = draw_ttl(), .increment = draw_increment()};
+  }
+  if ((draw -= joint.touches) < 0) {
+    Call touch{.kind = Kind::kTouch, .key = keys_[draw_key_index()], .ttl = draw_ttl()};
+    if (random_.chance(0.3)) touch.if_value = last_seen_[touch.key];
+    return touch;
+  }
+  Call batch{.kind = Kind::kAtomic};
+  const bool is_long = random_.chance(joint.long_batches);
+  batch.steps.resize(1 + random_.below(is_long ? kMostLongBatchSteps : joint.most_steps));
+  // A batch that only reads is the one that shows another to be torn.
+  const bool only_reads = random_.chance(0.25);
+  for (CallStep& step : batch.steps) {
+    step = draw_step();
+    if (only_reads || (is_long && step.kind != CallStep::kPut && step.kind != CallStep::kDelete)) {
+      step = {CallStep::kGet, step.key};
+    }
+  }
+  return batch;
+}
+
+CallStep Workload::draw_step() {
+  if (random_.chance(shape_.joint.counter_steps)) return draw_counter_step();
+  constexpr std::array kSure = {CallStep::kPut, CallStep::kPut, CallStep::kDelete, CallStep::kGet};
+  constexpr std::array kDoubtful = {CallStep::kInsert, CallStep::kTouch, CallStep::kExpect,
+                                    CallStep::kExpectPresent, CallStep::kExpectAbsent};
+  CallStep step{
+      random_.chance(shape_.joint.conditions) ? random_.pick(kDoubtful) : random_.pick(kSure),
+      keys_[draw_key_index()]};
+  if (step.has_value())
+    step.value = step.kind == CallStep::kExpect ? last_seen_[step.key] : draw_value();
+  if (step.kind == CallStep::kPut || step.kind == CallStep::kInsert ||
+      step.kind == CallStep::kTouch) {
+    step.ttl = draw_ttl();
+  }
+  return step;
+}
+
+CallStep Workload::draw_counter_step() {
+  const std::string& key = random_.pick(counters_);
+  if (random_.chance(0.75)) return {CallStep::kAdd, key, "", draw_ttl(), draw_increment()};
+  return {random_.chance(0.9) ? CallStep::kGet : CallStep::kDelete, key};
+}
+
+// With few different deltas, the checker can tell quickly which unknown adds could explain a sum.
+check::Increment Workload::draw_increment() {
+  const int64_t delta = random_.chance(0.7) ? 1 : -2;
+  if (random_.chance(shape_.joint.conditions)) return {delta, -kCounterBound, kCounterBound};
+  return {delta};
 }
 
 Call Workload::draw_scan() {

@@ -1,7 +1,8 @@
 // Clients that make random calls of every kind on a small set of keys, so that calls collide.
 //
 // Every value written is unique, which lets the checker tell whose write a read saw. The index
-// fills and empties in waves, so that nodes merge as well as split.
+// fills and empties in waves, so that nodes merge as well as split. Operations of several steps
+// have lanes of their own, so that they take no turn from the other calls.
 #pragma once
 
 #include <deque>
@@ -13,6 +14,25 @@
 #include "sim/cluster.h"
 
 namespace roamtree::sim {
+
+// The operations of several steps.
+struct JointShape {
+  // For each client. With none, a run draws nothing for these operations.
+  size_t lanes = 0;
+  // The shares of their calls. What remains are batches.
+  double adds = 0;
+  double touches = 0;
+  size_t most_steps = 4;
+  // The share of batches that have up to a hundred steps.
+  double long_batches = 0;
+  // So many keys, spread among the others, hold only numbers. This share of steps goes to them.
+  size_t counters = 1;
+  double counter_steps = 0.2;
+  // The share of the other steps that have a condition which may well fail.
+  double conditions = 0.2;
+  // The share of these calls that a reader races.
+  double races = 0.2;
+};
 
 struct WorkloadShape {
   size_t keys = 200;
@@ -45,6 +65,7 @@ struct WorkloadShape {
   double races = 0;
   // See SimulatedClient.
   size_t callbacks_before_call = 0;
+  JointShape joint;
 };
 
 class Workload {
@@ -65,13 +86,21 @@ class Workload {
   void crash(SimulatedClient& client);
 
  private:
+  enum class Lane { kPlain, kJoint };
+
   void start_lanes(SimulatedClient& client);
-  void next_call(SimulatedClient& client, uint64_t life);
+  void next_call(SimulatedClient& client, uint64_t life, Lane lane);
   void begin(SimulatedClient& client, check::Call call, std::function<void()> then);
   std::function<void()> race(const check::Call& call);
   void returned(const check::Call& call);
 
   check::Call draw_call();
+  check::Call draw_joint_call();
+  check::Call with_or_without_id(check::Call (Workload::*draw)());
+  check::Call draw_joint_write();
+  check::CallStep draw_step();
+  check::CallStep draw_counter_step();
+  check::Increment draw_increment();
   check::Call draw_scan();
   check::Call draw_load();
   check::Call draw_write();
@@ -83,6 +112,7 @@ class Workload {
   const WorkloadShape shape_;
   Random random_;
   std::vector<std::string> keys_;
+  std::vector<std::string> counters_;
   size_t hot_spot_ = 0;
   uint64_t values_made_ = 0;
   bool stopped_ = false;

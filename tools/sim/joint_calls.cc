@@ -1,0 +1,69 @@
+#include "sim/joint_calls.h"
+
+#include <array>
+
+#include "base/check.h"
+
+namespace roamtree::sim {
+namespace {
+
+using check::Call;
+using check::Kind;
+
+std::vector<AtomicStep> atomic_steps_of(const Call& call) {
+  using enum AtomicStep::Kind;
+  // In the order of CallStep::Kind.
+  constexpr std::array kKinds = {kInsert, kPut,           kErase,        kAdd, kTouch,
+                                 kExpect, kExpectPresent, kExpectAbsent, kGet};
+  std::vector<AtomicStep> steps;
+  steps.reserve(call.steps.size());
+  for (const auto& [kind, key, value, ttl, increment] : call.steps) {
+    steps.push_back(
+        {kKinds.at(kind), key, value, ttl, increment.delta, {increment.min, increment.max}});
+  }
+  return steps;
+}
+
+}  // namespace
+
+void submit_joint_call(client::Engine& engine, const Call& call, Timeout timeout,
+                       client::Engine::Callback done) {
+  const std::optional<RequestId> id = RequestId::parse(call.request_id);
+  if (call.kind == Kind::kAtomic) {
+    return engine.atomic(atomic_steps_of(call), {.request_id = id, .timeout = timeout},
+                         std::move(done));
+  }
+  if (call.kind == Kind::kAdd) {
+    const auto& [delta, min, max] = call.increment;
+    return engine.add(call.key, delta,
+                      {.bounds = {min, max}, .ttl = call.ttl, .request_id = id, .timeout = timeout},
+                      std::move(done));
+  }
+  RT_CHECK(call.kind == Kind::kTouch);
+  engine.touch(call.key, call.ttl,
+               {.if_value = call.if_value, .request_id = id, .timeout = timeout}, std::move(done));
+}
+
+void record_result(Result result, Call& call) {
+  call.findings = {};
+  if (result.outcome == Outcome::kNo) call.findings.failed_step = result.failed_step;
+  if (result.ok() && !call.steps.empty()) {
+    call.findings.by_step.resize(call.steps.size());
+    // A claim's own rows have no step.
+    Rows claimed;
+    for (size_t i = 0; i < result.rows.size(); i++) {
+      const RowView row = result.rows[i];
+      const uint32_t step = result.row_steps.at(i);
+      if (step == 0) {
+        claimed.push_back(row);
+      } else {
+        RT_CHECK(row.key == call.steps.at(step - 1).key);
+        call.findings.by_step[step - 1] = row.value;
+      }
+    }
+    if (call.kind == Kind::kClaim) result.rows = std::move(claimed);
+  }
+  call.result = std::move(result);
+}
+
+}  // namespace roamtree::sim
