@@ -24,28 +24,61 @@ std::vector<AtomicStep> atomic_steps_of(const Call& call) {
   return steps;
 }
 
+std::vector<Span> spans_of(const Call& call) {
+  std::vector<Span> spans;
+  spans.reserve(call.spans.size());
+  for (const auto& [prefix, first, last, binary] : call.spans) {
+    RT_CHECK(!binary);
+    spans.push_back(
+        {prefix, std::stoull(first), std::stoull(last), static_cast<uint32_t>(first.size())});
+  }
+  return spans;
+}
+
 }  // namespace
 
 void submit_joint_call(client::Engine& engine, const Call& call, Timeout timeout,
                        client::Engine::Callback done) {
   const std::optional<RequestId> id = RequestId::parse(call.request_id);
-  if (call.kind == Kind::kAtomic) {
-    return engine.atomic(atomic_steps_of(call), {.request_id = id, .timeout = timeout},
-                         std::move(done));
+  const auto& [delta, min, max] = call.increment;
+  const ScanOptions& range = call.scan;
+  switch (call.kind) {
+    case Kind::kAtomic:
+      return engine.atomic(atomic_steps_of(call), {.request_id = id, .timeout = timeout},
+                           std::move(done));
+    case Kind::kAdd:
+      return engine.add(
+          call.key, delta,
+          {.bounds = {min, max}, .ttl = call.ttl, .request_id = id, .timeout = timeout},
+          std::move(done));
+    case Kind::kTouch:
+      return engine.touch(call.key, call.ttl,
+                          {.if_value = call.if_value, .request_id = id, .timeout = timeout},
+                          std::move(done));
+    case Kind::kClaim:
+      return engine.claim(spans_of(call), call.run_length, call.value,
+                          {.ttl = call.ttl,
+                           .with = atomic_steps_of(call),
+                           .leave_no_single = call.leave_no_single,
+                           .request_id = id,
+                           .timeout = timeout},
+                          std::move(done));
+    case Kind::kTake:
+      return engine.take(
+          range.from, range.to,
+          {.limit = static_cast<uint32_t>(range.limit), .request_id = id, .timeout = timeout},
+          std::move(done));
+    case Kind::kCount:
+      return engine.count(range.from, range.to, {timeout}, std::move(done));
+    default:
+      RT_CHECK(call.kind == Kind::kDeleteRange);
+      return engine.erase_range(range.from, range.to, {.request_id = id, .timeout = timeout},
+                                std::move(done));
   }
-  if (call.kind == Kind::kAdd) {
-    const auto& [delta, min, max] = call.increment;
-    return engine.add(call.key, delta,
-                      {.bounds = {min, max}, .ttl = call.ttl, .request_id = id, .timeout = timeout},
-                      std::move(done));
-  }
-  RT_CHECK(call.kind == Kind::kTouch);
-  engine.touch(call.key, call.ttl,
-               {.if_value = call.if_value, .request_id = id, .timeout = timeout}, std::move(done));
 }
 
 void record_result(Result result, Call& call) {
-  call.findings = {};
+  call.findings = {.count = result.ok() ? result.count : 0};
   if (result.outcome == Outcome::kNo) call.findings.failed_step = result.failed_step;
   if (result.ok() && !call.steps.empty()) {
     call.findings.by_step.resize(call.steps.size());

@@ -18,6 +18,10 @@ constexpr size_t kMostSmallValueBytes = 48;
 constexpr size_t kMostShortScanRows = 20;
 constexpr size_t kMostOtherKeysInRace = 3;
 constexpr size_t kMostLongBatchSteps = 100;
+constexpr size_t kMostSpans = 4;
+constexpr size_t kMostSpanKeys = 12;
+constexpr size_t kMostClaimedKeys = 4;
+constexpr size_t kMostTakenRows = 5;
 // A counter that is bounded meets its bounds often.
 constexpr int64_t kCounterBound = 6;
 
@@ -27,7 +31,10 @@ Workload::Workload(Cluster& cluster, const WorkloadShape& shape)
     : cluster_(cluster), shape_(shape), random_(cluster.world().random.next()) {
   for (size_t i = 0; i < shape_.keys; i++) {
     std::string key = fmt::format("k{:04}", i);
-    key.append(random_.below(shape_.most_key_padding + 1), '.');
+    // A claim's spans name keys with no padding. The others lie between those.
+    if (shape_.joint.claims == 0 || random_.chance(0.2)) {
+      key.append(random_.below(shape_.most_key_padding + 1), '.');
+    }
     keys_.push_back(key.substr(0, kMaxKeyBytes));
   }
   for (size_t i = 0; shape_.joint.lanes > 0 && i < shape_.joint.counters; i++) {
@@ -138,6 +145,7 @@ Call Workload::with_or_without_id(Call (Workload::*draw)()) {
 }
 
 Call Workload::draw_joint_call() {
+  if (random_.chance(shape_.joint.counts)) return draw_call_on_range(Kind::kCount);
   Call call = with_or_without_id(&Workload::draw_joint_write);
   // Now and then an ID is used for a different request, which differs only in another group.
   if (call.kind == Kind::kAtomic && !call.request_id.empty() && random_.chance(0.03)) {
@@ -160,9 +168,40 @@ Call Workload::draw_joint_write() {
     if (random_.chance(0.3)) touch.if_value = last_seen_[touch.key];
     return touch;
   }
+  if ((draw -= joint.claims) < 0) return draw_claim();
+  if ((draw -= joint.takes) < 0) return draw_call_on_range(Kind::kTake);
+  return draw < joint.range_deletes ? draw_call_on_range(Kind::kDeleteRange) : draw_batch();
+}
+
+Call Workload::draw_claim() {
+  Call claim{.kind = Kind::kClaim, .value = draw_value(), .ttl = draw_ttl()};
+  claim.run_length = 1 + random_.below(kMostClaimedKeys);
+  claim.leave_no_single = random_.chance(0.25);
+  if (random_.chance(0.4)) claim.steps.resize(1 + random_.below(shape_.joint.most_steps));
+  for (CallStep& step : claim.steps) step = draw_step();
+  claim.spans.resize(1 + random_.below(kMostSpans));
+  for (check::CallSpan& span : claim.spans) {
+    const size_t first = draw_key_index();
+    const size_t last = std::min(first + random_.below(kMostSpanKeys), keys_.size() - 1);
+    span = {"k", fmt::format("{:04}", first), fmt::format("{:04}", last)};
+    const std::vector<std::string> seats = span.keys();
+    std::erase_if(claim.steps, [&](const CallStep& step) {
+      return std::ranges::binary_search(seats, step.key);
+    });
+  }
+  return claim;
+}
+
+Call Workload::draw_call_on_range(Kind kind) {
+  KeyRange range = draw_range();
+  const size_t limit = kind == Kind::kTake ? 1 + random_.below(kMostTakenRows) : 0;
+  return {.kind = kind, .scan = {std::move(range.low), std::move(range.high), limit}};
+}
+
+Call Workload::draw_batch() {
   Call batch{.kind = Kind::kAtomic};
-  const bool is_long = random_.chance(joint.long_batches);
-  batch.steps.resize(1 + random_.below(is_long ? kMostLongBatchSteps : joint.most_steps));
+  const bool is_long = random_.chance(shape_.joint.long_batches);
+  batch.steps.resize(1 + random_.below(is_long ? kMostLongBatchSteps : shape_.joint.most_steps));
   // A batch that only reads is the one that shows another to be torn.
   const bool only_reads = random_.chance(0.25);
   for (CallStep& step : batch.steps) {

@@ -22,6 +22,10 @@ struct JointShape {
   // The shares of their calls. What remains are batches.
   double adds = 0;
   double touches = 0;
+  double claims = 0;
+  double takes = 0;
+  double counts = 0;
+  double range_deletes = 0;
   size_t most_steps = 4;
   // The share of batches that have up to a hundred steps.
   double long_batches = 0;
@@ -98,6 +102,9 @@ class Workload {
   check::Call draw_joint_call();
   check::Call with_or_without_id(check::Call (Workload::*draw)());
   check::Call draw_joint_write();
+  check::Call draw_batch();
+  check::Call draw_claim();
+  check::Call draw_call_on_range(check::Kind kind);
   check::CallStep draw_step();
   check::CallStep draw_counter_step();
   check::Increment draw_increment();
