@@ -9,7 +9,7 @@ namespace {
 // An open content is narrowed to what is needed.
 bool need(const Content& needed, Cell& cell, const std::vector<bool>& may_be_initial) {
   if (!cell.content.is_open()) return cell.content == needed;
-  if (needed.form == Content::kAbsent) {
+  if (needed.form == Content::kNoRow) {
     return std::exchange(cell, Cell()).content.form == Content::kAny;
   }
   cell.content = needed;
@@ -18,11 +18,11 @@ bool need(const Content& needed, Cell& cell, const std::vector<bool>& may_be_ini
 
 bool need_present(Cell& cell) {
   if (cell.content.form == Content::kAny) cell.content.form = Content::kAnyPresent;
-  return cell.content.form != Content::kAbsent;
+  return cell.content.form != Content::kNoRow;
 }
 
 bool add(const Action& action, Cell& cell) {
-  if (cell.content.form == Content::kAbsent) cell.expiry = action.expiry;
+  if (cell.content.form == Content::kNoRow) cell.expiry = action.expiry;
   if (cell.content.form == Content::kAny) cell.expiry = std::min(cell.expiry, action.expiry);
   if (cell.content.is_open()) return need_present(cell);
   const std::optional<int64_t> sum = action.increment.applied_to(cell.content.number);
@@ -163,7 +163,7 @@ void merge_unseen_values(JointHistory& history) {
   });
   for_each_action([&](Action& action) {
     if (action.content.is_number || asked_for[action.content.text]) return;
-    action.content = {Content::kUnseen, false};
+    action.content = {Content::kUnasked, false};
   });
 }
 

@@ -19,19 +19,19 @@ using KeyId = uint32_t;
 // A row's value, as far as it matters.
 struct Content {
   enum Form : uint8_t {
-    kAbsent,
+    kNoRow,
     // A value that is told from all others by `text`.
     kText,
     // A number, spelled as an add would spell it, under a key that some add names.
     kNumber,
     // Stands for every value that no access asks for.
-    kUnseen,
+    kUnasked,
     // Whatever the key held before the history began, and the same once it is known to be present.
     kAny,
     kAnyPresent,
   };
 
-  Form form = kAbsent;
+  Form form = kNoRow;
   // Whether an add accepts it, as `number`.
   bool is_number = true;
   // Numbered from 1, over all keys.
@@ -135,7 +135,7 @@ JointHistory only_keys(const JointHistory& history, std::span<const KeyId> keys)
 // settles every unknown batch of which some value was read.
 void settle_sole_writers(JointHistory& history);
 
-// Replaces the texts that no access asks for by kUnseen, so that their writes are interchangeable.
+// Replaces the texts that no access asks for by kUnasked, so that their writes are interchangeable.
 void merge_unseen_values(JointHistory& history);
 
 }  // namespace roamtree::check

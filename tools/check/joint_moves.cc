@@ -164,7 +164,7 @@ bool MoveFinder::is_useful(KeyId key, const Cell& next, std::optional<uint32_t> 
       is_useful(key, Cell(), maker)) {
     return true;
   }
-  const bool empties = next.content.form == Content::kAbsent && !now.content.is_open();
+  const bool empties = next.content.form == Content::kNoRow && !now.content.is_open();
   bool useful = false;
   order_.for_each_open(key, [&](uint32_t index, const Part& part) {
     if (useful || index == maker) return;
@@ -174,7 +174,7 @@ bool MoveFinder::is_useful(KeyId key, const Cell& next, std::optional<uint32_t> 
     if (without && (with == without || !part.writes())) return;
     const JointAccess& access = history_.accesses[index];
     // Two optional writes that together change nothing, or only hide a value, are of no use.
-    const bool undoes = with == now || (empties && with->content.form == Content::kUnseen);
+    const bool undoes = with == now || (empties && with->content.form == Content::kUnasked);
     useful = !access.is_optional() || only_blamed_part(access) == nullptr || !undoes;
   });
   return useful;
