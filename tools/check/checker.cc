@@ -23,6 +23,9 @@ namespace {
 // More than anybody would read.
 constexpr size_t kMaxCallsShown = 40;
 
+// In the order in which they are tried.
+constexpr std::array<Guess, 4> kGuesses = {{{2, 30}, {16, 10}, {2, 1000}, {16, 300}}};
+
 std::optional<Violation> check_key(const History& history, std::string_view name,
                                    const KeyHistory& key, const CheckSettings& settings) {
   const SearchResult quick = find_order(key, std::min(kQuickSearchSteps, settings.steps_per_key));
@@ -49,8 +52,8 @@ std::optional<Violation> check_together(const History& history, JointHistory key
   SearchResult result;
   for (const uint64_t steps :
        {std::min(kQuickJointSearchSteps, settings.steps_per_key), settings.steps_per_key}) {
-    for (const size_t patience : {2, 16}) {
-      if (has_likely_order(history, keys, patience, steps)) return std::nullopt;
+    for (const Guess guess : kGuesses) {
+      if (has_likely_order(history, keys, guess, steps)) return std::nullopt;
     }
     result = find_order(keys, steps);
     if (result.answer == Answer::kPossible) return std::nullopt;

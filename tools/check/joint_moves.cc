@@ -194,12 +194,13 @@ bool MoveFinder::is_asked_for(const Part& write) const {
 
 void MoveFinder::drop_repeats() {
   if (candidates_.size() < 2) return;
+  // Of the accesses of one call, the first are the likeliest.
   const auto urgency = [&](const Candidate& candidate) {
-    if (candidate.only_part == nullptr)
-      return std::tuple(kNever, false, size_t{0}, candidate.move.index);
-    const JointAccess& access = history_.accesses[candidate.move.index];
-    return std::tuple(access.end, order_.obstacle_of(candidate.move.index) != nullptr,
-                      access.parts.size(), ~candidate.move.index);
+    const uint32_t index = candidate.move.index;
+    if (candidate.move.expires) return std::tuple(kNever, false, Duration(), index);
+    const JointAccess& access = history_.accesses[index];
+    return std::tuple(access.end, order_.obstacle_of(index) != nullptr,
+                      order_.horizon() - access.start, index);
   };
   std::ranges::sort(candidates_, {}, urgency);
   absl::flat_hash_set<std::pair<uint64_t, bool>> seen;

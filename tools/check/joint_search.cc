@@ -35,11 +35,12 @@ class DeadEnds {
 
   // The blamed keys, if the present state is a dead end. It does not help to have spent more
   // optional accesses.
-  const KeySet* find() const {
+  const KeySet* find() {
     const auto known = by_due_.find(order_.due());
     if (known == by_due_.end()) return nullptr;
     const auto is_spent = [&](uint32_t access) { return order_.is_placed(access); };
     for (const auto& [blamed, states] : known->second) {
+      work_ += blamed.size();
       const auto alike = states.find(order_.hash_of(blamed));
       if (alike == states.end()) continue;
       for (const std::vector<uint32_t>& spent : alike->second) {
@@ -49,18 +50,26 @@ class DeadEnds {
     return nullptr;
   }
 
+  // How many keys it has looked at.
+  uint64_t work() const { return work_; }
+
  private:
   // By hash, the optional accesses that each had spent.
   using States = absl::flat_hash_map<uint64_t, std::vector<std::vector<uint32_t>>>;
 
   const PartialOrder& order_;
   absl::flat_hash_map<uint32_t, std::map<KeySet, States>> by_due_;
+  uint64_t work_ = 0;
 };
 
 class JointSearch {
  public:
-  explicit JointSearch(const JointHistory& history)
-      : history_(history), order_(history), moves_(history, order_), dead_ends_(order_) {}
+  JointSearch(const JointHistory& history, uint64_t dead_ends_per_move)
+      : history_(history),
+        dead_ends_per_move_(dead_ends_per_move),
+        order_(history),
+        moves_(history, order_),
+        dead_ends_(order_) {}
 
   SearchResult run(uint64_t steps);
 
@@ -78,17 +87,23 @@ class JointSearch {
   void suspect(const KeySet& blamed);
 
   const JointHistory& history_;
+  const uint64_t dead_ends_per_move_;
   PartialOrder order_;
   MoveFinder moves_;
   DeadEnds dead_ends_;
   std::vector<Frame> frames_;
   SearchResult result_{Answer::kGaveUp, Instant::min()};
   KeySet suspected_;
+  // Since the search last got further than ever: the fewest frames that it has gone back to, and
+  // the dead ends that it has met since it was last there.
+  size_t fewest_frames_ = SIZE_MAX;
+  uint64_t dead_ends_met_ = 0;
 };
 
 SearchResult JointSearch::run(uint64_t steps) {
   std::optional<KeySet> dead_end = enter_state();
-  for (uint64_t step = 0; step + moves_.work() / kWorkPerStep <= steps; ++step) {
+  for (uint64_t step = 0; step + (moves_.work() + dead_ends_.work()) / kWorkPerStep <= steps;
+       ++step) {
     if (dead_end) {
       suspect(*dead_end);
       if (!go_back(*dead_end)) {
@@ -111,6 +126,7 @@ std::optional<KeySet> JointSearch::enter_state() {
     result_.stuck_at = order_.horizon();
     result_.suspects.clear();
     suspected_.clear();
+    fewest_frames_ = SIZE_MAX;
   }
   if (const KeySet* blamed = dead_ends_.find()) return *blamed;
   frames_.push_back({order_.mark()});
@@ -150,6 +166,15 @@ bool JointSearch::go_back(const KeySet& blamed) {
     first_doomed = frames_.back().mark;
   }
   if (frames_.empty()) return false;
+  if (frames_.size() <= fewest_frames_) {
+    fewest_frames_ = frames_.size();
+    dead_ends_met_ = 0;
+  } else if (++dead_ends_met_ > dead_ends_per_move_) {
+    frames_.resize(fewest_frames_);
+    dead_ends_met_ = 0;
+    order_.rewind(frames_.back().mark);
+    return true;
+  }
   if (first_doomed) {
     order_.rewind(*first_doomed);
     dead_ends_.add(blamed);
@@ -167,16 +192,21 @@ void JointSearch::suspect(const KeySet& blamed) {
   }
 }
 
-}  // namespace
-
-SearchResult find_order(JointHistory history, uint64_t spare_steps) {
+SearchResult search(JointHistory history, uint64_t dead_ends_per_move, uint64_t spare_steps) {
   settle_sole_writers(history);
   merge_unseen_values(history);
   std::ranges::stable_sort(history.accesses, {}, &JointAccess::start);
-  return JointSearch(history).run(kStepsPerAccess * history.accesses.size() + spare_steps);
+  return JointSearch(history, dead_ends_per_move)
+      .run(kStepsPerAccess * history.accesses.size() + spare_steps);
 }
 
-bool has_likely_order(const History& calls, JointHistory history, size_t patience,
+}  // namespace
+
+SearchResult find_order(JointHistory history, uint64_t spare_steps) {
+  return search(std::move(history), UINT64_MAX, spare_steps);
+}
+
+bool has_likely_order(const History& calls, JointHistory history, Guess guess,
                       uint64_t spare_steps) {
   std::ranges::stable_sort(history.accesses, {}, &JointAccess::start);
   std::vector<std::vector<const JointAccess*>> definite(history.keys.size());
@@ -191,12 +221,13 @@ bool has_likely_order(const History& calls, JointHistory history, size_t patienc
       const auto& others = definite[part.key];
       const auto later = std::ranges::upper_bound(others, ended != kNever ? ended : access.start,
                                                   {}, &JointAccess::start);
-      if (static_cast<size_t>(others.end() - later) < patience) continue;
+      if (static_cast<size_t>(others.end() - later) < guess.stale_after) continue;
       access.stale_from =
-          std::min(access.stale_from, later[static_cast<ptrdiff_t>(patience) - 1]->end);
+          std::min(access.stale_from, later[static_cast<ptrdiff_t>(guess.stale_after) - 1]->end);
     }
   }
-  return find_order(std::move(history), spare_steps).answer == Answer::kPossible;
+  return search(std::move(history), guess.dead_ends_per_move, spare_steps).answer ==
+         Answer::kPossible;
 }
 
 }  // namespace roamtree::check

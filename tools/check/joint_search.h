@@ -13,9 +13,17 @@ inline constexpr uint64_t kQuickJointSearchSteps = 200'000;
 // Gives up after a few steps for each access and `spare_steps` more.
 SearchResult find_order(JointHistory history, uint64_t spare_steps);
 
-// Unknown writes pile up, and each could take effect anywhere. This looks for an order in which few
-// do so once `patience` later accesses to one of their keys have ended. False proves nothing.
-bool has_likely_order(const History& calls, JointHistory history, size_t patience,
+// Limits that make a search quick, but may hide an order from it.
+struct Guess {
+  // Unknown writes pile up, and each could take effect anywhere. One is taken to be stale once so
+  // many later accesses to one of its keys have ended.
+  size_t stale_after;
+  // It may take very long to prove a move wrong. After so many dead ends it is taken to be.
+  uint64_t dead_ends_per_move;
+};
+
+// False proves nothing.
+bool has_likely_order(const History& calls, JointHistory history, Guess guess,
                       uint64_t spare_steps);
 
 }  // namespace roamtree::check

@@ -322,6 +322,7 @@ class Simulation {
       const ScanOptions everything{.reverse = reverse, .timeout = kCallLimit};
       calls.push_back({.kind = Kind::kScan, .scan = everything, .final = true});
     }
+    if (model_.workload.joint.counts > 0) calls.push_back({.kind = Kind::kCount});
     return demand_answers(std::move(calls));
   }
 

@@ -16,6 +16,7 @@ using check::Kind;
 constexpr size_t kRepeatableWrites = 64;
 constexpr size_t kMostSmallValueBytes = 48;
 constexpr size_t kMostShortScanRows = 20;
+constexpr size_t kMostShortRangeKeys = 16;
 constexpr size_t kMostOtherKeysInRace = 3;
 constexpr size_t kMostLongBatchSteps = 100;
 constexpr size_t kMostSpans = 4;
@@ -44,7 +45,8 @@ Workload::Workload(Cluster& cluster, const WorkloadShape& shape)
 
 KeyRange Workload::draw_range() {
   const size_t first = draw_key_index();
-  const size_t end = first + 1 + random_.below(random_.chance(0.5) ? keys_.size() : 16);
+  const size_t end =
+      first + 1 + random_.below(random_.chance(0.5) ? keys_.size() : kMostShortRangeKeys);
   return {random_.chance(0.05) ? "" : keys_[first], end < keys_.size() ? keys_[end] : ""};
 }
 
@@ -145,7 +147,7 @@ Call Workload::with_or_without_id(Call (Workload::*draw)()) {
 }
 
 Call Workload::draw_joint_call() {
-  if (random_.chance(shape_.joint.counts)) return draw_call_on_range(Kind::kCount);
+  if (random_.chance(shape_.joint.counts)) return draw_count();
   Call call = with_or_without_id(&Workload::draw_joint_write);
   // Now and then an ID is used for a different request, which differs only in another group.
   if (call.kind == Kind::kAtomic && !call.request_id.empty() && random_.chance(0.03)) {
@@ -196,6 +198,15 @@ Call Workload::draw_call_on_range(Kind kind) {
   KeyRange range = draw_range();
   const size_t limit = kind == Kind::kTake ? 1 + random_.below(kMostTakenRows) : 0;
   return {.kind = kind, .scan = {std::move(range.low), std::move(range.high), limit}};
+}
+
+// A count does not say which keys it found. If a long one overlaps a load or a range delete, there
+// are more ways to explain it than the checker can try.
+Call Workload::draw_count() {
+  if (shape_.loads == 0 && shape_.joint.range_deletes == 0) return draw_call_on_range(Kind::kCount);
+  const size_t first = draw_key_index();
+  const size_t end = first + 1 + random_.below(kMostShortRangeKeys);
+  return {.kind = Kind::kCount, .scan = {keys_[first], end < keys_.size() ? keys_[end] : ""}};
 }
 
 Call Workload::draw_batch() {

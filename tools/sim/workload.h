@@ -104,6 +104,7 @@ class Workload {
   check::Call draw_joint_write();
   check::Call draw_batch();
   check::Call draw_claim();
+  check::Call draw_count();
   check::Call draw_call_on_range(check::Kind kind);
   check::CallStep draw_step();
   check::CallStep draw_counter_step();
