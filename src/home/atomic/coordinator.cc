@@ -140,7 +140,8 @@ void Coordinator::take_answer(uint64_t id, const Part& part, const pb::Reply& re
   const bool has_failed = attempt.decision.results().has_failure();
   if (!has_failed && !left.steps.empty()) {
     RT_REACHED("atomic: some steps of a part had moved");
-    walker_.refresh_routes_at(Position{walk::first_key_of(left.steps)});
+    // A walk may close a home that has been deposed, and this one must outlive the call.
+    if (leadership_.is_held()) walker_.refresh_routes_at(Position{walk::first_key_of(left.steps)});
     prepare(attempt, left);
   }
   if (--attempt.awaited > 0 && !has_failed) return;
