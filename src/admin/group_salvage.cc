@@ -162,9 +162,8 @@ std::vector<const GroupSalvage::Copy*> GroupSalvage::ranking() const {
   }
   if (ranked.empty()) return {};
   std::ranges::stable_sort(ranked, std::greater(), [&](const Copy* copy) {
-    // A copy that takes entries and ends beyond the path is on a branch that was never committed.
-    const bool is_astray =
-        path && copy->answer->takes_entries() && copy->usable_end() > path->end();
+    // A copy that ends beyond the path is on a branch that was never committed.
+    const bool is_astray = path && copy->usable_end() > path->end();
     return std::tuple(!is_astray, copy->usable_end(), !copy->answer->may_hold_old_nodes(),
                       copy->answer->nodes_add_up());
   });
@@ -296,7 +295,7 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
   if (is_trial_) return;
   pb::SalvageRequest::Install& install = install_on(base.listed.server, base.listed.slot);
   *install.mutable_lost() = base.answer->lost();
-  if (base.answer->takes_entries()) set_position(base.usable_end(), *install.mutable_last());
+  set_position(base.usable_end(), *install.mutable_last());
 }
 
 pb::SalvageRequest& GroupSalvage::request_to(const Copy& copy) const {

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/features.h"
 #include "base/keys.h"
 
 namespace roamtree::admin {
@@ -39,11 +38,6 @@ std::string in_words(const KeyRange& range) {
 
 void OwnershipCheck::surveyed(const ClusterStatus& status) {
   if (is_done_) return;
-  if (FeatureLevel{status.feature_level} < kCheckedRescue) {
-    shared_ = unowned_ = {};
-    is_done_ = was_skipped_ = true;
-    return;
-  }
   if (nonce_ == 0) nonce_ = context_.random.nonzero();
   asked_.clear();
   net::Transport& transport = context_.transport;

@@ -27,7 +27,6 @@ class OwnershipCheck {
   void receive(const pb::RescueAnswer& answer);
 
   bool is_done() const { return is_done_; }
-  bool was_skipped() const { return was_skipped_; }
   // Once done: a line for each of the first few disputed ranges, or "".
   std::string disputes() const;
 
@@ -45,7 +44,6 @@ class OwnershipCheck {
   KeyRanges shared_{KeyRange{}};
   KeyRanges unowned_{KeyRange{}};
   bool is_done_ = false;
-  bool was_skipped_ = false;
 };
 
 // "from "a" to "b"", or "to the end".

@@ -11,6 +11,7 @@
 //
 // Each step is logged by its group, and none is undone. If this is cut short, running it again
 // finishes the work in a later era. See journal/lost-majority.md.
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -24,7 +25,6 @@
 #include "admin/task.h"
 #include "balance/layout.h"
 #include "balance/settlement.h"
-#include "base/features.h"
 #include "net/lineage.h"
 #include "routing/routes.h"
 
@@ -39,8 +39,9 @@ constexpr const char* kWarning =
 {}Whatever that copy lacks is gone for good, and nothing can tell which writes those were: a key may
 go back to an older value, a deleted one may return, and a retry may take effect twice. Rows that
 had just moved into one of these groups may be lost however old they are.
-The lost servers must be STOPPED, not just cut off, or they may go on answering old clients. If
-they come back, they never use their copies of these groups again.
+STOP the lost servers first, and keep them from starting with their disks. That they do not answer
+does not show that they are stopped: if they are only cut off, they go on answering the clients on
+their side, and can sell a seat that is sold here too.
 If any of them can be started with its disk, do that instead: it loses nothing.
 Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
 
@@ -67,6 +68,11 @@ constexpr const char* kClocksDisagree =
 constexpr const char* kOutranked =
     "Another rescue outranks this one. Unless that one is still running, run this again.";
 
+constexpr const char* kHowToRestore =
+    "\nTo put the lost keys back from a backup, give its file for BACKUP. This keeps every key "
+    "that "
+    "is there by then, but also brings back those that were deleted since the backup:";
+
 // Two rescues with no server in common are further apart than this.
 constexpr std::chrono::milliseconds kMostDisagreement = 10s;
 
@@ -81,6 +87,16 @@ std::optional<WallTime> time_of_most_clocks(const ClusterStatus& status, WallTim
   const size_t close = std::ranges::count_if(
       times, [&](WallTime time) { return std::chrono::abs(time - median) <= kMostDisagreement; });
   return 2 * close > times.size() ? std::optional(median) : std::nullopt;
+}
+
+// For a shell, whatever bytes the keys hold.
+std::string restore_command(const KeyRange& range) {
+  std::string command = "roamtree restore BACKUP --only-absent --escaped";
+  for (const auto& [flag, key] : {std::pair("from", range.low), std::pair("to", range.high)}) {
+    if (key.empty()) continue;
+    command += fmt::format(" --{}='{}'", flag, absl::StrReplaceAll(escape(key), {{"'", "\\x27"}}));
+  }
+  return command;
 }
 
 std::vector<std::string> doubts_of(const GroupSalvage& salvage) {
@@ -144,6 +160,7 @@ class RescueTask final : public AdminTask {
   }
 
   AdminResult give_up() const override {
+    if (!running_.empty()) return {Outcome::kRefused, running_};
     if (ownership_ && !ownership_->is_done()) return {Outcome::kRefused, kOwnershipUnknown};
     for (const GroupSalvage& salvage : std::views::values(salvages_)) {
       if (const std::string error = salvage.read_error(); !error.empty()) {
@@ -177,6 +194,11 @@ class RescueTask final : public AdminTask {
     }
     const auto era = static_cast<Era>(std::max<uint64_t>(seconds, raw(latest) + 1));
     std::string problem = check_servers(status);
+    if (problem.empty()) {
+      problem = find_running_lost_server(status);
+      // What was heard may have been its last packet.
+      if (!problem.empty() && context_.clock.now() < began_ + 2 * kLatelyHeard) return false;
+    }
     if (problem.empty()) problem = status.describe_sides();
     if (problem.empty()) problem = choose_survivors(status, era);
     // Keys with two owners are looked for only once every group has a leader.
@@ -202,7 +224,6 @@ class RescueTask final : public AdminTask {
   // whose copies it will use. Fails if servers from the other side of a fork have come up
   // meanwhile.
   bool give_notice(const ClusterStatus& status) {
-    if (FeatureLevel{status.feature_level} < kStatedEras) return true;
     if (const std::string sides = status.describe_sides(); !sides.empty()) {
       finish(Outcome::kUnknown, sides);
       return false;
@@ -249,6 +270,19 @@ class RescueTask final : public AdminTask {
       }
     }
     return "";
+  }
+
+  // The operator's machine may be the only one that cannot reach it.
+  std::string find_running_lost_server(const ClusterStatus& status) {
+    running_.clear();
+    for (const ClusterStatus::Server& server : status.servers) {
+      if (server.heard_by.empty() || std::ranges::count(request_.lost, server.address) == 0)
+        continue;
+      running_ =
+          fmt::format("{} is still running, since {} hears from it; stop it, or leave it out.",
+                      server.address, server.heard_by);
+    }
+    return running_;
   }
 
   std::string choose_survivors(const ClusterStatus& status, Era era) {
@@ -383,7 +417,19 @@ class RescueTask final : public AdminTask {
   std::string describe_losses() const {
     std::string text;
     for (const std::string& line : losses()) text += '\n' + line;
+    KeyRanges lost = unclaimed_;
+    for (const GroupSalvage& salvage : std::views::values(salvages_)) {
+      lost = union_of(lost, salvage.lost());
+    }
+    if (!lost.empty()) text += kHowToRestore;
+    for (const KeyRange& range : lost) text += "\n  " + restore_command(range);
     return text;
+  }
+
+  std::string remind_of_lost_servers() const {
+    if (request_.lost.empty()) return "";
+    return fmt::format("\nKeep {} stopped until their disks have been emptied.",
+                       fmt::join(request_.lost, " and "));
   }
 
   // Requests leave at the end of the turn, so this comes before those that were just made.
@@ -399,7 +445,7 @@ class RescueTask final : public AdminTask {
     for (const ClusterStatus::Group& group : status.groups) {
       const bool is_chosen = survivors_.contains(group.id) || salvages_.contains(group.id);
       const bool has_begun = group.founded || !group.leader.empty() || is_chosen;
-      if (!give_up_outdated_copies(status, group)) all_frozen = false;
+      if (!give_up_outdated_copies(group)) all_frozen = false;
       if (is_chosen && has_silent_member(status, group)) all_frozen = false;
       if (frozen_.contains(group.id) || !has_begun) continue;
       all_frozen = false;
@@ -408,9 +454,7 @@ class RescueTask final : public AdminTask {
       if (const auto survivor = survivors_.find(group.id);
           survivor != survivors_.end() && !is_revived) {
         pb::Rescue::Revive& revive = *step_for(group.id, survivor->second.server).mutable_revive();
-        if (FeatureLevel{status.feature_level} >= kCheckedRescue) {
-          revive.set_last_term(survivor->second.last_term);
-        }
+        revive.set_last_term(survivor->second.last_term);
         if (group.id == kTopGroup) {
           *revive.mutable_directory() = balance::directory_for_rescue(context_.survey.directory());
         }
@@ -436,8 +480,7 @@ class RescueTask final : public AdminTask {
   }
 
   // Returns whether none is left.
-  bool give_up_outdated_copies(const ClusterStatus& status, const ClusterStatus::Group& group) {
-    if (FeatureLevel{status.feature_level} < kCheckedRescue) return true;
+  bool give_up_outdated_copies(const ClusterStatus::Group& group) {
     for (const std::string& server : group.outdated) {
       pb::Rescue& step = step_for(group.id, server);
       step.set_era(raw(group.leaders_era));
@@ -458,8 +501,9 @@ class RescueTask final : public AdminTask {
     }
     finish(Outcome::kDone,
            fmt::format("Revived {} groups, which may lack their latest writes. Each has ONE copy "
-                       "until it has two more machines: add them now.{}",
-                       survivors_.size() + salvages_.size(), describe_losses()));
+                       "until it has two more machines: add them now.{}{}",
+                       survivors_.size() + salvages_.size(), describe_losses(),
+                       remind_of_lost_servers()));
   }
 
   pb::Rescue& step_for(GroupId group, const std::string& server) const {
@@ -470,6 +514,9 @@ class RescueTask final : public AdminTask {
   }
 
   const RescueRequest request_;
+  const Instant began_ = context_.clock.now();
+  // Says which lost server was still heard in the last survey, if any was.
+  std::string running_;
   // Empty until the request has been found sound.
   std::optional<Era> era_;
   uint64_t id_ = 0;

@@ -14,12 +14,17 @@
 
 namespace roamtree::admin {
 
+// A server that runs sends something to each fellow member of its groups more often than this.
+inline constexpr Duration kLatelyHeard = 2s;
+
 struct ClusterStatus {
   struct Server {
     std::string address;
     std::string machine;
     std::string zone;
     bool up = false;
+    // A server that has had a packet from it within kLatelyHeard; "" if none has.
+    std::string heard_by;
     bool draining = false;
     // The newest level that this server offers, or the cluster's level if the server is down.
     uint32_t feature_level = 0;

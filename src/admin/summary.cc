@@ -151,6 +151,12 @@ Summary::Summary(const pb::Directory& directory, const std::map<PeerId, pb::Serv
     const auto answer = answers.find(server_id(listed.address()));
     add_server(listed, answer == answers.end() ? nullptr : &answer->second);
   }
+  for (const auto& [hearer, answer] : answers) {
+    for (const uint64_t heard : answer.heard()) {
+      const auto place = places_.find(PeerId{heard});
+      if (place != places_.end()) status_.servers[place->second].heard_by = address_of(raw(hearer));
+    }
+  }
   for (const pb::Directory::Group& listed : directory.groups()) add_group(listed);
   find_lack_of_room(directory, answers);
   write_notes();

@@ -141,9 +141,6 @@ void VerifyTask::finish_if_done() {
     message += fmt::format(" Replicas that are still being copied, and were left out: {}.",
                            incomplete_replicas_);
   }
-  if (ownership_.was_skipped()) {
-    message += " Until every server is upgraded, keys with two owners are not looked for.";
-  }
   finish(Outcome::kDone, std::move(message));
 }
 

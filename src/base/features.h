@@ -46,9 +46,6 @@ inline constexpr FeatureLevel kBoundedRetryRecords{1};
 // set back.
 inline constexpr FeatureLevel kResettableTime{1};
 
-// Every server knows of generations, and passes them on (raft/generations.h).
-inline constexpr FeatureLevel kGenerations{1};
-
 // A write changes its leaf in place, and a group's digest covers only the last version of each run
 // of such changes.
 inline constexpr FeatureLevel kChangesInPlace{2};
@@ -74,12 +71,6 @@ inline constexpr FeatureLevel kSessionReserve{3};
 // The top branch drops a leaf whose only row repeats the route before it.
 inline constexpr FeatureLevel kTopDropsBoundaries{3};
 
-// Every replica that recovers claims its address first (raft/recovery.h).
-inline constexpr FeatureLevel kClaims{3};
-
-// Two servers of one failure domain may share a vote (raft/membership.h).
-inline constexpr FeatureLevel kSharedVotes{3};
-
 // A write carries a nonce, by which it can be cancelled (client/abandoned_writes.h), and which
 // tells it from the very same write by a copy of its client.
 inline constexpr FeatureLevel kNonces{4};
@@ -89,14 +80,6 @@ inline constexpr FeatureLevel kUnseededFingerprints{3};
 
 // A group whose time is right can drop the retry records of a wrong time (group/retry_records.h).
 inline constexpr FeatureLevel kPurgeAhead{3};
-
-// Homes say which keys they hold, and a rescue names the copy that it means to revive. With TLS, an
-// older server would refuse either request.
-inline constexpr FeatureLevel kCheckedRescue{3};
-
-// Packets, continuations and results state their eras (home/eras.h). An older server states none,
-// so its results would all be refused.
-inline constexpr FeatureLevel kStatedEras{3};
 
 // A load skips the rows that have ended, and can leave present keys alone (group/load.h). A group
 // lists the restores that have not finished (group/unfinished_restores.h).

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "admin/status.h"
 #include "control/rescue.h"
 #include "home/group_state_machine.h"
 #include "net/lineage.h"
@@ -24,7 +25,7 @@ ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, 
       host_(host),
       directory_(directory),
       identity_(disk, settings.address),
-      gossip_(settings_, clock, random, identity_, transport, directory),
+      gossip_(settings_, clock, random, identity_, transport, directory, host),
       founding_(settings_, clock, random, transport, directory, identity_, gossip_),
       graceful_shutdown_(settings_, clock, transport, host),
       slow_server_detector_(settings_, clock, transport, host),
@@ -155,6 +156,9 @@ pb::ServerStatus ControlPlane::status(const pb::StatusQuery& query) const {
     report.set_serving(replica->can_serve(clock_.now() - kLongestGapInLease) ||
                        replica->is_followed());
     report.set_stuck(slow_server_detector_.is_stuck());
+  }
+  for (const PeerId server : directory_.servers()) {
+    if (transport_.silence_of(server) < admin::kLatelyHeard) status.add_heard(raw(server));
   }
   if (describer_) describer_(query, status);
   return status;

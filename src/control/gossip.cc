@@ -27,13 +27,15 @@ constexpr int kHeardLife = 10;
 }  // namespace
 
 Gossip::Gossip(const ControlSettings& settings, const Clock& clock, Random& random,
-               Identity& identity, net::Transport& transport, routing::Directory& directory)
+               Identity& identity, net::Transport& transport, routing::Directory& directory,
+               const replica::Host& replicas)
     : settings_(settings),
       clock_(clock),
       random_(random),
       transport_(transport),
       directory_(directory),
-      identity_(identity) {
+      identity_(identity),
+      replicas_(replicas) {
   for (const std::string& address : settings.join) {
     if (address != settings.address && std::ranges::count(join_, address) == 0) {
       join_.push_back(address);
@@ -79,10 +81,34 @@ void Gossip::receive(PeerId from, const pb::DirectoryAnswer& answer) {
     return;
   }
   // A stray greeting does not draw a new server into a cluster that it was not meant for.
-  if (directory_.known() || std::ranges::count(std::views::values(join_servers_), from) != 0 ||
-      balance::find_server(offered, transport_.self()) != nullptr) {
-    adopt(offered);
+  const bool is_meant = std::ranges::count(std::views::values(join_servers_), from) != 0 ||
+                        balance::find_server(offered, transport_.self()) != nullptr;
+  if (directory_.known() || (is_meant && recover_lineage(from, offered.cluster()))) adopt(offered);
+}
+
+// A server that has lost its identity opens no replica until it has joined again. With no lineage,
+// the eras of its replicas would then be ordered against any others by their numbers, which come
+// from clocks. So it takes the lineage of the server whose directory is on offer, if that names its
+// latest era. Returns false while it still looks for such a server.
+bool Gossip::recover_lineage(PeerId from, uint64_t cluster) {
+  const Era era = replicas_.latest_era_on_disk(cluster);
+  if (era == Era{} || joining_) return true;
+  if (net::names_era(era, transport_.senders_lineage())) {
+    net::merge(transport_.senders_lineage(), transport_.lineage());
+  } else {
+    seek_lineage_until_ = std::min(seek_lineage_until_, clock_.now() + settings_.join_timeout);
+    if (clock_.now() < seek_lineage_until_) {
+      // Or the quickest server would be the only one that is ever asked.
+      unhelpful_.insert(from);
+      return false;
+    }
+    spdlog::warn("No other server knows of the rescue that this server's replicas come from.");
+    net::add_rescue(net::rescue_id(era, static_cast<uint32_t>(random_.next())),
+                    transport_.lineage());
+    transport_.note_era(era);
   }
+  identity_.set_lineage(transport_.lineage());
+  return true;
 }
 
 void Gossip::tick(bool directory_is_current) {
@@ -178,6 +204,7 @@ void Gossip::adopt(const pb::Directory& directory) {
 void Gossip::catch_up(PeerId server, uint64_t version) {
   if (version <= directory_.get().version() || clock_.now() < may_ask_at_) return;
   if (is_of_another_halted_era(version)) return;
+  if (unhelpful_.contains(server) && clock_.now() < seek_lineage_until_) return;
   // Several neighbours bring the same news, and a directory may be large.
   may_ask_at_ = clock_.now() + settings_.tick;
   transport_.to(server).add_control()->mutable_directory_query()->set_known_version(

@@ -14,6 +14,7 @@
 #include "control/identity.h"
 #include "control/settings.h"
 #include "net/transport.h"
+#include "replica/host.h"
 #include "routing/directory.h"
 
 namespace roamtree::control {
@@ -22,7 +23,7 @@ class Gossip {
  public:
   // Loads the identity from the disk, which blocks.
   Gossip(const ControlSettings& settings, const Clock& clock, Random& random, Identity& identity,
-         net::Transport& transport, routing::Directory& directory);
+         net::Transport& transport, routing::Directory& directory, const replica::Host& replicas);
 
   void receive(PeerId from, const pb::Hello& hello);
   void receive(PeerId from, const pb::DirectoryQuery& query);
@@ -48,6 +49,7 @@ class Gossip {
 
  private:
   bool has_lineage_changed() const;
+  bool recover_lineage(PeerId from, uint64_t cluster);
   bool must_wait_to_join(const pb::Directory& directory);
   bool is_of_another_halted_era(uint64_t version) const;
   void use(const pb::Directory& directory);
@@ -66,6 +68,7 @@ class Gossip {
   net::Transport& transport_;
   routing::Directory& directory_;
   Identity& identity_;
+  const replica::Host& replicas_;
 
   std::vector<std::string> join_;
   size_t next_join_ = 0;
@@ -85,6 +88,9 @@ class Gossip {
   // The first directory is on its way to the disk.
   bool joining_ = false;
   bool has_logged_wait_ = false;
+  // Until then, a server that has lost its identity looks for one that knows of its last rescue.
+  Instant seek_lineage_until_ = kNever;
+  std::set<PeerId> unhelpful_;
   Instant may_ask_at_{};
   Instant gossip_at_{};
   size_t next_contact_ = 0;

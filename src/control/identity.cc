@@ -81,7 +81,7 @@ void Identity::save(const pb::Directory& directory, std::function<void()> saved)
   note_draining(directory);
   identity.set_draining(is_draining_);
   claimed_ = true;
-  may_lack_spare_ = false;
+  if (std::exchange(may_lack_spare_, false)) is_writing_first_spare_ = true;
   format_ = std::max(format_, format_for(FeatureLevel{directory.feature_level()}));
   write(std::move(identity), std::move(saved));
 }
@@ -114,6 +114,16 @@ void Identity::write_next() {
   writing_ = true;
   Write write = *std::exchange(waiting_, std::nullopt);
   auto written = [this, write](const store::Status& status) {
+    // Without the spare, nothing could be saved for as long as the disk is full, not even that
+    // older programs must keep off it.
+    if (status.code == store::Status::kNoRoom && is_writing_first_spare_) {
+      fatal_error_ = {store::Status::kFatal,
+                      fmt::format("There is no room to upgrade {}; make room on its disk, "
+                                  "and start the server again.",
+                                  disk_.location()),
+                      /*may_pass=*/true};
+      return;
+    }
     // The wait may be long, and does not count as a save that is under way.
     if (status.code == store::Status::kNoRoom) {
       writing_ = false;
@@ -124,7 +134,7 @@ void Identity::write_next() {
       fatal_error_ = status;
       return;
     }
-    writing_ = false;
+    writing_ = is_writing_first_spare_ = false;
     if (write.saved) write.saved();
     write_next();
   };

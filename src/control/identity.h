@@ -46,7 +46,7 @@ class Identity {
   void add_founders(std::set<std::string> founders);
 
   // Whether an older program may have saved it last, and so without the spare copy that lets it be
-  // saved again on a full disk.
+  // saved again on a full disk. The next save is then fatal if it finds no room.
   bool may_lack_spare() const { return may_lack_spare_; }
 
   bool is_saving() const { return writing_; }
@@ -75,6 +75,7 @@ class Identity {
   bool is_draining_ = false;
   bool claimed_ = false;
   bool may_lack_spare_ = false;
+  bool is_writing_first_spare_ = false;
   std::set<std::string> founders_;
   bool writing_ = false;
   std::optional<Write> waiting_;

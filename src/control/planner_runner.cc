@@ -8,7 +8,6 @@ namespace {
 // A rescue freezes every group that was founded before it froze group 0. So each group has either
 // taken part in the latest rescue, or has its era here.
 void note_founding_eras(pb::Directory& directory, uint32_t era) {
-  if (directory.feature_level() < raw(kStatedEras)) return;
   for (pb::Directory::Group& group : *directory.mutable_groups()) {
     if (group.founded() && !group.has_founding_era()) group.set_founding_era(era);
   }

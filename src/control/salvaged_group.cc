@@ -226,6 +226,7 @@ std::optional<SalvagedGroup::Image> SalvagedGroup::revive(const pb::Command& ste
   pb::Command begin;
   *begin.mutable_begin() = config;
   if (!apply(group, begin) || !apply(group, step)) return std::nullopt;
+  if (has_lost_retry_records_) group.bar_used_dates();
   state_.ParseFromString(group.save());
   // The first group begins with every key. Without them, the rescue finds and names what is lost.
   if (!had_begun && id_ != kTopGroup) state_.clear_owned_branches();

@@ -99,6 +99,8 @@ class Group {
   bool would_answer_unrun(const LoggedWrite& write) const;
   // What a write that travels would do at this time. The group must serve its key.
   VisitPlan plan_visit(const LoggedWrite& write, uint64_t now_ms) const;
+  // For a salvage that has lost retry records: no ID that may have been run is run again.
+  void bar_used_dates() { time_.bar_all_used(); }
   // Begins to load the nodes that a write will need.
   void prefetch(const LoggedWrite& write) const;
 

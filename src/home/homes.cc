@@ -100,9 +100,8 @@ Instant Homes::turn() {
   for (pb::MoveMessage& message : move_channel_.take_local()) receive(transport_.self(), message);
   taken_ = false;
   absl::InlinedVector<Home*, 16> homes;
-  const bool states_eras = directory_.get().feature_level() >= raw(kStatedEras);
   for (replica::Replica* replica : replicas_.replicas()) {
-    if (states_eras) transport_.note_era(established_era(group_of(*replica)));
+    transport_.note_era(established_era(group_of(*replica)));
     if (Home* home = update_home(*replica)) homes.push_back(home);
   }
   const Instant now = clock_.now();

@@ -33,6 +33,12 @@ Era latest_era(const pb::Lineage& lineage) {
   return std::max(Era{lineage.era()}, era_of(latest_rescue(lineage)));
 }
 
+bool names_era(Era era, const pb::Lineage& lineage) {
+  const auto is_of_era = [&](uint64_t id) { return era_of(id) == era; };
+  return era == Era{} || era == Era{lineage.era()} || knows_rescue(first_of(era), lineage) ||
+         std::ranges::any_of(lineage.rescues(), is_of_era);
+}
+
 bool have_forked(const pb::Lineage& one, const pb::Lineage& other) {
   return has_left_behind(one, other) || has_left_behind(other, one);
 }

@@ -3,7 +3,7 @@
 // Eras are ordered by their numbers (base/era.h), and a later one replaces every copy from an
 // earlier one. That is right if the later rescue knew of the earlier. But two rescues may have no
 // server in common, and then only clocks have ordered them, which may have been wrong. Each may
-// have confirmed writes that the other lacks. This is a *fork*. From feature level 3:
+// have confirmed writes that the other lacks. This is a *fork*:
 //
 //  1. Before a rescue changes anything, it tells the servers its ID, and those of all the rescues
 //     that any of them knows of. The servers whose copies it will use must have stored that.
@@ -16,6 +16,10 @@
 //  4. A replica of a halted era does nothing, and is not discarded (raft::Raft::halt_through). No
 //     server takes the directory of another halted era than its own.
 //  5. The operator stops the servers of one side, and rescues the other, in an era above both.
+//
+// A server that has lost its identity has lost its lineage too. If its replicas are of an era that
+// the others do not name, it makes up an ID for that rescue, which forks from theirs
+// (Gossip::recover_lineage).
 #pragma once
 
 #include <cstdint>
@@ -34,6 +38,8 @@ inline bool is_halted(Era era, const pb::Lineage& lineage) {
   return lineage.halted_era() != 0 && era <= Era{lineage.halted_era()};
 }
 
+// Whether the lineage has a rescue of this era, or may have had one that it no longer lists.
+bool names_era(Era era, const pb::Lineage& lineage);
 bool have_forked(const pb::Lineage& one, const pb::Lineage& other);
 void merge(const pb::Lineage& theirs, pb::Lineage& own);
 void add_rescue(uint64_t id, pb::Lineage& lineage);

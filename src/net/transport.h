@@ -90,6 +90,9 @@ class Transport {
   // The rescues that a server knows of (net/lineage.h), which travel likewise.
   const pb::Lineage& lineage() const { return lineage_; }
   pb::Lineage& lineage() { return lineage_; }
+  // The lineage in the packet that was opened last. It is merged only if this server knows its
+  // cluster.
+  const pb::Lineage& senders_lineage() { return incoming_.packet().lineage(); }
   // From now on, every packet says that this server is about to stop.
   void set_leaving() { leaving_ = true; }
 

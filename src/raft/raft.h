@@ -66,8 +66,6 @@ class Raft {
   // nothing by that, so it votes as it would have, and no lease is any longer.
   void postpone_election(Instant now);
   void set_hint(Hint hint);
-  // The feature level that every server in the cluster knows. The default is the newest.
-  void set_cluster_level(FeatureLevel level) { state_.cluster_level = level; }
   // When to call `poll`: in the past if there is something to do. This only reads a member.
   Instant deadline() const { return deadline_; }
   // Runs the timers and hands over all that is owed: at most one append for each follower.

@@ -22,8 +22,7 @@ Recovery::Recovery(State& state, const Hint& hint, Assurance assurance)
     : state_(state),
       hint_(hint),
       assurance_(assurance),
-      // Older programs drop generations, so a live process may well draw one below a dead one's.
-      stands_by_(state.is_superseded() && state.cluster_level >= kGenerations),
+      stands_by_(state.is_superseded()),
       survey_(state),
       survey_began_(state.now),
       repeat_at_(state.now + (stands_by_ ? state.settings.superseded_pause : 0s)),
@@ -81,7 +80,6 @@ bool Recovery::must_start_over() const {
 
 // Whether the process that has superseded this one can hold nothing that others might need.
 bool Recovery::later_process_is_harmless() const {
-  if (state_.cluster_level < kClaims) return false;
   if (state_.claims().of(state_.self) > state_.generation()) return false;
   // To count, it would have claimed the address at every voter. Of two, one would still know.
   std::vector<PeerId> others = survey_.best().membership.voters;
@@ -123,7 +121,7 @@ bool Recovery::assurance_covers_the_silent() const {
     case Assurance::kNone:
       return false;
     case Assurance::kRestartToken:
-      return state_.cluster_level >= kClaims && survey_.has_witnesses() && !is_in_doubt();
+      return survey_.has_witnesses() && !is_in_doubt();
     case Assurance::kOperator:
       return survey_.best().membership.voters == std::vector{state_.self} ||
              (survey_.has_quorum() && !is_in_doubt());

@@ -57,10 +57,7 @@ void State::set_established(bool established) {
   hard_state_write_ = next_write();
 }
 
-// Programs of the first level drop the tables, so after a roll-back a dead process can seem the
-// later one at two addresses at once. That must not stop a group whose disks are all sound.
 void State::note_later_process() {
-  if (cluster_level < kGenerations) return;
   set_established(false);
   lost_log_end.reset();
 }

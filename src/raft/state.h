@@ -36,8 +36,6 @@ class State {
   // The entry by which this replica is joining, once a candidate with a log at least as far has
   // asked for its vote. That log has made it a voter, so the joining was committed.
   std::optional<LogPosition> committed_joining;
-  // Every server in the cluster knows this level.
-  FeatureLevel cluster_level = kNewestFeatureLevel;
   // As in Raft::halt_through; zero if no era is halted.
   Era halted_era{};
 

@@ -272,30 +272,6 @@ TEST_F(GlimpsedTwin, DoesNotLeaveTwoLiveReplicasWaitingForEachOther) {
   EXPECT_TRUE(catches_up(A) && catches_up(B));
 }
 
-// Programs of feature level 0 pass no generations on, so a replacement may draw too low a one.
-TEST_F(GlimpsedTwin, IsNotWaitedForBeforeAnUpgradeIsComplete) {
-  raft(B).set_cluster_level(kFirstFeatureLevel);
-  Saved rolled_forward = group[A].disk;
-  Generations& known = rolled_forward.hard_state.generations;
-  known.raise(B, known.draw_next(group.random));
-  group.restart_with(A, rolled_forward);
-  ASSERT_TRUE(group.run_until([&] { return is_recovering(B); }));
-  EXPECT_TRUE(catches_up(A) && catches_up(B));
-}
-
-TEST_F(GlimpsedTwin, IsNoReasonToDoubtTwoDisksBeforeAnUpgradeIsComplete) {
-  Saved rolled_forward = group[C].disk;
-  HardState& known = rolled_forward.hard_state;
-  for (PeerId id : {A, B}) {
-    raft(id).set_cluster_level(kFirstFeatureLevel);
-    known.generations.raise(id, known.generations.draw_next(group.random));
-    known.claims.raise(id, known.generations.of(id));
-  }
-  group.restart_with(C, rolled_forward);
-  group.run_for(1s);
-  EXPECT_TRUE(catches_up(A) && catches_up(B) && catches_up(C));
-}
-
 // Generations go by the time, if the servers have clocks.
 class DatedStarts : public Twin {
  protected:

@@ -106,6 +106,18 @@ bool Host::has_started() const {
   return std::ranges::none_of(slots_, [](const auto& each) { return each.second.found_on_disk; });
 }
 
+Era Host::latest_era_on_disk(uint64_t cluster) const {
+  Term latest{};
+  for (const auto& [group, slot] : slots_) {
+    const ReplayedLog& log = slot.origin.log;
+    if (log.owner.cluster == cluster) latest = std::max(latest, log.hard_state.term);
+    if (slot.opened && slot.opened->ok() && slot.opened->value.cluster == cluster) {
+      latest = std::max(latest, slot.opened->value.raft.last.term);
+    }
+  }
+  return era_of(raw(latest));
+}
+
 void Host::create(GroupId group, std::vector<PeerId> members, bool may_found) {
   if (!failure_.ok()) return;
   const auto [place, is_new] = slots_.try_emplace(group);

@@ -49,6 +49,8 @@ class Host {
   std::vector<GroupId> groups() const;
   // Whether every replica that was on the disk at the start has been opened or discarded.
   bool has_started() const;
+  // Before any is open: the latest era that a replica of this cluster on the disk has entered.
+  Era latest_era_on_disk(uint64_t cluster) const;
 
   // Creates an empty replica of the group, unless one exists. Either way, gives the replica its
   // raft::Hint: which `members` to ask, and whether it may found the group if they all turn out to

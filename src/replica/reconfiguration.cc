@@ -37,15 +37,13 @@ bool succeed(PeerId predecessor, PeerId learner, const Goal& goal, raft::Raft& r
       others.push_back(member.id);
     }
   }
-  // Unless the two can share a vote, the other voters must for a moment commit by themselves.
-  const size_t needed = goal.may_share_votes ? 1 : raft::kFewestVoters;
-  if (!successor->keeps_up || others.size() < needed) return false;
+  if (!successor->keeps_up || others.empty()) return false;
   if (membership.voters.size() <= raft::kFewestVoters) return false;
   if (predecessor == raft.leader()) {
     std::ranges::stable_partition(others, [&](PeerId peer) { return contains(goal.voters, peer); });
     return std::ranges::any_of(others, transfer);
   }
-  return goal.may_share_votes ? raft.replace(predecessor, learner, now) : raft.remove(predecessor);
+  return raft.replace(predecessor, learner, now);
 }
 
 bool promote_a_learner(const Goal& goal, raft::Raft& raft, Instant now,

@@ -26,8 +26,6 @@ inline bool all_are_apart(PeerId /*one*/, PeerId /*other*/) { return true; }
 struct Goal {
   std::span<const PeerId> voters;
   AreApart are_apart;
-  // The group's feature level lets two servers share a vote (raft/membership.h).
-  bool may_share_votes = false;
 };
 
 // Does nothing unless `raft` leads and its last change is complete.

@@ -38,7 +38,6 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
       pager_(context.cache, *store_, origin.checkpoint.node_totals, error_handler()),
       snapshots_(context, group, *store_, raft_, error_handler()),
       applied_(origin.checkpoint.raft.last.index) {
-  raft_.set_cluster_level(context_.transport.required_feature_level());
   is_warm_ = (origin.was_warm || context.settings.trust_disk) && raft_.is_established();
   halt_if_forked();
   note_checkpoint(applied_, origin.checkpoint.stored_bytes, origin.checkpoint.cluster != 0);
@@ -94,7 +93,7 @@ bool Replica::transfer_leadership(PeerId to) {
 
 void Replica::reconfigure(std::span<const PeerId> wanted, AreApart are_apart) {
   if (!leads()) return;
-  const Goal goal{wanted, are_apart, machine_->feature_level() >= kSharedVotes};
+  const Goal goal{wanted, are_apart};
   take_step_towards(goal, raft_, context_.clock.now(),
                     [this](PeerId successor) { return transfer_leadership(successor); });
 }
@@ -224,7 +223,6 @@ bool Replica::is_receiving_from_leader() const {
 void Replica::poll(Instant now) {
   if (now < raft_.deadline()) return;
   if (is_receiving_from_leader()) raft_.postpone_election(now);
-  raft_.set_cluster_level(context_.transport.required_feature_level());
   raft::Effects effects = raft_.poll(now);
   if (raft_.has_leader()) had_leader_at_ = now;
   warn_if_superseded();

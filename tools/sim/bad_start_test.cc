@@ -194,5 +194,28 @@ TEST_F(BadStart, WithoutTheNodeStoresLosesNothingBesideTheLogOfADeposedLeader) {
   expect_every_row();
 }
 
+TEST(FullDiskAtAnUpgrade, StopsAServerWhoseIdentityHasNoSpareYet) {
+  Cluster cluster({.servers = 3});
+  found(cluster);
+  // Only checkpoints take room on a simulated disk.
+  cluster.wait(2min);
+  SimulatedServer& server = cluster.servers()[0];
+  server.kill();
+  pb::Identity identity;
+  ASSERT_TRUE(identity.ParseFromString(server.drive.identity.value()));
+  identity.set_format(format_for(FeatureLevel{2}));
+  server.drive.identity = identity.SerializeAsString();
+  std::string last_words;
+  server.on_exit = [&](const std::string& words) { last_words = words; };
+  server.set_disk_behaviour({.capacity_bytes = 1});
+  server.start();
+  cluster.wait(1s);
+  EXPECT_FALSE(server.running());
+  EXPECT_THAT(last_words, testing::HasSubstr("no room to upgrade"));
+  server.set_disk_behaviour({});
+  server.start();
+  expect_all_to_be_well(cluster);
+}
+
 }  // namespace
 }  // namespace roamtree::sim

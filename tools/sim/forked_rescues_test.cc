@@ -98,6 +98,35 @@ TEST_F(Fork, AFastClockDoesNotLetTheFirstRescueOverwriteTheSecond) {
   expect_to_keep(second, "alice");
 }
 
+TEST_F(Fork, IsNoticedByASurvivorThatHasLostItsIdentity) {
+  ASSERT_NO_FATAL_FAILURE(rescue_first(10min));
+  ASSERT_NO_FATAL_FAILURE(rescue_second());
+  first.drive.identity_rotten = true;
+  first.settings.control_plane.join = cluster.addresses();
+  first.start_trusting_disk();
+  expect_both_to_stop();
+  expect_to_keep(second, "alice");
+}
+
+// The server that it meets first has not heard of the rescue.
+TEST_F(Fork, IsNotSuspectedByOneWhoseRescueAnotherServerKnowsOf) {
+  ASSERT_NO_FATAL_FAILURE(rescue_first(0s));
+  third.start();
+  cluster.add_server();
+  ASSERT_EQ(cluster.wait_until_healthy(10min), "");
+  first.cut_power();
+  first.drive.identity_rotten = true;
+  first.settings.control_plane.join = cluster.addresses();
+  cluster.isolate({&first.host(), &second.host()});
+  second.start();
+  first.start();
+  cluster.wait(500ms);
+  second.cut_power();
+  cluster.heal();
+  EXPECT_EQ(cluster.wait_until_healthy(), "");
+  EXPECT_EQ(cluster.add_client().get("seat").value, "bob");
+}
+
 TEST_F(Fork, TheOperatorMayKeepTheFirstInstead) {
   ASSERT_NO_FATAL_FAILURE(rescue_first(0s));
   ASSERT_NO_FATAL_FAILURE(rescue_second());

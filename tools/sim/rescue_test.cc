@@ -113,6 +113,29 @@ TEST(Rescue, ChangesNothingUnlessItIsNeededAndAccepted) {
   EXPECT_EQ(story.cluster.status().era, Era{0});
 }
 
+TEST(Rescue, RefusesWhileAServerHearsFromOneThatIsCalledLost) {
+  Disaster story(3);
+  std::deque<SimulatedServer>& servers = story.cluster.servers();
+  story.lost = {&servers[0], &servers[1]};
+  for (SimulatedServer* lost : story.lost) {
+    story.cluster.cut_between(story.cluster.operators_host(), lost->host());
+  }
+  // The third server has no leader, and so would let itself be revived.
+  story.cluster.intercept([&](const Message& message) {
+    return is_replication(message) && message.to == servers[2].address();
+  });
+  story.cluster.wait(3s);
+  const admin::AdminResult refusal = story.rescue();
+  EXPECT_EQ(refusal.outcome, Outcome::kBadInput);
+  EXPECT_THAT(refusal.message, HasSubstr("is still running, since " + servers[2].address()));
+  EXPECT_EQ(story.cluster.status().era, Era{0});
+
+  for (SimulatedServer* lost : story.lost) lost->kill();
+  const admin::AdminResult result = story.rescue();
+  EXPECT_EQ(result.outcome, Outcome::kDone);
+  EXPECT_THAT(result.message, HasSubstr("stopped until their disks have been emptied"));
+}
+
 TEST(Rescue, FromABackupIsNotDisturbedByServersThatRememberLaterStarts) {
   Disaster story(3);
   SimulatedServer& survivor = story.last_member_of(kFirstGroup);
@@ -303,7 +326,9 @@ TEST(Rescue, KeysThatTheLastCopyNeverReceivedAreReportedAndCanBeWrittenAgain) {
   story.cluster.wait(1s);
   story.lose_all_but(survivor, target);
 
-  EXPECT_THAT(story.rescue().message, HasSubstr(R"(LOST: all keys from "m" to "p".)"));
+  const std::string message = story.rescue().message;
+  EXPECT_THAT(message, HasSubstr(R"(LOST: all keys from "m" to "p".)"));
+  EXPECT_THAT(message, HasSubstr("restore BACKUP --only-absent --escaped --from='m' --to='p'"));
   ASSERT_TRUE(story.alice.insert("o", "new").ok());
   story.expect_to_last({{"a", "old"}, {"o", "new"}});
 }

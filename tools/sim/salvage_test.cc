@@ -519,6 +519,18 @@ TEST(Salvage, NamesAKeyWhoseRetryHasLostItsRecord) {
   EXPECT_THAT(message, testing::Not(HasSubstr(doubt_of("k020"))));
 }
 
+TEST(Salvage, ARetryWhoseRecordWasLostIsUnknownAndDoesNotRunAgain) {
+  DamagedSite site;
+  const WriteOptions options = with_new_id(site);
+  ASSERT_TRUE(site.alice.put("k010", "earlier", options).ok());
+  site.put("k010", "later");
+  site.cluster.wait(2s);
+  rescue_without_retry_records(site);
+  EXPECT_EQ(site.alice.put("k010", "earlier", options).outcome, Outcome::kUnknown);
+  EXPECT_EQ(site.alice.get("k010").value, "later");
+  EXPECT_TRUE(site.alice.put("k010", "new", with_new_id(site)).ok());
+}
+
 // Has the leader of the first group log a command, whether or not a home would.
 void propose(DamagedSite& site, const pb::Command& command) {
   ASSERT_TRUE(site.alice.get("k000").ok());
