@@ -35,4 +35,4 @@ No number of copies ends the third and the fourth, for as long as a rescue may c
 ## Known issue
 
 If a server reboots or loses its disk within about 5 s of another's death, or both others restart together while it is dead, as after a power cut from which one server does not return, the groups that they share stop.
-So may a group whose dead member is still being replaced, if another reboots while a replica is empty. No data is lost, and `status` says for whom they wait. Bring that server back, or start the others with `--trust-disk` if their disks are their own and current.
+So may a group whose dead member is still being replaced, if another reboots while a third is empty; [one restart alone no longer does](a-dead-member-that-is-being-replaced.md). No data is lost, and `status` says for whom they wait. Bring that server back, or start the others with `--trust-disk` if their disks are their own and current.

@@ -231,6 +231,29 @@ TEST_F(Demotion, AnEmptyReplicaDoesNotTakeALeaseForProofOfLeadership) {
   EXPECT_THAT(raft(B).waiting_for(), ElementsAre(D));
 }
 
+// The parameter says whether the leader had begun to promote the successor when B went down.
+class DemotedAndReplaced : public Demotion, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(DemotedAndReplaced, IsNotWaitedForByAnEmptyReplica) {
+  group[C].crash();
+  ASSERT_TRUE(group.commit("precious"));
+  await_demotion_of(C);
+  ASSERT_EQ(group.leader(), A);
+  ASSERT_TRUE(add_learner(D) && catches_up(D));
+  for (PeerId id : {A, B, D}) group[id].set_hint({{A, B, D, C}});
+  ASSERT_TRUE(raft(A).remove(C));
+  group.run_for(1s);
+  group[B].crash();
+  if (GetParam()) {
+    ASSERT_TRUE(raft(A).promote(D, clock(A)));
+  }
+  group.run_for(2s);
+  group.restart_with(B, Saved{});
+  expect_write_survives();
+}
+
+INSTANTIATE_TEST_SUITE_P(Joining, DemotedAndReplaced, ::testing::Bool());
+
 // The voter that answers may be a twin, which woke long after the group had moved on.
 TEST_F(Demotion, AnEmptyReplicaDoesWithoutTheDemotedMemberAndNobodyElse) {
   group[C].crash();

@@ -65,7 +65,6 @@ void Survey::receive(PeerId from, const pb::RaftMessage& envelope) {
                 .last = from_proto(message.last()),
                 .generation = Generation{envelope.generation()},
                 .leads = message.leads(),
-                .in_every_quorum = message.in_every_quorum(),
                 .recovering = message.recovering(),
                 .has_token = message.has_token(),
                 .unsynced = message.unsynced()};
@@ -168,16 +167,20 @@ bool Survey::has_answered(PeerId peer) const {
          std::ranges::any_of(answers_, will_remember);
 }
 
-// Returns the demoted member, if any, whose answer is not needed. A voter that is in every quorum
-// has missed no change of membership, so the member that it says is demoted has nothing to add.
-// Only that one member is excused, because the voter may be a superseded process that has only now
-// woken, and then any two members include one that knows better.
-PeerId Survey::excused() const {
-  for (const auto& [peer, answer] : answers_) {
-    const std::vector<PeerId>& demoted = answer.membership.demoted;
-    if (answer.in_every_quorum && demoted.size() == 1) return demoted.front();
-  }
-  return kNobody;
+// Whether one of the servers that are referred to need not answer, such as a dead member that the
+// group has demoted or is replacing. Nothing is decided without both of two voters, nor later
+// without one of them or the joiner. So if those have recovered, the best membership is not
+// obsolete. Only one server is excused, because the voter may be a superseded process that has only
+// now woken, and then any two members include one that knows better.
+bool Survey::excuses_a_referral(const Membership& best) const {
+  const auto is_witness = [&](PeerId peer) {
+    const auto found = answers_.find(peer);
+    return found != answers_.end() && !found->second.recovering &&
+           found->second.membership.voters.size() == kFewestVoters;
+  };
+  return best.voters.size() == kFewestVoters && best.leaving == kNobody &&
+         std::ranges::any_of(best.voters, is_witness) &&
+         (best.joining == kNobody || is_witness(best.joining));
 }
 
 std::vector<PeerId> Survey::missing(const std::vector<PeerId>& hinted) const {
@@ -210,8 +213,13 @@ std::vector<PeerId> Survey::missing(const std::vector<PeerId>& hinted) const {
   if (!found_leader()) {
     std::vector<PeerId> referred = referrals;
     add_all(referrals_of(deciding), referred);
-    std::erase(referred, excused());
-    add_all(silent_among(referred), silent);
+    referred = silent_among(referred);
+    if (excuses_a_referral(membership)) {
+      if (referred.size() == 1) referred.clear();
+      // Any one would do, so the wait is said to be for the others.
+      if (!membership.demoted.empty()) std::erase(referred, membership.demoted.front());
+    }
+    add_all(referred, silent);
   }
   return silent;
 }

@@ -27,7 +27,6 @@ class Survey {
     Membership membership;
     Generation generation = kNoGeneration;
     bool leads = false;
-    bool in_every_quorum = false;
     std::vector<PeerId> referrals;
     bool recovering = false;
     bool has_token = false;
@@ -78,7 +77,7 @@ class Survey {
   Answer own_answer() const;
   LogPosition forgotten_by(const Answer& answer) const;
   bool has_answered(PeerId peer) const;
-  PeerId excused() const;
+  bool excuses_a_referral(const Membership& best) const;
   std::vector<PeerId> referrals_of(const std::vector<PeerId>& peers) const;
   std::vector<PeerId> short_of_majority(const std::vector<PeerId>& peers) const;
 

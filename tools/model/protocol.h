@@ -42,6 +42,7 @@ enum class Flaw {
   kTrustHalfFilledReplica,
   kVouchWhileRecovering,
   kExcuseAllReferrals,
+  kExcuseBesideAnyJoiner,
   kNoFence,
   kWriteAfterLeaving,
   kPromoteBesideNeighbour,

@@ -64,6 +64,15 @@ TEST(Recovery, ATwinWhileAFourthServerJoins) {
   expect_safe({.learners = D, .budget = {.writes = 1, .changes = 1, .lost_disks = 1, .twins = 1}});
 }
 
+// C is dead. The group drops it for D, and the directory names it until that is done.
+TEST(Recovery, WhileADemotedMemberIsBeingReplaced) {
+  expect_safe({.voters = A | B,
+               .demoted = C,
+               .learners = D,
+               .one_machine = C | D,
+               .budget = {.writes = 1, .campaigns = 1, .changes = 2, .lost_disks = 1, .twins = 1}});
+}
+
 // Nobody is left who remembers the fence. With two voters, a twin counts as an old disk.
 TEST(Recovery, IsKnownToFailWithTwoVotersATwinOfOneAndThenTheOthersDisk) {
   const Scope scope{
@@ -283,6 +292,12 @@ constexpr Rule kRules[] = {
       .learners = D,
       .budget = {.campaigns = 1, .changes = 3, .lost_disks = 1, .twins = 1, .deletions = 1},
       .opening = kATwinIsLeftBehind}},
+    {"ExcuseBesideAnyJoiner",
+     Flaw::kExcuseBesideAnyJoiner,
+     {.voters = A | B,
+      .learners = C | D,
+      .budget = {.writes = 1, .changes = 4, .lost_disks = 1, .deletions = 1},
+      .opening = "A begins to promote C\nA sends its log to B"}},
     {"NoFence", Flaw::kNoFence, {.budget = {.campaigns = 1, .lost_disks = 1, .twins = 1}}},
     {"WriteAfterLeaving",
      Flaw::kWriteAfterLeaving,

@@ -7,8 +7,6 @@
 namespace roamtree::model {
 namespace {
 
-constexpr Servers kEverybody = A | B | C | D;
-
 // Survey::may_lack_commits. A committed entry was on two disks, so the best log must reach as far
 // as the second furthest of the logs that are known to be lost.
 bool may_lack_commits(const Process& process, Servers self, Membership best, Flaw flaw) {
@@ -59,6 +57,18 @@ bool is_vouched_for(const Process& process, Servers self, Membership best, Flaw 
   return witnesses != 0 && best.is_quorum(witnesses | self);
 }
 
+// Survey::excuses_a_referral, as the number of referrals that need not answer.
+int excused_referrals(const Survey& survey, Membership best, Flaw flaw) {
+  if (survey.found_leader || flaw == Flaw::kIgnoreReferrals) return kMaxServers;
+  if (count(best.voters) != 2 || best.leaving != 0 || (survey.witnesses & best.voters) == 0) {
+    return 0;
+  }
+  if (without(best.joining, survey.witnesses) != 0 && flaw != Flaw::kExcuseBesideAnyJoiner) {
+    return 0;
+  }
+  return flaw == Flaw::kExcuseAllReferrals ? kMaxServers : 1;
+}
+
 // Survey::missing.
 bool has_heard_enough(const State& state, const Process& process, Servers self, Flaw flaw) {
   const Survey& survey = process.memory.survey;
@@ -84,8 +94,7 @@ bool has_heard_enough(const State& state, const Process& process, Servers self, 
 
   Servers referred = process.established ? 0 : state.named;
   if ((survey.referring & deciding) != 0) referred |= survey.referred;
-  if (flaw != Flaw::kIgnoreReferrals && without(referred, heard | survey.excused) != 0)
-    return false;
+  if (count(without(referred, heard)) > excused_referrals(survey, best, flaw)) return false;
 
   // The program cannot tell that there has been a rescue. Before one, this only makes it wait.
   const bool all_restarted = without(deciding, survey.recovering | self) == 0;
@@ -99,7 +108,7 @@ bool has_heard_enough(const State& state, const Process& process, Servers self, 
     RT_REACHED("model: a survey ended while two disks were lost");
   }
 
-  if (without(best.demoted, heard) != 0 && survey.excused != kEverybody) {
+  if (without(best.demoted, heard) != 0 && !survey.found_leader) {
     if (process.established) RT_REACHED("model: recovered without the demoted member");
     if (!process.established) RT_REACHED("model: refilled without the demoted member");
   }
@@ -293,13 +302,11 @@ void note_answer(const State& state, int from, Process& asker, Flaw flaw) {
     survey.recovering |= address;
   }
 
-  const bool in_every_quorum = (answerer.has_recovered() || flaw == Flaw::kVouchWhileRecovering) &&
-                               (membership.voters & address) != 0 &&
-                               count(membership.voters) == 2 && membership.in_transit() == 0;
-  if (in_every_quorum && count(membership.demoted) == 1) survey.excused |= membership.demoted;
-  if (holds_lease(state, answerer) || (in_every_quorum && flaw == Flaw::kExcuseAllReferrals)) {
-    survey.excused = kEverybody;
+  if ((answerer.has_recovered() || flaw == Flaw::kVouchWhileRecovering) &&
+      count(membership.voters) == 2) {
+    survey.witnesses |= address;
   }
+  survey.found_leader |= holds_lease(state, answerer);
 }
 
 void draw_conclusions(State& state, Flaw flaw) {

@@ -118,8 +118,10 @@ struct Survey {
   // Those who have not recovered since they were empty, and whom they say to ask instead.
   Servers referring = 0;
   Servers referred = 0;
-  // Need not answer even if they are referred to.
-  Servers excused = 0;
+  // A leader has answered, so nobody need answer for being referred to.
+  bool found_leader = false;
+  // Those who had recovered, and whose logs had two voters.
+  Servers witnesses = 0;
   bool heard_twin = false;
   // Those who said that they were recovering, if there has been a rescue or the asker has a token.
   Servers recovering = 0;
