@@ -1,6 +1,6 @@
 # `status` once said serving while some keys were stalled
 
-**Status: open.** It was seen once, in the last check of the promises, and its cause is not confirmed. No test shows it, and no fix was tried.
+**Status: fixed,** if the cause below is right; it was seen only once. An outage for want of a majority now stays listed until 2 s after its last refusal.
 
 ## How it showed
 
@@ -11,6 +11,13 @@ One answer of `status`, 3.3 s into that, said serving, though not healthy. The t
 
 It may have asked in a moment when the links were up and the groups did serve, as in [an earlier false alarm](promises.md#one-false-alarm).
 
-## Known issue
+## Fix
 
-While links come and go, one answer of `status` may say serving although calls for some keys have been stalled for seconds. That was seen once, with all three of a group's servers in trouble. Ask again before you act on it.
+A server remembers the outage with which it last explained a refusal. If it leads that group, it lists that outage for 2 s more, and says that it has just ended. So `healthy` comes up to 2 s later after an outage in which calls were refused.
+
+The first version kept outages of every cause. But a stuck move or a wrong time ends for good when it ends, and three stories rightly require `healthy` at once after those.
+Keeping every outage, refusals or not, would also cover calls that timed out unheard. But an idle cluster would then look broken for 2 s after each slow start, and a follower that had only been cut off would report an outage that nobody had.
+
+## Tests
+
+`Outage.StaysListedThroughAMomentOfServiceBetweenTwoFaults`.

@@ -77,6 +77,8 @@ void OutageTracker::check(Instant now) {
     });
   }
   std::erase_if(watches_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(last_refusals_,
+                [&](const auto& entry) { return now - entry.second.second > settings_.threshold; });
 }
 
 void OutageTracker::note_refusal(const replica::Replica& led, const pb::Continuation& operation,
@@ -198,10 +200,16 @@ std::vector<pb::Outage> OutageTracker::report() const {
   for (const auto& [group, watches] : watches_) {
     for (const Watch& watch : watches) add(group, watch.episode);
   }
+  for (const auto& [group, refusal] : last_refusals_) {
+    const replica::Replica* replica = replicas_.find(group);
+    if (replica == nullptr || !replica->leads()) continue;
+    if (std::ranges::count(outages, raw(group), &pb::Outage::group) != 0) continue;
+    outages.emplace_back(refusal.first).set_remedy("That ended a moment ago; ask again.");
+  }
   return outages;
 }
 
-void OutageTracker::explain(const pb::Continuation& operation, pb::Reply& refusal) const {
+void OutageTracker::explain(const pb::Continuation& operation, pb::Reply& refusal) {
   const auto explains = [&](GroupId group, const Episode& episode) {
     const replica::Replica* replica = reporter_of(group, episode);
     if (replica == nullptr || !stops(episode.obstacle, operation)) return false;
@@ -211,6 +219,10 @@ void OutageTracker::explain(const pb::Continuation& operation, pb::Reply& refusa
     *refusal.mutable_outage() = make_outage(*replica, episode);
     add_range(episode.obstacle.range ? *episode.obstacle.range : owned->branch.range,
               *refusal.mutable_outage());
+    const pb::Outage::Cause cause = episode.obstacle.cause;
+    if (cause == pb::Outage::NO_LEADER || cause == pb::Outage::LOG_STALLED) {
+      last_refusals_[group] = {refusal.outage(), episode.last_seen};
+    }
     return true;
   };
   if (const auto examined = examined_.find(GroupId{operation.group()});

@@ -13,6 +13,9 @@
 //   the key itself ends the watch. A range in which refusals go on while nothing succeeds is an
 //   outage, whether or not anybody foresaw its cause.
 //
+// An outage for want of a majority stays listed until the threshold has passed since its last
+// refusal. While links come and go, a group may serve too briefly for any retry to get through.
+//
 // A refusal that is the caller's own doing must never be noted here, or one bad caller could make
 // the cluster seem unhealthy. Nothing here affects how an operation is handled.
 #pragma once
@@ -51,7 +54,7 @@ class OutageTracker {
   // leader.
   std::vector<pb::Outage> report() const;
   // Puts into a refusal the outage that the operation's key is part of, if there is one.
-  void explain(const pb::Continuation& operation, pb::Reply& refusal) const;
+  void explain(const pb::Continuation& operation, pb::Reply& refusal);
 
  private:
   // An obstacle, and the time for which there has been evidence of it.
@@ -88,6 +91,8 @@ class OutageTracker {
   std::map<GroupId, Examined> examined_;
   // No group's list is empty.
   std::map<GroupId, std::vector<Watch>> watches_;
+  // The outage for which each group last refused a call, and when.
+  std::map<GroupId, std::pair<pb::Outage, Instant>> last_refusals_;
 };
 
 }  // namespace roamtree::home

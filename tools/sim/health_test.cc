@@ -331,5 +331,25 @@ TEST(Outage, OfARouteThatLeadsNowhere) {
   EXPECT_THAT(refused.message, HasSubstr(outage.remedy()));
 }
 
+// Whoever asks in such a moment has callers that are still stalled.
+TEST(Outage, StaysListedThroughAMomentOfServiceBetweenTwoFaults) {
+  Cluster cluster({.servers = 3});
+  found(cluster);
+  SimulatedClient& alice = cluster.add_client();
+  ASSERT_TRUE(alice.put("seat", "alice").ok());
+  Trap& cut = cluster.intercept(is_replication);
+  for (const Instant end = cluster.now() + 4s; cluster.now() < end; cluster.wait(50ms)) {
+    alice.begin({.kind = check::Kind::kGet, .key = "seat"});
+  }
+  cut.disarm();
+  for (int look = 0; look < 100 && !cluster.status().all_groups_led(); look++) cluster.wait(50ms);
+  cluster.wait(200ms);
+  ASSERT_TRUE(cluster.status().all_groups_led());
+  EXPECT_FALSE(cluster.status().serving());
+  EXPECT_THAT(cluster.status().to_text(), testing::HasSubstr("That ended a moment ago"));
+  cluster.wait(2500ms);
+  EXPECT_TRUE(cluster.status().serving());
+}
+
 }  // namespace
 }  // namespace roamtree::sim
