@@ -80,6 +80,23 @@ That only adds servers that must answer, and each of them is asked, so it can co
 
 A tester of the eras ran clients of five policies and a gateway that had met a rescue. The old copies, which still ran, refused them, and with both sides in reach they got right answers. A rescue under 72a7bf6, an upgrade, a second rescue, growth and a drain kept every row.
 
-## Known issue
+## The argument, checked again
 
-Servers that a rescue gave up can still serve their old data, and sell a seat twice, while neither they nor their client has heard from any server that knows of the rescue. That takes servers that were only cut off, or were started with `--trust-disk`, or find the survivor on an empty or older disk, and no fix is possible. Below feature level 3, a survivor that has [lost its log](given-up-copies-refill-a-damaged-survivor.md) just after the rescue is as bad. Stop them before the rescue, and empty their disks before they start again.
+The two runs above are the same to the lost side only if nothing that it *needs* in the first is missing in the second. These were tried as such a thing:
+
+| Candidate | Why it fails |
+|---|---|
+| A lease from group 0, or from a majority of all servers | With three servers the lost two are that majority. With more, it would fence them, but every group would then stop whenever group 0 has no leader, and its safety would rest on clocks |
+| [The check after a cold start](disks-of-different-ages.md) | It helps: lost servers that reboot must now reach the other groups' servers before they serve, and any of those tells of the rescue. It does nothing for two that kept running, nor in a cluster of three |
+| `rescue` waits out a lease | The two renew each other's for ever |
+| The client asks a third server | On that side it reaches none, and in the first run must be served all the same |
+
+So the argument holds, and the guarantees state it as a condition: the lost servers are stopped, and stay so until their disks are emptied.
+
+## Making it hard to miss
+
+`rescue` refused only if a lost server answered the operator's own machine. A wrong firewall or a split there let it go ahead while the survivor was still hearing from them.
+Each server now lists whom it has heard in the last 2 s, and `rescue` refuses if any has heard a lost one; it waits up to 4 s for that to pass, since the packet may have been its last.
+The trial says that silence does not show a server to be stopped, and the real run ends by naming the servers to keep stopped.
+
+A new flag or a question at the terminal would have been more insistent. Both would break the scripts that the guide has described so far, in the middle of a disaster, and neither adds any knowledge.

@@ -1,6 +1,6 @@
 # After a rescue from a machine with a fast clock, a copy that the next rescue gave up overwrote the live ones
 
-**Status: partly fixed.** From feature level 3, servers notice that two rescues knew nothing of each other. They then stop, keep both copies, and `status` asks the operator to choose. No clock decides between the two.
+**Status: fixed.** Servers notice that two rescues knew nothing of each other. They then stop, keep both copies, and `status` asks the operator to choose. No clock decides between the two.
 
 ## How it showed
 
@@ -35,11 +35,19 @@ A rescue takes one more round of questions. Once a cluster has been rescued, eac
 ## Limits
 
 - Until a packet has passed between the two sides, each serves its own data. That is [L13](L13-lost-servers-serve-after-a-rescue.md), and a client that meets both believes the higher era.
-- A fork is not noticed if a rescue was made below level 3, or if a server's identity is damaged in both copies and it rejoins before it meets its own side. The clocks then decide, as before, and the copies that lose are kept in `orphans`.
+- A fork is not noticed if both rescues were made by programs before 0.4.0, which stored no ID. No later program makes a rescue without one, whatever the directory's level.
+
+## A server that has lost its identity
+
+With both copies of its identity damaged, a server had no lineage, and its replicas were again ordered by their eras' numbers. It now joins again only by way of a server whose lineage names the latest era on its disk, and takes that lineage.
+If it finds none within 2 s, it makes up an ID for that rescue, which forks from any other.
+
+Holding its replicas back after it had joined was considered first. But it would have saved a sound identity with an empty lineage, and a crash in that moment would have lost the doubt.
+A false stop is possible if the only servers in reach have missed the rescue; that costs one more `rescue`, and no data. Two rescues of the very same era are not told apart by such a server.
 
 ## Tests
 
-`Fork.*` has the fast clock, the variant with one era, a first rescue that was cut short, either choice, a side that has grown, and a second rescue that did know of the first. `test_two_rescues_that_knew_nothing_of_each_other` keeps the lower era on real processes. `Rescue.TakesNoEraFromAClockThatIsWrong` holds the check of the clocks and the trial's warning.
+`Fork.*` has the fast clock, a survivor that has lost its identity, the variant with one era, a first rescue that was cut short, either choice, a side that has grown, and a second rescue that did know of the first. `test_two_rescues_that_knew_nothing_of_each_other` keeps the lower era on real processes. `Rescue.TakesNoEraFromAClockThatIsWrong` holds the check of the clocks and the trial's warning.
 
 ## Attempt to break it
 
@@ -48,14 +56,8 @@ And only the lower era's being established made a fork, so the first survivor co
 `Fork.IsAvoidedByARescueThatHearsOfAnUnfinishedOne` and `HiddenFork.*` tell those stories. A draft of that mending could refuse every rescue until a fast clock's time had come, which `Fork.ANoticeFromAFastClockDoesNotStopTheNextRescue` guards against.
 
 A tester attacked the latest change. Two ways past the first version each sold a seat twice on real processes, in 2 runs of 2, and neither does now. Then 39 losses of a majority with 222 rescues, many interrupted or concurrent, caused no false stop, and 4 real forks kept the chosen side's rows. A rescue that only stored its ID does stop a sound cluster when its server returns, as the Cost says. The two replaced tests were read: their checks of data are as strict, and they now expect the stop.
-`ForkBeforeTheUpgradeIsFinished.KnownIssueIsDecidedByTheClocks` is expected to fail: older programs neither store nor pass on the IDs.
 
 ## Replaced tests
 
 - `Rescue.OutranksAnEarlierOneWhoseClocksWereAllFast` was expected to fail, and asked that the second rescue win with no operator, which nothing can do. `Fork.AFastClockDoesNotLetTheFirstRescueOverwriteTheSecond` tells the same story, and requires a refusal, and then the second rescue's sale.
 - `Rescue.NorIsOneFromAnEarlierRescueThatTheLastCopyMissed` brings back the first survivor's disk. It now requires the stop, and runs one more rescue before its last checks, which are the same.
-
-## Known issue
-
-Below feature level 3, two rescues that have no server in common are ordered by the clocks. If the first was run with clocks that were ahead, its survivor can overwrite the second's data when it returns. So it can if both copies of its identity file are damaged.
-That takes two lost majorities and a wrong clock. Check the clocks before a rescue, and empty the disks of the servers that it gave up.

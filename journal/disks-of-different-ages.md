@@ -1,6 +1,9 @@
 # After a restore from snapshots of different ages, two groups served the same keys, and a move dropped rows
 
-**Status: partly fixed.** A group that has gone back to before one of its moves now stops until a rescue, and `status` says so. It finds that out from the move's target, so not while the target is down.
+**Decision.** After a cold start, a group serves only once it has asked the servers of all other groups whether its keys had moved ([`history_check.h`](../src/home/move/history_check.h)).
+Replicas answer from their state and their unapplied entries, so no other group needs a leader, and one dead server costs a second.
+A group of which any member kept running, or has a restart token, does not wait at all.
+The price is that two dead members of one group keep every cold group waiting, until one returns, `--trust-disk` or a rescue.
 
 ## How it showed
 
@@ -12,7 +15,7 @@ In one run of three, 72 seats from before every snapshot were gone too.
 The older disks had the source of some moves, which still held the keys, and the newer ones had the target. Both served those keys, and only `verify` looked for that.
 The source also gave its next move a number that it had used. The target took that for a repeat, and answered with the earlier outcome, so the source dropped rows that nobody had adopted.
 
-## Fix
+## The first fix
 
 - A target tells the number of the last move from a source in each answer to it. A server that leads a group asks every other group for that, once in the life of its process ([`history_check.h`](../src/home/move/history_check.h)).
 - A source that does not know that move logs so, and then neither serves nor moves keys until a rescue. It learns this before it seals anything, so no number is used twice.
@@ -20,25 +23,47 @@ The source also gave its next move a number that it had used. The target took th
 
 If keys have two owners, some group along their way has forgotten a move that the next one remembers. So that group stops, and `status` is not healthy. It need not be the first, if the keys moved twice between the snapshots.
 
+That left a gap. The source served until the target had a leader and answered, and for good if the target had been restored too and the keys had moved on from there. To wait for every other group's leader would have let one dead server stop the cluster after a power cut.
+
+## The second fix
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Whom to ask | Each group's leader; or each server, for all its replicas | Servers. No leader is needed, and 481 groups on 120 servers ask 58,000 questions a round and not 231,000 |
+| What shows a move | Only the move's number; or also a higher epoch of the keys | Both. The number misses keys that passed through a second restored group. The epoch misses a slice that moves between two answers |
+| | Stop every cold group if *any* group has forgotten a move | Not built. It is complete with no epochs, but each leader would need every pair of groups' numbers, from replicas that cannot tell whether an unapplied seal took effect |
+| A slice that moves during the check | Remember departures; or ask twice | Twice. It needs no new state, and the slice would have to make two whole moves, the second within one round trip. The group in the middle is caught by its number in any case, and `status` then asks for a rescue |
+| Whose majority | That of the directory's members; or of the voters in the best log | The voters. The directory also lists a newcomer with nothing, so one dead server beside a replica that was moving would have stopped everybody |
+| When a majority counts | At once; or after a second | After a second. With snapshots of different ages a group often has two old members and one new, and the two old ones would answer first |
+| How a follower learns that the group is warm | A logged entry; a bit in Raft's messages; or it asks its fellows | It asks. An entry cannot be told from its own replay on an old disk, and Raft stays as the model has it |
+| What a restart token says | That the group is warm; or which of its replicas were | Which were. Otherwise killing the servers of a waiting group would end its wait |
+| Servers of 0.4.0 | Check only from level 4; or go by each server's program | By the program, since a restored directory may be of level 3 with only new programs running. An old server is not waited for, and its groups' leaders get the old question |
+
+Three things would have stopped a sound group, and were found by reading. An unapplied adoption may yet be refused, so it counts at the source's epoch and not the slice's.
+A copy that a rescue has revived may commit an adoption that its group had discarded, which raises the epoch of keys that are not its own, so it says nothing of epochs before its era.
+And a `ForgottenMove` that is proposed during a rescue could land behind the settlement, so none is.
+
 ## What is left
 
-A source cannot tell a restore from a power cut until the target answers: its own disks are the same in both. To wait for every other group would let one group that is down stop the whole cluster, against [the promises](promises.md). So it serves meanwhile.
+A move is missed for as long as only a server that is down knows of it, which takes two old disks in the target's group too, or only servers that the restored directory does not list.
+The first is [the case that cannot be told](two-bad-disks-that-look-current.md) from a power cut that one server does not return from. The questions go on, so the group stops once such a server is heard.
 
 ## Cost
 
-One new entry and one new question, from feature level 3. Each server asks each group once for each group that it leads, and repeats that every second while there is no answer.
-A group that went back is down until the operator runs `rescue`, also if the restore was before the upgrade to this release.
+Two round trips at a cold start, and two questions from each group that holds keys to each server. No new entry, and four bytes more in the restart token.
+After a power cut from which two members of one group do not return, *no* group serves until the operator acts; before, the others did.
 
 ## Tests
 
-`SourceRestored.StopsAndSellsNoSeatAgain` and `DoesNotUseTheNumberOfThatMoveAgain` show the two faults. `KnownIssueServesTheMovedKeysUntilTheTargetAnswers` is expected to fail. The tester's case then lost no write, old or new.
+`ColdStart.*` has a target that is down, keys that passed through a second restored group, a move that is only in one replica's log, and the waits that must and must not happen.
+`SourceRestored.SellsNoSeatAgainThoughTheTargetHasNoLeader` used to be expected to fail. Runs of the kind `staggered-restore` do the same under load, and catch the planted bug `serve-unchecked-keys`.
 
-## Attempt to break it
+## Replaced tests
+
+- Two `WithoutTheTop` stories cut the power of all twelve servers and lost two for good, which is now the wait above. They need only that no server has a copy of the top branch, so the ten are killed instead. Their checks are the same, and `ColdStart.TwoDeadServersOfAnotherGroupAreWaitedForAndNamed` has the power cut.
+- `SourceRestored.DoesNotUseTheNumberOfThatMoveAgain` dropped the old question so that the source would try a move. It now drops the new one, and starts the servers with `--trust-disk` to the same end.
+
+## Attempt to break the first fix
 
 Another tester made seven runs of random operations under load, with 18 rescues, drains, new servers, wiped and restored disks, full restarts and upgrades. No sound group stopped, nor did any in 19 runs of the check of the promises.
 Two restores from staggered snapshots were reported as not healthy, and after the rescue no seat was missing. In one more run, groups of release 0.3.0 had really gone back. They stopped after the upgrade, and a rescue named its losses.
-
-## Known issue
-
-If all of a group's servers are restored from copies that are older than those of other servers, it may serve keys that it had given away, and sell those seats again. That lasts until the group that took them has a leader and has answered, or until a rescue if they moved on again.
-`status` then asks for a rescue, which names those keys. After such a restore, run `roamtree verify` before you let clients in.

@@ -39,6 +39,16 @@ That second case must serve with no operator, so the first does too. Only a four
 
 A tester attacked the latest change. 196 quick kills under load, 93 on disks that filled, made no sound disk look old. Three disks put back in place stopped the cluster, also after a reboot, and `rescue` ended that. A log that was damaged, and then refilled by a level 0 program, was once called old at the next upgrade, with no harm. The changed tests were read, and check the same; none then restored a whole group with no reboot. `GoingBack.AWholeGroupThatIsPutBackWithNoRebootStopsUntilARescue` now does.
 
-## Known issue
+## The argument, checked again
 
-If one of a group's disks is restored from a copy taken since its server last started, with a reboot or into a new directory, while a second is lost or restored too, writes that were only on those two are gone and nothing reports it. A disk that lies about syncs, a clone of a running server, and `--trust-disk` on an old copy beside a silent member can do the same. Replace or restore one disk at a time, and wait for `healthy`.
+It compares two runs by every byte on the group's disks and in its servers' memories. It leaves out whatever *else* saw the write, so each such witness was considered:
+
+| Witness | Why it ends nothing |
+|---|---|
+| A server outside the group, told of the log's end now and then | It catches only what is older than its last report, and a cluster of three has no outsider |
+| The same, waited for at each commit | That is a fourth replica |
+| The client that got the acknowledgement | It protects only that client, which may have ended. It would also be locked out after a deliberate restore |
+| Other groups | They see only moves, and [are now asked](disks-of-different-ages.md) |
+| The wall clock, since an old copy's last write is long ago | An idle group, or a long outage, looks the same. A copy that is a second old is enough |
+
+So the argument holds for three copies, and the guarantees state it as a condition: at most one of a group's disks goes back unnoticed.
