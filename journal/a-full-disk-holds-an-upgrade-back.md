@@ -37,3 +37,4 @@ The two changed tests were read. That of a full disk keeps its case, asks for a 
 ## The end of it
 
 `FeatureLevelStory.ADiskThatWasFullBeforehandHoldsNoGroupBack` now expects every group to rise, and `test_a_full_disk_holds_no_group_back_and_spoils_no_backup` does so with the data of each earlier release.
+A server that has no room even for its identity's first spare copy exits with code 5, and says to make room: it could not mark its disk against older programs (`FullDiskAtAnUpgrade.*`).

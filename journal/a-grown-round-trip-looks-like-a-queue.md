@@ -13,7 +13,10 @@ This is from reading, and the times fit. `Transport::would_clog` takes a round t
 
 ## Fix
 
-None was tried. The least value could begin again with each link, and the rule could apply only after enough has been sent to make a queue. Both change what protects the links between servers under overload, and need testing there.
+One was tried, and dropped. `would_clog` compared with the round trip that was last measured while under 32 KiB were sent in twice that time, if that was above the least. The story still had 121 of 200 reads fail.
+So the cause above is not the whole of it. The same least value also decides what the signal calls unexplained delay, which narrows clients' windows; that was not followed up.
+
+The least value could begin again with each link, and the rule could apply only after enough has been sent to make a queue. Both change what protects the links between servers under overload, and need testing there.
 
 ## Tests
 
