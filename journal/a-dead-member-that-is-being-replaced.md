@@ -32,3 +32,4 @@ With no recovered voter, as when the third server also reboots, the wait [is nee
 ## Tests
 
 `DemotedAndReplaced.IsNotWaitedForByAnEmptyReplica` has both memberships. In the model, `Recovery.WhileADemotedMemberIsBeingReplaced` is safe, and `ExcuseBesideAnyJoiner` and `ExcuseAllReferrals` show that both limits are needed.
+The first two begin from an opening: with a write, an election and every change left free, neither search ended in eight minutes.

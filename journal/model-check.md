@@ -2,7 +2,7 @@
 
 **Decision.** `tools/model` is a hand-written model of elections, replication, recovery, changes of membership, demotion, the fence against twins, failure domains and a rescue.
 A depth-first search tries every schedule within a budget of faults, on three or four servers, as part of the test suite.
-Thirty-three rules can each be broken on purpose, and a test shows that the model is safe with the rule and fails without it.
+Thirty-four rules can each be broken on purpose, and a test shows that the model is safe with the rule and fails without it.
 It found two ways to lose a committed write with one old disk, both older than the model, and both now closed.
 It checks the rules and not the program, and only within the scopes below.
 

@@ -34,6 +34,23 @@ A sends its log to B
 A sends its log to D
 )";
 
+// B knows only that C was joining. D has since taken C's place.
+constexpr std::string_view kAVoterIsLeftBehindBesideAJoiner = R"(
+A begins to promote C
+A sends its log to B
+A finishes the change
+A sends its log to C
+A begins to promote D
+A sends its log to C
+A finishes the change
+A sends its log to C
+A sends its log to D
+A begins to remove C
+A sends its log to D
+A finishes the change
+A sends its log to D
+)";
+
 TEST(Recovery, AChangeAnElectionAndALostDiskWithSlowSyncs) {
   expect_safe(
       {.budget = {.writes = 1, .campaigns = 1, .changes = 1, .lost_disks = 1}, .slow_syncs = true});
@@ -70,7 +87,8 @@ TEST(Recovery, WhileADemotedMemberIsBeingReplaced) {
                .demoted = C,
                .learners = D,
                .one_machine = C | D,
-               .budget = {.writes = 1, .campaigns = 1, .changes = 2, .lost_disks = 1, .twins = 1}});
+               .budget = {.changes = 1, .lost_disks = 1, .twins = 1},
+               .opening = "A drops the demoted C"});
 }
 
 // Nobody is left who remembers the fence. With two voters, a twin counts as an old disk.
@@ -296,8 +314,8 @@ constexpr Rule kRules[] = {
      Flaw::kExcuseBesideAnyJoiner,
      {.voters = A | B,
       .learners = C | D,
-      .budget = {.writes = 1, .changes = 4, .lost_disks = 1, .deletions = 1},
-      .opening = "A begins to promote C\nA sends its log to B"}},
+      .budget = {.changes = 3, .lost_disks = 1, .deletions = 1},
+      .opening = kAVoterIsLeftBehindBesideAJoiner}},
     {"NoFence", Flaw::kNoFence, {.budget = {.campaigns = 1, .lost_disks = 1, .twins = 1}}},
     {"WriteAfterLeaving",
      Flaw::kWriteAfterLeaving,
