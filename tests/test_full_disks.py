@@ -51,7 +51,7 @@ def test_disks_that_another_program_fills_serve_reads_and_deletes(mount_small_di
         fleet.await_status(lambda status: any(outage["cause"] == "disks_full" for outage in status["outages"]))
         fleet("delete", "b-seat", *PATIENTLY)
         wait_until(lambda: all("waits for room" in server.log() for server in fleet.servers))
-        assert fleet("put", "c-seat", "bob", "--timeout", 2, expect=None).returncode in (REFUSED, UNKNOWN)
+        assert fleet("put", "b-seat2", "bob", "--timeout", 2, expect=None).returncode in (REFUSED, UNKNOWN)
         assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"
         fleet.assert_none_has_ended(fleet.servers)
 
@@ -62,6 +62,6 @@ def test_disks_that_another_program_fills_serve_reads_and_deletes(mount_small_di
         assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"
         for ballast in ballasts:
             ballast.unlink()
-        fleet("put", "c-seat", "bob", *PATIENTLY)
+        fleet("put", "b-seat2", "bob", *PATIENTLY)
         fleet.assert_none_has_ended(fleet.servers)
         assert not any("damaged" in server.log() for server in fleet.servers)

@@ -59,9 +59,12 @@ void Tally::merge(const Tally& other) {
 }
 
 void Tally::add_example(std::string text) {
-  if (examples.size() < kMaxExamples && std::ranges::count(examples, text) == 0) {
-    examples.push_back(std::move(text));
-  }
+  if (std::ranges::count(examples, text) > 0) return;
+  // Errors come last, so that a flood of them cannot hide a wrong answer.
+  const auto is_error = [](const std::string& example) { return example.starts_with("error: "); };
+  const auto place = is_error(text) ? examples.end() : std::ranges::find_if(examples, is_error);
+  examples.insert(place, std::move(text));
+  examples.resize(std::min(examples.size(), kMaxExamples));
 }
 
 uint64_t Tally::total(uint64_t Tick::*field) const {
