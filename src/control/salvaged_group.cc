@@ -9,6 +9,7 @@
 #include "group/request_id_table.h"
 #include "tree/rows.h"
 #include "tree/salvage.h"
+#include "walk/travel.h"
 
 namespace roamtree::control {
 namespace {
@@ -168,6 +169,9 @@ bool SalvagedGroup::depends_on_a_lost_row(const group::Group& group,
   const auto write = group::LoggedWrite::of(logged);
   // A resolution stores whole rows that its intent has checked already.
   if (!is_conditional(write) || write.kind == pb::Write::RESOLVE) return false;
+  // A claim or a take would choose other keys than it did, if any on its way are missing.
+  if (walk::travels(write.kind) && !intersection_of(lost_, write.keys_touched()).empty())
+    return true;
   const auto is_lost = [&](std::string_view key) {
     const group::OwnedBranch* owned = group.owned_branches().find(Position{key});
     if (owned == nullptr || !contains_key(lost_, key)) return false;

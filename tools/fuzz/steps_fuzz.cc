@@ -1,16 +1,18 @@
 // Any bytes are safe to read as packed steps, and what is read survives being packed again. Steps
-// that a server would admit are safe to apply, and either all take effect or none does.
+// that a server would admit are safe to apply, and either all take effect or none does. So is any
+// visit of a claim, a take or a delete-range that it would admit.
 #include <string>
 
 #include "base/check.h"
 #include "group/group.h"
 #include "tree/memory_nodes.h"
 #include "walk/steps.h"
+#include "walk/travel.h"
 
 namespace roamtree {
 namespace {
 
-void apply_to_empty_group(std::string_view packed) {
+void apply_to_empty_group(pb::Write::Kind kind, std::string_view key, std::string_view value) {
   tree::MemoryNodes nodes;
   group::Group group(kFirstGroup, nodes, "");
   pb::Command command;
@@ -21,10 +23,8 @@ void apply_to_empty_group(std::string_view packed) {
   command.mutable_begin()->set_retention_ms(1000);
   nodes.commit(group.apply(command).value_or(group::Effect{}).changes);
 
-  const group::LoggedWrite write{.key = walk::first_key_of(packed),
-                                 .kind = pb::Write::ATOMIC,
-                                 .value = packed,
-                                 .session_id = {1, 1, 0, command.time_ms()}};
+  const group::LoggedWrite write{
+      .key = key, .kind = kind, .value = value, .session_id = {1, 1, 0, command.time_ms()}};
   group::Effect effect;
   RT_CHECK(group.apply(write, command.time_ms(), effect));
   nodes.commit(effect.changes);
@@ -44,6 +44,15 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     append_step(*step, again);
     RT_CHECK(StepReader(again).next() == step);
   }
-  if (!packed.empty() && are_well_formed_steps(packed)) roamtree::apply_to_empty_group(packed);
+  using roamtree::pb::Write;
+  if (!packed.empty() && are_well_formed_steps(packed)) {
+    roamtree::apply_to_empty_group(Write::ATOMIC, first_key_of(packed), packed);
+  }
+  std::string_view value = packed;
+  std::string_view key;
+  if (!roamtree::tree::take_sized(value, roamtree::kMaxKeyBytes, key)) return 0;
+  for (const Write::Kind kind : {Write::CLAIM, Write::TAKE, Write::DELETE_RANGE}) {
+    if (parse_travel(kind, key, value)) roamtree::apply_to_empty_group(kind, key, value);
+  }
   return 0;
 }

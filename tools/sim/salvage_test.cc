@@ -656,6 +656,24 @@ TEST(Salvage, NamesEveryKeyOfAnAtomicAndRunsNoneThatFailedOnALostRow) {
   EXPECT_EQ(site.alice.get("k030").value, "old");
 }
 
+// Replayed without the lost leaf, the take would remove later rows, which nobody was given.
+TEST(Salvage, NamesTheRangeOfATakeAndRemovesNoOtherRowForIt) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  std::optional<Result> taken;
+  site.alice.host().post([&] {
+    site.alice.engine().take("k010", "k190", {.limit = 150},
+                             [&](Result result) { taken = std::move(result); });
+  });
+  ASSERT_TRUE(site.cluster.wait_for(taken));
+  site.cluster.wait(1s);
+  site.kill_all();
+  site.rot(site.servers[0], "k100");
+  site.start_the_last();
+  EXPECT_THAT(site.rescue().message, HasSubstr("k190"));
+  EXPECT_EQ(site.alice.get("k160").value, "old");
+}
+
 TEST(Salvage, DoesNotTakeAnUnreadableCopyForAnEmptyOne) {
   DamagedSite site;
   site.kill_all();
