@@ -312,7 +312,7 @@ class Client {
   Result take(std::string from, std::string to, TakeOptions options = {});
   // As exact as a scan, and its timeout counts as a scan's does.
   Result count(std::string from, std::string to, ReadOptions options = {});
-  // Removes every key that is present throughout. Not atomic: after kUnknown, any first part of the
+  // Removes every key that is present throughout. Not atomic: after kUnknown, any part of the
   // range may be gone. No late or repeated attempt removes what was written afterwards.
   Result erase_range(std::string from, std::string to, EraseRangeOptions options = {});
   // A lookup that also reports the path that it took.

@@ -28,7 +28,7 @@ void TravelCall::set_request_id(const RequestId& id) {
 }
 
 bool TravelCall::go_to(const pb::Place& next) {
-  *travel_.mutable_place() = next;
+  walk::go_to(next, travel_);
   return !walk::key_at(travel_, next).empty();
 }
 

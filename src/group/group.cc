@@ -157,6 +157,12 @@ void Group::prefetch(const LoggedWrite& write) const {
   if (owned == nullptr) return;
   leaf_for(write, owned->branch);
   retry_records_.prefetch(nodes_, write);
+  if (write.kind == pb::Write::DELETE_RANGE && !owned->sealed_for) {
+    for (const KeyRange& range : plan_visit(write, time_.now_ms()).erased) {
+      const NodeId root = owned_branches_.find(Position{range.low})->branch.root;
+      tree::for_each_leaf(nodes_, root, range, [](const tree::Node& /*leaf*/) {});
+    }
+  }
   for (walk::StepReader steps(walk::steps_of(write.kind, write.value)); auto step = steps.next();) {
     const Position at{step->key};
     if ((owned = owned_branches_.find(at)) != nullptr) tree::descend(nodes_, owned->branch, at);
@@ -443,8 +449,8 @@ bool Group::visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply
       plan.result.has_next()) {
     return true;
   }
-  if (plan.erased) {
-    step_run_.erase_range(*owned_branches_.find(Position{write.key}), *plan.erased, time_.now_ms());
+  for (const KeyRange& range : plan.erased) {
+    step_run_.erase_range(*owned_branches_.find(Position{range.low}), range, time_.now_ms());
   }
   return conclude(write, edit, apply_result);
 }

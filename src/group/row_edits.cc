@@ -6,13 +6,13 @@ namespace roamtree::group {
 
 void RowEdits::clear() {
   changes_.clear();
-  erasure_.reset();
+  erasures_.clear();
   copies_.clear();
 }
 
 bool RowEdits::stage(tree::Edit& edit) {
-  if (erasure_) {
-    return edit.erase_range(copy_of(*erasure_->owned), erasure_->range, erasure_->now_ms);
+  for (const auto& [owned, range, now_ms] : erasures_) {
+    if (!edit.erase_range(copy_of(*owned), range, now_ms)) return false;
   }
   note_work(Work::kLeafChange, changes_.size());
   for (const auto& [owned, change] : changes_) edit.note(change);

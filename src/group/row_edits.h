@@ -3,7 +3,6 @@
 // committed.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -22,9 +21,9 @@ class RowEdits {
     first_leaf_ = changes_.empty() ? &leaf : first_leaf_;
     changes_.emplace_back(&owned, change);
   }
-  // Has the range erased, as by Edit::erase_range. It must be the only change.
+  // Has the range erased, as by Edit::erase_range. It may not be mixed with changes to rows.
   void add_range(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms) {
-    erasure_ = {&owned, range, now_ms};
+    erasures_.push_back({&owned, range, now_ms});
   }
   // Returns false if a node is missing. The edit must make no other use of these branches.
   [[nodiscard]] bool stage(tree::Edit& edit);
@@ -42,7 +41,7 @@ class RowEdits {
   tree::Branch& copy_of(OwnedBranch& owned);
 
   std::vector<std::pair<OwnedBranch*, tree::RowChange>> changes_;
-  std::optional<Erasure> erasure_;
+  std::vector<Erasure> erasures_;
   const tree::Node* first_leaf_ = nullptr;
   std::vector<std::pair<OwnedBranch*, tree::Branch>> copies_;
   // A row that is changed in place is read only when the edit is committed.

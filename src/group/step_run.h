@@ -31,10 +31,10 @@ class StepRun {
   // When their new holds begin.
   uint64_t holds_from_ms() const { return holds_from_ms_; }
 
-  // Makes a run that changes nothing, or that only erases a range in which no key is pinned.
+  // Makes a run that changes nothing.
   void clear(NodeId leaf_hint = kNoNode);
+  // Has such a run erase a range in which no key is pinned.
   void erase_range(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms) {
-    clear();
     edits_.add_range(owned, range, now_ms);
   }
 

@@ -15,8 +15,12 @@ using Found = RunFound::Verdict;
 
 // Each of these takes a few milliseconds at most.
 const Bound kLeavesPerSearch{"leaves in a visit of a claim or a take", 256, /*least=*/1};
-const Bound kPagesPerErasure{"pages in a visit of a delete-range", 1024, /*least=*/1};
-// What a packed row takes besides its key and value, and a result besides its rows.
+const Bound kPagesPerErasure{"pages in a visit of a delete-range", 2048, /*least=*/1};
+// Cutting and joining a branch costs about as much as reading this many pages.
+constexpr size_t kPagesPerBranch = 16;
+// No more is cleared ahead of its turn once the list of such parts is this long.
+constexpr size_t kMostPlaceBytes = 16 << 10;
+// What a packed row or a range takes besides its keys and value, and a result besides its rows.
 constexpr size_t kFramingBytes = 16;
 
 class ClaimSearch final : private SpanKeys {
@@ -59,8 +63,8 @@ class ClaimSearch final : private SpanKeys {
                     from);
   }
 
-  // Notes the later spans that are full here, as far as the first that may not be. Otherwise a list
-  // that alternates between groups would cost a visit for each span. False if a node is missing.
+  // Notes the later spans that are full here, as far as the first that may not be. False if a node
+  // is missing.
   bool look_ahead(pb::Place& place) {
     for (uint32_t span = place.span() + 1; walk::span_at(travel_, span) != nullptr; span++) {
       if (walk::has_passed(place, span)) continue;
@@ -125,23 +129,60 @@ class ClaimSearch final : private SpanKeys {
   std::string key_;
 };
 
-// Erases the range from the travel's place to `end`, and goes on from there.
-VisitPlan clear_up_to(std::string_view end, const pb::Travel& travel) {
-  VisitPlan plan{.erased = KeyRange{travel.place().key(), std::string(end)}};
+// Shortens the range to end at its first pinned key. False if nothing is left.
+bool stop_at_pin(KeyRange& range, const Intents& intents) {
+  const std::optional<std::string_view> pinned = intents.first_pinned(range);
+  if (!RT_REACHED_IF("travel: a range held a pinned key", pinned.has_value())) return true;
+  if (*pinned == range.low) return false;
+  range.high = *pinned;
+  return true;
+}
+
+// Erases these ranges, and goes on with the keys that are then left.
+VisitPlan clear(KeyRanges erased, const pb::Travel& travel) {
+  VisitPlan plan{.erased = std::move(erased)};
   pb::Place& next = *plan.result.mutable_next();
   next.set_visits(travel.place().visits() + 1);
-  if (!end.empty()) next.set_key(walk::first_key_from(end));
+  KeyRanges left = difference_of(walk::keys_ahead(travel), plan.erased);
+  // A part between two bounds that are longer than any key may have room for none.
+  for (auto part = left.begin(); part != left.end() && next.key().empty(); ++part) {
+    const std::string key = walk::first_key_from(part->low);
+    if (is_below(key, part->high)) next.set_key(key);
+  }
+  if (next.key().empty()) return plan;
+  for (const KeyRange& cleared : difference_of({{next.key(), travel.bound()}}, left)) {
+    pb::Place::Range& part = *next.add_cleared();
+    part.set_low(cleared.low);
+    part.set_high(cleared.high);
+  }
   return plan;
 }
 
-VisitPlan plan_erasure(const pb::Travel& travel, const KeyRange& range, const tree::Branch& branch,
-                       const Visited& group) {
-  const std::optional<std::string> furthest =
-      tree::key_pages_away(group.nodes, branch, Position{range.low}, kPagesPerErasure.value());
-  if (!furthest) return {.verdict = Verdict::kNodeMissing};
-  const std::string_view end = lower_high(range.high, *furthest);
-  if (end != range.high) kPagesPerErasure.note_use(kPagesPerErasure.value());
-  return clear_up_to(end, travel);
+VisitPlan plan_erasure(const pb::Travel& travel, const Visited& group) {
+  KeyRanges served;
+  for (const auto& [low, owned] : group.branches.all()) {
+    if (!owned.sealed_for) served.push_back(owned.branch.range);
+  }
+  KeyRanges erased;
+  size_t pages = 0;
+  size_t place_bytes = travel.place().ByteSizeLong();
+  for (KeyRange& range : intersection_of(walk::keys_ahead(travel), served)) {
+    if (!stop_at_pin(range, group.intents)) {
+      if (erased.empty()) return {.verdict = Verdict::kHeldUp};
+      continue;
+    }
+    const tree::Branch& branch = group.branches.find(Position{range.low})->branch;
+    const std::optional<std::string> furthest = tree::key_pages_away(
+        group.nodes, branch, Position{range.low}, kPagesPerErasure.value() - pages);
+    if (!furthest) return {.verdict = Verdict::kNodeMissing};
+    range.high = std::string(lower_high(range.high, *furthest));
+    if (!erased.empty()) RT_REACHED("delete-range: a part was cleared ahead of its turn");
+    pages += kPagesPerBranch + branch.summary.pages;
+    place_bytes += kFramingBytes + range.low.size() + range.high.size();
+    erased.push_back(std::move(range));
+    if (kPagesPerErasure.is_reached_by(pages) || place_bytes >= kMostPlaceBytes) break;
+  }
+  return clear(std::move(erased), travel);
 }
 
 // The rows that a take has found so far.
@@ -168,7 +209,7 @@ class TakenRows {
   bool empty() const { return writer_.count() == 0; }
   // Erases these rows, and those before them from `low` on, which have all ended.
   VisitPlan plan(const std::string& low) {
-    VisitPlan plan{.erased = KeyRange{low, successor_of(writer_.last_key())}};
+    VisitPlan plan{.erased = {{low, successor_of(writer_.last_key())}}};
     plan.result.set_taken(std::move(packed_));
     return plan;
   }
@@ -181,8 +222,10 @@ class TakenRows {
 };
 
 // The ended holds that a take passes are erased, since a key that was seen gone must not return.
-VisitPlan plan_take(const pb::Travel& travel, const KeyRange& range, const tree::Branch& branch,
-                    const Visited& group) {
+VisitPlan plan_take(const pb::Travel& travel, const Visited& group) {
+  const tree::Branch& branch = group.branches.find(Position{travel.place().key()})->branch;
+  KeyRange range{travel.place().key(), std::string(lower_high(travel.bound(), branch.range.high))};
+  if (!stop_at_pin(range, group.intents)) return {.verdict = Verdict::kHeldUp};
   TakenRows rows(travel.count());
   std::string_view reached = range.low;
   size_t leaves = 0;
@@ -192,22 +235,14 @@ VisitPlan plan_take(const pb::Travel& travel, const KeyRange& range, const tree:
     if (!rows.add(*leaf, range, group.now_ms)) break;
     reached = lower_high(leaf->high(), range.high);
   } while (reached != range.high && !kLeavesPerSearch.is_reached_by(++leaves));
-  return rows.empty() ? clear_up_to(reached, travel) : rows.plan(range.low);
+  return rows.empty() ? clear({{range.low, std::string(reached)}}, travel) : rows.plan(range.low);
 }
 
 }  // namespace
 
 VisitPlan plan_visit(pb::Write::Kind kind, const pb::Travel& travel, const Visited& group) {
   if (kind == pb::Write::CLAIM) return ClaimSearch(travel, group).plan();
-  const tree::Branch& branch = group.branches.find(Position{travel.place().key()})->branch;
-  KeyRange range{travel.place().key(), std::string(lower_high(travel.bound(), branch.range.high))};
-  if (const std::optional<std::string_view> pinned = group.intents.first_pinned(range)) {
-    RT_REACHED("travel: a range held a pinned key");
-    if (*pinned == range.low) return {.verdict = Verdict::kHeldUp};
-    range.high = *pinned;
-  }
-  return kind == pb::Write::TAKE ? plan_take(travel, range, branch, group)
-                                 : plan_erasure(travel, range, branch, group);
+  return kind == pb::Write::TAKE ? plan_take(travel, group) : plan_erasure(travel, group);
 }
 
 }  // namespace roamtree::group

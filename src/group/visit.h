@@ -3,7 +3,9 @@
 // records the result, in the same entry.
 //
 // A visit reads a bounded number of leaves, so that no entry takes long to apply, and leaves the
-// rest to the next visit. A row whose time to live has ended counts as absent.
+// rest to the next visit. Within that bound, a claim or a delete-range also deals with the group's
+// later keys ahead of their turn, so that keys which alternate between groups cost a visit for each
+// group and not for each branch. A row whose time to live has ended counts as absent.
 //
 // No visit passes over a key that an intent (intents.h) has pinned, since the intent may yet abort,
 // or may have committed already. A claim is held up if its next run depends on such a key. A take
@@ -11,9 +13,9 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 
+#include "base/key_ranges.h"
 #include "group/evaluation.h"
 #include "group/intents.h"
 #include "group/owned_branches.h"
@@ -37,8 +39,8 @@ struct VisitPlan {
   // The packed steps that insert the run which a claim has found, and their time to live.
   std::string inserts;
   uint64_t ttl_ms = 0;
-  // A range to be erased, in the branch of the visit's key.
-  std::optional<KeyRange> erased;
+  // The ranges to be erased, each within one branch.
+  KeyRanges erased;
 };
 
 // The group must serve the key of the travel's place.

@@ -75,7 +75,7 @@ class VisitTest : public testing::Test {
   }
 
   void erase_from_both(const KeyRange& range) {
-    ASSERT_EQ(on_range(pb::Write::DELETE_RANGE, range).next().key(), range.high);
+    ASSERT_EQ(on_range(pb::Write::DELETE_RANGE, range).next().key(), "");
     present.erase(present.lower_bound(range.low), present.lower_bound(range.high));
   }
 
@@ -126,6 +126,22 @@ TEST_F(VisitTest, AClaimNotesTheLaterSpansThatAreFullHere) {
           .next();
   EXPECT_EQ(next.span(), 1U);
   EXPECT_EQ(next.passed_spans(), "\4");
+}
+
+TEST_F(VisitTest, ADeleteRangeClearsLaterBranchesAtOnceAndNeverAgain) {
+  TestGroup other{GroupId{2}};
+  claim({seats(0, 99)}, 100);
+  const KeyRange middle{seat(20), seat(40)};
+  group.move(middle, other);
+  pb::Travel travel;
+  *travel.mutable_place() = on_range(pb::Write::DELETE_RANGE, {"a", ""}).next();
+  EXPECT_EQ(walk::keys_ahead(travel), KeyRanges{middle});
+  EXPECT_EQ(group->rows(), 0U);
+
+  claim({seats(40, 49)}, 10);
+  other.move(middle, group);
+  EXPECT_EQ(visit(pb::Write::DELETE_RANGE, travel).next().key(), "");
+  EXPECT_EQ(group->rows(), 10U);
 }
 
 TEST_F(VisitTest, NothingIsClaimedOrErasedInASealedBranch) {

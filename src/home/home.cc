@@ -208,7 +208,7 @@ Instant Home::turn() {
   const Instant now = clock_.now();
   leadership_.refresh_clocks(now);
   writer_.end_turn();
-  for (pb::Continuation& leaving : writer_.traveller().take_all()) walker_.walk(leaving);
+  writer_.traveller().send_all(walker_, responder_, leadership_);
   receiver_.turn();
   mirror_service_.turn(now);
   timekeeper_.turn(now);
@@ -243,8 +243,8 @@ Instant Home::retry_waiting() {
 
 std::vector<pb::Continuation> Home::step_down() {
   writer_.step_down();
+  writer_.traveller().send_all(walker_, responder_, leadership_);
   std::vector<pb::Continuation> waiting = waiting_.take_all();
-  std::ranges::move(writer_.traveller().take_all(), std::back_inserter(waiting));
   std::ranges::move(held_.take_all(), std::back_inserter(waiting));
   std::ranges::move(unconfirmed_.take_all(), std::back_inserter(waiting));
   atomic_writes_.step_down(waiting);

@@ -1,26 +1,39 @@
 #include "home/traveller.h"
 
+#include <utility>
+
 #include "base/probes.h"
 #include "walk/travel.h"
 
 namespace roamtree::home {
 
-bool Traveller::take(pb::Continuation& continuation, std::string_view result) {
+bool Traveller::take(pb::Continuation& continuation, std::string& result) {
   const pb::Write& write = continuation.write();
   if (write.kind() != pb::Write::CLAIM && write.kind() != pb::Write::TAKE) return false;
   if (!walk::may_go_onward(continuation)) return false;
   pb::Visit visit;
-  if (!visit.ParseFromArray(result.data(), static_cast<int>(result.size()))) return false;
+  if (!visit.ParseFromString(result)) return false;
   if (!visit.has_next() || visit.next().at_border()) return false;
   std::optional<pb::Travel> travel =
       walk::parse_travel(write.kind(), continuation.key(), write.value());
   if (!travel || walk::key_at(*travel, visit.next()).empty()) return false;
 
-  RT_REACHED("travel: a home sent an operation on");
   walk::go_to(visit.next(), *travel, continuation);
   walk::go_onward(continuation);
-  leaving_.push_back(std::move(continuation));
+  leaving_.push_back({std::move(continuation), std::move(result)});
   return true;
+}
+
+void Traveller::send_all(walk::Walker& walker, Responder& responder, const Leadership& leadership) {
+  for (auto& [continuation, result] : std::exchange(leaving_, {})) {
+    // A refusal would send the caller back to its last known place, after a pause.
+    if (!leadership.is_held() || walker.would_clog_its_way(continuation)) {
+      responder.answer(leadership, continuation).set_value(std::move(result));
+      continue;
+    }
+    RT_REACHED("travel: a home sent an operation on");
+    walker.walk(continuation);
+  }
 }
 
 }  // namespace roamtree::home

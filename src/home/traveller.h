@@ -2,25 +2,30 @@
 // saves it the way back to its caller.
 #pragma once
 
-#include <string_view>
-#include <utility>
+#include <string>
 #include <vector>
 
+#include "home/responder.h"
 #include "proto/walk.pb.h"
 
 namespace roamtree::home {
 
 class Traveller {
  public:
-  // Takes the continuation's contents, and returns true, if its visit had this result and it is to
-  // go on. Otherwise its caller must be answered.
-  bool take(pb::Continuation& continuation, std::string_view result);
-  // The continuations for the walker. They are kept until the home's turn, since results come while
-  // an entry is being applied, and the next place may be in this very group.
-  std::vector<pb::Continuation> take_all() { return std::exchange(leaving_, {}); }
+  // Takes the contents of both, and returns true, if the continuation's visit had this result and
+  // it is to go on. Otherwise its caller must be answered.
+  bool take(pb::Continuation& continuation, std::string& result);
+  // Call this in each turn, and on stepping down. Results come while an entry is being applied,
+  // when nothing may be logged, and the next place may be in this very group.
+  void send_all(walk::Walker& walker, Responder& responder, const Leadership& leadership);
 
  private:
-  std::vector<pb::Continuation> leaving_;
+  struct Leaving {
+    pb::Continuation continuation;
+    std::string result;
+  };
+
+  std::vector<Leaving> leaving_;
 };
 
 }  // namespace roamtree::home

@@ -23,6 +23,8 @@ const Bound kMaxLoadWorkBytes{"bytes written for a load", 16 << 20, /*least=*/1}
 const Bound kMaxErasureWorkBytes{"bytes written for an erasure", 4 << 20, /*least=*/1};
 // Bounds the loads that one failed erase_expired starts.
 const Bound kMaxExpiredLeavesAsked{"expired leaves asked for at once", 256, /*least=*/1};
+// A mirror would sooner fetch its leaves again than replay more.
+const Bound kMostListedErasures{"rows of a range that are listed", 8192, /*least=*/1};
 
 // A split near the right edge makes one more leaf settled. Moving that leaf's rows into its left
 // neighbour leaves full leaves behind, wherever the splits fell while rows were still arriving.
@@ -321,17 +323,20 @@ bool Edit::erase_range(Branch& branch, const KeyRange& range, uint64_t now_ms) {
   nodes_.release_replaced();
   size_t rows = 0;
   const auto count = [&](const Node& leaf) {
-    const size_t begin = leaf.lower_bound(range.low);
+    rows += leaf.count_below(range.high) - leaf.lower_bound(range.low);
+  };
+  if (!for_each_leaf(nodes_, branch.root, range, count)) return false;
+  if (rows == 0) return true;
+  const auto list = [&](const Node& leaf) {
     const size_t end = leaf.count_below(range.high);
-    rows += end - begin;
-    for (size_t index = begin; index < end && lists_changes(); ++index) {
+    for (size_t index = leaf.lower_bound(range.low); index < end && lists_changes(); ++index) {
       const bool has_ended = has_expired(leaf.expiry_at(index), now_ms);
       note({has_ended ? RowChange::Kind::kExpire : RowChange::Kind::kDelete,
             {.key = leaf.key_at(index)}});
     }
   };
-  if (!for_each_leaf(nodes_, branch.root, range, count)) return false;
-  if (rows == 0) return true;
+  if (lists_changes() && kMostListedErasures.is_exceeded_by(rows)) make_full(*change_list_);
+  if (lists_changes()) for_each_leaf(nodes_, branch.root, range, list);
   row_change_ -= static_cast<int64_t>(rows);
 
   Path path;

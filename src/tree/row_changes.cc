@@ -1,5 +1,6 @@
 #include "tree/row_changes.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/bound.h"
@@ -16,6 +17,8 @@ const Bound kMostListedBytes{"bytes of a command's changes", 1 << 20, /*least=*/
 }  // namespace
 
 bool is_full(std::string_view list) { return kMostListedBytes.is_reached_by(list.size()); }
+
+void make_full(std::string& list) { list.resize(std::max(list.size(), kMostListedBytes.value())); }
 
 void append_change(std::string& list, const RowChange& change) {
   std::array<char, 3 * kMaxVarintBytes> sizes;

@@ -28,6 +28,8 @@ void append_change(std::string& list, const RowChange& change);
 // Whether a list of one command's changes may take no more, and so may lack some. A change spells
 // out its whole key, so a command on keys with a long prefix could list hundreds of times its size.
 bool is_full(std::string_view list);
+// For a command whose changes are not worth listing. The list can then no longer be read.
+void make_full(std::string& list);
 // Removes the first change from the list, and returns it as views into the list's bytes. Safe on
 // any bytes: returns nothing, and leaves the list as it was, if it is empty or begins with no
 // change.

@@ -35,11 +35,22 @@ bool is_well_formed_claim(const pb::Travel& travel, std::string_view steps) {
   return keys <= kMaxSpanKeys && span != nullptr && place.offset() < size_of(*span);
 }
 
+bool has_cleared_parts_in_order(const pb::Place& place) {
+  std::string_view end = place.key();
+  for (const pb::Place::Range& part : place.cleared()) {
+    if (end.empty() || part.low() <= end || !is_below(part.low(), part.high())) return false;
+    if (std::max(part.low().size(), part.high().size()) > kMaxKeyBytes + 1) return false;
+    end = part.high();
+  }
+  return true;
+}
+
 bool is_well_formed_range(pb::Write::Kind kind, const pb::Travel& travel) {
   const bool has_limit = travel.count() > 0 && travel.count() <= kMaxTakeRows;
   return travel.spans().empty() && travel.ttl_ms() == 0 &&
          travel.bound().size() <= kMaxKeyBytes + 1 &&
-         (kind == pb::Write::DELETE_RANGE || has_limit);
+         (kind == pb::Write::DELETE_RANGE ? has_cleared_parts_in_order(travel.place())
+                                          : has_limit && travel.place().cleared().empty());
 }
 
 }  // namespace
@@ -115,7 +126,11 @@ std::string key_at(const pb::Travel& travel, const pb::Place& place) {
 }
 
 KeyRanges keys_ahead(const pb::Travel& travel) {
-  if (travel.spans().empty()) return {{travel.place().key(), travel.bound()}};
+  if (travel.spans().empty()) {
+    KeyRanges cleared;
+    for (const auto& part : travel.place().cleared()) cleared.push_back({part.low(), part.high()});
+    return difference_of({{travel.place().key(), travel.bound()}}, cleared);
+  }
   std::vector<KeyRange> spans;
   for (uint32_t index = travel.place().span(); span_at(travel, index) != nullptr; index++) {
     spans.push_back(range_of(*span_at(travel, index)));
@@ -147,11 +162,18 @@ void vary_caller_id(uint64_t digest, uint32_t visits, pb::Write& write) {
   tree::put_fixed(half, tree::load<uint64_t>(half) ^ XXH3_64bits(visit.data(), visit.size()));
 }
 
+void go_to(const pb::Place& next, pb::Travel& travel) {
+  *travel.mutable_place() = next;
+  if (span_at(travel, next.span()) == nullptr) return;
+  travel.mutable_spans()->DeleteSubrange(0, static_cast<int>(next.span() - travel.first_span()));
+  travel.set_first_span(next.span());
+}
+
 void go_to(const pb::Place& next, pb::Travel& travel, pb::Continuation& continuation) {
   pb::Write& write = *continuation.mutable_write();
   vary_caller_id(travel.digest(), travel.place().visits(), write);
   vary_caller_id(travel.digest(), next.visits(), write);
-  *travel.mutable_place() = next;
+  go_to(next, travel);
   write.set_value(travel_value(travel, steps_of(continuation)));
   continuation.set_key(key_at(travel, next));
 }

@@ -11,8 +11,8 @@
 //
 //  - A claim that has passed a full span cannot, when it is retried, find that span free and
 //    succeed a second time. The record that it passed sends it on.
-//  - A late or repeated delete-range finds the record of each part that it cleared, and skips to
-//    the end of that part, however its keys have been divided since.
+//  - A late or repeated delete-range finds the record of each part that it cleared, and skips
+//    that part, however its keys have been divided since.
 //
 // All the visits of one operation carry its request ID. Records of session IDs are told apart by
 // the request that made them. A caller's ID is varied with the number of the visit, since one
@@ -24,8 +24,8 @@
 // refused at a later home has still had no effect. Every visit of a delete-range has an effect, so
 // its caller hears of each.
 //
-// A claim's spans are cut into fixed pages, and a visit carries only its own page. The visit that
-// finds a run is a write of several steps (home/atomic/coordinator.h): the claim's own, and an
+// A claim's spans are cut into fixed pages, and a visit carries only the rest of its own. The visit
+// that finds a run is a write of several steps (home/atomic/coordinator.h): the claim's own, and an
 // insert for each key. So the group of the run decides, and no key of a span is pinned, unless a
 // run reaches beyond one branch (client/border_run.h).
 #pragma once
@@ -74,7 +74,7 @@ std::string first_key_from(std::string_view bound);
 // The key at which a visit to this place begins. Empty if the place is past the end of the range,
 // or of the page.
 std::string key_at(const pb::Travel& travel, const pb::Place& place);
-// Covers every key that the rest of the range, or of the page, holds.
+// Covers every key that is left of the range, or of the page.
 KeyRanges keys_ahead(const pb::Travel& travel);
 
 // Whether a home may send the continuation on to the next home itself. A caller whose hints were
@@ -87,6 +87,8 @@ void go_onward(pb::Continuation& continuation);
 
 // Turns a caller's ID for the first visit into that for a later one, and the other way round.
 void vary_caller_id(uint64_t digest, uint32_t visits, pb::Write& write);
+// Moves the travel on to `next`, and drops the spans before that.
+void go_to(const pb::Place& next, pb::Travel& travel);
 // Makes the continuation, whose write is this travel, a visit to `next`, which must have a key.
 void go_to(const pb::Place& next, pb::Travel& travel, pb::Continuation& continuation);
 

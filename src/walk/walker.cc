@@ -72,6 +72,11 @@ void Walker::back_up(pb::Continuation& continuation) {
   walk(continuation);
 }
 
+bool Walker::would_clog_its_way(const pb::Continuation& continuation) {
+  const std::optional<routing::Owner> owner = routes_.find(position_of(continuation));
+  return owner && transport_.would_clog(local_homes_->leader_of(owner->group), continuation);
+}
+
 void Walker::cross_top(pb::Continuation& continuation) {
   const Choice choice = choose(policy_of(continuation), {.in_top = true});
   if (choice.move == Move::kShip) return shipper_.ship(continuation, choice.why);

@@ -87,6 +87,9 @@ class Walker {
   void request(pb::Continuation& continuation, uint32_t timeout_ms,
                std::function<void(const pb::Reply&)> handler);
 
+  // On a server: whether the link to the likely home of its key is too full for the continuation.
+  bool would_clog_its_way(const pb::Continuation& continuation);
+
   // Begins a reply to the continuation's caller. Fill it in before beginning another.
   pb::Reply& answer(const pb::Continuation& continuation) { return shipper_.answer(continuation); }
   void refuse(const pb::Continuation& continuation, pb::Reply::Status status) {
