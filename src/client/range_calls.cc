@@ -80,25 +80,15 @@ class EraseRangeCall final : public RangeCall {
                   std::move(done)) {}
 
   bool is_bulk() const override { return true; }
-  // Groups that accept no date in common would otherwise keep the call going for ever.
-  bool renews_deadline() const override { return !has_restarted_; }
+  bool renews_deadline() const override { return true; }
 
   void finish(Outcome outcome, std::string message) override {
-    const bool has_begun = has_restarted_ || place().visits() > 0;
-    if (has_begun && (outcome == Outcome::kRefused || outcome == Outcome::kBadInput)) {
+    if (place().visits() > 0 && (outcome == Outcome::kRefused || outcome == Outcome::kBadInput)) {
       outcome = Outcome::kUnknown;
       message = "Only a part of the range was deleted; delete it again. " + message;
     }
     RangeCall::finish(outcome, std::move(message));
   }
-
- private:
-  void restart() override {
-    has_restarted_ = true;
-    RangeCall::restart();
-  }
-
-  bool has_restarted_ = false;
 };
 
 // Each request is answered once, with the rows from the cursor to the key at which to go on.

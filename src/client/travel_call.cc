@@ -16,15 +16,22 @@ void TravelCall::describe(pb::Continuation& continuation) const {
 }
 
 void TravelCall::identify(pb::Write& write) const {
-  const std::optional<RequestId>& id = wants_request_id() ? result_.request_id : given_id_;
+  const std::optional<RequestId>& id = wants_request_id() ? made_id_ : given_id_;
   if (!id) return;
   write.set_caller_id(id->bytes.data(), sizeof *id);
   walk::vary_caller_id(travel_.digest(), place().visits(), write);
 }
 
+// A caller's retry begins at the first place, so it can use only an ID that has a record there. A
+// claim or a take begins again to make that so. A delete-range would clear its first part twice, so
+// it goes on, and has no ID to return.
 void TravelCall::set_request_id(const RequestId& id) {
-  result_.request_id = id;
-  if (RT_REACHED_IF("travel: a call began again with a new ID", place().visits() > 0)) restart();
+  made_id_ = id;
+  if (RT_REACHED_IF("travel: a call got a new ID on its way", place().visits() > 0) &&
+      returns_request_id_ && kind_ != pb::Write::DELETE_RANGE) {
+    restart();
+  }
+  result_.request_id = place().visits() == 0 ? made_id_ : std::nullopt;
 }
 
 bool TravelCall::go_to(const pb::Place& next) {

@@ -16,10 +16,8 @@ class TravelCall : public ResultCall {
   Next take(pb::Reply& reply) override;
 
   bool wants_request_id() const override { return makes_request_id_ && !given_id_; }
-  // A retry with this ID would begin at the first place. So that it finds a record there, the call
-  // begins there again whenever its ID changes.
   void set_request_id(const RequestId& id) override;
-  bool keeps_request_id() const override { return result_.request_id && place().visits() > 0; }
+  bool keeps_request_id() const override { return made_id_ && place().visits() > 0; }
   void switch_to_request_id() override { makes_request_id_ = true; }
   bool renews_deadline() const override { return false; }
 
@@ -28,6 +26,7 @@ class TravelCall : public ResultCall {
       : ResultCall(std::move(done)),
         kind_(kind),
         given_id_(options.request_id),
+        returns_request_id_(options.make_request_id),
         makes_request_id_(options.make_request_id) {}
 
   const pb::Place& place() const { return travel_.place(); }
@@ -48,7 +47,9 @@ class TravelCall : public ResultCall {
  private:
   const pb::Write::Kind kind_;
   const std::optional<RequestId> given_id_;
+  const bool returns_request_id_;
   bool makes_request_id_;
+  std::optional<RequestId> made_id_;
 };
 
 }  // namespace roamtree::client

@@ -16,7 +16,7 @@ bool RowEdits::stage(tree::Edit& edit) {
   }
   note_work(Work::kLeafChange, changes_.size());
   for (const auto& [owned, change] : changes_) edit.note(change);
-  if (changes_.size() == 1 && stage_in_place(edit)) return true;
+  if (changes_.size() == 1 && erasures_.empty() && stage_in_place(edit)) return true;
   for (const auto& [owned, change] : changes_) {
     tree::Branch& branch = copy_of(*owned);
     const bool is_put = change.kind == tree::RowChange::Kind::kPut;

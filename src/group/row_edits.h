@@ -21,7 +21,7 @@ class RowEdits {
     first_leaf_ = changes_.empty() ? &leaf : first_leaf_;
     changes_.emplace_back(&owned, change);
   }
-  // Has the range erased, as by Edit::erase_range. It may not be mixed with changes to rows.
+  // Has the range erased, as by Edit::erase_range. That comes before the changes to rows.
   void add_range(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms) {
     erasures_.push_back({&owned, range, now_ms});
   }

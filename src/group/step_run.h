@@ -33,7 +33,7 @@ class StepRun {
 
   // Makes a run that changes nothing.
   void clear(NodeId leaf_hint = kNoNode);
-  // Has such a run erase a range in which no key is pinned.
+  // Has the run also erase a range in which no key is pinned.
   void erase_range(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms) {
     edits_.add_range(owned, range, now_ms);
   }

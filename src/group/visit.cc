@@ -1,5 +1,7 @@
 #include "group/visit.h"
 
+#include <set>
+
 #include "base/bound.h"
 #include "base/probes.h"
 #include "group/run_search.h"
@@ -28,6 +30,17 @@ class ClaimSearch final : private SpanKeys {
   ClaimSearch(const pb::Travel& travel, const Visited& group) : travel_(travel), group_(group) {}
 
   VisitPlan plan() {
+    VisitPlan plan = search_spans();
+    for (walk::StepReader steps(plan.inserts); const auto step = steps.next();) {
+      ended_neighbours_.erase(std::string(step->key));
+    }
+    for (const std::string& key : ended_neighbours_)
+      plan.erased.push_back({key, successor_of(key)});
+    return plan;
+  }
+
+ private:
+  VisitPlan search_spans() {
     pb::Place place = travel_.place();
     place.clear_at_border();
     for (; walk::span_at(travel_, place.span()) != nullptr; place.set_span(place.span() + 1)) {
@@ -56,7 +69,6 @@ class ClaimSearch final : private SpanKeys {
     return pass(place);
   }
 
- private:
   RunFound search(uint32_t span, uint32_t from) {
     span_ = walk::span_at(travel_, span);
     return find_run(*this, {walk::size_of(*span_), travel_.count(), travel_.leave_no_single()},
@@ -93,7 +105,8 @@ class ClaimSearch final : private SpanKeys {
   }
 
   bool begin_run(uint32_t offset) override {
-    if (kLeavesPerSearch.is_reached_by(leaves_)) return false;
+    if (kLeavesPerSearch.is_reached_by(leaves_ + ended_neighbours_.size())) return false;
+    run_start_ = offset;
     walk::spell_key(*span_, offset, key_);
     if (branch_ != nullptr && branch_->range.contains(key_)) return true;
     const OwnedBranch* owned = group_.branches.find(Position{key_});
@@ -116,17 +129,25 @@ class ClaimSearch final : private SpanKeys {
         group_.intents.blocks(key_, is_present ? Access::kRead : Access::kWrite)) {
       return planted(Bug::kClaimPastIntents) ? State::kPresent : State::kPinned;
     }
+    if (row && !is_present && (offset < run_start_ || offset >= run_start_ + travel_.count())) {
+      RT_REACHED("claim: a hold beside a run had ended");
+      ended_neighbours_.insert(key_);
+    }
     return is_present ? State::kPresent : State::kAbsent;
   }
 
   const pb::Travel& travel_;
   const Visited& group_;
   const pb::Span* span_ = nullptr;
-  // That of the run which is being tested.
+  // Where the run that is being tested begins.
+  uint32_t run_start_ = 0;
   const tree::Branch* branch_ = nullptr;
   const tree::Node* leaf_ = nullptr;
   size_t leaves_ = 0;
   std::string key_;
+  // Whether a run would leave a single has been judged as if these were absent. So they are erased,
+  // since a key that was seen gone must not return.
+  std::set<std::string> ended_neighbours_;
 };
 
 // Shortens the range to end at its first pinned key. False if nothing is left.

@@ -117,6 +117,21 @@ TEST_F(VisitTest, AnEndedHoldIsAbsentAndOnceSeenSoIsGone) {
   EXPECT_EQ(group->earliest_expiry_ms(), tree::kNoExpiry);
 }
 
+TEST_F(VisitTest, AnEndedHoldThatDecidesWhetherASingleIsLeftIsGone) {
+  claim({seats(2, 2)}, 1, /*ttl_ms=*/10);
+  claim({seats(6, 6)}, 1, /*ttl_ms=*/10);
+  group.clock_ms += 10;
+  pb::Travel travel;
+  travel.set_leave_no_single(true);
+  travel.set_count(2);
+  *travel.add_spans() = seats(0, 2);
+  *travel.add_spans() = seats(4, 9);
+  EXPECT_EQ(visit(pb::Write::CLAIM, travel).claimed().span(), 1U);
+  EXPECT_EQ(group.get(seat(2)), std::nullopt);
+  EXPECT_EQ(group.get(seat(6)), std::nullopt);
+  EXPECT_EQ(group->rows(), 2U);
+}
+
 TEST_F(VisitTest, AClaimNotesTheLaterSpansThatAreFullHere) {
   TestGroup other{GroupId{2}};
   claim({seats(0, 99)}, 100);

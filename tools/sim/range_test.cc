@@ -114,6 +114,29 @@ TEST_P(RangeStory, ADeleteRangeThatStopsHalfWayIsUnknownAndItsRetryFinishesIt) {
   EXPECT_EQ(all_keys(), Keys{"a2"});
 }
 
+TEST_P(RangeStory, ADeleteRangeWhoseIdIsTooOldHalfWayClearsNoPartTwice) {
+  fill({"a1", "b1"});
+  Trap& second_visit = cluster.intercept(is_visit(pb::Write::DELETE_RANGE, "b"));
+  const auto& erased = begin_erase(alice, {"a", "c"}, {.make_request_id = true});
+  ASSERT_TRUE(cluster.wait_for(second_visit));
+  alice.host().pause();
+  fill({"a2"});
+  // The second group refuses every ID that is dated by now.
+  pb::DateSet dates;
+  pb::DateSet::Interval& lately = *dates.add_intervals();
+  lately.set_first_ms(to_unix_ms(cluster.right_time() - 1min));
+  lately.set_last_ms(to_unix_ms(cluster.right_time()));
+  ASSERT_TRUE(end_of(begin(bob, &client::Engine::bar_dates, dates.SerializeAsString())).ok());
+  second_visit.release();
+  cluster.wait(50ms);
+  alice.host().resume();
+
+  const Result result = end_of(erased);
+  EXPECT_TRUE(result.ok()) << result.message;
+  EXPECT_FALSE(result.request_id.has_value());
+  EXPECT_EQ(all_keys(), Keys{"a2"});
+}
+
 TEST_P(RangeStory, NoneGoesPastAnAcknowledgedWriteWhoseIntentIsUnresolved) {
   const auto with_intent_on_b2 = [&](const auto& begin_call) {
     fill({"b3"});
