@@ -2,8 +2,8 @@
 //
 // Such a test sets up the bug with ordinary assertions, which must hold, and then states the broken
 // promise with EXPECT_KNOWN_ISSUE. So it fails for its bug's reason alone. It also fails once the
-// promise is kept, and whoever fixed the bug then makes it an ordinary expectation. The README
-// lists the known issues, and the journal has a file for each.
+// promise is kept, and whoever fixed the bug then makes it an ordinary expectation.
+// docs/known-issues.md lists the known issues, and the journal has a file for each.
 #pragma once
 
 #include <gtest/gtest.h>
