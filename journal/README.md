@@ -15,12 +15,17 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [retries](retries.md) | Request IDs, and "refused" against "unknown" |
 | [retry-bounds](retry-bounds.md) | Bounding the results that a group keeps, and whom to refuse |
 | [copied-clients](copied-clients.md) | Clients that are forked, or cloned with their machine |
+| [abandoned-writes](abandoned-writes.md) | Cancelling a write that was given up, so that it cannot undo a later one |
+| [atomic-writes](atomic-writes.md) | Several keys at one instant: the deciding home coordinates, and no abort is logged |
+| [travelling-operations](travelling-operations.md) | `claim`, `take` and `delete-range` as chains of ordinary writes |
+| [marks](marks.md) | One instant of the whole index, with no clock and no pause. Designed, and not built |
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
 | [scan-cursors](scan-cursors.md) | Why a cursor is a random number that one gateway remembers |
 | [expiry](expiry.md) | Holds that end: who erases them, by which clock, and how fast |
 | [sweeping](sweeping.md) | Clearing a backlog of ended holds in spare time |
 | [late-holds](late-holds.md) | Why a home believes its own clock that a hold has ended |
 | [wrong-time](wrong-time.md) | Clocks that jump: ignoring them, containing them, and the way back |
+| [measured-time](measured-time.md) | A group's time advances only by what most members measured. This replaces the two entries above |
 | [mirrors](mirrors.md) | Mirroring hot ranges in clients and relays, and choosing by cost |
 | [fetch-or-ship](fetch-or-ship.md) | The policies, and the checks, patches and leases that mirrors replaced |
 | [fair-rivals](fair-rivals.md) | How our placement had weakened the other policies, why some aims are out of reach, and what outlasts an overload |
@@ -50,6 +55,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [cut-links](cut-links.md) | Moves and repairs that go round a cut link |
 | [lost-majority](lost-majority.md) | Reviving a group from its last copy |
 | [feature-levels](feature-levels.md) | Upgrading one server at a time, when replicas must change what they apply |
+| [oldest-program](oldest-program.md) | Refusing old programs, and not old data |
 | [deploying](deploying.md) | What `PING` and a probe may say, where the commit comes from, and what was not tested |
 | [running](running.md) | Settings, a clean stop, and the way around a home |
 
@@ -90,6 +96,11 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | Evidence | |
 |---|---|
 | [checker](checker.md) | Checking histories |
+| [checking-batches](checking-batches.md) | Checking histories over several keys |
+| [model-of-batches](model-of-batches.md) | Every schedule of a small batch across groups |
+| [purchase-workloads](purchase-workloads.md) | Workloads that audit their own books |
+| [measuring-builds](measuring-builds.md) | One script that compares builds, and tests that count packets |
+| [ci](ci.md) | Where the time of the full tests goes |
 | [layout](layout.md) | The folders and their names, and a table from the old names to the new |
 | [simulator](simulator.md) | Whole clusters from a seed |
 | [simulated-costs](simulated-costs.md) | Giving the simulator cores and prices, running it at a scale, and what it predicts |
@@ -104,6 +115,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [mirror-review](mirror-review.md) | A hostile review of mirrors, batches of writes and changes in place |
 | [write-path-review](write-path-review.md) | An attempt to break batches, hints and changes in place; and the held messages that never arrived |
 | [last-checks](last-checks.md) | New seeds, the original reproductions and 120 servers, after the fixes |
+| [attempts-to-break-0.5.0-inputs-and-recovery](attempts-to-break-0.5.0-inputs-and-recovery.md) | Other inputs for the fixes of 0.5.0; four got through |
 | [promises](promises.md) | Every promise, and what a check on real processes found after the fixes |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | `onsale` before and after the fixes, on real processes |
 | [brittle-load-stories](brittle-load-stories.md) | Three stories that fail for some seeds, traced |
@@ -111,7 +123,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 
 ## Bugs
 
-The bugs known at commit 2d7bd97, and those found while they were being fixed. L is lost data or a wrong answer, H an outage, X an attack, P a fault in the user's program, and S speed.
+The bugs known at commit 2d7bd97, and those found since. L is lost data or a wrong answer, H an outage, X an attack, P a fault in the user's program, and S speed.
 
 | Bug | What a user saw | Status |
 |---|---|---|
@@ -127,7 +139,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [L10](L10-restart-during-a-jump.md) | A rolling restart during a brief jump of the clocks erased every hold | Fixed |
 | [L11](L11-log-holes-lose-later-writes.md) | One bit in each server's log lost writes that were each sound on two disks | Fixed |
 | [L12](L12-cloned-client-gets-anothers-value.md) | A cloned client got another key's value | Fixed |
-| [L13](L13-lost-servers-serve-after-a-rescue.md) | Servers that a rescue gave up serve their old copies again | **Partly fixed** |
+| [L13](L13-lost-servers-serve-after-a-rescue.md) | Servers that a rescue gave up serve their old copies again | **A stated condition** |
 | [L14](L14-overlapping-rescues-lose-writes.md) | Two overlapping rescues lose writes made after the first has finished | Fixed |
 | [L15](L15-absent-store-voids-its-log.md) | One start without the node stores voided their log | Fixed |
 | [L16](L16-refused-start-changes-the-log.md) | A start that was refused for a wrong address had already dropped the log beyond a hole | Fixed |
@@ -143,14 +155,14 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [L26](L26-views-that-dangle.md) | Code that was correct for 0.2.0 compiled, and read freed memory | Fixed |
 | [L27](L27-a-step-back-excuses-any-jump.md) | After the clocks were stepped back by seconds, a brief jump of two hours erased every hold | Fixed |
 | [a-cut-backup-passes-as-whole](a-cut-backup-passes-as-whole.md) | A backup that was cut just before its dates passed as whole | Fixed |
-| [a-fast-clock-dates-a-rescue](a-fast-clock-dates-a-rescue.md) | After a rescue from a machine with a fast clock, a copy that the next rescue gave up overwrote the live ones | **Partly fixed** |
-| [a-full-disk-spoils-backups](a-full-disk-spoils-backups.md) | A disk that filled during an upgrade made backups fail, or leave out their dates | **Partly fixed** |
+| [a-fast-clock-dates-a-rescue](a-fast-clock-dates-a-rescue.md) | After a rescue from a machine with a fast clock, a copy that the next rescue gave up overwrote the live ones | Fixed |
+| [a-full-disk-spoils-backups](a-full-disk-spoils-backups.md) | A disk that filled during an upgrade made backups fail, or leave out their dates | Fixed |
 | [a-full-gateway-says-absent](a-full-gateway-says-absent.md) | A full gateway told phpredis that a sold seat was absent | Fixed |
-| [a-jump-ends-holds-during-an-upgrade](a-jump-ends-holds-during-an-upgrade.md) | Below feature level 3, a lasting jump of the clocks ended the holds from before it | **Partly fixed** |
+| [a-jump-ends-holds-during-an-upgrade](a-jump-ends-holds-during-an-upgrade.md) | Below feature level 3, a lasting jump of the clocks ended the holds from before it | Fixed, but for two reboots during the upgrade |
 | [a-long-error-shifts-phpredis](a-long-error-shifts-phpredis.md) | After a long error, phpredis got other keys' values | Fixed |
 | [a-new-member-ends-a-standstill](a-new-member-ends-a-standstill.md) | Replacing a member with a slow clock ended holds early | Fixed |
 | [a-newcomer-hides-the-kept-side-of-a-fork](a-newcomer-hides-the-kept-side-of-a-fork.md) | After two rescues had forked, a third went by the wrong side's list of servers, and lost rows that were on running servers | Fixed |
-| [a-power-cut-after-a-correction](a-power-cut-after-a-correction.md) | A power cut soon after a correction of the clocks ended every hold | **Partly fixed** |
+| [a-power-cut-after-a-correction](a-power-cut-after-a-correction.md) | A power cut soon after a correction of the clocks ended every hold | **A stated limit** |
 | [a-read-only-gateway-says-taken](a-read-only-gateway-says-taken.md) | At a read-only gateway, phpredis took every free seat for taken | Fixed |
 | [a-rescue-adopts-a-slice-on-one-disk](a-rescue-adopts-a-slice-on-one-disk.md) | A rescue took keys from a sound group, and gave them to one that had one copy | Fixed |
 | [a-rescue-installs-twice](a-rescue-installs-twice.md) | A pause during a rescue left a group's replicas with different rows for good | Fixed |
@@ -159,26 +171,26 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [a-rescue-takes-silence-for-no-copy](a-rescue-takes-silence-for-no-copy.md) | A server that paused during a rescue had its copies given up, and all keys were lost | Fixed |
 | [a-reset-shortens-holds](a-reset-shortens-holds.md) | `reset-time` shortened holds by taking back a true correction from long before | Fixed |
 | [a-second-rescue-ignores-sound-leaves](a-second-rescue-ignores-sound-leaves.md) | A second rescue gave up leaves that a quarantined copy still held | Fixed |
-| [a-slow-clock-beside-a-silent-member](a-slow-clock-beside-a-silent-member.md) | Holds ended late after a machine was paused with its clocks, while another member was away | **Open** |
+| [a-slow-clock-beside-a-silent-member](a-slow-clock-beside-a-silent-member.md) | Holds ended late after a machine was paused with its clocks, while another member was away | **A stated limit** |
 | [a-small-jump-is-followed-too-soon](a-small-jump-is-followed-too-soon.md) | A small, brief jump of the clocks was followed too soon, and a seat was sold again | Fixed |
 | [a-token-vouched-for-an-old-node-store](a-token-vouched-for-an-old-node-store.md) | A restart token vouched for an old node store, and seats were sold twice | Fixed |
 | [a-value-is-taken-for-help](a-value-is-taken-for-help.md) | The command exited with code 0, and wrote nothing, if a key or a value began with `-h` | Fixed |
 | [an-interrupted-rescue-names-no-loss](an-interrupted-rescue-names-no-loss.md) | A rescue that was interrupted and repeated never named the keys that it had lost | Fixed |
-| [disks-of-different-ages](disks-of-different-ages.md) | After a restore from snapshots of different ages, two groups served the same keys, and a move dropped rows | **Partly fixed** |
-| [drift-is-taken-for-a-jump](drift-is-taken-for-a-jump.md) | Holds ended 3 s late after a server with a slow monotonic clock restarted | **Open** |
+| [disks-of-different-ages](disks-of-different-ages.md) | After a restore from snapshots of different ages, two groups served the same keys, and a move dropped rows | Fixed |
+| [drift-is-taken-for-a-jump](drift-is-taken-for-a-jump.md) | Holds ended 3 s late after a server with a slow monotonic clock restarted | Fixed |
 | [fingerprints-of-short-writes-collide](fingerprints-of-short-writes-collide.md) | A different write under a used request ID was confirmed, and not stored | Fixed |
 | [given-up-copies-refill-a-damaged-survivor](given-up-copies-refill-a-damaged-survivor.md) | After a rescue, one bad bit on the survivor let the lost servers take their group back | Fixed |
 | [half-a-reply-shifts-node-redis](half-a-reply-shifts-node-redis.md) | After a failed scan, node-redis 4 returned a wrong value and then hung | Fixed |
-| [holds-are-late-around-leaps](holds-are-late-around-leaps.md) | A jump back that was followed, and its return, make holds end late | **Partly fixed** |
+| [holds-are-late-around-leaps](holds-are-late-around-leaps.md) | A jump back that was followed, and its return, make holds end late | Fixed |
 | [keys-move-into-one-copy](keys-move-into-one-copy.md) | After a rescue, keys of sound groups were moved to a group with one copy, and lost with its disk | Fixed |
 | [late-answer-sets-a-clients-time-back](late-answer-sets-a-clients-time-back.md) | A late answer set a client's time back, so that a hold seemed to have longer | Fixed |
 | [late-holds-after-a-brief-jump](late-holds-after-a-brief-jump.md) | Late holds: those that were taken during a brief jump of the clocks lasted up to a minute too long | Fixed |
-| [late-holds-beside-a-starting-member](late-holds-beside-a-starting-member.md) | Holds ended a little late while one member was starting and another was silent | **Open** |
+| [late-holds-beside-a-starting-member](late-holds-beside-a-starting-member.md) | Holds ended a little late while one member was starting and another was silent | Fixed |
 | [late-reads-beside-a-dead-member](late-reads-beside-a-dead-member.md) | With a member down, a hold was read after its end once another had been paused with its clocks | Fixed |
 | [multi-sticks-in-phpredis](multi-sticks-in-phpredis.md) | After one `MULTI`, phpredis took every later write for a "no" | Fixed |
 | [one-reboot-spreads-a-jump](one-reboot-spreads-a-jump.md) | One rebooted server made two restarted ones follow a brief jump | Fixed |
-| [phpredis-mget-says-absent](phpredis-mget-says-absent.md) | In an outage, phpredis's `mget()` made a sold seat look free | **Partly fixed** |
-| [phpredis-read-timeout](phpredis-read-timeout.md) | After its read timeout, phpredis takes a late reply for the next command's | **Cannot be fixed** |
+| [phpredis-mget-says-absent](phpredis-mget-says-absent.md) | In an outage, phpredis's `mget()` made a sold seat look free | Fixed |
+| [phpredis-read-timeout](phpredis-read-timeout.md) | After its read timeout, phpredis takes a late reply for the next command's | **A stated condition** |
 | [pipelined-reads-out-of-order](pipelined-reads-out-of-order.md) | A gateway made a pipeline's reads out of order | Fixed |
 | [request-id-in-a-restored-cluster](request-id-in-a-restored-cluster.md) | A retry ran again in a cluster that was restored from a backup | Fixed |
 | [restarts-in-a-jump-lose-time](restarts-in-a-jump-lose-time.md) | Each restart during a jump of the clocks lost a packet's delay, and holds then ended early by the sum | Fixed |
@@ -187,11 +199,16 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [the-example-denies-a-sale](the-example-denies-a-sale.md) | The tutorial's service told a buyer that he did not hold the seat that he had bought | Fixed |
 | [time-left-is-wrong-at-a-leap](time-left-is-wrong-at-a-leap.md) | For a moment after a leap, a client misstated the time that a hold had left | Fixed |
 | [trust-disk-asked-nobody](trust-disk-asked-nobody.md) | `--trust-disk` asked nobody, so a wrong word lost writes that a running member could have given back | Fixed |
-| [two-bad-disks-that-look-current](two-bad-disks-that-look-current.md) | Two bad disks, of which one looks current, lose a write in silence | **Partly fixed** |
+| [two-bad-disks-that-look-current](two-bad-disks-that-look-current.md) | Two bad disks, of which one looks current, lose a write in silence | **A stated condition** |
 | [two-restarts-forget-a-measured-jump](two-restarts-forget-a-measured-jump.md) | A jump that the one running server had measured still ended holds early | Fixed |
 | [verify-missed-a-dispute-during-a-move](verify-missed-a-dispute-during-a-move.md) | `verify` called a tree sound although two groups held one key | Fixed |
 | [write-behind-a-failed-scan](write-behind-a-failed-scan.md) | A write behind a failed scan took effect with no reply | Fixed |
-| [wrong-clocks-end-holds](wrong-clocks-end-holds.md) | Holds ended early if most of a group's clocks stayed wrong | **Partly fixed** |
+| [wrong-clocks-end-holds](wrong-clocks-end-holds.md) | Holds ended early if most of a group's clocks stayed wrong | Fixed |
+| [restore-undid-later-sales](restore-undid-later-sales.md) | `restore` undid later sales, and rows that had ended erased keys | Fixed |
+| [a-true-answer-or-one-that-throws](a-true-answer-or-one-that-throws.md) | phpredis turned the gateway's errors into `false` | Fixed |
+| [text-as-people-save-it](text-as-people-save-it.md) | Files were misread, a zone's name stopped every replica, and `~` became a folder | Fixed |
+| [a-salvage-ran-a-retry-again](a-salvage-ran-a-retry-again.md) | After a salvage, a retry whose record had been lost ran again | Fixed |
+| [a-salvage-took-the-machines-page-size](a-salvage-took-the-machines-page-size.md) | With pages of 64 KiB, a rescue gave up a group whose leaves were all sound | Fixed |
 | [H1](H1-a-copy-fills-the-disk.md) | A server that was 70% full crash-looped after a short absence, and repair filled sound servers | Fixed |
 | [H2](H2-faulty-leader-demotes-a-sound-member.md) | A faulty leader demotes a sound member, and its group then stops for good | Fixed |
 | [H3](H3-hung-disk-blocks-a-restart.md) | With one disk hung, a clean restart of another server stops writes for good | Fixed |
@@ -222,13 +239,14 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [H28](H28-a-copy-waits-beside-a-hung-disk.md) | With one disk hung, a group waits for a copy that is held to the rate limit | Fixed |
 | [a-drained-server-comes-back](a-drained-server-comes-back.md) | A drained server that started again was given replicas | Fixed |
 | [a-far-member-makes-no-majority](a-far-member-makes-no-majority.md) | With one member over 270 ms away, one death stopped every key | **Partly fixed** |
-| [a-full-disk-holds-an-upgrade-back](a-full-disk-holds-an-upgrade-back.md) | One full disk kept groups at the old feature level, and moving keys were not served | **Partly fixed** |
+| [a-full-disk-holds-an-upgrade-back](a-full-disk-holds-an-upgrade-back.md) | One full disk kept groups at the old feature level, and moving keys were not served | Fixed |
 | [a-grown-round-trip-looks-like-a-queue](a-grown-round-trip-looks-like-a-queue.md) | After a server's round trip grew, an idle cluster refused reads as overloaded | **Open** |
 | [a-hung-sender-keeps-a-copy-waiting](a-hung-sender-keeps-a-copy-waiting.md) | A server whose disk hung while it sent a copy kept the group from committing for good | Fixed |
 | [a-kill-loses-the-restart-token](a-kill-loses-the-restart-token.md) | A kill under writes sometimes lost the restart token, and the group then waited for a dead server | Fixed |
 | [a-lookup-breaks-the-next](a-lookup-breaks-the-next.md) | With DNS names, a cluster never healed after a cut, and a client's program lost its own DNS | Fixed |
 | [a-relay-that-refuses-keeps-its-clients](a-relay-that-refuses-keeps-its-clients.md) | A client kept to a relay that refused all its calls, though the home was in reach | Fixed |
-| [a-rescue-finds-nothing-to-rescue](a-rescue-finds-nothing-to-rescue.md) | After two bad disks during a move, a group stopped and `rescue` found nothing to rescue | **Open** |
+| [a-rescue-finds-nothing-to-rescue](a-rescue-finds-nothing-to-rescue.md) | After two bad disks during a move, a group stopped and `rescue` found nothing to rescue | Fixed |
+| [a-dead-member-that-is-being-replaced](a-dead-member-that-is-being-replaced.md) | A group waited for a dead member that it was replacing | Fixed |
 | [a-salvage-after-a-fork-never-ends](a-salvage-after-a-fork-never-ends.md) | After two rescues had forked, a salvage on a third server never ended | Fixed |
 | [a-slow-lookup-is-wasted](a-slow-lookup-is-wasted.md) | With one of two name servers dead, no link was made though every lookup succeeded | Fixed |
 | [a-stopped-group-cannot-be-rescued](a-stopped-group-cannot-be-rescued.md) | After two bad disks a group waited for a server that had left, and `rescue` found nothing to do | Fixed |
@@ -252,7 +270,7 @@ The bugs known at commit 2d7bd97, and those found while they were being fixed. L
 | [status-counts-groups-with-no-keys](status-counts-groups-with-no-keys.md) | `status` said NOT SERVING ALL KEYS while every key was served | Fixed |
 | [status-misjudges-groups](status-misjudges-groups.md) | `status` showed serving groups as leaderless, and gave advice that could lose writes | Fixed |
 | [status-misses-an-unopened-replica](status-misses-an-unopened-replica.md) | `status` did not name a server with a hung disk that a group waited for | Fixed |
-| [status-says-serving-in-a-stall](status-says-serving-in-a-stall.md) | `status` once said serving while some keys were stalled | **Open** |
+| [status-says-serving-in-a-stall](status-says-serving-in-a-stall.md) | `status` once said serving while some keys were stalled | Fixed |
 | [waits-that-safety-needs](waits-that-safety-needs.md) | Some groups wait for the operator although two of their three servers are up | **Cannot be fixed** |
 | [X1](X1-a-costly-certificate-stops-a-server.md) | A stranger stopped a server for 8 s with one TLS handshake | Fixed |
 | [X2](X2-skipped-packet-numbers-stop-a-server.md) | A read-only certificate stopped the cluster by skipping packet numbers | Fixed |

@@ -1,0 +1,30 @@
+# Where the time of the full tests goes
+
+**Decision.** `scripts/test all` builds once, starts the tests of real processes, and runs all that only computes beside them, at a lower priority.
+The tests of real processes with sanitizers come last, alone. It builds one earlier release in place of two, and leaves the simulator out of the build for races.
+No fault test lost a seed, a fault or a limit.
+
+## The problem
+
+The full run took 31 minutes on 32 cores, in three lanes. The longest lane ran the unit tests, built two old releases, and only then began the tests of real processes, the seeds and clang-tidy, one after another.
+
+| Measured at release 0.4.0 | CPU minutes | |
+|---|---|---|
+| One optimised build, with tests | 60 | Of that, 18 are the simulator's stories |
+| Unit tests and stories | 8 | |
+| 4,096 seeds | 22 | From 16 seeds |
+| Tests of real processes | 16 | They last 29 minutes in all, and mostly wait |
+
+So it is bound by the compiler: there were seven builds, and clang-tidy parses everything once more.
+
+## What was tried
+
+| Option | Result |
+|---|---|
+| A precompiled header of the libraries | 2.8 s became 1.8 for a small file, 6.6 became 5.7 for a file of `home`, and 17.2 became 16.8 for a story. The project's own headers are the cost. Not taken |
+| One of the simulator's headers, for the stories | 17.2 s became 11.0, for a file of 456 MB that clang-tidy cannot read. That is a tenth of a build. Not taken |
+| Stories at `-O1` or `-O0` | 16.5 s against 20.8, of which 12 are parsing. Inline functions would then be linked unoptimised into the simulator. Not taken |
+| Stored data in place of the builds of old releases | Taken. It covers four formats, where the builds covered two |
+| No simulator in the build for races | Taken. Its tests were built there and never run |
+| Not running [the seeds that once failed](seeds-that-failed.txt) | Taken. They replay nothing, and each bug has a story |
+| Real processes only after all else | It would add their three or four minutes. A lower priority for the rest protects their timing too |
