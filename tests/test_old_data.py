@@ -4,7 +4,7 @@ import time
 
 import pytest
 from fleet import shimmed
-from harness import NO, PATIENTLY, wait_until
+from harness import DISK_FAILED, NO, PATIENTLY, wait_until
 from old_clusters import COMMITS, HOLD_S, fleet_at_ports_of, unpack
 from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
 from test_upgrade import await_newest_level
@@ -90,5 +90,23 @@ def test_a_full_disk_holds_no_group_back_and_spoils_no_backup(commit, mount_smal
         start(others)
         fleet("backup", tmp_path / "new backup", "--cluster", full.address, *PATIENTLY)
         assert (tmp_path / "new backup").read_bytes()[VERSION_AT] == WITH_DATES
+        await_newest_level(fleet)
+        assert_whole(fleet, facts)
+
+
+def test_a_disk_that_was_full_beforehand_loses_nothing(commit, mount_small_disk, tmp_path, go_back):
+    mount_small_disk(tmp_path / "server-0")
+    facts = unpack(commit, tmp_path)
+    with fleet_at_ports_of(commit, tmp_path) as fleet:
+        full, *others = fleet.servers
+        has_spare = (full.disk / "identity.spare").exists()
+        ballast = fill_up(full)
+        go_back(fleet, facts)
+        start(others)
+        full.start()
+        if not has_spare:
+            assert full.await_exit() == DISK_FAILED and "make room" in full.log()
+            ballast.unlink()
+            start([full])
         await_newest_level(fleet)
         assert_whole(fleet, facts)

@@ -27,7 +27,7 @@ p.add_argument(
     "--large", action="store_true", help="keys of up to 1,024 bytes, and values of up to 16,384"
 )
 p.add_argument(
-    "--old", metavar="PROGRAM", help="begin with this roamtree of 0.2.0, for the faults `upgrade`"
+    "--old", metavar="PROGRAM", help="begin with this roamtree of 0.4.0, for the faults `upgrade`"
 )
 p.add_argument(
     "--program", help="another roamtree for the servers and gateways, such as one with a sanitizer"
