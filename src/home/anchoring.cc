@@ -74,14 +74,14 @@ bool Anchoring::begin_anew(std::optional<int64_t> lead_ms, bool trusts_any_clock
   return true;
 }
 
-void Anchoring::mend(bool is_patient) {
+void Anchoring::mend(bool is_patient, int64_t least_before_ms) {
   const Bounds time = bounds();
   const bool can_outvote = votes().all().size() > votes().majority();
   const int64_t most_ahead_ms = is_patient && !can_outvote ? kMostSpreadMs : kClockToleranceMs;
   for (const HeardMember& member : heard_) {
     const net::HeardClock& clock = member.clock;
     if (!is_bounded(clock) || !needs_anchor(member, time, most_ahead_ms)) continue;
-    const int64_t safe_ms = time.least_ms - clock.most_ahead_ms;
+    const int64_t safe_ms = std::min(time.least_ms, least_before_ms) - clock.most_ahead_ms;
     const int64_t by_walls_ms = clock.stamp.wall_lead_ms - time.wall_lead_ms;
     const bool is_possible =
         safe_ms < by_walls_ms && by_walls_ms <= time.most_ms - clock.least_ahead_ms;

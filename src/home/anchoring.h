@@ -24,7 +24,13 @@ class Anchoring {
   bool begin_anew(std::optional<int64_t> lead_ms, bool trusts_any_clock);
   // Anchors the members that have no vote or have strayed. With `is_patient`, a vote that is a
   // little ahead and is not outvoted stays, since to move it would make holds late.
-  void mend(bool is_patient);
+  //
+  // If the home's machine is paused, its steady clock falls behind all others. So nobody is
+  // anchored later than `least_before_ms`, which `least_ms` said before the members' round trips
+  // began.
+  void mend(bool is_patient, int64_t least_before_ms);
+  // The group's time is no earlier than this.
+  int64_t least_ms() const { return bounds().least_ms; }
   void set_anchor(const HeardMember& member, int64_t offset_ms);
 
  private:

@@ -36,8 +36,8 @@ class Leadership {
   raft::ReadTicket confirmed_reads() const {
     return is_held() ? replica_.confirmed_reads() : raft::ReadTicket::min();
   }
-  // Has every voter answer at once, and not only a majority.
-  void ask_all_voters() { replica_.ask_all_voters(); }
+  // The same as taking a ticket, but every voter is asked to answer at once.
+  raft::ReadTicket ask_all_voters() { return replica_.ask_all_voters(); }
 
   // False while the leadership is being transferred.
   bool takes_proposals() const { return replica_.takes_proposals(); }

@@ -33,16 +33,18 @@ void note_synchronised_lead(std::optional<int64_t> lead_ms, bool is_in_the_way,
   }
 }
 
-void bridge_outage(Anchoring& anchoring, pb::Timekeeping& wanted) {
+// Returns false if the outage counts as nothing, and the time goes on from the last stamp.
+bool vouch_for_outage(Anchoring& anchoring, pb::Timekeeping& wanted) {
   std::optional<int64_t> lead_ms;
   if (wanted.has_synchronised_lead_ms()) lead_ms = wanted.synchronised_lead_ms();
   if (anchoring.begin_anew(lead_ms, planted(Bug::kTrustUnsynchronisedClocks))) {
     RT_REACHED("time: synchronised clocks vouched for an outage");
-    return;
+    return true;
   }
   RT_REACHED("time: an outage counted as nothing");
   wanted.clear_synchronised_lead_ms();
   wanted.set_walls(pb::Timekeeping::UNCOMPARED);
+  return false;
 }
 
 void relabel(int64_t by_ms, pb::Timekeeping& wanted) {
@@ -83,14 +85,7 @@ void Timekeeper::follow_wall_clocks(Instant now) {
 void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   look_at_ = now + kLookInterval;
   const group::Group& group = leadership_.group();
-  if (group.level() < kAnchoredTime) {
-    // Only a jump that members of release 0.4.0 have followed leaves such a group without a time,
-    // and only a home of that release can log it.
-    if (!group.has_begun() || leadership_.clocks().earliest_ms() != 0) return need_.reset();
-    if (!need_) need_ = {.since = now};
-    if (now >= need_->since + kWaitForOldHome && leadership_.hand_over()) need_.reset();
-    return;
-  }
+  if (group.level() < kAnchoredTime) return hand_over_if_outrun(now);
   const pb::Timekeeping* logged = group.time().timekeeping();
   pb::Timekeeping wanted = logged != nullptr ? *logged : pb::Timekeeping();
   HeardMembers heard = leadership_.clocks().heard();
@@ -110,7 +105,8 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
     *command.mutable_keep_time()->mutable_timekeeping() = std::move(wanted);
     command.mutable_keep_time()->set_relabel_ms(by_ms);
     if (!log(command)) return;
-    need_.reset();
+    look_at_ = now;
+    round_.reset();
     if (by_ms == 0) return;
     spdlog::warn("Group {}'s time moves by {:+} s, to its wall clocks', and so do its holds' ends.",
                  raw(group.id()), by_ms / 1000);
@@ -122,25 +118,31 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   }
 }
 
-// An older round trip may be from before a pause of this machine. Returns false while some member
-// that is in touch has yet to answer.
-bool Timekeeper::keep_only_new_round_trips(HeardMembers& heard, Instant now) {
-  if (!need_) {
-    need_ = {now, clock_.steady().ms};
-    leadership_.ask_all_voters();
+// Only a jump that members of release 0.4.0 have followed leaves a group that has no anchors
+// without a time, and only a home of that release can log it.
+void Timekeeper::hand_over_if_outrun(Instant now) {
+  const bool is_outrun = leadership_.group().has_begun() && leadership_.clocks().earliest_ms() == 0;
+  needy_since_ = is_outrun ? std::min(needy_since_, now) : kNever;
+  if (is_outrun && now >= needy_since_ + kWaitForOldHome && leadership_.hand_over()) {
+    needy_since_ = kNever;
   }
-  const auto is_awaited = [&](PeerId member) {
-    const auto found = std::ranges::find(heard, member, &HeardMember::id);
-    return (found == heard.end() || found->clock.echoed_ms < need_->since_ms) &&
-           transport_.silence_of(member) < MemberClocks::kVoteLife;
+}
+
+// Forgets the round trips of the members that have not answered. Returns false while one that is in
+// touch may yet do so.
+bool Timekeeper::keep_only_answers(const Round& round, HeardMembers& heard, Instant now) const {
+  const auto has_answered = [&](PeerId member) {
+    return member == transport_.self() || leadership_.replica().answered_by(member) >= round.ticket;
   };
-  if (now < need_->since + MemberClocks::kVoteLife &&
+  const auto is_awaited = [&](PeerId member) {
+    return !has_answered(member) && transport_.silence_of(member) < MemberClocks::kVoteLife;
+  };
+  if (now < round.began_at + MemberClocks::kVoteLife &&
       std::ranges::any_of(leadership_.replica().members(), is_awaited)) {
-    look_at_ = now;
     return false;
   }
   for (auto& [id, clock] : heard) {
-    if (clock.echoed_ms >= need_->since_ms) continue;
+    if (has_answered(id)) continue;
     clock.echoed_ms = 0;
     clock.most_ahead_ms = net::HeardClock().most_ahead_ms;
   }
@@ -155,19 +157,32 @@ void Timekeeper::mend_anchors(HeardMembers& heard, pb::Timekeeping& wanted, Inst
   const bool is_new = time.now_ms() == 0 && !has_votes;
   const uint64_t first_ms = is_new ? first_time_ms(own) : 0;
   Anchoring anchoring(voters, heard, time.now_ms() + first_ms, own, wanted);
-  if (!anchoring.is_needed()) return need_.reset();
-  if (!keep_only_new_round_trips(heard, now) || heard.size() <= voters.size() / 2) return;
+  if (!anchoring.is_needed()) {
+    needy_since_ = kNever;
+    return round_.reset();
+  }
+  needy_since_ = std::min(needy_since_, now);
+  if (!round_) round_ = {now, leadership_.ask_all_voters(), anchoring.least_ms()};
+  const Round round = *round_;
+  if (!keep_only_answers(round, heard, now)) {
+    look_at_ = now;
+    return;
+  }
+  round_.reset();
+  if (heard.size() <= voters.size() / 2) return;
 
+  // Anchors that need no round trip are mended in the next round, if they must be.
   if (is_new) {
-    if (first_ms == 0) anchoring.begin_anew(0, /*trusts_any_clock=*/true);
     wanted.set_walls(first_ms == 0 ? pb::Timekeeping::UNCOMPARED : pb::Timekeeping::AGREE);
+    if (first_ms == 0 && anchoring.begin_anew(0, /*trusts_any_clock=*/true)) return;
   } else if (time.timekeeping() == nullptr) {
     // The group has just been upgraded, and the votes stay as they were.
     for (const HeardMember& member : heard) anchoring.set_anchor(member, 0);
-  } else if (!has_votes) {
-    bridge_outage(anchoring, wanted);
+    return;
+  } else if (!has_votes && vouch_for_outage(anchoring, wanted)) {
+    return;
   }
-  anchoring.mend(/*is_patient=*/now < need_->since + kPatience);
+  anchoring.mend(/*is_patient=*/now < needy_since_ + kPatience, round.least_before_ms);
 }
 
 // A new group begins at its members' wall clocks, and this is then zero. But if this server's wall

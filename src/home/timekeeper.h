@@ -25,15 +25,18 @@ class Timekeeper {
   void follow_wall_clocks(Instant now);
 
  private:
-  // When anchors were first seen to be needed, by this server's monotonic and steady clocks.
-  struct Need {
-    Instant since;
-    int64_t since_ms = 0;
+  // The home asks all members for their clocks, before it anchors any.
+  struct Round {
+    Instant began_at;
+    raft::ReadTicket ticket;
+    // See Anchoring::mend.
+    int64_t least_before_ms = 0;
   };
 
   bool may_log(Instant now) const;
+  void hand_over_if_outrun(Instant now);
   void look_at_clocks(Instant now, bool follows_at_once);
-  bool keep_only_new_round_trips(HeardMembers& heard, Instant now);
+  bool keep_only_answers(const Round& round, HeardMembers& heard, Instant now) const;
   void mend_anchors(HeardMembers& heard, pb::Timekeeping& wanted, Instant now);
   uint64_t first_time_ms(const SteadyTime& own) const;
   int64_t judge_wall_clocks(const Votes& votes, pb::Timekeeping& wanted) const;
@@ -47,7 +50,9 @@ class Timekeeper {
   // The latest entry. Only one is in the log at a time.
   replica::LogIndex logged_at_{};
   Instant look_at_{};
-  std::optional<Need> need_;
+  // Since when the group has lacked anchors, or a time.
+  Instant needy_since_ = kNever;
+  std::optional<Round> round_;
 };
 
 // The median of what this server adds to its steady clock to get its votes in its groups. Empty if

@@ -33,25 +33,28 @@ void PeerClock::read_stamps(const pb::Packet& packet, Instant now, const Clock& 
     return;
   }
   const int64_t local_ms = local.steady().ms;
+  // An overtaken packet tells nothing new.
+  if (heard_ && heard_->stamp.id == packet.steady_id() &&
+      bounded(packet.steady_ms()) < heard_->stamp.ms &&
+      now - heard_->heard_at < kLongestOvertaking) {
+    return;
+  }
   note_stamp(packet, now, local_ms);
   const int64_t echoed_ms = bounded(packet.echoed_steady_ms());
   // An echo of a time that is yet to come is of an earlier steady clock.
   if (echoed_ms == 0 || echoed_ms > local_ms + kEchoLife / 1ms) return;
   heard_->echoed_ms = echoed_ms;
-  heard_->most_ahead_ms = bounded(packet.steady_ms()) - echoed_ms + kRoundingMs;
+  heard_->most_ahead_ms = heard_->stamp.ms - echoed_ms + kRoundingMs;
   distance_ = {std::clamp<int64_t>(local_ms - echoed_ms, 0, kStampLife / 1ms) * 1ms,
                packet.nearest_ms() * 1ms};
 }
 
+// An earlier round trip is forgotten, since this machine may have been paused with its clocks.
 void PeerClock::note_stamp(const pb::Packet& packet, Instant now, int64_t local_ms) {
   const SteadyTime stamp{packet.steady_id(), bounded(packet.steady_ms()),
                          std::clamp<int64_t>(packet.wall_lead_ms(), -kFarthestMs, kFarthestMs),
                          packet.wall_is_synchronised()};
-  if (!heard_ || heard_->stamp.id != stamp.id) {
-    heard_.emplace();
-  } else if (stamp.ms < heard_->stamp.ms && now - heard_->heard_at < kLongestOvertaking) {
-    return;
-  }
+  heard_.emplace();
   heard_->stamp = stamp;
   heard_->heard_at = now;
   heard_->least_ahead_ms = stamp.ms - local_ms - kRoundingMs;

@@ -45,6 +45,13 @@ TEST_F(PeerClockTest, NoRoundTripFromBeforeARebootBoundsTheNewClock) {
   EXPECT_EQ(heard().echoed_ms, 0);
 }
 
+// The local clock has stood still for 300 ms in between.
+TEST_F(PeerClockTest, NorOneFromBeforeAPause) {
+  hear(7, 0, -1);
+  hear(7, 300, 0);
+  EXPECT_LE(heard().least_ahead_ms, heard().most_ahead_ms);
+}
+
 TEST_F(PeerClockTest, AnOvertakenStampIsIgnoredButAClockThatStaysEarlierIsNot) {
   hear(7, 0, 0);
   hear(7, -5000, 0);
