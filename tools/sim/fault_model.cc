@@ -202,7 +202,7 @@ void draw_holds(Dice& dice, FaultModel& model) {
 }
 
 void draw_time(Dice& dice, server::ServerSettings& server) {
-  if (dice.chance(0.3)) server.home.jump_wait = dice.time(50ms, 3s);
+  server.home.jump_wait = dice.chance(0.3) ? dice.time(50ms, 3s) : 0s;
   server.home.max_date_intervals = dice.count(1, 32);
   server.home.least_relabelling = dice.time(100ms, 1s);
   // This keeps the later draws of the seeds that have failed.
