@@ -237,6 +237,10 @@ struct Step {
 struct Explanation {
   Result result;
   std::vector<Step> path;
+  // The keys of the leaf's branch, which one group holds. An empty bound is open. There is no
+  // `branch_to` unless the answer came from the home.
+  std::string branch_from;
+  std::optional<std::string> branch_to;
 };
 
 // Totals since the client was made.

@@ -1,6 +1,7 @@
 // The command that finds a run of absent keys, and inserts them.
 #include "cli/client_commands.h"
 #include "cli/commands.h"
+#include "cli/itinerary.h"
 #include "cli/records.h"
 #include "cli/row_text.h"
 #include "cli/span_file.h"
@@ -34,10 +35,13 @@ std::string output_of(const Result& result, bool print_steps) {
   return output;
 }
 
+void require_one_standard_input(const ClaimRequest& request) {
+  if (request.spans_path != "-" || request.steps_path != "-") return;
+  throw bad_input("Standard input cannot hold both the spans and the steps; put one in a file.");
+}
+
 void claim(Client& client, const ClaimRequest& request) {
-  if (request.spans_path == "-" && request.steps_path == "-") {
-    throw bad_input("Standard input cannot hold both the spans and the steps; put one in a file.");
-  }
+  require_one_standard_input(request);
   auto options =
       identified(ClaimOptions{.ttl = request.ttl, .leave_no_single = request.leave_no_single},
                  request.request_id);
@@ -58,36 +62,57 @@ void claim(Client& client, const ClaimRequest& request) {
                            request.leave_no_single ? " that leaves none alone" : ""));
 }
 
-}  // namespace
+std::string key_of(const Span& span, uint64_t number) {
+  return fmt::format("{}{:0{}}", span.prefix, number, span.width);
+}
 
-void add_claim_command(CLI::App& app, ClusterFlags& cluster) {
-  const auto request = std::make_shared<ClaimRequest>();
-  CLI::App& command = add_client_command(
-      app, cluster, "claim", "Insert the first run of absent keys in some spans, and print them",
-      request, claim);
-  add_parsed(command, "FILE", "", request->spans_path, parse_path,
+void explain_claim(Client& client, const ClaimRequest& request) {
+  require_one_standard_input(request);
+  const SpanFile file(request.spans_path);
+  Itinerary itinerary(client);
+  for (const Span& span : file.spans()) {
+    itinerary.add_range({key_of(span, span.first), successor_of(key_of(span, span.last))},
+                        "inserts the first run, or else records that it passed and goes on");
+  }
+  if (request.steps_path) {
+    itinerary.add_steps(StepFile(*request.steps_path).steps(), [](bool) -> std::string_view {
+      return "checks these steps, and pins their keys unless the run is in this group";
+    });
+  }
+  itinerary.print("It travels from home to home, and stops at the first that has a run.");
+}
+
+void declare_claim(CLI::App& command, ClaimRequest& request) {
+  add_parsed(command, "FILE", "", request.spans_path, parse_path,
              "Spans in order of preference, as PREFIX<tab>FIRST<tab>LAST; - is standard input")
       ->required();
-  add_parsed(command, "COUNT", "", request->count, between<int>(1, kMaxClaimKeys),
+  add_parsed(command, "COUNT", "", request.count, between<int>(1, kMaxClaimKeys),
              "How many consecutive keys, up to 256")
       ->required();
-  add_parsed(command, "VALUE", "", request->value, verbatim, "What each key is to hold")
-      ->required();
-  add_parsed(command, "--ttl", "SECONDS", request->ttl, parse_ttl, "Erase the keys after so long");
-  CLI::Option* with = add_parsed(command, "--with", "FILE", request->steps_path, parse_path,
+  add_parsed(command, "VALUE", "", request.value, verbatim, "What each key is to hold")->required();
+  add_parsed(command, "--ttl", "SECONDS", request.ttl, parse_ttl, "Erase the keys after so long");
+  CLI::Option* with = add_parsed(command, "--with", "FILE", request.steps_path, parse_path,
                                  "Steps, as for atomic, that happen with the claim or stop it");
   // It is off so that each line of the output is a key. Turn it on to read what a step found.
   // There is no gain to measure (journal/several-keys-interfaces.md).
   command
-      .add_flag("--print-steps", request->print_steps,
+      .add_flag("--print-steps", request.print_steps,
                 "After the keys, print what atomic would print for those steps")
       ->needs(with);
   // Off by default; see ClaimOptions::leave_no_single.
-  command.add_flag("--leave-no-single", request->leave_no_single,
+  command.add_flag("--leave-no-single", request.leave_no_single,
                    "Pass over a run that would leave one absent key alone beside it");
-  add_request_id_flag(command, request->request_id);
+  add_request_id_flag(command, request.request_id);
   // Off by default, for the same reason as in add_key_operand.
-  command.add_flag("--escaped", request->escaped, "VALUE uses \\xNN, as the files always do");
+  command.add_flag("--escaped", request.escaped, "VALUE uses \\xNN, as the files always do");
+}
+
+}  // namespace
+
+void add_claim_command(CLI::App& app, ClusterFlags& cluster) {
+  add_operation(app, cluster, "claim",
+                "Insert the first run of absent keys in some spans, and print them", declare_claim,
+                claim, explain_claim);
 }
 
 }  // namespace roamtree::cli

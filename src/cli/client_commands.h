@@ -21,6 +21,26 @@ CLI::App& add_client_command(CLI::App& parent, ClusterFlags& cluster, const char
   });
 }
 
+// Declares an operation twice with the same operands and flags, which `declare` adds: as a command
+// that runs it, and as one under `explain` that says where it would go.
+template <typename Request>
+void add_operation(CLI::App& app, ClusterFlags& cluster, const char* name, const char* help,
+                   void (*declare)(CLI::App&, Request&), void (*run)(Client&, const Request&),
+                   void (*explain)(Client&, const Request&)) {
+  const auto request = std::make_shared<Request>();
+  declare(add_client_command(app, cluster, name, help, request, run), *request);
+  const auto explain_at_homes = [&cluster, request, explain] {
+    ClientOptions options = cluster.client_options();
+    options.policy = Policy::kShip;
+    Client client(std::move(options));
+    explain(client, *request);
+  };
+  declare(cluster.add_command(*app.get_subcommand("explain"), name,
+                              "Show the groups that it would go to, and change nothing",
+                              explain_at_homes),
+          *request);
+}
+
 inline void add_request_id_flag(CLI::App& command, std::optional<std::string>& request_id) {
   add_parsed(command, "--request-id", "ID", request_id, verbatim,
              "A UUIDv7. For ten minutes, a repeat with it gets the first attempt's result");

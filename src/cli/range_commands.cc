@@ -1,6 +1,7 @@
 // The commands that work on a whole range where it is stored: take, count and delete-range.
 #include "cli/client_commands.h"
 #include "cli/commands.h"
+#include "cli/itinerary.h"
 #include "cli/records.h"
 #include "cli/row_text.h"
 #include "cli/terminal.h"
@@ -47,27 +48,49 @@ void delete_range(Client& client, const RangeRequest& request) {
                /*output=*/"", /*no=*/"");
 }
 
+void explain(Client& client, const RangeRequest& request, std::string_view work) {
+  Itinerary itinerary(client);
+  itinerary.add_range({request.lower(), request.upper()}, work);
+  itinerary.print("It goes through these groups in turn.");
+}
+
+void explain_take(Client& client, const RangeRequest& request) {
+  require_both_bounds(request);
+  explain(client, request, "takes the first rows and stops, or else records that it passed");
+}
+
+void explain_count(Client& client, const RangeRequest& request) {
+  explain(client, request, "counts the rows, and sends back only their number");
+}
+
+void explain_delete_range(Client& client, const RangeRequest& request) {
+  require_both_bounds(request);
+  explain(client, request, "removes the rows, and records that it has");
+}
+
+void declare_count(CLI::App& command, RangeRequest& request) { add_range_flags(command, request); }
+
+void declare_removal(CLI::App& command, RangeRequest& request) {
+  add_range_flags(command, request);
+  for (const char* bound : {"--from", "--to"}) command.get_option(bound)->required();
+  add_request_id_flag(command, request.request_id);
+}
+
+void declare_take(CLI::App& command, RangeRequest& request) {
+  declare_removal(command, request);
+  add_parsed(command, "--limit", "N", request.limit, between<int>(1, kMaxTakeRows),
+             "The most rows to take, up to 1,000 (default: 1)");
+}
+
 }  // namespace
 
 void add_range_commands(CLI::App& app, ClusterFlags& cluster) {
-  const auto request = std::make_shared<RangeRequest>();
-  const auto add = [&](const char* name, const char* help, auto action) -> CLI::App& {
-    CLI::App& command = add_client_command(app, cluster, name, help, request, action);
-    add_range_flags(command, *request);
-    return command;
-  };
-  const auto add_removing = [&](const char* name, const char* help, auto action) -> CLI::App& {
-    CLI::App& command = add(name, help, action);
-    for (const char* bound : {"--from", "--to"}) command.get_option(bound)->required();
-    add_request_id_flag(command, request->request_id);
-    return command;
-  };
-
-  add_parsed(add_removing("take", "Remove the first rows of a range, and print them", take),
-             "--limit", "N", request->limit, between<int>(1, kMaxTakeRows),
-             "The most rows to take, up to 1,000 (default: 1)");
-  add("count", "Print the number of keys in a range", count);
-  add_removing("delete-range", "Remove every key of a range; not at one instant", delete_range);
+  add_operation(app, cluster, "take", "Remove the first rows of a range, and print them",
+                declare_take, take, explain_take);
+  add_operation(app, cluster, "count", "Print the number of keys in a range", declare_count, count,
+                explain_count);
+  add_operation(app, cluster, "delete-range", "Remove every key of a range; not at one instant",
+                declare_removal, delete_range, explain_delete_range);
 }
 
 }  // namespace roamtree::cli

@@ -1,6 +1,7 @@
 // The commands that are made of steps: atomic, add and touch.
 #include "cli/client_commands.h"
 #include "cli/commands.h"
+#include "cli/itinerary.h"
 #include "cli/records.h"
 #include "cli/row_text.h"
 #include "cli/step_file.h"
@@ -55,15 +56,29 @@ void touch(Client& client, const TouchRequest& request) {
                result.value ? kHoldsAnotherValue : kNotFound);
 }
 
-void declare_atomic(CLI::App& app, ClusterFlags& cluster) {
-  const auto request = std::make_shared<AtomicRequest>();
-  CLI::App& command =
-      add_client_command(app, cluster, "atomic",
-                         "Run a file of steps at one instant, or none of them", request, atomic);
-  add_parsed(command, "FILE", "", request->path, parse_path,
+void explain_atomic(Client& client, const AtomicRequest& request) {
+  Itinerary itinerary(client);
+  itinerary.add_steps(StepFile(request.path).steps(), [](bool has_first) -> std::string_view {
+    return has_first ? "runs these steps, and decides, in one log entry"
+                     : "checks these steps first, and pins their keys until the decision";
+  });
+  itinerary.print("It is shipped to the first step's home, which asks any others all at once.");
+}
+
+template <typename Request>
+void explain_one_key(Client& client, const Request& request) {
+  const std::string key = bytes_of(request.key, request.escaped);
+  if (!is_key(key)) throw bad_input("Use a key of 1 to {} bytes.", kMaxKeyBytes);
+  Itinerary itinerary(client);
+  itinerary.add_range({key, successor_of(key)}, "reads and writes the key, in one log entry");
+  itinerary.print("It is shipped to the key's home, so rivals do not fail each other.");
+}
+
+void declare_atomic(CLI::App& command, AtomicRequest& request) {
+  add_parsed(command, "FILE", "", request.path, parse_path,
              "Up to 1,000 steps, one a line, with tabs between the words; - is standard input")
       ->required();
-  add_request_id_flag(command, request->request_id);
+  add_request_id_flag(command, request.request_id);
   command.footer(
       "Steps, with \\xNN for other bytes, and a TTL in seconds or the word permanent:\n"
       "  insert KEY VALUE [TTL]          expect KEY VALUE\n"
@@ -75,41 +90,38 @@ void declare_atomic(CLI::App& app, ClusterFlags& cluster) {
       "fails, it prints the step's number and what its key held, and exits with 1.");
 }
 
-void declare_add(CLI::App& app, ClusterFlags& cluster) {
-  const auto request = std::make_shared<AddRequest>();
-  CLI::App& command = add_client_command(app, cluster, "add",
-                                         "Add to a key's number, and print the sum", request, add);
-  add_key_operand(command, *request);
-  add_parsed(command, "DELTA", "", request->delta, parse_integer,
+void declare_add(CLI::App& command, AddRequest& request) {
+  add_key_operand(command, request);
+  add_parsed(command, "DELTA", "", request.delta, parse_integer,
              "A whole number, which may be negative. An absent key counts as 0")
       ->required();
-  add_parsed(command, "--min", "N", request->bounds.min, parse_integer,
+  add_parsed(command, "--min", "N", request.bounds.min, parse_integer,
              "Say no if the sum would be less");
-  add_parsed(command, "--max", "N", request->bounds.max, parse_integer,
+  add_parsed(command, "--max", "N", request.bounds.max, parse_integer,
              "Say no if the sum would be greater");
-  add_parsed(command, "--ttl", "SECONDS", request->ttl, parse_ttl,
+  add_parsed(command, "--ttl", "SECONDS", request.ttl, parse_ttl,
              "If this creates the key, erase it after so long");
-  add_request_id_flag(command, request->request_id);
+  add_request_id_flag(command, request.request_id);
 }
 
-void declare_touch(CLI::App& app, ClusterFlags& cluster) {
-  const auto request = std::make_shared<TouchRequest>();
-  CLI::App& command =
-      add_client_command(app, cluster, "touch", "Change only when a key expires", request, touch);
-  add_key_operand(command, *request);
-  add_parsed(command, "--ttl", "SECONDS", request->ttl, parse_ttl, "Erase the key after so long");
-  command.add_flag("--permanent", request->permanent, "Keep the key for good");
-  add_parsed(command, "--if-value", "V", request->if_value, verbatim,
+void declare_touch(CLI::App& command, TouchRequest& request) {
+  add_key_operand(command, request);
+  add_parsed(command, "--ttl", "SECONDS", request.ttl, parse_ttl, "Erase the key after so long");
+  command.add_flag("--permanent", request.permanent, "Keep the key for good");
+  add_parsed(command, "--if-value", "V", request.if_value, verbatim,
              "Only if the key holds exactly this");
-  add_request_id_flag(command, request->request_id);
+  add_request_id_flag(command, request.request_id);
 }
 
 }  // namespace
 
 void add_step_commands(CLI::App& app, ClusterFlags& cluster) {
-  declare_atomic(app, cluster);
-  declare_add(app, cluster);
-  declare_touch(app, cluster);
+  add_operation(app, cluster, "atomic", "Run a file of steps at one instant, or none of them",
+                declare_atomic, atomic, explain_atomic);
+  add_operation(app, cluster, "add", "Add to a key's number, and print the sum", declare_add, add,
+                explain_one_key<AddRequest>);
+  add_operation(app, cluster, "touch", "Change only when a key expires", declare_touch, touch,
+                explain_one_key<TouchRequest>);
 }
 
 }  // namespace roamtree::cli

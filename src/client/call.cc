@@ -324,7 +324,8 @@ class ExplainCall final : public LookupCall {
               std::function<void(Explanation)> done)
       : LookupCall(std::move(key),
                    [this, done = std::move(done)](Result result) {
-                     done({std::move(result), std::move(path_)});
+                     found_.result = std::move(result);
+                     done(std::move(found_));
                    }),
         transport_(transport) {}
 
@@ -335,6 +336,10 @@ class ExplainCall final : public LookupCall {
 
   Next take(pb::Reply& reply) override {
     follow(reply.trace());
+    if (reply.has_route()) {
+      found_.branch_from = reply.route().low();
+      found_.branch_to = reply.route().high();
+    }
     return LookupCall::take(reply);
   }
 
@@ -342,7 +347,7 @@ class ExplainCall final : public LookupCall {
   void follow(const pb::Trace& trace) {
     for (const pb::Step& step : trace.steps()) {
       const PeerId process{step.process()};
-      path_.push_back(
+      found_.path.push_back(
           {.node = node_name(step),
            .group = step.group(),
            .where = process == transport_.self() ? "client" : transport_.address_of(process),
@@ -374,7 +379,7 @@ class ExplainCall final : public LookupCall {
   }
 
   const net::Transport& transport_;
-  std::vector<Step> path_;
+  Explanation found_;
 };
 
 class InspectCall final : public ResultCall {

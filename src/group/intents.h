@@ -43,6 +43,8 @@ class Intents final : public tree::KeptRows {
 
   bool has_pins() const { return !exclusive_.empty() || !shared_.empty(); }
   bool empty() const { return !has_pins() && commits_.empty(); }
+  size_t pin_count() const { return exclusive_.size() + shared_.size(); }
+  size_t commit_count() const { return commits_.size(); }
   uint64_t arrivals() const { return arrivals_; }
   // Whether new intents and commits may be added. Those that end are never refused.
   bool has_room() const;

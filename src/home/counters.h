@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "proto/walk.pb.h"
+
 namespace roamtree::home {
 
 struct Counters {
@@ -15,7 +17,26 @@ struct Counters {
   uint64_t top_visits = 0;
   uint64_t rejected = 0;
   uint64_t moves = 0;
-  // Continuations that homes have taken.
+  // Of the writes, those of each kind that works on several keys.
+  uint64_t atomics = 0;
+  uint64_t prepares = 0;
+  uint64_t claims = 0;
+  uint64_t takes = 0;
+  uint64_t range_deletions = 0;
+  // Of the scans, the pieces of counts.
+  uint64_t counts = 0;
+  // Attempts at writes that span groups, and those of them that gave way to an earlier one.
+  uint64_t attempts = 0;
+  uint64_t attempts_that_gave_way = 0;
+
+  void count_write(pb::Write::Kind kind) {
+    writes++;
+    if (kind == pb::Write::ATOMIC) atomics++;
+    if (kind == pb::Write::PREPARE) prepares++;
+    if (kind == pb::Write::CLAIM) claims++;
+    if (kind == pb::Write::TAKE) takes++;
+    if (kind == pb::Write::DELETE_RANGE) range_deletions++;
+  }
 };
 
 }  // namespace roamtree::home

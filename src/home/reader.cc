@@ -143,6 +143,7 @@ bool Reader::count(pb::Continuation& continuation, const group::OwnedBranch& own
     return true;
   }
   counters_.scans++;
+  counters_.counts++;
   pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
   reply.set_counted(count.rows());
   reply.set_value(continuation.key());

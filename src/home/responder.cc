@@ -21,7 +21,7 @@ pb::Reply& Responder::answer(const Leadership& leadership, const pb::Continuatio
                              const group::OwnedBranch& owned) {
   pb::Reply& reply = answer(leadership, continuation);
   const GroupId group = leadership.group().id();
-  if (continuation.detoured() && group != kTopGroup) {
+  if ((continuation.detoured() || continuation.has_trace()) && group != kTopGroup) {
     *reply.mutable_route() = routing::make_route(owned.branch.range, {group, owned.epoch});
   }
   return reply;

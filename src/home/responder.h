@@ -32,6 +32,7 @@ class Responder {
     walker_.refuse(write, pb::Reply::IN_DOUBT);
   }
 
+  Counters& counters() { return counters_; }
   uint64_t rejections() const { return counters_.rejected; }
 
  private:

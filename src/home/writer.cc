@@ -235,7 +235,7 @@ void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_
     outages_.note_refusal(leadership_.replica(), continuation, pb::Outage::LOG_FULL, now);
     return responder_.reject(continuation, pb::Reply::OVERLOADED);
   }
-  counters_.writes++;
+  counters_.count_write(continuation.write().kind());
   if (may_hold(continuation)) expirer_.note_holds(most_stored_bytes(continuation));
   if (continuation.write().has_leaf()) contention_.logged(continuation);
   if (walk::is_load(continuation)) spreader_.logged(continuation);

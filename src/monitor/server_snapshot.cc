@@ -44,7 +44,9 @@ ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
                                  .serving = replica->can_serve(),
                                  .rows = id == kTopGroup ? 0 : group.rows(),
                                  .branches = group.branch_count(),
-                                 .scrub_age = host.scrub_age(id)});
+                                 .pins = group.intents().pin_count(),
+.commits = group.intents().commit_count(),
+.scrub_age = host.scrub_age(id)});
   }
   return snapshot;
 }

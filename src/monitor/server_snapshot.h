@@ -17,6 +17,8 @@ struct ServerSnapshot {
     bool serving = false;
     uint64_t rows = 0;
     uint64_t branches = 0;
+    uint64_t pins = 0;
+    uint64_t commits = 0;
     Duration scrub_age{};
 
     bool has_leader() const;

@@ -51,6 +51,7 @@ bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned
   const uint64_t request = request_of(write);
   if (!requests_under_way_.insert(request).second) return false;
 
+  responder_.counters().attempts++;
   const uint64_t id = random_.nonzero();
   Attempt& attempt = attempts_[id];
   attempt.request = request;
@@ -219,6 +220,7 @@ void Coordinator::refuse(Attempt& attempt, pb::Reply::Status status) {
 // The time that the attempt took counts against the half of its timeout that a write may wait.
 void Coordinator::give_way(Attempt& attempt) {
   RT_REACHED("atomic: an attempt gave way");
+  responder_.counters().attempts_that_gave_way++;
   const Instant again = clock_.now() + random_.between(kShortestPause, kLongestPause);
   const int64_t left_ms = attempt.write.timeout_ms() - 2 * ((again - attempt.began_at) / 1ms);
   if (left_ms <= 0) return refuse(attempt, pb::Reply::UNAVAILABLE);

@@ -1,0 +1,53 @@
+"""What explain and the metrics say of the operations on several keys."""
+
+import pytest
+from harness import PATIENTLY, wait_until
+from spread import ROWS, SMALL_NODES, apart, fill, text_of
+from test_monitoring import total
+
+
+def explained(cluster, *command, stdin=""):
+    """Each line's keys and group."""
+    heading, *lines, _, last = cluster("explain", *command, *PATIENTLY, stdin=stdin).stdout.splitlines()
+    assert last.endswith("Nothing was changed.")
+    column = heading.index("GROUP")
+    return [(line[:column].strip(), line[column:].split()[0]) for line in lines]
+
+
+@pytest.mark.sanitized
+def test_explain_names_the_groups_and_changes_nothing(spread, key, tmp_path):
+    a, b, c = apart(spread, key)
+    steps = tmp_path / "steps"
+    steps.write_text(text_of(("put", b, "x"), ("add", a, 1), ("put", b + "2", "x")))
+    before = spread("dump").stdout
+
+    assert [keys for keys, _ in explained(spread, "atomic", steps)] == ["step 1 and 1 more", "step 2"]
+    assert [keys for keys, _ in explained(spread, "claim", "-", 1, "x", "--with", steps, stdin=text_of(
+        (c, "01", "09"), (c + "2/", 1, 2), (a, "01", "09")))] == [
+        f"from {c}01", f"from {a}01", "step 1 and 1 more", "step 2"]
+    assert explained(spread, "add", a, -1) == explained(spread, "touch", a, "--permanent")
+    assert explained(spread, "add", a, -1) != explained(spread, "add", b, -1)
+    for command in "take", "count", "delete-range":
+        stretches = explained(spread, command, "--from", "00001", "--to", f"{ROWS:05}")
+        assert stretches[0][0] == "from 00001" and len({group for _, group in stretches}) >= 3
+    assert explained(spread, "count")[0][0] == "from the first"
+    assert spread("dump").stdout == before
+
+
+def test_the_metrics_count_each_kind(new_cluster, key):
+    cluster = new_cluster(3, *SMALL_NODES)
+    fill(cluster)
+    a, b, _ = apart(cluster, key)
+    pages = [server["page"] for server in cluster.servers]
+    for metrics, command, stdin in [
+        (["atomics"], ["add", a, 1], ""),
+        (["spanning_attempts", "prepares"], ["atomic", "-"], text_of(("add", a, 1), ("add", b, 1))),
+        (["claim_visits"], ["claim", "-", 1, "x"], text_of((a, 1, 2))),
+        (["take_visits"], ["take", "--from", a, "--to", b], ""),
+        (["counts"], ["count"], ""),
+        (["delete_range_visits"], ["delete-range", "--from", a, "--to", b], ""),
+    ]:
+        assert all(total(pages, f"roamtree_{metric}_total") == 0 for metric in metrics)
+        cluster(*command, *PATIENTLY, stdin=stdin)
+        assert all(total(pages, f"roamtree_{metric}_total") > 0 for metric in metrics)
+    wait_until(lambda: total(pages, ("roamtree_group_pins", "roamtree_group_unresolved_commits")) == 0)
