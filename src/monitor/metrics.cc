@@ -29,7 +29,8 @@ constexpr auto kCounters = std::to_array<Renaming>({
     {"prepares", "roamtree_prepares_total", "Parts of other groups' writes that its homes logged."},
     {"claims", "roamtree_claim_visits_total", "Visits of claims that its homes logged."},
     {"takes", "roamtree_take_visits_total", "Visits of takes that its homes logged."},
-    {"range_deletions", "roamtree_delete_range_visits_total", "Visits of delete-ranges that its homes logged."},
+    {"range_deletions", "roamtree_delete_range_visits_total",
+     "Visits of delete-ranges that its homes logged."},
     {"counts", "roamtree_counts_total", "Pieces of counts answered by this server's homes."},
     {"attempts", "roamtree_spanning_attempts_total", "Attempts at writes that span groups."},
     {"attempts_that_gave_way", "roamtree_spanning_conflicts_total",
@@ -114,7 +115,8 @@ void add_groups(const ServerSnapshot& snapshot, Exposition& out) {
   for_each("roamtree_group_keys", "Keys in this replica.", &Replica::rows);
   for_each("roamtree_group_pins", "Pins on its keys, by writes that span groups.", &Replica::pins);
   for_each("roamtree_group_unresolved_commits",
-           "Writes that it has decided, and that other groups have yet to finish.", &Replica::commits);
+           "Writes that it has decided, and that other groups have yet to finish.",
+           &Replica::commits);
   for_each("roamtree_group_branches", "Branches in this replica.", &Replica::branches);
   for_each("roamtree_group_scrub_age_seconds",
            "Since all of this replica's store was last checked.",

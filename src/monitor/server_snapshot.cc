@@ -45,8 +45,8 @@ ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
                                  .rows = id == kTopGroup ? 0 : group.rows(),
                                  .branches = group.branch_count(),
                                  .pins = group.intents().pin_count(),
-.commits = group.intents().commit_count(),
-.scrub_age = host.scrub_age(id)});
+                                 .commits = group.intents().commit_count(),
+                                 .scrub_age = host.scrub_age(id)});
   }
   return snapshot;
 }
