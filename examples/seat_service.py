@@ -15,6 +15,7 @@ from urllib.parse import parse_qsl, urlsplit
 import roamtree
 
 HOLD_SECONDS = 600
+SEATS_FOR_EACH_BUYER = 6
 
 index = roamtree.Client()
 
@@ -23,10 +24,10 @@ def once(write, *arguments, **options):
     """Makes a write at most once, however often it has to be sent."""
     request_id = roamtree.new_request_id()
     try:
-        write(*arguments, request_id=request_id, **options)
+        return write(*arguments, request_id=request_id, **options)
     except roamtree.Unknown as unknown:
         try:
-            write(*arguments, request_id=request_id, **options)
+            return write(*arguments, request_id=request_id, **options)
         except roamtree.Refused:
             # That says nothing about the first attempt.
             raise unknown from None
@@ -64,6 +65,27 @@ def release(seat, buyer):
     return "released"
 
 
+def sell(event, buyer, order, seats=4):
+    rows = [roamtree.Span(f"{event}/{row}/", 1, 10, width=2) for row in "ABC"]
+    sold = f"sold to {buyer} in order {order}"
+    limit = roamtree.steps.add(f"bought/{event}/{buyer}", int(seats), max=SEATS_FOR_EACH_BUYER)
+    record = roamtree.steps.insert(f"order/{event}/{order}", buyer)
+    try:
+        keys = once(index.claim, rows, int(seats), sold, steps=[limit, record]).keys
+    except (roamtree.SoldOut, roamtree.StepFailed) as no:
+        if index.get(record.key) != record.value:
+            raise roamtree.No(reason_for(no, limit)) from None
+        # An earlier request made this order, and its answer was lost.
+        keys = [row.key for row in index.scan(prefix=event + "/") if row.value == sold.encode()]
+    return "sold " + b" ".join(keys).decode()
+
+
+def reason_for(no, limit):
+    if isinstance(no, roamtree.SoldOut):
+        return "sold out"
+    return "over your limit" if no.step == limit else "that order is somebody else's"
+
+
 def taken(event_or_row):
     rows = index.scan(prefix=event_or_row + "/")
     return "\n".join(f"{row.key.decode()}: {row.value.decode()}" for row in rows)
@@ -76,14 +98,19 @@ def respond(action):
         return HTTPStatus.CONFLICT, f"too late: {late.entry.value.decode()}"
     except roamtree.ConditionNotMet:
         return HTTPStatus.CONFLICT, "you do not hold that seat"
+    except roamtree.No as no:
+        return HTTPStatus.CONFLICT, str(no)
     except (roamtree.Refused, roamtree.Unknown) as error:
         return HTTPStatus.SERVICE_UNAVAILABLE, str(error)
 
 
 class BoxOffice(BaseHTTPRequestHandler):
-    """GET /EVENT or /EVENT/ROW lists seats. POST /EVENT/ROW/SEAT/ACTION?buyer=NAME changes one."""
+    """GET /EVENT or /EVENT/ROW lists seats. POST /EVENT/ROW/SEAT/ACTION?buyer=NAME changes one.
 
-    ACTIONS = {"hold": hold, "extend": extend, "buy": buy, "release": release}
+    POST /EVENT/sell?buyer=NAME&order=ID&seats=N sells the best that are together.
+    """
+
+    ACTIONS = {"hold": hold, "extend": extend, "buy": buy, "release": release, "sell": sell}
 
     def do_GET(self):
         self.answer(lambda: taken(self.path.strip("/")))
