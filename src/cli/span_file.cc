@@ -14,8 +14,9 @@ constexpr size_t kMostDigits = 19;
 std::string_view read_digits(const WordReader& line, size_t index, std::string_view name) {
   const std::string_view word = line.trimmed(index);
   if (!word.empty() && word.find_first_not_of("0123456789") == word.npos) return word;
-  line.refuse(fmt::format(
-      "has no number for its {}; use only digits, or remove the line if it is a header", name));
+  line.refuse(
+      fmt::format("has '{}' for its {}; use only digits, or remove the line if it is a header",
+                  line.shown(index), name));
 }
 
 uint64_t read_number(const WordReader& line, std::string_view digits) {

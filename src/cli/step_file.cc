@@ -33,19 +33,14 @@ constexpr std::array kForms{
     Form{Kind::kGet, "get", "KEY", 2, 2},
 };
 
-// A message shows no more than this of a word that is wrong.
-constexpr size_t kMostQuotedBytes = 40;
-
-std::string shown(std::string_view word) { return escape(word.substr(0, kMostQuotedBytes)); }
-
 const Form& form_of(const WordReader& line) {
   const auto* form = std::ranges::find(kForms, line.trimmed(0), &Form::word);
-  if (form == kForms.end() && line.word_count() == 1) line.refuse_separator("put KEY VALUE, say");
+  if (form == kForms.end() && line.word_count() == 1) line.refuse_separator("STEP KEY...");
   if (form == kForms.end()) {
     line.refuse(fmt::format(
         "begins with '{}', which is no step; use insert, put, delete, add, touch, expect, "
-        "expect-present, expect-absent or get",
-        shown(line.trimmed(0))));
+        "expect-present, expect-absent or get, in lower case and with no quotes",
+        line.shown(0)));
   }
   const bool lacks_max =
       form->kind == Kind::kAdd && line.word_count() == 4 && line.column_count() == 4;
@@ -60,7 +55,7 @@ const Form& form_of(const WordReader& line) {
 int64_t read_integer(const WordReader& line, size_t index, std::string_view name) {
   if (const std::optional<int64_t> number = to_integer(line.trimmed(index))) return *number;
   line.refuse(fmt::format("has '{}' for its {}; give a whole number from {} to {}",
-                          shown(line.trimmed(index)), name, INT64_MIN, INT64_MAX));
+                          line.shown(index), name, INT64_MIN, INT64_MAX));
 }
 
 Bounds read_bounds(const WordReader& line, size_t index) {
@@ -76,7 +71,7 @@ Ttl read_ttl(const WordReader& line, size_t index, bool is_optional) {
   if (const Ttl ttl = to_ttl(word)) return ttl;
   line.refuse(
       fmt::format("has '{}' for its TTL; give seconds from 0.001 to {}, or the word permanent",
-                  shown(word), kMaxTtl / 1s));
+                  line.shown(index), kMaxTtl / 1s));
 }
 
 AtomicStep read_step(WordReader& line) {

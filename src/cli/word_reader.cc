@@ -15,6 +15,7 @@ namespace {
 
 // Any byte of a key or a value may be written as \xNN, and the other words are short.
 constexpr size_t kMaxLineBytes = 4 * (kMaxKeyBytes + kMaxValueBytes) + 256;
+constexpr size_t kMostShownBytes = 40;
 
 }  // namespace
 
@@ -48,6 +49,10 @@ std::string_view WordReader::trimmed(size_t index) const {
   while (word.starts_with(' ')) word.remove_prefix(1);
   while (word.ends_with(' ')) word.remove_suffix(1);
   return word;
+}
+
+std::string WordReader::shown(size_t index) const {
+  return escape(trimmed(index).substr(0, kMostShownBytes));
 }
 
 std::string WordReader::bytes(size_t index) {

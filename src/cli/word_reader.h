@@ -28,6 +28,8 @@ class WordReader {
   size_t column_count() const { return words_.size(); }
   // Without any spaces around it. It is empty if the line has no such word.
   std::string_view trimmed(size_t index) const;
+  // The same, escaped and cut short, for a message.
+  std::string shown(size_t index) const;
   // The bytes that a word spells with \xNN.
   std::string bytes(size_t index);
   [[noreturn]] void refuse(std::string_view problem) const { lines_.refuse(problem); }
