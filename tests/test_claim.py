@@ -46,6 +46,9 @@ def test_its_steps_happen_with_it_or_stop_it(spread, key, tmp_path):
                         "steps, line 2", "span")
     assert_one_sentence(claim(spread, [], 2, "x", "--with", "-", expect=BAD_INPUT), "both")
     spread("get", b + "05", expect=NO)
+    # These sort among the span's keys, and are not of them.
+    steps.write_text(text_of(("put", b + "05/note", "x"), ("put", b + "050", "x")))
+    assert claim(spread, [(b, "01", "09")], 2, "x", "--with", steps).stdout == seats(b, 5, 6)
 
 
 def test_rivals_each_get_a_run(spread, key):

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/bound.h"
 #include "client/atomic_call.h"
@@ -102,19 +103,25 @@ class ClaimCall final : public TravelCall {
 
   std::string find_clash_with_steps() const {
     size_t step_bytes = 0;
+    // In the order of their keys, so that each span is compared with only those in its range.
+    std::map<std::string_view, size_t> step_numbers;
     for (const AtomicStep& step : with_) {
       step_bytes += step.key.size() + walk::StepView::of(step).value.size();
+      step_numbers.emplace(step.key, &step - with_.data() + 1);
     }
     for (int index = 0; index < travel_.spans_size(); index++) {
       const pb::Span& span = travel_.spans(index);
       if (step_bytes + walk::run_bytes(travel_, span) > kMaxStepBytes) {
         return "The claimed rows and the steps take over 1 MiB; use fewer keys or a shorter value.";
       }
-      const auto step = std::ranges::find_if(
-          with_, [&](const AtomicStep& each) { return walk::has_key(span, each.key); });
-      if (step == with_.end()) continue;
-      return fmt::format("Step {} names a key of span {}; use only other keys in the steps.",
-                         step - with_.begin() + 1, index + 1);
+      if (with_.empty()) continue;
+      const KeyRange range = walk::range_of(span);
+      for (auto step = step_numbers.lower_bound(range.low);
+           step != step_numbers.end() && range.contains(step->first); ++step) {
+        if (!walk::has_key(span, step->first)) continue;
+        return fmt::format("Step {} names a key of span {}; use only other keys in the steps.",
+                           step->second, index + 1);
+      }
     }
     return "";
   }

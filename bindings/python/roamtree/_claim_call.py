@@ -43,8 +43,13 @@ class SoldOut(No):
 def packed_span(span: object) -> tuple[Data, int, int, int, bool]:
     if not isinstance(span, Span):
         raise wrong_type("Each span", "a roamtree.Span", span)
-    return (span.prefix, unsigned("first", span.first, 64), unsigned("last", span.last, 64),
-            unsigned("width", span.width, 32), flag("big_endian", span.big_endian))
+    prefix, first, last, width, big_endian = span
+    # A claim may have thousands, and the checks below would be most of its cost.
+    if (type(first) is type(last) is type(width) is int and type(big_endian) is bool
+            and not (first | last) >> 64 and not width >> 32):
+        return span
+    return (prefix, unsigned("first", first, 64), unsigned("last", last, 64),
+            unsigned("width", width, 32), flag("big_endian", big_endian))
 
 
 def claim_call(spans: Iterable[Span], count: int, value: Data, ttl: float | None,
