@@ -246,6 +246,7 @@ The bugs known at commit 2d7bd97, and those found since. L is lost data or a wro
 | [a-lookup-breaks-the-next](a-lookup-breaks-the-next.md) | With DNS names, a cluster never healed after a cut, and a client's program lost its own DNS | Fixed |
 | [a-relay-that-refuses-keeps-its-clients](a-relay-that-refuses-keeps-its-clients.md) | A client kept to a relay that refused all its calls, though the home was in reach | Fixed |
 | [a-rescue-finds-nothing-to-rescue](a-rescue-finds-nothing-to-rescue.md) | After two bad disks during a move, a group stopped and `rescue` found nothing to rescue | Fixed |
+| [a-late-address-stopped-a-server-for-good](a-late-address-stopped-a-server-for-good.md) | A name server that was briefly away at boot left a server stopped | Fixed |
 | [a-dead-member-that-is-being-replaced](a-dead-member-that-is-being-replaced.md) | A group waited for a dead member that it was replacing | Fixed |
 | [a-salvage-after-a-fork-never-ends](a-salvage-after-a-fork-never-ends.md) | After two rescues had forked, a salvage on a third server never ended | Fixed |
 | [a-slow-lookup-is-wasted](a-slow-lookup-is-wasted.md) | With one of two name servers dead, no link was made though every lookup succeeded | Fixed |

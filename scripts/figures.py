@@ -1,12 +1,14 @@
 """The key figures of the runs of scripts/measure, and how they are printed."""
 
+from collections.abc import Callable
 from statistics import median
 
 Figures = dict[str, float]
 
 KINDS = ("lookup", "scan", "write")
 # One bad run must not vanish among good ones.
-NOT_BY_MEDIAN = {"errors": max, "wrong": max, "failed": max, "passed": sum}
+NOT_BY_MEDIAN: dict[str, Callable[[list[float]], float]] = {
+    "errors": max, "wrong": max, "failed": max, "passed": sum}
 
 
 def figures_of(result: dict) -> Figures:

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import operator
 import os
 import subprocess
 from collections.abc import Iterator
@@ -53,6 +54,10 @@ class Trial:
              *words_of(self.flags, INDEX_FLAGS), *words_of(flags)], stdout=subprocess.PIPE))
         return self.children[-1]
 
+    def kill_children(self) -> None:
+        for child in self.children:
+            child.kill()
+
     def start_run(self, changes: Flags | None = None) -> subprocess.Popen:
         flags = {"--cpus": [self.cpus]} | self.flags | (changes or {})
         return self.start("run", {name: flags[name] for name in flags if name not in INDEX_FLAGS})
@@ -91,7 +96,7 @@ def loaded_trial(programs: Path, flags: Flags, server_cores: int | None) -> Iter
     [base_port] = flags.pop("--base-port", [BASE_PORT])
     server_cpus, client_cpus = share_cores(server_cores)
     with contextlib.ExitStack() as cleanup:
-        cleanup.callback(os.environ.update, PATH=os.environ["PATH"])
+        cleanup.callback(operator.setitem, os.environ, "PATH", os.environ["PATH"])
         os.environ["PATH"] = f"{programs.resolve()}{os.pathsep}{os.environ['PATH']}"
         os.environ.pop("ROAMTREE_CREDENTIALS", None)
         folder = Path(cleanup.enter_context(data_folder()))
@@ -102,7 +107,7 @@ def loaded_trial(programs: Path, flags: Flags, server_cores: int | None) -> Iter
             raise NoResult(failure.returncode) from None
         os.environ["ROAMTREE_CLUSTER"] = ",".join(cluster.addresses)
         trial = Trial(cluster, client_cpus, flags)
-        cleanup.callback(lambda: [child.kill() for child in trial.children])
+        cleanup.callback(trial.kill_children)
         trial.load_s = result_of(trial.start("load", {}))["seconds"]
         cluster.settle()
         yield trial
