@@ -27,8 +27,7 @@ void TravelCall::identify(pb::Write& write) const {
 // it goes on, and has no ID to return.
 void TravelCall::set_request_id(const RequestId& id) {
   made_id_ = id;
-  if (RT_REACHED_IF("travel: a call got a new ID on its way", place().visits() > 0) &&
-      returns_request_id_ && kind_ != pb::Write::DELETE_RANGE) {
+  if (place().visits() > 0 && returns_request_id_ && kind_ != pb::Write::DELETE_RANGE) {
     restart();
   }
   result_.request_id = place().visits() == 0 ? made_id_ : std::nullopt;
