@@ -33,29 +33,42 @@ Three things that looked right were not:
 One machine of 32 cores, three servers, `--rtt-ms 2`, ten million keys in about 450 branches of 12 groups. **Other work kept the machine's load between 60 and 80**, so
 the times are high, and only large differences mean anything. Rivals are 400 claims of four seats with a time to live, from one client, in 80 rows of 20 over four groups; the figure is the median of nine rounds.
 
-| | First version | Now | Aim |
+| | First version | Now, in two runs | Aim |
 |---|---|---|---|
-| A claim of four, idle; an insert | 7.8 ms; 7.7 ms | not measured again | The same |
-| Rivals, with 20 neighbouring rows in each group | 179 to 334 ms in three runs | 125 ms, at best 103 | 100 ms |
-| The same, each with a limit in another group | 273 to 282 ms | 201 ms | |
-| Rivals, with every row in another group than the one before | 1.7 to 1.8 s | 1.3 s | |
-| 400 inserts with a time to live, for comparison | 17 to 50 ms | 14 to 50 ms | |
-| Deleting ten million keys | 4.6 s, about 450 visits | **0.54 s**, 46 visits | 2 s |
-| The slowest put meanwhile | 25 ms | 32 ms | |
-| Counting them | 2.8 s | 2.4 s | |
+| A claim of four, idle; an insert | 7.8 ms; 7.7 ms | 7.7 ms; 7.7 ms | The same |
+| Rivals, with 20 neighbouring rows in each group | 179 to 334 ms in three runs | 125 and 197 ms, at best 103 | 100 ms |
+| The same, each with a limit in another group | 273 to 282 ms | 201 and 249 ms | |
+| Rivals, with every row in another group than the one before | 1.7 to 1.8 s | 1.3 and 1.5 s | |
+| 400 inserts with a time to live, for comparison | 17 to 50 ms | 10 to 50 ms | |
+| Deleting ten million keys | 4.6 s, about 450 visits | **0.54 and 0.82 s**, 46 visits | 2 s |
+| The slowest put meanwhile | 25 ms | 32 and 29 ms | |
+| Counting them | 2.8 s | 2.4 and 2.7 s | |
 
 **Delete-range.** The guess was that reading leaves was the cost. Doubling the pages of a visit to 2,048, loading them all at once and not listing the rows for mirrors gained nothing together: 4.65 s. The cost was a commit for
 each branch. Clearing all of a group's branches in one visit, and carrying the list of what is cleared, gave the whole gain.
 Leaves are still read, because a group keeps its number of rows and inner nodes hold no counts. Counts there would make every insert rewrite its whole path.
 
-**Rivals.** 43% of the claims were refused on their way, since 400 lists of spans filled the link between two homes, and began again after a pause. A home now hands such a claim back to its caller, and a claim drops the spans that it
-has passed. These two were measured only together. The refusals went to none.
-What is left is a confirmation and a commit at each of four groups, a client's window that opens from 16, and parsing the spans five times a visit.
+**Rivals.** There were 43 refusals for overload in 100 claims, each followed by a pause. The guess was that 400 lists of spans filled the link between two homes. A home now hands such a claim back to its caller, and a claim drops the spans that it
+has passed. These two were measured only together. The refusals went to none in one run, and in the next there were as many retries as before, so **the gain is not shown** and the cause is not known. A server also refuses
+operations once a turn has lasted 25 ms, which it may on a machine this busy. This wants measuring on a quiet one.
+The least that they cost is a confirmation and a commit at each of four groups, a client's window that opens from 16, and parsing the spans five times a visit.
 
 Rows that alternate between groups stay slow while they are all being sold at once: the last buyer passes 79 rows that were each free when it last looked, and each pass is a commit. Spans that are full
 already are noted ahead of their turn, so 4,096 of those in two groups cost under 100 writes and not 4,096.
 
 **Count.** Loading 2,048 leaves ahead and not 32 gained nothing (2.74 s), and was taken out. It too pays a round trip for each branch.
+
+## Shipping against fetching
+
+100 buyers in one client each buy the next four seats of one long row, again and again, for 2 s, with a time to live. One kind claims, from the seat of its last purchase on. The other scans for the last sold seat, and sends an atomic write
+of four inserts. The machine was as busy as above.
+
+| | Purchases a second, in three runs | Tries for each |
+|---|---|---|
+| `claim` | 6,900 to 7,500 | 1.0 |
+| A scan, and then `atomic` | 61 to 69 | 82 to 100 |
+
+All that fetch see the same free seats, and one wins in each round of a scan and a commit. They did not back off or choose at random, which would waste less but sell worse seats. The claims were bounded by their own latency, with 100 in flight.
 
 ## Runs at a border
 
