@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import operator
 import os
 import subprocess
 from collections.abc import Iterator
@@ -96,7 +95,8 @@ def loaded_trial(programs: Path, flags: Flags, server_cores: int | None) -> Iter
     [base_port] = flags.pop("--base-port", [BASE_PORT])
     server_cpus, client_cpus = share_cores(server_cores)
     with contextlib.ExitStack() as cleanup:
-        cleanup.callback(operator.setitem, os.environ, "PATH", os.environ["PATH"])
+        path = os.environ["PATH"]
+        cleanup.callback(lambda: os.environ.update(PATH=path))
         os.environ["PATH"] = f"{programs.resolve()}{os.pathsep}{os.environ['PATH']}"
         os.environ.pop("ROAMTREE_CREDENTIALS", None)
         folder = Path(cleanup.enter_context(data_folder()))
