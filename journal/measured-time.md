@@ -43,6 +43,8 @@ The design came from a model with no delays and no moves. These parts differ fro
 - **During the upgrade, a home that is outrun by older programs hands its group to one of them.** The design stopped all holds until the upgrade was finished. That would have stopped every write too, once request IDs were ten minutes ahead of the group's time.
 - **A paused home mixed bounds from before and after its pause.** This was a wrong guess of the first version, which one seed in about 500 of `wrong-clocks` found: a hold ended 0.15 s early.
   It took an echo later than its decision for proof of a new round trip, but echoes are advanced by the time that they are held. Now a Raft ticket proves that, only the latest packet bounds a clock, and nobody is anchored later than the time was known to be before the round began.
+- **A move had two errors,** which stories written to break it found. The target went by the earlier of two votes, and a hold ended 594 ms early when the third member returned; it now goes by the latest.
+  And wall clocks decided only when they shortened the shift, so an error of 15 ms added up to 428 ms over 80 moves; they now decide both ways.
 - **A rescue drops all anchors,** since the survivor's vote would be a majority by itself.
 
 Linux slews its wall clock and its monotonic clock together. The simulator still slows only the monotonic one, which is the harder case: the group's time then falls behind clocks that are right and synchronised.

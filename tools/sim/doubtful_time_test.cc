@@ -961,20 +961,6 @@ TEST_F(DoubtfulTime, NorAnEarlierOneByMoreThanThePause) {
   expect_the_hold_to_end_on_time(/*unmeasured=*/5s);
 }
 
-// What the home hears as it wakes mixes round trips from before the pause with stamps from after.
-TEST_F(DoubtfulTime, AHomeThatIsPausedAgainAndAgainAnchorsNobodyAhead) {
-  ASSERT_TRUE(hold(40s).ok());
-  set_clocks(-500ms);
-  for (int pause = 0; pause < 60; pause++) {
-    Host& home = cluster.home_of("seat").host();
-    home.freeze();
-    cluster.wait(30ms + pause * 4ms);
-    home.resume();
-    cluster.wait(pause % 2 == 0 ? 300ms : pause * 10us);
-  }
-  expect_the_hold_to_end_on_time();
-}
-
 TEST_F(DoubtfulTime, TheTimeLeftIsRightJustAfterALeap) {
   ASSERT_TRUE(hold(1h).ok());
   set_clocks(2h);

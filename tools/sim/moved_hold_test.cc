@@ -1,7 +1,7 @@
 // A hold keeps the time that it has left when it moves between groups whose times differ.
 #include <gtest/gtest.h>
 
-#include "sim/testing.h"
+#include "sim/time_story.h"
 
 namespace roamtree::sim {
 namespace {
@@ -40,9 +40,9 @@ class MovedHold : public testing::TestWithParam<Daemon> {
     cluster.wait(3s);
   }
   // Large enough that its branch is not given back as a sliver.
-  void hold() {
-    ends_at = cluster.now() + 10s;
-    ASSERT_TRUE(alice.insert("x hold", std::string(2000, 'a'), {.ttl = 10s}).ok());
+  void hold(std::chrono::milliseconds ttl = 10s) {
+    ends_at = cluster.now() + ttl;
+    ASSERT_TRUE(alice.insert("x hold", std::string(2000, 'a'), {.ttl = ttl}).ok());
   }
   void expect_the_end(Duration most_late) {
     ASSERT_EQ(cluster.owner_of("x hold"), target);
@@ -52,7 +52,7 @@ class MovedHold : public testing::TestWithParam<Daemon> {
     EXPECT_EQ(alice.insert("x hold", "bob").outcome, Outcome::kDone);
   }
 
-  Cluster cluster{{.servers = 6, .time_daemon = GetParam()}};
+  Cluster cluster{{.servers = 6, .time_daemon = GetParam(), .server = {}}};
   SimulatedClient& alice = cluster.add_client();
   GroupId source{};
   GroupId target{};
@@ -100,6 +100,47 @@ TEST_P(MovedHold, DoesNotEndEarlyAtAHomeThatWakesFromAPause) {
   others.release();
   cluster.wait(1s);
   expect_the_end(260ms);
+}
+
+// The target's home hears two votes, of which one is behind. The third then sides with the later.
+TEST_P(MovedHold, NorBesideAPausedAndASilentMember) {
+  hold(20s);
+  Host* home = &cluster.leader_of(target).host();
+  std::vector<Host*> followers;
+  for (const uint64_t id : cluster.listing_of(target).members()) {
+    Host* host = &cluster.server(PeerId{id}).host();
+    if (host != home) followers.push_back(host);
+  }
+  if (followers[0] == &cluster.leader_of(source).host()) std::swap(followers[0], followers[1]);
+  Trap& silence = cluster.intercept([&](const Message& sent) {
+    return sent.from == followers[0]->address() && sent.to == home->address();
+  });
+  cluster.wait(1500ms);
+  for (int pause = 0; pause < 4; pause++) {
+    freeze_for(cluster, *followers[1], 150ms);
+    cluster.wait(50ms);
+  }
+  ASSERT_EQ(cluster.move({"x", "y"}, target), "");
+  silence.release();
+  EXPECT_LE(earliness_of(cluster, "x hold", ends_at) / 1ms, 0);
+}
+
+// The target's wall clocks are 15 ms ahead, and its time is 300 ms behind.
+TEST_P(MovedHold, LosesNoMoreOverManyMovesThanOverOne) {
+  const std::vector<Host*> hosts = only_in(target, source);
+  for (Host* host : hosts) host->freeze();
+  cluster.wait(300ms);
+  for (Host* host : hosts) host->resume();
+  for (Host* host : hosts) cluster.set_wall_error(*host, 15ms);
+  cluster.wait(3s);
+  hold(60s);
+  for (int round = 0; round < 40; round++) {
+    for (const GroupId group : {target, source}) {
+      cluster.wait(200ms);
+      ASSERT_EQ(cluster.move({"x", "y"}, group), "");
+    }
+  }
+  EXPECT_LE(earliness_of(cluster, "x hold", ends_at) / 1ms, 20);
 }
 
 }  // namespace

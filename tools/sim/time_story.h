@@ -12,6 +12,21 @@ inline constexpr auto kJumpWait = 30s;
 // its last stamp, and its recovery and election.
 inline constexpr auto kRestart = 2s;
 
+inline void freeze_for(Cluster& cluster, Host& host, Duration length) {
+  host.freeze();
+  cluster.wait(length);
+  host.resume();
+}
+
+// How long before `ends_at` the key can be taken. Negative if the hold is late.
+inline Duration earliness_of(Cluster& cluster, const std::string& key, Instant ends_at) {
+  SimulatedClient& bob = cluster.add_client();
+  while (bob.insert(key, "bob").outcome != Outcome::kDone && cluster.now() < ends_at + 5s) {
+    cluster.wait(ends_at - cluster.now() > 3s ? 100ms : 5ms);
+  }
+  return ends_at - cluster.now();
+}
+
 class DoubtfulTime : public testing::Test {
  protected:
   explicit DoubtfulTime(FeatureLevel level = kNewestFeatureLevel) : cluster(three_at(level)) {}

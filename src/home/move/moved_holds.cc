@@ -7,6 +7,24 @@
 #include "home/anchoring.h"
 
 namespace roamtree::home {
+namespace {
+
+// How far wall clocks are ahead of the latest time that the group may come to go by. That is its
+// latest vote, or after an outage the time that its logged lead gives.
+int64_t least_wall_lead_ms(const Leadership& leadership, bool only_synchronised) {
+  const pb::Timekeeping* logged = leadership.group().time().timekeeping();
+  const bool has_lead = logged != nullptr && logged->has_synchronised_lead_ms();
+  int64_t least_ms = has_lead ? logged->synchronised_lead_ms() : net::kFarthestMs;
+  const HeardMembers heard = leadership.clocks().heard();
+  const Votes votes = leadership.clocks().votes_of(heard);
+  for (const Votes::Vote& vote : votes.all()) {
+    if (only_synchronised && !vote.clock->stamp.is_synchronised) continue;
+    least_ms = std::min(least_ms, vote.wall_lead_ms());
+  }
+  return least_ms;
+}
+
+}  // namespace
 
 pb::PresentTime present_time_of(const Leadership& source) {
   pb::PresentTime present;
@@ -27,18 +45,14 @@ std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& targ
   // A time is rounded down, so the target's may be a millisecond further on.
   const int64_t safe_ms = static_cast<int64_t>(*start_ms) + 1 - age / 1ms -
                           static_cast<int64_t>(std::min(source.earliest_ms(), kLatestExpiryMs));
-  const pb::PresentTime own = present_time_of(target);
-  int64_t own_lead_ms = own.wall_lead_ms();
-  // After an outage the target's time may be as late as its logged lead makes it.
-  const pb::Timekeeping* logged = target.group().time().timekeeping();
-  if (logged != nullptr && logged->has_synchronised_lead_ms()) {
-    own_lead_ms = std::min(own_lead_ms, logged->synchronised_lead_ms());
-  }
+  const bool is_synchronised = present_time_of(target).is_synchronised();
   const int64_t by_walls_ms =
-      std::clamp<int64_t>(source.wall_lead_ms(), -net::kFarthestMs, net::kFarthestMs) - own_lead_ms;
-  const bool are_synchronised = source.is_synchronised() && own.is_synchronised();
-  const int64_t shift_ms = prefers_wall_clocks(safe_ms - by_walls_ms, are_synchronised)
-                               ? std::min(by_walls_ms, safe_ms)
+      std::clamp<int64_t>(source.wall_lead_ms(), -net::kFarthestMs, net::kFarthestMs) -
+      least_wall_lead_ms(target, is_synchronised);
+  // Wall clocks decide in both directions alike, so that their errors cancel over many moves.
+  const bool are_synchronised = source.is_synchronised() && is_synchronised;
+  const int64_t shift_ms = prefers_wall_clocks(std::abs(safe_ms - by_walls_ms), are_synchronised)
+                               ? by_walls_ms
                                : safe_ms;
   // An end that is a moment too late is not worth changing.
   if (shift_ms <= 0 && shift_ms >= -kClockToleranceMs) return 0;
