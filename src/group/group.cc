@@ -9,15 +9,8 @@
 #include "base/era.h"
 #include "base/probes.h"
 #include "base/serialize.h"
-#include "base/uuid.h"
-#include "base/work.h"
-#include "group/perform.h"
 #include "group/slice.h"
 #include "group/top.h"
-#include "group/unfinished_restores.h"
-#include "tree/rows.h"
-#include "walk/continuation.h"
-#include "walk/travel.h"
 
 namespace roamtree::group {
 namespace {
@@ -30,19 +23,6 @@ constexpr uint64_t kMostPagesReadAtUpgrade = 2000;
 constexpr uint64_t kWrongRecordsDivisor = 4;
 // More node versions than a group can have used in the part of its log that a rescue forgets.
 constexpr uint64_t kForgottenVersions = uint64_t{1} << 40;
-
-pb::Reply::Status status_of(const pb::WriteResult& result) {
-  return result.done() ? pb::Reply::DONE : pb::Reply::NO;
-}
-
-// Zero if none of the rows is a hold.
-uint64_t last_end_in(std::string_view packed) {
-  uint64_t last_ms = 0;
-  for (tree::RowReader rows(packed); const std::optional<tree::Row> row = rows.next();) {
-    if (row->expiry != tree::kNoExpiry) last_ms = std::max(last_ms, row->expiry);
-  }
-  return last_ms;
-}
 
 }  // namespace
 
@@ -148,35 +128,9 @@ std::optional<Effect> Group::apply(const pb::Command& command) {
 
 bool Group::apply(const LoggedWrite& logged, uint64_t time_ms, Effect& effect) {
   effect.apply_result.clear();
-  return transact(time_ms, effect.changes,
-                  [&](tree::Edit& edit) { return write(logged, edit, effect.apply_result); });
-}
-
-void Group::prefetch(const LoggedWrite& write) const {
-  const OwnedBranch* owned = owned_branches_.find(Position{write.key});
-  if (owned == nullptr) return;
-  leaf_for(write, owned->branch);
-  retry_records_.prefetch(nodes_, write);
-  if (write.kind == pb::Write::DELETE_RANGE && !owned->sealed_for) {
-    for (const KeyRange& range : plan_visit(write, time_.now_ms()).erased) {
-      const NodeId root = owned_branches_.find(Position{range.low})->branch.root;
-      tree::for_each_leaf(nodes_, root, range, [](const tree::Node& /*leaf*/) {});
-    }
-  }
-  for (walk::StepReader steps(walk::steps_of(write.kind, write.value)); auto step = steps.next();) {
-    const Position at{step->key};
-    if ((owned = owned_branches_.find(at)) != nullptr) tree::descend(nodes_, owned->branch, at);
-  }
-}
-
-// A hint names a leaf of rows, not of the request ID table, and no ID is used twice. So if that
-// leaf still exists and covers the key, the descent would end there.
-const tree::Node* Group::leaf_for(const LoggedWrite& write, const tree::Branch& branch) const {
-  const Position at{write.key};
-  const tree::Node* hinted = nodes_.peek(write.leaf_hint);
-  if (hinted != nullptr && hinted->is_leaf() && hinted->covers(at)) return hinted;
-  if (hinted != nullptr) RT_REACHED("home: a write's leaf had split since it was logged");
-  return tree::descend(nodes_, branch, at);
+  return transact(time_ms, effect.changes, [&](tree::Edit& edit) {
+    return applier_.apply(logged, edit, effect.apply_result);
+  });
 }
 
 bool Group::has_holds() const {
@@ -199,7 +153,7 @@ bool Group::may_be_filled_by_records_ahead() const {
 bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply_result) {
   switch (command.body_case()) {
     case pb::Command::kWrite:
-      return write(LoggedWrite::of(command.write()), edit, apply_result);
+      return applier_.apply(LoggedWrite::of(command.write()), edit, apply_result);
     case pb::Command::kBegin:
       return begin(command.begin(), edit);
     case pb::Command::kSeal:
@@ -326,221 +280,6 @@ bool Group::set_time_back(uint64_t now_ms, tree::Edit& edit) {
   }
   time_.reset(now_ms);
   return true;
-}
-
-bool Group::write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
-  note_work(Work::kApplication);
-  untouched_slices_.note_write(write, time_.now_ms());
-  OwnedBranch* owned = owned_branches_.find(Position{write.key});
-  if (owned == nullptr || owned->sealed_for) {
-    RT_REACHED("home: a write admitted before a seal landed after it");
-    apply_result.owned = false;
-    return true;
-  }
-  if (write.kind == pb::Write::PREPARE || write.kind == pb::Write::RESOLVE) {
-    return write_part(write, edit, apply_result);
-  }
-  if (planted(Bug::kRepeatDeleteRange) && write.kind == pb::Write::DELETE_RANGE) {
-    return visit(write, edit, apply_result);
-  }
-  if (const IdCheck check = check_request_id(write, apply_result); check != IdCheck::kMayRun) {
-    return check == IdCheck::kAnswered;
-  }
-  if (write.kind == pb::Write::ATOMIC) return write_steps(write, edit, apply_result);
-  if (walk::travels(write.kind)) return visit(write, edit, apply_result);
-  if (intents_.has_pins() && intents_.blocks(write)) {
-    RT_REACHED("atomic: a write admitted before a pin landed after it");
-    apply_result.held_up = true;
-    return true;
-  }
-  const tree::Node* leaf = leaf_for(write, owned->branch);
-  if (leaf == nullptr) return false;
-  if (write.leaf_version != nullptr && !walk::is_version(*write.leaf_version, *leaf)) {
-    apply_result.status = pb::Reply::LEAF_CHANGED;
-    return true;
-  }
-  if (!retry_records_.has_room_for(write, *leaf)) {
-    refuse_for_want_of_room(write, apply_result);
-    return true;
-  }
-
-  Target target{owned->branch, *leaf};
-  if (!perform(write, time_.now_ms(), level_, edit, target, apply_result.result)) return false;
-  const int64_t row_change = edit.row_change();
-  if (apply_result.result.expiry_ms() != tree::kNoExpiry) {
-    apply_result.result.set_total_shift_ms(hold_shift_.total_ms());
-  }
-  if (!retry_records_.record(edit, write, apply_result.result)) return false;
-
-  // Nothing can fail from here on, so the write takes effect.
-  time_.note_used(request_date_ms(write));
-  if (write.kind == pb::Write::LOAD) {
-    const uint64_t until_ms = last_end_in(write.value);
-    if (until_ms > time_.now_ms()) hold_shift_.note_load(level_ >= kAnchoredTime ? until_ms : 0);
-  }
-  if (write.kind == pb::Write::BAR_DATES) {
-    time_.bar_restored({std::string(write.key), owned->branch.range.high}, write.value);
-    if (level_ >= kCarefulLoads) note_restore(write.value, unfinished_restores_);
-  }
-  if (target.changed) {
-    const uint64_t earliest_before = owned->branch.summary.earliest_expiry;
-    owned->branch = std::move(*target.changed);
-    if (owned->branch.summary.earliest_expiry != earliest_before) {
-      earliest_expiry_ms_ = owned_branches_.earliest_expiry();
-    }
-  }
-  rows_ += row_change;
-  apply_result.status = status_of(apply_result.result);
-  return true;
-}
-
-void Group::refuse_for_want_of_room(const LoggedWrite& write, ApplyResult& apply_result) {
-  RT_REACHED("home: a write was refused for want of room for its record");
-  // Dropping what this attempt acknowledges may make room for the next attempt.
-  retry_records_.acknowledge(write);
-  apply_result.status = pb::Reply::OVERLOADED;
-  apply_result.no_room_for_session =
-      !write.has_caller_id() &&
-      (!sessions().knows(write.session_id) || sessions().is_first_of_oldest(write.session_id));
-  apply_result.result.Clear();
-}
-
-bool Group::write_steps(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
-  const Verdict verdict = step_run_.decide(write, write.value, time_.now_ms());
-  apply_result.held_up = verdict == Verdict::kHeldUp;
-  if (verdict == Verdict::kHeldUp || verdict == Verdict::kNodeMissing) return apply_result.held_up;
-  const pb::StepResults& results = step_run_.results();
-  apply_result.result.set_done(verdict == Verdict::kPassed);
-  serialize(results, *apply_result.result.mutable_value());
-  // The caller is told how long one row has left: that of a failed step, or of a lone output.
-  apply_result.result.set_expiry_ms(results.outputs_size() == 1 ? results.outputs(0).expiry_ms()
-                                                                : results.failure().expiry_ms());
-  return conclude(write, edit, apply_result);
-}
-
-VisitPlan Group::plan_visit(const LoggedWrite& write, uint64_t now_ms) const {
-  const std::optional<pb::Travel> travel = walk::parse_travel(write.kind, write.key, write.value);
-  RT_CHECK(travel.has_value());
-  return group::plan_visit(write.kind, *travel, {nodes_, owned_branches_, intents_, now_ms});
-}
-
-bool Group::visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
-  VisitPlan plan = plan_visit(write, time_.now_ms());
-  step_run_.clear();
-  // The steps must live until they have been staged.
-  std::string steps;
-  if (plan.result.has_claimed()) {
-    steps.append(walk::steps_of(write.kind, write.value)).append(plan.inserts);
-    plan.verdict = step_run_.decide(write, steps, time_.now_ms());
-    *plan.result.mutable_steps() = step_run_.results();
-  }
-  apply_result.held_up = plan.verdict == Verdict::kHeldUp;
-  if (apply_result.held_up || plan.verdict == Verdict::kNodeMissing) return apply_result.held_up;
-
-  pb::WriteResult& result = apply_result.result;
-  result.set_done(plan.verdict == Verdict::kPassed);
-  serialize(plan.result, *result.mutable_value());
-  if (!result.done()) {
-    result.set_expiry_ms(plan.result.steps().failure().expiry_ms());
-  } else if (plan.ttl_ms != 0) {
-    result.set_expiry_ms(step_run_.holds_from_ms() + plan.ttl_ms);
-  }
-  if (planted(Bug::kForgetPasses) && write.kind != pb::Write::DELETE_RANGE &&
-      plan.result.has_next()) {
-    return true;
-  }
-  for (const KeyRange& range : plan.erased) {
-    step_run_.erase_range(*owned_branches_.find(Position{range.low}), range, time_.now_ms());
-  }
-  return conclude(write, edit, apply_result);
-}
-
-bool Group::conclude(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
-  pb::WriteResult& result = apply_result.result;
-  if (!retry_records_.has_room_for(write, result.value().size()) || !step_run_.has_room()) {
-    refuse_for_want_of_room(write, apply_result);
-    apply_result.no_room_for_session &= step_run_.has_room();
-    return true;
-  }
-  if (!step_run_.stage(edit)) return false;
-  const int64_t row_change = edit.row_change();
-  if (result.expiry_ms() != tree::kNoExpiry) result.set_total_shift_ms(hold_shift_.total_ms());
-  if (!retry_records_.record(edit, write, result)) return false;
-  time_.note_used(request_date_ms(write));
-  commit_step_run(row_change);
-  apply_result.status = status_of(result);
-  return true;
-}
-
-// A PREPARE or a RESOLVE, which needs no retry record: an intent that is made twice has two names,
-// and one that has been resolved is gone.
-bool Group::write_part(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
-  const Verdict verdict = write.kind == pb::Write::PREPARE
-                              ? step_run_.prepare(write, time_.now_ms())
-                              : step_run_.resolve(write);
-  apply_result.held_up = verdict == Verdict::kHeldUp;
-  if (verdict == Verdict::kHeldUp || verdict == Verdict::kNodeMissing) return apply_result.held_up;
-  if (!step_run_.has_room()) {
-    apply_result.status = pb::Reply::OVERLOADED;
-    return true;
-  }
-  if (!step_run_.stage(edit)) return false;
-  commit_step_run(edit.row_change());
-  apply_result.result.set_done(verdict == Verdict::kPassed);
-  serialize(step_run_.part_result(), *apply_result.result.mutable_value());
-  apply_result.status = status_of(apply_result.result);
-  return true;
-}
-
-void Group::commit_step_run(int64_t row_change) {
-  if (step_run_.commit()) earliest_expiry_ms_ = owned_branches_.earliest_expiry();
-  rows_ += row_change;
-}
-
-bool Group::would_answer_unrun(const LoggedWrite& write) const {
-  ApplyResult ignored;
-  return check_request_id(write, ignored) == IdCheck::kAnswered;
-}
-
-// Answers a write that must not run: its ID has a record, may have had one, or is from the future.
-Group::IdCheck Group::check_request_id(const LoggedWrite& write, ApplyResult& apply_result) const {
-  switch (retry_records_.find(nodes_, write, apply_result.result)) {
-    case RetryRecords::Lookup::kNodeMissing:
-      return IdCheck::kNodeMissing;
-    case RetryRecords::Lookup::kFound:
-      apply_result.status = status_of(apply_result.result);
-      return IdCheck::kAnswered;
-    case RetryRecords::Lookup::kIdReused:
-      apply_result.status = pb::Reply::ID_REUSED;
-      return IdCheck::kAnswered;
-    case RetryRecords::Lookup::kCancelled:
-    case RetryRecords::Lookup::kPartlyDropped:
-      apply_result.status = pb::Reply::ID_TOO_OLD;
-      return IdCheck::kAnswered;
-    case RetryRecords::Lookup::kAbsent:
-      break;
-  }
-  if (write.kind == pb::Write::CANCEL) {
-    // A write that is too old here is still cancelled, since its key may move to a group whose time
-    // is earlier. One that could not run for another kMostFutureMs is not, or its record would stay
-    // for as long as its client chose.
-    const uint64_t date_ms = std::max(request_date_ms(write), kMostFutureMs) - kMostFutureMs;
-    if (!time_.is_too_new(write.key, date_ms)) return IdCheck::kMayRun;
-    apply_result.status = pb::Reply::DONE;
-    return IdCheck::kAnswered;
-  }
-
-  apply_result.acknowledged = retry_records_.is_acknowledged(write);
-  if (time_.is_too_old(write.key, request_date_ms(write)) || apply_result.acknowledged) {
-    RT_REACHED("home: an ID was too old to run");
-    apply_result.status = pb::Reply::ID_TOO_OLD;
-    return IdCheck::kAnswered;
-  }
-  if (time_.is_too_new(write.key, request_date_ms(write))) {
-    apply_result.status = pb::Reply::ID_FROM_FUTURE;
-    return IdCheck::kAnswered;
-  }
-  return IdCheck::kMayRun;
 }
 
 // Seals nothing unless the target could take the slice. The size of the retry records is checked

@@ -1,12 +1,8 @@
 // The replicated state machine: a group's state, and what each logged command does to it.
 //
 // This is where a write takes effect. The home (the group's leader) only proposes a write. Once
-// Raft has committed the entry, every replica passes it to Group::apply, and Group::write then:
-//
-//  1. checks that the group still owns the key, and has not sealed it for a move;
-//  2. answers a retry from its record, and refuses an ID that must not run (retry_records.h);
-//  3. tests the write's condition and changes the leaf (perform.h);
-//  4. records the result, for retries.
+// Raft has committed the entry, every replica passes it to Group::apply, which hands a write to its
+// WriteApplier (write_applier.h).
 //
 // The order of the log is therefore the order of the writes. The home replies to the client from
 // the ApplyResult that its own replica returns.
@@ -27,38 +23,12 @@
 #include "group/logged_write.h"
 #include "group/owned_branches.h"
 #include "group/retry_records.h"
-#include "group/step_run.h"
 #include "group/untouched_slices.h"
-#include "group/visit.h"
+#include "group/write_applier.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
 
 namespace roamtree::group {
-
-// What became of a write.
-struct ApplyResult {
-  // False if the key was sealed or had moved away by the time the write was applied. The write has
-  // then had no effect.
-  bool owned = true;
-  // The write met a pin (intents.h), or one of its other keys was not served here. It has had no
-  // effect, and has left no record.
-  bool held_up = false;
-  pb::Reply::Status status = pb::Reply::DONE;
-  pb::WriteResult result;
-  // With ID_TOO_OLD: the write's session has already acknowledged this ID.
-  bool acknowledged = false;
-  // With OVERLOADED: other sessions have taken the room, and not this one's own records.
-  bool no_room_for_session = false;
-
-  void clear() {
-    owned = true;
-    held_up = false;
-    status = pb::Reply::DONE;
-    result.Clear();
-    acknowledged = false;
-    no_room_for_session = false;
-  }
-};
 
 // What applying one command produced. `apply_result` has a meaning only for a write.
 struct Effect {
@@ -96,13 +66,17 @@ class Group {
   void never_stop_loads() { stops_loads_ = false; }
   // Whether the write would be answered from its request ID alone, as far as is known without
   // waiting for a node.
-  bool would_answer_unrun(const LoggedWrite& write) const;
+  bool would_answer_unrun(const LoggedWrite& write) const {
+    return applier_.would_answer_unrun(write);
+  }
   // What a write that travels would do at this time. The group must serve its key.
-  VisitPlan plan_visit(const LoggedWrite& write, uint64_t now_ms) const;
+  VisitPlan plan_visit(const LoggedWrite& write, uint64_t now_ms) const {
+    return applier_.plan_visit(write, now_ms);
+  }
   // For a salvage that has lost retry records: no ID that may have been run is run again.
   void bar_used_dates() { time_.bar_all_used(); }
   // Begins to load the nodes that a write will need.
-  void prefetch(const LoggedWrite& write) const;
+  void prefetch(const LoggedWrite& write) const { applier_.prefetch(write); }
 
   GroupId id() const { return id_; }
   FeatureLevel level() const { return level_; }
@@ -167,10 +141,6 @@ class Group {
   bool set_time_back(uint64_t now_ms, tree::Edit& edit);
   bool leap(const pb::Command::Leap& leap);
   bool reset_time(uint64_t now_ms, uint64_t stood_still_ms, tree::Edit& edit);
-  bool write(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
-  bool write_steps(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
-  bool write_part(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
-  bool visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
   bool seal(const pb::Command::Seal& seal, tree::Edit& edit);
   bool adopt(const pb::Command::Adopt& adoption, tree::Edit& edit);
   bool end_move(const pb::Command::EndMove& end, tree::Edit& edit);
@@ -179,15 +149,6 @@ class Group {
   bool record_route(const pb::Route& route, tree::Edit& edit);
   bool take_rescue_step(const pb::Rescue& step, tree::Edit& edit);
   bool settle(const pb::Settlement& settlement, tree::Edit& edit);
-
-  // Carries out `step_run_`, and records `apply_result.result` as the write's. If there is no room
-  // for that, it refuses the write instead.
-  bool conclude(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
-  void commit_step_run(int64_t row_change);
-  void refuse_for_want_of_room(const LoggedWrite& write, ApplyResult& apply_result);
-  const tree::Node* leaf_for(const LoggedWrite& write, const tree::Branch& branch) const;
-  enum class IdCheck { kMayRun, kAnswered, kNodeMissing };
-  IdCheck check_request_id(const LoggedWrite& write, ApplyResult& apply_result) const;
 
   const GroupId id_;
   tree::NodeSource& nodes_;
@@ -209,7 +170,17 @@ class Group {
   pb::Restores unfinished_restores_;
   // These are not part of the state.
   UntouchedSlices untouched_slices_;
-  StepRun step_run_{nodes_, owned_branches_, intents_};
+  WriteApplier applier_{{.nodes = nodes_,
+                         .level = level_,
+                         .time = time_,
+                         .hold_shift = hold_shift_,
+                         .rows = rows_,
+                         .owned_branches = owned_branches_,
+                         .earliest_expiry_ms = earliest_expiry_ms_,
+                         .retry_records = retry_records_,
+                         .intents = intents_,
+                         .unfinished_restores = unfinished_restores_,
+                         .untouched_slices = untouched_slices_}};
   bool lists_changed_rows_ = false;
   bool stops_loads_ = true;
   std::string changed_rows_;

@@ -29,7 +29,7 @@
 // call's *nonce*, a random number in each of its attempts. Either record has the write's own date,
 // and so lasts until the write is too old to run.
 //
-// The group's part is in Group::write, which takes the first of these cases that fits:
+// The group's part is in WriteApplier::apply, which takes the first of these cases that fits:
 //
 //  - The ID has a record: the write gets the recorded result. If a caller's ID was recorded for a
 //    different write to the same key, the answer is ID_REUSED.

@@ -1,5 +1,5 @@
 // One visit of a claim, a take or a delete-range to a group (walk/travel.h): what it finds there,
-// and so what it will change. Planning changes nothing. Group::visit then makes the change and
+// and so what it will change. Planning changes nothing. The WriteApplier then makes the change and
 // records the result, in the same entry.
 //
 // A visit reads a bounded number of leaves, so that no entry takes long to apply, and leaves the
