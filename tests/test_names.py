@@ -82,3 +82,14 @@ def test_a_name_with_both_families_is_dialled_by_ipv6_if_ipv4_fails(run_with_dns
         "$roamtree" init --cluster $all --timeout 30 >&2
         "$roamtree" put seat ann --cluster $all --timeout 30
         "$roamtree" get seat --cluster both:7400 --timeout 20""") == "ann\n"
+
+
+@pytest.mark.parametrize(
+    "command", ["serve --dir data --join 127.0.0.1:1", "gateway --cluster 127.0.0.1:1"])
+def test_an_address_that_may_yet_come_is_not_bad_input(run_with_dns, command):
+    """The units start a program again after any exit code but 2."""
+    assert run_with_dns("bash", "-c", f"""
+        "$roamtree" {command} --listen 192.0.2.1:7400 --insecure; echo $?
+        echo nameserver 127.0.0.9 >resolv.conf
+        "$roamtree" {command} --listen late.test:7400 --insecure; echo $?
+    """).split() == ["3", "3"]

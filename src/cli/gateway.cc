@@ -9,6 +9,7 @@
 #include "base/keys.h"
 #include "cli/certs.h"
 #include "cli/failure.h"
+#include "cli/listening.h"
 #include "cli/paths.h"
 #include "cli/text_reader.h"
 #include "gateway/gateway.h"
@@ -47,6 +48,7 @@ void run_gateway(gateway::Settings settings, const ClientOptions& cluster) {
   // Checks the credentials now. The library would only report bad ones at each call.
   const auto cluster_tls = load_tls(cluster.credentials, Role::kReadOnly);
   settings.has_read_only_credentials = cluster_tls && cluster_tls->role() < Role::kReadWrite;
+  require_addresses_are_up({settings.listen, settings.http});
   net::allow_many_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
   gateway::Gateway gateway(settings, cluster);

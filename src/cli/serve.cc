@@ -18,6 +18,7 @@
 #include "base/text.h"
 #include "cli/certs.h"
 #include "cli/failure.h"
+#include "cli/listening.h"
 #include "monitor/monitor.h"
 #include "net/event_loop.h"
 #include "net/exposure.h"
@@ -175,6 +176,7 @@ void serve(const ServeRequest& request) {
   if (const auto problem = net::check_exposure(request.listen, has_tls, request.insecure)) {
     throw bad_input("{}", *problem);
   }
+  require_addresses_are_up({request.listen, request.http});
   net::allow_many_descriptors();
   google::protobuf::SetLogHandler(log_for_protobuf);
   const net::LoopSettings looping = loop_settings(request);
