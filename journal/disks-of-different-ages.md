@@ -43,6 +43,9 @@ Three things would have stopped a sound group, and were found by reading. An una
 A copy that a rescue has revived may commit an adoption that its group had discarded, which raises the epoch of keys that are not its own, so it says nothing of epochs before its era.
 And a `ForgottenMove` that is proposed during a rescue could land behind the settlement, so none is.
 
+The new kind of run found one more state, in 1 of its first 150 seeds. Both ends of a move were restored, and group 0 was not. Each key then had one owner, but its route led for good to the target, and `rescue` found nothing to rescue.
+No answer was wrong. `rescue` now also goes ahead while `status` lists a `no_owner` outage, since its settlement writes every route anew. That outage shows only while calls are being refused.
+
 ## What is left
 
 A move is missed for as long as only a server that is down knows of it, which takes two old disks in the target's group too, or only servers that the restored directory does not list.
@@ -50,13 +53,14 @@ The first is [the case that cannot be told](two-bad-disks-that-look-current.md) 
 
 ## Cost
 
-Two round trips at a cold start, and two questions from each group that holds keys to each server. No new entry, and four bytes more in the restart token.
+In a simulated cold start of 120 servers, with keys in all 480 groups, the check took 126,000 questions and 58 MB, half a megabyte a server. Every group was serving within the same 10 ms as the last election, 350 ms after the start; the simulator charges no time for computing there.
+That is two round trips, and two questions from each group that holds keys to each server. No new entry, and four bytes more in the restart token.
 After a power cut from which two members of one group do not return, *no* group serves until the operator acts; before, the others did.
 
 ## Tests
 
 `ColdStart.*` has a target that is down, keys that passed through a second restored group, a move that is only in one replica's log, and the waits that must and must not happen.
-`SourceRestored.SellsNoSeatAgainThoughTheTargetHasNoLeader` used to be expected to fail. Runs of the kind `staggered-restore` do the same under load, and catch the planted bug `serve-unchecked-keys`.
+`SourceRestored.SellsNoSeatAgainThoughTheTargetHasNoLeader` used to be expected to fail. Runs of the kind `staggered-restore` do the same under load, and catch the planted bug `serve-unchecked-keys` in 4 of the first 16 seeds.
 
 ## Replaced tests
 

@@ -56,6 +56,12 @@ constexpr const char* kWarningOnGoingBack =
 those of others. They would carry on from those disks, and what those lack is gone for good.
 Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
 
+constexpr const char* kWarningOnRoutes =
+    R"(THIS CAN LOSE ACKNOWLEDGED WRITES. Some routes lead to a group that does not hold their keys, as
+they do if both ends of a move were restored from before it. They would lead to the group that
+holds the keys now, and what was written since that move is gone for good.
+Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
+
 constexpr const char* kWarningOnFinishing =
     R"(THIS CAN LOSE ACKNOWLEDGED WRITES. An earlier rescue is not finished. Keys that it has left with
 no owner would begin again, empty.
@@ -313,6 +319,8 @@ class RescueTask final : public AdminTask {
       if (!status.all_owners_led()) return kNothingToRescue;
       ownership_.emplace(context_);
       has_group_gone_back_ = std::ranges::any_of(status.groups, &ClusterStatus::Group::went_back);
+      has_dead_end_ =
+          std::ranges::count(status.outages, pb::Outage::NO_OWNER, &pb::Outage::cause) != 0;
     }
     return "";
   }
@@ -321,11 +329,12 @@ class RescueTask final : public AdminTask {
   bool has_found_disputes(const ClusterStatus& status) {
     ownership_->surveyed(status);
     if (!ownership_->is_done()) return false;
-    if (ownership_->disputes().empty() && !has_group_gone_back_) {
+    if (ownership_->disputes().empty() && !has_group_gone_back_ && !has_dead_end_) {
       finish(Outcome::kBadInput, kNothingToRescue);
     } else if (!request_.accept_data_loss) {
       const std::string disputes = ownership_->disputes();
-      warn(disputes.empty() ? kWarningOnGoingBack : fmt::format(kWarningOnDisputes, disputes));
+      const char* undisputed = has_group_gone_back_ ? kWarningOnGoingBack : kWarningOnRoutes;
+      warn(disputes.empty() ? undisputed : fmt::format(kWarningOnDisputes, disputes));
     }
     return !result();
   }
@@ -526,6 +535,8 @@ class RescueTask final : public AdminTask {
   // Only if there is nothing else to rescue.
   std::optional<OwnershipCheck> ownership_;
   bool has_group_gone_back_ = false;
+  // A route leads to a group that does not hold its keys.
+  bool has_dead_end_ = false;
   std::map<GroupId, Survivor> survivors_;
   std::map<GroupId, GroupSalvage> salvages_;
   std::map<GroupId, pb::RescueAnswer> frozen_;

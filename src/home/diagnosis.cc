@@ -170,7 +170,7 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
     case pb::Outage::NO_OWNER:
       return say("their route leads to this group, which does not hold them",
                  "See that {0} can reach a leader of group 0, which keeps the routes. If it can, "
-                 "run `roamtree verify`.");
+                 "run `roamtree verify`, and then `roamtree rescue`.");
     case pb::Outage::RESCUE_UNFINISHED:
       return say("a rescue has revived the group and has not finished",
                  "Unless `roamtree rescue` is still running, run it again.");

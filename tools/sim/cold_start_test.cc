@@ -119,6 +119,31 @@ TEST_F(ColdStart, KeysThatMovedOnFromATargetThatWasRestoredTooAreNotSoldAgain) {
   expect_a_rescue_to_mend_it();
 }
 
+// Every key then has one owner, and only group 0 remembers the move.
+TEST_F(ColdStart, ARouteOfAMoveThatBothEndsHaveForgottenIsMendedByARescue) {
+  back_up();
+  ASSERT_EQ(cluster.move(slice, near), "");
+  cluster.wait(2s);
+  for (size_t i = 0; i < own.size(); i++) {
+    const auto& stores = own[i]->drive.stores;
+    if (stores.contains(kTopGroup)) backups[i].stores[kTopGroup] = stores.at(kTopGroup);
+  }
+  restore();
+  start(own);
+  cluster.wait(3s);
+  SimulatedClient& carol = cluster.add_client(Policy::kFetch);
+  const auto fail_to_read = [&] {
+    for (const Instant end = cluster.now() + 4s; cluster.now() < end;) {
+      ASSERT_EQ(carol.get("k020").outcome, Outcome::kRefused);
+    }
+  };
+  fail_to_read();
+  EXPECT_THAT(cluster.rescue({}).message, HasSubstr("Some routes lead to a group"));
+  fail_to_read();
+  ASSERT_EQ(cluster.rescue({{}, /*accept_data_loss=*/true}).outcome, Outcome::kDone);
+  expect_every_row();
+}
+
 // The target has no leader, and one of the two members that are left never got the slice.
 TEST_F(ColdStart, AMoveThatOneReplicaHoldsOnlyInItsLogIsFound) {
   for (SimulatedServer* server : others) {
