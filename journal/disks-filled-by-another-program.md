@@ -20,7 +20,7 @@ No failed sync is ever repeated. A lack of room is met before the sync, and only
 | A checkpoint | LMDB fails before it has begun its sync. It has then written only to free pages | The store serves on, and the same checkpoint is tried every second. Its entries are written again at the log's end, so that segments can be reused |
 | The identity | Its draft cannot be written | Each of its two copies is overwritten in turn, while the other is sound, in room that it holds. Failing that, it is tried again |
 | A new empty store | Its draft cannot be written | It is tried again |
-| LMDB's lock file, at a start | It cannot be written | A link to memory stands in for it |
+| LMDB's lock file, at a start | It cannot be written | It is made in `/dev/shm`, beside a link to the store |
 
 When less than 8 MiB is left for its log, or its checkpoints have left too many dirty nodes, a server tells the other voters that it is *full*. A leader that cannot commit without such a server refuses every write.
 The rest is kept for elections and the erasure of ended holds, on which reads depend. See [disk_room.h](../src/replica/disk_room.h).

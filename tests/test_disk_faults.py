@@ -304,9 +304,14 @@ def mount_small_disk():
     """Name it before new_fleet, so that the servers have stopped when it unmounts."""
     mounted = []
 
-    def mount(path, mib=256):
+    def mount(path, mib=256, xfs=False):
         path.mkdir()
-        if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={mib}m", "small", path]).returncode:
+        source = ["-t", "tmpfs", "-o", f"size={mib}m", "small"]
+        if xfs:
+            source = ["-o", "loop", path.with_suffix(".image")]
+            subprocess.run(["truncate", "-s", f"{mib}M", source[-1]], check=True)
+            subprocess.run(["mkfs.xfs", "-q", source[-1]], check=True)
+        if subprocess.run(["mount", *source, path]).returncode:
             pytest.skip("only root can mount a small disk; test_failing_disks stands in for this")
         mounted.append(path)
 

@@ -1,7 +1,9 @@
 """A full disk must not spread. These mount small file systems, so they are skipped without root."""
 
 import itertools
+import shutil
 
+import pytest
 from harness import DONE, PATIENTLY, REFUSED, UNKNOWN, wait_until
 from load import under_load
 from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
@@ -65,3 +67,20 @@ def test_disks_that_another_program_fills_serve_reads_and_deletes(mount_small_di
         fleet("put", "b-seat2", "bob", *PATIENTLY)
         fleet.assert_none_has_ended(fleet.servers)
         assert not any("damaged" in server.log() for server in fleet.servers)
+
+
+@pytest.mark.skipif(not shutil.which("mkfs.xfs"), reason="xfsprogs is not installed")
+def test_servers_start_and_serve_deletes_on_full_xfs_disks(mount_small_disk, new_fleet):
+    """XFS wants free room to allocate what a file has already, and to make a symbolic link."""
+    fleet = new_fleet(prepare=lambda fleet: [
+        mount_small_disk(server.disk, mib=400, xfs=True) for server in fleet.servers])
+    fleet("load", "-", *PATIENTLY, stdin="".join(f"seat{n}\talice\n" for n in range(201)))
+    wait_until(lambda: all((server.disk / "log" / "1.room").exists() for server in fleet.servers))
+    fleet.kill(*fleet.servers)
+    for server in fleet.servers:
+        fill_up(server)
+        server.start()
+    for number in range(200):
+        fleet("delete", f"seat{number}", *PATIENTLY)
+    assert fleet("get", "seat200", *PATIENTLY).stdout == "alice\n"
+    fleet.assert_none_has_ended(fleet.servers)

@@ -131,14 +131,15 @@ Status DirectLogFiles::write_now(FileId file, uint64_t offset, std::string_view 
 }
 
 Result<uint64_t> DirectLogFiles::reserve_now(FileId file, uint64_t size) {
-  Status status = extend(file, size);
+  Status status = extend(file, size, /*is_allocated=*/false);
   for (int number = 0; number < kHeldFiles && status.code == Status::kNoRoom; ++number) {
     if (!is_held(number) || ::rename(path_of_held(number).c_str(), path_of(file).c_str()) != 0) {
       continue;
     }
     size = held_segment_bytes_;
     status = sync_directory(directory_);
-    if (status.ok()) status = extend(file, size);
+    // XFS would want free room even to allocate what the file has already.
+    if (status.ok()) status = extend(file, size, /*is_allocated=*/true);
     held_bytes_ -= std::min<uint64_t>(held_bytes_, size);
   }
   if (!status.ok()) return status;
@@ -172,9 +173,9 @@ void DirectLogFiles::hold_room() {
 }
 
 // To allocate would not be enough: the first write to each such block changes the file's metadata.
-Status DirectLogFiles::extend(FileId file, uint64_t size) const {
+Status DirectLogFiles::extend(FileId file, uint64_t size, bool is_allocated) const {
   auto [status, segment] = open_for_writing(file, /*sync=*/true);
-  if (status.ok()) status = segment.allocate(size);
+  if (status.ok() && !is_allocated) status = segment.allocate(size);
   if (!status.ok()) return status;
   const std::string zeros(kReserveStepBytes, '\0');
   uint64_t offset = segment.size() / kBlockBytes * kBlockBytes;

@@ -41,7 +41,7 @@ class DirectLogFiles final : public LogFiles {
   Result<File> open_for_writing(FileId file, bool sync) const;
   Status write_now(FileId file, uint64_t offset, std::string_view bytes, bool sync);
   Result<uint64_t> reserve_now(FileId file, uint64_t size);
-  Status extend(FileId file, uint64_t size) const;
+  Status extend(FileId file, uint64_t size, bool is_allocated) const;
   Path path_of_held(int number) const;
   bool is_held(int number) const;
   void hold_room();

@@ -111,7 +111,8 @@ class Directory final : public Disk {
     const bool is_spare = std::string_view(name) == kSpareIdentityFile;
     if (!read_identity(is_spare ? kIdentityFile : kSpareIdentityFile).value) return no_room;
     auto [status, file] = File::open(path_ / name, O_WRONLY);
-    if (!status.ok() || !file.allocate(sealed.size()).ok()) return no_room;
+    if (!status.ok()) return no_room;
+    if (sealed.size() > file.size() && !file.allocate(sealed.size()).ok()) return no_room;
     status = file.write(0, sealed);
     if (!status.ok()) return waiting_for_room(status);
     if (file.size() > sealed.size()) status = file.truncate(sealed.size());

@@ -1,7 +1,6 @@
 #include "store/lmdb_access.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -26,6 +25,8 @@ namespace {
 constexpr unsigned kFlags = MDB_NOSUBDIR | MDB_NOTLS | MDB_NORDAHEAD;
 // LMDB's own default, which holds 126 readers.
 constexpr size_t kLockFileBytes = 8192;
+// Neither an errno nor one of LMDB's errors.
+constexpr int kNoRoomForLockFile = -1;
 // Growing holds up all reads, and address space is free, so it is done in big steps.
 constexpr uint64_t kMapGrowth = 4;
 // No key or value of ours is longer, so a damaged length allocates no more.
@@ -45,16 +46,30 @@ const char* leaf_around(const char* key, ptrdiff_t page_bytes) {
   return nullptr;
 }
 
-// Makes LMDB's lock file, and returns 0 or an errno. It is written out because on a full disk the
-// first touch of a sparse one would be a SIGBUS. If there is no room for that, it is a link to
-// `memory`, which takes none.
-int make_lock_file(const Path& lock, int memory) {
+// Opens the environment, and returns 0 or an error. No other process comes here, so the lock file
+// needs no name once it is mapped. It is written out because on a full disk the first touch of a
+// sparse one would be a SIGBUS.
+int open_beside_lock_file(MDB_env* environment, const Path& path) {
+  const Path lock = path.string() + "-lock";
   ::unlink(lock.c_str());
   const Status written = write_file(lock, std::string(kLockFileBytes, '\0')).status;
-  if (!written.lacks_room) return written.ok() ? 0 : errno;
+  int error = written.lacks_room ? ENOSPC : errno;
+  if (written.ok()) error = mdb_env_open(environment, path.c_str(), kFlags, 0600);
   ::unlink(lock.c_str());
-  const std::string target = fmt::format("/proc/self/fd/{}", memory);
-  return memory >= 0 && ::symlink(target.c_str(), lock.c_str()) == 0 ? 0 : ENOSPC;
+  return written.lacks_room ? kNoRoomForLockFile : error;
+}
+
+// For a full disk, on which XFS makes not even a symbolic link: the lock file is in memory, beside
+// a link to the store.
+int open_by_way_of_memory(MDB_env* environment, const Path& path) {
+  std::string folder = "/dev/shm/roamtree-lock-XXXXXX";
+  if (::mkdtemp(folder.data()) == nullptr) return ENOSPC;
+  const Path link = Path(folder) / "store";
+  std::error_code failed;
+  std::filesystem::create_symlink(std::filesystem::absolute(path, failed), link, failed);
+  const int error = failed ? ENOSPC : open_beside_lock_file(environment, link);
+  std::filesystem::remove_all(folder, failed);
+  return error == kNoRoomForLockFile ? ENOSPC : error;
 }
 
 // A poisoned environment cannot be closed: its lock is on some thread's list of robust mutexes.
@@ -77,19 +92,13 @@ Lmdb::~Lmdb() {
 }
 
 int Lmdb::open(const Path& path, uint64_t map_bytes) {
-  // No other process comes here, so the lock file needs no name once it is mapped.
-  const Path lock = path.string() + "-lock";
-  const int memory = ::memfd_create("lmdb-lock", MFD_CLOEXEC);
-  int error = make_lock_file(lock, memory);
   map_bytes_ = map_bytes;
-  if (error == 0) error = mdb_env_create(&environment_);
-  if (error == 0) {
-    mdb_env_set_assert(environment_, [](MDB_env*, const char*) { abandon_guarded_work(); });
-    mdb_env_set_mapsize(environment_, map_bytes);
-    error = mdb_env_open(environment_, path.c_str(), kFlags, 0600);
-  }
-  ::unlink(lock.c_str());
-  if (memory >= 0) ::close(memory);
+  int error = mdb_env_create(&environment_);
+  if (error != 0) return error;
+  mdb_env_set_assert(environment_, [](MDB_env*, const char*) { abandon_guarded_work(); });
+  mdb_env_set_mapsize(environment_, map_bytes);
+  error = open_beside_lock_file(environment_, path);
+  if (error == kNoRoomForLockFile) error = open_by_way_of_memory(environment_, path);
   if (error != 0) return error;
   MDB_stat about{};
   mdb_env_stat(environment_, &about);
