@@ -218,7 +218,9 @@ MoveFinder::Rank MoveFinder::rank_of(const Move& move) const {
   if (move.expires) {
     const Part* goal = goals_[move.index];
     const bool helps = goal != nullptr && history_.after(*goal, Cell());
-    return {helps ? kHelpfulExpiry : kOptional, 0, false, kNever, 0};
+    // Holds are erased in about the order of their ends.
+    if (helps) return {kHelpfulExpiry, 0, false, order_.cell(move.index).expiry, 0};
+    return {kOptional, 0, false, kNever, 0};
   }
   const JointAccess& access = history_.accesses[move.index];
   bool on_goal = false;
