@@ -42,6 +42,8 @@ std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& targ
   const std::optional<uint64_t> start_ms = target.hold_start_ms();
   if (!start_ms) return std::nullopt;
   if (planted(Bug::kMoveHoldsUnshifted)) return 0;
+  // The last stamp may be beyond every vote, if it was reckoned over members that were paused.
+  const auto beyond_ms = static_cast<int64_t>(std::max(target.time_ms(), *start_ms) - *start_ms);
   // A time is rounded down, so the target's may be a millisecond further on.
   const int64_t safe_ms = static_cast<int64_t>(*start_ms) + 1 - age / 1ms -
                           static_cast<int64_t>(std::min(source.earliest_ms(), kLatestExpiryMs));
@@ -51,9 +53,8 @@ std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& targ
       least_wall_lead_ms(target, is_synchronised);
   // Wall clocks decide in both directions alike, so that their errors cancel over many moves.
   const bool are_synchronised = source.is_synchronised() && is_synchronised;
-  const int64_t shift_ms = prefers_wall_clocks(std::abs(safe_ms - by_walls_ms), are_synchronised)
-                               ? by_walls_ms
-                               : safe_ms;
+  const bool goes_by_walls = prefers_wall_clocks(std::abs(safe_ms - by_walls_ms), are_synchronised);
+  const int64_t shift_ms = (goes_by_walls ? by_walls_ms : safe_ms) + beyond_ms;
   // An end that is a moment too late is not worth changing.
   if (shift_ms <= 0 && shift_ms >= -kClockToleranceMs) return 0;
   RT_REACHED("time: a move shifted its holds");
