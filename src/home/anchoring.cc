@@ -1,7 +1,6 @@
 #include "home/anchoring.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "base/probes.h"
@@ -55,8 +54,7 @@ bool Anchoring::is_needed() const {
   const auto has_need = [&](const HeardMember& member) {
     return needs_anchor(member, time, kClockToleranceMs);
   };
-  return std::ranges::any_of(heard_, has_need) ||
-         !std::ranges::all_of(timekeeping_.anchors(), std::bind_front(&Anchoring::is_voter, this));
+  return std::ranges::any_of(heard_, has_need);
 }
 
 bool Anchoring::begin_anew(std::optional<int64_t> lead_ms, bool trusts_any_clock) {
@@ -76,6 +74,7 @@ bool Anchoring::begin_anew(std::optional<int64_t> lead_ms, bool trusts_any_clock
 
 void Anchoring::mend(bool is_patient, int64_t least_before_ms) {
   const Bounds time = bounds();
+  const int anchored = timekeeping_.anchors_size();
   const bool can_outvote = votes().all().size() > votes().majority();
   const int64_t most_ahead_ms = is_patient && !can_outvote ? kMostSpreadMs : kClockToleranceMs;
   for (const HeardMember& member : heard_) {
@@ -91,6 +90,9 @@ void Anchoring::mend(bool is_patient, int64_t least_before_ms) {
                            ? by_walls_ms
                            : safe_ms);
   }
+  // A member that has lost its vote keeps its anchor until another takes its place. To anchor it
+  // again when it returns would lose a round trip.
+  if (timekeeping_.anchors_size() == anchored) return;
   auto& anchors = *timekeeping_.mutable_anchors();
   const auto is_former = [&](const pb::Timekeeping::Anchor& anchor) { return !is_voter(anchor); };
   anchors.erase(std::remove_if(anchors.begin(), anchors.end(), is_former), anchors.end());
