@@ -6,7 +6,7 @@ bulk      `roamtree backup` and `roamtree load`
 survey    no record: a new client writes and reads 50 keys, and prints those that failed
 """
 
-import asyncio, glob, itertools, os, random, socket, struct, subprocess as sp, sys, threading, time, traceback, uuid
+import asyncio, glob, itertools, os, random, socket, struct, subprocess as sp, sys, threading, time, traceback
 import roamtree
 from record import *
 
@@ -29,19 +29,6 @@ def in_thread(function):
 def die(*_):
     print("DIED:", NAME, traceback.format_exc(), flush=True)
     os._exit(1)
-
-
-def request_id():
-    true_ms = (
-        time.clock_gettime_ns(5) // 10**6
-    )  # CLOCK_REALTIME_COARSE, which shim.cc leaves alone.
-    return uuid.UUID(
-        int=true_ms << 80
-        | 7 << 76
-        | random.getrandbits(12) << 64
-        | 2 << 62
-        | random.getrandbits(62)
-    )
 
 
 class Call:
@@ -376,7 +363,7 @@ def rows_in_backup(data):
                 data[at + rest : at + rest + size],
                 at + rest + size,
             )
-            if not key.endswith(b"~"):
+            if b"~" not in key:
                 yield name_in(key.decode()), id_in(value.decode())
         at += 8
 

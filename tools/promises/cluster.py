@@ -202,12 +202,12 @@ class Server(Host):
         Run.had_a_wrong_clock |= seconds != 0
 
     def lose_steady_clock(self):
-        """As a reboot does. docs/formats/data-directory.md tells where its note is."""
+        """As a reboot does, with the restart token. docs/formats/data-directory.md tells where both are."""
         Run.rebooted_at = Run.rebooted_at or now()
         lock = self.disk + "/data/lock"
         if os.path.exists(lock):
             about = os.stat(lock)
-            sh(f"rm -f /dev/shm/roamtree-0/{about.st_dev}-{about.st_ino}.clock.token")
+            sh(f"rm -f /dev/shm/roamtree-0/{about.st_dev}-{about.st_ino}.*token")
 
     def wipe(self):
         self.lose_steady_clock()
@@ -287,6 +287,7 @@ def power_off(*victims):
     for s in victims:
         s.expected = False
         s.send(signal.SIGSTOP)
+    for s in victims:
         s.lose_steady_clock()
     for s in victims:
         fd = os.open(s.disk, os.O_RDONLY)
@@ -409,6 +410,8 @@ class Client:
                 "gateway" if A.old else "adaptive",
                 "probe",
             ]
+        elif self.kind == "shop":
+            command = [sys.executable, HERE + "/shop.py", self.name, Run.epoch]
         else:
             command = [sys.executable, HERE + "/clients.py", self.kind, self.name, Run.epoch]
         self.process = self.site.spawn("clients.out", *command)
@@ -428,7 +431,7 @@ def start_gateway(site):
 
 
 sh(
-    "mkdir -p /run/netns && mount -t tmpfs none /run/netns && ip link set lo up && ip link add name hub address 02:00:00:00:01:00 type bridge"
+    "mount -t tmpfs none /dev/shm && mkdir -p /run/netns && mount -t tmpfs none /run/netns && ip link set lo up && ip link add name hub address 02:00:00:00:01:00 type bridge"
     " && ip addr add 10.231.0.1/24 dev hub && ip link set dev hub up"
 )
 sh(
@@ -456,6 +459,7 @@ recorders = [
 ]
 probe = Client(sites[0], "probe")
 others = [Client(sites[1], "python"), Client(sites[2], "pipeline"), Client(sites[0], "bulk")]
+others.append(Client(sites[2], "shop"))
 
 
 def running(clients):

@@ -1127,7 +1127,7 @@ def upgrade_rest(a, b, c):
         "O4",
         wait(
             lambda: all(
-                g["feature_level"] >= 2 for g in status().get("groups", [{"feature_level": 0}])
+                g["feature_level"] >= 4 for g in status().get("groups", [{"feature_level": 0}])
             ),
             60,
         ),
@@ -1153,7 +1153,7 @@ def rescue(a, b, c, *flags):
     rows_in = lambda text: {
         name_in(k): id_in(v)
         for k, v, *_ in (row.split("\t") for row in text.splitlines())
-        if not k.endswith("~")
+        if "~" not in k
     }
     bounds = [(key_at(i), key_at(i + 1000)) for i in range(0, KEYS, 1000)]
     scans = [
@@ -1178,7 +1178,7 @@ def rescue(a, b, c, *flags):
     sleep(2)
     note("@rescue", start=lagged)
     os.mkdir(folder := f"before{now()}")
-    sh(f"mv *.log faults.jsonl {folder}; grep @run {folder}/faults.jsonl > faults.jsonl")
+    sh(f"mv *.log *.history faults.jsonl {folder}; grep @run {folder}/faults.jsonl > faults.jsonl")
     scan = rt("scan", "--from", "k", "--to", "l", timeout=30)
     rows = rows_in(scan.stdout)
     changed = [
@@ -1247,7 +1247,12 @@ def rescue_trusting(a, b, c):
 
 
 def control(a, b, c):
-    """Beyond every promise: all disks go back at once. The checker must fail."""
+    """Beyond every promise: all disks go back to one instant, which no server can notice. The checker must fail."""
+    [s.kill() for s in servers]
+    [s.save() for s in servers]
+    start(*servers)
+    wait(is_healthy, 30)
+    sleep(4)
     [s.kill() for s in servers]
     [s.roll_back() for s in servers]
     start(*servers)

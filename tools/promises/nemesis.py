@@ -203,6 +203,7 @@ def finish():
         if turn == 1:
             faults.power_all(*servers[:3])
             expect("O5", wait(is_healthy, 120), "healthy after the last power cut")
+    sites[0].spawn("clients.out", sys.executable, HERE + "/shop.py", "final", 0).wait()
     restore_elsewhere()
     for s in servers:
         s.kill()

@@ -1,6 +1,6 @@
 """The record's scheme of keys and values, as in recorder.cc, and the two ways to add to it."""
 
-import json, os, time, zlib
+import json, os, random, time, uuid, zlib
 
 DONE, NO, BAD, REFUSED, UNKNOWN, PENDING = range(6)
 KEYS, PERIOD = 100000, 12_000_000
@@ -8,6 +8,19 @@ KEYS, PERIOD = 100000, 12_000_000
 
 def now():
     return time.monotonic_ns() // 1000
+
+
+def request_id():
+    true_ms = (
+        time.clock_gettime_ns(5) // 10**6
+    )  # CLOCK_REALTIME_COARSE, which shim.cc leaves alone.
+    return uuid.UUID(
+        int=true_ms << 80
+        | 7 << 76
+        | random.getrandbits(12) << 64
+        | 2 << 62
+        | random.getrandbits(62)
+    )
 
 
 def key_at(i):

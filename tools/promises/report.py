@@ -45,6 +45,8 @@ for folder in sys.argv[1:]:
     if (
         not all(os.path.exists(f"{folder}/{file}") for file in ("counters.json", "verdict.jsonl"))
         or "RIG" in broken
+        or not os.path.exists(folder + "/books.out")
+        or "\nBOOKS " not in open(folder + "/books.out").read()
     ):
         unfinished.append(name)
     text = open(folder + "/nemesis.out").read() if os.path.exists(folder + "/nemesis.out") else ""
@@ -68,6 +70,7 @@ if totals["clients' mirrors"] and totals["relays' mirrors"]:
     claims["K10"].append({"Held": True})
 print()
 worst, admitted = [], []
+promises += sorted(claims.keys() - {*promises, "RIG"})  # A slip in the list must hide no failure.
 for id in promises:
     broken = [c for c in claims[id] if not c["Held"]]
     real = [c for c in broken if not c["Admitted"]]
