@@ -1,8 +1,11 @@
 """Each forbidden thing is tried on real servers, beside a control that has the right to do it."""
 
+import os
 import re
 import select
+import struct
 import time
+from pathlib import Path
 
 import pytest
 from harness import POLICIES, TIMEOUT_S, wait_until
@@ -201,9 +204,14 @@ def test_a_clients_clock_moves_no_time(new_cluster):
     assert groups_time_ms() < next_year_ms - YEAR_MS / 2
 
     def clock_of(address):
-        link = Link(address, tls_context(locked.certs / "server"), sender=server_id(home))
-        link.send("control { directory_query {} }")
-        return f"sender: {server_id(address)} steady_id: {field('steady_id', link.receive())}"
+        """The ID of its steady clock is the fifth number of its note."""
+        for lock in locked.cluster.directory.rglob("lock"):
+            name = f"{lock.stat().st_dev}-{lock.stat().st_ino}.clock.token"
+            note = Path(f"/dev/shm/roamtree-{os.geteuid()}", name).read_bytes()
+            if (start := note.find(struct.pack("<Q", server_id(address)))) >= 0:
+                steady_id = struct.unpack_from("<5Q", note, start)[4]
+                return f"sender: {server_id(address)} steady_id: {steady_id}"
+        raise AssertionError(f"{address} has no clock note")
 
     # Those who can speak for a majority can.
     others = [clock_of(address) for address in locked.addresses if address != home]

@@ -639,7 +639,9 @@ def two_wrong_at_boot(a, b, c):
         s.set_clock(error)
     start(a, b)
     # Only the outage counts as nothing, and not the time for which the clocks then stay wrong.
-    wait(lambda: not unserved(), 30)
+    sleep(1)
+    wait(lambda: all(g["leader"] for g in status().get("groups", [{"leader": ""}])), 30)
+    sleep(1)
     note("@unmeasured", "", Run.rebooted_at, late=(now() - Run.rebooted_at) // 1000 + 1000)
     Run.rebooted_at = None
     hold(8, 14)
