@@ -52,15 +52,16 @@ still tried where the due access asks for it, so a late one costs nothing.
 
 ## What the simulator's own histories added
 
-About one seed in 200 took the checker over four seconds, and some took minutes. Each had one of three causes.
+About one seed in 200 took the checker over four seconds, and some took minutes. Each had one of four causes.
 
 | Cause | Remedy | Gain by itself |
 |---|---|---|
 | A counter shows that three of eight unknown batches ran. Proving an earlier guess wrong tries every three | The likely searches leave a move after 30, and later 1,000, dead ends | Over 8 s to 0.014 s on the one such history |
 | A count needs 200 of the ended holds to be gone, and the search picked any | It tries the earliest end first | Over 20 s to 3.9 s on the one such history |
+| Two batches in flight were placed too early, and going back a few moves tries every old unknown write as a way out | Some likely searches never use a stale write | Over 30 s to 0.03 s on one history, and 10 s to 0.2 s on another |
 | Two long counts overlap an unknown load or a range delete. Choosing the keys that each found is a search over subsets | None found. In runs with loads or range deletes, the workload's counts cover at most 16 keys, until a final one of all | |
 
-Trying the first key of an unknown take or range delete before its last changed nothing that I could measure. The third cause remains for anybody
+Trying the first key of an unknown take or range delete before its last changed nothing that I could measure. The last cause remains for anybody
 who records such a history: the checker then says *undecided*, and does not pass it.
 
 ## What is not checked

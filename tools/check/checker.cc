@@ -23,8 +23,14 @@ namespace {
 // More than anybody would read.
 constexpr size_t kMaxCallsShown = 40;
 
-// In the order in which they are tried.
-constexpr std::array<Guess, 4> kGuesses = {{{2, 30}, {16, 10}, {2, 1000}, {16, 300}}};
+// In the order in which they are tried. No one of them suits every history.
+constexpr std::array<Guess, 7> kGuesses = {{{8, 1000, true},
+                                            {2, 30},
+                                            {8, 100, true},
+                                            {8, 100'000, true},
+                                            {32, 1000, true},
+                                            {2, 1000},
+                                            {16, 300}}};
 
 std::optional<Violation> check_key(const History& history, std::string_view name,
                                    const KeyHistory& key, const CheckSettings& settings) {

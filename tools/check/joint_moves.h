@@ -6,7 +6,7 @@
 //  - Those that nothing connects to the due access, which can as well come after it.
 //  - An optional write or an expiry that makes no difference to any open access.
 //  - All but the most urgent of several writes that do the same.
-// The one exception is an access past its `stale_from`, which is tried only where a definite one
+// The one exception is an access past its `stale_from`, which is tried at most where a definite one
 // asks for it. So a history with such hints may have an order that is not found.
 #pragma once
 

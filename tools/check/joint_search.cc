@@ -216,6 +216,7 @@ bool has_likely_order(const History& calls, JointHistory history, Guess guess,
   }
   for (JointAccess& access : history.accesses) {
     if (!access.is_optional()) continue;
+    access.is_void_when_stale = guess.stale_is_void;
     const Instant ended = calls.calls[access.call].end;
     for (const Part& part : access.parts) {
       const auto& others = definite[part.key];

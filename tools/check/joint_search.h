@@ -20,6 +20,8 @@ struct Guess {
   size_t stale_after;
   // It may take very long to prove a move wrong. After so many dead ends it is taken to be.
   uint64_t dead_ends_per_move;
+  // Otherwise a stale write is still tried where it would give an access what that needs.
+  bool stale_is_void = false;
 };
 
 // False proves nothing.
