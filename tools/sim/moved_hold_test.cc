@@ -1,6 +1,7 @@
 // A hold keeps the time that it has left when it moves between groups whose times differ.
 #include <gtest/gtest.h>
 
+#include "sim/atomic_story.h"
 #include "sim/time_story.h"
 
 namespace roamtree::sim {
@@ -141,6 +142,27 @@ TEST_P(MovedHold, LosesNoMoreOverManyMovesThanOverOne) {
     }
   }
   EXPECT_LE(earliness_of(cluster, "x hold", ends_at) / 1ms, 20);
+}
+
+// The write is decided in the group that is ahead, and its intent moves there unresolved.
+TEST_P(MovedHold, DoesNotEndEarlyIfItMovesAsAnIntent) {
+  const std::string large(2000, 'a');
+  ASSERT_TRUE(alice.put("a filler", large).ok());
+  ASSERT_TRUE(alice.put("x filler", large).ok());
+  ASSERT_EQ(cluster.move({"a", "b"}, target), "");
+  let_fall_behind(source, target);
+  Trap& resolutions = cluster.intercept(is_resolving);
+  ends_at = cluster.now() + 10s;
+  ASSERT_TRUE(alice
+                  .call({.kind = check::Kind::kAtomic,
+                         .steps = {{check::CallStep::kInsert, "a hold", "alice", 10s},
+                                   {check::CallStep::kInsert, "x hold", "alice", 10s}}})
+                  .ok());
+  ASSERT_TRUE(cluster.wait_for(resolutions));
+  ASSERT_TRUE(cluster.begin_move({"x", "y"}, target));
+  cluster.wait(100ms);
+  resolutions.release();
+  expect_the_end(60ms);
 }
 
 }  // namespace
