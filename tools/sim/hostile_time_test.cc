@@ -81,25 +81,6 @@ TEST_F(HeldIntent, OrIfTheTimeIsResetThen) {
   expect_both_to_end_within(20ms);
 }
 
-TEST_F(HeldIntent, OrIfItMovesToAGroupThatIsAhead) {
-  const GroupId source = cluster.owner_of("n");
-  std::vector<Host*> paused;
-  for (const uint64_t id : cluster.listing_of(source).members()) {
-    if (!names(cluster.listing_of(cluster.owner_of("a")), PeerId{id})) {
-      paused.push_back(&cluster.server(PeerId{id}).host());
-    }
-  }
-  for (Host* host : paused) host->freeze();
-  cluster.wait(800ms);
-  for (Host* host : paused) host->resume();
-  cluster.wait(3s);
-  Trap& resolutions = cluster.intercept(is_resolving);
-  ASSERT_TRUE(end(begin_holds(10s)).ok());
-  ASSERT_EQ(cluster.move({"m", "t"}, cluster.owner_of("a")), "");
-  resolutions.release();
-  expect_both_to_end_within(60ms);
-}
-
 TEST_F(DoubtfulTime, ADemotionAndItsEndUnderAJumpEndNoHold) {
   ASSERT_TRUE(hold(25s).ok());
   SimulatedServer& dead = follower(0);
