@@ -35,6 +35,7 @@ With the first code for moves, 6 of its 24 seeds fail. With the mended code, all
 | A demotion, a jump of an hour and a reboot, and then the demoted member's return | Late only by the outage |
 | A rescue by a server that has rebooted an hour ahead | Late only by the outage |
 | Three new members, five minutes ahead, replace all three in turn | On time |
+| After a power cut, a member that is heard but hears nothing can get no anchor, and a change of members waits for anchors | It was replaced all the same |
 | 30 reboots in turn, each with a clock 15 ms further behind | 59 ms late |
 | Each member in turn resumes a clock note after its monotonic clock has gained an hour | On time. Two at once would be two fast clocks; that was not run |
 | Real programs: holds of `atomic`, `touch` and `claim` through a jump of a day, reboots of three, two and one with wrong clocks, and a reset | 3 s late in all |
@@ -49,7 +50,7 @@ One schedule was only reasoned about. A new home that gets a packet from before 
 
 - Every story at level 3 or above that asserted no early end still does, at the same moment. Those at level 2 went with the programs that they served. Most have a counterpart in `TimeInAnUpgrade.*`, but not those in which two members reboot after a jump, which is the stated limit.
 - The simulator and the outside check no longer excuse an early end after a wrong clock, but for loaded rows.
-- The simulator checked lateness exactly while wall clocks were right. When reviewed, it excused all lateness in the fifth of its seeds that have no time daemon, and elsewhere the time that any one machine had lost.
-- The outside check excused a whole fault if any machine rebooted in it without synchronised clocks, and 300 ms during a brief jump. So it did not check that the reboot of one machine loses no time. Stories do.
+- The simulator checked lateness exactly while wall clocks were right. It now excuses all lateness in the fifth of its seeds that have no time daemon, and elsewhere the time that any one machine has lost.
+- The outside check excuses a whole fault if any machine reboots in it without synchronised clocks, and 300 ms during a brief jump. So it does not check that the reboot of one machine loses no time. Stories do.
 - Twenty rows of the list of promises had been deleted by accident, and are back.
 - The gateway's fuzzer lets more commands close a connection, and exactly those that the new rule names. As before, it does not check that they must.
