@@ -18,6 +18,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [abandoned-writes](abandoned-writes.md) | Cancelling a write that was given up, so that it cannot undo a later one |
 | [atomic-writes](atomic-writes.md) | Several keys at one instant: the deciding home coordinates, and no abort is logged |
 | [travelling-operations](travelling-operations.md) | `claim`, `take` and `delete-range` as chains of ordinary writes |
+| [several-keys-interfaces](several-keys-interfaces.md) | The new operations in the command, C and Python, and what each costs there |
 | [marks](marks.md) | One instant of the whole index, with no clock and no pause. Designed, and not built |
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
 | [scan-cursors](scan-cursors.md) | Why a cursor is a random number that one gateway remembers |
@@ -98,6 +99,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [checker](checker.md) | Checking histories |
 | [checking-batches](checking-batches.md) | Checking histories over several keys |
 | [model-of-batches](model-of-batches.md) | Every schedule of a small batch across groups |
+| [simulating-batches](simulating-batches.md) | The new operations under every fault, and what the seeds found |
 | [purchase-workloads](purchase-workloads.md) | Workloads that audit their own books |
 | [measuring-builds](measuring-builds.md) | One script that compares builds, and tests that count packets |
 | [ci](ci.md) | Where the time of the full tests goes |
@@ -116,8 +118,11 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [write-path-review](write-path-review.md) | An attempt to break batches, hints and changes in place; and the held messages that never arrived |
 | [last-checks](last-checks.md) | New seeds, the original reproductions and 120 servers, after the fixes |
 | [attempts-to-break-0.5.0-inputs-and-recovery](attempts-to-break-0.5.0-inputs-and-recovery.md) | Other inputs for the fixes of 0.5.0; four got through |
+| [attempts-to-break-measured-time](attempts-to-break-measured-time.md) | Early ends that the first version of measured time still had |
+| [attempts-to-break-purchases](attempts-to-break-purchases.md) | The new operations at their limits, with TLS, and in an upgrade |
 | [promises](promises.md) | Every promise, and what a check on real processes found after the fixes |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | `onsale` before and after the fixes, on real processes |
+| [cost-of-0.5.0](cost-of-0.5.0.md) | `onsale` beside release 0.4.0, and the first figures for purchases |
 | [brittle-load-stories](brittle-load-stories.md) | Three stories that fail for some seeds, traced |
 | [bugs-found](bugs-found.md) | What all of those found |
 
