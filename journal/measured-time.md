@@ -35,6 +35,7 @@ The design came from a model with no delays and no moves. These parts differ fro
 - **The group logs the synchronised clocks' lead, and not a flag.** With a flag, a group that was 0.9 s behind its clocks, and so not relabelled, would gain that at each outage. A packet carries both of a member's clocks, so the lead is exact whatever the delay.
 - **That lead is dropped only when it is in the way of a new hold.** Dropping it as soon as a clock jumped made five stories late by their power cut, for no gain: it stays true of the holds that were dated under it.
 - **A new voter counts only once it is anchored.** Otherwise a repair beside a dead member has two votes of four, which looks like an outage.
+  The voter that it replaces stays until then: one seed in 600 of `brief-jumps` removed it first, beside a silent member, and the group lost 0.3 s with no reboot.
 - **Anchoring after an outage and the relabelling are one entry.** Between two, the group's time would be as old as the outage, and right request IDs would be rejected as from the future.
 - **A new group takes its time from wall clocks, not steady ones.** A machine that booted with a wrong clock keeps a wrong steady clock until its next boot.
 - **Wall clocks decide within a round trip** only if they are synchronised, or 20 ms at most are at stake. Always taking the safe bound changes `expires_at` at every move, and loses a round trip at each anchoring. Always taking the wall clocks lets a delayed packet hide an error of any size.

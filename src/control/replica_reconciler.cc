@@ -12,6 +12,17 @@
 namespace roamtree::control {
 namespace {
 
+// Whether a new voter is about to be anchored (group/group_time.h). If the voter that it replaces
+// left first, one silent member would leave the group with nobody to measure its time.
+bool awaits_an_anchor(const replica::Replica& replica, const net::Transport& transport) {
+  const pb::Timekeeping* timekeeping = home::group_of(replica).time().timekeeping();
+  return timekeeping != nullptr && std::ranges::any_of(replica.members(), [&](PeerId voter) {
+           return transport.silence_of(voter) < home::MemberClocks::kVoteLife &&
+                  std::ranges::count(timekeeping->anchors(), raw(voter),
+                                     &pb::Timekeeping::Anchor::member) == 0;
+         });
+}
+
 // A leader that keeps losing its group waits up to 2^4 times the usual timeout for it.
 constexpr int kMostDoublings = 4;
 // A disk that is too slow for an election takes so long over these that its server reports it.
@@ -62,7 +73,9 @@ void ReplicaReconciler::tick(bool directory_is_current) {
       assignment.trial_entry.reset();
       continue;
     }
-    if (directory_is_current) replica->reconfigure(assignment.members, are_apart);
+    if (directory_is_current && !awaits_an_anchor(*replica, transport_)) {
+      replica->reconfigure(assignment.members, are_apart);
+    }
     if (hand_over_if_slow(*replica, assignment)) continue;
     if (assignment.members.front() != self_) return_leadership(*replica, assignment);
   }

@@ -137,7 +137,14 @@ bool Timekeeper::keep_only_answers(const Round& round, HeardMembers& heard, Inst
   const auto is_awaited = [&](PeerId member) {
     return !has_answered(member) && transport_.silence_of(member) < MemberClocks::kVoteLife;
   };
-  if (now < round.began_at + MemberClocks::kVoteLife &&
+  // While the group has a time, a member that lacks a vote need not wait for the others to get one.
+  const auto can_be_anchored = [&](const HeardMember& member) {
+    return has_answered(member.id) &&
+           !offset_of(member.id, member.clock.stamp, leadership_.group().time().timekeeping());
+  };
+  const bool can_hurry = std::ranges::any_of(heard, can_be_anchored) &&
+                         leadership_.clocks().votes_of(heard).has_majority();
+  if (!can_hurry && now < round.began_at + MemberClocks::kVoteLife &&
       std::ranges::any_of(leadership_.replica().members(), is_awaited)) {
     return false;
   }
