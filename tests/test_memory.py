@@ -1,11 +1,13 @@
 """A server keeps to the memory that it is given."""
 
+import contextlib
 import os
 import re
 import subprocess
 from pathlib import Path
 
-from harness import BENCH
+from harness import BENCH, MAX_VALUE_BYTES, TIMEOUT_S, in_background, wait_until
+from test_python import roamtree
 
 MEMORY_MIB = 192
 
@@ -29,3 +31,26 @@ def test_a_load_larger_than_memory(new_fleet):
                 most = max(most, *map(anonymous_mib, fleet.servers))
     assert load.returncode == 0
     assert most <= MEMORY_MIB
+
+
+def test_short_writes_with_long_results_fit_in_the_memory_that_a_server_must_be_given(new_fleet):
+    fleet = new_fleet(3, {"--memory-mib": MEMORY_MIB})
+    steps = [roamtree.steps.get("key")] * 63
+    answers = 0
+
+    def ask(stop):
+        nonlocal answers
+        while not stop.is_set():
+            with contextlib.suppress(roamtree.Refused, roamtree.Unknown):
+                client.atomic(steps, make_request_id=True, timeout=3)
+                answers += 1
+
+    def has_enough():
+        # docs/operations.md asks for a third more than the budget.
+        assert max(map(anonymous_mib, fleet.servers)) <= MEMORY_MIB * 4 // 3
+        return answers >= 300
+
+    with roamtree.Client(fleet.addresses, timeout=TIMEOUT_S) as client:
+        client.put("key", bytes(MAX_VALUE_BYTES))
+        with in_background([ask] * 300):
+            wait_until(has_enough)

@@ -7,6 +7,7 @@
 #include "tree/rows.h"
 #include "walk/continuation.h"
 #include "walk/steps.h"
+#include "walk/travel.h"
 
 namespace roamtree::home {
 namespace {
@@ -49,6 +50,20 @@ uint64_t request_of(const pb::Continuation& continuation) {
   return group::hash_with_seed(continuation.key(), group::hash_with_seed(write.caller_id(), 0));
 }
 
+size_t most_result_bytes(const pb::Continuation& continuation) {
+  const pb::Write& write = continuation.write();
+  size_t values = 0;
+  if (write.kind() == pb::Write::TAKE) {
+    const auto take = walk::parse_travel(write.kind(), continuation.key(), write.value());
+    values = take ? take->count() : 0;
+  } else if (write.kind() != pb::Write::RESOLVE) {
+    for (walk::StepReader steps(walk::steps_of(continuation)); const auto step = steps.next();) {
+      if (step->kind == walk::StepKind::kGet) values++;
+    }
+  }
+  return std::min(values * kMaxValueBytes, kMaxResultBytes);
+}
+
 bool LoggedWrites::has_attempt_at(const pb::Continuation& write) {
   if (write.write().has_session_id()) {
     const pb::SessionId& id = write.write().session_id();
@@ -81,7 +96,7 @@ void LoggedWrites::add(replica::LogIndex index, pb::Continuation& continuation, 
   Session& session = sessions_[entry.session];
   session.count++;
   session.highest_sequence = std::max(session.highest_sequence, id.sequence());
-  entry.bytes = walk::footprint(continuation);
+  entry.bytes = walk::footprint(continuation) + most_result_bytes(continuation);
   for_each_hold(continuation, ttl_from_ms, [&](std::string_view key, uint64_t end_ms) {
     earliest_end_ms_ = tree::earlier_expiry(earliest_end_ms(), end_ms);
     KeyHolds& of_key = *holds_.try_emplace(std::string(key)).first;

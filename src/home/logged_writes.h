@@ -20,6 +20,9 @@ class MemberClocks;
 
 // A hash of the library's request ID, or else of the caller's own with its key.
 uint64_t request_of(const pb::Continuation& continuation);
+// The most that the values which the write asks for can come to. A short write may ask for a
+// megabyte, so whatever bounds the writes under way must count this too.
+size_t most_result_bytes(const pb::Continuation& continuation);
 
 class LoggedWrites {
  public:
@@ -42,7 +45,7 @@ class LoggedWrites {
 
   const std::deque<Entry>& all() const { return entries_; }
   Entry& latest() { return entries_.back(); }
-  // About the memory that the entries take.
+  // About the memory that the entries take, and that their results may.
   size_t bytes() const { return bytes_; }
   // Whether an earlier attempt at the same request is among them. Requests are known by a hash, so
   // once in a very long while this is true of another write, which then waits for nothing.

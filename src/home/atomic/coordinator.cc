@@ -56,7 +56,7 @@ bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned
   Attempt& attempt = attempts_[id];
   attempt.request = request;
   attempt.began_at = now;
-  attempt.bytes = 2 * walk::footprint(write);
+  attempt.bytes = 2 * (walk::footprint(write) + most_result_bytes(write));
   bytes_ += attempt.bytes;
   const uint64_t date_ms =
       group::request_date_ms(group::LoggedWrite::of(write.key(), write.write()));
