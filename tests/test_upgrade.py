@@ -18,6 +18,7 @@ from harness import (BAD_INPUT, BENCH, DONE, NO, TIMEOUT_S, PATIENTLY, ROAMTREE,
 from hostile import Link
 from load import Caller, contend_for_seats, under_load
 from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
+from test_python import roamtree as package
 
 OLD_BIN = Path(os.environ.get("ROAMTREE_OLD_BIN", ROOT / "build" / "previous" / "bin"))
 OLD, NEW = OLD_BIN / "roamtree", ROAMTREE
@@ -209,6 +210,17 @@ def test_snapshots_pass_between_the_programs(new_fleet, sender, receiver):
         wiped.start()
         load.await_progress()
     assert "installed a snapshot" in wiped.log()
+
+
+def test_an_idle_client_may_use_the_new_operations_once_all_are_upgraded(new_fleet):
+    fleet = new_fleet(3, program=OLD)
+    fleet.program = NEW
+    with package.Client(fleet.addresses, timeout=TIMEOUT_S) as client:
+        with pytest.raises(package.Refused, match="upgrade every server"):
+            client.add("sold", 1)
+        switch_all(fleet, NEW)
+        await_newest_level(fleet)
+        assert client.add("sold", 1) == 1
 
 
 def test_backups_pass_between_the_programs(new_fleet, new_cluster, tmp_path):

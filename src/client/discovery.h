@@ -55,6 +55,7 @@ class Discovery {
   void note_home_time(WallTime time) { home_ahead_by_ = time - clock_.wall(); }
   // Whether a server of the client's cluster has answered within the last second.
   bool is_in_contact() const;
+  bool has_heard_since(Instant then) const { return answered_at_ >= then; }
   // Whether another cluster has answered since the client's own last did. The client never goes
   // over to it, since that cluster has none of the writes that were acknowledged to the client.
   bool finds_other_cluster() const;

@@ -813,6 +813,8 @@ void Engine::give_up(PendingCall& pending) {
 void Engine::finish_below_level(PendingCall& pending, FeatureLevel level) {
   // The directory may be from a server that cannot save a higher level.
   discovery_.ask_every_server();
+  // Or it may be from before an upgrade, which a client does not hear of while it is idle.
+  if (!discovery_.has_heard_since(pending.began_at())) return back_off(pending);
   if (pending.call->is_optional()) return finish(pending, Outcome::kNo, "");
   finish(pending, Outcome::kRefused,
          fmt::format("This operation needs feature level {}; upgrade every server, and try again.",
