@@ -95,6 +95,20 @@ def test_a_read_only_client_cannot_write_by_any_way(locked, key, kind, way):
     assert read() == ("" if kind == "DELETE" else "bob\n")
 
 
+@pytest.mark.parametrize("what, text", [
+    ("Write.Kind.PREPARE", "write { kind: PREPARE }"),
+    ("Write.Kind.RESOLVE", "write { kind: RESOLVE }"),
+    ("Write.coordination", "write { kind: ATOMIC coordination: 'x' }"),
+    ("Continuation.outcome_query", "outcome_query {}"), ("Continuation.pins_seen", "pins_seen: 0")])
+def test_a_client_can_take_no_part_in_deciding_an_atomic(locked, key, what, text):
+    home, group = locked.home_of(key)
+    other = next(address for address in locked.addresses if address != home)
+    for role in ("read-write", "operator"):
+        for address, route in (home, ""), (other, f"relay_to: {server_id(home)}"):
+            packet = f'continuations {{ key: "{key}" group: {group} {route} {text} }}'
+            assert_forbidden(locked, role, packet, what, address)
+
+
 def packed_row(key, value):
     """See docs/formats/node.md. The key's size is doubled, and given two bytes."""
     sizes = [0, 2 * len(key) % 128 + 128, 2 * len(key) // 128, len(value)]
