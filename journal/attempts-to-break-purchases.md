@@ -3,7 +3,7 @@
 **The decision.** A home counts the result that a write may have, and not only its request, among its logged writes and its open attempts.
 A client refuses an operation for want of a feature level only once a server has answered since the call began.
 Those were the two faults that a review found, by reading both protocols and by trying on real processes what the simulator does not run.
-It found no loss, no wrong answer and no key that stayed pinned.
+It found no loss, no wrong answer and no key that stayed pinned once its fault had ended.
 All figures are single runs on a 32-core machine at a load of 60 to 100, with three servers unless said otherwise.
 
 ## A short write with a long result
@@ -23,12 +23,17 @@ Now each `get`, and each row that a `take` may return, counts as the longest val
 Looking up the values' real sizes was not built: a `put` earlier in the log could make them wrong. What the fix costs in throughput was not measured.
 
 **It is not within the budget yet.** 215 is over 192, and within the third more that an operator must give. The test first asked for 192, failed with the fix too, and now asks for that documented 256.
-With 512-byte nodes even that is passed. The rest was not traced. The likely cause is that a replica which is behind applies entries by their bytes, and makes a megabyte of retry records of each; the bound on open attempts does not shrink with the budget either.
+With 512-byte nodes even that is passed. The rest was not traced. The likely cause is that a replica which is behind applies up to 256 KiB of entries in a turn, and makes a megabyte of retry records of each write; the bound on open attempts does not shrink with the budget either.
 The two-group case differs too little for a test, so the coordinator's half of the fix has none.
 
 ## An idle client after an upgrade
 
 A client that had been idle while the last server was upgraded still had the old directory, and refused its first `add` with "upgrade every server". It now asks, and backs off until it has an answer.
+
+## Disks with no room at all
+
+Eight writers deleted and touched keys in three groups while another program filled every disk, until no server could log. A key of the deciding group could still be read, but one that the writers touched in another group was refused until there was room again.
+A resolution must be logged, so its pin stays. That costs time and no answer, and is now a limit of promise 8. The refusal said only that the home was unavailable.
 
 ## What held
 
@@ -44,6 +49,7 @@ A client that had been idle while the last server was upgraded still had the old
 | An `add`'s ID for a `take` or a `delete-range`; a very old ID | Bad input; unknown. A range that is empty by its bounds is done without being asked about |
 | All of the above with TLS | The same |
 | PREPARE, RESOLVE, a `coordination`, an outcome query or `pins_seen` with a read-write or an operator's certificate, to the home or to a relay | The server hangs up; now a test |
+| An `atomic`, its repeat after another write, and a `count`, through a relay with TLS | Done once; right |
 | All seven operations with three and with one server of 0.4.0 | Refused at once |
 | A 0.4.0 client that keeps a key hot under `fetch`, `static`, `repeat` and `adaptive`, and gets or scans it after each acknowledged `atomic` | 1,698 reads, none stale. `adaptive` shipped nearly all of them |
 | Another program fills every disk under eight writers over three groups | Nothing pinned or half applied. `delete`s in a batch, `take`, `touch` and `delete-range` work, and `claim` is refused |
@@ -54,4 +60,4 @@ A client that had been idle while the last server was upgraded still had the old
 Suspicions that reading ended: a waiting read takes its `pins_seen` to another home (`Home::take` clears it); a slice brings a pin that such a read ignores (adopted pins count as the oldest);
 a RESOLVE is refused on a nearly full disk, or for want of room for intents (its steps store nothing); a fetched leaf ignores pins (it does, but the `fetch` policy reads leaves through checks).
 
-Not tried: a relay that is passing these operations on for a permitted client; disks with no reserve left at all while keys are pinned; a `take`'s memory; more than a handful of groups.
+Not tried: `claim`, `take` and `delete-range` through a relay; a `take`'s memory; more than a handful of groups.
