@@ -31,6 +31,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [fetch-or-ship](fetch-or-ship.md) | The policies, and the checks, patches and leases that mirrors replaced |
 | [fair-rivals](fair-rivals.md) | How our placement had weakened the other policies, why some aims are out of reach, and what outlasts an overload |
 | [security](security.md) | TLS, roles, and clients that pose as others |
+| [limits-of-the-security-model](limits-of-the-security-model.md) | Which of the admitted limits of security are bugs |
 | [costly-requests](costly-requests.md) | Keeping what a request costs in proportion to its size: memory, answers, time and descriptors |
 
 | Replication and storage | |
@@ -252,6 +253,7 @@ The bugs known at commit 2d7bd97, and those found since. L is lost data or a wro
 | [a-relay-that-refuses-keeps-its-clients](a-relay-that-refuses-keeps-its-clients.md) | A client kept to a relay that refused all its calls, though the home was in reach | Fixed |
 | [a-rescue-finds-nothing-to-rescue](a-rescue-finds-nothing-to-rescue.md) | After two bad disks during a move, a group stopped and `rescue` found nothing to rescue | Fixed |
 | [a-late-address-stopped-a-server-for-good](a-late-address-stopped-a-server-for-good.md) | A name server that was briefly away at boot left a server stopped | Fixed |
+| [a-full-xfs-disk](a-full-xfs-disk.md) | On a full XFS disk a server could not use the room that it held, nor start | Fixed |
 | [a-dead-member-that-is-being-replaced](a-dead-member-that-is-being-replaced.md) | A group waited for a dead member that it was replacing | Fixed |
 | [a-salvage-after-a-fork-never-ends](a-salvage-after-a-fork-never-ends.md) | After two rescues had forked, a salvage on a third server never ended | Fixed |
 | [a-slow-lookup-is-wasted](a-slow-lookup-is-wasted.md) | With one of two name servers dead, no link was made though every lookup succeeded | Fixed |
