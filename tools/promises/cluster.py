@@ -50,6 +50,7 @@ class Run:
     epoch = BEGAN  # Of the hot spots' schedule.
     program = A.old or NEW  # For commands and gateways.
     blind_since = None  # While the probe is cut off from a running server.
+    reboots = 0  # In the present fault. One alone must lose no time.
     rebooted_at = None  # The first reboot of the present fault.
     had_a_wrong_clock = False  # On a server, in the present fault.
 
@@ -204,6 +205,7 @@ class Server(Host):
     def lose_steady_clock(self):
         """As a reboot does, with the restart token. docs/formats/data-directory.md tells where both are."""
         Run.rebooted_at = Run.rebooted_at or now()
+        Run.reboots += 1
         lock = self.disk + "/data/lock"
         if os.path.exists(lock):
             about = os.stat(lock)

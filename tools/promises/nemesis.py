@@ -125,10 +125,10 @@ def make(kind):
         healthy=now() if well else 0,
         promises=getattr(fault, "promises", []),
     )
-    if Run.rebooted_at and (A.no_time_daemon or Run.had_a_wrong_clock):
+    if Run.rebooted_at and Run.reboots > 1 and (A.no_time_daemon or Run.had_a_wrong_clock):
         # A group also loses the second since it last logged its time.
         note("@unmeasured", kind, Run.rebooted_at, late=(now() - Run.rebooted_at) // 1000 + 1000)
-    Run.rebooted_at, Run.had_a_wrong_clock = None, False
+    Run.rebooted_at, Run.reboots, Run.had_a_wrong_clock = None, 0, False
     if not well:
         expect(
             "I2",

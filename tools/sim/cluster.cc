@@ -72,6 +72,7 @@ SimulatedServer& Cluster::replace(SimulatedServer& server, store::Drive drive) {
   SimulatedServer& replacement = replacements_.emplace_back(world_, machine, server.settings);
   replacement.settings.control_plane.join = addresses();
   replacement.drive = std::move(drive);
+  replacement.lost_steady_clock_at = now();
   replacement.after_turn = watch_;
   machine.clock().set_daemon(settings_.time_daemon);
   set_wall_error(machine, 0s);
@@ -283,15 +284,17 @@ void Cluster::set_wall_error(Host& host, Duration error) {
 
 RequestId Cluster::new_request_id() { return client::make_request_id(right_time(), world_.random); }
 
-// A hold may outlast its expiry time by the time that servers' clocks have not measured. Without
-// right and synchronised wall clocks, that time says nothing exact.
+// A hold may outlast its expiry time by the time that servers' clocks have not measured. With no
+// time daemon that includes the delay of a move, and any outage once a machine has rebooted.
 Duration Cluster::excused_lateness(Instant end) const {
-  if (end >= walls_wrong_from_ || settings_.time_daemon == MachineClock::Daemon::kNever) {
-    return Duration::max();
-  }
-  Duration lost{};
+  // A move that is delayed for longer is refused.
+  constexpr Duration kLongestMove = 2s;
+  if (end >= walls_wrong_from_) return Duration::max();
+  const bool has_daemon = settings_.time_daemon != MachineClock::Daemon::kNever;
+  Duration lost = has_daemon ? 0s : kLongestMove;
   for (const auto* machines : {&servers_, &replacements_}) {
     for (const SimulatedServer& server : *machines) {
+      if (!has_daemon && end >= server.lost_steady_clock_at) return Duration::max();
       if (end >= server.host().clock().slow_since()) lost += server.host().clock().lost();
     }
   }

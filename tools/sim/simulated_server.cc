@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 namespace roamtree::sim {
 
@@ -62,6 +64,9 @@ void SimulatedServer::start() {
   };
   disk_.emplace(drive, schedule, random_, disk_behaviour_, &restart_token);
   disk_->keep_clock_note_in(clock_note);
+  if (std::exchange(has_started_, true) && (clock_note.empty() || !drive.identity)) {
+    lost_steady_clock_at = std::min(lost_steady_clock_at, scheduler_.now());
+  }
   server_.emplace(settings, host_, host_.clock(), random_, *disk_);
 }
 

@@ -55,6 +55,8 @@ class SimulatedServer final : private Process {
   // In the machine's memory: a kill keeps them, and a power cut does not.
   std::string restart_token;
   std::string clock_note;
+  // When a process first started here that could not carry on with the last one's steady clock.
+  Instant lost_steady_clock_at = kNever;
   // Hears the last words of a server that has stopped of its own accord. By default they are fatal.
   std::function<void(const std::string&)> on_exit;
   // If set, is called at the end of each turn.
@@ -72,6 +74,7 @@ class SimulatedServer final : private Process {
   Random random_;
   bool trusts_disk_ = false;
   bool stopping_ = false;
+  bool has_started_ = false;
   store::DiskBehaviour disk_behaviour_;
   std::optional<store::SimulatedDisk> disk_;
   std::optional<server::Server> server_;
