@@ -2,7 +2,7 @@
 
 **Decision.** A model that had written none of the new code for time read it, and tried each idea as a story, then as a random storm, and some on the real programs.
 Four attempts ended a hold early at feature level 4, by 50 to 700 ms: one in anchoring and three in moves. All four are mended, and the storm is now the test `ClockStorm.*`.
-Two more ended one early below level 4, by up to 5 s, and two made one late. Those four remain, as stated limits.
+Two more ended one early below level 4, by up to 5 s, and two made one late. One of the two is mended, and the other three remain, as stated limits.
 No attempt with a step of a wall clock ended a hold early at level 4, and none left holds unavailable.
 The changed tests are as strict about early ends as before, or stricter. Some are looser about late ones.
 
@@ -15,7 +15,7 @@ The changed tests are as strict about early ends as before, or stricter. Some ar
 | 40 moves there and back, between groups whose wall clocks are 15 ms apart | 428 ms, without bound | Wall clocks decided only when that shortened the hold, so their errors never cancelled | Mended: `MovedHold.LosesNoMoreOverManyMovesThanOverOne` |
 | The storm: a hold moves to a group whose last stamp was reckoned over paused members | 51 ms | That stamp was 120 ms beyond every vote. A write allowed for it, and a move did not | Mended |
 | Below level 4, two members are paused for 5 s in turn, and one then reboots with a *right* clock | 5 s | Offsets are zero, so its vote jumps to the wall clock | A limit of the upgrade |
-| The storm below level 4, with no reboot: 6 of about 80 seeds | 8 to 672 ms | By reading only: a vote that is over a second ahead dates no hold, though it may be the one that confirmed the call | A limit of the upgrade |
+| The storm below level 4, with no reboot: 6 of about 80 seeds | 8 to 672 ms | By reading only: a vote that is over a second ahead dates no hold, though it may be the one that confirmed the call | Mended: while clocks are that far apart, calls wait for every member (`InAnUpgrade/ClockStorm.*`) |
 
 The simulator's kind `wrong-clocks` had found the first, and none of those in moves. The storm differs in three ways: most pauses are too short for an election, faults come 20 µs to 500 ms apart, and every seat is asked for again every few milliseconds.
 With the first code for moves, 6 of its 24 seeds fail. With the mended code, all of 488 seeds passed.

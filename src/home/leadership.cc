@@ -10,8 +10,28 @@ namespace {
 
 // An entry is the least that is sent or applied in a turn. By this size its fixed cost is nothing.
 const Bound kMaxBatchBytes{"bytes in a batch of writes", 16 << 10, /*least=*/1};
+// Well below the lead at which a vote is left out (member_clocks.cc).
+constexpr int64_t kLeastStrayMs = 500;
 
 }  // namespace
+
+// Without anchors, a vote that is far ahead dates no hold. It may be the only one that has spoken
+// since a call began, so while there is such a vote, calls wait for every member that is in touch.
+raft::ReadTicket Leadership::confirmed_reads() const {
+  if (!is_held()) return raft::ReadTicket::min();
+  const raft::ReadTicket by_most = replica_.confirmed_reads();
+  if (group_.level() >= kAnchoredTime) return by_most;
+  const HeardMembers heard = clocks_.heard();
+  if (heard.empty()) return by_most;
+  const auto [least, most] = std::ranges::minmax(
+      heard, {}, [](const HeardMember& member) { return member.clock.least_ahead_ms; });
+  if (most.clock.least_ahead_ms - least.clock.least_ahead_ms <= kLeastStrayMs) return by_most;
+  raft::ReadTicket by_all = by_most;
+  for (const HeardMember& member : heard) {
+    by_all = std::min(by_all, replica_.answered_by(member.id).value_or(by_all));
+  }
+  return by_all;
+}
 
 // Nothing is stamped while the log may hold an entry that relabels the time.
 uint64_t Leadership::stamp_ms() const {

@@ -33,9 +33,7 @@ class Leadership {
   // A read takes a ticket when it arrives, and may be served once `confirmed_reads` has reached it:
   // a majority has then said that this term had not ended (raft/read_index.h).
   raft::ReadTicket take_read_ticket() { return replica_.take_read_ticket(); }
-  raft::ReadTicket confirmed_reads() const {
-    return is_held() ? replica_.confirmed_reads() : raft::ReadTicket::min();
-  }
+  raft::ReadTicket confirmed_reads() const;
   // The same as taking a ticket, but every voter is asked to answer at once.
   raft::ReadTicket ask_all_voters() { return replica_.ask_all_voters(); }
 

@@ -20,18 +20,23 @@ class ClockStorm : public testing::TestWithParam<uint64_t> {
     Instant held_until{};
   };
 
+  // Groups then log no anchors. That rules out reboots, and writes of several keys.
+  static bool is_upgrading(uint64_t seed) { return seed > 1000; }
+
   static ClusterSettings settings(uint64_t seed) {
     using enum MachineClock::Daemon;
-    return {.seed = seed,
-            .servers = 3 + seed % 3,
-            .time_daemon = seed % 4 == 0 ? kNever : kWhileRight,
-            .server = {.home = {.jump_wait = seed % 2 == 0 ? 10min : 1s}}};
+    ClusterSettings settings{.seed = seed,
+                             .servers = 3 + seed % 3,
+                             .time_daemon = seed % 4 == 0 ? kNever : kWhileRight,
+                             .server = {.home = {.jump_wait = seed % 2 == 0 ? 10min : 1s}}};
+    if (is_upgrading(seed)) settings.server.control_plane.feature_level = kOldestFeatureLevel;
+    return settings;
   }
 
   void ask_for(Seat& seat) {
     const std::string value = std::to_string(calls++);
     check::Call call{.kind = check::Kind::kAtomic};
-    if (seat.has_second_key) {
+    if (seat.has_second_key && !is_upgrading(GetParam())) {
       call.steps = {{check::CallStep::kPut, "a" + seat.key, value, seat.ttl},
                     {check::CallStep::kInsert, seat.key, value, seat.ttl}};
     } else {
@@ -79,7 +84,7 @@ class ClockStorm : public testing::TestWithParam<uint64_t> {
       return;
     }
     server.kill();
-    if (random.chance(0.7)) server.clock_note.clear();
+    if (random.chance(0.7) && !is_upgrading(GetParam())) server.clock_note.clear();
     cluster.world().scheduler.after(length, [&server] { server.start(); });
   }
 
@@ -121,6 +126,7 @@ class ClockStorm : public testing::TestWithParam<uint64_t> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ClockStorm, testing::Range<uint64_t>(1, 25));
+INSTANTIATE_TEST_SUITE_P(InAnUpgrade, ClockStorm, testing::Range<uint64_t>(1001, 1081));
 
 TEST_P(ClockStorm, EndsNoHoldEarlyAndLeavesEverySeatOnSale) {
   found(cluster);
