@@ -47,6 +47,12 @@ The design came from a model with no delays and no moves. These parts differ fro
 - **A move had two errors,** which stories written to break it found. The target went by the earlier of two votes, and a hold ended 594 ms early when the third member returned; it now goes by the latest.
   And wall clocks decided only when they shortened the shift, so an error of 15 ms added up to 428 ms over 80 moves; they now decide both ways.
 - **A rescue drops all anchors,** since the survivor's vote would be a majority by itself.
+- **A home's own vote is one reading of its clock.** It read the monotonic clock and then the steady one, and later added the time since the first to the second. A stall between the readings thus counted twice.
+  Among three voters that vote is outvoted, but a rescue leaves one: its stamp went ahead, and anchoring then made the lead permanent. In seed 1005 of `lost-servers-return`, loads skipped rows that had 9 to 26 ms left.
+  The relabelling by 11 s that came before looked guilty, and was right. Swapping the two readings passes the seed, but leaves the stall out of the latest vote, by which holds are dated.
+  Repeating the readings until they were within 200 µs was exact, but had no bound: with a clock that is always slow to read, one `Crowd` story lost its leaders. Now nothing is added to the home's own reading.
+  The first story checked only at its end, and with more stalls it passed without the fix. It now tries a load throughout.
+- **A demoted member keeps its anchor.** Anchoring it anew while wall clocks are wrong loses a round trip each time. Seed 147 of `brief-jumps` found a hold 2.6 ms late after 19 anchorings with no reboot. It now makes none, and 22 with that fix taken out.
 
 Linux slews its wall clock and its monotonic clock together. The simulator still slows only the monotonic one, which is the harder case: the group's time then falls behind clocks that are right and synchronised.
 

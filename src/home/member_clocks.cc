@@ -36,10 +36,17 @@ HeardMembers MemberClocks::heard() const {
 }
 
 MemberClocks::Reading MemberClocks::read() const {
-  const HeardMembers members = heard();
-  const Votes votes = votes_of(members);
+  HeardMembers members = heard();
   const Instant now = clock_.now();
   Reading reading{.stale_at = now + kRefreshInterval, .own_ms = clock_.steady().ms};
+  // The home's own vote is this one reading, with nothing added. The process may stall between any
+  // two readings, and a sum of several could count that time twice.
+  for (auto& [id, clock] : members) {
+    if (id != transport_.self()) continue;
+    clock.stamp.ms = reading.own_ms;
+    clock.heard_at = now;
+  }
+  const Votes votes = votes_of(members);
   const bool is_anchored = group_.level() >= kAnchoredTime;
   // A new group takes its first time from its anchors, since a steady clock may say anything.
   const bool has_time = is_anchored ? group_.time().timekeeping() != nullptr : group_.has_begun();

@@ -30,6 +30,32 @@ TEST(StutteringHome, EndsNoHoldEarly) {
   }
 }
 
+// A process can be descheduled between any two readings of its clock. Nobody outvotes a lone voter
+// that counts such a stall twice.
+TEST_F(DoubtfulTime, ALoneVoterThatStallsBetweenReadingsOfItsClockEndsNothingEarly) {
+  for (const size_t lost : {1, 2}) stop(cluster.servers()[lost]);
+  cluster.wait(5s);
+  const admin::AdminResult result =
+      cluster.rescue({.lost = {cluster.servers()[1].address(), cluster.servers()[2].address()},
+                      .accept_data_loss = true});
+  ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+  cluster.wait(2s);
+  ASSERT_TRUE(hold(60s).ok());
+  MachineClock& clock = cluster.servers()[0].host().clock();
+  clock.set_stalls(0.002, 100ms);
+  int skipped_live_rows = 0;
+  while (cluster.now() < hold_ends_at - 10s) {
+    const WallTime end = cluster.right_time() + 20ms;
+    const bool is_skipped = alice.load({{"row", "v", end}}).ended_rows > 0;
+    if (is_skipped && cluster.right_time() < end) skipped_live_rows++;
+  }
+  clock.set_stalls(0, 0s);
+  EXPECT_EQ(skipped_live_rows, 0);
+  const Duration early = earliness_of(cluster, "seat", hold_ends_at);
+  EXPECT_LE(early / 1ms, 0);
+  EXPECT_GT(early / 1ms, -200);
+}
+
 // The write's intent is on "n", and its decision on "a" is held up.
 class HeldIntent : public AtomicStory {
  protected:
