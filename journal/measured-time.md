@@ -62,6 +62,11 @@ The simulator's checker used to excuse every hold once any server's clock had be
 The kind `wrong-clocks` adds reboots with wrong clocks, small steps, and pauses of several machines with their clocks. In one run of five no clock is ever synchronised.
 The planted bugs `trust-unsynchronised-clocks` and `move-holds-unshifted` show that it catches an early end.
 
+Runs with no synchronised clock used to excuse any lateness after their first reboot. An outage moves the ends of holds, so an expiry time cannot show how long a hold has lasted, and two checks share the work.
+The random runs allow a hold to outlast the end that its answer states by 2 s for a move, by an outage too short to be relabelled, and by what slow clocks lost. With relabelling taken out, that fails 5 of 200 such seeds.
+After a reboot they do not judge a conditional write that succeeds, which is told no end. And `RebootsWithNoTimeDaemon` goes by the time to live: it allows the time for which most machines were off, plus 2 s for each such outage, and nothing for one machine's reboot.
+With the entry of each second taken out too, 16 of its 24 seeds fail. It has no partitions, under which the unmeasured time is known only from the group's own stamps, the very thing to be checked.
+
 | Story | In release 0.4.0 |
 |---|---|
 | `DoubtfulTime.ClocksThatAreAheadWhenAllStartEndNoHold` | The hold ended an hour early |

@@ -25,6 +25,17 @@ std::string problem_in(const admin::AdminResult& result) {
   return fmt::format("{}\n{}", result.message, result.status.to_text());
 }
 
+Instant first_reboot(const std::deque<SimulatedServer>& servers,
+                     const std::deque<SimulatedServer>& replacements) {
+  Instant first = kNever;
+  for (const auto* machines : {&servers, &replacements}) {
+    for (const SimulatedServer& server : *machines) {
+      first = std::min(first, server.lost_steady_clock_at);
+    }
+  }
+  return first;
+}
+
 }  // namespace
 
 Cluster::Cluster(ClusterSettings settings)
@@ -285,16 +296,18 @@ void Cluster::set_wall_error(Host& host, Duration error) {
 RequestId Cluster::new_request_id() { return client::make_request_id(right_time(), world_.random); }
 
 // A hold may outlast its expiry time by the time that servers' clocks have not measured. With no
-// time daemon that includes the delay of a move, and any outage once a machine has rebooted.
+// time daemon that includes the delay of a move, and an outage that is too short to be relabelled.
 Duration Cluster::excused_lateness(Instant end) const {
   // A move that is delayed for longer is refused.
   constexpr Duration kLongestMove = 2s;
   if (end >= walls_wrong_from_) return Duration::max();
   const bool has_daemon = settings_.time_daemon != MachineClock::Daemon::kNever;
   Duration lost = has_daemon ? 0s : kLongestMove;
+  if (!has_daemon && end >= first_reboot(servers_, replacements_)) {
+    lost += settings_.server.home.least_relabelling;
+  }
   for (const auto* machines : {&servers_, &replacements_}) {
     for (const SimulatedServer& server : *machines) {
-      if (!has_daemon && end >= server.lost_steady_clock_at) return Duration::max();
       if (end >= server.host().clock().slow_since()) lost += server.host().clock().lost();
     }
   }
@@ -311,7 +324,16 @@ std::string Cluster::check_history() const {
   }
   const check::Verdict verdict = check::check_history(judged);
   if (!verdict.ok()) return describe(verdict.violations.front(), judged);
-  return find_late_hold(history_, settings_.server.home.expiry.grace,
+  // A conditional write that succeeds is judged by an end that another call was told, and an outage
+  // that counted as nothing may have moved that since.
+  check::History timed = history_;
+  if (settings_.time_daemon == MachineClock::Daemon::kNever) {
+    const Instant rebooted_at = first_reboot(servers_, replacements_);
+    for (check::Call& call : timed.calls) {
+      if (call.result.ok() && call.end >= rebooted_at) call.if_value.reset();
+    }
+  }
+  return find_late_hold(timed, settings_.server.home.expiry.grace,
                         [this](Instant end) { return excused_lateness(end); });
 }
 

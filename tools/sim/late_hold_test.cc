@@ -5,6 +5,7 @@
 
 #include "sim/late_holds.h"
 #include "sim/testing.h"
+#include "sim/time_story.h"
 #include "walk/policy.h"
 
 namespace roamtree::sim {
@@ -121,6 +122,48 @@ TEST(FindLateHold, AllowsReadsTheirGraceAndWritesNone) {
   EXPECT_NE(verdict(kRead, 100ms), "");
   EXPECT_EQ(verdict(kExtension, -1ms), "");
   EXPECT_NE(verdict(kExtension, 0ms), "");
+}
+
+// An outage moves a hold's expiry time, so only the time to live shows how long the hold has really
+// lasted. The parameter is the seed.
+class RebootsWithNoTimeDaemon : public testing::TestWithParam<uint64_t> {
+ protected:
+  // Cuts the power of some machines. Returns how long they were off.
+  Duration reboot(size_t count) {
+    std::deque<SimulatedServer>& servers = cluster.servers();
+    const size_t first = random.below(servers.size());
+    const Duration length = random.between(100ms, 8s);
+    for (size_t i = 0; i < count; i++) servers[(first + i) % servers.size()].cut_power();
+    cluster.wait(length);
+    for (size_t i = 0; i < count; i++) servers[(first + i) % servers.size()].start();
+    cluster.wait(random.between(5s, 8s));
+    return length;
+  }
+
+  Random random{GetParam()};
+  Cluster cluster{{.seed = GetParam(),
+                   .servers = 3,
+                   .time_daemon = MachineClock::Daemon::kNever,
+                   .server = {}}};
+};
+INSTANTIATE_TEST_SUITE_P(, RebootsWithNoTimeDaemon, testing::Range<uint64_t>(1, 25));
+
+TEST_P(RebootsWithNoTimeDaemon, LengthenAHoldOnlyByTheTimeThatNoMajorityMeasured) {
+  found(cluster);
+  const Instant ends_at = cluster.now() + 100s;
+  ASSERT_TRUE(cluster.add_client().insert("seat", "alice", {.ttl = 100s}).ok());
+  // In a third of the runs a majority is always up.
+  const size_t most_at_once = 1 + GetParam() % 3;
+  Duration most_late = 200ms;
+  for (int round = 0; round < 5; round++) {
+    const size_t count = 1 + random.below(most_at_once);
+    const Duration length = reboot(count);
+    if (count > 1) most_late += length + kRestart;
+  }
+  const Duration late = most_late - earliness_of(cluster, "seat", ends_at + most_late);
+  EXPECT_GE(late / 1ms, 0);
+  EXPECT_LE(late / 1ms, most_late / 1ms);
+  EXPECT_EQ(cluster.check_history(), "");
 }
 
 // Of two clocks the earlier counts, and the check must know that one of them has stopped.
