@@ -94,10 +94,7 @@ void Intents::visit_pins(std::string_view low, std::string_view high, Access acc
                          PinVisitor visit) const {
   if (!is_below(low, high)) return;
   for (const Map<pb::Pin>* pins : {&exclusive_, &shared_}) {
-    // Clang 16 crashes on a range-based loop here.
-    const auto entries = entries_in(*pins, low, high);
-    std::for_each(entries.begin(), entries.end(),
-                  [&](const auto& entry) { visit(*entry.second.message, entry.second.arrival); });
+    for (const auto& [name, pin] : entries_in(*pins, low, high)) visit(*pin.message, pin.arrival);
     if (access == Access::kRead) return;
   }
 }

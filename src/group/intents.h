@@ -90,11 +90,12 @@ class Intents final : public tree::KeptRows {
  private:
   // A key, whose bytes belong to the entry, and the name of an intent or of an attempt.
   using Name = std::pair<std::string_view, uint64_t>;
+  // Clang 16 miscompiles the maps below if these members have default values.
   template <typename Message>
   struct Entry {
     std::unique_ptr<Message> message;
-    uint64_t arrival = 0;
-    size_t bytes = 0;
+    uint64_t arrival;
+    size_t bytes;
   };
   template <typename Message>
   using Map = absl::btree_map<Name, Entry<Message>>;
