@@ -21,3 +21,9 @@ The builds ran in turn, each with its own benchmark. The new one is ce566f7. *Wa
 
 No answer was wrong. The host decided the first two rounds, so the finding rests on the last two. Over all four, the servers' median is 2.9% higher.
 Candidates for the clients' loss are a larger `Result`, the nonce of each write, and the benchmark's own larger request.
+
+## Purchases
+
+`payments` at c073e34, on such a machine, with 12 servers, 20 clients, no added delay and a limit of 10 ms, confirmed for only 10 s: **5,565, 6,135 and 5,300 a second,** with no error and balanced books.
+The median was about 4 ms, and the servers used 7 cores at that rate. So waiting and the fixed cost of a turn set this figure, and not the work of a batch.
+The aim of 100,000 is for a round trip of 2 ms and a limit of 50 ms, which has not been measured. Nor have `payments --counter` and `checkout`: the runs were cut off at 200 s, before their searches had ended.
