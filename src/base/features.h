@@ -57,6 +57,9 @@ inline constexpr FeatureLevel kForgottenMoves{3};
 // counts here, since a directory that was restored with the group may be of any.
 inline constexpr FeatureLevel kHistoryQuestions{4};
 
+// A group moves the ends of its holds when its time leaps (group/hold_shift.h).
+inline constexpr FeatureLevel kShiftedHolds{3};
+
 // A purge stops once it has written enough bytes, and a load rewrites a leaf once for many rows,
 // however long that leaf's own rows are when spelled out.
 inline constexpr FeatureLevel kBoundedEdits{3};
