@@ -18,9 +18,9 @@ HAS_FAILED = pytest.StashKey()
 
 
 def pytest_ignore_collect(collection_path, config):
-    """A build with sanitizers has no Python package to import."""
-    if collection_path.name.startswith("test_python") and config.option.markexpr == "sanitized":
-        return True
+    """A build with sanitizers has no Python package, which files with no test for it may import."""
+    if config.option.markexpr == "sanitized" and collection_path.match("test_*.py"):
+        return "mark.sanitized" not in collection_path.read_text() or None
 
 
 @pytest.hookimpl(hookwrapper=True)
