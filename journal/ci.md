@@ -28,3 +28,5 @@ So it is bound by the compiler: there were seven builds, and clang-tidy parses e
 | No simulator in the build for races | Taken. Its tests were built there and never run |
 | Not running [the seeds that once failed](seeds-that-failed.txt) | Taken. They replay nothing, and each bug has a story |
 | Real processes only after all else | It would add their three or four minutes. A lower priority for the rest protects their timing too |
+| Raft's tests with the address sanitizer first, in a lane of their own | Taken. One of them takes 645 s on one core, and began only after the whole build. The first run with the new lanes was still waiting for it at 24 minutes |
+| No tests of `balance`, `group` and `raft` in the build for races | Taken. They start no thread, took up to 400 s each there, and held up the fuzzers behind them |

@@ -25,5 +25,15 @@ Candidates for the clients' loss are a larger `Result`, the nonce of each write,
 ## Purchases
 
 `payments` at c073e34, on such a machine, with 12 servers, 20 clients, no added delay and a limit of 10 ms, confirmed for only 10 s: **5,565, 6,135 and 5,300 a second,** with no error and balanced books.
-The median was about 4 ms, and the servers used 7 cores at that rate. So waiting and the fixed cost of a turn set this figure, and not the work of a batch.
-The aim of 100,000 is for a round trip of 2 ms and a limit of 50 ms, which has not been measured. Nor have `payments --counter` and `checkout`: the runs were cut off at 200 s, before their searches had ended.
+The median was about 4 ms, and the servers used 7 cores at that rate.
+
+The aims are for a round trip of 2 ms and a limit of 50 ms. No capacity has been found there, since the searches outlasted the time that they were given. These are single runs of 10 s at a fixed rate, at 5dcd136. **All three were overloaded.**
+
+| Workload | Offered | Served | Writes' p50, ms | Servers' CPU, µs | Errors | Aim |
+|---|---|---|---|---|---|---|
+| `payments` | 50,000 | 34,644 | 1,358 | 318 | 148,910 | 100,000 |
+| `payments --counter` | 30,000 | 18,484 | 2,314 | 275 | 125,498 | 60,000 |
+| `checkout` | 200,000 | 203,187 | 41 | 46 | 28,149 | Half of `onsale`'s |
+
+No answer was wrong. Two more rounds were stopped after 50 s of `payments`, and gave no figures. A payment costs the servers over thirty times what an operation of `onsale` does, and has not been profiled on a quiet machine.
+[The entry on batches](atomic-writes.md) names the next design to try.
