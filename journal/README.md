@@ -122,6 +122,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [attempts-to-break-measured-time](attempts-to-break-measured-time.md) | Early ends that the first version of measured time still had |
 | [attempts-to-break-purchases](attempts-to-break-purchases.md) | The new operations at their limits, with TLS, and in an upgrade |
 | [promises](promises.md) | Every promise, and what a check on real processes found after the fixes |
+| [outside-check-of-0.5.0](outside-check-of-0.5.0.md) | The promises of release 0.5.0, purchases included, on real processes |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | `onsale` before and after the fixes, on real processes |
 | [cost-of-0.5.0](cost-of-0.5.0.md) | `onsale` beside release 0.4.0, and the first figures for purchases |
 | [brittle-load-stories](brittle-load-stories.md) | Three stories that fail for some seeds, traced |
