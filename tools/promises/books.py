@@ -130,7 +130,8 @@ def falsify(calls: list[Line], falsehood: str) -> None:
         case "miscounted":
             next(call for call in done if call["op"] == "count")["count"] += 11
         case "unsold":
-            rows.remove(next(row for row in rows if row[0].endswith("/sold")))
+            sold = next(call for call in done if call["op"] == "claim")["steps"][1]["key"]
+            rows.remove(next(row for row in rows if row[0] == sold))
         case "overtaken":  # Legal for any other client, so only the books can tell.
             read = next(read for read in settling_reads(calls) if read["outcome"] == "no")
             next(c for c in calls if c.get("key") == read["key"])["outcome"] = "unknown"
