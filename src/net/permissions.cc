@@ -41,6 +41,8 @@ constexpr Permission kPermissions[] = {
     {kServer, "ControlMessage", "not_planner verdict server_status audit_answer"},
     {kServer, "ControlMessage", "leaving spared slowness rescue_answer"},
     {kServer, "ControlMessage", "history_question history_answer"},
+    {kOperator, "ControlMessage", "set_topology"},
+    {kServer, "ControlMessage", "topology_notice"},
 
     {kReadOnly, "Continuation", "call key before group epoch policy timeout_ms trace"},
     {kReadOnly, "Continuation", "relay_to relayed demand scan fetch check old_check"},
@@ -74,7 +76,7 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "Trace", "steps"},
     {kReadOnly, "Step", "process level group node move why"},
     {kReadOnly, "Step.Move", "COPY FETCH CHECK SHIP HOME"},
-    {kReadOnly, "DirectoryQuery", "known_version"},
+    {kReadOnly, "DirectoryQuery", "known_version attaches"},
     {kReadOnly, "RouteQuery", "places"},
     {kReadOnly, "RouteQuery.Place", "key before"},
     // A client's signal affects only how the packets to that client are batched.
@@ -93,7 +95,9 @@ constexpr Permission kPermissions[] = {
     {kOperator, "Rescue.Revive", "directory last_term"},
     {kOperator, "RescueNotice", "rescues"},
     {kOperator, "OwnershipQuery", "group nonce"},
-    {kOperator, "Directory", "cluster version servers groups last_group feature_level"},
+    {kOperator, "Directory", "cluster version servers groups last_group feature_level topology"},
+    {kOperator, "Topology", "relays gap_us gather_leaders setting version"},
+    {kOperator, "TopologySetting", "relays gap_us gather_leaders"},
     {kOperator, "Directory.Server", "address machine zone draining feature_level"},
     {kOperator, "Directory.Group", "id members leaving founded era founding_era"},
     {kOperator, "SalvageRequest", "group slot era withdraw examine read fill install"},

@@ -28,6 +28,12 @@ class Directory {
   const pb::Directory& get() const { return directory_; }
   bool known() const { return directory_.version() != 0; }
   const std::vector<PeerId>& servers() const { return servers_; }
+  // Which links carry the clients' calls, and how long their packets may wait to fill.
+  const pb::Topology& topology() const { return directory_.topology(); }
+  Duration gap() const { return std::chrono::microseconds(topology().gap_us()); }
+  bool is_relay(PeerId server) const {
+    return std::ranges::count(topology().relays(), raw(server)) != 0;
+  }
 
   // The level that groups should have. It may be that of a directory which this server has seen but
   // cannot yet use, because its disk is too full to be marked (base/features.h).
