@@ -20,6 +20,10 @@
 // An Engine belongs to one thread and does no I/O of its own, so the library and the simulator run
 // the same code. Every callback is called exactly once, never from the call that starts it, and may
 // start other calls.
+//
+// Its methods are in engine_operations.cc, engine_attempts.cc, engine_replies.cc,
+// engine_timeouts.cc and engine_outcomes.cc, in the order of a call's life. Its turn is in
+// engine.cc.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -1,0 +1,292 @@
+// How the engine starts calls, and makes and sends their attempts.
+#include "client/engine.h"
+
+#include <xxhash.h>
+#include <algorithm>
+#include "base/probes.h"
+#include "base/work.h"
+#include "walk/distance.h"
+#include "walk/operation.h"
+
+namespace roamtree::client {
+namespace {
+
+// The first few unanswered attempts span an election, whose winner should be found at once. After
+// those, the timeout doubles with each unanswered attempt, at most kMostDoublings times.
+constexpr int kTimeoutsBeforeDoubling = 5;
+constexpr int kMostDoublings = 2;
+// A chunk of a load is thousands of rows, and may queue behind many others.
+constexpr int kLoadTimeoutFactor = 5;
+// A call that is refused for overload goes round its relay once in this many attempts.
+constexpr int kOverloadsPerDirectAttempt = 4;
+// A call fetches its route again after any unanswered attempt, and once in this many refusals.
+constexpr int kRefusalsPerRouteCheck = 6;
+// Of the writes that have fetched one version of a leaf only one wins, and nothing gives a loser
+// its turn. So after this many conflicts a write names no version.
+constexpr int kMostConflicts = 3;
+// Under the ship policy every call passes through the leader of group 0, which may be gone, or cut
+// off from the home. So once calls fail, they go straight to their homes for this long.
+constexpr Duration kTopSkipLength = 5s;
+// It would take hundreds of thousands of writes this small to fill a link.
+constexpr size_t kSmallWriteBytes = 256;
+
+// The least that a call's age can be, though this machine's clock runs an eighth too fast.
+uint32_t least_age_ms(Duration age) { return std::min<int64_t>(age / 1ms * 7 / 8, UINT32_MAX); }
+
+}  // namespace
+
+void Engine::draw_names() {
+  const uint64_t entropy = settings_.entropy();
+  drawn_ = XXH3_64bits_withSeed(&entropy, sizeof entropy, drawn_);
+  sessions_.skip_numbers(drawn_);
+  walker_.renumber_fetches(drawn_);
+}
+
+void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
+  note_work(Work::kCall);
+  PendingCall& pending = pending_calls_.add(std::move(call));
+  pending.timeout = std::min<Duration>(timeout.value_or(settings_.options.timeout), 24h * 365);
+  pending.started_at = clock_.now();
+  pending.deadline = pending.started_at + pending.timeout;
+  starting_.push_back(pending.serial);
+}
+
+void Engine::launch_waiting() {
+  if (!starting_.empty()) draw_names();
+  for (const uint64_t serial : std::exchange(starting_, {})) {
+    if (PendingCall* pending = pending_calls_.find(serial)) launch(*pending);
+  }
+}
+
+void Engine::launch(PendingCall& pending) {
+  if (!settings_.input_error.empty())
+    return finish(pending, Outcome::kBadInput, settings_.input_error);
+  if (std::string input_error = pending.call->input_error(); !input_error.empty()) {
+    return finish(pending, Outcome::kBadInput, std::move(input_error));
+  }
+  if (directory_.known()) {
+    pending.call->drop_ended_rows(discovery_.cluster_time(),
+                                  directory_.get().feature_level() >= raw(kCarefulLoads));
+  }
+  if (pending.call->is_empty()) return finish(pending, Outcome::kDone, "");
+  if (!directory_.known()) return pending_calls_.set_timer(pending, pending.deadline);
+  discovery_.keep_fresh();
+  pending.name_by(drawn_);
+  if (directory_.get().feature_level() >= raw(kNonces)) {
+    pending.nonce = std::max<uint64_t>(drawn_ + pending.serial, 1);
+  }
+  begin_request(pending);
+}
+
+void Engine::begin_request(PendingCall& pending) {
+  sessions_.close(pending.write);
+  pending.timeouts = 0;
+  pending.refusals = 0;
+  pending.first_attempt = pending.attempt + 1;
+  attempt(pending);
+}
+
+// The attempt has only passed some homes, and has ended. Replies to the others still count.
+void Engine::resume(PendingCall& pending, uint64_t answered_attempt) {
+  pending.write.rule_out(&OpenWrite::Doubt::attempt, answered_attempt);
+  pending.timeouts = 0;
+  pending.refusals = 0;
+  if (is_too_late(pending, clock_.now())) return back_off(pending);
+  // The next attempt is then not counted as a retry.
+  pending.queued = true;
+  attempt(pending);
+}
+
+void Engine::attempt(PendingCall& pending) {
+  if (++pending.attempt > pending.first_attempt && !pending.queued) retries_++;
+  pending.queued = false;
+  leave_window(pending);
+  pending.backing_off = false;
+  if (pending.call->should_give_up()) return give_up(pending);
+  if (pending.write.in_doubt.empty()) pending.too_old_since = kNever;
+  if (pending.call->wants_request_id() && pending.may_be_redated() &&
+      (!pending.call->keeps_request_id() || pending.write.home_time)) {
+    if (!discovery_.is_sure_of_time()) return back_off(pending);
+    pending.call->set_request_id(make_request_id(
+        pending.write.home_time.value_or(discovery_.cluster_time()), random_, drawn_));
+  }
+  continuation_.Clear();
+  pending.call->describe(continuation_);
+  const walk::Traits traits = walk::traits_of(continuation_);
+  pending.kind = traits.heading;
+  if (directory_.get().feature_level() < raw(traits.level) && pending.write.in_doubt.empty()) {
+    return finish_below_level(pending, traits.level);
+  }
+  if (!settings_.may_write && traits.changes_state) {
+    return finish(pending, Outcome::kBadInput,
+                  "These credentials are read-only; use some with the role read-write.");
+  }
+  if (abandoned_writes_.holds_up(continuation_)) return back_off(pending);
+  // A cancellation has the request ID and the nonce of another call.
+  const bool is_new_write = traits.changes_state && continuation_.write().nonce() == 0;
+  if (is_new_write) continuation_.mutable_write()->set_nonce(pending.nonce);
+  // The fault may lie with any home on the way. Going to each in turn shows the client which.
+  if (pending.timeouts + pending.refusals > 0 || pending.write.home_time) {
+    continuation_.clear_onward();
+  }
+  continuation_.set_call(pending.on_wire());
+  continuation_.set_policy(
+      raw(pending.conflicts < kMostConflicts ? settings_.options.policy : Policy::kRoute));
+  const Instant now = clock_.now();
+  const auto destination = [&] {
+    const std::optional<routing::Owner> owner =
+        walker_.routes().find(Position{continuation_.key()});
+    return owner ? std::optional(owner->group) : std::nullopt;
+  };
+  if (is_new_write && !continuation_.write().has_caller_id() &&
+      !sessions_.identify(pending.write, destination, now, *continuation_.mutable_write())) {
+    return back_off(pending);
+  }
+
+  Duration attempt_timeout =
+      settings_.attempt_timeout *
+      (1 << std::clamp(pending.timeouts - kTimeoutsBeforeDoubling, 0, kMostDoublings));
+  if (walk::is_load(continuation_)) attempt_timeout *= kLoadTimeoutFactor;
+  pending.awaited_since = now;
+  pending.attempt_timeout = attempt_timeout;
+  attempt_timeout = std::clamp(pending.deadline - now, Duration(0), attempt_timeout);
+  continuation_.set_timeout_ms(
+      std::chrono::ceil<std::chrono::milliseconds>(attempt_timeout).count());
+  if (pending.attempt > 1) {
+    continuation_.set_age_ms(least_age_ms(now - pending.started_at));
+  }
+  pending_calls_.set_timer(pending, now + attempt_timeout);
+  // Only the key's home corrects a route, and a wrong route may never lead there.
+  const bool ships = settings_.options.policy == Policy::kShip;
+  const bool doubts_route =
+      pending.timeouts > (ships ? 1 : 0) || (pending.refusals + 1) % kRefusalsPerRouteCheck == 0;
+  if (doubts_route && !pending.overloaded) doubt_route_of(pending);
+  if (now < skips_top_until_) skip_top();
+  walker_.walk(continuation_);
+}
+
+// The call must have described itself in `continuation_`.
+void Engine::doubt_route_of(const PendingCall& pending) {
+  const Position at = walk::position_of(continuation_);
+  if (settings_.options.policy != Policy::kShip) return walker_.doubt_route_at(at);
+  // A refusal from beyond the top branch shows that the way through it is open.
+  const bool has_crossed_top = pending.refusals > 0 && pending.timeouts == 0 && !pending.lacks_top;
+  const Instant now = clock_.now();
+  if (!has_crossed_top) skips_top_until_ = now + kTopSkipLength;
+  if (now < skips_top_until_) locator_.want(at);
+}
+
+void Engine::skip_top() {
+  const std::optional<routing::Owner> owner =
+      walker_.routes().find(walk::position_of(continuation_));
+  if (!owner) return;
+  continuation_.set_group(raw(owner->group));
+  continuation_.set_epoch(owner->epoch);
+}
+
+bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
+  PendingCall* pending = pending_calls_.find_on_wire(continuation.call());
+  if (pending == nullptr || pending->attempt_of(continuation.call()) != pending->attempt) {
+    return false;
+  }
+  // A call that is backing off has given up this attempt, and a write perhaps its sequence number.
+  if (pending->backing_off) return false;
+  // A scan that is partly read from copies may be shipped twice in one attempt.
+  leave_window(*pending);
+  const GroupId group{continuation.group()};
+  const Instant now = clock_.now();
+  const Windows::Key window{group, walk::changes_state(continuation)};
+  const Windows::Ticket ticket{.serial = pending->serial,
+                               .attempt = pending->attempt,
+                               .held_sequence = pending->write.held_sequence(),
+                               .is_new = pending->attempt == pending->first_attempt,
+                               .timeout = pending->timeout};
+  const std::optional<uint32_t> demand = windows_.enter(window, ticket, now);
+  if (!demand) {
+    pending->queued = true;
+    sessions_.release_if_unused(pending->write);
+    pending_calls_.set_timer(*pending, pending->deadline);
+    return false;
+  }
+  pending->sent_to = {group,
+                      server,
+                      transport_.connect(server),
+                      now,
+                      walk::changes_state(continuation),
+                      continuation.relay_to() != 0};
+  // An attempt that timed out sooner would be repeated, at a server that is not the home.
+  if (const Duration far = walk::time_between_servers(transport_, server); far > 0ns) {
+    pending->attempt_timeout += far;
+    const Instant due = std::min(now + pending->attempt_timeout, pending->deadline);
+    continuation.set_timeout_ms(
+        std::chrono::ceil<std::chrono::milliseconds>(std::max(due - now, Duration{})).count());
+    pending_calls_.set_timer(*pending, due);
+  }
+  if (*demand != 1) continuation.set_demand(*demand);
+  if (!walk::changes_state(continuation)) return true;
+
+  if (abandoned_writes_.are_too_many_for(continuation, group)) {
+    back_off(*pending);
+    return false;
+  }
+  const size_t bytes = continuation.write().value().size() + continuation.write().if_value().size();
+  if (bytes > kSmallWriteBytes) {
+    if (large_bytes_this_turn_ + transport_.backlog(server) > settings_.max_unsent_bytes) {
+      RT_REACHED("bound: a client's unsent bytes");
+      pending->overloaded = true;
+      back_off(*pending);
+      return false;
+    }
+    large_bytes_this_turn_ += bytes;
+  }
+  pending->write.note_sent(group, {pending->attempt, pending->sent_to->link});
+  return true;
+}
+
+bool Engine::is_retry(uint64_t call) {
+  const PendingCall* pending = pending_calls_.find_on_wire(call);
+  if (pending == nullptr || pending->timeouts > 0) return true;
+  // Overload is no reason to leave a relay, unless it is the relay's own, which only a try can
+  // tell.
+  return pending->refusals > 0 &&
+         (!pending->overloaded || pending->refusals % kOverloadsPerDirectAttempt == 0);
+}
+
+void Engine::attempt_queued_calls() {
+  const Instant now = clock_.now();
+  while (const std::optional<Windows::Ticket> ticket = windows_.next(now)) {
+    PendingCall* pending = pending_calls_.find(ticket->serial);
+    if (pending == nullptr || !pending->queued || pending->attempt != ticket->attempt) continue;
+    if (!ticket->refused) {
+      if (!is_too_late(*pending, now)) attempt(*pending);
+    } else if (pending->write.in_doubt.empty() && !pending->call->is_bulk()) {
+      pending->overloaded = true;
+      give_up(*pending);
+    } else {
+      pending->overloaded = true;
+      back_off(*pending);
+    }
+  }
+}
+
+void Engine::leave_window(PendingCall& pending) {
+  if (pending.sent_to) windows_.leave({pending.sent_to->group, pending.sent_to->is_write});
+  pending.sent_to.reset();
+}
+
+// An attempt with no time left for its answer could turn a clean refusal into "unknown".
+bool Engine::is_too_late(const PendingCall& pending, Instant at) const {
+  return pending.deadline - at < std::min(settings_.attempt_timeout, pending.timeout / 4);
+}
+
+void Engine::back_off(PendingCall& pending) {
+  const Duration longest = std::min(settings_.min_backoff * (1 << std::min(pending.refusals++, 16)),
+                                    settings_.max_backoff);
+  const Instant again = clock_.now() + random_.between(longest / 2, longest);
+  leave_window(pending);
+  sessions_.release_if_unused(pending.write);
+  pending.backing_off = true;
+  pending_calls_.set_timer(pending, is_too_late(pending, again) ? pending.deadline : again);
+}
+
+}  // namespace roamtree::client

@@ -1,0 +1,76 @@
+// How the engine ends a call, and what it tells the caller.
+#include "client/engine.h"
+
+#include <fmt/format.h>
+#include "net/fork_gate.h"
+
+namespace roamtree::client {
+namespace {
+
+// A cluster that is merely busy is never silent for this long.
+constexpr Duration kLongestBusySilence = 1s;
+
+}  // namespace
+
+void Engine::give_up(PendingCall& pending) {
+  if (!pending.write.in_doubt.empty()) {
+    return fail(pending, Outcome::kUnknown,
+                "No answer came in time, so the write may or may not have taken effect.");
+  }
+  if (!directory_.known()) return finish(pending, Outcome::kRefused, discovery_.failure_message());
+  // The client's own queues also fill when the cluster is down, which must not be reported as
+  // overload.
+  const bool hears_cluster = clock_.now() - heard_at_ < kLongestBusySilence;
+  fail(pending, Outcome::kRefused,
+       pending.overloaded && hears_cluster
+           ? "The cluster is overloaded; try again later."
+           : "The key's home is unavailable; see `roamtree status`, and try again.");
+}
+
+void Engine::finish_below_level(PendingCall& pending, FeatureLevel level) {
+  // The directory may be from a server that cannot save a higher level.
+  discovery_.ask_every_server();
+  // Or it may be from before an upgrade, which a client does not hear of while it is idle.
+  if (!discovery_.has_heard_since(pending.began_at())) return back_off(pending);
+  if (pending.call->is_optional()) return finish(pending, Outcome::kNo, "");
+  finish(pending, Outcome::kRefused,
+         fmt::format("This operation needs feature level {}; upgrade every server, and try again.",
+                     raw(level)));
+}
+
+void Engine::fail(PendingCall& pending, Outcome outcome, std::string message) {
+  if (const std::string outage = outages_.describe_for(*pending.call, pending.began_at());
+      !outage.empty()) {
+    message += ' ' + outage;
+  }
+  if (discovery_.finds_other_cluster()) message += ' ' + discovery_.failure_message();
+  if (earlier_era_heard_at_ > pending.began_at()) {
+    message +=
+        " Some servers have data from before a rescue; if all were restored to that on purpose, "
+        "restart this program.";
+  }
+  finish(pending, outcome, std::move(message));
+}
+
+void Engine::abandon_write(const PendingCall& pending) {
+  if (pending.nonce == 0 || pending.write.in_doubt.empty()) return;
+  pb::Continuation attempt;
+  pending.call->describe(attempt);
+  pb::Write& write = *attempt.mutable_write();
+  write.set_nonce(pending.nonce);
+  if (pending.write.uses_session) Sessions::restate(pending.write, *write.mutable_session_id());
+  abandoned_writes_.add(attempt, pending.write.sent_to);
+}
+
+void Engine::finish(PendingCall& pending, Outcome outcome, std::string message) {
+  if (outcome == Outcome::kUnknown) abandon_write(pending);
+  report_.note(pending.kind, outcome, clock_.now() - pending.began_at());
+  leave_window(pending);
+  sessions_.close(pending.write);
+  std::unique_ptr<Call> call = pending_calls_.remove(pending);
+  // The callback is the user's code, and so is its destructor.
+  const net::Idle idle;
+  std::exchange(call, nullptr)->finish(outcome, std::move(message));
+}
+
+}  // namespace roamtree::client
