@@ -35,6 +35,15 @@ HeardMembers MemberClocks::heard() const {
   return heard;
 }
 
+std::optional<SteadyTime> MemberClocks::steady_time_at(PeerId member, uint64_t time_ms) const {
+  const pb::Timekeeping* logged = group_.time().timekeeping();
+  if (logged == nullptr || earliest_ms() == 0) return std::nullopt;
+  const pb::Timekeeping::Anchor* anchor = find_anchor(member, *logged);
+  if (anchor == nullptr) return std::nullopt;
+  return SteadyTime{.id = anchor->steady_id(),
+                    .ms = static_cast<int64_t>(time_ms) - anchor->offset_ms()};
+}
+
 MemberClocks::Reading MemberClocks::read() const {
   HeardMembers members = heard();
   const Instant now = clock_.now();

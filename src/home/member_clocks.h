@@ -61,6 +61,10 @@ class MemberClocks {
     message.set_earlier_rows_time_ms(tells_both ? time_ms : 0);
   }
 
+  // What the member's steady clock will say when its vote reaches `time_ms`, so that the member can
+  // tell by itself whether an answer is still in time. Empty unless it has been anchored.
+  std::optional<SteadyTime> steady_time_at(PeerId member, uint64_t time_ms) const;
+
   // The voters that have been heard lately, and in this term.
   HeardMembers heard() const;
   Votes votes_of(const HeardMembers& heard) const {

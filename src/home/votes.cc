@@ -6,15 +6,12 @@
 #include "base/probes.h"
 
 namespace roamtree::home {
-namespace {
 
 const pb::Timekeeping::Anchor* find_anchor(PeerId member, const pb::Timekeeping& timekeeping) {
   const auto& anchors = timekeeping.anchors();
   const auto found = std::ranges::find(anchors, raw(member), &pb::Timekeeping::Anchor::member);
   return found == anchors.end() ? nullptr : &*found;
 }
-
-}  // namespace
 
 std::optional<int64_t> offset_of(PeerId member, const SteadyTime& steady,
                                  const pb::Timekeeping* timekeeping) {

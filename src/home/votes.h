@@ -16,6 +16,9 @@ namespace roamtree::home {
 // Clocks that differ by no more than this are taken to agree, since right ones differ a little.
 inline constexpr int64_t kClockToleranceMs = 20;
 
+// Null if the member has none.
+const pb::Timekeeping::Anchor* find_anchor(PeerId member, const pb::Timekeeping& timekeeping);
+
 // What a member adds to its steady clock to get its vote. Empty if it has no vote. `timekeeping` is
 // null for a group that has logged none.
 std::optional<int64_t> offset_of(PeerId member, const SteadyTime& steady,
