@@ -91,6 +91,9 @@ inline constexpr FeatureLevel kAtomicWrites{4};
 // Count, and the operations that travel from home to home (walk/travel.h).
 inline constexpr FeatureLevel kTravel{4};
 
+// Whoever ships a read may ask a follower to confirm its home (walk/witnesses.h).
+inline constexpr FeatureLevel kWitnesses{5};
+
 // A group logs anchors for its members' steady clocks, and goes by those (group/group_time.h).
 inline constexpr FeatureLevel kAnchoredTime{4};
 

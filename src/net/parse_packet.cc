@@ -143,7 +143,12 @@ bool PacketParser::for_each_continuation(absl::FunctionRef<void(pb::Continuation
 }
 
 bool PacketParser::for_each_reply(absl::FunctionRef<void(pb::Reply&)> take) {
-  return for_each(std::exchange(replies_, {}), kReplyTag, messages_.reply, take);
+  return for_each_reply_in(std::exchange(replies_, {}), take);
+}
+
+bool PacketParser::for_each_reply_in(std::string_view replies,
+                                     absl::FunctionRef<void(pb::Reply&)> take) {
+  return for_each(replies, kReplyTag, messages_.reply, take);
 }
 
 }  // namespace roamtree::net

@@ -39,6 +39,8 @@ class PacketParser {
   // argument.
   bool for_each_continuation(absl::FunctionRef<void(pb::Continuation&)> take);
   bool for_each_reply(absl::FunctionRef<void(pb::Reply&)> take);
+  // The same for replies that are encoded as in a packet, but were kept apart from any.
+  bool for_each_reply_in(std::string_view replies, absl::FunctionRef<void(pb::Reply&)> take);
 
  private:
   struct Messages {

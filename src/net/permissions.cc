@@ -66,6 +66,11 @@ constexpr Permission kPermissions[] = {
     {kReadWrite, "Write.Kind", "CLAIM TAKE DELETE_RANGE"},
     {kReadWrite, "SessionId", "session sequence acknowledged created_ms"},
 
+    {kReadOnly, "Packet", "witnessed witness_questions"},
+    {kServer, "Packet", "witness_answers provisional"},
+    {kReadOnly, "Witnessed", "groups flush"},
+    {kReadOnly, "WitnessQuestion", "nonce groups"},
+
     {kReadOnly, "Scan", "bound limit sent_bytes"},
     {kReadOnly, "Count", "bound"},
     {kServer, "Count", "rows leaves"},

@@ -167,12 +167,34 @@ pb::Reply& Transport::reply_to(PeerId peer, flow::Urgency urgency) {
   return reply_;
 }
 
+pb::Reply& Transport::reply_into(std::string& replies) {
+  finish_reply();
+  diverted_to_ = &replies;
+  return reply_;
+}
+
 void Transport::finish_reply() {
-  if (reply_for_ == nullptr) return;
+  if (reply_for_ == nullptr && diverted_to_ == nullptr) return;
   note_work(reply_.updates().empty() ? Work::kReplyOut : Work::kCheckMessage);
-  add_answer(*reply_for_, pb::Packet::kRepliesFieldNumber, reply_);
+  if (diverted_to_ != nullptr) {
+    append_field(*diverted_to_, pb::Packet::kRepliesFieldNumber, reply_);
+  } else {
+    add_answer(*reply_for_, pb::Packet::kRepliesFieldNumber, reply_);
+  }
   reply_.Clear();
   reply_for_ = nullptr;
+  diverted_to_ = nullptr;
+}
+
+void Transport::post_replies(PeerId peer, flow::Urgency urgency, std::string_view replies) {
+  finish_reply();
+  Peer& recipient = schedule(peer, urgency);
+  if (has_no_room_for_answers(recipient)) {
+    RT_REACHED("bound: an answer was dropped");
+    return;
+  }
+  recipient.encoded += replies;
+  encoded_bytes_ += replies.size();
 }
 
 void Transport::encode_control(PeerId peer) {
@@ -185,10 +207,13 @@ void Transport::encode_control(PeerId peer) {
   recipient.packet.clear_control();
 }
 
+bool Transport::has_no_room_for_answers(const Peer& peer) const {
+  return encoded_bytes_ >= kOverfull * settings_.max_pending_bytes ||
+         (!peer.address.empty() && unread_by(peer) > kMostUnreadByServer);
+}
+
 void Transport::add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer) {
-  const bool has_no_room = encoded_bytes_ >= kOverfull * settings_.max_pending_bytes ||
-                           (!peer.address.empty() && unread_by(peer) > kMostUnreadByServer);
-  if (has_no_room && answer.ByteSizeLong() > kShortAnswerBytes) {
+  if (has_no_room_for_answers(peer) && answer.ByteSizeLong() > kShortAnswerBytes) {
     RT_REACHED("bound: an answer was dropped");
     return;
   }
@@ -272,6 +297,7 @@ Instant Transport::flush() {
     if (peer.address.empty() && peer.accepted == kNoLink) peers_.erase(id);
     return true;
   });
+  flushes_++;
   return next_due;
 }
 
@@ -281,6 +307,7 @@ void Transport::send(Peer& peer, Instant now) {
     if (peer.path.has_news(meter_)) {
       peer.path.tell(meter_, now, *peer.packet.mutable_signal());
     }
+    if (peer.packet.has_witnessed()) peer.packet.mutable_witnessed()->set_flush(flushes_);
     pad_if_due(peer, link, now);
     serialize(peer, link, peer.packet);
     if (!kMostBytesInPacket.is_exceeded_by(outgoing_.size() + peer.encoded.size()) &&
@@ -540,6 +567,11 @@ void Transport::detach(PeerId id, LinkId link) {
 bool Transport::has_link(PeerId peer) const {
   const Peer* found = find(peer);
   return found != nullptr && open_link_to(*found) != kNoLink;
+}
+
+bool Transport::has_packet_for(PeerId peer) const {
+  const Peer* found = find(peer);
+  return found != nullptr && found->due_at != kNever;
 }
 
 bool Transport::is_down(PeerId server) const {

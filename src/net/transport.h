@@ -117,6 +117,12 @@ class Transport {
   // memory serves the next. The reply is to be filled in before any other call here.
   void post(PeerId peer, flow::Urgency urgency, const pb::Continuation& continuation);
   pb::Reply& reply_to(PeerId peer, flow::Urgency urgency);
+  // The same, but the reply is *diverted*: it is appended to `replies`, and to no packet. Call
+  // `finish_reply` before reading or moving those.
+  pb::Reply& reply_into(std::string& replies);
+  void finish_reply();
+  // Sends replies that were diverted.
+  void post_replies(PeerId peer, flow::Urgency urgency, std::string_view replies);
   // Encodes the control messages that `peer` is owed so far, so that they count as answers do.
   void encode_control(PeerId peer);
   // Whether a request that needs more than a short answer should be refused until the next flush.
@@ -133,6 +139,10 @@ class Transport {
   bool would_clog(PeerId peer, const pb::Continuation& continuation) const;
   // Sends every packet that is due. Returns when the first of those held back will be due.
   Instant flush();
+  // The number of the next flush, from one. Whatever is added from now on leaves in that flush or a
+  // later one. A packet's `witnessed` is stamped with the flush in which it leaves.
+  uint64_t next_flush() const { return flushes_; }
+  bool has_packet_for(PeerId peer) const;
   // Makes all packets due, if they hold at least this many continuations between them.
   void hurry_if_holding(size_t continuations);
   // Told to servers in every packet: this server's shortest round trip to any of its peers.
@@ -150,6 +160,10 @@ class Transport {
   // from its argument. At a malformed message these close the link, and return false.
   bool for_each_reply(absl::FunctionRef<void(pb::Reply&)> take);
   bool for_each_continuation(absl::FunctionRef<void(pb::Continuation&)> take);
+  // The same for replies that were diverted, here or at their home. It closes no link.
+  bool for_each_reply_in(std::string_view replies, absl::FunctionRef<void(pb::Reply&)> take) {
+    return incoming_.for_each_reply_in(replies, take);
+  }
   bool has_continuations() const { return incoming_.has_continuations(); }
   // Messages that were waiting for this link are lost with it. Returns the server that this leaves
   // with no link, or kNobody.
@@ -243,7 +257,7 @@ class Transport {
   LinkId link_to(Peer& peer);
   Peer& schedule(PeerId id, flow::Urgency urgency);
   Duration gap_to(const Peer& peer) const;
-  void finish_reply();
+  bool has_no_room_for_answers(const Peer& peer) const;
   void add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer);
   size_t unread_by(const Peer& peer) const;
   void clear_messages(Peer& peer);
@@ -283,6 +297,8 @@ class Transport {
   // The reply that is being filled in, and its peer; null if there is none.
   pb::Reply reply_;
   Peer* reply_for_ = nullptr;
+  std::string* diverted_to_ = nullptr;
+  uint64_t flushes_ = 1;
   std::string outgoing_;
   Instant flushed_at_{};
   Traffic traffic_;
