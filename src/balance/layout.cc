@@ -6,6 +6,7 @@
 #include <string>
 #include <tuple>
 
+#include "balance/leaders.h"
 #include "base/check.h"
 
 namespace roamtree::balance {
@@ -134,7 +135,7 @@ pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server>
       }
     }
   }
-  layout.spread_leaders();
+  choose_leaders(directory, [&](const auto& group) { return layout.is_at_rest(group); });
   for (pb::Directory::Group& group : *directory.mutable_groups()) group.set_founded(false);
 
   // Group 0 is placed as far as possible from group 1, which will be busy handing out its keys.
@@ -340,23 +341,6 @@ void Layout::grow() {
       count(group, +1);
     }
     missing -= batch;
-  }
-}
-
-void Layout::spread_leaders() {
-  const auto leads = [&](uint64_t server) { return servers_.at(PeerId{server}).leads; };
-  for (bool swapped = true; swapped;) {
-    swapped = false;
-    for (pb::Directory::Group& group : *directory_.mutable_groups()) {
-      if (GroupId{group.id()} == kTopGroup || !is_at_rest(group)) continue;
-      auto& members = *group.mutable_members();
-      const auto idlest = std::ranges::min_element(members, {}, leads);
-      if (leads(members[0]) < leads(*idlest) + 2) continue;
-      count(group, -1);
-      std::iter_swap(members.begin(), idlest);
-      count(group, +1);
-      swapped = true;
-    }
   }
 }
 

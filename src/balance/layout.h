@@ -76,6 +76,8 @@ class Layout {
   // The servers that are present and not draining, those with the fewest replicas first.
   std::vector<PeerId> emptiest_first() const;
 
+  // Whether the group is founded, is not changing its members, and has only usable ones.
+  bool is_at_rest(const pb::Directory::Group& group) const;
   // Whether a member shares its machine or zone with one that comes before it.
   bool is_misplaced(const pb::Directory::Group& group, PeerId member) const;
   // The best of the `free` servers to take over a member's replica. That is never one which is
@@ -93,8 +95,6 @@ class Layout {
   // Adds groups until there are `groups_per_server` for each usable server, or until another
   // would leave some server too little room for repairs.
   void grow();
-  // Reorders members so that no server is to lead two more groups than any of its followers does.
-  void spread_leaders();
 
  private:
   struct Server {
@@ -119,7 +119,6 @@ class Layout {
   bool are_apart(PeerId a, PeerId b) const;
   bool can_join(PeerId server, const Members& others) const;
   int ties_between(PeerId server, const Members& others) const;
-  bool is_at_rest(const pb::Directory::Group& group) const;
   // The best server to hold `count` more replicas beside `others`, or kNobody.
   PeerId best_host(const Members& others, int count, Filter free) const;
   // Counts a group in (+1) or out (-1).

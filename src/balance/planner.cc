@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "balance/leaders.h"
 #include "base/era.h"
 #include "base/features.h"
 #include "base/probes.h"
@@ -220,7 +221,7 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
     replace_members(next, layout, lost, transfers);
     layout.grow();
     even_out_replicas(next, layout, transfers);
-    layout.spread_leaders();
+    choose_leaders(next, [&](const auto& group) { return layout.is_at_rest(group); });
   }
   if (serialize(next) == serialize(directory)) return std::nullopt;
   next.set_version(directory.version() + 1);
