@@ -126,6 +126,11 @@ void Admin::reset_time(Done done) {
   job.task = reset_time_task(job.context);
 }
 
+void Admin::set_topology(pb::TopologySetting setting, Done done) {
+  Job& job = begin(std::move(done));
+  job.task = topology_task(job.context, std::move(setting));
+}
+
 void Admin::receive(LinkId from, std::string_view bytes) {
   if (job_ == nullptr) return;
   if (job_->engine_links.owns(from)) return job_->engine->receive(from, bytes);
@@ -197,6 +202,12 @@ AdminResult rescue_cluster(const AdminSettings& settings, const RescueRequest& r
 
 AdminResult reset_cluster_time(const AdminSettings& settings) {
   return run_blocking(settings, [](Admin& admin, auto done) { admin.reset_time(done); });
+}
+
+AdminResult set_cluster_topology(const AdminSettings& settings,
+                                 const pb::TopologySetting& setting) {
+  return run_blocking(settings,
+                      [&](Admin& admin, auto done) { admin.set_topology(setting, done); });
 }
 
 }  // namespace roamtree::admin

@@ -1,4 +1,4 @@
-// What an operator asks of a cluster: init, status, drain, verify, rescue and reset-time.
+// What an operator asks of a cluster: init, status, drain, verify, rescue, reset-time and topology.
 //
 // `Admin` is a Process, so it runs under the simulator as it does on an event loop. It does one
 // task at a time, and calls back from its turn. The functions at the end block instead.
@@ -76,6 +76,8 @@ class Admin final : public Process {
   void rescue(RescueRequest request, Done done);
   // Makes every server and every group go by the servers' wall clocks as they are now.
   void reset_time(Done done);
+  // Fixes what the setting names, and leaves the rest of the topology to the planner.
+  void set_topology(pb::TopologySetting setting, Done done);
 
   void receive(LinkId from, std::string_view packet) override;
   void link_closed(LinkId link, bool ever_connected) override;
@@ -101,5 +103,6 @@ AdminResult drain_server(const AdminSettings& settings, const std::string& addre
 AdminResult verify_cluster(const AdminSettings& settings, Admin::Progress progress);
 AdminResult rescue_cluster(const AdminSettings& settings, const RescueRequest& request);
 AdminResult reset_cluster_time(const AdminSettings& settings);
+AdminResult set_cluster_topology(const AdminSettings& settings, const pb::TopologySetting& setting);
 
 }  // namespace roamtree::admin

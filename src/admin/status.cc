@@ -80,6 +80,26 @@ Json to_json(const pb::Outage& outage) {
           {"message", client::describe(outage)}};
 }
 
+std::vector<std::string> relays_of(const ClusterStatus& status) {
+  std::vector<std::string> addresses;
+  for (const ClusterStatus::Server& server : status.servers) {
+    if (std::ranges::count(status.topology.relays(), raw(server_id(server.address))) != 0) {
+      addresses.push_back(server.address);
+    }
+  }
+  return addresses;
+}
+
+std::vector<std::string> fixed_parts(const pb::TopologySetting& setting) {
+  std::vector<std::string> parts;
+  if (setting.has_relays()) parts.emplace_back("relays");
+  if (setting.has_gap_us()) parts.emplace_back("gap");
+  if (setting.has_gather_leaders()) parts.emplace_back("leaders");
+  return parts;
+}
+
+double gap_ms_of(const pb::Topology& topology) { return 1us * topology.gap_us() / 1.0ms; }
+
 Table server_table(const ClusterStatus& status) {
   Table table = {{"SERVER", "MACHINE", "ZONE", "STATE", "REPLICAS", "LEADS", "KEYS", "MIB",
                   "SAFE TO STOP", "VERSION"}};
@@ -164,6 +184,21 @@ std::string ClusterStatus::describe_sides() const {
          "rescue` with them among the lost.";
 }
 
+std::string ClusterStatus::describe_topology() const {
+  const std::vector<std::string> relays = relays_of(*this);
+  std::string text = fmt::format(
+      "Clients go {}, packets {}, and leaders are {}.",
+      relays.empty() ? "straight to the homes"
+                     : fmt::format("through {} {} ({})", relays.size(),
+                                   relays.size() == 1 ? "relay" : "relays", fmt::join(relays, " ")),
+      topology.gap_us() == 0 ? "do not wait" : fmt::format("wait up to {} ms", gap_ms_of(topology)),
+      topology.gather_leaders() ? "gathered" : "spread");
+  if (const std::vector<std::string> fixed = fixed_parts(topology.setting()); !fixed.empty()) {
+    text += fmt::format(" Fixed until `roamtree topology --auto`: {}.", fmt::join(fixed, ", "));
+  }
+  return text;
+}
+
 bool ClusterStatus::all_groups_led() const {
   return !groups.empty() && std::ranges::all_of(groups, [](const Group& group) {
     return group.founded && !group.leader.empty() && !group.frozen;
@@ -200,6 +235,11 @@ std::string ClusterStatus::to_json() const {
                {"serving", serving()},
                {"healthy", healthy()},
                {"keys", keys},
+               {"topology",
+                {{"relays", relays_of(*this)},
+                 {"gap_ms", gap_ms_of(topology)},
+                 {"leaders", topology.gather_leaders() ? "gathered" : "spread"},
+                 {"fixed", fixed_parts(topology.setting())}}},
                {"servers", Json::array()},
                {"groups", Json::array()},
                {"under_replicated", under_replicated},
@@ -250,6 +290,9 @@ std::string ClusterStatus::to_text() const {
   std::string text =
       fmt::format("{}\n{}\nCluster {:016x} holds {} keys and is {}.\n", aligned(group_table(*this)),
                   aligned(server_table(*this)), cluster, keys, headline(*this));
+  if (!topology.relays().empty() || !fixed_parts(topology.setting()).empty()) {
+    text += describe_topology() + "\n";
+  }
   const auto shown =
       std::ranges::find_if(servers, [](const Server& one) { return !one.page.empty(); });
   if (shown != servers.end()) {

@@ -142,6 +142,7 @@ struct ClusterStatus {
   uint64_t keys = 0;
   std::vector<Server> servers;
   std::vector<Group> groups;
+  pb::Topology topology;
   // Groups with fewer than three healthy replicas.
   std::vector<GroupId> under_replicated;
   // The keys that are not being served, according to each group's leader or, if it has none, a
@@ -158,6 +159,9 @@ struct ClusterStatus {
   // If servers are up on several sides of a fork (net/lineage.h): which of them hold what, and what
   // to do. Likewise if the directory in use is that of a side which is down. Otherwise "".
   std::string describe_sides() const;
+
+  // One sentence on how calls reach the homes, and one on what an operator has fixed, if anything.
+  std::string describe_topology() const;
 
   // Every group is founded and has a leader, and no rescue is under way.
   bool all_groups_led() const;

@@ -66,6 +66,8 @@ std::unique_ptr<AdminTask> drain_task(const AdminTask::Context& context, std::st
                                       Admin::Progress progress);
 std::unique_ptr<AdminTask> rescue_task(const AdminTask::Context& context, RescueRequest request);
 std::unique_ptr<AdminTask> reset_time_task(const AdminTask::Context& context);
+std::unique_ptr<AdminTask> topology_task(const AdminTask::Context& context,
+                                         pb::TopologySetting setting);
 // `engine` must take no turn once the task is gone.
 std::unique_ptr<AdminTask> verify_task(const AdminTask::Context& context, client::Engine& engine,
                                        Admin::Progress progress);

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "balance/topology.h"
 #include "base/clock.h"
 
 namespace roamtree::balance {
@@ -47,6 +48,8 @@ struct Settings {
   uint64_t max_order_pages = 8192;
   // An order that has had no effect after this many report periods is withdrawn.
   int order_life_reports = 25;
+
+  TopologySettings topology;
 
   // The report period for a cluster of this size.
   Duration period_for(size_t servers) const {

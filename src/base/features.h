@@ -94,6 +94,9 @@ inline constexpr FeatureLevel kTravel{4};
 // Whoever ships a read may ask a follower to confirm its home (walk/witnesses.h).
 inline constexpr FeatureLevel kWitnesses{5};
 
+// The directory names relays and a gap for links (balance/topology.h).
+inline constexpr FeatureLevel kTopology{5};
+
 // A group logs anchors for its members' steady clocks, and goes by those (group/group_time.h).
 inline constexpr FeatureLevel kAnchoredTime{4};
 

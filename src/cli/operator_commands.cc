@@ -1,6 +1,8 @@
 // The operator's commands. Each runs one task of admin/admin.h, and prints what came of it.
+#include <cmath>
 #include <memory>
 
+#include "balance/settings.h"
 #include "cli/commands.h"
 #include "cli/failure.h"
 #include "cli/terminal.h"
@@ -87,6 +89,52 @@ void add_reset_time(CLI::App& app, ClusterFlags& cluster) {
                       [&cluster] { report(admin::reset_cluster_time(cluster.admin_settings())); });
 }
 
+struct TopologyFlags {
+  std::optional<int> relays;
+  std::optional<double> gap_ms;
+  std::optional<bool> gather_leaders;
+  bool automatic = false;
+};
+
+bool parse_leaders(std::string_view flag, const std::string& text) {
+  const bool is_known = text == "gathered" || text == "spread";
+  return require_known(is_known ? std::optional(text == "gathered") : std::nullopt, flag, text,
+                       "gathered or spread");
+}
+
+void run_topology(const TopologyFlags& flags, const admin::AdminSettings& settings) {
+  pb::TopologySetting setting;
+  if (flags.relays) setting.set_relays(*flags.relays);
+  if (flags.gap_ms) setting.set_gap_us(std::lround(*flags.gap_ms * 1000));
+  if (flags.gather_leaders) setting.set_gather_leaders(*flags.gather_leaders);
+  const bool fixes_any = setting.ByteSizeLong() != 0;
+  if (flags.automatic && fixes_any) {
+    throw bad_input(
+        "--auto fixes nothing; leave it out, and whatever you do not name is automatic.");
+  }
+  if (flags.automatic || fixes_any) return report(admin::set_cluster_topology(settings, setting));
+  const admin::AdminResult result = admin::cluster_status(settings);
+  require_done(result);
+  print_lines(result.status.describe_topology());
+}
+
+// These flags are for measuring, and for a network that the planner misjudges. They are off because
+// the best topology changes with the load (journal/topology.md).
+void add_topology(CLI::App& app, ClusterFlags& cluster) {
+  const auto flags = std::make_shared<TopologyFlags>();
+  CLI::App& command = cluster.add_command(
+      app, "topology", "Show how calls reach the homes, or fix parts of that and free the rest",
+      [&cluster, flags] { run_topology(*flags, cluster.admin_settings()); });
+  add_parsed(command, "--relays", "N", flags->relays, between(0, int{balance::kMaxServers}),
+             "Send all calls through this many servers; 0 for none");
+  add_parsed(command, "--gap-ms", "MS", flags->gap_ms,
+             between(0.0, static_cast<double>(balance::kLongestFixedGap / 1.0ms)),
+             "How long a link's packets may wait to fill");
+  add_parsed(command, "--leaders", "gathered|spread", flags->gather_leaders, parse_leaders,
+             "Whether groups with the same members have one leader");
+  command.add_flag("--auto", flags->automatic, "Let the cluster choose everything, as at first");
+}
+
 }  // namespace
 
 void add_operator_commands(CLI::App& app, ClusterFlags& cluster) {
@@ -95,6 +143,7 @@ void add_operator_commands(CLI::App& app, ClusterFlags& cluster) {
   add_verify(app, cluster);
   add_drain(app, cluster);
   add_reset_time(app, cluster);
+  add_topology(app, cluster);
   add_rescue(app, cluster);
 }
 

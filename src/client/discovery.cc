@@ -33,6 +33,8 @@ constexpr Duration kDisputedTimeLife = 250ms;
 constexpr Duration kPromptTimeLife = 10s;
 // Far longer than a new directory takes to reach every server.
 constexpr Duration kDoubtPause = 5s;
+// Longer than any attempt waits for its answer.
+constexpr Duration kIdleLinkLife = 10s;
 const Bound kMostFormerServers{"former servers that a client remembers", 1000, /*least=*/0};
 
 }  // namespace
@@ -55,6 +57,29 @@ void Discovery::doubt() {
 
 void Discovery::ask_every_server() {
   for (const PeerId server : directory_.servers()) ask(server, clock_.now());
+}
+
+// Many servers bring the same news, and a directory may be large.
+void Discovery::catch_up(PeerId server, uint64_t version) {
+  if (version <= std::max(directory_.get().version(), sought_version_)) return;
+  sought_version_ = version;
+  hurry();
+  ask(server, clock_.now());
+}
+
+void Discovery::keep_in_touch_with(const routing::Relays& relays, Instant now) {
+  if (std::exchange(attached_to_, relays.first()) != relays.first()) attach_at_ = now;
+  if (attached_to_ == kNobody || !in_use_ || now < attach_at_) return;
+  attach_at_ = now + kRoutinePause;
+  const PeerId second = relays.second();
+  if (!transport_.has_link(second) || !directory_.seems_present(second)) ask(second, now);
+  wanted_ = true;
+  ask(attached_to_, now);
+  // Clients came to their relays together, and should not all close their links together.
+  for (const PeerId server : directory_.servers()) {
+    if (server == attached_to_ || server == second || !transport_.has_link(server)) continue;
+    if (random_.chance(0.1)) transport_.hang_up_if_idle(server, kIdleLinkLife);
+  }
 }
 
 // One older directory may be from a server that lags. A second, some time later, is believed.
@@ -165,6 +190,7 @@ void Discovery::ask(PeerId server, Instant now) {
   if (server == kNobody) return;
   pb::DirectoryQuery& query = *transport_.to(server).add_control()->mutable_directory_query();
   query.set_known_version(wants_whole_ ? 0 : directory_.get().version());
+  query.set_attaches(server == attached_to_ && directory_.is_relay(server));
   last_asked_ = server;
   asked_at_ = asked_at_of_[server] = now;
   unanswered_++;

@@ -14,6 +14,7 @@
 #include "base/random.h"
 #include "net/transport.h"
 #include "routing/directory.h"
+#include "routing/relays.h"
 
 namespace roamtree::client {
 
@@ -34,6 +35,12 @@ class Discovery {
   // Notes that the client is in use. It must then hear of new servers before the old ones go, even
   // if no call fails.
   void keep_fresh() { in_use_ = true; }
+  // Asks `server` if `version`, which it holds, is newer than the client's.
+  void catch_up(PeerId server, uint64_t version);
+  // Call this before `turn`. A client with relays puts its routine query to the first, which counts
+  // its clients by that. It keeps a link to the second too, and closes those that it no longer
+  // uses.
+  void keep_in_touch_with(const routing::Relays& relays, Instant now);
   void receive(pb::DirectoryAnswer& answer, PeerId from = kNobody);
   Instant turn();
 
@@ -89,6 +96,11 @@ class Discovery {
   size_t unanswered_ = 0;
   // Servers that have left the directory, oldest first. One may be back when all the rest are gone.
   std::vector<PeerId> former_servers_;
+  // The client's first relay, and when that is next told so.
+  PeerId attached_to_ = kNobody;
+  Instant attach_at_{};
+  // The newest directory that `catch_up` has asked for.
+  uint64_t sought_version_ = 0;
   PeerId last_asked_ = kNobody;
   Instant asked_at_{};
   // When each server was last asked, and when one last answered promptly.

@@ -74,7 +74,6 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   directory_.heard_from(PeerId{packet->sender()});
   if (packet->leaving()) directory_.suspect(PeerId{packet->sender()});
   heard_at_ = working.began();
-  if (packet->has_signal()) walker_.relays().note_signal(PeerId{packet->sender()}, heard_at_);
   const bool is_of_earlier_era = Era{packet->era()} < transport_.era();
   if (is_of_earlier_era) earlier_era_heard_at_ = heard_at_;
   hearing_ = PeerId{packet->sender()};
@@ -86,14 +85,33 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   if (!is_intact) return link_closed(from, true);
   for (pb::ControlMessage& message : *packet->mutable_control()) {
     for (const pb::Route& route : message.route_answer().routes()) walker_.routes().learn(route);
+    if (message.has_topology_notice()) heed(message.topology_notice(), PeerId{packet->sender()});
     const bool was_known = directory_.known();
     // A server that was given up must not lead the client back to its own directory.
     if (!message.has_directory_answer() || (was_known && is_of_earlier_era)) continue;
     discovery_.receive(*message.mutable_directory_answer(), PeerId{packet->sender()});
+    walker_.relays().follow_directory();
     if (was_known || !directory_.known()) continue;
     // Until now the client did not know that the packet was from its own cluster.
     transport_.note_era(Era{packet->era()});
     starting_ = pending_calls_.serials();
+  }
+}
+
+void Engine::heed(const pb::TopologyNotice& notice, PeerId server) {
+  discovery_.catch_up(server, notice.directory_version());
+  walker_.relays().transfer(server, PeerId{notice.take_relay()});
+}
+
+// A repeat is an attempt like any other. The first may still be answered, and a write stays in
+// doubt.
+void Engine::repeat_calls_at(PeerId relay, Instant now) {
+  for (const uint64_t serial : pending_calls_.serials()) {
+    PendingCall* pending = pending_calls_.find(serial);
+    if (pending == nullptr || !pending->sent_to || is_too_late(*pending, now)) continue;
+    if (pending->sent_to->server != relay || !pending->sent_to->is_relay) continue;
+    if (!walker_.relays().may_repeat()) return;
+    attempt(*pending);
   }
 }
 
@@ -121,6 +139,9 @@ Instant Engine::turn() {
   const Instant now = working->began();
   const WallTime wall = clock_.wall();
   if (std::exchange(has_copy_, false) || sleep_detector_.has_slept(now, wall)) take_new_identity();
+  routing::Relays& relays = walker_.relays();
+  if (relays.review(now) && !transit_.is_mid_packet(relays.first()))
+    repeat_calls_at(relays.first(), now);
   if (now >= orphans_due_) expire_orphans(now);
   while (PendingCall* pending = pending_calls_.due(now)) timer_fired(*pending);
   pings_.finish_due(now);
@@ -137,6 +158,7 @@ Instant Engine::turn() {
 
   if (!starting_.empty()) wake = now;
   wake = std::min(wake, pings_.turn());
+  discovery_.keep_in_touch_with(relays, now);
   wake = std::min(wake, discovery_.turn());
   wake = std::min(wake, locator_.turn());
   if (windows_.has_room_for_queued()) wake = now;
@@ -145,6 +167,7 @@ Instant Engine::turn() {
   // No answer is on its way, so callers that wait for theirs have nothing more to add.
   transport_.hurry_if_holding(pending_calls_.size());
   wake = std::min(wake, transport_.flush());
+  wake = std::min(wake, relays.watch());
   large_bytes_this_turn_ = 0;
   wake = std::min({wake, pending_calls_.next_due(), orphans_due_, abandoned_writes_.next_due()});
   sleep_detector_.note_turn(now, wall, pending_calls_.size() > 0 ? std::max(wake, now) : now);

@@ -169,12 +169,15 @@ class Engine final : public Process, private walk::Caller {
   void attempt(PendingCall& pending);
   void doubt_route_of(const PendingCall& pending);
   void skip_top();
+  void heed(const pb::TopologyNotice& notice, PeerId server);
+  void repeat_calls_at(PeerId relay, Instant now);
   void take_home_time(PendingCall& pending, const pb::Reply& reply);
 
   // As walk::Caller.
   bool may_ship(pb::Continuation& continuation, PeerId server) override;
   void deliver(pb::Reply& reply) override;
   bool is_retry(uint64_t call) override;
+  routing::Way way_of(uint64_t call) override;
   void find_route_elsewhere(Position at) override { locator_.want(at); }
   void note_fetch_reply(Instant sent_at, const pb::Reply& reply) override;
   bool may_be_in_transit(PeerId server, Instant sent_at) override;

@@ -17,8 +17,6 @@ constexpr int kTimeoutsBeforeDoubling = 5;
 constexpr int kMostDoublings = 2;
 // A chunk of a load is thousands of rows, and may queue behind many others.
 constexpr int kLoadTimeoutFactor = 5;
-// A call that is refused for overload goes round its relay once in this many attempts.
-constexpr int kOverloadsPerDirectAttempt = 4;
 // A call fetches its route again after any unanswered attempt, and once in this many refusals.
 constexpr int kRefusalsPerRouteCheck = 6;
 // Of the writes that have fetched one version of a leaf only one wins, and nothing gives a loser
@@ -246,10 +244,15 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
 bool Engine::is_retry(uint64_t call) {
   const PendingCall* pending = pending_calls_.find_on_wire(call);
   if (pending == nullptr || pending->timeouts > 0) return true;
-  // Overload is no reason to leave a relay, unless it is the relay's own, which only a try can
+  // Overload is no reason to leave a mirror, unless it is the relay's own, which only a try can
   // tell.
-  return pending->refusals > 0 &&
-         (!pending->overloaded || pending->refusals % kOverloadsPerDirectAttempt == 0);
+  return pending->refusals > 0 && (!pending->overloaded || way_of(call) == routing::Way::kDirect);
+}
+
+routing::Way Engine::way_of(uint64_t call) {
+  const PendingCall* pending = pending_calls_.find_on_wire(call);
+  return pending != nullptr ? routing::way_after(pending->timeouts, pending->refusals)
+                            : routing::Way::kDirect;
 }
 
 void Engine::attempt_queued_calls() {

@@ -32,7 +32,8 @@ ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, 
       replica_reconciler_(settings_, clock, host, transport, directory, graceful_shutdown_,
                           slow_server_detector_),
       planner_(settings_, clock, random, host, directory, gossip_),
-      reporter_(settings_, clock, transport, host, directory, identity_, planner_) {}
+      callers_(random, transport, directory),
+      reporter_(settings_, clock, transport, host, directory, identity_, planner_, callers_) {}
 
 void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
   if (!fatal_error().ok()) return;
@@ -67,6 +68,9 @@ void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
       return;
     case pb::ControlMessage::kDrainRequest:
       *answer(from).mutable_verdict() = planner_.drain(message.drain_request().address());
+      return;
+    case pb::ControlMessage::kSetTopology:
+      *answer(from).mutable_verdict() = planner_.fix_topology(message.set_topology());
       return;
     case pb::ControlMessage::kRescue:
       *answer(from).mutable_rescue_answer() = take_rescue_step(message.rescue(), host_);

@@ -43,6 +43,7 @@ class ControlPlane {
   // The reason why this server must stop, or ok. Check it after construction and after each turn.
   const store::Status& fatal_error() const { return gossip_.fatal_error(); }
   GracefulShutdown& graceful_shutdown() { return graceful_shutdown_; }
+  Callers& callers() { return callers_; }
 
  private:
   void receive(PeerId from, const pb::Report& report);
@@ -63,6 +64,7 @@ class ControlPlane {
   SlowServerDetector slow_server_detector_;
   ReplicaReconciler replica_reconciler_;
   PlannerRunner planner_;
+  Callers callers_;
   Reporter reporter_;
   Describe describer_;
   Instant tick_at_{};

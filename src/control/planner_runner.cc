@@ -36,14 +36,24 @@ void PlannerRunner::tick() {
   const Instant now = clock_.now();
   if (!planner_) {
     planner_.emplace(settings_.placement, random_, now);
+    topology_.emplace(settings_.placement, random_, now);
     term_ = top->term();
     proposed_ = {};
   }
-  if (top->applied_index() < proposed_ || now < plan_at_) return;
+  if (top->applied_index() < proposed_ || (now < plan_at_ && !topology_->is_urgent())) return;
   // A new cluster's first directory comes from its founding.
   if (logged.version() == 0) return propose(*top, directory_.get());
-  plan_at_ = now + settings_.placement.period_for(logged.servers_size());
-  std::optional<pb::Directory> next = planner_->plan(logged, now);
+  std::optional<pb::Directory> next;
+  if (now >= plan_at_) {
+    plan_at_ = now + settings_.placement.period_for(logged.servers_size());
+    next = planner_->plan(logged, now);
+  }
+  if (std::optional<pb::Topology> topology = topology_->plan(next ? *next : logged, now)) {
+    if (!next) next = logged;
+    next->set_version(logged.version() + 1);
+    topology->set_version(next->version());
+    *next->mutable_topology() = std::move(*topology);
+  }
   if (!next) return;
   note_founding_eras(*next, home::group_of(*top).rescue().era());
   propose(*top, *next);
@@ -53,6 +63,7 @@ pb::ControlMessage PlannerRunner::hear(const pb::Report& report) {
   pb::ControlMessage answer;
   if (const pb::Directory* logged = logged_directory()) {
     *answer.mutable_planner_advice() = planner_->hear(report, *logged, clock_.now());
+    topology_->hear(report, *logged, clock_.now(), *answer.mutable_planner_advice());
     return answer;
   }
   pb::NotPlanner& refusal = *answer.mutable_not_planner();
@@ -66,6 +77,13 @@ pb::ControlMessage PlannerRunner::hear(const pb::Report& report) {
 pb::Verdict PlannerRunner::drain(const std::string& address) {
   const pb::Directory* logged = logged_directory();
   return logged != nullptr ? planner_->drain(address, *logged) : pb::Verdict();
+}
+
+pb::Verdict PlannerRunner::fix_topology(const pb::TopologySetting& setting) {
+  const pb::Directory* logged = logged_directory();
+  // A directory that is on its way may have another setting.
+  if (logged == nullptr || host_.find(kTopGroup)->applied_index() < proposed_) return {};
+  return topology_->fix(setting, *logged);
 }
 
 const pb::Directory* PlannerRunner::logged_directory() const {

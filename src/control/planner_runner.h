@@ -6,6 +6,7 @@
 #include <string>
 
 #include "balance/planner.h"
+#include "balance/topology_planner.h"
 #include "control/gossip.h"
 #include "replica/host.h"
 
@@ -23,6 +24,7 @@ class PlannerRunner {
   // leader of group 0 as far as it is known.
   pb::ControlMessage hear(const pb::Report& report);
   pb::Verdict drain(const std::string& address);
+  pb::Verdict fix_topology(const pb::TopologySetting& setting);
 
  private:
   // The directory that group 0 has applied. Null unless this server is the planner, and so knows
@@ -40,6 +42,7 @@ class PlannerRunner {
   // The members below are valid for this term of group 0 only.
   replica::Term term_{};
   std::optional<balance::Planner> planner_;
+  std::optional<balance::TopologyPlanner> topology_;
   replica::LogIndex proposed_{};
   Instant plan_at_{};
 };

@@ -78,14 +78,15 @@ void add_landmarks(const replica::Host& host, pb::Activity& activity) {
 
 Reporter::Reporter(const ControlSettings& settings, const Clock& clock, net::Transport& transport,
                    replica::Host& host, routing::Directory& directory, const Identity& identity,
-                   PlannerRunner& local_planner)
+                   PlannerRunner& local_planner, Callers& callers)
     : settings_(settings),
       clock_(clock),
       transport_(transport),
       host_(host),
       directory_(directory),
       identity_(identity),
-      local_planner_(local_planner) {}
+      local_planner_(local_planner),
+      callers_(callers) {}
 
 void Reporter::tick() {
   const Instant now = clock_.now();
@@ -107,6 +108,7 @@ void Reporter::receive(const pb::PlannerAdvice& planner_advice) {
     return;
   }
   planner_advice_ = planner_advice;
+  callers_.transfer(planner_advice.client_transfers());
   silences_ = planner_advice.silences();
   const Instant described_at = clock_.now() - 1ms * planner_advice.stalls().age_ms();
   if (planner_advice.has_stalls() && (!stalls_ || described_at >= stalls_described_at_)) {
@@ -151,6 +153,7 @@ pb::Report Reporter::compose() const {
     report.mutable_stalls()->set_age_ms(age / 1ms);
   }
   transport_.meter().signal().state_with_rates(*report.mutable_signal());
+  *report.mutable_callers() = callers_.count(clock_.now());
   if (load_meter_ != nullptr) *report.mutable_load() = load_meter_->describe();
   for (replica::Replica* replica : host_.replicas()) {
     if (replica->can_serve()) *report.add_groups() = describe(*replica);

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "balance/load_meter.h"
+#include "control/callers.h"
 #include "control/identity.h"
 #include "control/planner_runner.h"
 #include "net/transport.h"
@@ -27,7 +28,7 @@ class Reporter {
  public:
   Reporter(const ControlSettings& settings, const Clock& clock, net::Transport& transport,
            replica::Host& host, routing::Directory& directory, const Identity& identity,
-           PlannerRunner& local_planner);
+           PlannerRunner& local_planner, Callers& callers);
 
   void tick();
   // Keeps the advice, or forwards it if it is for another server.
@@ -56,6 +57,7 @@ class Reporter {
   routing::Directory& directory_;
   const Identity& identity_;
   PlannerRunner& local_planner_;
+  Callers& callers_;
 
   const balance::LoadMeter* load_meter_ = nullptr;
   Instant report_at_{};

@@ -68,6 +68,16 @@ void add_traffic(const ServerSnapshot& snapshot, Exposition& out) {
                 balance::count_at(tally.handovers(), reason),
                 {{"reason", absl::AsciiStrToLower(pb::Handover::Reason_Name(reason))}});
   }
+  out.gauge("roamtree_relays", "The cluster's relays; 0 while clients go straight to the homes.",
+            snapshot.gauges.at("relays"));
+  out.gauge("roamtree_is_relay", "Whether this server is one of them.",
+            snapshot.gauges.at("is_relay"));
+  out.gauge("roamtree_gap_seconds", "How long a link's packets may wait to fill.",
+            snapshot.gauges.at("gap_seconds"));
+  out.gauge("roamtree_clients", "The clients that have called it in the last two seconds.",
+            snapshot.gauges.at("clients"));
+  out.gauge("roamtree_attached_clients", "Those of them whose first relay it is.",
+            snapshot.gauges.at("attached_clients"));
   out.gauge("roamtree_mirror_bytes", "The memory that its mirrors take.",
             snapshot.gauges.at("mirror_bytes"));
   out.gauge("roamtree_time_price", "How short of time it is: 1 when idle, 100 when saturated.",

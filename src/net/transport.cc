@@ -146,6 +146,15 @@ void Transport::hang_up(PeerId server) {
   link_closed(link);
 }
 
+void Transport::hang_up_if_idle(PeerId server, Duration length) {
+  Peer& peer = peer_for(server);
+  const Duration idle =
+      std::min({clock_.now() - peer.sent_at, silence_of(server), time_since_transfer(server)});
+  if (peer.due_at != kNever || idle < length) return;
+  hang_up(server);
+  peer.redial_at = {};
+}
+
 pb::Packet& Transport::to(PeerId peer) { return schedule(peer, flow::Urgency::kAtOnce).packet; }
 
 void Transport::post(PeerId peer, flow::Urgency urgency, const pb::Continuation& continuation) {

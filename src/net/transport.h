@@ -107,6 +107,8 @@ class Transport {
   LinkId connect(PeerId peer);
   // Closes the link that was dialled to a server, so that its name is looked up again.
   void hang_up(PeerId server);
+  // The same if the link has carried nothing for so long. The server can be dialled again at once.
+  void hang_up_if_idle(PeerId server, Duration length);
 
   // The packet that `peer` will get at the next flush.
   pb::Packet& to(PeerId peer);

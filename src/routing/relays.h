@@ -1,24 +1,19 @@
-// Whether a client should reach a home through a relay, and which server is its relay.
+// A client's choice among the relays that the directory names (balance/topology.h).
 //
-// When many clients each send a home a few operations at a time, the home is limited by the packets
-// and not by the work in them. A *relay* is another server, which gathers its clients' operations
-// into one packet for each home, or answers them from its own copies. Nobody appoints relays. Each
-// client decides from the signals in the packets that it gets (flow/signal.h):
+// A *relay* is a server that gathers its clients' operations into one packet for each home. A
+// client sends everything through its *first* relay, and keeps a *second* in reserve, in another
+// zone if there is one. It draws both at random, and keeps them for as long as they are listed.
+// Chance alone leaves some relays with far more clients than others, so a relay may tell a client
+// to take another.
 //
-// - Whether. When a home's packets cost it more than a detour would (flow/batching.h), and a
-// relay's
-//   time is much cheaper, the client relays to it for a few seconds, and then tries going direct.
-//   If that home is *hot*, with well over its share of the client's operations, the client is one
-//   of a crowd, and meanwhile relays to any home that turns hot.
-// - Which. Every relay costs each home a stream of packets, so they should be few. All clients rank
-//   the servers alike, and choose among the first that have time to spare. They leave a relay that
-//   is short of time quickly, and drift back towards the first ranks slowly. Each does so by
-//   chance, so that they do not move as a herd.
+// A relay that is silent for much longer than usual, while it owes answers, has *stalled*. The
+// client then uses the second until the first is heard again, and sends the calls that were out
+// once more. Those repeats have a budget, so they cannot add much to an overload. If both relays
+// are suspected (directory.h), the client goes straight to the homes. So a stale list costs time,
+// and never an answer.
 //
-// See journal/relays-by-price.md.
+// See journal/topology.md.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include <vector>
 
@@ -28,67 +23,64 @@
 
 namespace roamtree::routing {
 
-// The servers that may be relays, in the order in which clients fill them.
-std::vector<PeerId> relay_order(const pb::Directory& directory);
+// How one attempt should reach its home.
+enum class Way : uint8_t { kUsualRelay, kOtherRelay, kDirect };
+
+// The way for a request whose earlier attempts have failed so often. The fault may be a relay's, or
+// lie between all relays and the home, so a request that keeps failing tries each way in turn.
+Way way_after(int timeouts, int refusals);
 
 class Relays {
  public:
   Relays(Random& random, const Directory& directory, const net::Transport& transport)
       : random_(random), directory_(directory), transport_(transport) {}
 
-  // Call this when a server has stated its signal.
-  void note_signal(PeerId server, Instant now);
-  // An operation is about to be shipped to `home`. Returns the relay that it should go through, or
-  // kNobody.
-  PeerId relay_for(PeerId home, Instant now);
+  // Call this whenever the directory may have changed.
+  void follow_directory();
+  // `from` has asked the client to make `relay` its first.
+  void transfer(PeerId from, PeerId relay);
+
+  // Each is kNobody if there is none.
+  PeerId first() const { return first_; }
+  PeerId second() const { return second_; }
+  // The relay for an attempt, or kNobody if it should go straight to its home.
+  PeerId relay_for(Way way) {
+    if (way != Way::kUsualRelay) return way == Way::kOtherRelay ? other_ : kNobody;
+    shipped_++;
+    return usual_;
+  }
+
+  // Call this in each turn, before anything is shipped. Returns whether the first relay has just
+  // stalled, so that the calls which are out there should be repeated.
+  bool review(Instant now);
+  // Takes one such repeat from the budget, if any is left.
+  bool may_repeat();
+  // Call this after the transport's flush. Returns when `review` is next needed.
+  Instant watch();
 
  private:
-  struct MeanPrice {
-    float price;
-    Instant at;
-  };
-
-  void count_shipment(PeerId home);
-  bool is_relayed(PeerId home, Instant now) const;
-  bool is_hot(PeerId home) const;
-  bool is_many(size_t shipments) const;
-  void note_price(PeerId server, Instant now);
-  float price_of(PeerId server) const;
-  void note_wait(Instant now);
-  bool has_stalled(Instant now) const;
-  void review(Instant now);
-  void rank_servers();
-  bool is_eligible(PeerId server) const;
-  PeerId choose(size_t breadth);
-  void move_to(PeerId relay, Instant now);
+  void take_first(PeerId relay);
+  PeerId draw_second();
+  void choose_ways();
+  Duration patience() const;
 
   Random& random_;
   const Directory& directory_;
   const net::Transport& transport_;
 
-  // Recent operations by home, and their sum.
-  absl::flat_hash_map<PeerId, uint32_t> shipments_;
-  size_t all_shipments_ = 0;
-  // Until when all hot homes are relayed to, and until when each of the others is.
-  Instant crowd_until_{};
-  absl::flat_hash_map<PeerId, Instant> relayed_until_;
+  std::vector<PeerId> listed_;
+  PeerId first_ = kNobody;
+  PeerId second_ = kNobody;
+  // Those of the two that can be used now, the better one first.
+  PeerId usual_ = kNobody;
+  PeerId other_ = kNobody;
 
-  absl::flat_hash_map<PeerId, MeanPrice> mean_prices_;
-  Instant heard_at_{};
-
-  uint64_t ranked_version_ = 0;
-  std::vector<PeerId> order_;
-  // A hash of each server's machine.
-  absl::flat_hash_map<PeerId, size_t> machines_;
-
-  PeerId relay_ = kNobody;
-  Instant chosen_at_{};
-  Instant review_at_{};
-  // The present wait for the relay, as far as it has been seen, and the longest that it ended
-  // lately.
+  // Since when the first relay has owed an answer, and the longest such wait that has ended lately.
   Instant waiting_since_ = kNever;
-  Duration waited_{};
   Duration longest_wait_{};
+  bool has_stalled_ = false;
+  // The attempts that have not yet paid for a repeat.
+  uint64_t shipped_ = 0;
 };
 
 }  // namespace roamtree::routing

@@ -110,19 +110,26 @@ void Server::receive(LinkId from, std::string_view bytes) {
   const bool backlogged =
       RT_REACHED_IF("bound: a caller's unread replies", transport_.is_backlogged(sender));
   const uint32_t owner = hash_of_owner(network_.owner_of(from));
+  size_t operations = 0;
   transport_.for_each_continuation([&](pb::Continuation& continuation) {
     if (continuation.owner() == 0) continuation.set_owner(owner);
     if (continuation.owner() != 0) {
       continuation.set_priority(demand_.add(continuation.owner(), rows_asked_by(continuation)));
     }
     admit(sender, continuation, backlogged);
+    operations++;
   });
+  control_plane_.callers().note_operations(from, sender, operations);
 }
 
 void Server::receive_control(LinkId from, const pb::Packet& packet) {
   const PeerId sender{packet.sender()};
   control_admission_.admit(from, packet.control_size(), [&](int index) {
-    control_plane_.receive(sender, packet.control(index));
+    const pb::ControlMessage& message = packet.control(index);
+    if (message.has_directory_query() && directory_.known()) {
+      control_plane_.callers().note_query(from, sender, message.directory_query());
+    }
+    control_plane_.receive(sender, message);
     transport_.encode_control(sender);
   });
 }
@@ -259,6 +266,11 @@ std::vector<std::pair<std::string, double>> Server::gauges() {
   const walk::Prices prices = busiest != nullptr ? busiest->prices : walk::Prices{};
   const walk::Upkeep upkeep = busiest != nullptr ? busiest->history.upkeep() : walk::Upkeep{};
   return {
+      {"relays", directory_.topology().relays_size()},
+      {"is_relay", directory_.is_relay(transport_.self()) ? 1 : 0},
+      {"gap_seconds", directory_.gap() / 1.0s},
+      {"clients", control_plane_.callers().last_counts().clients()},
+      {"attached_clients", control_plane_.callers().last_counts().attached()},
       {"mirror_bytes", homes_.walker().ranges().bytes()},
       {"mirror_leaves_of_busiest", busiest != nullptr ? busiest->mirror.leaf_count() : 0},
       {"price_of_shipping_ns", prices.read},

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "routing/relays.h"
 #include "walk/continuation.h"
 
 namespace roamtree::walk {
@@ -20,6 +21,7 @@ class Caller {
   virtual void deliver(pb::Reply& reply) = 0;
   // Whether an earlier attempt of the same call has failed.
   virtual bool is_retry(uint64_t /*call*/) { return false; }
+  virtual routing::Way way_of(uint64_t /*call*/) { return routing::Way::kUsualRelay; }
   // The top branch is out of reach, and a call needs the route for this position.
   virtual void find_route_elsewhere(Position /*at*/) {}
   // These two let a fetch wait for as long as its answer may be queued on a narrow link.

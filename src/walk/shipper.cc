@@ -50,10 +50,12 @@ void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
   }
   if (local_homes_ != nullptr && refuses_for_backlog(continuation, server)) return;
   if (caller_ != nullptr) detours_.prepare(continuation, server);
-  if (const PeerId relay = relay_for(continuation, server); relay != kNobody && relay != server) {
+  if (const PeerId relay = relay_for(continuation); relay != kNobody && continuation.has_fetch()) {
+    server = relay;
+  } else if (relay != kNobody && relay != server) {
     counters_.relayed++;
     continuation.set_relay_to(raw(std::exchange(server, relay)));
-    why = "the home is short of packets, so this goes through a relay";
+    why = "the cluster has many clients, so this goes through a relay";
   }
   if (continuation.path().empty() && !note_departure(continuation, server)) return;
   if (!continuation.has_fetch() && !continuation.has_check()) {
@@ -73,27 +75,23 @@ void Shipper::post(PeerId server, pb::Continuation& continuation) {
   transport_.post(server, Urgency::kBatched, continuation);
 }
 
-PeerId Shipper::relay_for(const pb::Continuation& continuation, PeerId home) {
-  if (caller_ == nullptr || continuation.has_fetch()) return kNobody;
-  const PeerId relay = relays_.relay_for(home, clock_.now());
-  return relay == kNobody || must_go_direct(continuation) ? kNobody : relay;
+// A load fills its packets already, and so do the whole nodes that the fetch policy asks a home
+// for.
+PeerId Shipper::relay_for(const pb::Continuation& continuation) {
+  if (relays_.first() == kNobody || is_load(continuation)) return kNobody;
+  if (continuation.has_fetch() && (!continuation.fetch().top() || top_is_failing_)) return kNobody;
+  const bool is_call = !continuation.has_fetch() && !continuation.has_check();
+  return relays_.relay_for(is_call ? caller_->way_of(continuation.call())
+                                   : routing::Way::kUsualRelay);
 }
 
-// Two things bypass the relay: a retry, in case the relay was at fault, and a load, which fills its
-// packet already.
-bool Shipper::must_go_direct(const pb::Continuation& continuation) const {
-  return is_load(continuation) ||
-         (!continuation.has_check() && caller_->is_retry(continuation.call()));
-}
-
-// The caller names the home, because only the caller would notice that the home has stopped
-// answering.
+// A relay finds out once, for all its clients, that a home has stopped answering it.
 bool Shipper::relay(pb::Continuation& continuation) {
   RT_REACHED("relay: a continuation was passed on");
   const flow::Timing timing(transport_.meter(), flow::Work::kForward);
   const PeerId home{continuation.relay_to()};
   continuation.clear_relay_to();
-  if (!can_relay_to(home)) return false;
+  if (!can_relay_to(home) || detours_.has_stopped_answering(home)) return false;
   if (refuses_for_backlog(continuation, home)) return true;
   counters_.relayed++;
   post(home, continuation);

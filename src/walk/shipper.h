@@ -1,6 +1,6 @@
 // Sends continuations towards their homes, and their replies back. A continuation goes straight to
-// the home, or through a relay: a server that gathers many clients' operations into few packets for
-// a home that is short of them (routing/relays.h).
+// the home, or through a relay: a server that gathers many clients' operations into few packets
+// (routing/relays.h).
 //
 // Each server adds the sender to a continuation's path, so a reply can always retrace that path. A
 // continuation that cannot be sent is refused: none is dropped here.
@@ -44,14 +44,16 @@ class Shipper {
   // nest. `replies` must be empty. Returns false if there were none.
   bool take_own_replies(Replies& replies);
 
+  // A client asks its relay for the nodes of the top branch, except while that keeps failing.
+  void set_top_is_failing(bool is_failing) { top_is_failing_ = is_failing; }
+
   routing::Detours& detours() { return detours_; }
   routing::Relays& relays() { return relays_; }
 
  private:
   void post(PeerId server, pb::Continuation& continuation);
   PeerId next_server(const pb::Continuation& continuation);
-  PeerId relay_for(const pb::Continuation& continuation, PeerId home);
-  bool must_go_direct(const pb::Continuation& continuation) const;
+  PeerId relay_for(const pb::Continuation& continuation);
   bool refuses_for_backlog(const pb::Continuation& continuation, PeerId server);
   bool note_departure(pb::Continuation& continuation, PeerId server);
   pb::Reply& reply_along(std::span<const uint64_t> path, bool retraces, flow::Urgency urgency);
@@ -68,6 +70,7 @@ class Shipper {
   routing::Relays relays_{random_, directory_, transport_};
   routing::Detours detours_{clock_, transport_, directory_};
   Replies own_replies_;
+  bool top_is_failing_ = false;
 };
 
 }  // namespace roamtree::walk

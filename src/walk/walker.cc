@@ -331,6 +331,7 @@ void Walker::fetch_failed(Fetch fetch, pb::Reply::Status status) {
 void Walker::note_top_fetch(const Fetch& fetch, bool has_failed) {
   if (caller_ == nullptr || !fetch.wanted.tree_level.top) return;
   top_failures_ = has_failed ? std::min(top_failures_, kTopFailuresExcused) + 1 : 0;
+  shipper_.set_top_is_failing(has_failed);
   if (top_failures_ <= kTopFailuresExcused) return;
   if (fetch.doubts_route) caller_->find_route_elsewhere({fetch.key, fetch.before});
   for (const pb::Continuation& waiting : fetch.waiting) {

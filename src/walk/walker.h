@@ -13,7 +13,7 @@
 //    themselves (client/locator.h).
 // 3. Fetch or ship (`enter_branch`). A read of a range that is worth mirroring stays
 //    here, and is answered once the home has brought the mirror up to date (checks.h). Everything
-//    else is shipped towards the home (shipper.h), through a relay if the home is short of packets.
+//    else is shipped towards the home (shipper.h), through a relay if the directory names any.
 // 4. Arrive (`arrive`). A relay's walker makes the same choice again, with its own mirrors. Any
 // other
 //    server's gives the continuation to the home, if it leads the group, and otherwise ships it on.

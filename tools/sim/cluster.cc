@@ -152,6 +152,13 @@ std::string Cluster::reset_time() {
   return problem_in(administer(&admin::Admin::reset_time));
 }
 
+std::string Cluster::fix_relays(uint32_t count) {
+  pb::TopologySetting setting;
+  setting.set_relays(count);
+  setting.set_gather_leaders(false);
+  return problem_in(administer([=](auto& admin, auto done) { admin.set_topology(setting, done); }));
+}
+
 admin::ClusterStatus Cluster::status() {
   set_wall_error(admin_.host(), 0s);
   return administer(&admin::Admin::status).status;

@@ -90,6 +90,8 @@ class Cluster {
   [[nodiscard]] std::string drain(const SimulatedServer& server);
   admin::AdminResult rescue(const admin::RescueRequest& request);
   [[nodiscard]] std::string reset_time();
+  // Has the planner name this many relays, and leave the leaders where they are.
+  [[nodiscard]] std::string fix_relays(uint32_t count);
   admin::ClusterStatus status();
   // Until every group has a leader and three healthy replicas, and no outage has another cause
   // than those excused.

@@ -5,7 +5,6 @@
 #include <ranges>
 #include <set>
 
-#include "routing/relays.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -26,12 +25,7 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
 
   void SetUp() override {
     found(cluster);
-    relay = &cluster.server(routing::relay_order(cluster.directory()).at(0));
-    for (const GroupId group : cluster.data_groups()) {
-      if (&cluster.home_of("seat") != relay) break;
-      if (&cluster.leader_of(group) == relay) continue;
-      ASSERT_EQ(cluster.move({}, group), "");
-    }
+    relay = &relay_around("seat", cluster);
     ASSERT_TRUE(cluster.add_client(Policy::kRoute).put("seat", "0").ok());
     for (size_t i = 0; i < kCrowd; i++) cluster.add_client();
     // So that a write can be acknowledged while the answer to an earlier check is on its way.
@@ -121,20 +115,8 @@ class RelayedCrowd : public ::testing::TestWithParam<bool> {
   }
 
   void expect_reads_to_outlast_a_pause_of(SimulatedServer& server, Duration longest) {
-    // All the others seem short of packets, until every client has come to the one relay.
-    const auto claim = [&](Duration overhead) {
-      for (SimulatedServer& other : cluster.servers()) {
-        if (&other != relay) other.host().claim_for_each_turn(overhead);
-      }
-    };
-    const Instant began = cluster.now();
-    claim(20ms);
-    read_for(1000ms);
-    claim(0ms);
-    read_for(began + 1400ms - cluster.now());
+    read_for(1400ms);
     expect_reads_to_be_checked_through_the_relay(500ms);
-    // A client may try going direct again after this long.
-    ASSERT_LT(cluster.now() - began, 2s);
     server.host().pause();
     EXPECT_LT(read_for(1500ms), longest);
     EXPECT_LT(read_for(200ms), 100ms);
@@ -159,9 +141,7 @@ TEST_P(RelayedCrowd, GoesRoundARelayThatRefusesEverything) {
   relay->settings.max_operations_per_turn = 0;
   relay->start();
   cluster.wait(1s);
-  for (SimulatedServer& other : cluster.servers()) {
-    if (&other != relay) other.host().claim_for_each_turn(20ms);
-  }
+  ASSERT_EQ(cluster.directory().topology().relays(0), raw(relay->id()));
   EXPECT_LT(read_for(2s), 1s);
 }
 

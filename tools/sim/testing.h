@@ -79,6 +79,21 @@ inline GroupId group_other_than(std::initializer_list<GroupId> taken, Cluster& c
       groups, [&](GroupId group) { return std::ranges::count(taken, group) == 0; });
 }
 
+// Gives the cluster this many relays, none of which is the key's home. Returns the first.
+inline SimulatedServer& relay_around(const std::string& key, Cluster& cluster, uint32_t count = 1) {
+  EXPECT_EQ(cluster.fix_relays(count), "");
+  const pb::Topology topology = cluster.directory().topology();
+  const auto is_relay = [&](const SimulatedServer& server) {
+    return std::ranges::count(topology.relays(), raw(server.id())) != 0;
+  };
+  for (const GroupId group : cluster.data_groups()) {
+    if (!is_relay(cluster.home_of(key))) break;
+    if (is_relay(cluster.leader_of(group))) continue;
+    EXPECT_EQ(cluster.move({}, group), "");
+  }
+  return cluster.server(PeerId{topology.relays(0)});
+}
+
 // One of Server::counters, summed over the servers.
 inline double total_of(std::string_view counter, Cluster& cluster) {
   double sum = 0;

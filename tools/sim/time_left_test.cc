@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "home/group_state_machine.h"
-#include "routing/relays.h"
 #include "sim/testing.h"
 #include "walk/policy.h"
 
@@ -98,18 +97,9 @@ class TimeLeftAtARelay : public TimeLeft {
 };
 
 TEST_F(TimeLeftAtARelay, IsRightAtALeap) {
-  const SimulatedServer* relay = &cluster.server(routing::relay_order(cluster.directory()).at(0));
-  for (const GroupId group : cluster.data_groups()) {
-    if (&cluster.home_of("seat") != relay) break;
-    if (&cluster.leader_of(group) == relay) continue;
-    ASSERT_EQ(cluster.move({}, group), "");
-  }
+  relay_around("seat", cluster);
   for (int crowd = 0; crowd < 8; crowd++) cluster.add_client();
   const check::Call read{.kind = check::Kind::kGet, .key = "seat"};
-  // All the others seem short of packets, so that clients come to the relay.
-  for (SimulatedServer& other : cluster.servers()) {
-    if (&other != relay) other.host().claim_for_each_turn(20ms);
-  }
   EXPECT_LT(worst_error_ms_at_a_leap(read), kMostErrorMs);
   EXPECT_GT(total_of("mirrored_reads", cluster), 500);
 }

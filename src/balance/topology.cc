@@ -1,0 +1,232 @@
+#include "balance/topology.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+
+namespace roamtree::balance {
+namespace {
+
+using Servers = std::span<const TopologyServer>;
+using Chosen = std::vector<const TopologyServer*>;
+
+// In a virtual network most of a packet's cost is outside the process, and shows only as delay. A
+// server with this much is short of packets at a quarter of the usual number.
+constexpr Duration kTellingDelay = 2ms;
+constexpr uint32_t kFewerIfDelayed = 4;
+
+// Relays are short of time above both of the first shares, and have plenty below the last.
+constexpr float kMostBusy = 0.8F;
+constexpr float kMostWork = 0.45F;
+constexpr float kLittleWork = 0.2F;
+
+// In choosing a relay, so much delay counts as a busy core, and leading as a part of one.
+constexpr Duration kDelayLikeACore = 8ms;
+constexpr double kLoadOfLeading = 0.25;
+
+// Gathering gives a leader the work of this many. It ends at the first share of the leaders' time,
+// and begins if they would stay below the second.
+constexpr size_t kServersPerLeader = 3;
+constexpr float kMostLeadersWork = 0.55F;
+constexpr float kLittleLeadersWork = 0.35F;
+
+// The gap leaves a relay this share of its time for other things than packets.
+constexpr double kShareBesidePackets = 0.5;
+constexpr Duration kShortestGap = 1ms;
+constexpr Duration kLongestGap = 5ms;
+constexpr Duration kGapStep = 500us;
+
+Chosen relays_of(const pb::Topology& topology, Servers servers) {
+  Chosen relays;
+  for (const uint64_t relay : topology.relays()) {
+    const auto found = std::ranges::find(servers, PeerId{relay}, &TopologyServer::id);
+    if (found != servers.end()) relays.push_back(&*found);
+  }
+  return relays;
+}
+
+template <typename Value>
+Value median_of(const Chosen& relays, Value TopologyServer::*figure) {
+  std::vector<Value> values;
+  for (const TopologyServer* relay : relays) values.push_back(relay->*figure);
+  std::ranges::sort(values);
+  return values.empty() ? Value{} : values[(values.size() - 1) / 2];
+}
+
+bool needs_relays(const pb::Topology& current, Servers servers, Demand demand,
+                  const TopologySettings& settings) {
+  if (current.relays().empty()) {
+    return demand.clients >= settings.many_clients &&
+           std::ranges::any_of(servers, [&](const TopologyServer& server) {
+             return is_short_of_packets(server, settings);
+           });
+  }
+  // Below this, no server would be short of packets even if each operation came alone.
+  return demand.clients * 3 >= uint64_t{settings.many_clients} * 2 &&
+         demand.busiest_operations_per_s * kFewerIfDelayed >= settings.many_packets_per_s;
+}
+
+// Each relay costs every home a link, so there are no more than the clients or their work need.
+size_t count_relays(const Chosen& relays, size_t listed, Servers servers, Demand demand,
+                    bool is_settled) {
+  absl::flat_hash_set<std::string_view> machines;
+  for (const TopologyServer& server : servers) machines.insert(server.machine);
+  const auto root = static_cast<size_t>(std::lround(std::sqrt(demand.clients)));
+  const size_t least = std::max<size_t>(std::min(root, machines.size() / 3), 2);
+  const size_t step = (listed + 3) / 4;
+  const float work = median_of(relays, &TopologyServer::work);
+  size_t wanted = listed;
+  if (is_settled && work > kMostWork && median_of(relays, &TopologyServer::busy) > kMostBusy) {
+    wanted += step;
+  } else if (is_settled && work < kLittleWork && listed > least + least / 8) {
+    wanted -= step;
+  }
+  return std::max(std::min(wanted, machines.size() * 2 / 3), least);
+}
+
+// Adds the best of the other servers, one at a time.
+void add_relays(Chosen& relays, size_t wanted, Servers servers) {
+  absl::flat_hash_map<std::string_view, double> machine_loads;
+  Chosen others;
+  for (const TopologyServer& server : servers) {
+    machine_loads[server.machine] += server.busy + 1.0 * server.delay / kDelayLikeACore;
+    if (std::ranges::count(relays, &server) == 0) others.push_back(&server);
+  }
+  absl::flat_hash_map<std::string_view, int> on_machine;
+  absl::flat_hash_map<std::string_view, int> in_zone;
+  // Each group needs a member that is no relay, to lead it.
+  absl::flat_hash_map<PeerId, int> among_fellows;
+  const auto note = [&](const TopologyServer* relay) {
+    on_machine[relay->machine]++;
+    in_zone[relay->zone]++;
+    for (const PeerId fellow : relay->fellows) among_fellows[fellow]++;
+  };
+  const auto rank = [&](const TopologyServer* server) {
+    return std::tuple(on_machine[server->machine], in_zone[server->zone], among_fellows[server->id],
+                      machine_loads[server->machine] + (server->leads ? kLoadOfLeading : 0));
+  };
+  std::ranges::for_each(relays, note);
+  while (relays.size() < wanted && !others.empty()) {
+    const auto best = std::ranges::min_element(others, {}, rank);
+    note(relays.emplace_back(*best));
+    others.erase(best);
+  }
+}
+
+// Relaying itself makes a machine busier, so a relay's delay is compared with that of the others.
+void replace_worst_relay(Chosen& relays, Servers servers) {
+  const Duration bearable = 3 * median_of(relays, &TopologyServer::delay) + kTellingDelay;
+  const TopologyServer* worst = *std::ranges::max_element(relays, {}, &TopologyServer::delay);
+  if (worst->delay <= bearable) return;
+  Chosen changed;
+  std::ranges::remove_copy(relays, std::back_inserter(changed), worst);
+  add_relays(changed, relays.size(), servers);
+  if (changed.back()->delay < bearable / 2) relays = std::move(changed);
+}
+
+// In each gap, a relay sends and receives a packet for each of its clients and each gathered home.
+Duration choose_gap(const Chosen& relays, Servers servers, Demand demand) {
+  const auto links = static_cast<double>(
+      size_t{demand.clients / relays.size() + servers.size() / kServersPerLeader});
+  const auto gap =
+      2 * links * median_of(relays, &TopologyServer::packet_cost) / (1 - kShareBesidePackets);
+  return std::clamp(std::lround(gap / kGapStep) * kGapStep, kShortestGap, kLongestGap);
+}
+
+// Leaders are gathered while packets are what the servers are short of, and spread while cores are.
+bool has_cores_to_gather(const pb::Topology& current, Servers servers, bool is_settled) {
+  if (!is_settled) return current.gather_leaders();
+  float work = 0;
+  for (const TopologyServer& server : servers) {
+    if (server.leads && std::ranges::count(current.relays(), raw(server.id)) == 0)
+      work += server.work;
+  }
+  const float for_each_leader = work * kServersPerLeader / static_cast<float>(servers.size());
+  return for_each_leader < (current.gather_leaders() ? kMostLeadersWork : kLittleLeadersWork);
+}
+
+}  // namespace
+
+Demand demand_on(Servers servers) {
+  Demand demand;
+  uint64_t attached = 0;
+  uint64_t to_relays = 0;
+  uint64_t forwarded = 0;
+  for (const TopologyServer& server : servers) {
+    const pb::CallerCounts& callers = server.callers;
+    demand.clients = std::max<uint64_t>(demand.clients, callers.clients());
+    demand.busiest_operations_per_s =
+        std::max(demand.busiest_operations_per_s,
+                 uint64_t{callers.operations_per_s()} + callers.forwarded_per_s());
+    attached += callers.attached();
+    if (callers.attached() != 0) to_relays += callers.operations_per_s();
+    forwarded += callers.forwarded_per_s();
+  }
+  demand.clients = std::max(demand.clients, attached);
+  // What relays answer from their mirrors might all be for one home.
+  demand.busiest_operations_per_s += to_relays - std::min(to_relays, forwarded);
+  return demand;
+}
+
+bool is_short_of_packets(const TopologyServer& server, const TopologySettings& settings) {
+  const uint64_t weight = server.delay >= kTellingDelay ? kFewerIfDelayed : 1;
+  return server.callers.packets_per_s() * weight >= settings.many_packets_per_s;
+}
+
+pb::Topology choose_topology(const pb::Topology& current, Servers servers, Demand demand,
+                             bool is_settled, const TopologySettings& settings) {
+  const pb::TopologySetting& fixed = current.setting();
+  Chosen relays = relays_of(current, servers);
+  size_t wanted = fixed.relays();
+  if (!fixed.has_relays() && needs_relays(current, servers, demand, settings)) {
+    wanted = count_relays(relays, current.relays_size(), servers, demand, is_settled);
+  }
+  relays.resize(std::min(relays.size(), wanted));
+  if (relays.size() < wanted) {
+    add_relays(relays, wanted, servers);
+  } else if (is_settled && !relays.empty()) {
+    replace_worst_relay(relays, servers);
+  }
+
+  Duration gap{};
+  if (!relays.empty()) {
+    gap = 1us * current.gap_us();
+    const Duration best = choose_gap(relays, servers, demand);
+    const bool is_far_off = 3 * std::chrono::abs(best - gap) > std::max(best, gap);
+    if (gap == 0ns || std::ssize(relays) != current.relays_size() || (is_settled && is_far_off)) {
+      gap = best;
+    }
+  }
+  pb::Topology next = current;
+  next.clear_relays();
+  for (const TopologyServer* relay : relays) next.add_relays(raw(relay->id));
+  next.set_gap_us(fixed.has_gap_us() ? fixed.gap_us() : gap / 1us);
+  const bool gathers = !relays.empty() && (current.relays().empty() ||
+                                           has_cores_to_gather(current, servers, is_settled));
+  next.set_gather_leaders(fixed.has_gather_leaders() ? fixed.gather_leaders() : gathers);
+  return next;
+}
+
+std::map<PeerId, std::vector<PeerId>> even_out_clients(const pb::Topology& topology,
+                                                       Servers servers) {
+  std::vector<std::pair<uint32_t, PeerId>> shares;
+  for (const TopologyServer* relay : relays_of(topology, servers)) {
+    shares.emplace_back(relay->callers.attached(), relay->id);
+  }
+  // This bounds the work and the advice, whatever the reports say.
+  constexpr int kMostTransfers = 1000;
+  std::map<PeerId, std::vector<PeerId>> transfers;
+  for (int count = 0; count < kMostTransfers && !shares.empty(); count++) {
+    const auto [fewest, most] = std::ranges::minmax_element(shares);
+    if (most->first - fewest->first <= 1 + most->first / 32) break;
+    most->first--;
+    fewest->first++;
+    transfers[most->second].push_back(fewest->second);
+  }
+  return transfers;
+}
+
+}  // namespace roamtree::balance

@@ -1,0 +1,77 @@
+// Chooses which links carry the clients' calls. These are pure functions of what servers report.
+//
+// While packets are cheap, every client goes straight to every home, and nothing waits. But many
+// clients then each send each home packets of one or two operations, and the packets cost more
+// than the work in them. So about the square root of their number of servers become *relays*. Each
+// client sends everything to one of them (routing/relays.h), leaders are gathered on few servers,
+// and every link keeps a *gap* between its packets. The cluster's packets in a second are then its
+// links divided by the gap, whatever the rate of operations.
+//
+// Relays hide the clients and their packets from the homes. So the way back depends only on what
+// relays do not change, which is the number of clients and of operations.
+//
+// See journal/topology.md.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "proto/topology.pb.h"
+
+namespace roamtree::balance {
+
+// The longest gap that an operator may fix. A relayed write waits for several, and must end well
+// within an attempt's timeout.
+inline constexpr Duration kLongestFixedGap = 20ms;
+
+struct TopologySettings {
+  // Relays are worth their hop once there are this many clients, and they send some server this
+  // many packets in a second.
+  uint32_t many_clients = 48;
+  uint32_t many_packets_per_s = 4000;
+  // A change that is not urgent is made only this long after the last. Demand counts as fallen once
+  // it has stayed low for two to four times as long.
+  Duration settling_time = 5s;
+};
+
+// A server that reports, and is not being drained.
+struct TopologyServer {
+  PeerId id = kNobody;
+  std::string_view machine;
+  std::string_view zone;
+  // The servers with which it shares a group.
+  std::vector<PeerId> fellows;
+  bool leads = false;
+  pb::CallerCounts callers;
+  // The share of its time that it is busy, and that it would be if packets cost nothing.
+  float busy = 0;
+  float work = 0;
+  // How long work waits outside its process, for a core or in the machine's network.
+  Duration delay{};
+  Duration packet_cost{};
+};
+
+// What is asked of the cluster, whichever way it comes.
+struct Demand {
+  uint64_t clients = 0;
+  // At least as many as any one server would get if there were no relays.
+  uint64_t busiest_operations_per_s = 0;
+};
+
+Demand demand_on(std::span<const TopologyServer> servers);
+bool is_short_of_packets(const TopologyServer& server, const TopologySettings& settings);
+
+// `demand` is the highest of late. Unless `is_settled`, only urgent changes are made: those that
+// the operator has asked for, more relays for more clients, and the replacement of a lost one.
+pb::Topology choose_topology(const pb::Topology& current, std::span<const TopologyServer> servers,
+                             Demand demand, bool is_settled, const TopologySettings& settings);
+
+// For each relay that has more than its share of the clients, where to send the others.
+std::map<PeerId, std::vector<PeerId>> even_out_clients(const pb::Topology& topology,
+                                                       std::span<const TopologyServer> servers);
+
+}  // namespace roamtree::balance
