@@ -81,7 +81,32 @@ failed. But a failure names any one step, and the neighbour may have been presen
 
 With `leave_no_single`, a claim took an ended hold beside a run for absent, answered sold out, and left the row there. A read may find a hold for 100 ms after its end, so a key that was seen gone came back, in one seed of 1,700. The visit now erases such rows, as a take does.
 
+## A call that says it did nothing must bind nothing
+
+In seed 7002172 of `wrong-clocks`, a take passed its first group, and the second called its request ID dated in the future. The call ended as bad input. A second later another call with that ID followed the recorded pass,
+and skipped a key that had been written in between. Refusals did the same, which the guarantees listed as a limit and the checker excused.
+
+| Option | Verdict |
+|---|---|
+| Take the passes back | A late attempt may be beyond them, and could then succeed beside a later call |
+| Excuse bad input too | The caller was told that nothing had changed |
+| **End as *unknown*, if the caller has the ID** | Chosen. It means "repeat with this ID", and the checker's excuse is gone. An ID that the library made is simply not returned |
+
+A refusal from a later home does not say that the first was passed. So a call with its caller's ID hears of its first pass itself, which costs half a round trip, and homes send it on only from there.
+
+## Cancelling what has gone on
+
+An unknown write is cancelled at its key, but a home may have sent a take on from there. It could then remove a row that the same client wrote afterwards, and hand it to nobody.
+
+| Option | Verdict |
+|---|---|
+| Homes send nothing on | The simplest. It costs half a round trip for every group that is passed |
+| Cancel at every group ahead | A record moves with one key, and the client cannot know at which keys visits begin |
+| A cancellation that homes send on | A new feature level, and so no help during an upgrade |
+| **Cancel, repeat the visit to read its record, and follow that** | Chosen. Only the client changed |
+
+The trap is that the session's next write acknowledges the records that are to be followed. So the abandoned write keeps its number, and a session that it holds up for a second gets no more writes.
+
 ## Not done
 
-An unknown write is cancelled at its key, but a claim or a take may have gone on from there. It can therefore still take effect after its client's later calls. A cancellation that follows the chain would end that.
 Cuts by load still fall inside rows of seats.

@@ -5,6 +5,7 @@
 #include "base/probes.h"
 #include "tree/rows.h"
 #include "walk/operation.h"
+#include "walk/travel.h"
 
 namespace roamtree::client {
 namespace {
@@ -32,6 +33,23 @@ KeyRanges rows_touched(const pb::Continuation& attempt) {
 
 bool is_one_key(const KeyRange& range) { return range.high == successor_of(range.low); }
 
+pb::Write cancellation_of(const pb::Write& write) {
+  pb::Write cancellation;
+  cancellation.set_kind(pb::Write::CANCEL);
+  cancellation.set_nonce(write.nonce());
+  if (write.has_caller_id()) {
+    cancellation.set_caller_id(write.caller_id());
+  } else {
+    *cancellation.mutable_session_id() = write.session_id();
+  }
+  return cancellation;
+}
+
+// Makes a cancelled visit the next one, if its record shows that a home may have sent it there.
+bool follow(const pb::Reply& record, pb::Continuation& visit) {
+  return record.status() == pb::Reply::DONE && walk::go_to_next(record.value(), visit);
+}
+
 }  // namespace
 
 class AbandonedWrites::Cancellation final : public Call {
@@ -40,14 +58,22 @@ class AbandonedWrites::Cancellation final : public Call {
 
   std::string input_error() const override { return ""; }
   void describe(pb::Continuation& continuation) const override {
-    const Write& write = owner_.writes_.at(number_);
-    continuation.set_key(write.key);
-    pb::Write& cancellation = *continuation.mutable_write() = write.cancellation;
-    if (cancellation.has_session_id()) {
-      owner_.sessions_.acknowledge_in(*cancellation.mutable_session_id());
-    }
+    const pb::Continuation& attempt = owner_.writes_.at(number_).attempt;
+    continuation.set_key(attempt.key());
+    pb::Write& write = *continuation.mutable_write();
+    write = seeks_record_ ? attempt.write() : cancellation_of(attempt.write());
+    if (write.has_session_id()) owner_.sessions_.acknowledge_in(*write.mutable_session_id());
   }
-  Next take(pb::Reply& /*reply*/) override { return Next::kFinish; }
+  bool seeks_record() const override { return seeks_record_; }
+  Next take(pb::Reply& reply) override {
+    Write& write = owner_.writes_.at(number_);
+    if (write.open == nullptr || (seeks_record_ && !follow(reply, write.attempt))) {
+      reply.set_status(pb::Reply::DONE);
+      return Next::kFinish;
+    }
+    seeks_record_ = !seeks_record_;
+    return Next::kRequest;
+  }
   void finish(Outcome outcome, std::string /*message*/) override {
     owner_.note_outcome(number_, outcome);
   }
@@ -55,17 +81,20 @@ class AbandonedWrites::Cancellation final : public Call {
  private:
   AbandonedWrites& owner_;
   const uint64_t number_;
+  bool seeks_record_ = false;
 };
 
-void AbandonedWrites::add(const pb::Continuation& attempt, GroupId group) {
-  Write write{.key = attempt.key(), .changes = rows_touched(attempt), .group = group};
+void AbandonedWrites::add(pb::Continuation attempt, OpenWrite& open) {
+  const GroupId group = open.sent_to;
+  Write write{.changes = rows_touched(attempt), .group = group};
   if (write.changes.empty()) return;
-  write.cancellation.set_kind(pb::Write::CANCEL);
-  write.cancellation.set_nonce(attempt.write().nonce());
-  if (attempt.write().has_caller_id()) {
-    write.cancellation.set_caller_id(attempt.write().caller_id());
+  if (std::ranges::any_of(open.in_doubt, &OpenWrite::Doubt::may_go_onward)) {
+    write.attempt = std::move(attempt);
+    write.open = Sessions::keep_open(open);
+    followed_++;
   } else {
-    *write.cancellation.mutable_session_id() = attempt.write().session_id();
+    write.attempt.set_key(attempt.key());
+    *write.attempt.mutable_write() = cancellation_of(attempt.write());
   }
   const uint64_t number = next_number_++;
   for (const KeyRange& range : write.changes) {
@@ -191,6 +220,10 @@ void AbandonedWrites::note_outcome(uint64_t write, Outcome outcome) {
     if (sharers->second.empty()) by_range_.erase(sharers);
   }
   if (--count_by_group_[ended.group] == 0) count_by_group_.erase(ended.group);
+  if (ended.open != nullptr) {
+    sessions_.close(*ended.open);
+    followed_--;
+  }
   writes_.erase(write);
   successes_ = writes_.empty() ? 0 : successes_ + 1;
 }

@@ -9,6 +9,12 @@
 // Until then, no attempt of this client reads or writes any key that the write may change. A scan
 // stops short of such a key, and waits only if it needs to go on.
 //
+// Homes may have sent a claim or a take on, beyond the last place that its client knows
+// (walk/travel.h). Its cancellation *follows* it: once a visit is cancelled the client repeats it,
+// which can then only find its retry record, and cancels the next visit too if that names one. The
+// write's session must not acknowledge those records meanwhile. So that few sessions wait for that,
+// the client lets homes send no new attempt on while it follows any.
+//
 // A few cancellations run at a time in the background, for as long as any are left, and more once
 // they succeed. One that a call is waiting for starts at once.
 #pragma once
@@ -35,13 +41,15 @@ class AbandonedWrites {
   // How long one call tries to deliver a cancellation, before those that wait have their turn.
   static constexpr std::chrono::milliseconds kTimeout{2000};
 
-  AbandonedWrites(const Clock& clock, const Sessions& sessions)
-      : clock_(clock), sessions_(sessions) {}
+  AbandonedWrites(const Clock& clock, Sessions& sessions) : clock_(clock), sessions_(sessions) {}
 
-  // `attempt` is the write with its request ID and its nonce, and `group` is where it last went.
-  void add(const pb::Continuation& attempt, GroupId group);
-  // Whether the attempt must wait for a cancellation. If not, this may shorten its scan.
-  bool holds_up(pb::Continuation& attempt) { return !writes_.empty() && meets(attempt); }
+  // `attempt` is the write with its request ID and its nonce. This may take over the ID of `open`.
+  void add(pb::Continuation attempt, OpenWrite& open);
+  // Whether the call's attempt must wait for a cancellation. If not, this may shorten its scan.
+  bool holds_up(pb::Continuation& attempt, const Call& call) {
+    return !writes_.empty() && !call.seeks_record() && meets(attempt);
+  }
+  bool is_following_any() const { return followed_ > 0; }
   // If so, the attempt must wait, since each write that goes there may add another to remember.
   bool are_too_many_for(const pb::Continuation& attempt, GroupId group) const;
 
@@ -53,8 +61,10 @@ class AbandonedWrites {
  private:
   class Cancellation;
   struct Write {
-    std::string key;
-    pb::Write cancellation;
+    // Without its arguments, unless it is followed. It is then the first visit not known to pass.
+    pb::Continuation attempt;
+    // Set if it is followed.
+    std::unique_ptr<OpenWrite> open;
     KeyRanges changes;
     GroupId group{};
     bool is_being_cancelled = false;
@@ -73,13 +83,14 @@ class AbandonedWrites {
   void note_outcome(uint64_t write, Outcome outcome);
 
   const Clock& clock_;
-  const Sessions& sessions_;
+  Sessions& sessions_;
   uint64_t next_number_ = 0;
   absl::btree_map<uint64_t, Write> writes_;
   // Each range that a write may change is in one of these two: in the first if it is one key.
   absl::btree_set<std::pair<std::string, uint64_t>> by_key_;
   absl::btree_map<std::pair<std::string, std::string>, absl::btree_set<uint64_t>> by_range_;
   absl::flat_hash_map<GroupId, size_t> count_by_group_;
+  size_t followed_ = 0;
 
   // The writes that calls are waiting for.
   std::vector<uint64_t> urgent_;

@@ -17,12 +17,13 @@ class AbandonedWritesTest : public testing::Test {
   void abandon(const std::unique_ptr<Call>& call) {
     pb::Continuation attempt;
     call->describe(attempt);
-    writes.add(attempt, kFirstGroup);
+    OpenWrite open{.sent_to = kFirstGroup};
+    writes.add(attempt, open);
   }
   bool holds_up_lookup(std::string key) {
     pb::Continuation lookup;
     lookup.set_key(std::move(key));
-    return writes.holds_up(lookup);
+    return writes.holds_up(lookup, *lookup_call(lookup.key(), {}));
   }
   // Ends all the cancellations that would run together, and returns how many those were.
   size_t end_round(Outcome outcome) {

@@ -54,6 +54,9 @@ class Call {
   virtual bool keeps_request_id() const { return false; }
   // Makes `wants_request_id` true from now on. Every call that writes overrides this.
   virtual void switch_to_request_id() {}
+  // True if the present request repeats a write that has been cancelled, only to read its retry
+  // record. `take` then also gets the replies which say that its ID has none.
+  virtual bool seeks_record() const { return false; }
   // True if the caller no longer wants any attempt to be made.
   virtual bool should_give_up() const { return false; }
   // True if the call should wait out an overload rather than be refused.

@@ -73,7 +73,8 @@ class ClaimCall final : public TravelCall {
 
   void finish(Outcome outcome, std::string message) override {
     if (step_error_.empty()) return TravelCall::finish(outcome, std::move(message));
-    TravelCall::finish(Outcome::kBadInput, step_error_);
+    // This is the operation's recorded result, which a repeat gets too.
+    report(Outcome::kBadInput, step_error_);
   }
 
  private:

@@ -199,7 +199,7 @@ class Engine final : public Process, private walk::Caller {
   void blame(const PendingCall::Destination& to, bool has_failed_before);
   void doubt_hints(const PendingCall& pending);
   void give_up(PendingCall& pending);
-  void abandon_write(const PendingCall& pending);
+  void abandon_write(PendingCall& pending);
   void finish_below_level(PendingCall& pending, FeatureLevel level);
   // Ends a call that has no result, and adds to its message the outage that it met, if any.
   void fail(PendingCall& pending, Outcome outcome, std::string message);

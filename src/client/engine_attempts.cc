@@ -119,12 +119,13 @@ void Engine::attempt(PendingCall& pending) {
     return finish(pending, Outcome::kBadInput,
                   "These credentials are read-only; use some with the role read-write.");
   }
-  if (abandoned_writes_.holds_up(continuation_)) return back_off(pending);
+  if (abandoned_writes_.holds_up(continuation_, *pending.call)) return back_off(pending);
   // A cancellation has the request ID and the nonce of another call.
   const bool is_new_write = traits.changes_state && continuation_.write().nonce() == 0;
   if (is_new_write) continuation_.mutable_write()->set_nonce(pending.nonce);
   // The fault may lie with any home on the way. Going to each in turn shows the client which.
-  if (pending.timeouts + pending.refusals > 0 || pending.write.home_time) {
+  if (pending.timeouts + pending.refusals > 0 || pending.write.home_time ||
+      abandoned_writes_.is_following_any()) {
     continuation_.clear_onward();
   }
   continuation_.set_call(pending.on_wire());
@@ -223,7 +224,7 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
   if (*demand != 1) continuation.set_demand(*demand);
   if (!walk::changes_state(continuation)) return true;
 
-  if (abandoned_writes_.are_too_many_for(continuation, group)) {
+  if (abandoned_writes_.are_too_many_for(continuation, group) && !pending->call->seeks_record()) {
     back_off(*pending);
     return false;
   }
@@ -237,7 +238,8 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
     }
     large_bytes_this_turn_ += bytes;
   }
-  pending->write.note_sent(group, {pending->attempt, pending->sent_to->link});
+  pending->write.note_sent(group,
+                           {pending->attempt, pending->sent_to->link, continuation.onward() > 0});
   return true;
 }
 

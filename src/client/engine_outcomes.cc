@@ -52,14 +52,14 @@ void Engine::fail(PendingCall& pending, Outcome outcome, std::string message) {
   finish(pending, outcome, std::move(message));
 }
 
-void Engine::abandon_write(const PendingCall& pending) {
-  if (pending.nonce == 0 || pending.write.in_doubt.empty()) return;
+void Engine::abandon_write(PendingCall& pending) {
+  if (pending.nonce == 0 || pending.write.in_doubt.empty() || pending.call->seeks_record()) return;
   pb::Continuation attempt;
   pending.call->describe(attempt);
   pb::Write& write = *attempt.mutable_write();
   write.set_nonce(pending.nonce);
   if (pending.write.uses_session) Sessions::restate(pending.write, *write.mutable_session_id());
-  abandoned_writes_.add(attempt, pending.write.sent_to);
+  abandoned_writes_.add(std::move(attempt), pending.write);
 }
 
 void Engine::finish(PendingCall& pending, Outcome outcome, std::string message) {

@@ -52,6 +52,7 @@ void Engine::deliver(pb::Reply& reply) {
   }
   // The home may be a sound one that answered before the rescue, so a write stays in doubt.
   if (is_from_earlier_era(reply)) reply.set_status(pb::Reply::IN_DOUBT);
+  if (rejects_id(reply) && pending->call->seeks_record()) return answered(*pending, reply);
   switch (reply.status()) {
     case pb::Reply::DONE:
     case pb::Reply::NO:

@@ -81,14 +81,6 @@ class EraseRangeCall final : public RangeCall {
 
   bool is_bulk() const override { return true; }
   bool renews_deadline() const override { return true; }
-
-  void finish(Outcome outcome, std::string message) override {
-    if (place().visits() > 0 && (outcome == Outcome::kRefused || outcome == Outcome::kBadInput)) {
-      outcome = Outcome::kUnknown;
-      message = "Only a part of the range was deleted; delete it again. " + message;
-    }
-    RangeCall::finish(outcome, std::move(message));
-  }
 };
 
 // Each request is answered once, with the rows from the cursor to the key at which to go on.

@@ -154,9 +154,15 @@ WallTime Sessions::choose_date(const OpenWrite& write) const {
 Session& Sessions::choose_session(Destination destination, Instant now) {
   Session* flowing = nullptr;
   Session* held_up = nullptr;
+  // An abandoned write has no deadline, so its session might never acknowledge another.
+  size_t set_aside = 0;
   for (Session& session : sessions_) {
     if (session.is_shared) continue;
     if (const OpenWrite* oldest = holding_up(session, now)) {
+      if (oldest->is_abandoned) {
+        set_aside++;
+        continue;
+      }
       if (oldest->sent_to == destination()) return session;
       held_up = &session;
     } else if (flowing == nullptr) {
@@ -165,7 +171,7 @@ Session& Sessions::choose_session(Destination destination, Instant now) {
   }
   if (flowing != nullptr) return *flowing;
   if (held_up != nullptr) {
-    if (sessions_.size() >= kMostSessions) return *held_up;
+    if (sessions_.size() >= kMostSessions + set_aside) return *held_up;
     RT_REACHED("client: a stuck write's session was left to its group");
   }
   sessions_.remove_if([](const Session& old) { return old.is_shared && old.open.empty(); });
@@ -184,6 +190,13 @@ void Sessions::close(OpenWrite& write) {
   write.uses_session = false;
   write.in_doubt.clear();
   release_if_unused(write);
+}
+
+std::unique_ptr<OpenWrite> Sessions::keep_open(OpenWrite& write) {
+  auto kept = std::make_unique<OpenWrite>(std::exchange(write, {}));
+  kept->is_abandoned = true;
+  if (kept->session != nullptr) kept->session->open[kept->sequence] = kept.get();
+  return kept;
 }
 
 void Sessions::release_if_unused(OpenWrite& write) {

@@ -18,6 +18,7 @@
 
 #include <algorithm>
 #include <list>
+#include <memory>
 #include <optional>
 
 #include "base/clock.h"
@@ -34,6 +35,11 @@ namespace roamtree::client {
 RequestId make_request_id(WallTime created, Random& random, uint64_t salt = 0);
 
 WallTime created_at(const RequestId& id);
+
+inline bool rejects_id(const pb::Reply& reply) {
+  return reply.status() == pb::Reply::ID_REUSED || reply.status() == pb::Reply::ID_TOO_OLD ||
+         reply.status() == pb::Reply::ID_FROM_FUTURE;
+}
 
 struct OpenWrite;
 
@@ -67,8 +73,12 @@ struct OpenWrite {
   struct Doubt {
     uint64_t attempt;
     LinkId link;
+    // Homes may send it on to other keys (walk/travel.h).
+    bool may_go_onward = false;
   };
   absl::InlinedVector<Doubt, 2> in_doubt;
+  // Its call has ended, but homes must still keep its records (abandoned_writes.h).
+  bool is_abandoned = false;
 
   bool is_undated() const { return uses_session && created == kUndated; }
   // The sequence number, if the write must keep it because an attempt is in doubt.
@@ -101,6 +111,8 @@ class Sessions {
   void take_home_time(OpenWrite& write, const pb::Reply& reply);
   // Notes that there will be no more attempts, so homes may forget the write.
   void close(OpenWrite& write);
+  // Passes the ID of a write whose call has ended to a new OpenWrite, which must be closed in turn.
+  static std::unique_ptr<OpenWrite> keep_open(OpenWrite& write);
   // Frees the sequence number of a write that must wait for its next attempt, unless an attempt is
   // in doubt. Otherwise the write would hold up its session meanwhile.
   void release_if_unused(OpenWrite& write);

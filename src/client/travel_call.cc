@@ -7,7 +7,11 @@ namespace roamtree::client {
 
 void TravelCall::describe(pb::Continuation& continuation) const {
   continuation.set_key(walk::key_at(travel_, place()));
-  if (kind_ != pb::Write::DELETE_RANGE) continuation.set_onward(walk::kMostOnwardVisits);
+  // A refusal does not say how far its attempt got, and `finish` must know if a caller's ID is
+  // used.
+  if (kind_ != pb::Write::DELETE_RANGE && (!given_id_ || place().visits() > 0)) {
+    continuation.set_onward(walk::kMostOnwardVisits);
+  }
   pb::Write& write = *continuation.mutable_write();
   write.set_kind(kind_);
   write.set_value(walk::travel_value(travel_, steps_));
@@ -56,6 +60,25 @@ Call::Next TravelCall::take(pb::Reply& reply) {
   }
   reply.set_status(kind_ == pb::Write::DELETE_RANGE ? pb::Reply::DONE : pb::Reply::NO);
   return Next::kFinish;
+}
+
+// A refusal and bad input say that the call has left nothing behind. But a later call with this
+// request ID would follow the records of its visits, and skip what has been written since.
+void TravelCall::finish(Outcome outcome, std::string message) {
+  if (outcome != Outcome::kRefused && outcome != Outcome::kBadInput) {
+    return report(outcome, std::move(message));
+  }
+  if (place().visits() > 0 && kind_ == pb::Write::DELETE_RANGE) {
+    return report(Outcome::kUnknown,
+                  "Only a part of the range was deleted; delete it again. " + message);
+  }
+  if (place().visits() > 0 && given_id_) {
+    return report(
+        Outcome::kUnknown,
+        "The call stopped part-way through its keys; repeat it with its request ID. " + message);
+  }
+  result_.request_id.reset();
+  report(outcome, std::move(message));
 }
 
 }  // namespace roamtree::client

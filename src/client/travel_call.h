@@ -14,6 +14,7 @@ class TravelCall : public ResultCall {
  public:
   void describe(pb::Continuation& continuation) const override;
   Next take(pb::Reply& reply) override;
+  void finish(Outcome outcome, std::string message) override;
 
   bool wants_request_id() const override { return makes_request_id_ && !given_id_; }
   void set_request_id(const RequestId& id) override;
@@ -30,6 +31,9 @@ class TravelCall : public ResultCall {
         makes_request_id_(options.make_request_id) {}
 
   const pb::Place& place() const { return travel_.place(); }
+  void report(Outcome outcome, std::string message) {
+    ResultCall::finish(outcome, std::move(message));
+  }
   // Fills in the request ID for the present visit.
   void identify(pb::Write& write) const;
   // Goes to the operation's first place.

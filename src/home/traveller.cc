@@ -10,15 +10,7 @@ namespace roamtree::home {
 bool Traveller::take(pb::Continuation& continuation, std::string& result) {
   const pb::Write& write = continuation.write();
   if (write.kind() != pb::Write::CLAIM && write.kind() != pb::Write::TAKE) return false;
-  if (!walk::may_go_onward(continuation)) return false;
-  pb::Visit visit;
-  if (!visit.ParseFromString(result)) return false;
-  if (!visit.has_next() || visit.next().at_border()) return false;
-  std::optional<pb::Travel> travel =
-      walk::parse_travel(write.kind(), continuation.key(), write.value());
-  if (!travel || walk::key_at(*travel, visit.next()).empty()) return false;
-
-  walk::go_to(visit.next(), *travel, continuation);
+  if (!walk::may_go_onward(continuation) || !walk::go_to_next(result, continuation)) return false;
   walk::go_onward(continuation);
   leaving_.push_back({std::move(continuation), std::move(result)});
   return true;

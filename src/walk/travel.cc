@@ -169,13 +169,18 @@ void go_to(const pb::Place& next, pb::Travel& travel) {
   travel.set_first_span(next.span());
 }
 
-void go_to(const pb::Place& next, pb::Travel& travel, pb::Continuation& continuation) {
+bool go_to_next(const std::string& result, pb::Continuation& continuation) {
+  pb::Visit visit;
+  if (!visit.ParseFromString(result) || !visit.has_next() || visit.next().at_border()) return false;
   pb::Write& write = *continuation.mutable_write();
-  vary_caller_id(travel.digest(), travel.place().visits(), write);
-  vary_caller_id(travel.digest(), next.visits(), write);
-  go_to(next, travel);
-  write.set_value(travel_value(travel, steps_of(continuation)));
-  continuation.set_key(key_at(travel, next));
+  std::optional<pb::Travel> travel = parse_travel(write.kind(), continuation.key(), write.value());
+  if (!travel || key_at(*travel, visit.next()).empty()) return false;
+  vary_caller_id(travel->digest(), travel->place().visits(), write);
+  vary_caller_id(travel->digest(), visit.next().visits(), write);
+  go_to(visit.next(), *travel);
+  write.set_value(travel_value(*travel, steps_of(continuation)));
+  continuation.set_key(key_at(*travel, visit.next()));
+  return true;
 }
 
 }  // namespace roamtree::walk

@@ -89,7 +89,8 @@ void go_onward(pb::Continuation& continuation);
 void vary_caller_id(uint64_t digest, uint32_t visits, pb::Write& write);
 // Moves the travel on to `next`, and drops the spans before that.
 void go_to(const pb::Place& next, pb::Travel& travel);
-// Makes the continuation, whose write is this travel, a visit to `next`, which must have a key.
-void go_to(const pb::Place& next, pb::Travel& travel, pb::Continuation& continuation);
+// Makes the continuation, whose visit had this result, the next visit. Returns false, and changes
+// nothing, if there is none or only the caller can make it.
+bool go_to_next(const std::string& result, pb::Continuation& continuation);
 
 }  // namespace roamtree::walk

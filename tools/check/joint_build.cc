@@ -146,7 +146,6 @@ void Joiner::add_sighting(const Request& request, const Clause& parts, size_t si
   JointAccess access = access_of(request);
   access.parts.assign(parts.begin(), parts.end());
   access.sightings = sightings;
-  access.start = std::min(access.start, request.refused_from);
   add(std::move(access), 0);
 }
 

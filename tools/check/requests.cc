@@ -47,10 +47,6 @@ class Merger {
     std::map<std::pair<std::string, std::string_view>, std::vector<uint32_t>> by_key_and_id;
     for (const uint32_t index : calls) {
       const Call& call = at(index);
-      if (call.result.outcome == Outcome::kRefused && !call.request_id.empty()) {
-        Instant& first = refused_from_.try_emplace(call.request_id, call.start).first->second;
-        first = std::min(first, call.start);
-      }
       if (is_read(call) || !may_have_run(call)) continue;
       if (call.result.ended_rows > 0) {
         // A load that skipped some of its rows does not say which.
@@ -81,8 +77,6 @@ class Merger {
     if (!is_answered(at(told))) return add_unanswered_attempts(attempts);
 
     Request request = alone(told);
-    const auto refused = refused_from_.find(at(told).request_id);
-    if (refused != refused_from_.end()) request.refused_from = refused->second;
     for (const uint32_t index : attempts) {
       const Call& call = at(index);
       if (is_answered(call)) require_agreement(told, index);
@@ -124,7 +118,6 @@ class Merger {
   const History& history_;
   std::vector<Violation>& violations_;
   std::vector<Request> requests_;
-  std::map<std::string_view, Instant> refused_from_;
   uint32_t rivalries_ = 0;
 };
 

@@ -21,9 +21,6 @@ struct Request {
   // Unless zero, different requests were made with one ID and none was answered. They have this
   // number, and at most one of them takes effect.
   uint32_t rivalry = 0;
-  // The start of the first call with its ID, if that was refused. Such a call wrote nothing, but
-  // what a claim or a take passed over stays passed.
-  Instant refused_from = kNever;
 };
 
 // Uses the calls with these indexes. Adds a violation wherever the calls that share a request ID

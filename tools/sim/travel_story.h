@@ -25,6 +25,8 @@ inline Trap::Predicate is_visit(pb::Write::Kind kind, const std::string& key) {
 
 class TravelStory : public testing::TestWithParam<Policy> {
  protected:
+  explicit TravelStory(const ClusterSettings& settings = eager_to_mirror()) : cluster(settings) {}
+
   void SetUp() override {
     found(cluster);
     const GroupId first = cluster.owner_of("a");
@@ -127,7 +129,7 @@ class TravelStory : public testing::TestWithParam<Policy> {
     ASSERT_EQ(cluster.wait_until_healthy(), "");
   }
 
-  Cluster cluster{eager_to_mirror()};
+  Cluster cluster;
   SimulatedClient& alice = cluster.add_client(GetParam());
   SimulatedClient& bob = cluster.add_client(GetParam());
 
