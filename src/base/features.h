@@ -97,6 +97,9 @@ inline constexpr FeatureLevel kWitnesses{5};
 // The directory names relays and a gap for links (balance/topology.h).
 inline constexpr FeatureLevel kTopology{5};
 
+// A write whose condition fails may be answered as a read (home/losers.h).
+inline constexpr FeatureLevel kUnloggedLosers{5};
+
 // A group logs anchors for its members' steady clocks, and goes by those (group/group_time.h).
 inline constexpr FeatureLevel kAnchoredTime{4};
 

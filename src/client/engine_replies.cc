@@ -54,8 +54,10 @@ void Engine::deliver(pb::Reply& reply) {
   if (is_from_earlier_era(reply)) reply.set_status(pb::Reply::IN_DOUBT);
   if (rejects_id(reply) && pending->call->seeks_record()) return answered(*pending, reply);
   switch (reply.status()) {
-    case pb::Reply::DONE:
     case pb::Reply::NO:
+      if (!pending->write.accepts_no(pending->attempt_of(reply.call()))) return;
+      [[fallthrough]];
+    case pb::Reply::DONE:
       return answered(*pending, reply);
     case pb::Reply::MALFORMED:
       return finish(*pending, Outcome::kBadInput,

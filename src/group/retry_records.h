@@ -1,11 +1,11 @@
 // Retries: how a write takes effect at most once, however often it is sent.
 //
 // A client that gets no reply cannot tell whether its write was applied, so it sends the write
-// again. Every attempt carries the same *request ID*. Every write goes through the group's log,
-// even one whose condition fails, and the entry that applies the write also stores its result as a
-// *retry record*. A later attempt finds the record, and gets the same result without being run.
-// Records are replicated state and move with their keys, so they survive a restart, a change of
-// leader and a move to another group.
+// again. Every attempt carries the same *request ID*. The log entry that applies a write also
+// stores its result as a *retry record*, even if its condition fails. (home/losers.h tells which
+// writes need no entry.) A later attempt finds the record, and gets the same result without being
+// run. Records are replicated state and move with their keys, so they survive a restart, a change
+// of leader and a move to another group.
 //
 // There are two kinds of request ID, and their records are kept in two places:
 //

@@ -17,6 +17,8 @@ struct Counters {
   uint64_t top_visits = 0;
   uint64_t rejected = 0;
   uint64_t moves = 0;
+  // Of the writes, those that lost and were answered as reads.
+  uint64_t unlogged_writes = 0;
   // Of the writes, those of each kind that works on several keys.
   uint64_t atomics = 0;
   uint64_t prepares = 0;

@@ -33,6 +33,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
                       server.counters),
       reader_(leadership_, responder_, walker_, mirror_service_, expirer_, clock_, server.counters,
               transport_.self(), settings.scan_window_bytes),
+      losers_(leadership_, responder_, expirer_, server.counters),
       mover_(settings, leadership_, server.move_channel, walker_.routes(), clock_, transport_,
              server.recorder, server.counters),
       receiver_(leadership_, server.move_channel, mover_, server.meter, clock_),
@@ -50,6 +51,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
 
 void Home::take(pb::Continuation& continuation) {
   continuation.clear_pins_seen();
+  if (may_lose_unlogged(continuation) && id() != kTopGroup) losers_.note_arrival(continuation);
   if (walk::travels(continuation.write().kind())) {
     leadership_.refresh_clocks(clock_.now());
     writer_.note_arrival(continuation);
@@ -68,8 +70,9 @@ bool Home::needs_confirmation(const pb::Continuation& continuation) const {
       (planted(Bug::kVouchWithoutLease) && continuation.has_check())) {
     return false;
   }
-  return id() != kTopGroup &&
-         (!walk::changes_state(continuation) || writer_.depends_on_time(continuation));
+  if (id() == kTopGroup) return false;
+  return (may_lose_unlogged(continuation) && !planted(Bug::kLoseUnconfirmed)) ||
+         !walk::changes_state(continuation) || writer_.depends_on_time(continuation);
 }
 
 Instant Home::serve_confirmed() {
@@ -126,6 +129,7 @@ bool Home::run(pb::Continuation& continuation) {
 
   switch (continuation.operation_case()) {
     case pb::Continuation::kWrite:
+      if (may_lose_unlogged(continuation) && losers_.answer(continuation, *owned)) return true;
       return atomic_writes_.write(continuation, *owned, now);
     case pb::Continuation::kOutcomeQuery:
       atomic_writes_.tell_outcome(continuation, *owned);

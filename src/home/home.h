@@ -1,9 +1,9 @@
 // A group's home: what its leader does, for one term, with the continuations that reach it.
 //
-// A write gets its result from the log. Anything else is a read, and first waits until a majority
-// has confirmed, after it arrived, that this is still the home (raft/read_index.h). So no answer
-// rests on a clock. A write that takes a hold, or may meet one, waits in the same way, since the
-// members' answers also tell the time (home/member_clocks.h).
+// A write gets its result from the log, unless it plainly loses (losers.h). Anything else is a
+// read, and first waits until a majority has confirmed, after it arrived, that this is still the
+// home (raft/read_index.h). So no answer rests on a clock. A write that takes a hold, or may meet
+// one, waits in the same way, since the members' answers also tell the time (home/member_clocks.h).
 //
 // Then, while a majority keeps answering and the group owns the key, the home gives a continuation
 // to the Reader, the Writer or the MirrorService. One that cannot go on yet waits here for a while,
@@ -17,6 +17,7 @@
 #include "home/atomic/atomic_writes.h"
 #include "home/expirer.h"
 #include "home/leadership.h"
+#include "home/losers.h"
 #include "home/maintenance.h"
 #include "home/mirror_service.h"
 #include "home/move/load_spreader.h"
@@ -109,6 +110,7 @@ class Home {
   Expirer expirer_;
   MirrorService mirror_service_;
   Reader reader_;
+  Losers losers_;
   Mover mover_;
   Receiver receiver_;
   OrderFollower order_follower_;

@@ -56,7 +56,7 @@ constexpr Permission kPermissions[] = {
     {kReadWrite, "Write", "kind value if_value session_id caller_id leaf"},
     {kReadWrite, "Write", "ttl_ms if_present return_previous if_absent"},
     {kReadWrite, "Write.Kind", "PUT INSERT DELETE LOAD BAR_DATES"},
-    {kReadWrite, "Write", "nonce"},
+    {kReadWrite, "Write", "nonce may_lose_unlogged"},
     {kReadWrite, "Write.Kind", "CANCEL"},
     {kReadWrite, "Write.Kind", "ATOMIC"},
     // A client that could send these could pin keys, or undo half of another's write.

@@ -237,6 +237,7 @@ std::vector<std::pair<std::string, double>> Server::counters() {
       {"lookups", homes.lookups},
       {"scans", homes.scans},
       {"writes", homes.writes},
+      {"unlogged_writes", homes.unlogged_writes},
       {"atomics", homes.atomics},
       {"prepares", homes.prepares},
       {"claims", homes.claims},

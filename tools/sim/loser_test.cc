@@ -1,0 +1,125 @@
+// A write whose condition fails is answered with no log entry (home/losers.h).
+#include "sim/story.h"
+
+namespace roamtree::sim {
+namespace {
+
+const check::Call kTakeSeat{.kind = check::Kind::kInsert, .key = "seat", .value = "alice"};
+
+bool is_alices_insert(const Message& message) {
+  return message.continuation().write().value() == "alice";
+}
+
+class Loser : public Story {
+ protected:
+  void SetUp() override {
+    Story::SetUp();
+    ASSERT_TRUE(alice.put("aisle", "free").ok());
+    ASSERT_TRUE(bob.put("seat", "bob").ok());
+    ASSERT_EQ(alice.erase("window").outcome, Outcome::kNo);
+    unlogged_before = total_of("unlogged_writes", cluster);
+  }
+
+  double unlogged() { return total_of("unlogged_writes", cluster) - unlogged_before; }
+
+  uint64_t last_index() {
+    const GroupId group = cluster.owner_of("seat");
+    return raw(cluster.leader_of(group).process().replicas().find(group)->last_index());
+  }
+
+  Trap& trap_replies_to_alice(pb::Reply::Status status) {
+    return cluster.intercept([=, to = alice.host().address()](const Message& message) {
+      return message.to == to && message.packet.replies_size() > 0 &&
+             (message.reply().call() & walk::Fetches::kCallBit) == 0 &&
+             message.reply().status() == status;
+    });
+  }
+
+  double unlogged_before = 0;
+};
+INSTANTIATE_TEST_SUITE_P(, Loser, testing::Values(Policy::kAdaptive, Policy::kShip));
+
+TEST_P(Loser, OfEachKindIsToldWhatItLostToAndLogsNothing) {
+  const uint64_t before = last_index();
+  for (const Result& result :
+       {alice.insert("seat", "alice"), alice.put("seat", "alice", {.if_value = "carol"}),
+        alice.erase("seat", {.if_value = "carol"})}) {
+    EXPECT_EQ(result.outcome, Outcome::kNo);
+    EXPECT_EQ(result.value, "bob");
+  }
+  EXPECT_EQ(alice.erase("window").outcome, Outcome::kNo);
+  EXPECT_EQ(unlogged(), 4);
+  EXPECT_EQ(last_index(), before);
+}
+
+TEST_P(Loser, ToAHoldIsToldItsTimeLeftAndWinsOnceItHasEnded) {
+  ASSERT_TRUE(bob.put("seat", "bob", {.ttl = 2s}).ok());
+  const Result lost = alice.insert("seat", "alice", {.ttl = 1h});
+  EXPECT_EQ(lost.outcome, Outcome::kNo);
+  EXPECT_GT(lost.ttl, 1s);
+  EXPECT_EQ(unlogged(), 1);
+  cluster.wait(2200ms);
+  EXPECT_TRUE(alice.insert("seat", "alice").ok());
+}
+
+TEST_P(Loser, WithACallersIdStillLosesWhenItIsRepeated) {
+  const WriteOptions options{.request_id = cluster.new_request_id()};
+  EXPECT_EQ(alice.insert("seat", "alice", options).outcome, Outcome::kNo);
+  ASSERT_TRUE(bob.erase("seat").ok());
+  EXPECT_EQ(alice.insert("seat", "alice", options).outcome, Outcome::kNo);
+  EXPECT_EQ(unlogged(), 0);
+}
+
+TEST_P(Loser, IgnoresALateNoWhileItsSecondAttemptMayWin) {
+  Trap& no = trap_replies_to_alice(pb::Reply::NO);
+  const auto& result = alice.begin(kTakeSeat);
+  ASSERT_TRUE(cluster.wait_for(no));
+  Trap& second = cluster.intercept(is_alices_insert);
+  ASSERT_TRUE(cluster.wait_for(second));
+  no.release();
+  ASSERT_TRUE(bob.erase("seat").ok());
+  second.release();
+  ASSERT_TRUE(cluster.wait_for(result));
+  EXPECT_TRUE(result->ok());
+  EXPECT_EQ(bob.get("seat").value, "alice");
+}
+
+TEST_P(Loser, DoesNotLoseToItsOwnSecondAttempt) {
+  ASSERT_TRUE(bob.erase("seat").ok());
+  Trap& first = cluster.intercept(is_alices_insert);
+  Trap& done = trap_replies_to_alice(pb::Reply::DONE);
+  const auto& result = alice.begin(kTakeSeat);
+  ASSERT_TRUE(cluster.wait_for(first));
+  first.disarm();
+  ASSERT_TRUE(cluster.wait_for(done));
+  first.release();
+  ASSERT_TRUE(cluster.wait_until([&] { return unlogged() == 1; }));
+  cluster.wait(50ms);
+  done.release();
+  ASSERT_TRUE(cluster.wait_for(result));
+  EXPECT_TRUE(result->ok());
+}
+
+TEST_P(Loser, IsNotAnsweredByAHomeThatHearsNoMajority) {
+  Trap& replication = cluster.intercept(is_replication);
+  const auto& result = alice.begin(kTakeSeat);
+  cluster.wait(100ms);
+  EXPECT_FALSE(result.has_value());
+  replication.release();
+  ASSERT_TRUE(cluster.wait_for(result));
+  EXPECT_EQ(result->outcome, Outcome::kNo);
+}
+
+TEST(LoserBelowItsLevel, IsNotMarked) {
+  ClusterSettings settings;
+  settings.server.control_plane.feature_level = kNonces;
+  Cluster cluster(settings);
+  found(cluster);
+  const Trap& marked = cluster.intercept(
+      [](const Message& message) { return message.continuation().write().may_lose_unlogged(); });
+  EXPECT_EQ(cluster.add_client().erase("seat").outcome, Outcome::kNo);
+  EXPECT_EQ(marked.caught(), 0);
+}
+
+}  // namespace
+}  // namespace roamtree::sim
