@@ -18,10 +18,43 @@ namespace {
 // How many chunks a scan keeps while it waits for an earlier chunk.
 const Bound kMostEarlyChunks{"a scan's early chunks", 64, /*least=*/0};
 
-class LookupCall : public ResultCall {
+// Like ResultCall, for the commonest calls, whose result is at most a value. It takes a third of
+// the memory, since the Result is made only for the callback.
+class ValueCall : public Call {
+ public:
+  explicit ValueCall(Client::Callback done) : done_(std::move(done)) {}
+
+  Next take(pb::Reply& reply) override {
+    if (reply.has_value()) value_ = reply.value();
+    expiry_ms_ = reply.expiry_ms();
+    return Next::kFinish;
+  }
+
+  void set_ttl(std::chrono::milliseconds ttl) override { ttl_ = ttl; }
+
+  void finish(Outcome outcome, std::string message) override {
+    done_({.outcome = outcome,
+           .value = std::move(value_),
+           .expires_at = expires_at(expiry_ms_),
+           .ttl = ttl_,
+           .message = std::move(message),
+           .request_id = made_id_});
+  }
+
+ protected:
+  std::optional<RequestId> made_id_;
+
+ private:
+  Client::Callback done_;
+  std::optional<std::string> value_;
+  uint64_t expiry_ms_ = tree::kNoExpiry;
+  std::optional<std::chrono::milliseconds> ttl_;
+};
+
+class LookupCall : public ValueCall {
  public:
   LookupCall(std::string key, Client::Callback done)
-      : ResultCall(std::move(done)), key_(std::move(key)) {}
+      : ValueCall(std::move(done)), key_(std::move(key)) {}
 
   std::string input_error() const override { return key_error(key_); }
   void describe(pb::Continuation& continuation) const override { continuation.set_key(key_); }
@@ -30,10 +63,10 @@ class LookupCall : public ResultCall {
   const std::string key_;
 };
 
-class WriteCall final : public ResultCall {
+class WriteCall final : public ValueCall {
  public:
   WriteCall(pb::Write::Kind kind, Row row, WriteOptions options, Client::Callback done)
-      : ResultCall(std::move(done)),
+      : ValueCall(std::move(done)),
         kind_(kind),
         row_(std::move(row)),
         options_(std::move(options)) {}
@@ -57,7 +90,7 @@ class WriteCall final : public ResultCall {
     if (options_.ttl) write.set_ttl_ms(options_.ttl->count());
     write.set_if_present(options_.if_present);
     write.set_return_previous(options_.return_previous);
-    if (const auto& id = wants_request_id() ? result_.request_id : options_.request_id) {
+    if (const auto& id = wants_request_id() ? made_id_ : options_.request_id) {
       write.set_caller_id(id->bytes.data(), sizeof *id);
     }
   }
@@ -65,7 +98,7 @@ class WriteCall final : public ResultCall {
   bool wants_request_id() const override {
     return options_.make_request_id && !options_.request_id;
   }
-  void set_request_id(const RequestId& id) override { result_.request_id = id; }
+  void set_request_id(const RequestId& id) override { made_id_ = id; }
   bool should_give_up() const override {
     return options_.should_give_up && options_.should_give_up();
   }
@@ -81,10 +114,10 @@ class WriteCall final : public ResultCall {
 
 // Chunks may come from several homes in any order. Each says what interval it covers, and only one
 // that begins at the cursor is taken.
-class ScanCall final : public ResultCall {
+class ScanCall final : public Call {
  public:
   ScanCall(ScanOptions options, Client::Callback done)
-      : ResultCall(std::move(done)),
+      : done_(std::move(done)),
         reverse_(options.reverse),
         limit_(options.limit),
         cursor_(std::move(reverse_ ? options.to : options.from)),
@@ -106,7 +139,7 @@ class ScanCall final : public ResultCall {
     continuation.set_key(cursor_);
     continuation.set_before(reverse_);
     continuation.mutable_scan()->set_bound(bound_);
-    if (limit_ != 0) continuation.mutable_scan()->set_limit(limit_ - result_.rows.size());
+    if (limit_ != 0) continuation.mutable_scan()->set_limit(limit_ - rows_.size());
   }
 
   Next take(pb::Reply& reply) override {
@@ -128,6 +161,10 @@ class ScanCall final : public ResultCall {
     return next;
   }
 
+  void finish(Outcome outcome, std::string message) override {
+    done_({.outcome = outcome, .rows = std::move(rows_), .message = std::move(message)});
+  }
+
  private:
   // The memory for a short scan's rows is reserved at once.
   static constexpr size_t kMostRowsToReserve = 256;
@@ -140,17 +177,19 @@ class ScanCall final : public ResultCall {
     // A packed row takes at least three bytes, and leaves out at most about a key's length.
     const size_t expected =
         std::min<uint64_t>({limit_, kMostRowsToReserve, chunk.rows().size() / 3});
-    result_.rows.reserve(expected, chunk.rows().size() + expected * cursor_.size());
+    rows_.reserve(expected, chunk.rows().size() + expected * cursor_.size());
     for (tree::RowReader reader(chunk.rows()); const auto row = reader.next();) {
       note_work(Work::kRowDelivered);
-      result_.rows.push_back({row->key, row->value, expires_at(row->expiry)});
-      if (result_.rows.size() == limit_) return Next::kFinish;
+      rows_.push_back({row->key, row->value, expires_at(row->expiry)});
+      if (rows_.size() == limit_) return Next::kFinish;
     }
     cursor_ = reverse_ ? chunk.low() : chunk.high();
     if (cursor_ == bound_) return Next::kFinish;
     return chunk.continues() ? Next::kWait : Next::kRequest;
   }
 
+  Client::Callback done_;
+  Rows rows_;
   const bool reverse_;
   const uint64_t limit_;
   std::string cursor_;

@@ -80,7 +80,7 @@ class Runner {
       : own_thread_(setup.engine.options.own_thread),
         uses_tls_(setup.loop.links.tls != nullptr),
         loop_(setup.loop),
-        engine_(std::move(setup.engine), loop_.network(), loop_.clock(), random_) {}
+        engine_(catching(std::move(setup.engine)), loop_.network(), loop_.clock(), random_) {}
 
   // Returns null, or else a sentence on what the process is short of.
   const char* start() {
@@ -128,7 +128,6 @@ class Runner {
     if constexpr (!std::is_same_v<Answer, ClientCounters>) {
       if (is_closing_) done = as_closed(std::move(done));
     }
-    if (!own_thread_) done = catching(std::move(done));
     const net::Busy busy;
     loop_.note_task();
     std::invoke(method, engine_, std::move(arguments)..., std::move(done));
@@ -183,16 +182,13 @@ class Runner {
   }
 
   // The engine cannot be left in the middle of a turn, so an exception waits for the turn's end.
-  template <typename Answer>
-  std::function<void(Answer)> catching(std::function<void(Answer)> done) {
-    return [this, done = std::move(done)](Answer answer) {
-      try {
-        done(std::move(answer));
-      } catch (...) {
-        if (!thrown_) thrown_ = std::current_exception();
-        if (stops_at_throw_) loop_.stop();
-      }
+  client::EngineSettings catching(client::EngineSettings settings) {
+    if (own_thread_) return settings;
+    settings.on_throw = [this] {
+      if (!thrown_) thrown_ = std::current_exception();
+      if (stops_at_throw_) loop_.stop();
     };
+    return settings;
   }
 
   void run_until(Instant deadline) {

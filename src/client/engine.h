@@ -108,6 +108,8 @@ struct EngineSettings {
   // Returns a number that differs between the copies of a process, unlike the next number from a
   // Random. It is called in every turn that begins a call.
   std::function<uint64_t()> entropy = [] { return uint64_t{0}; };
+  // As in CallbackGuard.
+  std::function<void()> on_throw;
   WindowSettings windows;
   walk::WalkerSettings walker;
 };
@@ -221,7 +223,8 @@ class Engine final : public Process, private walk::Caller {
   net::Transport transport_;
   routing::Directory directory_;
   Discovery discovery_;
-  Pings pings_{discovery_, settings_.input_error};
+  const CallbackGuard callback_guard_{settings_.on_throw};
+  Pings pings_{discovery_, settings_.input_error, callback_guard_};
   Locator locator_{clock_, random_, transport_, directory_};
   walk::Walker walker_;
   Windows windows_{settings_.windows};
@@ -238,6 +241,8 @@ class Engine final : public Process, private walk::Caller {
 
   // Calls whose present request has had no attempt yet.
   std::vector<uint64_t> starting_;
+  // Those that are being launched. The two swap, and so keep their memory.
+  std::vector<uint64_t> launching_;
   // Reused, so that an attempt allocates little.
   pb::Continuation continuation_;
   // A hash of all the entropy so far.

@@ -51,7 +51,9 @@ void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
 
 void Engine::launch_waiting() {
   if (!starting_.empty()) draw_names();
-  for (const uint64_t serial : std::exchange(starting_, {})) {
+  launching_.clear();
+  launching_.swap(starting_);
+  for (const uint64_t serial : launching_) {
     if (PendingCall* pending = pending_calls_.find(serial)) launch(*pending);
   }
 }

@@ -2,7 +2,6 @@
 #include "client/engine.h"
 
 #include <fmt/format.h>
-#include "net/fork_gate.h"
 
 namespace roamtree::client {
 namespace {
@@ -69,8 +68,7 @@ void Engine::finish(PendingCall& pending, Outcome outcome, std::string message) 
   sessions_.close(pending.write);
   std::unique_ptr<Call> call = pending_calls_.remove(pending);
   // The callback is the user's code, and so is its destructor.
-  const net::Idle idle;
-  std::exchange(call, nullptr)->finish(outcome, std::move(message));
+  callback_guard_.run([&] { std::exchange(call, nullptr)->finish(outcome, std::move(message)); });
 }
 
 }  // namespace roamtree::client

@@ -3,8 +3,6 @@
 #include <utility>
 #include <vector>
 
-#include "net/fork_gate.h"
-
 namespace roamtree::client {
 
 void Pings::finish_due(Instant now) {
@@ -21,8 +19,7 @@ void Pings::finish_due(Instant now) {
   for (auto ping = waiting_.begin(); ping != end; ping = waiting_.erase(ping)) {
     due.push_back(std::move(ping->second));
   }
-  const net::Idle idle;
-  for (const Client::Callback& done : std::exchange(due, {})) done(result);
+  for (Client::Callback& done : due) guard_.run([&] { std::exchange(done, nullptr)(result); });
 }
 
 Instant Pings::turn() {

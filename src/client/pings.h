@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "client/callback_guard.h"
 #include "client/discovery.h"
 #include "roamtree/client.h"
 
@@ -13,8 +14,8 @@ namespace roamtree::client {
 class Pings {
  public:
   // Unless `input_error` is empty, every ping ends in kBadInput with that sentence.
-  Pings(Discovery& discovery, const std::string& input_error)
-      : discovery_(discovery), input_error_(input_error) {}
+  Pings(Discovery& discovery, const std::string& input_error, const CallbackGuard& guard)
+      : discovery_(discovery), input_error_(input_error), guard_(guard) {}
 
   void add(Instant deadline, Client::Callback done) { waiting_.emplace(deadline, std::move(done)); }
   size_t size() const { return waiting_.size(); }
@@ -29,6 +30,7 @@ class Pings {
 
   Discovery& discovery_;
   const std::string& input_error_;
+  const CallbackGuard& guard_;
   std::multimap<Instant, Client::Callback> waiting_;
 };
 
