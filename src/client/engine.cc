@@ -26,7 +26,7 @@ Engine::Engine(EngineSettings settings, Network& network, const Clock& clock, Ra
       random_(random),
       transport_(network, clock, PeerId{random.nonzero()}),
       directory_(transport_),
-      discovery_(settings_.options.cluster, clock, random, transport_, directory_),
+      discovery_(settings_.options.cluster, clock_, random, transport_, directory_),
       walker_(walker_settings(settings_), clock, random, transport_, directory_, this, nullptr),
       sessions_(random, discovery_) {
   transport_.set_cluster(settings_.cluster_id);

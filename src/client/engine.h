@@ -37,6 +37,7 @@
 #include "base/network.h"
 #include "base/random.h"
 #include "client/abandoned_writes.h"
+#include "client/cached_clock.h"
 #include "client/call.h"
 #include "client/discovery.h"
 #include "client/locator.h"
@@ -218,7 +219,7 @@ class Engine final : public Process, private walk::Caller {
   void expire_orphans(Instant now);
 
   const EngineSettings settings_;
-  const Clock& clock_;
+  CachedClock clock_;
   Random& random_;
   net::Transport transport_;
   routing::Directory directory_;

@@ -27,6 +27,8 @@ constexpr int kMostConflicts = 3;
 constexpr Duration kTopSkipLength = 5s;
 // It would take hundreds of thousands of writes this small to fill a link.
 constexpr size_t kSmallWriteBytes = 256;
+// So many calls are launched in some microseconds, and share one reading of the clock.
+constexpr size_t kLaunchesPerReading = 32;
 
 // The least that a call's age can be, though this machine's clock runs an eighth too fast.
 uint32_t least_age_ms(Duration age) { return std::min<int64_t>(age / 1ms * 7 / 8, UINT32_MAX); }
@@ -53,9 +55,15 @@ void Engine::launch_waiting() {
   if (!starting_.empty()) draw_names();
   launching_.clear();
   launching_.swap(starting_);
-  for (const uint64_t serial : launching_) {
-    if (PendingCall* pending = pending_calls_.find(serial)) launch(*pending);
+  for (size_t index = 0; index < launching_.size(); index++) {
+    if (index % kLaunchesPerReading == 0) clock_.begin_batch();
+    PendingCall* pending = pending_calls_.find(launching_[index]);
+    if (pending == nullptr) continue;
+    // A load takes long to launch.
+    if (pending->call->is_bulk()) clock_.end_batch();
+    launch(*pending);
   }
+  clock_.end_batch();
 }
 
 void Engine::launch(PendingCall& pending) {

@@ -63,7 +63,10 @@ void Engine::abandon_write(PendingCall& pending) {
 
 void Engine::finish(PendingCall& pending, Outcome outcome, std::string message) {
   if (outcome == Outcome::kUnknown) abandon_write(pending);
-  report_.note(pending.kind, outcome, clock_.now() - pending.began_at());
+  // The callback may take long.
+  clock_.end_batch();
+  const Instant ended_at = hearing_ != kNobody ? heard_at_ : clock_.now();
+  report_.note(pending.kind, outcome, std::max(ended_at - pending.began_at(), Duration{}));
   leave_window(pending);
   sessions_.close(pending.write);
   std::unique_ptr<Call> call = pending_calls_.remove(pending);
