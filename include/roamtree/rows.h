@@ -90,6 +90,8 @@ class Rows {
   bool operator==(const Rows& other) const;
 
  private:
+  friend struct RowUnpacker;
+
   struct Entry {
     size_t offset;
     uint32_t key_size;

@@ -9,6 +9,7 @@
 #include "base/serialize.h"
 #include "base/work.h"
 #include "client/result_call.h"
+#include "client/row_unpacker.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
 
@@ -166,23 +167,15 @@ class ScanCall final : public Call {
   }
 
  private:
-  // The memory for a short scan's rows is reserved at once.
-  static constexpr size_t kMostRowsToReserve = 256;
-
   const std::string& start_of(const pb::Chunk& chunk) const {
     return reverse_ ? chunk.high() : chunk.low();
   }
 
   Next append(const pb::Chunk& chunk) {
-    // A packed row takes at least three bytes, and leaves out at most about a key's length.
-    const size_t expected =
-        std::min<uint64_t>({limit_, kMostRowsToReserve, chunk.rows().size() / 3});
-    rows_.reserve(expected, chunk.rows().size() + expected * cursor_.size());
-    for (tree::RowReader reader(chunk.rows()); const auto row = reader.next();) {
-      note_work(Work::kRowDelivered);
-      rows_.push_back({row->key, row->value, expires_at(row->expiry)});
-      if (rows_.size() == limit_) return Next::kFinish;
-    }
+    const size_t before = rows_.size();
+    RowUnpacker::append(chunk.rows(), limit_ != 0 ? limit_ - before : tree::kAllRows, rows_);
+    note_work(Work::kRowDelivered, rows_.size() - before);
+    if (limit_ != 0 && rows_.size() == limit_) return Next::kFinish;
     cursor_ = reverse_ ? chunk.low() : chunk.high();
     if (cursor_ == bound_) return Next::kFinish;
     return chunk.continues() ? Next::kWait : Next::kRequest;

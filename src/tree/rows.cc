@@ -96,24 +96,12 @@ void RowWriter::remember(size_t shared, std::string_view suffix) {
 }
 
 std::optional<Row> RowReader::next() {
-  if (rest_.empty() || malformed_) return std::nullopt;
-  uint64_t shared = 0;
-  uint64_t tag = 0;
-  uint64_t value_size = 0;
-  uint64_t expiry = kNoExpiry;
-  const bool complete = take_varint(rest_, shared) && take_varint(rest_, tag) &&
-                        take_varint(rest_, value_size) &&
-                        ((tag & 1) == 0 || take_varint(rest_, expiry));
-  const uint64_t suffix_size = tag >> 1;
-  malformed_ = !complete || shared > key_size_ || suffix_size > kMaxRowKeyBytes - shared ||
-               value_size > kMaxRowValueBytes || suffix_size + value_size > rest_.size();
-  if (malformed_) return std::nullopt;
-
-  put_bytes(key_.data() + shared, rest_.substr(0, suffix_size));
-  key_size_ = shared + suffix_size;
-  const Row row{{key_.data(), key_size_}, rest_.substr(suffix_size, value_size), expiry};
-  rest_.remove_prefix(suffix_size + value_size);
-  return row;
+  PackedRowReader::Packed row;
+  if (!packed_.next(row)) return std::nullopt;
+  put_bytes(key_.data() + row.shared, row.suffix_and_value.substr(0, row.suffix_size));
+  return Row{{key_.data(), row.shared + row.suffix_size},
+             row.suffix_and_value.substr(row.suffix_size),
+             row.expiry};
 }
 
 std::optional<size_t> count_sorted_rows(std::string_view packed) {

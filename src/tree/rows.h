@@ -45,21 +45,67 @@ class RowWriter {
   std::array<char, kMaxRowKeyBytes> key_;
 };
 
+// Reads rows as they are packed, for a caller that puts the keys together itself. Safe on any
+// bytes.
+class PackedRowReader {
+ public:
+  struct Packed {
+    // The key is so many of the previous key's first bytes, and then the suffix.
+    uint64_t shared = 0;
+    uint64_t suffix_size = 0;
+    std::string_view suffix_and_value;
+    uint64_t expiry = kNoExpiry;
+  };
+
+  explicit PackedRowReader(std::string_view packed) : rest_(packed) {}
+
+  // False at the end, or at the first malformed row.
+  [[gnu::always_inline]] bool next(Packed& row) {
+    if (rest_.empty() || malformed_) return false;
+    uint64_t tag = 0;
+    uint64_t value_size = 0;
+    row.expiry = kNoExpiry;
+    const bool complete = take_size(row.shared) && take_size(tag) && take_size(value_size) &&
+                          ((tag & 1) == 0 || take_size(row.expiry));
+    row.suffix_size = tag >> 1;
+    malformed_ = !complete || row.shared > key_size_ ||
+                 row.suffix_size > kMaxRowKeyBytes - row.shared || value_size > kMaxRowValueBytes ||
+                 !take_bytes(rest_, row.suffix_size + value_size, row.suffix_and_value);
+    key_size_ = row.shared + row.suffix_size;
+    return !malformed_;
+  }
+
+  bool malformed() const { return malformed_; }
+
+ private:
+  // Most are one byte long.
+  [[gnu::always_inline, gnu::flatten]] bool take_size(uint64_t& size) {
+    if (rest_.empty() || (rest_.front() & 0x80) != 0) [[unlikely]] {
+      return take_varint(rest_, size);
+    }
+    size = static_cast<uint8_t>(rest_.front());
+    rest_.remove_prefix(1);
+    return true;
+  }
+
+  std::string_view rest_;
+  bool malformed_ = false;
+  size_t key_size_ = 0;
+};
+
 // Safe on any bytes, and never allocates:
 //   for (RowReader reader(packed); auto row = reader.next();) use(*row);
 class RowReader {
  public:
-  explicit RowReader(std::string_view packed) : rest_(packed) {}
+  explicit RowReader(std::string_view packed) : packed_(packed) {}
 
   // Empty at the end, or at the first malformed row. The key is valid until the next call, and the
   // value as long as the packed bytes.
   std::optional<Row> next();
-  bool malformed() const { return malformed_; }
+  bool malformed() const { return packed_.malformed(); }
 
  private:
-  std::string_view rest_;
-  bool malformed_ = false;
-  size_t key_size_ = 0;
+  PackedRowReader packed_;
   std::array<char, kMaxRowKeyBytes> key_;
 };
 
