@@ -13,7 +13,7 @@ class Overloaded final : public Target {
  public:
   explicit Overloaded(size_t refusals) : refusals_(refusals) {}
 
-  void start(Request /*request*/, Callback done) override { waiting_.push_back(std::move(done)); }
+  void start(Request&& /*request*/, Callback done) override { waiting_.push_back(std::move(done)); }
   void start_load(std::vector<Row> /*rows*/, Duration /*timeout*/, Callback /*done*/) override {}
   void run_until(Instant deadline) override {
     for (Callback& done : std::exchange(waiting_, {})) {

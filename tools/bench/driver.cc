@@ -70,8 +70,7 @@ void Driver::offer_until(Instant end) {
 }
 
 void Driver::send_next(Instant turn) {
-  std::optional<Caller::Call> call;
-  own_cpu_.spend([&] { call = caller_.take(turn); });
+  std::optional<Caller::Call> call = own_cpu_.spend([&] { return caller_.take(turn); });
   if (!call) return;
   // Small enough that std::function does not allocate.
   target_->start(std::move(call->request), [this, slot = call->slot](const Result& result) {

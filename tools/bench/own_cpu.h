@@ -3,6 +3,8 @@
 // CPU clock, which stands still while another process has the core.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <ctime>
 
 #include "base/clock.h"
@@ -11,15 +13,15 @@ namespace roamtree::bench {
 
 class OwnCpu {
  public:
-  void spend(const auto& work) {
+  auto spend(const auto& work) {
     if (++pieces_ % kOneIn != 0) return work();
     // Reading the clock is a system call, and costs about as much as the work. So an empty interval
     // is timed too, once a first reading has warmed the caches.
     read();
     const Duration first = read();
     const Duration second = read();
-    work();
-    sampled_ += read() - second - (second - first);
+    const absl::Cleanup count = [&] { sampled_ += read() - second - (second - first); };
+    return work();
   }
 
   Duration total() const { return sampled_ * kOneIn; }

@@ -24,7 +24,7 @@ class Roamtree final : public Target {
  public:
   explicit Roamtree(const Settings& settings) : client_(settings.client) {}
 
-  void start(Request request, Callback done) override {
+  void start(Request&& request, Callback done) override {
     std::string& key = request.key;
     switch (request.verb) {
       case Verb::kLookup:

@@ -20,7 +20,7 @@ class Target {
 
   virtual ~Target() = default;
 
-  virtual void start(Request request, Callback done) = 0;
+  virtual void start(Request&& request, Callback done) = 0;
   // The keys are in order, and each is either absent or holds this very value.
   virtual void start_load(std::vector<Row> rows, Duration timeout, Callback done) = 0;
   virtual void run_until(Instant deadline) = 0;

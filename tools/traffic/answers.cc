@@ -108,8 +108,8 @@ Fault AnswerChecker::check_rows(Key from, std::optional<Key> until, const Rows& 
   return check_ascending(from, until, rows, {});
 }
 
-Fault AnswerChecker::check_ascending(Key from, std::optional<Key> until, const Rows& rows,
-                                     Instant sent) const {
+[[gnu::flatten]] Fault AnswerChecker::check_ascending(Key from, std::optional<Key> until,
+                                                      const Rows& rows, Instant sent) const {
   constexpr Fault kMissed = "a scan missed a key that nobody deletes";
   // The next seat that must come.
   uint64_t expected = Seating::next_always_held(seating_.seats_below(from));

@@ -1,9 +1,7 @@
 #include "traffic/records.h"
 
-#include <endian.h>
-#include <xxhash.h>
-
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cstring>
 
@@ -27,20 +25,8 @@ bool read_hex(const char* digits, uint64_t& number) {
 }
 
 template <typename Number>
-Number load(const char* from) {
-  Number number;
-  std::memcpy(&number, from, sizeof number);
-  return number;
-}
-
-template <typename Number>
 void store(Number number, char* to) {
   std::memcpy(to, &number, sizeof number);
-}
-
-// Over all of the value but its last four bytes, where the checksum goes.
-uint32_t checksum(Key key, std::string_view value) {
-  return htole32(XXH3_64bits_withSeed(value.data(), value.size() - sizeof(uint32_t), key.hash()));
 }
 
 // Calls `visit(index, byte)` for each byte of a value that is too short to be unique.
@@ -56,7 +42,7 @@ void visit_short_value(Key key, size_t size, const auto& visit) {
 
 Records::Records(Format format)
     : format_(format),
-      key_bytes_(format == Format::kSmall ? 16 : 48),
+      key_bytes_(format == Format::kSmall ? kSmallKeyBytes : 48),
       value_bytes_(format == Format::kSmall ? Sizes{20, 20} : Sizes{100, 100}) {}
 
 Records::Records(const Shape& shape, uint64_t seats)
@@ -72,18 +58,15 @@ std::string Records::encode(Key key) const {
     write_hex(key.minor, &text[kWideMinorAt]);
     return text;
   }
-  std::string bytes(key_bytes(), '\0');
+  std::array<char, kSmallKeyBytes> bytes;
   store(htobe64(key.major), &bytes[0]);
   store(htobe64(key.minor), &bytes[8]);
-  return bytes;
+  return {bytes.data(), bytes.size()};
 }
 
-std::optional<Key> Records::decode(std::string_view bytes) const {
+std::optional<Key> Records::decode_text_or_drawn(std::string_view bytes) const {
   if (drawn_keys_) return drawn_keys_->decode(bytes);
   if (bytes.size() != key_bytes()) return std::nullopt;
-  if (format_ == Format::kSmall) {
-    return Key{be64toh(load<uint64_t>(&bytes[0])), be64toh(load<uint64_t>(&bytes[8]))};
-  }
   const auto as_in_template = [&](size_t from, size_t to) {
     return bytes.substr(from, to - from) == kWideTemplate.substr(from, to - from);
   };
@@ -111,17 +94,11 @@ std::string Records::make_value(Key key, uint32_t writer, uint64_t nonce, bool r
   return value;
 }
 
-std::optional<uint32_t> Records::writer_of(Key key, std::string_view value) const {
-  if (value.size() < kUniqueValueBytes) {
-    bool is_valid = value.size() >= value_bytes_.least && value.size() <= value_bytes_.most;
-    visit_short_value(key, value.size(),
-                      [&](size_t at, char byte) { is_valid &= value[at] == byte; });
-    return is_valid ? std::optional(kLoader) : std::nullopt;
-  }
-  if (load<uint32_t>(&value[value.size() - sizeof(uint32_t)]) != checksum(key, value)) {
-    return std::nullopt;
-  }
-  return le32toh(load<uint32_t>(&value[0]));
+bool Records::is_short_value_of(Key key, std::string_view value) const {
+  bool is_valid = value.size() >= value_bytes_.least && value.size() <= value_bytes_.most;
+  visit_short_value(key, value.size(),
+                    [&](size_t at, char byte) { is_valid &= value[at] == byte; });
+  return is_valid;
 }
 
 }  // namespace roamtree::traffic

@@ -37,7 +37,7 @@ class Etcd final : public Target {
     for (const std::string& address : settings.client.cluster) members_.emplace_back(address);
   }
 
-  void start(Request request, Callback done) override {
+  void start(Request&& request, Callback done) override {
     const Calls::Id call = calls_.add(request.timeout, std::move(done));
     switch (request.verb) {
       case Verb::kLookup:

@@ -35,7 +35,7 @@ class Redis final : public Target {
          });
   }
 
-  void start(Request request, Callback done) override {
+  void start(Request&& request, Callback done) override {
     const auto command = [&](std::initializer_list<std::string_view> words) {
       send(request.verb, request.timeout, words, std::move(done));
     };
