@@ -223,6 +223,7 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
                       now,
                       walk::changes_state(continuation),
                       continuation.relay_to() != 0};
+  pending->sent_to->home = pending->sent_to->is_relay ? PeerId{continuation.relay_to()} : server;
   // An attempt that timed out sooner would be repeated, at a server that is not the home.
   if (const Duration far = walk::time_between_servers(transport_, server); far > 0ns) {
     pending->attempt_timeout += far;
@@ -268,8 +269,8 @@ bool Engine::is_retry(uint64_t call) {
 
 routing::Way Engine::way_of(uint64_t call) {
   const PendingCall* pending = pending_calls_.find_on_wire(call);
-  return pending != nullptr ? routing::way_after(pending->timeouts, pending->refusals)
-                            : routing::Way::kDirect;
+  if (pending == nullptr || pending->is_long_scan) return routing::Way::kDirect;
+  return routing::way_after(pending->timeouts, pending->refusals);
 }
 
 void Engine::attempt_queued_calls() {

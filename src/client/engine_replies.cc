@@ -132,6 +132,7 @@ void Engine::answered(PendingCall& pending, pb::Reply& reply) {
   }
   const Instant now = clock_.now();
   if (pending.call->renews_deadline()) pending.deadline = now + pending.timeout;
+  pending.is_long_scan |= reply.chunk().rows().size() >= routing::kTooLargeToRelay;
   if (next == Call::Next::kRequest) return begin_request(pending);
   if (next == Call::Next::kResume) return resume(pending, pending.attempt_of(reply.call()));
   // The scan has gone on to a home that this client did not choose.
@@ -170,7 +171,7 @@ void Engine::rejected(PendingCall& pending, const pb::Reply& reply) {
                   "The request ID is dated in the future; check the clock that made it.");
   }
   if (!pending.overloaded) {
-    if (pending.sent_to) directory_.pass_over(pending.sent_to->group, pending.sent_to->server);
+    if (pending.sent_to) directory_.pass_over(pending.sent_to->group, pending.sent_to->home);
     discovery_.refresh();
   }
   back_off(pending);

@@ -56,7 +56,7 @@ void Engine::blame(const PendingCall::Destination& to, bool has_failed_before) {
   if (transport_.silence_of(to.server) > settings_.attempt_timeout / 2) {
     directory_.suspect(to.server);
   } else if (has_failed_before) {
-    directory_.pass_over(to.group, to.server);
+    directory_.pass_over(to.group, to.home);
   }
 }
 

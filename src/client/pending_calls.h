@@ -75,6 +75,8 @@ struct PendingCall {
   bool backing_off = false;
   // The latest attempt waits for a place in its window.
   bool queued = false;
+  // Its answers fill their packets, and would hold up small calls at a relay.
+  bool is_long_scan = false;
 
   // Where the latest attempt went, while its answer is awaited.
   struct Destination {
@@ -87,6 +89,8 @@ struct PendingCall {
     // Its timeout has been extended, because its link has a queue (transit.h).
     bool is_delayed = false;
     bool is_answered = false;
+    // The server that was taken for the home. It is `server`, unless that is a relay.
+    PeerId home = kNobody;
   };
   std::optional<Destination> sent_to;
   // Since when the latest attempt has waited for its next reply, and how long it may.

@@ -23,6 +23,9 @@
 
 namespace roamtree::routing {
 
+// A value or a piece of a scan with this many bytes fills a packet by itself.
+inline constexpr size_t kTooLargeToRelay = 16 << 10;
+
 // How one attempt should reach its home.
 enum class Way : uint8_t { kUsualRelay, kOtherRelay, kDirect };
 

@@ -75,10 +75,11 @@ void Shipper::post(PeerId server, pb::Continuation& continuation) {
   transport_.post(server, Urgency::kBatched, continuation);
 }
 
-// A load fills its packets already, and so do the whole nodes that the fetch policy asks a home
-// for.
+// Whatever fills its packets already would only hold up small calls at a relay. That is a load, a
+// large write, or a whole node from its home.
 PeerId Shipper::relay_for(const pb::Continuation& continuation) {
   if (relays_.first() == kNobody || is_load(continuation)) return kNobody;
+  if (continuation.write().value().size() >= routing::kTooLargeToRelay) return kNobody;
   if (continuation.has_fetch() && (!continuation.fetch().top() || top_is_failing_)) return kNobody;
   const bool is_call = !continuation.has_fetch() && !continuation.has_check();
   return relays_.relay_for(is_call ? caller_->way_of(continuation.call())
@@ -89,6 +90,7 @@ PeerId Shipper::relay_for(const pb::Continuation& continuation) {
 bool Shipper::relay(pb::Continuation& continuation) {
   RT_REACHED("relay: a continuation was passed on");
   const flow::Timing timing(transport_.meter(), flow::Work::kForward);
+  corrections_.apply(continuation);
   const PeerId home{continuation.relay_to()};
   continuation.clear_relay_to();
   if (!can_relay_to(home) || detours_.has_stopped_answering(home)) return false;

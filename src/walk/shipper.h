@@ -12,6 +12,7 @@
 
 #include "base/random.h"
 #include "net/transport.h"
+#include "routing/corrections.h"
 #include "routing/detours.h"
 #include "routing/directory.h"
 #include "routing/relays.h"
@@ -47,6 +48,7 @@ class Shipper {
   // A client asks its relay for the nodes of the top branch, except while that keeps failing.
   void set_top_is_failing(bool is_failing) { top_is_failing_ = is_failing; }
 
+  routing::Corrections& corrections() { return corrections_; }
   routing::Detours& detours() { return detours_; }
   routing::Relays& relays() { return relays_; }
 
@@ -69,6 +71,7 @@ class Shipper {
 
   routing::Relays relays_{random_, directory_, transport_};
   routing::Detours detours_{clock_, transport_, directory_};
+  routing::Corrections corrections_;
   Replies own_replies_;
   bool top_is_failing_ = false;
 };

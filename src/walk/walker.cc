@@ -344,6 +344,7 @@ void Walker::receive(pb::Reply& reply) {
   if (reply.has_offer()) mirror_reader_.take_offer(reply);
   if (!reply.path().empty()) {
     take_corrections(reply);
+    if (reply.relayed() && reply.has_leader()) shipper_.corrections().note(reply, clock_.now());
     mirror_reader_.requote(reply);
     return shipper_.pass_back(reply);
   }
@@ -445,6 +446,7 @@ Instant Walker::turn() {
   const Instant now = clock_.now();
   if (now >= next_sweep_) {
     next_sweep_ = now + kSweepInterval;
+    shipper_.corrections().forget_if_old(now);
     routes_.trim(settings_.max_routes);
     for (const uint64_t call : fetches_.overdue(now)) {
       if (is_delayed(*fetches_.find(call))) continue;

@@ -255,6 +255,21 @@ client::WindowSettings draw_windows(Dice& dice) {
   return windows;
 }
 
+// In a third of the runs the planner takes these few clients for a crowd, and in as many an
+// operator keeps changing the topology.
+void draw_topology(Dice dice, FaultModel& model) {
+  if (dice.chance(0.35)) {
+    model.cluster.server.control_plane.placement.topology = {
+        .many_clients = dice.count(1, 3),
+        .many_packets_per_s = dice.count(4, 400),
+        .settling_time = dice.time(100ms, 5s)};
+  }
+  if (dice.chance(0.35)) {
+    model.mean_topology_gap = dice.time(500ms, 5s);
+    model.most_relays = dice.count(2, 5);
+  }
+}
+
 // A read may share a fetch, its client's check or a relay's check. A stale answer from each needs
 // several conditions that seldom meet by chance, so a run with races arranges those of one.
 void draw_races(Dice& dice, FaultModel& model) {
@@ -286,7 +301,8 @@ void draw_races(Dice& dice, FaultModel& model) {
       client.walker.ranges.least_reads = std::numeric_limits<float>::max();
     }
     model.cluster.server.walker.ranges = {.least_reads = 0, .cost_factor = 0};
-    model.most_claimed_overhead = 12ms;
+    model.mean_topology_gap = 5s;
+    model.most_relays = 1;
     model.mean_move_gap = dice.time(500ms, 5s);
   }
 }
@@ -374,6 +390,7 @@ FaultModel FaultModel::draw(uint64_t seed) {
   }
   draw_holds(dice, model);
   draw_health(Dice(seed + 80), model.cluster.server);
+  draw_topology(Dice(seed + 230), model);
   if (Dice races(seed + 90); races.chance(0.4)) draw_races(races, model);
   if (Dice chain(seed + 91); chain.chance(0.2)) {
     model.workload.callbacks_before_call = chain.count(1, 4);

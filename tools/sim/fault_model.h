@@ -27,6 +27,9 @@ struct FaultModel {
   Duration mean_fault_gap;
   Duration longest_fault;
   Duration mean_move_gap;
+  // An operator changes the topology about this often, to at most so many relays. Zero for never.
+  Duration mean_topology_gap{};
+  uint32_t most_relays = 0;
 
   // The network usually, and during a storm.
   NetworkConditions calm;
@@ -37,8 +40,8 @@ struct FaultModel {
   store::DiskBehaviour disk;
   // Each process lets up to this much pass between its turns.
   Duration most_pace;
-  // Each host is told that its turns spend up to this long on packets, so that there are gaps,
-  // relays and narrow windows.
+  // Each host is told that its turns spend up to this long on packets, so that there are gaps
+  // and narrow windows.
   Duration most_claimed_overhead;
   // The chance that a process stalls in mid-turn, at each reading of its clock.
   double stall_chance;

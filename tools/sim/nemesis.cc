@@ -55,6 +55,7 @@ void Nemesis::start() {
   for (SimulatedServer& server : cluster.servers()) server.set_disk_behaviour(model.disk);
   back_up();
   force_move();
+  change_topology();
   lag_paths();
   strike();
 }
@@ -98,6 +99,24 @@ void Nemesis::force_move() {
     }
     force_move();
   });
+}
+
+// The last setting stays while the cluster recovers, and must be no obstacle to that.
+void Nemesis::change_topology() {
+  if (stopped_ || model.most_relays == 0) return;
+  pb::TopologySetting setting;
+  if (random.chance(0.85)) setting.set_relays(1 + random.below(model.most_relays));
+  if (random.chance(0.5)) setting.set_gap_us(1000 * random.below(6));
+  if (random.chance(0.5)) setting.set_gather_leaders(random.chance(0.5));
+  if (!topology_admin_) topology_admin_.emplace(cluster.world(), "topologist");
+  topology_admin_->begin(
+      {.cluster = cluster.addresses()},
+      [setting](auto& admin, auto done) { admin.set_topology(setting, done); },
+      [this](const admin::AdminResult& result) {
+        if (result.outcome == Outcome::kDone) struck_["change of topology"]++;
+        scheduler_.after(random.between(0s, 2 * model.mean_topology_gap),
+                         [this] { change_topology(); });
+      });
 }
 
 // An answer on a slow path is still on its way when a write on quick ones has been acknowledged.

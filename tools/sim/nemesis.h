@@ -83,6 +83,7 @@ class Nemesis {
  private:
   void strike();
   void force_move();
+  void change_topology();
   void lag_paths();
   void back_up();
   bool has_recovered(SimulatedServer& server);
@@ -94,6 +95,7 @@ class Nemesis {
   uint64_t undos_made_ = 0;
   SimulatedServer* casualty_ = nullptr;
   std::map<PeerId, store::Drive> backups_;
+  std::optional<SimulatedAdmin> topology_admin_;
 };
 
 }  // namespace roamtree::sim
