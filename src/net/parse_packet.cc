@@ -1,18 +1,14 @@
 #include "net/parse_packet.h"
 
 #include <google/protobuf/arena.h>
-#include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
-#include <google/protobuf/wire_format_lite.h>
 
-#include <optional>
 #include <utility>
 
 namespace roamtree::net {
 namespace {
 
 namespace protobuf = google::protobuf;
-using Wire = protobuf::internal::WireFormatLite;
 
 // What the messages of one packet may take in memory, besides the contents of their strings. The
 // first is over 40,000 writes, which is twice what a server admits in a turn.
@@ -27,10 +23,8 @@ constexpr int kStrideBytes = 64 << 10;
 // A message that is parsed into again keeps its fields' memory, so it is replaced now and then.
 constexpr size_t kBytesPerMessages = 8 << 20;
 
-constexpr uint32_t kContinuationTag =
-    Wire::MakeTag(pb::Packet::kContinuationsFieldNumber, Wire::WIRETYPE_LENGTH_DELIMITED);
-constexpr uint32_t kReplyTag =
-    Wire::MakeTag(pb::Packet::kRepliesFieldNumber, Wire::WIRETYPE_LENGTH_DELIMITED);
+constexpr uint32_t kContinuationTag = bytes_tag(pb::Packet::kContinuationsFieldNumber);
+constexpr uint32_t kReplyTag = bytes_tag(pb::Packet::kRepliesFieldNumber);
 
 // Ends early once the arena has grown too large.
 class BoundedStream final : public protobuf::io::ZeroCopyInputStream {
@@ -69,46 +63,17 @@ PeerId sender_of(std::string_view bytes) {
   return head.ParseFromArray(bytes.data(), kHeadBytes) ? PeerId{head.sender()} : kNobody;
 }
 
-struct Field {
-  uint32_t tag;
-  // With its tag and its length, and without.
-  std::string_view whole;
-  std::string_view contents;
-};
-
-// Takes the first field of an encoded message. Empty if that is malformed.
-std::optional<Field> take_field(std::string_view& bytes) {
-  protobuf::io::CodedInputStream stream(reinterpret_cast<const uint8_t*>(bytes.data()),
-                                        static_cast<int>(bytes.size()));
-  const uint32_t tag = stream.ReadTagNoLastTag();
-  int size = 0;
-  const bool is_whole = Wire::GetTagWireType(tag) == Wire::WIRETYPE_LENGTH_DELIMITED
-                            ? stream.ReadVarintSizeAsInt(&size) && stream.Skip(size)
-                            : Wire::SkipField(&stream, tag);
-  if (!is_whole) return std::nullopt;
-  const std::string_view whole = bytes.substr(0, stream.CurrentPosition());
-  bytes.remove_prefix(whole.size());
-  return Field{tag, whole, whole.substr(whole.size() - size)};
-}
-
 // Makes `span` reach to the end of `later`, which is part of the same bytes.
 void extend(std::string_view& span, std::string_view later) {
   span = {span.empty() ? later.begin() : span.begin(), later.end()};
 }
 
-template <typename Message>
-bool for_each(std::string_view fields, uint32_t tag, Message& message,
-              absl::FunctionRef<void(Message&)> take) {
-  while (!fields.empty()) {
-    const std::optional<Field> field = take_field(fields);
-    if (!field) return false;
-    if (field->tag != tag) continue;
-    if (!message.ParseFromArray(field->contents.data(), static_cast<int>(field->contents.size()))) {
-      return false;
-    }
-    take(message);
+// Calls `take` with the bytes of each field that has the tag, for as long as it returns true.
+bool for_each(std::string_view fields, uint32_t tag, auto take) {
+  FieldReader field(fields);
+  while (field.next() && (field.tag() != tag || take(field.bytes()))) {
   }
-  return true;
+  return field.rest().empty();
 }
 
 }  // namespace
@@ -123,32 +88,40 @@ bool PacketParser::parse(std::string_view bytes, absl::FunctionRef<bool(PeerId)>
     return false;
   }
   messages_.others.clear();
-  while (!bytes.empty()) {
-    const std::optional<Field> field = take_field(bytes);
-    if (!field) return false;
-    if (field->tag == kContinuationTag) {
-      extend(continuations_, field->whole);
-    } else if (field->tag == kReplyTag) {
-      extend(replies_, field->whole);
+  FieldReader field(bytes);
+  while (field.next()) {
+    if (field.tag() == kContinuationTag) {
+      extend(continuations_, field.whole());
+    } else if (field.tag() == kReplyTag) {
+      extend(replies_, field.whole());
     } else {
-      messages_.others += field->whole;
+      messages_.others += field.whole();
     }
   }
-  return messages_.packet.ParseFromString(messages_.others);
+  return field.rest().empty() && messages_.packet.ParseFromString(messages_.others);
 }
 
 bool PacketParser::for_each_continuation(absl::FunctionRef<void(pb::Continuation&)> take) {
-  return for_each(std::exchange(continuations_, {}), kContinuationTag, messages_.continuation,
-                  take);
+  return for_each(std::exchange(continuations_, {}), kContinuationTag, [&](std::string_view bytes) {
+    pb::Continuation* continuation = messages_.decoder.decode_continuation(bytes);
+    if (continuation != nullptr) take(*continuation);
+    return continuation != nullptr;
+  });
 }
 
-bool PacketParser::for_each_reply(absl::FunctionRef<void(pb::Reply&)> take) {
-  return for_each_reply_in(std::exchange(replies_, {}), take);
+bool PacketParser::for_each_reply(TakeReply take, std::optional<PassReply> pass) {
+  return for_each_reply_in(std::exchange(replies_, {}), take, pass);
 }
 
-bool PacketParser::for_each_reply_in(std::string_view replies,
-                                     absl::FunctionRef<void(pb::Reply&)> take) {
-  return for_each(replies, kReplyTag, messages_.reply, take);
+bool PacketParser::for_each_reply_in(std::string_view replies, TakeReply take,
+                                     std::optional<PassReply> pass) {
+  EncodedReply encoded;
+  return for_each(replies, kReplyTag, [&](std::string_view bytes) {
+    if (pass && encoded.read(bytes) && (*pass)(encoded)) return true;
+    pb::Reply* reply = messages_.decoder.decode_reply(bytes);
+    if (reply != nullptr) take(*reply);
+    return reply != nullptr;
+  });
 }
 
 }  // namespace roamtree::net

@@ -10,16 +10,23 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/ids.h"
+#include "net/decoder.h"
+#include "net/encoded_reply.h"
 #include "proto/packet.pb.h"
 
 namespace roamtree::net {
 
 // A packet with no more continuations than this is within a client's bound, whatever their kind.
 inline constexpr int kMaxContinuationsPerPacket = 16'384;
+
+using TakeReply = absl::FunctionRef<void(pb::Reply&)>;
+// Sees a reply before it is parsed. If it returns true, the reply needs no parsing.
+using PassReply = absl::FunctionRef<bool(EncodedReply&)>;
 
 class PacketParser {
  public:
@@ -38,15 +45,15 @@ class PacketParser {
   // These stop at the first message that is malformed, and return false. `take` may move from its
   // argument.
   bool for_each_continuation(absl::FunctionRef<void(pb::Continuation&)> take);
-  bool for_each_reply(absl::FunctionRef<void(pb::Reply&)> take);
+  bool for_each_reply(TakeReply take, std::optional<PassReply> pass = {});
   // The same for replies that are encoded as in a packet, but were kept apart from any.
-  bool for_each_reply_in(std::string_view replies, absl::FunctionRef<void(pb::Reply&)> take);
+  bool for_each_reply_in(std::string_view replies, TakeReply take,
+                         std::optional<PassReply> pass = {});
 
  private:
   struct Messages {
     pb::Packet packet;
-    pb::Continuation continuation;
-    pb::Reply reply;
+    Decoder decoder;
     // The packet's other fields, joined.
     std::string others;
     size_t bytes_parsed = 0;

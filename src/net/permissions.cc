@@ -1,12 +1,10 @@
 #include "net/permissions.h"
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/wire_format_lite.h>
-
 #include <algorithm>
 #include <ranges>
 #include <vector>
 
+#include "net/fields.h"
 #include "net/parse_packet.h"
 #include "net/schema.h"
 
@@ -115,8 +113,6 @@ constexpr Permission kPermissions[] = {
     {kOperator, "Route", "low high group epoch"},
 };
 
-using google::protobuf::internal::WireFormatLite;
-
 // A field that is repeated, where one is expected, takes time to parse but no memory. So the bound
 // on a packet's memory (parse_packet.h) does not bound its time. This does, and leaves room for a
 // full packet of writes with every field set. An operator's messages may hold many more routes.
@@ -148,21 +144,19 @@ void add_members(Rule& rule, const std::string& type,
 // Reads a packet as far as the first thing that a role may not send.
 class PermissionChecker {
  public:
-  PermissionChecker(Role role, std::string_view packet)
-      : role_(role),
-        stream_(reinterpret_cast<const uint8_t*>(packet.data()), static_cast<int>(packet.size())) {}
+  explicit PermissionChecker(Role role) : role_(role) {}
 
-  bool passes_message(const Rule& message) {
-    while (stream_.BytesUntilLimit() > 0) {
+  bool passes_message(const Rule& message, std::string_view bytes) {
+    FieldReader field(bytes);
+    while (field.next()) {
       if (++fields_ > kMostFieldsFromClient && role_ < kOperator) {
         forbidden_ = "too many fields in one packet";
         return false;
       }
-      const uint32_t tag = stream_.ReadTagNoLastTag();
-      const Rule* field = permitted(message, WireFormatLite::GetTagFieldNumber(tag));
-      if (field == nullptr || !passes_field(*field, tag)) return false;
+      const Rule* rule = permitted(message, Wire::GetTagFieldNumber(field.tag()));
+      if (rule == nullptr || !passes_field(*rule, field)) return false;
     }
-    return true;
+    return field.rest().empty();
   }
 
   std::string_view forbidden() const { return forbidden_; }
@@ -176,36 +170,20 @@ class PermissionChecker {
     return nullptr;
   }
 
-  bool passes_field(const Rule& field, uint32_t tag) {
-    const WireFormatLite::WireType form = WireFormatLite::GetTagWireType(tag);
-    switch (field.kind) {
+  [[gnu::always_inline]] bool passes_field(const Rule& rule, const FieldReader& field) {
+    const Wire::WireType form = Wire::GetTagWireType(field.tag());
+    switch (rule.kind) {
       case Rule::Kind::kPlain:
-        return form != WireFormatLite::WIRETYPE_START_GROUP &&
-               WireFormatLite::SkipField(&stream_, tag);
+        return true;
       case Rule::Kind::kEnum:
-        return form == WireFormatLite::WIRETYPE_VARINT && passes_value(field);
+        return form == Wire::WIRETYPE_VARINT && permitted(rule, field.value()) != nullptr;
       case Rule::Kind::kMessage:
-        return form == WireFormatLite::WIRETYPE_LENGTH_DELIMITED && passes_inner(field);
+        return form == Wire::WIRETYPE_LENGTH_DELIMITED && passes_message(rule, field.bytes());
     }
     return false;
   }
 
-  bool passes_value(const Rule& field) {
-    uint64_t value = 0;
-    return stream_.ReadVarint64(&value) && permitted(field, value) != nullptr;
-  }
-
-  bool passes_inner(const Rule& field) {
-    int size = 0;
-    if (!stream_.ReadVarintSizeAsInt(&size) || size > stream_.BytesUntilLimit()) return false;
-    const auto outer = stream_.PushLimit(size);
-    if (!passes_message(field)) return false;
-    stream_.PopLimit(outer);
-    return true;
-  }
-
   const Role role_;
-  google::protobuf::io::CodedInputStream stream_;
   int fields_ = 0;
   std::string_view forbidden_ = "something unknown";
 };
@@ -219,8 +197,8 @@ std::optional<std::string> find_forbidden(Role role, std::string_view packet) {
     add_members(root, "Packet", read_wire_types());
     return root;
   }();
-  PermissionChecker checker(role, packet);
-  if (checker.passes_message(rules)) return std::nullopt;
+  PermissionChecker checker(role);
+  if (checker.passes_message(rules, packet)) return std::nullopt;
   return std::string(checker.forbidden());
 }
 

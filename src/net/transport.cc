@@ -1,7 +1,5 @@
 #include "net/transport.h"
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/wire_format_lite.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -16,8 +14,6 @@
 
 namespace roamtree::net {
 namespace {
-
-using Wire = google::protobuf::internal::WireFormatLite;
 
 // If one peer's messages come to more than this, they are divided among several packets.
 const Bound kMostBytesInPacket{"bytes in a packet", kMaxPacketBytes, /*least=*/64};
@@ -52,18 +48,6 @@ constexpr Duration kDistanceLife = 1s;
 // did, and spares its caller a timeout.
 constexpr size_t kShortAnswerBytes = 128;
 
-// Returns the number of bytes added.
-size_t append_field(std::string& encoded, int number,
-                    const google::protobuf::MessageLite& message) {
-  const size_t size = message.ByteSizeLong();
-  const size_t start = encoded.size();
-  encoded.resize(start + Wire::TagSize(number, Wire::TYPE_BYTES) + Wire::LengthDelimitedSize(size));
-  auto* to = reinterpret_cast<uint8_t*>(&encoded[start]);
-  to = Wire::WriteTagToArray(number, Wire::WIRETYPE_LENGTH_DELIMITED, to);
-  message.SerializeWithCachedSizesToArray(Wire::WriteUInt32NoTagToArray(size, to));
-  return encoded.size() - start;
-}
-
 // Servers of different clusters may greet each other, and a client may ask another cluster for its
 // directory. The answer is how each learns of its mistake.
 bool keep_only_greetings(PacketParser& parsed) {
@@ -93,14 +77,12 @@ bool is_only_about_repair(const pb::Packet& packet) {
 // Takes from the start of an encoded packet as many whole fields as make a smaller one.
 std::string_view take_part(std::string_view& fields) {
   // Only a single field can make a part larger, and the header is added to it.
-  const auto part_bytes = static_cast<int>(kMostBytesInPacket.value() / 2);
-  google::protobuf::io::CodedInputStream stream(reinterpret_cast<const uint8_t*>(fields.data()),
-                                                static_cast<int>(fields.size()));
-  int size = 0;
-  for (int count = 0; count < kMaxContinuationsPerPacket; count++) {
-    if (!Wire::SkipField(&stream, stream.ReadTag())) break;
-    if (size > 0 && stream.CurrentPosition() > part_bytes) break;
-    size = stream.CurrentPosition();
+  const size_t part_bytes = kMostBytesInPacket.value() / 2;
+  FieldReader field(fields);
+  size_t size = 0;
+  for (int count = 0; count < kMaxContinuationsPerPacket && field.next(); count++) {
+    if (size > 0 && size + field.whole().size() > part_bytes) break;
+    size += field.whole().size();
   }
   RT_CHECK(size > 0);
   const std::string_view part = fields.substr(0, size);
@@ -166,8 +148,8 @@ void Transport::post(PeerId peer, flow::Urgency urgency, const pb::Continuation&
   // Anything else may be passed on, and answered by another server.
   recipient.asks |= continuation.relayed() || (address_.empty() && continuation.group() != 0);
   note_work(continuation.has_check() ? Work::kCheckMessage : Work::kContinuationOut);
-  encoded_bytes_ +=
-      append_field(recipient.encoded, pb::Packet::kContinuationsFieldNumber, continuation);
+  continuation.SerializeWithCachedSizesToArray(
+      add_field(recipient, pb::Packet::kContinuationsFieldNumber, continuation.ByteSizeLong()));
 }
 
 pb::Reply& Transport::reply_to(PeerId peer, flow::Urgency urgency) {
@@ -186,13 +168,22 @@ void Transport::finish_reply() {
   if (reply_for_ == nullptr && diverted_to_ == nullptr) return;
   note_work(reply_.updates().empty() ? Work::kReplyOut : Work::kCheckMessage);
   if (diverted_to_ != nullptr) {
-    append_field(*diverted_to_, pb::Packet::kRepliesFieldNumber, reply_);
+    reply_.SerializeWithCachedSizesToArray(
+        append_field(*diverted_to_, pb::Packet::kRepliesFieldNumber, reply_.ByteSizeLong()));
   } else {
     add_answer(*reply_for_, pb::Packet::kRepliesFieldNumber, reply_);
   }
   reply_.Clear();
   reply_for_ = nullptr;
   diverted_to_ = nullptr;
+}
+
+void Transport::pass_reply(PeerId peer, flow::Urgency urgency, const EncodedReply& reply) {
+  finish_reply();
+  note_work(reply.has(pb::Reply::kUpdatesFieldNumber) ? Work::kCheckMessage : Work::kReplyOut);
+  Peer& recipient = schedule(peer, urgency);
+  uint8_t* room = room_for_answer(recipient, pb::Packet::kRepliesFieldNumber, reply.size());
+  if (room != nullptr) reply.write(room);
 }
 
 void Transport::post_replies(PeerId peer, flow::Urgency urgency, std::string_view replies) {
@@ -221,12 +212,24 @@ bool Transport::has_no_room_for_answers(const Peer& peer) const {
          (!peer.address.empty() && unread_by(peer) > kMostUnreadByServer);
 }
 
-void Transport::add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer) {
-  if (has_no_room_for_answers(peer) && answer.ByteSizeLong() > kShortAnswerBytes) {
+// Returns where the field's bytes belong.
+uint8_t* Transport::add_field(Peer& peer, int field, size_t size) {
+  encoded_bytes_ += size_of_field(field, size);
+  return append_field(peer.encoded, field, size);
+}
+
+// The same, or null if the answer must be dropped.
+uint8_t* Transport::room_for_answer(Peer& peer, int field, size_t size) {
+  if (size > kShortAnswerBytes && has_no_room_for_answers(peer)) {
     RT_REACHED("bound: an answer was dropped");
-    return;
+    return nullptr;
   }
-  encoded_bytes_ += append_field(peer.encoded, field, answer);
+  return add_field(peer, field, size);
+}
+
+void Transport::add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer) {
+  uint8_t* room = room_for_answer(peer, field, answer.ByteSizeLong());
+  if (room != nullptr) answer.SerializeWithCachedSizesToArray(room);
 }
 
 bool Transport::is_backlogged(PeerId peer) const {
@@ -303,7 +306,7 @@ Instant Transport::flush() {
     if (peer.asks) peer.unanswered_since = std::min(peer.unanswered_since, now);
     send(peer, now);
     peer.sent_at = now;
-    if (peer.address.empty() && peer.accepted == kNoLink) peers_.erase(id);
+    if (peer.address.empty() && peer.accepted == kNoLink) forget(id);
     return true;
   });
   flushes_++;
@@ -501,8 +504,8 @@ bool Transport::is_from_outdated_server(Instant now) {
   return true;
 }
 
-bool Transport::for_each_reply(absl::FunctionRef<void(pb::Reply&)> take) {
-  if (incoming_.for_each_reply(take)) return true;
+bool Transport::for_each_reply(TakeReply take, std::optional<PassReply> pass) {
+  if (incoming_.for_each_reply(take, pass)) return true;
   reject(incoming_from_, "a malformed reply");
   return false;
 }
@@ -569,7 +572,7 @@ void Transport::detach(PeerId id, LinkId link) {
     peer.redial_at = clock_.now() + kRedialPause;
   }
   if (open_link_to(peer) == kNoLink && peer.address.empty() && peer.due_at == kNever) {
-    peers_.erase(id);
+    forget(id);
   }
 }
 
@@ -665,14 +668,21 @@ WallTime Transport::median_wall_clock(Instant now) const {
 }
 
 Transport::Peer& Transport::peer_for(PeerId id) {
-  std::unique_ptr<Peer>& peer = peers_[id];
-  if (peer == nullptr) peer = std::make_unique<Peer>(Peer{.id = id});
-  return *peer;
+  if (find(id) == nullptr) {
+    recent_peer_ = (peers_[id] = std::make_unique<Peer>(Peer{.id = id})).get();
+  }
+  return *recent_peer_;
 }
 
 const Transport::Peer* Transport::find(PeerId id) const {
+  if (recent_peer_ != nullptr && recent_peer_->id == id) return recent_peer_;
   const auto found = peers_.find(id);
-  return found == peers_.end() ? nullptr : found->second.get();
+  return recent_peer_ = found == peers_.end() ? nullptr : found->second.get();
+}
+
+void Transport::forget(PeerId id) {
+  recent_peer_ = nullptr;
+  peers_.erase(id);
 }
 
 // Two servers that dialled each other both settle on the link that the lower ID opened, so that

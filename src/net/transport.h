@@ -123,6 +123,8 @@ class Transport {
   // `finish_reply` before reading or moving those.
   pb::Reply& reply_into(std::string& replies);
   void finish_reply();
+  // Sends on a reply that has come from another process.
+  void pass_reply(PeerId peer, flow::Urgency urgency, const EncodedReply& reply);
   // Sends replies that were diverted.
   void post_replies(PeerId peer, flow::Urgency urgency, std::string_view replies);
   // Encodes the control messages that `peer` is owed so far, so that they count as answers do.
@@ -160,11 +162,12 @@ class Transport {
   pb::Packet* open(LinkId from, std::string_view bytes) { return open(from, bytes, clock_.now()); }
   // The rest of the packet that was last opened, whose bytes must still be there. `take` may move
   // from its argument. At a malformed message these close the link, and return false.
-  bool for_each_reply(absl::FunctionRef<void(pb::Reply&)> take);
+  bool for_each_reply(TakeReply take, std::optional<PassReply> pass = {});
   bool for_each_continuation(absl::FunctionRef<void(pb::Continuation&)> take);
   // The same for replies that were diverted, here or at their home. It closes no link.
-  bool for_each_reply_in(std::string_view replies, absl::FunctionRef<void(pb::Reply&)> take) {
-    return incoming_.for_each_reply_in(replies, take);
+  bool for_each_reply_in(std::string_view replies, TakeReply take,
+                         std::optional<PassReply> pass = {}) {
+    return incoming_.for_each_reply_in(replies, take, pass);
   }
   bool has_continuations() const { return incoming_.has_continuations(); }
   // Messages that were waiting for this link are lost with it. Returns the server that this leaves
@@ -255,11 +258,14 @@ class Transport {
   void detach(PeerId id, LinkId link);
   Peer& peer_for(PeerId id);
   const Peer* find(PeerId id) const;
+  void forget(PeerId id);
   LinkId open_link_to(const Peer& peer) const;
   LinkId link_to(Peer& peer);
   Peer& schedule(PeerId id, flow::Urgency urgency);
   Duration gap_to(const Peer& peer) const;
   bool has_no_room_for_answers(const Peer& peer) const;
+  uint8_t* add_field(Peer& peer, int field, size_t size);
+  uint8_t* room_for_answer(Peer& peer, int field, size_t size);
   void add_answer(Peer& peer, int field, const google::protobuf::MessageLite& answer);
   size_t unread_by(const Peer& peer) const;
   void clear_messages(Peer& peer);
@@ -289,6 +295,8 @@ class Transport {
   Duration nearest_{};
   Duration farthest_majority_{};
   absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;
+  // The peer that was looked up last, or null. One operation asks about the same one many times.
+  mutable Peer* recent_peer_ = nullptr;
   absl::flat_hash_map<LinkId, LinkState> links_;
   std::vector<PeerId> scheduled_;
   // The sum of the peers' `encoded`.

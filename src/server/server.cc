@@ -104,7 +104,11 @@ void Server::receive(LinkId from, std::string_view bytes) {
     replicas_.receive(sender, message);
   }
   for (pb::MoveMessage& message : *packet->mutable_moves()) homes_.receive(sender, message);
-  if (!transport_.for_each_reply([&](pb::Reply& reply) { homes_.walker().receive(reply); })) return;
+  walk::Walker& walker = homes_.walker();
+  if (!transport_.for_each_reply(std::bind_front(&walk::Walker::receive, &walker),
+                                 std::bind_front(&walk::Walker::try_to_pass_back, &walker))) {
+    return;
+  }
   if (packet->has_calls()) homes_.recorder().note_calls(packet->calls());
   if (!transport_.has_continuations()) return;
   const bool backlogged =

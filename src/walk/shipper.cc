@@ -4,6 +4,7 @@
 
 #include "base/bound.h"
 #include "base/probes.h"
+#include "base/serialize.h"
 #include "walk/distance.h"
 #include "walk/operation.h"
 #include "walk/steps.h"
@@ -170,28 +171,43 @@ void Shipper::refuse(const pb::Continuation& continuation, pb::Reply::Status sta
   if (local_homes_ != nullptr) local_homes_->explain_refusal(continuation, reply);
 }
 
-// Begins a reply that goes straight to the caller if there is a link, and otherwise back the way
-// that the continuation came.
-pb::Reply& Shipper::reply_along(std::span<const uint64_t> path, bool retraces, Urgency urgency) {
-  if (path.empty() || PeerId{path[0]} == transport_.self()) return *own_replies_.Add();
-  if (path.size() == 1 || (!retraces && transport_.has_link(PeerId{path[0]}))) {
-    return transport_.reply_to(PeerId{path[0]}, urgency);
-  }
+// A reply goes straight to the caller if there is a link, and otherwise back the way that the
+// continuation came. Returns the start of `path` that ends with the next process, or nothing if
+// this one is the caller.
+std::span<const uint64_t> Shipper::way_back(std::span<const uint64_t> path, bool retraces) const {
+  if (path.empty() || PeerId{path[0]} == transport_.self()) return {};
+  if (path.size() == 1 || (!retraces && transport_.has_link(PeerId{path[0]}))) return path.first(1);
   RT_REACHED("walk: a reply went back the way it came");
   // If the continuation passed through this server before, the reply skips the loop since then.
-  const auto end = std::ranges::find(path, raw(transport_.self()));
-  pb::Reply& reply = transport_.reply_to(PeerId{end[-1]}, urgency);
-  reply.mutable_path()->Add(path.begin(), end - 1);
+  return {path.begin(), std::ranges::find(path, raw(transport_.self()))};
+}
+
+pb::Reply& Shipper::reply_along(std::span<const uint64_t> path, bool retraces, Urgency urgency) {
+  const std::span way = way_back(path, retraces);
+  if (way.empty()) return *own_replies_.Add();
+  pb::Reply& reply = transport_.reply_to(PeerId{way.back()}, urgency);
+  for (const uint64_t later : way.first(way.size() - 1)) reply.add_path(later);
   return reply;
 }
 
-void Shipper::pass_back(pb::Reply& reply) {
+void Shipper::pass_back(const pb::Reply& reply) {
+  const std::string bytes = serialize(reply);
+  if (net::EncodedReply encoded; encoded.read(bytes) && !pass_back(encoded)) {
+    (*own_replies_.Add() = reply).clear_path();
+  }
+}
+
+bool Shipper::pass_back(net::EncodedReply& reply) {
+  const bool is_relayed = reply.has(pb::Reply::kRelayedFieldNumber);
   // The relay is the last server on the way back.
-  const bool is_relay = reply.relayed() && reply.path_size() == 1 && local_homes_ != nullptr;
-  pb::Reply& onward = reply_along(path_of(reply), reply.relayed() || reply.has_leader(),
-                                  is_relay ? Urgency::kBatched : Urgency::kAtOnce);
-  reply.mutable_path()->Swap(onward.mutable_path());
-  onward.Swap(&reply);
+  const bool is_relay = is_relayed && reply.path().size() == 1 && local_homes_ != nullptr;
+  const std::span way =
+      way_back(reply.path(), is_relayed || reply.has(pb::Reply::kLeaderFieldNumber));
+  if (way.empty()) return false;
+  const PeerId next{way.back()};
+  reply.shorten_path(way.size() - 1);
+  transport_.pass_reply(next, is_relay ? Urgency::kBatched : Urgency::kAtOnce, reply);
+  return true;
 }
 
 bool Shipper::take_own_replies(Replies& replies) {

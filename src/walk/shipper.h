@@ -40,7 +40,9 @@ class Shipper {
   pb::Reply& answer(const pb::Continuation& continuation);
   void refuse(const pb::Continuation& continuation, pb::Reply::Status status);
   // Forwards a reply that has not yet reached its caller.
-  void pass_back(pb::Reply& reply);
+  void pass_back(const pb::Reply& reply);
+  // The same, unless its caller is this process. Then it returns false.
+  bool pass_back(net::EncodedReply& reply);
   // Takes the replies to this process's own continuations, which are queued so that calls never
   // nest. `replies` must be empty. Returns false if there were none.
   bool take_own_replies(Replies& replies);
@@ -58,6 +60,7 @@ class Shipper {
   PeerId relay_for(const pb::Continuation& continuation);
   bool refuses_for_backlog(const pb::Continuation& continuation, PeerId server);
   bool note_departure(pb::Continuation& continuation, PeerId server);
+  std::span<const uint64_t> way_back(std::span<const uint64_t> path, bool retraces) const;
   pb::Reply& reply_along(std::span<const uint64_t> path, bool retraces, flow::Urgency urgency);
 
   const Clock& clock_;

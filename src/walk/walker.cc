@@ -339,6 +339,15 @@ void Walker::note_top_fetch(const Fetch& fetch, bool has_failed) {
   }
 }
 
+bool Walker::try_to_pass_back(net::EncodedReply& reply) {
+  const bool teaches =
+      reply.has(pb::Reply::kRouteFieldNumber) || reply.has(pb::Reply::kLeaderFieldNumber) ||
+      reply.has(pb::Reply::kOfferFieldNumber) || reply.has(pb::Reply::kUpdatesFieldNumber);
+  if (teaches || !shipper_.pass_back(reply)) return false;
+  note_work(Work::kReplyIn);
+  return true;
+}
+
 void Walker::receive(pb::Reply& reply) {
   note_work(reply.updates().empty() ? Work::kReplyIn : Work::kCheckMessage);
   if (reply.has_offer()) mirror_reader_.take_offer(reply);

@@ -97,6 +97,9 @@ class Walker {
   }
   // Takes a reply from another process, and either delivers it here or passes it on.
   void receive(pb::Reply& reply);
+  // Passes a reply on without parsing it. False if it is for this process, or has something that
+  // this process should learn: then it must be given to `receive`.
+  bool try_to_pass_back(net::EncodedReply& reply);
 
   void link_closed(LinkId link);
   // Sends the checks that are due, fails overdue fetches and delivers this process's own replies.
