@@ -53,6 +53,8 @@ MESSAGES = {
     "ControlMessage.init_request": ("operator", "control { init_request {} }", "verdict"),
     "ControlMessage.drain_request": ("operator", "control { drain_request {} }", "verdict"),
     "ControlMessage.reset_time": ("operator", "control { reset_time {} }", None),
+    "ControlMessage.set_topology": ("operator", "control { set_topology {} }", "verdict"),
+    "ControlMessage.topology_notice": ("server", "control { topology_notice {} }", None),
     "ControlMessage.status_query": ("operator", "control { status_query {} }", "server_status"),
     "ControlMessage.audit_query": ("operator", "control { audit_query {} }", "audit_answer"),
     "Continuation.inspect": ("operator", "continuations { timeout_ms: 60000 inspect {} }", "replies"),

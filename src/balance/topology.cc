@@ -18,10 +18,14 @@ using Chosen = std::vector<const TopologyServer*>;
 constexpr Duration kTellingDelay = 2ms;
 constexpr uint32_t kFewerIfDelayed = 4;
 
-// Relays are short of time above both of the first shares, and have plenty below the last.
-constexpr float kMostBusy = 0.8F;
-constexpr float kMostWork = 0.45F;
-constexpr float kLittleWork = 0.2F;
+// Relays need company above the first share of their time, which leaves room for a surge, unless
+// nearly all of it goes on packets. They are too many below the last.
+constexpr float kMostBusy = 0.45F;
+constexpr float kLeastWork = 0.15F;
+constexpr float kLittleBusy = 0.25F;
+
+// A machine is slow if its host takes this much of its time, beyond twice the usual share.
+constexpr float kTellingTheft = 0.08F;
 
 // In choosing a relay, so much delay counts as a busy core, and leading as a part of one.
 constexpr Duration kDelayLikeACore = 8ms;
@@ -30,8 +34,8 @@ constexpr double kLoadOfLeading = 0.25;
 // Gathering gives a leader the work of this many. It ends at the first share of the leaders' time,
 // and begins if they would stay below the second.
 constexpr size_t kServersPerLeader = 3;
-constexpr float kMostLeadersWork = 0.55F;
-constexpr float kLittleLeadersWork = 0.35F;
+constexpr float kMostLeadersWork = 0.7F;
+constexpr float kLittleLeadersWork = 0.45F;
 
 // The gap leaves a relay this share of its time for other things than packets.
 constexpr double kShareBesidePackets = 0.5;
@@ -77,22 +81,45 @@ size_t count_relays(const Chosen& relays, size_t listed, Servers servers, Demand
   const auto root = static_cast<size_t>(std::lround(std::sqrt(demand.clients)));
   const size_t least = std::max<size_t>(std::min(root, machines.size() / 3), 2);
   const size_t step = (listed + 3) / 4;
-  const float work = median_of(relays, &TopologyServer::work);
+  const float busy = median_of(relays, &TopologyServer::busy);
   size_t wanted = listed;
-  if (is_settled && work > kMostWork && median_of(relays, &TopologyServer::busy) > kMostBusy) {
+  if (is_settled && busy > kMostBusy && median_of(relays, &TopologyServer::work) > kLeastWork) {
     wanted += step;
-  } else if (is_settled && work < kLittleWork && listed > least + least / 8) {
+  } else if (is_settled && busy < kLittleBusy && listed > least + least / 8) {
     wanted -= step;
   }
-  return std::max(std::min(wanted, machines.size() * 2 / 3), least);
+  return std::max(std::min(wanted, machines.size() / 2), least);
 }
 
+// Tells the machines that lose much more time than is usual. Relaying itself makes a machine
+// busier, so a delay is compared with that of the relays too.
+class SlowMachines {
+ public:
+  SlowMachines(const Chosen& relays, Servers servers) {
+    Chosen all;
+    for (const TopologyServer& server : servers) all.push_back(&server);
+    const Duration usual =
+        std::max(median_of(relays, &TopologyServer::delay), median_of(all, &TopologyServer::delay));
+    most_delay_ = 3 * usual + kTellingDelay;
+    most_stolen_ = 2 * median_of(all, &TopologyServer::stolen) + kTellingTheft;
+  }
+
+  bool operator()(const TopologyServer* server) const {
+    return server->delay > most_delay_ || server->stolen > most_stolen_;
+  }
+
+ private:
+  Duration most_delay_{};
+  float most_stolen_ = 0;
+};
+
 // Adds the best of the other servers, one at a time.
-void add_relays(Chosen& relays, size_t wanted, Servers servers) {
+void add_relays(Chosen& relays, size_t wanted, Servers servers, const SlowMachines& is_slow) {
   absl::flat_hash_map<std::string_view, double> machine_loads;
   Chosen others;
   for (const TopologyServer& server : servers) {
-    machine_loads[server.machine] += server.busy + 1.0 * server.delay / kDelayLikeACore;
+    machine_loads[server.machine] +=
+        server.busy + server.stolen + 1.0 * server.delay / kDelayLikeACore;
     if (std::ranges::count(relays, &server) == 0) others.push_back(&server);
   }
   absl::flat_hash_map<std::string_view, int> on_machine;
@@ -105,7 +132,8 @@ void add_relays(Chosen& relays, size_t wanted, Servers servers) {
     for (const PeerId fellow : relay->fellows) among_fellows[fellow]++;
   };
   const auto rank = [&](const TopologyServer* server) {
-    return std::tuple(on_machine[server->machine], in_zone[server->zone], among_fellows[server->id],
+    return std::tuple(on_machine[server->machine], is_slow(server), in_zone[server->zone],
+                      among_fellows[server->id],
                       machine_loads[server->machine] + (server->leads ? kLoadOfLeading : 0));
   };
   std::ranges::for_each(relays, note);
@@ -116,15 +144,13 @@ void add_relays(Chosen& relays, size_t wanted, Servers servers) {
   }
 }
 
-// Relaying itself makes a machine busier, so a relay's delay is compared with that of the others.
-void replace_worst_relay(Chosen& relays, Servers servers) {
-  const Duration bearable = 3 * median_of(relays, &TopologyServer::delay) + kTellingDelay;
-  const TopologyServer* worst = *std::ranges::max_element(relays, {}, &TopologyServer::delay);
-  if (worst->delay <= bearable) return;
+void replace_slow_relays(Chosen& relays, Servers servers, const SlowMachines& is_slow) {
   Chosen changed;
-  std::ranges::remove_copy(relays, std::back_inserter(changed), worst);
-  add_relays(changed, relays.size(), servers);
-  if (changed.back()->delay < bearable / 2) relays = std::move(changed);
+  std::ranges::remove_copy_if(relays, std::back_inserter(changed), is_slow);
+  if (changed.size() == relays.size()) return;
+  add_relays(changed, relays.size(), servers, is_slow);
+  if (std::ranges::count_if(changed, is_slow) < std::ranges::count_if(relays, is_slow))
+    relays = std::move(changed);
 }
 
 // In each gap, a relay sends and receives a packet for each of its clients and each gathered home.
@@ -185,10 +211,11 @@ pb::Topology choose_topology(const pb::Topology& current, Servers servers, Deman
     wanted = count_relays(relays, current.relays_size(), servers, demand, is_settled);
   }
   relays.resize(std::min(relays.size(), wanted));
+  const SlowMachines is_slow(relays, servers);
   if (relays.size() < wanted) {
-    add_relays(relays, wanted, servers);
+    add_relays(relays, wanted, servers, is_slow);
   } else if (is_settled && !relays.empty()) {
-    replace_worst_relay(relays, servers);
+    replace_slow_relays(relays, servers, is_slow);
   }
 
   Duration gap{};

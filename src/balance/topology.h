@@ -52,6 +52,8 @@ struct TopologyServer {
   float work = 0;
   // How long work waits outside its process, for a core or in the machine's network.
   Duration delay{};
+  // The share of its machine's processor time that the host takes.
+  float stolen = 0;
   Duration packet_cost{};
 };
 

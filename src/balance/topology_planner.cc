@@ -42,6 +42,7 @@ void TopologyPlanner::hear(const pb::Report& report, const pb::Directory& direct
   server.id = id;
   server.leads = !report.groups().empty();
   server.callers = report.callers();
+  server.stolen = report.stolen() > 0 ? std::min(report.stolen(), 1.0F) : 0;
   const flow::Signal signal = flow::Signal::from(report.signal());
   add_to_mean(server.busy, signal.busy, is_first);
   add_to_mean(server.work, signal.work(), is_first);

@@ -13,12 +13,14 @@
 #include <climits>
 #include <csignal>
 #include <ctime>
+#include <fstream>
 
 #include "base/keys.h"
 #include "base/text.h"
 #include "cli/certs.h"
 #include "cli/failure.h"
 #include "cli/listening.h"
+#include "control/stolen_time.h"
 #include "monitor/monitor.h"
 #include "net/event_loop.h"
 #include "net/exposure.h"
@@ -131,6 +133,10 @@ server::ServerSettings server_settings(const ServeRequest& request) {
                                                     .machine = request.machine,
                                                     .zone = request.zone,
                                                     .join = request.join}};
+  settings.control_plane.stolen_share = [stolen = control::StolenTime()]() mutable {
+    std::ifstream stat("/proc/stat");
+    return stolen.update(stat);
+  };
   settings.control_plane.cpu_seconds = [] {
     return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   };

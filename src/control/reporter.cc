@@ -153,6 +153,7 @@ pb::Report Reporter::compose() const {
     report.mutable_stalls()->set_age_ms(age / 1ms);
   }
   transport_.meter().signal().state_with_rates(*report.mutable_signal());
+  report.set_stolen(settings_.stolen_share());
   *report.mutable_callers() = callers_.count(clock_.now());
   if (load_meter_ != nullptr) *report.mutable_load() = load_meter_->describe();
   for (replica::Replica* replica : host_.replicas()) {

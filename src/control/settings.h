@@ -43,6 +43,8 @@ struct ControlSettings {
   Duration slow_delay = 20ms;
   // Returns the processor time that the whole process has used.
   std::function<double()> cpu_seconds = [] { return 0.0; };
+  // Is called for each report (stolen_time.h).
+  std::function<float()> stolen_share = [] { return 0.0F; };
 
   balance::Settings placement;
 

@@ -16,8 +16,9 @@ p.add_argument(
     "--packet-us",
     type=int,
     default=0,
-    help="what each send costs a server; 100 makes clients use relays",
+    help="what each send costs a server",
 )
+p.add_argument("--relays", type=int, default=0, help="send all calls through this many relays")
 p.add_argument("--watch", type=int, default=75, help="seconds for which a lasting fault is watched")
 p.add_argument("--group", type=int, help="aim every fault at this group")
 p.add_argument("--skew", action="store_true", help="half of the machines count leases 9%% slow")

@@ -98,6 +98,9 @@ def set_up():
         result = rt(*command, timeout=30)
         assert result.returncode == 0, result
     wait(is_healthy, 30)
+    if A.relays:
+        result = rt("topology", "--relays", str(A.relays), timeout=30)
+        assert result.returncode == 0, result
     sleep(3)
     for s in servers:
         s.save_running()

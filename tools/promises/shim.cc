@@ -18,7 +18,7 @@ namespace {
 struct Dials {
   long wall_ns;    // The wall clock's error.
   long slow_ppm;   // How much slower CLOCK_BOOTTIME runs. Never changed under a process.
-  long packet_us;  // The cost of a send. It makes a few clients a crowd, which then uses relays.
+  long packet_us;  // The cost of a send.
   long sync_us, sync_errno;
   long bad_inode, bad_offset;  // A block that cannot be read until it is written.
   long no_time_daemon;  // Without this, the kernel says synchronised whenever the wall clock is
