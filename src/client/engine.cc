@@ -83,6 +83,8 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   });
   hearing_ = kNobody;
   if (!is_intact) return link_closed(from, true);
+  walker_.witnesses().receive(*packet, heard_at_);
+  take_witnessed_replies();
   for (pb::ControlMessage& message : *packet->mutable_control()) {
     for (const pb::Route& route : message.route_answer().routes()) walker_.routes().learn(route);
     if (message.has_topology_notice()) heed(message.topology_notice(), PeerId{packet->sender()});
@@ -115,6 +117,14 @@ void Engine::repeat_calls_at(PeerId relay, Instant now) {
   }
 }
 
+void Engine::take_witnessed_replies() {
+  walker_.witnesses().release([this](PeerId home, std::string_view replies) {
+    hearing_ = home;
+    transport_.for_each_reply_in(replies, [this](pb::Reply& reply) { walker_.receive(reply); });
+  });
+  hearing_ = kNobody;
+}
+
 void Engine::link_closed(LinkId link, bool ever_connected) {
   transport_.link_closed(link);
   walker_.link_closed(link);
@@ -139,6 +149,8 @@ Instant Engine::turn() {
   const Instant now = working->began();
   const WallTime wall = clock_.wall();
   if (std::exchange(has_copy_, false) || sleep_detector_.has_slept(now, wall)) take_new_identity();
+  walker_.witnesses().give_up_late(now);
+  take_witnessed_replies();
   routing::Relays& relays = walker_.relays();
   if (relays.review(now) && !transit_.is_mid_packet(relays.first()))
     repeat_calls_at(relays.first(), now);

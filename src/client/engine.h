@@ -163,6 +163,7 @@ class Engine final : public Process, private walk::Caller {
   void write(pb::Write::Kind kind, std::string key, std::string value, WriteOptions options,
              Callback done);
   void start(std::unique_ptr<Call> call, Timeout timeout);
+  void take_witnessed_replies();
   void take_new_identity();
   void draw_names();
   void launch_waiting();

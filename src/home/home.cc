@@ -31,8 +31,9 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       expirer_(settings.expiry, leadership_, transport_, server.expiry_budget),
       mirror_service_(settings.feeds, leadership_, responder_, expirer_, transport_, server.random,
                       server.counters),
-      reader_(leadership_, responder_, walker_, mirror_service_, expirer_, clock_, server.counters,
-              transport_.self(), settings.scan_window_bytes),
+      provisional_(settings, leadership_, expirer_, transport_, server.wait_budget),
+      reader_(leadership_, responder_, walker_, mirror_service_, expirer_, provisional_, clock_,
+              server.counters, transport_.self(), settings.scan_window_bytes),
       losers_(leadership_, responder_, expirer_, server.counters),
       mover_(settings, leadership_, server.move_channel, walker_.routes(), clock_, transport_,
              server.recorder, server.counters),
@@ -49,18 +50,34 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
                    settings.tidy_interval),
       timekeeper_(settings, leadership_, clock_, transport_) {}
 
-void Home::take(pb::Continuation& continuation) {
+void Home::take(pb::Continuation& continuation, uint64_t witnessed_flush) {
   continuation.clear_pins_seen();
   if (may_lose_unlogged(continuation) && id() != kTopGroup) losers_.note_arrival(continuation);
   if (walk::travels(continuation.write().kind())) {
     leadership_.refresh_clocks(clock_.now());
     writer_.note_arrival(continuation);
   }
-  if (needs_confirmation(continuation)) {
-    unconfirmed_.add(continuation, leadership_.take_read_ticket());
-  } else {
-    serve(continuation);
-  }
+  if (!needs_confirmation(continuation)) return serve(continuation);
+  if (answer_on_arrival(continuation, witnessed_flush)) return;
+  unconfirmed_.add(continuation, leadership_.take_read_ticket());
+}
+
+bool Home::answer_on_arrival(pb::Continuation& read, uint64_t witnessed_flush) {
+  const PeerId sender = walk::last_hop(read);
+  if (sender == kNobody || !walk::may_be_answered_on_arrival(read)) return false;
+  if (!read.has_check() && mover_.is_held(walk::position_of(read))) return false;
+  std::string* const replies = provisional_.begin(sender, witnessed_flush);
+  if (replies == nullptr) return false;
+  const flow::Timing timing(transport_.meter(), work_of(read),
+                            std::max(read.check().items_size(), 1));
+  responder_.divert_next_answer(replies);
+  // The answer to a check may vouch for any of the group's holds.
+  const uint64_t expiry_ms =
+      read.has_check() ? leadership_.group().earliest_expiry_ms() : tree::kNoExpiry;
+  const bool is_done = provisional_.may_rest_on(expiry_ms, read.age_ms()) && run(read);
+  responder_.divert_next_answer(nullptr);
+  provisional_.end();
+  return is_done;
 }
 
 // What the top branch says is only a hint. So is all that a write is told without being logged:
@@ -182,6 +199,9 @@ void Home::back_up(pb::Continuation& continuation, Instant now) {
     outages_.note_dead_end(leadership_.replica(), continuation, {route->first, route->second.high},
                            now);
   }
+  // Another home on this server may answer it.
+  responder_.divert_next_answer(nullptr);
+  provisional_.end();
   walker_.back_up(continuation);
 }
 
@@ -219,6 +239,7 @@ Instant Home::turn() {
   Instant wake = maintenance_.turn(now);
   if (leadership_.group().id() != kTopGroup) wake = std::min(wake, order_follower_.turn(now));
   wake = std::min(wake, mover_.turn(now));
+  wake = std::min(wake, provisional_.turn(now));
   wake = std::min(wake, serve_confirmed());
   wake = std::min(wake, release_held(now));
   wake = std::min(wake, retry_waiting());
@@ -246,6 +267,7 @@ Instant Home::retry_waiting() {
 }
 
 std::vector<pb::Continuation> Home::step_down() {
+  provisional_.refuse_all();
   writer_.step_down();
   writer_.traveller().send_all(walker_, responder_, leadership_);
   std::vector<pb::Continuation> waiting = waiting_.take_all();

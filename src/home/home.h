@@ -1,9 +1,10 @@
 // A group's home: what its leader does, for one term, with the continuations that reach it.
 //
 // A write gets its result from the log, unless it plainly loses (losers.h). Anything else is a
-// read, and first waits until a majority has confirmed, after it arrived, that this is still the
-// home (raft/read_index.h). So no answer rests on a clock. A write that takes a hold, or may meet
-// one, waits in the same way, since the members' answers also tell the time (home/member_clocks.h).
+// read, whose answer counts only once a majority has confirmed, after the call began, that this is
+// still the home. So no answer rests on a clock. Most reads are answered as they arrive, and the
+// replies wait (provisional_answers.h). The others wait first (raft/read_index.h). So does a write
+// that takes a hold, or may meet one, since the members also tell the time (member_clocks.h).
 //
 // Then, while a majority keeps answering and the group owns the key, the home gives a continuation
 // to the Reader, the Writer or the MirrorService. One that cannot go on yet waits here for a while,
@@ -57,8 +58,9 @@ class Home {
        const ServerParts& server);
 
   bool still_leads() const { return leadership_.is_held(); }
-  // Runs the continuation, or moves it into a wait queue.
-  void take(pb::Continuation& continuation);
+  // Runs the continuation, or moves it into a wait queue. `witnessed_flush` is as in
+  // ProvisionalAnswers::begin.
+  void take(pb::Continuation& continuation, uint64_t witnessed_flush);
   void receive(PeerId from, pb::MoveMessage& message);
   void applied(replica::LogIndex index, replica::Term term, group::ApplyResult& apply_result);
   // Does whatever is due, and returns when it should next be called.
@@ -87,6 +89,8 @@ class Home {
   // Until its group has logged that level, a home answers neither calls nor other groups.
   bool is_below_oldest_level() const { return leadership_.group().level() < kOldestFeatureLevel; }
   bool needs_confirmation(const pb::Continuation& continuation) const;
+  // Returns false if the read, or the rest of it, must wait for a majority instead.
+  bool answer_on_arrival(pb::Continuation& read, uint64_t witnessed_flush);
   // Goes on with a continuation that has been confirmed, or needs no confirmation.
   void serve(pb::Continuation& continuation);
   Instant serve_confirmed();
@@ -109,6 +113,7 @@ class Home {
   Leadership leadership_;
   Expirer expirer_;
   MirrorService mirror_service_;
+  ProvisionalAnswers provisional_;
   Reader reader_;
   Losers losers_;
   Mover mover_;

@@ -151,7 +151,7 @@ bool Homes::take(pb::Continuation& continuation) {
       recorder_.note_arrival(continuation);
       load_meter_.note(continuation);
     }
-    home->take(continuation);
+    home->take(continuation, witnessed_flush(walk::last_hop(continuation), group));
   } else if (awaits_leader(group)) {
     // All attempts come here if the caller is this server, or under the ship policy, so the caller
     // cannot try another member itself.
@@ -171,6 +171,19 @@ bool Homes::take(pb::Continuation& continuation) {
   }
   taken_ = true;
   return true;
+}
+
+uint64_t Homes::witnessed_flush(PeerId sender, GroupId group) const {
+  if (arriving_ == nullptr || PeerId{arriving_->sender()} != sender) return 0;
+  const pb::Witnessed& witnessed = arriving_->witnessed();
+  const bool is_named = witnessed.groups_size() <= walk::kMostGroupsWitnessed &&
+                        std::ranges::count(witnessed.groups(), raw(group)) != 0;
+  return is_named ? witnessed.flush() : 0;
+}
+
+uint64_t Homes::term_digest(GroupId group) {
+  replica::Replica* replica = replicas_.find(group);
+  return replica != nullptr ? replica->term_digest() : 0;
 }
 
 // Whether this server is a member of the group, and its leader is down or silent. A continuation
@@ -196,6 +209,8 @@ PeerId Homes::leader_of(GroupId group) {
 Home* Homes::update_home(replica::Replica& replica) {
   GroupStateMachine& machine = GroupStateMachine::of(replica);
   if (machine.home() != nullptr && !machine.home()->still_leads()) {
+    // The continuations that waited did not come in the packet that is arriving.
+    arriving_ = nullptr;
     std::vector<pb::Continuation> waiting = machine.take_home()->step_down();
     for (pb::Continuation& continuation : waiting) walker_.walk(continuation);
   }

@@ -20,6 +20,8 @@ class Homes final : private walk::LocalHomes {
         replica::Host& replicas, const pb::PlannerAdvice& planner_advice);
 
   walk::Walker& walker() { return walker_; }
+  // The packet whose continuations are arriving, or null once they all have.
+  void set_arriving(const pb::Packet* packet) { arriving_ = packet; }
   void receive(PeerId from, pb::MoveMessage& message);
   // Ignores all but the questions and answers of history checks (home/move/history_check.h).
   void receive(PeerId from, const pb::ControlMessage& message);
@@ -37,6 +39,8 @@ class Homes final : private walk::LocalHomes {
   bool take(pb::Continuation& continuation) override;
   PeerId leader_of(GroupId group) override;
   void explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) override;
+  uint64_t term_digest(GroupId group) override;
+  uint64_t witnessed_flush(PeerId sender, GroupId group) const;
   bool awaits_leader(GroupId group) const;
   pb::HistoryAnswer answer(const pb::HistoryQuestion& question);
   bool is_of_earlier_era(const pb::MoveMessage& message) const;
@@ -70,6 +74,7 @@ class Homes final : private walk::LocalHomes {
   // Continuations for groups that are electing a leader.
   WaitQueue election_queue_{settings_, wait_budget_, clock_, responder_, outages_};
 
+  const pb::Packet* arriving_ = nullptr;
   // Whether a continuation has been taken since this turn began.
   bool taken_ = false;
   Instant tell_time_at_{};

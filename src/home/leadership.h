@@ -34,6 +34,8 @@ class Leadership {
   // a majority has then said that this term had not ended (raft/read_index.h).
   raft::ReadTicket take_read_ticket() { return replica_.take_read_ticket(); }
   raft::ReadTicket confirmed_reads() const;
+  // Who may say so to the read's shipper instead (walk/witnesses.h).
+  raft::Witnesses witnesses() const { return is_held() ? replica_.witnesses() : raft::Witnesses{}; }
   // The same as taking a ticket, but every voter is asked to answer at once.
   raft::ReadTicket ask_all_voters() { return replica_.ask_all_voters(); }
 

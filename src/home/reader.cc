@@ -27,7 +27,7 @@ const Bound kLeavesPerCount{"leaves in a count", 4096, /*least=*/1};
 
 bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
   const tree::Node* leaf = descend(continuation, owned);
-  if (leaf == nullptr || expirer_.delays_lookup(*leaf, continuation.key())) return false;
+  if (leaf == nullptr || waits_for_time(continuation, *leaf)) return false;
   if (const group::Intents& intents = leadership_.group().intents();
       intents.has_pins() &&
       awaits_intents(continuation, continuation.key(), successor_of(continuation.key()), intents)) {
@@ -115,6 +115,8 @@ bool Reader::scan(pb::Continuation& continuation, const group::OwnedBranch& owne
   reply.mutable_chunk()->set_continues(true);
   continuation.mutable_scan()->set_sent_bytes(continuation.scan().sent_bytes() + kBranchBytes);
   walk::return_to_top(continuation);
+  // The next branch may be this home's too.
+  provisional_.end();
   walker_.walk(continuation);
   return true;
 }
@@ -202,7 +204,18 @@ const tree::Node* Reader::if_readable(pb::Continuation& continuation, const tree
     const std::string_view high = continuation.before() ? cursor : lower_high(node->high(), bound);
     if (awaits_intents(continuation, low, high, intents)) return nullptr;
   }
-  return expirer_.delays_read(*node, continuation.age_ms()) ? nullptr : node;
+  const uint32_t age_ms = continuation.age_ms();
+  const bool must_wait = provisional_.has_begun()
+                             ? !provisional_.may_rest_on(node->summary().earliest_expiry, age_ms)
+                             : expirer_.delays_read(*node, age_ms);
+  return must_wait ? nullptr : node;
+}
+
+bool Reader::waits_for_time(const pb::Continuation& lookup, const tree::Node& leaf) {
+  if (!provisional_.has_begun()) return expirer_.delays_lookup(leaf, lookup.key());
+  if (leaf.summary().earliest_expiry == tree::kNoExpiry) return false;
+  const std::optional<tree::Row> row = leaf.find(lookup.key());
+  return row && !provisional_.may_rest_on(row->expiry, lookup.age_ms());
 }
 
 void Reader::read_ahead(const pb::Continuation& continuation, const group::OwnedBranch& owned) {

@@ -9,6 +9,7 @@
 #include "home/expirer.h"
 #include "home/leadership.h"
 #include "home/mirror_service.h"
+#include "home/provisional_answers.h"
 #include "home/responder.h"
 #include "walk/walker.h"
 
@@ -17,13 +18,14 @@ namespace roamtree::home {
 class Reader {
  public:
   Reader(const Leadership& leadership, Responder& responder, walk::Walker& walker,
-         MirrorService& mirror_service, Expirer& expirer, const Clock& clock, Counters& counters,
-         PeerId self, uint32_t scan_window_bytes)
+         MirrorService& mirror_service, Expirer& expirer, ProvisionalAnswers& provisional,
+         const Clock& clock, Counters& counters, PeerId self, uint32_t scan_window_bytes)
       : leadership_(leadership),
         responder_(responder),
         walker_(walker),
         mirror_service_(mirror_service),
         expirer_(expirer),
+        provisional_(provisional),
         clock_(clock),
         counters_(counters),
         self_(self),
@@ -46,6 +48,7 @@ class Reader {
   const tree::Node* next_leaf(pb::Continuation& continuation, const group::OwnedBranch& owned,
                               const tree::Node& leaf);
   const tree::Node* if_readable(pb::Continuation& continuation, const tree::Node* node);
+  bool waits_for_time(const pb::Continuation& lookup, const tree::Node& leaf);
   void read_ahead(const pb::Continuation& continuation, const group::OwnedBranch& owned);
 
   const Leadership& leadership_;
@@ -53,6 +56,7 @@ class Reader {
   walk::Walker& walker_;
   MirrorService& mirror_service_;
   Expirer& expirer_;
+  ProvisionalAnswers& provisional_;
   const Clock& clock_;
   Counters& counters_;
   const PeerId self_;

@@ -22,6 +22,8 @@ class Responder {
                     const group::OwnedBranch& owned);
   // The same for a continuation that is not about one branch.
   pb::Reply& answer(const Leadership& leadership, const pb::Continuation& continuation);
+  // The next answer is appended to `replies`, and not sent. Null takes that back.
+  void divert_next_answer(std::string* replies) { diverted_to_ = replies; }
   // Tells the caller that this attempt has had no effect, and never will.
   void reject(const pb::Continuation& continuation, pb::Reply::Status status) {
     counters_.rejected++;
@@ -40,6 +42,7 @@ class Responder {
   OutageTracker& outages_;
   const flow::Signal& signal_;
   Counters& counters_;
+  std::string* diverted_to_ = nullptr;
 };
 
 }  // namespace roamtree::home

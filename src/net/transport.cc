@@ -137,7 +137,9 @@ void Transport::hang_up_if_idle(PeerId server, Duration length) {
   peer.redial_at = {};
 }
 
-pb::Packet& Transport::to(PeerId peer) { return schedule(peer, flow::Urgency::kAtOnce).packet; }
+pb::Packet& Transport::to(PeerId peer, flow::Urgency urgency) {
+  return schedule(peer, urgency).packet;
+}
 
 void Transport::post(PeerId peer, flow::Urgency urgency, const pb::Continuation& continuation) {
   // A scan answers and then goes on. Its answer must be counted first, or it could be dropped for

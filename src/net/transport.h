@@ -111,7 +111,7 @@ class Transport {
   void hang_up_if_idle(PeerId server, Duration length);
 
   // The packet that `peer` will get at the next flush.
-  pb::Packet& to(PeerId peer);
+  pb::Packet& to(PeerId peer, flow::Urgency urgency = flow::Urgency::kAtOnce);
   // Any packet that the next flush will send anyway, to a peer that has been heard from since
   // `heard_since`; or null.
   pb::Packet* any_outgoing(Instant heard_since);

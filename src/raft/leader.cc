@@ -136,6 +136,17 @@ void Leader::ask_to_confirm_reads() {
   }
 }
 
+Witnesses Leader::witnesses() const {
+  const Membership& membership = state_.log.membership();
+  if (membership.shares_a_vote() || !membership.is_voter(state_.self)) return {};
+  Witnesses witnesses{.needed = membership.quorum() - 1};
+  for (const Progress& other : tracker_.all()) {
+    const uint64_t digest = membership.is_voter(other.id()) ? other.term_digest() : 0;
+    if (digest != 0) witnesses.all.push_back({other.id(), digest});
+  }
+  return witnesses;
+}
+
 ReadTicket Leader::ask_all_voters() {
   for (Progress& other : tracker_.all()) {
     if (state_.log.membership().is_voter(other.id())) other.ask_for_reply();
@@ -155,6 +166,7 @@ void Leader::renew_lease() {
   const Instant acked_at = tracker_.quorum_acked_at(stamp_);
   if (acked_at <= acked_at_) return;
   acked_at_ = acked_at;
+  confirmation_time_ = state_.now - acked_at;
   // The lease is timed from the append's sending, which was before any follower began to time its
   // promise not to vote.
   const Settings& settings = state_.settings;

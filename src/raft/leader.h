@@ -16,6 +16,7 @@
 #include "raft/election_timer.h"
 #include "raft/hedge.h"
 #include "raft/read_index.h"
+#include "raft/term_digest.h"
 #include "raft/tracker.h"
 
 namespace roamtree::raft {
@@ -45,6 +46,8 @@ class Leader {
   bool is_followed(Instant now, Index applied) const;
   ReadTicket take_read_ticket() { return read_index_.take_ticket(stamp_); }
   ReadTicket confirmed_reads() const { return acked_at_; }
+  Duration confirmation_time() const { return confirmation_time_; }
+  Witnesses witnesses() const;
   ReadTicket ask_all_voters();
   std::optional<ReadTicket> answered_by(PeerId member) const;
   // Whether a quorum has followed this leader since the question was first asked. A lease would not
@@ -99,6 +102,7 @@ class Leader {
   Instant heartbeat_at_;
 
   Instant acked_at_ = Instant::min();
+  Duration confirmation_time_{};
   Instant lease_end_{};
   Instant followed_until_{};
   // CheckQuorum: the leader steps down when no quorum has answered for an election timeout.

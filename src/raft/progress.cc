@@ -5,6 +5,7 @@
 
 #include "base/probes.h"
 #include "raft/entries.h"
+#include "raft/term_digest.h"
 
 namespace roamtree::raft {
 
@@ -118,6 +119,11 @@ void Progress::send(Instant stamp, bool heartbeat, PeerId suspect) {
   append.set_suspect(raw(suspect));
   sent_at_ = state_->now;
   probe_due_ = false;
+}
+
+uint64_t Progress::term_digest() const {
+  const bool counts = incarnation_ && !recovering_ && generation_ == state_->generations().of(id_);
+  return counts ? raft::term_digest(state_->term(), state_->generation(), *incarnation_) : 0;
 }
 
 bool Progress::is_live(Instant now) const {

@@ -51,7 +51,10 @@ class Progress {
   // The stamp of the latest append that the member acknowledged. It will not vote for a lease's
   // length after this instant.
   Instant acked_at() const { return acked_at_; }
-  // The same, but the reply of a recovering member counts too.
+  // What the member must say to confirm this leader (raft/term_digest.h). Zero unless its replies
+  // count.
+  uint64_t term_digest() const;
+  // Like `acked_at`, but the reply of a recovering member counts too.
   Instant echoed() const { return echoed_; }
 
  private:

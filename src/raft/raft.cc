@@ -608,6 +608,14 @@ bool Raft::has_leader() const {
   return recovering() ? recovering()->follower->hears_leader() : is_leader();
 }
 
+uint64_t Raft::term_digest() const {
+  const auto* follower = std::get_if<Follower>(&role_);
+  if (follower == nullptr || follower->leader() == kNobody || !membership().is_voter(state_.self)) {
+    return 0;
+  }
+  return raft::term_digest(term(), generations().of(follower->leader()), state_.incarnation);
+}
+
 std::vector<PeerId> Raft::waiting_for() const {
   return recovering() && !is_halted() ? recovering()->recovery.waiting_for()
                                       : std::vector<PeerId>{};

@@ -93,6 +93,11 @@ class Raft {
   // has reached its ticket (raft/read_index.h).
   ReadTicket take_read_ticket();
   ReadTicket confirmed_reads() const;
+  // How long the latest append that a quorum has answered took to be answered.
+  Duration confirmation_time() const { return leading() ? leading()->confirmation_time() : 0ns; }
+  // Who else may confirm a read. None are needed, and none may, unless this replica leads as one of
+  // several voters that have a vote each.
+  Witnesses witnesses() const { return leading() ? leading()->witnesses() : Witnesses{}; }
   // Takes a ticket that every voter is asked to answer at once.
   ReadTicket ask_all_voters();
   // The latest ticket that another member has answered. Empty if it has left the heartbeats of two
@@ -181,6 +186,9 @@ class Raft {
   PeerId leader() const;
   // Whether this replica leads, or has heard from a leader within the last lease.
   bool has_leader() const;
+  // What this replica says as a witness (raft/term_digest.h). Zero unless it is a voter that has
+  // recovered, and follows a leader.
+  uint64_t term_digest() const;
   // The latest in the log. It has no voters while the replica is empty.
   const Membership& membership() const { return state_.log.membership(); }
   // The servers that must answer before this replica can recover. Empty if it only has to catch up.

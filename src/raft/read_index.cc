@@ -14,27 +14,26 @@ constexpr int kMemory = 8;
 
 ReadIndex::Ask ReadIndex::poll(Instant stamp, ReadTicket confirmed) {
   const Instant now = state_.now;
-  if (round_ && confirmed >= round_->stamp) {
-    usual_ += (std::min(now - round_->began, state_.settings.max_hedge_delay) - usual_) / kMemory;
-    round_.reset();
+  if (timed_ && confirmed >= timed_->stamp) {
+    usual_ += (std::min(now - timed_->began, state_.settings.max_hedge_delay) - usual_) / kMemory;
+    timed_.reset();
   }
-  if (round_) {
-    if (now < deadline()) return Ask::kNobody;
+  if (!timed_ && confirmed < latest_.stamp) timed_ = latest_;
+  if (now >= deadline()) {
     RT_REACHED("raft: a late confirmation called on the spares");
     ask_all_until_ = now + state_.settings.heartbeat;
-  }
-  if (confirmed >= wanted_) {
-    round_.reset();
+    timed_.reset();
+  } else if (wanted_ <= std::max(latest_.stamp, confirmed)) {
     return Ask::kNobody;
   }
-  round_ = {stamp, now, now < ask_all_until_ ? Ask::kAllVoters : Ask::kQuorum};
-  return round_->asked;
+  latest_ = {stamp, now, now < ask_all_until_ ? Ask::kAllVoters : Ask::kQuorum};
+  if (!timed_) timed_ = latest_;
+  return latest_.asked;
 }
 
-// Once all voters have been asked about every read, the heartbeats make up for what is lost.
+// Once all voters have been asked, later rounds and the heartbeats make up for what is lost.
 Instant ReadIndex::deadline() const {
-  if (!round_ || (round_->asked == Ask::kAllVoters && wanted_ <= round_->stamp)) return kNever;
-  return round_->began + timeout();
+  return timed_ && timed_->asked == Ask::kQuorum ? timed_->began + timeout() : kNever;
 }
 
 Duration ReadIndex::timeout() const {

@@ -7,10 +7,11 @@
 // still in the leader's term after the read arrived, so no later leader had been elected by then,
 // and every write that had been acknowledged is one that this leader applies before it serves.
 //
-// Safety rests on the order of stamps alone, and any append will do. The rest is about cost. One
-// *round* of appends that ask for a reply at once is under way at a time, for all the reads that
-// arrived before it left. It goes to a quorum, and rides on entries if there are any. When a round
-// takes twice as long as usual, the spares are asked too for a while, as in raft/hedge.h.
+// Safety rests on the order of stamps alone, and any append will do. The rest is about cost. A
+// turn that has taken tickets ends with a *round* of appends that ask for a reply at once, whether
+// or not earlier rounds have ended. It goes to a quorum, in the packet that carries the turn's
+// entries and the rounds of other groups. One round at a time is timed. When that takes twice as
+// long as usual, the spares are asked too for a while, as in raft/hedge.h.
 #pragma once
 
 #include "raft/state.h"
@@ -40,7 +41,8 @@ class ReadIndex {
 
   const State& state_;
   ReadTicket wanted_ = ReadTicket::min();
-  std::optional<Round> round_;
+  Round latest_{Instant::min(), {}, Ask::kNobody};
+  std::optional<Round> timed_;
   Duration usual_{};
   Instant ask_all_until_{};
 };

@@ -113,6 +113,11 @@ void Replica::halt_if_forked() {
   raft_.halt_through(Era{context_.transport.lineage().halted_era()});
 }
 
+uint64_t Replica::term_digest() {
+  halt_if_forked();
+  return error_.ok() ? raft_.term_digest() : 0;
+}
+
 void Replica::receive(PeerId from, pb::ReplicaMessage& message) {
   halt_if_forked();
   if (raft_.is_outdated_by(message.raft())) {

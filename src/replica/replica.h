@@ -93,6 +93,9 @@ class Replica {
   // As in Raft. A read is served only once it is confirmed, whatever the lease says.
   raft::ReadTicket take_read_ticket() { return raft_.take_read_ticket(); }
   raft::ReadTicket confirmed_reads() const { return raft_.confirmed_reads(); }
+  Duration confirmation_time() const { return raft_.confirmation_time(); }
+  raft::Witnesses witnesses() const { return raft_.witnesses(); }
+  uint64_t term_digest();
   raft::ReadTicket ask_all_voters() { return raft_.ask_all_voters(); }
   std::optional<raft::ReadTicket> answered_by(PeerId member) const {
     return raft_.answered_by(member);

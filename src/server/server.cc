@@ -109,12 +109,15 @@ void Server::receive(LinkId from, std::string_view bytes) {
                                  std::bind_front(&walk::Walker::try_to_pass_back, &walker))) {
     return;
   }
+  walker.witnesses().receive(*packet, working.began());
+  take_witnessed_replies();
   if (packet->has_calls()) homes_.recorder().note_calls(packet->calls());
   if (!transport_.has_continuations()) return;
   const bool backlogged =
       RT_REACHED_IF("bound: a caller's unread replies", transport_.is_backlogged(sender));
   const uint32_t owner = hash_of_owner(network_.owner_of(from));
   size_t operations = 0;
+  homes_.set_arriving(packet);
   transport_.for_each_continuation([&](pb::Continuation& continuation) {
     if (continuation.owner() == 0) continuation.set_owner(owner);
     if (continuation.owner() != 0) {
@@ -124,6 +127,15 @@ void Server::receive(LinkId from, std::string_view bytes) {
     operations++;
   });
   control_plane_.callers().note_operations(from, sender, operations);
+  homes_.set_arriving(nullptr);
+}
+
+void Server::take_witnessed_replies() {
+  walk::Walker& walker = homes_.walker();
+  walker.witnesses().release([&](PeerId /*home*/, std::string_view replies) {
+    transport_.for_each_reply_in(replies, std::bind_front(&walk::Walker::receive, &walker),
+                                 std::bind_front(&walk::Walker::try_to_pass_back, &walker));
+  });
 }
 
 void Server::receive_control(LinkId from, const pb::Packet& packet) {
@@ -183,6 +195,8 @@ Instant Server::run_due_work() {
   demand_.decay(working.began());
   if (noted_cluster_ != transport_.cluster()) save_clock_note();
   replicas_.apply();
+  homes_.walker().witnesses().give_up_late(working.began());
+  take_witnessed_replies();
   salvage_.turn();
   Instant wake = control_plane_.turn();
   wake = std::min(wake, homes_.turn());

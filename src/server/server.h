@@ -78,6 +78,7 @@ class Server final : public Process {
 
  private:
   Instant run_due_work();
+  void take_witnessed_replies();
   void receive_control(LinkId from, const pb::Packet& packet);
   void admit(PeerId sender, pb::Continuation& continuation, bool backlogged);
   std::string owner_of_clock_note() const;

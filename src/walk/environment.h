@@ -38,6 +38,8 @@ class LocalHomes {
   // The server to which the group's continuations should go instead. kNobody if this server is a
   // member of the group and knows of no leader.
   virtual PeerId leader_of(GroupId group) = 0;
+  // What this server says as a witness for the group (walk/witnesses.h), or zero.
+  virtual uint64_t term_digest(GroupId /*group*/) { return 0; }
   // Adds to a refusal the outage that the continuation's key is part of, if there is one.
   virtual void explain_refusal(const pb::Continuation& /*continuation*/, pb::Reply& /*reply*/) {}
 };

@@ -21,6 +21,13 @@ std::span<const uint64_t> path_of(const Message& message) {
   return {message.path().data(), static_cast<size_t>(message.path_size())};
 }
 
+pb::Reply& address(pb::Reply& reply, const pb::Continuation& continuation) {
+  reply.set_relayed(continuation.relayed());
+  reply.set_call(continuation.call());
+  if (continuation.has_trace()) *reply.mutable_trace() = continuation.trace();
+  return reply;
+}
+
 }  // namespace
 
 Shipper::Shipper(const Clock& clock, Random& random, net::Transport& transport,
@@ -74,6 +81,11 @@ void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
 void Shipper::post(PeerId server, pb::Continuation& continuation) {
   continuation.set_era(raw(least_era_for(continuation, transport_.era())));
   transport_.post(server, Urgency::kBatched, continuation);
+  const bool is_last_hop =
+      continuation.relay_to() == 0 && continuation.path_size() <= (continuation.relayed() ? 1 : 0);
+  if (is_last_hop && may_be_answered_on_arrival(continuation)) {
+    witnesses_.note_read(server, GroupId{continuation.group()});
+  }
 }
 
 // Whatever fills its packets already would only hold up small calls at a relay. That is a load, a
@@ -157,11 +169,13 @@ pb::Reply& Shipper::answer(const pb::Continuation& continuation) {
   std::span path = path_of(continuation);
   // A scan that has been through other homes since its relay has nothing to tell them.
   if (continuation.relayed() && !continuation.detoured() && path.size() > 2) path = path.first(2);
-  pb::Reply& reply = reply_along(path, retraces, urgency);
-  reply.set_relayed(continuation.relayed());
-  reply.set_call(continuation.call());
-  if (continuation.has_trace()) *reply.mutable_trace() = continuation.trace();
-  return reply;
+  return address(reply_along(path, retraces, urgency), continuation);
+}
+
+pb::Reply& Shipper::answer_into(std::string& replies, const pb::Continuation& continuation) {
+  pb::Reply& reply = transport_.reply_into(replies);
+  if (continuation.path_size() > 1) reply.add_path(continuation.path(0));
+  return address(reply, continuation);
 }
 
 void Shipper::refuse(const pb::Continuation& continuation, pb::Reply::Status status) {

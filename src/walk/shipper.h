@@ -18,8 +18,24 @@
 #include "routing/relays.h"
 #include "walk/environment.h"
 #include "walk/fetches.h"
+#include "walk/witnesses.h"
 
 namespace roamtree::walk {
+
+// Whether a home may answer this before a majority has confirmed it (home/provisional_answers.h).
+inline bool may_be_answered_on_arrival(const pb::Continuation& continuation) {
+  return !continuation.detoured() && !continuation.has_trace() &&
+         (is_read(continuation) || continuation.has_check());
+}
+
+// The client or relay that shipped the continuation straight to this server, and takes its reply.
+// kNobody if it came by any other way.
+inline PeerId last_hop(const pb::Continuation& continuation) {
+  const int hops = continuation.relayed() ? 2 : 1;
+  return continuation.path_size() == hops || continuation.path_size() == 1
+             ? PeerId{*continuation.path().rbegin()}
+             : kNobody;
+}
 
 class Shipper {
  public:
@@ -38,6 +54,9 @@ class Shipper {
 
   // Begins a reply to the continuation's caller.
   pb::Reply& answer(const pb::Continuation& continuation);
+  // The same for a continuation that has a `last_hop`. The reply is appended to `replies`, which
+  // must later be sent there.
+  pb::Reply& answer_into(std::string& replies, const pb::Continuation& continuation);
   void refuse(const pb::Continuation& continuation, pb::Reply::Status status);
   // Forwards a reply that has not yet reached its caller.
   void pass_back(const pb::Reply& reply);
@@ -51,6 +70,7 @@ class Shipper {
   void set_top_is_failing(bool is_failing) { top_is_failing_ = is_failing; }
 
   routing::Corrections& corrections() { return corrections_; }
+  Witnesses& witnesses() { return witnesses_; }
   routing::Detours& detours() { return detours_; }
   routing::Relays& relays() { return relays_; }
 
@@ -75,6 +95,7 @@ class Shipper {
   routing::Relays relays_{random_, directory_, transport_};
   routing::Detours detours_{clock_, transport_, directory_};
   routing::Corrections corrections_;
+  Witnesses witnesses_{clock_, random_, transport_, directory_, local_homes_};
   Replies own_replies_;
   bool top_is_failing_ = false;
 };

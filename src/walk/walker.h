@@ -92,6 +92,9 @@ class Walker {
 
   // Begins a reply to the continuation's caller. Fill it in before beginning another.
   pb::Reply& answer(const pb::Continuation& continuation) { return shipper_.answer(continuation); }
+  pb::Reply& answer_into(std::string& replies, const pb::Continuation& continuation) {
+    return shipper_.answer_into(replies, continuation);
+  }
   void refuse(const pb::Continuation& continuation, pb::Reply::Status status) {
     shipper_.refuse(continuation, status);
   }
@@ -113,7 +116,11 @@ class Walker {
   // Refreshes too, for a caller that asks about many places at once. It shares a fetch only among
   // places that a copy shows to be in one leaf, and not by what a stale or missing parent says.
   void refresh_top_leaf_at(Position at);
-  void renumber_fetches(uint64_t drawn) { fetches_.renumber(drawn); }
+  void renumber_fetches(uint64_t drawn) {
+    fetches_.renumber(drawn);
+    witnesses().renumber(drawn);
+  }
+  Witnesses& witnesses() { return shipper_.witnesses(); }
   routing::Relays& relays() { return shipper_.relays(); }
   const Ranges& ranges() const { return ranges_; }
   routing::Routes& routes() { return routes_; }
