@@ -38,15 +38,20 @@ TEST_F(Confirmation, TakesOneRoundTripToOneFollower) {
   EXPECT_EQ(requests[B] + requests[C], 1);
 }
 
-TEST_F(Confirmation, ReadsThatArriveDuringARoundShareTheNext) {
-  group.weather.min_delay = group.weather.max_delay = 5ms;
+TEST_F(Confirmation, TheReadsOfATurnShareARound) {
   learn_the_usual_time();
   count_requests();
-  for (int read = 0; read < 100; read++) {
-    raft(A).take_read_ticket();
-    group.run_for(1ms);
-  }
-  EXPECT_LE(requests[B] + requests[C], 11);
+  for (int read = 0; read < 100; read++) raft(A).take_read_ticket();
+  group.run_for(1s);
+  EXPECT_EQ(requests[B] + requests[C], 1);
+}
+
+TEST_F(Confirmation, AReadWaitsForNoEarlierRound) {
+  group.weather.min_delay = group.weather.max_delay = 5ms;
+  learn_the_usual_time();
+  raft(A).take_read_ticket();
+  group.run_for(2ms);
+  EXPECT_LE(wait_of_a_read(), 11ms);
 }
 
 TEST_F(Confirmation, ALiveLeaseConfirmsNothing) {

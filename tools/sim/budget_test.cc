@@ -22,6 +22,7 @@ struct Budget {
   int round_trips;
   // Between the servers, and to the client, for one call that has the cluster to itself.
   double server_packets;
+  double client_packets = 1.1;
 };
 
 class Budgets : public testing::TestWithParam<Budget> {
@@ -85,14 +86,14 @@ class Budgets : public testing::TestWithParam<Budget> {
 TEST_P(Budgets, ACallOnAnIdleClusterWaitsOnlyForItsRoundTrips) {
   const Spent spent = spend(1);
   EXPECT_LE(spent.median, GetParam().round_trips * kRoundTrip + kSlack);
-  EXPECT_LE(spent.client_packets, 1.1);
+  EXPECT_LE(spent.client_packets, GetParam().client_packets);
   EXPECT_LE(spent.server_packets, GetParam().server_packets);
 }
 
 TEST_P(Budgets, CallsThatBeginTogetherCostWhatOneDoes) {
   const Spent spent = spend(10);
   EXPECT_LE(spent.median, GetParam().round_trips * kRoundTrip + kSlack);
-  EXPECT_LE(spent.client_packets, 1.1);
+  EXPECT_LE(spent.client_packets, GetParam().client_packets);
   EXPECT_LE(spent.server_packets, GetParam().server_packets);
   EXPECT_LE(spent.entries, GetParam().call.kind == Kind::kPut ? 1.1 : 0.1);
 }
@@ -100,8 +101,8 @@ TEST_P(Budgets, CallsThatBeginTogetherCostWhatOneDoes) {
 INSTANTIATE_TEST_SUITE_P(
     Of, Budgets,
     testing::Values(
-        Budget{"Lookup", {.kind = Kind::kGet, .key = "seat"}, 2, 3.3},
-        Budget{"Scan", {.kind = Kind::kScan, .scan = {.from = "seat", .limit = 1}}, 2, 3.3},
+        Budget{"Lookup", {.kind = Kind::kGet, .key = "seat"}, 1, 2.2, 2.1},
+        Budget{"Scan", {.kind = Kind::kScan, .scan = {.from = "seat", .limit = 1}}, 1, 2.2, 2.1},
         Budget{"Put", {.kind = Kind::kPut, .key = "seat", .value = "sold"}, 2, 4.3},
         Budget{"Hold", {.kind = Kind::kPut, .key = "seat", .value = "held", .ttl = 10min}, 3, 7}),
     [](const auto& test) { return test.param.name; });

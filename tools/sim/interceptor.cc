@@ -8,6 +8,18 @@ namespace {
 template <typename T>
 using Field = google::protobuf::RepeatedPtrField<T>* (pb::Packet::*)();
 
+void give_each_provisional_reply_a_batch(pb::Packet& packet) {
+  for (const pb::ProvisionalReplies& batch : std::exchange(*packet.mutable_provisional(), {})) {
+    pb::Packet all;
+    all.ParseFromString(batch.replies());
+    for (const pb::Reply& reply : all.replies()) {
+      pb::Packet one;
+      *one.add_replies() = reply;
+      (*packet.add_provisional() = batch).set_replies(one.SerializeAsString());
+    }
+  }
+}
+
 // Empties `packet` of its messages, and returns each in a packet of its own.
 std::vector<pb::Packet> take_apart(pb::Packet& packet) {
   pb::Packet envelope;
@@ -31,6 +43,10 @@ std::vector<pb::Packet> take_apart(pb::Packet& packet) {
   take(Field<pb::ReplicaMessage>(&pb::Packet::mutable_replication));
   take(Field<pb::MoveMessage>(&pb::Packet::mutable_moves));
   take(Field<pb::ControlMessage>(&pb::Packet::mutable_control));
+  take(Field<pb::WitnessQuestion>(&pb::Packet::mutable_witness_questions));
+  take(Field<pb::WitnessAnswer>(&pb::Packet::mutable_witness_answers));
+  give_each_provisional_reply_a_batch(packet);
+  take(Field<pb::ProvisionalReplies>(&pb::Packet::mutable_provisional));
   return singles;
 }
 
@@ -60,7 +76,10 @@ bool Interceptor::sift(Parcel& parcel) {
   return anything_left;
 }
 
-bool Interceptor::trap(const Parcel& parcel, const Message& message) {
+bool Interceptor::trap(const Parcel& parcel, Message message) {
+  for (const pb::ProvisionalReplies& batch : message.packet.provisional()) {
+    message.provisional.ParseFromString(batch.replies());
+  }
   for (Trap& trap : traps_) {
     if (!trap.wanted_ || !trap.wanted_(message)) continue;
     trap.held_.push_back({parcel.from, parcel.to, parcel.link, message.packet.SerializeAsString()});

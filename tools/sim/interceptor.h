@@ -18,7 +18,10 @@ namespace roamtree::sim {
 // One message out of a packet. The accessors for other kinds than its own return empty messages.
 struct Message {
   const pb::Continuation& continuation() const { return only(packet.continuations()); }
-  const pb::Reply& reply() const { return only(packet.replies()); }
+  // It may be a provisional one (src/walk/witnesses.h).
+  const pb::Reply& reply() const {
+    return packet.provisional().empty() ? only(packet.replies()) : only(provisional.replies());
+  }
   const pb::ReplicaMessage& replication() const { return only(packet.replication()); }
   const pb::MoveMessage& move() const { return only(packet.moves()); }
   const pb::ControlMessage& control() const { return only(packet.control()); }
@@ -26,6 +29,8 @@ struct Message {
   std::string from;
   std::string to;
   pb::Packet packet;
+  // The packet's provisional reply, parsed.
+  pb::Packet provisional;
 
  private:
   template <typename T>
@@ -63,7 +68,7 @@ class Interceptor {
 
  private:
   bool sift(Parcel& parcel);
-  bool trap(const Parcel& parcel, const Message& message);
+  bool trap(const Parcel& parcel, Message message);
 
   Fabric& fabric_;
   std::list<Trap> traps_;
